@@ -23,6 +23,7 @@ options that lost.
 | [twin-doubts](twin-doubts.md) | Losses that a twin does not notice: when a gap is doubted, and what cannot be known |
 | [cursors](cursors.md) | What a producer may vouch for, and how a killed one resumes |
 | [line-owners](line-owners.md) | Keeping a line in one log for life, by dividing the names ahead of use |
+| [line-floor](line-floor.md) | What `feed` may send: one bookmark, a floor in the log, and a question in place of guesses |
 | [quote-encoding](quote-encoding.md) | The two forms of a quote, on the wire and in the log |
 | [python-columns](python-columns.md) | Sending quotes from Python at a desk's rate |
 | [client-parity](client-parity.md) | Four faults that only the C++ clients had been cured of |
@@ -476,7 +477,7 @@ Those that are still open are in the README's known issues.
 | [fixesM-3-a-minus-before-a-unit](bugs/fixesM-3-a-minus-before-a-unit.md) | A quantity's minus was lost beside its unit |
 | [fixesM-4-election-beside-a-quiet-line](bugs/fixesM-4-election-beside-a-quiet-line.md) | A change of leader still doubles the wait for a stalled line if the other timely line is quiet (open) |
 | [fixesM-5-false-break-ups-at-a-long-horizon](bugs/fixesM-5-false-break-ups-at-a-long-horizon.md) | With a horizon above 1, a group that has not changed can raise `broke_up` (open) |
-| [fixesP-1-file-cut-within-a-second-refused](bugs/fixesP-1-file-cut-within-a-second-refused.md) | `feed` refuses a file that goes on within a second, after a file of other symbols (open) |
+| [fixesP-1-file-cut-within-a-second-refused](bugs/fixesP-1-file-cut-within-a-second-refused.md) | `feed` refuses a file that goes on within a second, after a file of other symbols |
 | [gen-exits-1-when-starved](bugs/gen-exits-1-when-starved.md) | `gen` exits with 1 after a signal if the cluster takes over 3 s to answer (no promise broken) |
 | [gone-refused-on-a-new-log](bugs/gone-refused-on-a-new-log.md) | `replace --gone` called a gateway empty that had the whole log |
 | [losses-of-another-log](bugs/losses-of-another-log.md) | `feed` hears only of the losses of the line's present log |
