@@ -95,12 +95,6 @@ class Feed::Worker {
     return state_.stored_time;
   }
 
-  std::uint32_t stored_losses() {
-    stored_cursor();
-    const std::lock_guard lock(mutex_);
-    return state_.stored_losses;
-  }
-
   void send(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
             std::string_view cursor) {
     check_send(options_, symbols_.size(), quotes, cursor);
@@ -194,7 +188,6 @@ class Feed::Worker {
     std::uint64_t stored_number = 0;
     UnixNanos stored_time;
     wire::Floor stored_floor;
-    std::uint32_t stored_losses = 0;
     std::chrono::seconds step{};
   };
 
@@ -304,7 +297,6 @@ class Feed::Worker {
     state_.stored_number = client_.stored_number();
     state_.stored_time = client_.stored_time();
     state_.stored_floor = client_.stored_floor();
-    state_.stored_losses = client_.stored_losses();
     state_.step = client_.step();
     changed_.notify_all();
   }
@@ -399,8 +391,6 @@ void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
 std::uint64_t Feed::stored_number() { return worker().stored_number(); }
 UnixNanos Feed::stored_time() { return worker().stored_time(); }
 wire::Floor Feed::stored_floor() { return worker().stored_floor(); }
-
-std::uint32_t Feed::stored_losses() { return worker().stored_losses(); }
 
 void Feed::send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                          std::string_view cursor) {

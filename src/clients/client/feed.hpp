@@ -56,8 +56,6 @@ class Feed {
   UnixNanos stored_time();
   /// Waits likewise, and returns how far the quotes of the line's earlier runs reach.
   wire::Floor stored_floor();
-  /// Waits likewise. See FeedClient::stored_losses().
-  std::uint32_t stored_losses();
   void send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                      std::string_view cursor = {});
   void send_numbered(const Quote& quote, std::uint64_t number, std::string_view cursor = {}) {

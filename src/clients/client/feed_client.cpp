@@ -272,7 +272,6 @@ void FeedClient::acknowledge(const wire::Receipt& receipt) {
   if (!has_opened()) {
     if (outbox_.twin() != nullptr) earlier_late_ = late_;
     stored_cursor_ = receipt.cursor();
-    stored_losses_ = receipt.losses();
     stored_number_ = receipt.stored_number();
     stored_time_ = to_time(receipt.reached_ns());
     stored_floor_ = receipt.floor();

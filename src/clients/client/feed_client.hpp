@@ -77,9 +77,6 @@ class FeedClient {
   UnixNanos stored_time() const { return stored_time_; }
   /// How far the quotes of the line's earlier runs reach.
   const wire::Floor& stored_floor() const { return stored_floor_; }
-  /// It rises when quotes that the stored cursor stands for are found to be lost, in a log that the
-  /// line has left.
-  std::uint32_t stored_losses() const { return stored_losses_; }
   /// The log's, which outranks the cluster file's. 0 until the line has opened.
   std::chrono::seconds step() const { return step_; }
 
@@ -158,7 +155,6 @@ class FeedClient {
   std::uint64_t stored_number_ = 0;
   UnixNanos stored_time_;
   wire::Floor stored_floor_;
-  std::uint32_t stored_losses_ = 0;
   std::chrono::seconds step_{};
   std::uint64_t refused_ = 0;
   std::uint64_t late_ = 0;
