@@ -34,6 +34,7 @@ options that lost.
 |---|---|
 | [reading-files](reading-files.md) | Unsorted files, times with no zone, and what the reader may guess |
 | [market-files](market-files.md) | What a row means: venues, one-sided quotes, bars and splits |
+| [splits](splits.md) | A split as a record in the log, and which log keeps it |
 | [mixed-series](mixed-series.md) | Finding the column that splits a symbol's rows into steadier series, without false alarms |
 | [unclear-bars](unclear-bars.md) | One check for bars that repeat, jump or lie a step apart; and holidays |
 | [one-reader](one-reader.md) | Reading DataFrames with the reader of files, and the two examples |

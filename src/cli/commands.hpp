@@ -19,6 +19,7 @@ void add_screens(CLI::App& app);
 void add_settings(CLI::App& app);
 void add_sites(CLI::App& app);
 void add_solve(CLI::App& app);
+void add_split(CLI::App& app);
 void add_replay(CLI::App& app);
 void add_status(CLI::App& app);
 void add_up(CLI::App& app);

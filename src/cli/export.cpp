@@ -7,12 +7,14 @@
 #include <memory>
 #include <utility>
 
+#include "base/csv.hpp"
 #include "cli/commands.hpp"
 #include "cli/export_events.hpp"
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "files/price_text.hpp"
 #include "market/prices.hpp"
+#include "market/splits.hpp"
 #include "replay/site_versions.hpp"
 #include "replay/stored_quotes.hpp"
 #include "replay/tie_order.hpp"
@@ -29,13 +31,15 @@ class QuotePrinter {
   using Sites = std::map<std::string, SiteVersions>;
 
   /// `site` is the one whose log this is, or empty. `main` is the head of the main log.
-  QuotePrinter(const wire::Head& main, Sites& sites, const std::string& site, bool prints)
+  QuotePrinter(const wire::Head& main, Sites& sites, const std::string& site, bool prints,
+               bool has_splits)
       : step_(wire::step_of(main.settings())),
         newest_(to_version(main.version())),
         sites_(sites),
         own_(site.empty() ? nullptr : &sites[line_of_site(site)]),
         where_(site.empty() ? "" : fmt::format("site {}: ", site)),
         prints_(prints),
+        row_end_(has_splits ? ",\n" : "\n"),
         order_(main.settings(), [](std::string_view text) {
           if (!(std::cout << text)) throw Error("cannot write to standard output");
         }) {}
@@ -98,7 +102,7 @@ class QuotePrinter {
                       .value_or(Version::max());
       }
       if (version <= newest_) text_ += fmt::format_int(count(version)).c_str();
-      text_ += '\n';
+      text_ += row_end_;
       row_ends_.push_back(text_.size());
     }
   }
@@ -118,6 +122,7 @@ class QuotePrinter {
   const SiteVersions* own_;
   std::string where_;
   bool prints_;
+  std::string_view row_end_;
   bool is_undamaged_ = true;
   std::int64_t passed_up_ = 0;  ///< In the log of a site, the number of the last part.
   StoredQuotes stored_;
@@ -134,7 +139,9 @@ struct Options {
 /// One log, and where it ended when the export began.
 struct OpenLog {
   OpenLog(SystemEnv& env, const Cluster& cluster) try
-      : site(cluster.site), archive(env, cluster, "export"), summary(read_summary(env, archive)) {
+      : site(cluster.site),
+        archive(env, cluster, "export"),
+        summary(read_summary(env, archive, true)) {
     archive.keep_to(summary);
   } catch (const Error& error) {
     if (cluster.site.empty()) throw;
@@ -145,6 +152,23 @@ struct OpenLog {
   Archive archive;
   wire::Summary summary;
 };
+
+/// Prints the headings, and a row for each split. Only logs with a split have the column for that,
+/// and it returns whether these do.
+bool print_opening(const std::list<OpenLog>& logs) {
+  Splits known;
+  std::string rows;
+  for (const OpenLog& log : logs) {
+    for (const wire::Split& split : log.summary.splits()) {
+      if (known.has(split)) continue;
+      known.put(split);
+      rows += fmt::format("{},{},0,0,,{}:{}\n", split.time_ns(), csv_cell(split.symbol()),
+                          split.shares(), split.per());
+    }
+  }
+  std::cout << "ts,symbol,bid,ask,version" << (rows.empty() ? "\n" : ",split\n") << rows;
+  return !rows.empty();
+}
 
 void export_quotes(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
@@ -159,10 +183,11 @@ void export_quotes(const Options& options) {
     }
   }
   QuotePrinter::Sites sites;
-  std::cout << "ts,symbol,bid,ask,version\n";
+  const bool has_splits = print_opening(logs);
   std::string shortfall;
   for (OpenLog& log : logs) {
-    QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty());
+    QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty(),
+                         has_splits);
     await_query(env, [&](Archive::Done done) {
       return log.archive.records(
           log.summary, [&](const wire::Record& record) { printer.print(record); }, std::move(done),

@@ -119,6 +119,7 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
 void feed(FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
+  flags.read.takes_splits = true;
   fit_to(flags.read, head.settings());
   feeding::Schedule schedule = schedule_for(flags, head);
   if (head.version() != 0 && !flags.live_from) {

@@ -41,6 +41,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_settings(app);
   comove::cli::add_sites(app);
   comove::cli::add_solve(app);
+  comove::cli::add_split(app);
   comove::cli::add_status(app);
   comove::cli::add_up(app);
   comove::cli::add_watch(app);

@@ -69,6 +69,7 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
 
   const wire::Settings settings = selection.applied_to(file_settings());
   ReadOptions options = read_options_;
+  options.takes_splits = true;
   fit_to(options, settings);
   const auto quotes = open_quote_file(file_, options);
   const auto report = [&] { fmt::print(stderr, "{}", to_string(quotes->report())); };

@@ -57,16 +57,11 @@ def test_rescaled_history_goes_on_in_the_next_file(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("ratio", [2, 1.5])
-def test_a_split_after_stored_prices_is_seen_wherever_the_feeds_are_cut(cluster, tmp_path, ratio):
+def test_a_split_between_two_feeds_is_seen(cluster, tmp_path, ratio):
     cluster.run("feed", closes(tmp_path / "a.csv", range(20), 50, ratio))
     stored = cluster.run("export", "quotes").stdout
-    for days, split_on, flags in [(range(20, 30), 20, []),
-                                  (range(20, 30), 20, ["--jumps", "rescale"]),
-                                  (range(20, 30), 25, ["--jumps", "rescale"]),
-                                  (range(30), 25, ["--jumps", "rescale"])]:
-        path = closes(tmp_path / "b.csv", days, split_on, ratio)
-        done = cluster.run("feed", path, *flags, check=False)
-        assert done.returncode == 1 and "its last price in the cluster" in done.stderr
+    done = cluster.run("feed", closes(tmp_path / "b.csv", range(20, 30), 20, ratio), check=False)
+    assert done.returncode == 1 and "its last price in the cluster" in done.stderr
     assert cluster.run("export", "quotes").stdout == stored
     cluster.run("feed", closes(tmp_path / "b.csv", range(20, 30), 20, ratio), "--jumps", "keep")
 
@@ -114,7 +109,7 @@ def test_a_folder_that_gains_a_split_is_stored_once(tmp_path, splitter):
                     for minute in range(20) for symbol in "AB"]
             (folder / f"{day}.csv").write_text(text("time,symbol,close", rows))
             cluster.run("feed", folder, "--jumps", "rescale")
-        assert cluster.run("export", "quotes").stdout.count("\n") - 1 == 160
+        assert cluster.run("export", "quotes").stdout.count(",\n") == 160
 
 
 def hourly(pairs, later, heading="time"):

@@ -20,6 +20,7 @@ class FollowedFile : public QuoteSource {
 
   std::span<const Quote> next() override;
   std::span<const std::string> symbols() const override { return stream_.symbols(); }
+  std::span<const ShareSplit> splits() const override { return stream_.splits(); }
 
   /// Those of the last block's quotes, if the rows have numbers.
   std::span<const std::uint64_t> numbers() const { return numbers_; }

@@ -60,6 +60,13 @@ std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster) try
     prices[last.symbol()] = {to_time(last.time_ns()),
                              static_cast<double>(last.bid_plus_ask()) / (2 * Price::kOne)};
   }
+  for (const wire::Split& split : summary.splits()) {
+    const auto last = prices.find(split.symbol());
+    const UnixNanos time = to_time(split.time_ns());
+    if (last == prices.end() || time <= last->second.time || split.shares() == split.per())
+      continue;
+    last->second.split_at = std::min(last->second.split_at, time);
+  }
   return prices;
 } catch (const Error& error) {
   spdlog::warn("these quotes are not checked against the cluster's last prices: {}", error.what());

@@ -48,6 +48,7 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
     : source_(source),
       schedule_(std::move(schedule)),
       ledger_(ledger),
+      splits_(cluster.for_line(line), source),
       keeper_(schedule_.playing),
       refusals_(!schedule_.twin.empty()),
       feed_(cluster,
@@ -436,6 +437,7 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
 
 void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                       std::uint64_t place, std::optional<UnixNanos> due) {
+  splits_.announce_before(quotes, schedule_.shift);
   shifted_.assign(quotes.begin(), quotes.end());
   for (Quote& quote : shifted_) quote.time += schedule_.shift;
   if (schedule_.on_send) schedule_.on_send(shifted_);

@@ -14,6 +14,7 @@
 #include "feeding/ledger.hpp"
 #include "feeding/market_start.hpp"
 #include "feeding/refusals.hpp"
+#include "feeding/split_announcer.hpp"
 
 namespace comove::feeding {
 
@@ -133,6 +134,7 @@ class Pacer {
   QuoteSource& source_;
   Schedule schedule_;
   Ledger& ledger_;
+  SplitAnnouncer splits_;
   std::stop_token stop_;
   BookmarkKeeper keeper_;
   /// As in Bookmark.

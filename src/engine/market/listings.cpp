@@ -40,17 +40,13 @@ void Listings::save(wire::BookState& state) const {
 }
 
 Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
-                                   const wire::Settings& settings) {
+                                   const wire::Settings& settings, const Splits& splits,
+                                   const SymbolTable& symbols) {
   const std::int64_t recent_ns = recent_from_ns(aged_to(version, settings), settings);
   const std::int32_t bound =
       settings.whole_returns() ? std::numeric_limits<std::int32_t>::max() : kEarlierClamp;
   // A symbol may have several ticks, so moves come last. These are the prices that they start from.
-  struct Start {
-    std::uint32_t position;
-    std::uint32_t turn;
-    std::int64_t price;
-  };
-  std::vector<Start> starts;
+  std::vector<Tick> starts;
   starts.reserve(ticks.size());
   std::vector<Tick> unlisted;
   std::vector<Resumption> resumed;
@@ -61,9 +57,9 @@ Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
     }
     Listing& listing = listings_[position(tick.symbol)];
     if (listing.seen != version && listing.tick.time_ns >= recent_ns) {
-      starts.push_back({position(tick.symbol), tick.turn, listing.tick.price});
+      starts.push_back({tick.symbol, tick.turn, listing.tick.time_ns, listing.tick.price});
     } else if (listing.seen != version) {
-      resumed.push_back({tick.symbol, tick.turn, listing.tick.price});
+      resumed.push_back({tick.symbol, tick.turn, listing.tick});
     }
     listing.take(tick, version);
   }
@@ -76,9 +72,13 @@ Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
 
   std::vector<Move> moves(starts.size());
   std::size_t moved = 0;
-  for (const Start& start : starts) {
-    const Tick& end = listings_[start.position].tick;
-    const std::int32_t value = std::clamp(step_return(start.price, end.price), -bound, bound);
+  const std::int64_t split_ns = splits.newest_before(version);
+  for (const Tick& start : starts) {
+    const Tick& end = listings_[position(start.symbol)].tick;
+    const std::int64_t from = start.time_ns >= split_ns
+                                  ? start.price
+                                  : splits.restate(symbols.name(start.symbol), start, end.time_ns);
+    const std::int32_t value = std::clamp(step_return(from, end.price), -bound, bound);
     // Whether a price has moved cannot be predicted, so this does without a branch.
     moves[moved] = {end.symbol, value, start.turn};
     moved += value != 0 ? 1 : 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "market/open_windows.hpp"
+#include "market/splits.hpp"
 #include "market/symbol_table.hpp"
 #include "universe/universe.hpp"
 
@@ -47,8 +48,8 @@ class Listings {
   struct Resumption {
     SymbolId symbol{};
     std::uint32_t turn = 0;
-    /// 0 if it had none.
-    std::int64_t price_before = 0;
+    /// Its price is 0 if it had none.
+    Tick before;
   };
   struct Changes {
     std::vector<Move> moves;
@@ -56,7 +57,8 @@ class Listings {
   };
 
   /// Takes the ticks that count for `version`.
-  Changes update(std::span<const Tick> ticks, Version version, const wire::Settings& settings);
+  Changes update(std::span<const Tick> ticks, Version version, const wire::Settings& settings,
+                 const Splits& splits, const SymbolTable& symbols);
 
   /// Takes it that every instrument had a quote for `version`.
   void mark_all_seen(Version version);

@@ -52,12 +52,12 @@ PastPrices::Past PastPrices::find(std::string_view symbol) const {
   return {};
 }
 
-std::int64_t PastPrices::take(std::string_view symbol) {
+PastPrices::Past PastPrices::take(std::string_view symbol) {
   const std::uint64_t key = key_of(symbol);
   for (auto& generation : generations_) {
-    if (const auto found = generation.extract(key)) return found.mapped().price;
+    if (const auto found = generation.extract(key)) return found.mapped();
   }
-  return 0;
+  return {};
 }
 
 }  // namespace comove

@@ -31,8 +31,8 @@ class PastPrices {
   /// None that it holds is later.
   std::int64_t newest_ns() const { return newest_ns_; }
 
-  /// Gives the price back and forgets it. 0 if there is none.
-  std::int64_t take(std::string_view symbol);
+  /// As find(), and forgets it.
+  Past take(std::string_view symbol);
 
  private:
   /// By a hash of the symbol. When the first is full it replaces the second.

@@ -1,6 +1,7 @@
 #include "market/price_book.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/error.hpp"
@@ -39,6 +40,7 @@ PriceBook::PriceBook(const wire::BookState& state)
       universe_(state.universe()),
       hours_(state.hours()),
       past_prices_(state),
+      splits_(state.splits()),
       sealed_(to_version(state.sealed().version())),
       trail_from_(to_version(state.trail_from())),
       reassigned_at_(to_version(state.reassigned_at())),
@@ -56,6 +58,7 @@ void PriceBook::save(wire::BookState& state) const {
   universe_.save(*state.mutable_universe());
   hours_.save(*state.mutable_hours());
   past_prices_.save(state);
+  splits_.save(*state.mutable_splits());
   state.set_trail_from(count(trail_from_));
   state.set_reassigned_at(count(reassigned_at_));
   state.set_trail_turn(trail_turn_);
@@ -76,6 +79,39 @@ void PriceBook::add(std::span<const Quote> quotes, const wire::TwinNumbers& numb
   std::vector<Quote> ranked(quotes.begin(), quotes.end());
   for (const std::size_t place : outranked) ranked[place].bid = {};
   add(ranked);
+}
+
+void PriceBook::add(const wire::Split& split) {
+  if (!splits_.has(split) && !is_late(split) && !splits_.is_full()) splits_.put(split);
+}
+
+bool PriceBook::is_late(const wire::Split& split) const {
+  return price_time_ns(split.symbol()) >= split.time_ns();
+}
+
+std::int64_t PriceBook::price_time_ns(std::string_view symbol) const {
+  const std::optional<SymbolId> id = symbols_.find(symbol);
+  if (id && listings_.has(*id)) {
+    const Tick& last = listings_.all()[listings_.position(*id)].tick;
+    if (last.price != 0) return last.time_ns;
+  }
+  return past_prices_.find(symbol).time_ns;
+}
+
+std::vector<wire::Split> PriceBook::splits_due(Version version) const {
+  std::vector<wire::Split> due;
+  const std::int64_t split_ns = splits_.newest_before(version);
+  if (split_ns == Tick::kNever) return due;
+  for (const Tick& tick : open_.peek(version)) {
+    if (listings_.has(tick.symbol) &&
+        listings_.all()[listings_.position(tick.symbol)].tick.time_ns >= split_ns) {
+      continue;
+    }
+    const std::string& name = symbols_.name(tick.symbol);
+    std::ranges::move(splits_.between(name, price_time_ns(name), tick.time_ns),
+                      std::back_inserter(due));
+  }
+  return due;
 }
 
 std::size_t PriceBook::open_bytes() const {
@@ -160,7 +196,8 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
   spreads_.forget_until(version);
 
   const std::vector<SymbolId> before = holders();
-  const auto [moves, resumed] = listings_.update(take_ticks(version), version, settings_);
+  const auto [moves, resumed] =
+      listings_.update(take_ticks(version), version, settings_, splits_, symbols_);
   if (!is_format_2) {
     write_gaps(step, resumed);
     step.set_after_hours(hours_.is_after_hours(version, moves, symbols_.names()));
@@ -213,7 +250,8 @@ wire::Step PriceBook::seal_format_1(Version version) {
   wire::Step step = begin_step(version);
   sealed_ = version;
   const std::size_t known = listings_.all().size();
-  const std::vector<Move> moves = listings_.update(open_.take(version), version, settings_).moves;
+  const std::vector<Move> moves =
+      listings_.update(open_.take(version), version, settings_, splits_, symbols_).moves;
   const std::vector<SymbolId> slots = holders();
   for (const SymbolId symbol : std::span{slots}.subspan(known)) {
     step.add_new_symbols(symbols_.name(symbol));
@@ -226,12 +264,16 @@ wire::Step PriceBook::seal_format_1(Version version) {
 
 void PriceBook::write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed) {
   std::size_t bytes = 0;
-  for (const auto& [symbol, turn, price_before] : resumed) {
-    const std::int64_t to = listings_.all()[listings_.position(symbol)].tick.price;
-    if (to == 0) continue;
+  for (auto [symbol, turn, from] : resumed) {
+    const Tick& to = listings_.all()[listings_.position(symbol)].tick;
+    if (to.price == 0) continue;
     const std::string& name = symbols_.name(symbol);
-    const std::int64_t from = price_before != 0 ? price_before : past_prices_.take(name);
-    const std::int32_t gap = from != 0 ? step_return(from, to) : 0;
+    if (from.price == 0) {
+      const PastPrices::Past past = past_prices_.take(name);
+      from = {.time_ns = past.time_ns, .price = past.price};
+    }
+    if (from.price == 0) continue;
+    const std::int32_t gap = step_return(splits_.restate(name, from, to.time_ns), to.price);
     if (gap == 0) continue;
     if (bytes >= kMaxGapBytes) {
       step.set_gaps_left_out(step.gaps_left_out() + 1);

@@ -69,6 +69,14 @@ class PriceBook {
   /// The same for a record of twins. Among one run's quotes, the higher number wins a tie.
   void add(std::span<const Quote> quotes, const wire::TwinNumbers& numbers);
 
+  const Splits& splits() const { return splits_; }
+  /// Does nothing if the split is known, or late, or there is no room for it.
+  void add(const wire::Split& split);
+  /// Whether a price of its symbol from its time on has been sealed.
+  bool is_late(const wire::Split& split) const;
+  /// Those that the prices of a version which is not sealed are the first to follow.
+  std::vector<wire::Split> splits_due(Version version) const;
+
   /// The prices that count for a version that is not sealed.
   std::vector<Tick> open_ticks(Version version) const { return open_.peek(version); }
 
@@ -122,6 +130,8 @@ class PriceBook {
  private:
   wire::Step seal(Version version, std::uint32_t slot_limit, wire::Trail* trail,
                   std::uint32_t format);
+  /// Of the symbol's last sealed price, listed or forgotten.
+  std::int64_t price_time_ns(std::string_view symbol) const;
   std::vector<Tick> take_ticks(Version version);
   void write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed);
   void write_quiet_turns(wire::Step& step, std::span<const Listings::Resumption> resumed) const;
@@ -141,6 +151,7 @@ class PriceBook {
   Universe universe_;
   MarketHours hours_;
   PastPrices past_prices_;
+  Splits splits_;
   Version sealed_;
   Version trail_from_;
   Version reassigned_at_;

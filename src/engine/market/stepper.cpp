@@ -52,6 +52,16 @@ std::optional<wire::Step> SourceStepper::next() {
 
 void SourceStepper::read_some() {
   if (unread_.empty()) unread_ = source_.next();
+  for (const ShareSplit& each : source_.splits().subspan(splits_taken_)) {
+    const wire::Split split = to_wire(each);
+    book_.add(split);
+    if (!book_.splits().has(split)) {
+      throw Error("{} {}", to_string(split),
+                  book_.is_late(split) ? "must be stated before the rows that follow it"
+                                       : "is one too many; use adjusted prices");
+    }
+    ++splits_taken_;
+  }
   const std::span<const Quote> quotes = unread_.first(std::min(unread_.size(), kQuotesAtOnce));
   unread_ = unread_.subspan(quotes.size());
   renumbered_.assign(quotes.begin(), quotes.end());
@@ -66,6 +76,7 @@ std::optional<wire::Step> LogStepper::apply(const wire::Record& record) {
   if (!book_) throw Error("the log's oldest records are gone, so prices cannot be recomputed");
   if (record.has_settings())
     book_->set_settings(record.settings(), to_version(record.spread_after()));
+  if (record.has_split()) book_->add(record.split());
   if (record.has_quotes()) {
     define_symbols(record.quotes());
     unpack_quotes(record.quotes().packed(), book_->symbols().size(), quotes_);
@@ -83,6 +94,7 @@ void LogStepper::apply(const wire::QuotesRecord& record, std::span<const Quote> 
 
 void LogStepper::add(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
   if (record.has_twin()) return book_->add(quotes, record.twin());
+  for (const wire::Split& split : record.site().splits()) book_->add(split);
   book_->add(quotes, to_version(record.site().version()));
 }
 

@@ -34,6 +34,7 @@ class SourceStepper {
   SymbolMap numbers_;
   std::span<const Quote> unread_;  ///< The rest of the source's last block.
   std::vector<Quote> renumbered_;
+  std::size_t splits_taken_ = 0;
   UnixNanos reached_ = UnixNanos::min();
 };
 

@@ -7,6 +7,14 @@
 
 namespace comove {
 
+/// As wire::Split: from `time` on, the symbol's prices are for `shares` where they were for `per`.
+struct ShareSplit {
+  std::string symbol;
+  UnixNanos time;
+  std::int64_t shares = 1;
+  std::int64_t per = 1;
+};
+
 /// Quotes in time order, a block at a time: a file or the generator.
 class QuoteSource {
  public:
@@ -17,6 +25,9 @@ class QuoteSource {
 
   /// The text of every SymbolId returned so far, valid until the next call of next().
   virtual std::span<const std::string> symbols() const = 0;
+
+  /// Those found so far, to which next() may add. The prices are not adjusted for them.
+  virtual std::span<const ShareSplit> splits() const { return {}; }
 
   /// No later block has a quote stamped before this. A source that can tell lets a paced line vouch
   /// for a window without waiting for the next block to be made.

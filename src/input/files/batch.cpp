@@ -13,6 +13,7 @@
 #include "files/csv.hpp"
 #include "files/series_check.hpp"
 #include "market/prices.hpp"
+#include "market/splits.hpp"
 
 namespace comove {
 namespace {
@@ -141,6 +142,12 @@ class BatchParser {
   }
 
   void parse_long_row(Cells cells, UnixNanos time) {
+    if (layout_.has_split_rows && !cells[layout_.headings.size() - 1].empty()) {
+      if (options_.jumps == JumpRule::kKeep) return;
+      batch_.split_rows.push_back(
+          parse_split(symbol_of(cells, time), time, cells[layout_.headings.size() - 1]));
+      return;
+    }
     const Layout::Series& series = layout_.series.front();
     PriceCell bid = price_in(cells, series.bid);
     PriceCell ask = series.ask == series.bid ? bid : price_in(cells, series.ask);

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/quote.hpp"
+#include "base/quote_source.hpp"
 #include "files/layout.hpp"
 #include "files/read_report.hpp"
 
@@ -64,6 +64,8 @@ struct Batch {
   BarLength bars;
   /// The rows that state a split, with its ratio.
   std::vector<std::pair<Quote, double>> splits;
+  /// Those that have rows of their own.
+  std::vector<ShareSplit> split_rows;
   TimeEvidence times;
   std::uint64_t unclear_date_line = 0;
 

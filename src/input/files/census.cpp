@@ -42,6 +42,13 @@ void Census::take(const Layout& layout, Batch& batch) {
     count_times(layout, batch);
     check_daily_ids(layout, batch);
   }
+  if (!batch.split_rows.empty() && !options_.takes_splits) {
+    throw Error(
+        "{} has splits, which plain quotes cannot hold; `comove feed` and `replay` take them, and "
+        "--jumps keep leaves them out",
+        layout.file);
+  }
+  for (ShareSplit& split : batch.split_rows) add_split(std::move(split));
   lone_bids_ += batch.lone_bids;
   lone_asks_ += batch.lone_asks;
   if (options_.in_order) check_sides();

@@ -55,6 +55,9 @@ class Census {
   bool has_bars() const { return !ended_file_.empty() || !started_file_.empty() || may_split_; }
   /// The ratio of the split that the row states, or 0.
   double split_at(const Quote& row) const;
+  /// As QuoteSource::splits().
+  std::span<const ShareSplit> splits() const { return found_splits_; }
+  void add_split(ShareSplit split) { found_splits_.push_back(std::move(split)); }
   RowKind kind_of(SymbolId listing) const { return kinds_[index(listing)]; }
   const std::string& name_of(SymbolId listing) const {
     return symbols_[index(symbol_of_[index(listing)])];
@@ -127,6 +130,7 @@ class Census {
   std::vector<std::optional<UnixNanos>> last_bars_;
   bool may_split_ = false;
   absl::flat_hash_map<std::pair<SymbolId, std::int64_t>, double> splits_;
+  std::vector<ShareSplit> found_splits_;
   /// A file of bars that are stamped with their end, and one of other bars, if there is any.
   std::string ended_file_;
   std::string started_file_;

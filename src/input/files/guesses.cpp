@@ -81,7 +81,7 @@ void Guesses::check_adjusted(Cells cells) const {
 }
 
 void Guesses::check_split(Cells cells) {
-  if (!layout_.split) return;
+  if (!layout_.split || options_.jumps == JumpRule::kRescale) return;
   const Layout::Series& series = layout_.series.front();
   const double price = rough_price(cells[series.bid], layout_.price_style.decimal_mark);
   if (price <= 0) return;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <utility>
 
 #include "files/csv.hpp"
 #include "files/unclear_bar.hpp"
@@ -29,7 +31,7 @@ bool follows_split(double from, double to, double ratio) {
 std::string describe_split(std::string_view symbol) {
   return fmt::format(
       "{} splits here, and its prices are not adjusted for that; export the adjusted close too, or "
-      "give --jumps keep to count the split as a move",
+      "give --jumps keep to count the split as a move, or --jumps rescale to take it out",
       shown(symbol));
 }
 
@@ -58,24 +60,20 @@ JumpCheck::Series& JumpCheck::series_of(const Quote& row, double price, const Ce
 
 void JumpCheck::take(const Quote& row, double price, Census& census) {
   Series& series = series_of(row, price, census);
-  take_jump(series, row, price, census);
+  const bool is_sequel = series.earlier && row.time > series.earlier->time;
+  if (is_sequel) series.last = *std::exchange(series.earlier, std::nullopt);
+  if (row.time < series.last.split_at) take_jump(series, row, price, is_sequel, census);
   series.last = {row.time, price};
   Stretch& stretch = series.stretches.back();
   stretch.least = std::min(stretch.least, price);
   stretch.most = std::max(stretch.most, price);
-  if (series.earlier && !series.sequel && row.time > series.earlier->time) {
-    series.sequel = row;
-    if (options_.jumps == JumpRule::kAsk) check_sequel(series, census);
-  }
 }
 
 void JumpCheck::take_next(const Quote& row, Census& census) {
+  is_stream_ = true;
   if (row.bid.nanos <= 0 || row.ask.nanos <= 0) return;
-  Series& series = series_of(row, middle_of(row), census);
-  if (series.earlier && row.time <= series.earlier->time) return;
-  series.sequel = row;
-  if (series.earlier) check_sequel(series, census);
-  series.earlier = {row.time, middle_of(row)};
+  const Series& series = series_of(row, middle_of(row), census);
+  if (row.time > series.earlier.value_or(series.last).time) take(row, middle_of(row), census);
 }
 
 /// At a short step, returns are clamped and none spans a night, so few jumps can spoil a graph.
@@ -84,7 +82,24 @@ bool JumpCheck::can_spoil(const EarlierPrice& from, const Quote& row, double pri
   return options_.step > 1h || (is_return && is_jump(from.price, price, 3));
 }
 
-void JumpCheck::take_jump(Series& series, const Quote& row, double price, Census& census) {
+/// Returns what it does to the earlier prices. `ratio` is the one that the row states, or 0.
+long double JumpCheck::take_split(const Quote& row, double change, double ratio,
+                                  Census& census) const {
+  constexpr std::int64_t kParts = 1'000'000;
+  const auto distance = [&](double round) { return std::abs(std::log(round) - log_size(change)); };
+  const long double factor = ratio != 0 ? ratio : std::ranges::min(kRoundFactors, {}, distance);
+  const std::int64_t parts = std::llround(std::min<long double>(factor, kParts) * kParts);
+  const std::int64_t common = std::gcd(parts, kParts);
+  // A stream's first rows fix how far its bars move, which is never past the next row.
+  const UnixNanos time = row.time + (is_stream_ ? 0s : census.bar_delay());
+  ShareSplit split{census.name_of(row.symbol), time, parts / common, kParts / common};
+  if (change > 1) std::swap(split.shares, split.per);
+  if (options_.takes_splits) census.add_split(std::move(split));
+  return change > 1 ? factor : 1 / factor;
+}
+
+void JumpCheck::take_jump(Series& series, const Quote& row, double price, bool is_sequel,
+                          Census& census) {
   const double before = series.last.price;
   const double ratio = census.split_at(row);
   const bool is_stated = follows_split(before, price, ratio);
@@ -92,17 +107,15 @@ void JumpCheck::take_jump(Series& series, const Quote& row, double price, Census
   if (!is_stated && !(is_bar && is_jump(before, price, kLeastJump))) return;
   const std::string& symbol = census.name_of(row.symbol);
   std::string what =
-      fmt::format("{} jumps from {} to {} at {}", shown(symbol), before, price, in_utc(row.time));
+      fmt::format("{} jumps from {}{} to {} at {}", shown(symbol), before,
+                  is_sequel ? ", its last price in the cluster," : "", price, in_utc(row.time));
   if (options_.jumps == JumpRule::kRescale) {
-    const auto distance = [&](double round) {
-      return std::abs(std::log(round) - log_size(price / before));
-    };
-    const long double factor = is_stated ? ratio : std::ranges::min(kRoundFactors, {}, distance);
-    series.stretches.push_back({row.time, price < before ? 1 / factor : factor, price});
-    what += fmt::format(", and its earlier prices were rescaled by {:g}", factor);
-  } else if (is_stated) {
-    throw UnclearBar(row, census, {},
-                     describe_split(symbol) + ", or --jumps rescale to take it out");
+    const long double factor = take_split(row, price / before, is_stated ? ratio : 0, census);
+    series.stretches.push_back({row.time, factor, price});
+    what +=
+        fmt::format(", and its earlier prices were rescaled by {:g}", std::max(factor, 1 / factor));
+  } else if (is_stated && !is_sequel) {
+    throw UnclearBar(row, census, {}, describe_split(symbol));
   } else if (options_.jumps == JumpRule::kAsk) {
     if (can_spoil(series.last, row, price)) {
       throw UnclearBar(row, census, {},
@@ -118,33 +131,10 @@ void JumpCheck::take_jump(Series& series, const Quote& row, double price, Census
 }
 
 void JumpCheck::finish(Census& census) const {
-  if (options_.jumps != JumpRule::kRescale) return;
+  if (options_.jumps != JumpRule::kRescale || options_.takes_splits) return;
   for (std::size_t listing = 0; listing < series_.size(); ++listing) {
     check_range(series_[listing], census.name_of(static_cast<SymbolId>(listing)));
-    if (series_[listing].sequel) check_sequel(series_[listing], census);
   }
-}
-
-/// Prices that are already stored cannot be rescaled, so this input must go on from them.
-void JumpCheck::check_sequel(const Series& series, Census& census) const {
-  const Quote& row = *series.sequel;
-  const EarlierPrice& earlier = *series.earlier;
-  const auto scale = static_cast<double>(series.scale_at(row.time));
-  const double price = middle_of(row) * scale;
-  const bool is_split = follows_split(earlier.price, price, census.split_at(row)) ||
-                        follows_split(earlier.price, price, std::max(scale, 1 / scale));
-  const bool is_bar = census.kind_of(row.symbol) != RowKind::kQuote;
-  if (!is_split && !(is_bar && is_jump(earlier.price, price, kLeastJump))) return;
-  const std::string what =
-      fmt::format("{} jumps from {}, its last price in the cluster, to {:g}{} at {}",
-                  shown(census.name_of(row.symbol)), earlier.price, price,
-                  scale == 1 ? "" : ", as it is rescaled for a later split,", in_utc(row.time));
-  if (!can_spoil(earlier, row, price)) return census.report().note(what + ", and counts as a move");
-  throw UnclearBar(row, census, {},
-                   what +
-                       "; stored prices cannot be rescaled, so for a split feed the whole history "
-                       "to a new cluster with --jumps rescale, or give --jumps keep to count it "
-                       "as a move");
 }
 
 void JumpCheck::check_range(const Series& series, const std::string& symbol) const {

@@ -17,8 +17,8 @@ bool follows_split(double from, double to, double ratio);
 std::string describe_split(std::string_view symbol);
 
 /// Follows each symbol's prices in time order, and finds its splits: the jumps of bars, and the
-/// changes that a column of ratios explains. It throws UnclearBar unless the options say what to
-/// do.
+/// changes that a column of ratios explains. It gives them to the census, or throws UnclearBar
+/// unless the options say what to do.
 class JumpCheck {
  public:
   /// `options` must outlive this.
@@ -27,7 +27,7 @@ class JumpCheck {
   /// Takes a row with its price, and notes any jump in the census's report.
   void take(const Quote& row, double price, Census& census);
 
-  /// For a stream, in place of take(). Its earlier rows are as good as stored.
+  /// For a stream, in place of take(). It passes over a row that steps back.
   void take_next(const Quote& row, Census& census);
 
   /// Comes after the last row, and before rescale().
@@ -49,17 +49,16 @@ class JumpCheck {
   struct Series {
     EarlierPrice last;
     std::vector<Stretch> stretches;
-    /// The price from before this input, and the first row after it.
+    /// The price from before this input, until a row follows it.
     std::optional<EarlierPrice> earlier;
-    std::optional<Quote> sequel;
 
     long double scale_at(UnixNanos time) const;
   };
 
   Series& series_of(const Quote& row, double price, const Census& census);
   bool can_spoil(const EarlierPrice& from, const Quote& row, double price) const;
-  void take_jump(Series& series, const Quote& row, double price, Census& census);
-  void check_sequel(const Series& series, Census& census) const;
+  void take_jump(Series& series, const Quote& row, double price, bool is_sequel, Census& census);
+  long double take_split(const Quote& row, double change, double ratio, Census& census) const;
   void check_range(const Series& series, const std::string& symbol) const;
 
   const ReadOptions& options_;
@@ -67,6 +66,7 @@ class JumpCheck {
   /// By listing.
   std::vector<Series> series_;
   std::size_t jumps_ = 0;
+  bool is_stream_ = false;
 };
 
 }  // namespace comove

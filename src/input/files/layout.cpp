@@ -16,6 +16,10 @@
 namespace comove {
 namespace {
 
+bool has_split_rows(const Header& header) {
+  return header.headings == Row{"ts", "symbol", "bid", "ask", "version", "split"};
+}
+
 Origin find_origin(const Header& header) {
   // 1971 began at this count. Smaller ones are more often YYYYMMDDHHMMSSmmm, or in another unit.
   constexpr std::string_view kLeast = "31536000000000000";
@@ -24,7 +28,8 @@ Origin find_origin(const Header& header) {
            std::pair{time.size(), time} >= std::pair{kLeast.size(), kLeast};
   };
   if (header.sample.empty() || !is_nanoseconds(header.sample[0][0])) return Origin::kOther;
-  const bool is_log = header.headings == Row{"ts", "symbol", "bid", "ask", "version"};
+  const bool is_log =
+      header.headings == Row{"ts", "symbol", "bid", "ask", "version"} || has_split_rows(header);
   if (!is_log && header.headings != Row{"ts", "symbol", "bid", "ask"}) return Origin::kOther;
   // comove leaves no side blank, and pads no price. Users also write these four
   // headings, so they need the second proof.
@@ -206,6 +211,7 @@ void choose_long_columns(Layout& layout, const Header& header, const ReadOptions
   const bool is_adjusted = is_among(price, {headings::kAdjusted});
   layout.holds_closes = is_adjusted || price == "c" || price.find("close") != std::string::npos;
   choose_symbol(layout, header, options);
+  layout.has_split_rows = has_split_rows(header);
   if (series.bid == series.ask && !is_adjusted && options.price_column.empty() &&
       options.jumps != JumpRule::kKeep) {
     layout.split = find_heading(header.keys, headings::kSplit);

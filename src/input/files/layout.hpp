@@ -82,6 +82,8 @@ struct Layout {
   MissingSide missing_side = MissingSide::kDetect;
   /// A column of split ratios, beside prices that may not have been adjusted for them.
   std::optional<std::size_t> split;
+  /// It is the export of a log with splits, each in a row of its own that fills the last column.
+  bool has_split_rows = false;
 
   RowKind kind = RowKind::kQuote;
   /// The prices are the closes of bars, and so were not known at the bars' start.

@@ -30,7 +30,6 @@ class OrderedFile : public QuoteFile {
         checked_ = scan_->report();
         first_times_ = scan_->census().first_times();
         stages_.measure_bars(scan_->census());
-        written_stages_.measure_bars(scan_->census());
         options_.in_order = true;
         options_.on_progress = nullptr;
         scan_.emplace(path, options_);
@@ -48,20 +47,14 @@ class OrderedFile : public QuoteFile {
       block_ = sorter_ ? sorter_->next() : scan_->next();
       if (block_.empty()) break;
       if (!sorter_ && scan_->census().has_bars()) bar_check_.apply(block_, scan_->census());
-      if (options_.jumps == JumpRule::kRescale) {
-        written_ = block_;
-        written_stages_.apply(written_, scan_->census());
+      if (options_.jumps == JumpRule::kRescale && !options_.takes_splits)
         bar_check_.rescale(block_);
-      }
       stages_.apply(block_, scan_->census());
     } while (block_.empty());
     return block_;
   }
 
-  std::span<const Quote> as_written() const override {
-    return written_.size() == block_.size() ? written_ : std::span<const Quote>{};
-  }
-
+  std::span<const ShareSplit> splits() const override { return scan_->census().splits(); }
   std::span<const std::string> symbols() const override { return stages_.symbols(); }
   const std::map<std::string, UnixNanos>& first_times() const override { return first_times_; }
   bool joins_rows() const override { return scan_->census().has_parts(); }
@@ -106,8 +99,6 @@ class OrderedFile : public QuoteFile {
   std::map<std::string, UnixNanos> first_times_;
   MarketStages stages_;
   std::vector<Quote> block_;
-  MarketStages written_stages_;
-  std::vector<Quote> written_;
 };
 
 }  // namespace

@@ -23,7 +23,7 @@ namespace comove {
 ///     Census         numbers the symbols, writes the report, and refuses what is unclear
 ///     Sorter         orders the rows by time
 ///     BarCheck       refuses bars that repeat or are stamped unlike the rest
-///     JumpCheck      finds splits, and takes them out of the earlier prices
+///     JumpCheck      finds splits
 ///     MarketStages   moves bars to their end, and joins sides and venues into one quote
 class QuoteFile : public QuoteSource {
  public:
@@ -35,10 +35,6 @@ class QuoteFile : public QuoteSource {
 
   /// Whether a quote so far is made of several rows, for venues or for each side.
   virtual bool joins_rows() const = 0;
-
-  /// The last block with the prices that its rows have, if those may have been rescaled, or else
-  /// nothing. A later split changes all rescaled prices, so only these identify a growing input.
-  virtual std::span<const Quote> as_written() const = 0;
 };
 
 /// Opens a file, an archive or a folder of quotes. Unless `options.in_order` is set, it reads the

@@ -30,6 +30,7 @@ class QuoteStream::Reader {
         census_(name_, options_) {
     options_.in_order = false;
     options_.row_order = RowOrder::kOldestFirst;
+    options_.takes_splits = true;
     given_ = options_;
     options_.bar_seconds = options_.bar_seconds.value_or(0);
   }
@@ -55,6 +56,7 @@ class QuoteStream::Reader {
   bool joins_rows() const { return census_.has_parts(); }
 
   std::span<const std::string> symbols() const { return stages_.symbols(); }
+  std::span<const ShareSplit> splits() const { return census_.splits(); }
   const ReadReport& report() const { return census_.report(); }
 
  private:
@@ -110,7 +112,8 @@ class QuoteStream::Reader {
         guesses_.emplace(*layout_, *header, given_);
         census_.start_file(*layout_, header->lines);
         // At a shorter step a split lies in a night, which makes no return.
-        if (census_.has_bars() && options_.step > 1h && options_.jumps != JumpRule::kKeep) {
+        const bool asks = options_.step > 1h && options_.jumps == JumpRule::kAsk;
+        if (census_.has_bars() && (asks || options_.jumps == JumpRule::kRescale)) {
           jumps_.emplace(options_);
         }
         opening_.emplace(*layout_, text.substr(0, header->bytes), options_);
@@ -215,6 +218,7 @@ void QuoteStream::check() const { reader_->check(); }
 std::string_view QuoteStream::unfinished() const { return reader_->unfinished(); }
 bool QuoteStream::joins_rows() const { return reader_->joins_rows(); }
 std::span<const std::string> QuoteStream::symbols() const { return reader_->symbols(); }
+std::span<const ShareSplit> QuoteStream::splits() const { return reader_->splits(); }
 const ReadReport& QuoteStream::report() const { return reader_->report(); }
 
 }  // namespace comove

@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/quote.hpp"
+#include "base/quote_source.hpp"
 #include "files/read_options.hpp"
 #include "files/read_report.hpp"
 
@@ -51,6 +51,8 @@ class QuoteStream {
 
   /// The symbols that the quotes so far refer to, by number.
   std::span<const std::string> symbols() const;
+  /// As QuoteSource::splits().
+  std::span<const ShareSplit> splits() const;
   const ReadReport& report() const;
 
  private:

@@ -31,6 +31,8 @@ inline constexpr std::int64_t kSpreadsheetDayNs = 86'400'000'000'000;
 struct EarlierPrice {
   UnixNanos time;
   double price = 0;
+  /// The time of the first split that is known to follow it.
+  UnixNanos split_at = UnixNanos::max();
 };
 
 /// How to read a quote file. Whatever is left empty is worked out from the file.
@@ -81,6 +83,8 @@ struct ReadOptions {
   MissingSide missing_side = MissingSide::kDetect;
   RepeatRule repeats = RepeatRule::kAsk;
   JumpRule jumps = JumpRule::kAsk;
+  /// The caller applies QuoteSource::splits(), so kRescale leaves the prices as they are written.
+  bool takes_splits = false;
   /// Gives the last price of each symbol that is already stored where these quotes are going. It is
   /// called once, if there are bars to check. May be empty.
   std::function<std::map<std::string, EarlierPrice>()> earlier_prices;

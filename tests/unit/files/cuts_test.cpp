@@ -104,13 +104,15 @@ TEST_F(Cuts, AStatedSplitIsSeenAcrossBlocksInAnyOrderOfRows) {
 }
 
 TEST_F(Cuts, AStreamSeesAStatedSplitInARowThatComesAlone) {
-  for (const JumpRule rule : {JumpRule::kAsk, JumpRule::kRescale}) {
-    options.jumps = rule;
-    QuoteStream stream{"pipe", options};
-    EXPECT_EQ(stream.add(kSplitHeadings + date(0) + ",A,200,1\n").size(), 1);
-    EXPECT_THAT([&] { stream.add(date(1) + ",A,100,2\n"); },
-                testing::ThrowsMessage<Error>(HasSubstr("pipe:3: \"A\" splits here")));
-  }
+  QuoteStream stream{"pipe", options};
+  EXPECT_EQ(stream.add(kSplitHeadings + date(0) + ",A,200,1\n").size(), 1);
+  EXPECT_THAT([&] { stream.add(date(1) + ",A,100,2\n"); },
+              testing::ThrowsMessage<Error>(HasSubstr("pipe:3: \"A\" splits here")));
+  options.jumps = JumpRule::kRescale;
+  QuoteStream told{"pipe", options};
+  told.add(kSplitHeadings + date(0) + ",A,150,1\n");
+  const Quote after = told.add(date(1) + ",A,100,1.5\n").front();
+  EXPECT_THAT(told.splits(), ElementsAre(testing::FieldsAre("A", after.time, 3, 2)));
 }
 
 TEST_F(Cuts, RescalingLeavesTheNewestPricesAsTheyTrade) {

@@ -61,6 +61,7 @@ void FeedService::set_leader(Leader* leader, std::uint64_t term) {
     producer.session.reset();
     producer.waiting.reset();
     producer.refusal.reset();
+    producer.split.reset();
     producer.upstream.reset();
     regulate(producer);
     announce(producer);
@@ -90,8 +91,8 @@ void FeedService::announce(Producer& producer) const {
 void FeedService::receive(Producer& producer, const wire::Message& outer) {
   const wire::FeedMessage& message = outer.feed();
   if (message.has_forward()) return forward(producer);
-  if (!message.has_open() && !message.has_batch()) {
-    throw Error("a producer may send only OpenLine, Batch and Forward");
+  if (!message.has_open() && !message.has_batch() && !message.has_split()) {
+    throw Error("a producer may send only OpenLine, Batch, Split and Forward");
   }
   // A follower checks this too, since it forwards with its own token.
   if (!producer.is_node && message.open().existing() &&
@@ -103,6 +104,9 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
   try {
     if (message.has_batch()) {
       if (producer.session && !producer.refusal) take(producer, message.batch());
+    } else if (message.has_split()) {
+      if (leader_ != nullptr) producer.split = leader_->take(message.split());
+      answer_split(producer);
     } else if (leader_ != nullptr && message.open().term() == term_) {
       producer.waiting = message.open();
       open(producer);
@@ -192,6 +196,16 @@ void FeedService::open_waiting() {
   for (Producer& producer : producers_) open_waiting(producer);
 }
 
+void FeedService::answer_split(Producer& producer) const {
+  if (!producer.split || (producer.split->refusal().empty() &&
+                          !leader_->has_committed(producer.split->split(), committed_))) {
+    return;
+  }
+  wire::Message message;
+  *message.mutable_feed()->mutable_split_receipt() = *std::exchange(producer.split, std::nullopt);
+  producer.link->send(message);
+}
+
 void FeedService::regulate() {
   for (Producer& producer : producers_) regulate(producer);
 }
@@ -232,6 +246,7 @@ void FeedService::reassure(Producer& producer) const {
 void FeedService::acknowledge() {
   for (Producer& producer : producers_) {
     acknowledge(producer);
+    answer_split(producer);
     send_refusal_if_due(producer);
   }
 }

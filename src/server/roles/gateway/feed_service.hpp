@@ -74,12 +74,13 @@ class FeedService {
     std::optional<wire::OpenLine> waiting;
     std::string told_obstacle;
     std::optional<Leader::Session> session;
-    std::optional<Refusal> refusal;        ///< Until it is sent.
-    std::optional<wire::Receipt> receipt;  ///< The last one sent in this session.
-    std::optional<Arrival> timed;          ///< One batch at a time is timed to its receipt.
-    std::unique_ptr<Dialer> upstream;      ///< To the leader, while forwarding.
-    std::uint64_t offered = 0;             ///< The last quote that has come by this connection.
-    std::uint64_t excused_late = 0;        ///< The run's late quotes from before a twin joined.
+    std::optional<Refusal> refusal;           ///< Until it is sent.
+    std::optional<wire::Receipt> receipt;     ///< The last one sent in this session.
+    std::optional<Arrival> timed;             ///< One batch at a time is timed to its receipt.
+    std::unique_ptr<Dialer> upstream;         ///< To the leader, while forwarding.
+    std::uint64_t offered = 0;                ///< The last quote that has come by this connection.
+    std::uint64_t excused_late = 0;           ///< The run's late quotes from before a twin joined.
+    std::optional<wire::SplitReceipt> split;  ///< Until it is sent.
     bool paused = false;
     /// Since when it has been paused and told nothing, and the newest version then.
     Instant held_since;
@@ -95,6 +96,7 @@ class FeedService {
   void send_refusal_if_due(Producer& producer) const;
   void forward(Producer& producer);
   void take(Producer& producer, const wire::Batch& batch);
+  void answer_split(Producer& producer) const;
   void regulate(Producer& producer);
   void acknowledge(Producer& producer);
   void acknowledge_twin(Producer& producer, const wire::LineState& line);

@@ -60,6 +60,7 @@ Handle summary(const wire::Query& query, const log::Status& status, const Ledger
     last.set_time_ns(tick.time_ns);
     last.set_bid_plus_ask(tick.price);
   }
+  if (query.last_prices()) ledger.book().splits().save(*summary.mutable_splits());
   summary.set_first_position(status.first);
   summary.set_last_position(status.applied);
   return reply_now(page, reply);

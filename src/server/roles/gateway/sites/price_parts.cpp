@@ -20,11 +20,13 @@ Quote as_quote(const Tick& tick, Version version) {
 void PricePart::pack(wire::SitePrices& prices) const {
   prices.set_symbols(pack_names(names));
   prices.set_packed(pack_quotes(quotes));
+  prices.mutable_part()->mutable_splits()->Add(splits.begin(), splits.end());
 }
 
 std::vector<PricePart> cut_into_parts(const PriceBook& book, Version version) {
   if (book.settings().site().empty()) return {};
   std::vector<PricePart> parts(1);
+  parts.front().splits = book.splits_due(version);
   for (const Tick& tick : book.open_ticks(version)) {
     if (parts.back().quotes.size() == kMaxPackedNames) parts.emplace_back();
     parts.back().names.append(book.symbols().name(tick.symbol)).push_back('\n');

@@ -13,6 +13,8 @@ namespace comove {
 struct PricePart {
   std::string names;  ///< Each quote's symbol, and a line feed.
   std::vector<Quote> quotes;
+  /// The first part has them, so that a main log which is sent the prices again gets them too.
+  std::vector<wire::Split> splits;
 
   void pack(wire::SitePrices& prices) const;
 };

@@ -1,0 +1,118 @@
+#include "market/splits.hpp"
+
+#include <absl/strings/numbers.h>
+#include <fmt/chrono.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "market/symbol_table.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::int64_t kMaxShares = 1'000'000'000'000;
+/// What the encoding takes at most beside the symbol.
+constexpr std::size_t kBytesPerSplit = 32;
+
+}  // namespace
+
+ShareSplit parse_split(std::string_view symbol, UnixNanos time, std::string_view ratio) {
+  ShareSplit split{std::string(symbol), time};
+  const std::size_t colon = ratio.find(':');
+  if (colon == std::string_view::npos ||
+      !absl::SimpleAtoi(std::string(ratio.substr(0, colon)), &split.shares) ||
+      !absl::SimpleAtoi(std::string(ratio.substr(colon + 1)), &split.per)) {
+    throw Error("write a split as new shares and old ones in whole numbers, such as 4:1 or 1:10");
+  }
+  validate(to_wire(split));
+  return split;
+}
+
+void validate(const wire::Split& split) {
+  validate_symbol(split.symbol());
+  if (split.time_ns() <= 0) throw Error("a split's time must be after the start of 1970");
+  const auto [least, most] = std::minmax({split.shares(), split.per()});
+  if (least < 1 || most > kMaxShares) {
+    throw Error("both numbers of a split must be from 1 to {}", kMaxShares);
+  }
+}
+
+wire::Split to_wire(const ShareSplit& split) {
+  wire::Split message;
+  message.set_symbol(split.symbol);
+  message.set_time_ns(count(split.time));
+  message.set_shares(split.shares);
+  message.set_per(split.per);
+  return message;
+}
+
+std::string to_string(const wire::Split& split) {
+  return fmt::format("the {}:{} split of \"{}\" at {:%F %T} UTC", split.shares(), split.per(),
+                     split.symbol(), fmt::gmtime(split.time_ns() / 1'000'000'000));
+}
+
+bool is_same_ratio(const wire::Split& a, const wire::Split& b) {
+  return __int128_t{a.shares()} * b.per() == __int128_t{b.shares()} * a.per();
+}
+
+Splits::Splits(const Stored& stored) {
+  for (const wire::Split& split : stored) put(split);
+}
+
+void Splits::save(Stored& stored) const {
+  for (const auto& [key, split] : by_symbol_) *stored.Add() = split;
+}
+
+const wire::Split* Splits::find(const wire::Split& like) const {
+  const auto found = by_symbol_.find({like.symbol(), like.time_ns()});
+  return found == by_symbol_.end() ? nullptr : &found->second;
+}
+
+bool Splits::has(const wire::Split& split) const {
+  const wire::Split* known = find(split);
+  return known != nullptr && (!split.replaces() || is_same_ratio(*known, split));
+}
+
+void Splits::put(wire::Split split) {
+  if (find(split) == nullptr) bytes_ += split.symbol().size() + kBytesPerSplit;
+  split.clear_replaces();
+  times_.insert(split.time_ns());
+  wire::Split& place = by_symbol_[{split.symbol(), split.time_ns()}];
+  place = std::move(split);
+}
+
+std::int64_t Splits::newest_before(Version version) const {
+  if (times_.empty()) return Tick::kNever;
+  const Version last = std::chrono::floor<std::chrono::seconds>(to_time(*times_.rbegin()));
+  const auto after = version > last ? times_.end() : times_.lower_bound(count(UnixNanos{version}));
+  return after == times_.begin() ? Tick::kNever : *std::prev(after);
+}
+
+std::vector<wire::Split> Splits::between(const std::string& symbol, std::int64_t after_ns,
+                                         std::int64_t until_ns) const {
+  std::vector<wire::Split> found;
+  for (auto next = by_symbol_.upper_bound({symbol, after_ns});
+       next != by_symbol_.end() && next->first <= std::pair{symbol, until_ns}; ++next) {
+    found.push_back(next->second);
+  }
+  return found;
+}
+
+/// A person and a feed may each announce one split, with times of their own. So one that goes the
+/// same way as the one before it, with no price between them, is taken for the same.
+std::int64_t Splits::restate(const std::string& symbol, const Tick& earlier,
+                             std::int64_t until_ns) const {
+  constexpr std::int64_t kMaxPrice = 2 * Price::kOne * Price::kOne;
+  __int128_t price = earlier.price;
+  std::strong_ordering last_way = std::strong_ordering::equal;
+  for (const wire::Split& split : between(symbol, earlier.time_ns, until_ns)) {
+    const std::strong_ordering way = split.shares() <=> split.per();
+    if (std::is_eq(way) || std::exchange(last_way, way) == way) continue;
+    price = (price * split.per() + split.shares() / 2) / split.shares();
+    price = std::clamp<__int128_t>(price, 1, kMaxPrice);
+  }
+  return static_cast<std::int64_t>(price);
+}
+
+}  // namespace comove

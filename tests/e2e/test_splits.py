@@ -1,0 +1,119 @@
+"""A split is a record in the log, and a live window equals that of the same quotes as a file."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from e2e.test_unlike_bars import closes, correlation, date, on_day
+from support import BINARY, LocalCluster, comove, json_lines, wait_for
+from support.small_market import ENERGY, LONERS, START, write_prices
+from support.vendor_files import DAILY
+
+RESCALE = ["--jumps", "rescale"]
+WINDOW = ["--window", 50]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LocalCluster(tmp_path / "data", "--searchers", 1, *DAILY, *WINDOW) as running:
+        yield running
+
+
+def pipe(cluster, text, *flags):
+    command = [BINARY, "feed", "-", "--follow", "--cluster", cluster.file, *flags]
+    done = subprocess.run(command, input=text, text=True, capture_output=True, timeout=120)
+    assert done.returncode == 0, done.stderr
+
+
+def split(cluster, day, ratio, **options):
+    return cluster.run("split", "A", ratio, "--at", f"{date(day)}T00:00Z", **options)
+
+
+def check_last_window(cluster, folder, ratio=2):
+    """It is that of the whole file, of the export, and nearly that of a market with no split."""
+    export = ["export", "correlations", *on_day(50)]
+    wait_for(lambda: cluster.run(*export, check=False).returncode == 0)
+    (folder / "export.csv").write_text(quotes := cluster.run("export", "quotes").stdout)
+    fed = cluster.run(*export)
+    whole = closes(folder / "whole.csv", range(50), 25, ratio)
+    assert fed.stdout == comove(*export, whole, *DAILY, *WINDOW, *RESCALE).stdout
+    assert fed.stdout == comove(*export, folder / "export.csv", *DAILY, *WINDOW).stdout
+    right = comove(*export, closes(folder / "right.csv", range(50)), *DAILY, *WINDOW)
+    assert correlation(fed) == pytest.approx(correlation(right), abs=1e-4)
+    assert quotes.count(",\n") == 100
+
+
+@pytest.mark.parametrize("ratio", [2, 1.5])
+@pytest.mark.parametrize("stored, first", [(25, 25), (20, 20), (20, 0), (30, 0)])
+@pytest.mark.parametrize("way", ["file", "followed"])
+def test_feed_logs_a_split_wherever_the_files_are_cut(cluster, tmp_path, ratio, stored, first, way):
+    cluster.run("feed", closes(tmp_path / "a.csv", range(stored), 25, ratio), *RESCALE)
+    if way == "file":
+        cluster.run("feed", closes(tmp_path / "a.csv", range(first, 50), 25, ratio), *RESCALE)
+    else:
+        rest = closes(tmp_path / "a.csv", range(stored, 50), 25, ratio)
+        pipe(cluster, rest.read_text(), *RESCALE)
+    check_last_window(cluster, tmp_path, ratio)
+
+
+@pytest.mark.parametrize("first, flags", [(25, []), (20, RESCALE)])
+def test_a_split_that_is_announced_twice_counts_once(cluster, tmp_path, first, flags):
+    cluster.run("feed", closes(tmp_path / "a.csv", range(first), 25, 2))
+    for ratio in ("3:1", "2:1", "4:2"):
+        split(cluster, 25, ratio)
+    cluster.run("feed", closes(tmp_path / "b.csv", range(first, 50), 25, 2), *flags)
+    split(cluster, 25, "2:1")
+    check_last_window(cluster, tmp_path)
+
+
+def test_a_late_or_malformed_split_is_refused_with_its_reason(cluster, tmp_path):
+    cluster.run("feed", closes(tmp_path / "a.csv", range(30)))
+    for day, ratio, reason in [(29, "2:1", "too late"), (30, "2", "4:1"), (30, "0:1", "from 1")]:
+        done = split(cluster, day, ratio, check=False)
+        assert done.returncode == 1 and reason in done.stderr
+    assert cluster.run("export", "quotes").stdout.startswith("ts,symbol,bid,ask,version\n")
+
+
+@pytest.mark.parametrize("way", ["file", "followed"])
+def test_an_export_brings_its_splits_to_another_cluster(cluster, tmp_path, way):
+    with LocalCluster(tmp_path / "first", "--searchers", 1, *DAILY, *WINDOW) as first:
+        first.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), *RESCALE)
+        (path := tmp_path / "first.csv").write_text(first.run("export", "quotes").stdout)
+    cluster.run("feed", path) if way == "file" else pipe(cluster, path.read_text())
+    check_last_window(cluster, tmp_path)
+    assert "--jumps keep" in comove("read", path, check=False).stderr
+    assert comove("read", path, "--jumps", "keep").stdout.count("\n") == 101
+
+
+def test_a_name_that_splits_on_a_live_line_stays_in_its_group(tmp_path):
+    header, *rows = write_prices(tmp_path / "q.csv", [ENERGY], LONERS, 60).read_text().splitlines()
+    for second in range(40, 60):
+        time, price, rest = rows[second].split(",", 2)
+        rows[second] = f"{time},{float(price) / 4:.6f},{rest}"
+    with LocalCluster(tmp_path / "data", "--searchers", 1) as cluster:
+        cluster.run("split", ENERGY[0], "4:1", "--at", START + 40)
+        pipe(cluster, "\n".join([header, *rows, ""]))
+        last = ["replay", "--json", "--from", START + 60]
+        (result,) = json_lines(wait_for(lambda: cluster.run(*last, check=False).stdout))
+    assert sorted(result["groups"][0]["members"]) == ENERGY
+
+
+@pytest.mark.parametrize("by_command", [False, True])
+def test_a_site_brings_its_splits_back_to_a_restored_main_log(tmp_path, by_command):
+    flags = ["--searchers", 1, "--site", "east", *DAILY, *WINDOW]
+    with LocalCluster(tmp_path / "data", *flags) as cluster:
+        cluster.run("feed", closes(tmp_path / "a.csv", range(25), 25, 2), "--line", "east")
+        cluster.stop()
+        shutil.copytree(cluster.folder / "gateway-1", tmp_path / "backup")
+        cluster.start()
+        if by_command:
+            split(cluster, 25, "2:1")
+        cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), "--line", "east",
+                    "--jumps", "keep" if by_command else "rescale")
+        cluster.stop()
+        for gateway in list(cluster.folder.glob("gateway-*")):
+            shutil.rmtree(gateway)
+        (tmp_path / "backup").rename(cluster.folder / "gateway-1")
+        cluster.start()
+        check_last_window(cluster, tmp_path)

@@ -1,0 +1,83 @@
+// A split that is confirmed counts, whichever gateway fails and whichever log is restored.
+#include "client/split_sender.hpp"
+#include "market/stepper.hpp"
+#include "sim/sites/expectations.hpp"
+
+namespace comove::sim {
+namespace {
+
+class SiteSplits : public testing::TestWithParam<int> {
+ protected:
+  void quote(UnixNanos time, std::int64_t price) {
+    Machine& machine = sites.world.machine("producer");
+    machine.boot([&](Env& env) {
+      auto client = std::make_shared<FeedClient>(env, sites.cluster.at_site("east"),
+                                                 FeedOptions{.line = "east", .history = true},
+                                                 FeedClient::Handlers{});
+      const Price both{price * Price::kOne};
+      const Quote one{time, client->symbol("A"), both, both};
+      client->send({&one, 1});
+      client->end();
+      return client;
+    });
+    sites.world.run_for(12s);
+    machine.kill();
+  }
+
+  /// Kills the site's leader at a moment that the seed chooses, from before it hears to after.
+  void announce() {
+    Machine& machine = sites.world.machine("announcer");
+    bool is_confirmed = false;
+    machine.boot([&](Env& env) {
+      const std::vector splits{to_wire(parse_split("A", start + 1s, "4:1"))};
+      return std::make_shared<SplitSender>(env, sites.cluster.at_site("east"), splits,
+                                           [&] { is_confirmed = true; });
+    });
+    sites.world.run_for(GetParam() * 500us);
+    sites.world.machine(sites.leader("east")).kill();
+    sites.world.run_for(5s);
+    machine.kill();
+    ASSERT_TRUE(is_confirmed);
+  }
+
+  /// The check: all the moves that the main log has sealed, which its records must give again.
+  std::vector<std::int32_t> moves() {
+    std::vector<std::int32_t> found;
+    LogStepper stepper;
+    for (const wire::Record& record : sites.read_log("")) {
+      const wire::Step step = stepper.apply(record).value_or(wire::Step{});
+      for (const auto* column : {&step.returns(), &step.unslotted_returns()}) {
+        std::ranges::copy_if(*column, std::back_inserter(found), std::identity{});
+      }
+    }
+    return found;
+  }
+
+  SiteWorld sites{static_cast<std::uint64_t>(GetParam())};
+  Version start = sites.now() - 1h;
+};
+
+TEST_P(SiteSplits, OutlastALeaderAndARestoreOfTheMainLog) {
+  quote(start, 400);
+  const SiteWorld::Backup backup = sites.back_up("");
+  announce();
+  quote(start + 1s, 101);
+  EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));
+  sites.restore("", backup);
+  sites.world.run_for(15s);
+  EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));
+}
+
+class UnannouncedSplit : public SiteSplits {};
+
+TEST_P(UnannouncedSplit, IsAMoveThatTheCheckSees) {
+  quote(start, 400);
+  quote(start + 1s, 101);
+  EXPECT_THAT(moves(), testing::ElementsAre(step_return(400, 101)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SiteSplits, testing::Range(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, UnannouncedSplit, testing::Values(1));
+
+}  // namespace
+}  // namespace comove::sim
