@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -26,3 +27,12 @@ def pytest_configure(config):
 def secured(tmp_path):
     with PlannedCluster(tmp_path) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="session")
+def arrow_python():
+    """A Python with current pandas and pyarrow."""
+    if shutil.which("micromamba") is None:
+        pytest.skip("pyarrow comes from conda-forge, which needs micromamba")
+    script = Path(__file__).parents[2] / "scripts" / "fetch-pandas"
+    return subprocess.check_output([script], text=True).strip()

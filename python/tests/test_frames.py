@@ -2,7 +2,6 @@
 
 import csv
 import os
-import shutil
 import subprocess
 from decimal import Decimal
 from pathlib import Path
@@ -363,19 +362,6 @@ def test_a_secured_cluster_is_fetched_from_with_its_view_token(secured):
         feed.send("A", 1)
         version = next(m.version for m in comove.subscribe(secured.file) if hasattr(m, "version"))
     assert comove.fetch_groups(secured.file, version, version + 1).attrs["gaps"] == []
-
-
-@pytest.fixture
-def arrow_python():
-    """A Python with pyarrow, which Debian lacks, and so also with the newest pandas."""
-    python = ROOT / ".deps" / "arrow" / "bin" / "python"
-    if not python.exists():
-        if shutil.which("micromamba") is None:
-            pytest.skip("pyarrow comes from conda-forge, which needs micromamba")
-        packages = ["python=3.11", "pyarrow", "pandas", "protobuf", "websockets"]
-        create = ["micromamba", "create", "--yes", "--channel", "conda-forge"]
-        subprocess.run([*create, "--prefix", python.parents[1], *packages], check=True)
-    return python
 
 
 def test_a_frame_of_groups_is_saved_as_parquet(tmp_path, arrow_python):

@@ -63,9 +63,11 @@ def _index_heading(frame: "DataFrame") -> str | None:
 
 def _index_has_days(frame: "DataFrame") -> bool:
     """Whether the index holds only the dates of times that are in a column."""
-    index = frame.index
-    if index.dtype.kind != "M" or frame.columns.nlevels > 1:
+    import pandas
+
+    if frame.index.dtype.kind != "M" or frame.columns.nlevels > 1:
         return False
+    index = pandas.DatetimeIndex(frame.index)  # One of Arrow's times is a plain Index.
     if _is_time(index.name) or not index.dropna().is_normalized:
         return False
     return any(_may_be_clock(name, column.dtype) and _is_within(column, index)
@@ -155,7 +157,7 @@ def _text(column: Any) -> list[Any]:
     is_price = re.search("px|price|bid|ask|open|high|low|close", _key(column.name))
     try:
         places, values = pandas.factorize(column)
-    except TypeError:  # Its cells are lists or the like.
+    except (TypeError, NotImplementedError):  # Its cells are lists or the like.
         places, values = pandas.factorize(column.astype(str))
     if column.dtype.kind == "f" and column.dtype.itemsize < 8:
         # factorize() may have widened them.
@@ -171,17 +173,15 @@ def _text(column: Any) -> list[Any]:
 
 def _times(times: Any) -> list[Any]:
     """With their offsets, since a daily bar belongs to the date that it shows in its own zone."""
-    import numpy
     import pandas
 
-    local = times.tz_localize(None).to_numpy("datetime64[ns]")
-    seconds, nanos = numpy.divmod(local.view("int64"), 10**9)
+    seconds, nanos = _seconds_and_nanos(times.tz_localize(None))
     places, values = pandas.factorize(seconds)
     parts = [_spread((f"{text}." for text in values.astype("datetime64[s]").astype(str)), places)]
     parts += _nine_digits(nanos)
     if times.tz is not None:
-        offsets = (local - times.tz_convert(None).to_numpy("datetime64[ns]")).view("int64")
-        places, values = pandas.factorize(offsets // (60 * 10**9))
+        offsets = seconds - _seconds_and_nanos(times.tz_convert(None))[0]
+        places, values = pandas.factorize(offsets // 60)
         zones = (f"{'+-'[minutes < 0]}{abs(minutes) // 60:02}:{abs(minutes) % 60:02}"
                  for minutes in values.tolist())
         parts.append(_spread(zones, places))
@@ -192,16 +192,25 @@ def _times(times: Any) -> list[Any]:
 
 def _clocks(spans: Any) -> list[Any]:
     """As times of day. The program refuses one that is negative or too long, if it reads it."""
-    import numpy
     import pandas
 
-    seconds, nanos = numpy.divmod(spans.to_numpy("timedelta64[ns]").view("int64"), 10**9)
+    seconds, nanos = _seconds_and_nanos(spans)
     places, values = pandas.factorize(seconds)
     clocks = (f"{s // 3600:02}:{s // 60 % 60:02}:{s % 60:02}." for s in values.tolist())
     parts = [_spread(clocks, places), *_nine_digits(nanos)]
     for part in parts:
         part[spans.isna()] = 0
     return parts
+
+
+def _seconds_and_nanos(index: Any) -> tuple[Any, Any]:
+    """From the index's own unit, since a far time would wrap around in nanoseconds."""
+    import numpy
+
+    values = index.to_numpy()
+    per_second = 1000 ** ["s", "ms", "us", "ns"].index(numpy.datetime_data(values.dtype)[0])
+    seconds, rest = numpy.divmod(values.view("int64"), per_second)
+    return seconds, rest * (10**9 // per_second)
 
 
 def _nine_digits(nanos: Any) -> list[Any]:
