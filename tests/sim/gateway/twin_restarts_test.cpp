@@ -15,7 +15,7 @@ class Restarts : public Twinned {
     run_for(3s);
   }
 
-  /// Two twins store 1,500 quotes, of which the slower fills many into old stretches.
+  /// Two twins store 1,500 quotes, of which the slower fills many in between.
   void store_with_fills() {
     Twin& fast = start("fast", 0);
     Twin& slow = start("slow", 0, 2s);
@@ -59,6 +59,18 @@ TEST_P(Restarts, ALaterLeaderNoticesOnePriceThatDiffers) {
   EXPECT_THAT(other.outcome, HasSubstr("twins of this line differ"));
 }
 
+TEST_P(Restarts, SoDoesItIfTheTwinSendsOnlyThatQuote) {
+  store_with_fills();
+  GetParam() % 2 == 0 ? restart_gateways() : rig.world.machine(rig.leader()).kill();
+  Twin& other = start("other", GetParam());
+  other.until = GetParam() + 1;
+  other.tamper = [](Quote& quote, auto&) { return ++quote.ask.nanos != 0; };
+  run_for(3s);
+  EXPECT_THAT(other.outcome,
+              HasSubstr(fmt::format("differ at number {}:", Exchange::number(GetParam()))));
+  EXPECT_EQ(other.client.acked(), 0U);
+}
+
 INSTANTIATE_TEST_SUITE_P(Places, Restarts, testing::Values(1, 3, 701, 703, 704, 1499));
 
 TEST_F(Restarts, TrueCopiesPassUnderALaterLeader) {
@@ -72,6 +84,25 @@ TEST_F(Restarts, TrueCopiesPassUnderALaterLeader) {
 TEST_F(Restarts, ALoneTwinThatGoesOnWithTheNextMessageIsNotNamed) {
   EXPECT_FALSE(is_named_after_going_on_at(1000));
 }
+
+using Resuming = Twinned;
+
+TEST_P(Resuming, ATwinWithIrregularNumbersIsNamedUnlessItSaysThatItResumes) {
+  Twin& first = start("first", 0);
+  first.until = 1001;
+  run_for(2500ms);
+  finish(first);
+  Twin& second = start("second", 1001);
+  second.until = 0;
+  ASSERT_TRUE(rig.world.run_until([&] { return second.client.is_open(); }, 10s));
+  if (GetParam() >= 1) second.client.resume();
+  if (GetParam() == 2) second.client.note_gap();
+  second.until = 5000;
+  run_for(10s);
+  EXPECT_EQ(finish(second).steps.back().missing_lines().empty(), GetParam() == 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Calls, Resuming, testing::Range(0, 3));
 
 TEST_F(Restarts, OneThatSkipsAMessageIsNamed) { EXPECT_TRUE(is_named_after_going_on_at(1005)); }
 

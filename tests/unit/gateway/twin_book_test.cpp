@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
 #include <set>
 
+#include "base/error.hpp"
 #include "base/random.hpp"
+#include "market/quote_codec.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/twins/twin_way.hpp"
 #include "wire/settings.hpp"
@@ -44,6 +47,37 @@ TEST(NumberSet, AgreesWithAPlainSetWhereverItIsFilled) {
   EXPECT_GT(set.state().blocks_size(), 10);
 }
 
+TEST(TwinPrints, AgreeWithAPlainMapAndLeaveTheirCopiesAlone) {
+  Random random{1};
+  TwinPrints prints;
+  std::map<std::uint64_t, std::uint32_t> plain;
+  constexpr std::uint64_t kNumbers = 60'000;
+  const auto contents = [](const TwinPrints& of) {
+    std::map<std::uint64_t, std::uint32_t> found;
+    for (std::uint64_t number = 0; number < 2 * kNumbers; ++number) {
+      if (const auto rest = of.from(number); !rest.empty()) found[number] = rest.front().hash;
+    }
+    return found;
+  };
+  for (int round = 0; round < 20; ++round) {
+    const TwinPrints copy = prints;
+    const auto before = plain;
+    std::vector<Print> added;
+    const std::uint64_t from = random.below(kNumbers);
+    const std::uint64_t until = from + random.below(kNumbers);
+    for (std::uint64_t number = from; number < until; ++number) {
+      const auto hash = static_cast<std::uint32_t>(random.below(1 << 30));
+      if (random.chance(0.2) && plain.emplace(number, hash).second) added.push_back({number, hash});
+    }
+    prints.add(added);
+    ASSERT_TRUE(contents(prints) == plain && contents(copy) == before) << round;
+  }
+  wire::TwinRunState state;
+  prints.save(state);
+  EXPECT_TRUE(contents(TwinPrints{state}) == plain);
+  EXPECT_EQ(prints.size(), plain.size());
+}
+
 class TwinLedger : public testing::Test {
  protected:
   static constexpr UnixNanos kTime = to_time(1'700'000'000'000'000'000);
@@ -79,8 +113,12 @@ class TwinLedger : public testing::Test {
       quotes.set_line("a");
       quotes.set_through(std::max(run().through(), ranges.back().last));
       quotes.set_reached_ns(count(time));
-      quotes.mutable_twin()->mutable_stretch()->set_oldest_ns(count(time));
-      quotes.mutable_twin()->mutable_stretch()->set_newest_ns(count(time));
+      std::vector<Quote> stored;
+      for (const NumberRange& range : ranges) {
+        stored.resize(stored.size() + range.last - range.first + 1, {time});
+      }
+      quotes.set_packed(pack_quotes(stored));
+      if (ledger.book().symbols().size() == 0) quotes.add_new_symbols("S");
       quotes.mutable_twin()->set_first(first);
       quotes.mutable_twin()->set_last(ranges.back().last);
       *quotes.mutable_twin()->mutable_stored() = to_wire(ranges, first);
@@ -123,7 +161,13 @@ TEST_F(TwinLedger, PastItsRoomATwinIsRefusedButCanStillFillAHole) {
     }
     store(run().through() + 1, ranges);
   }
-  EXPECT_LT(ledger.checkpoint().size(), TwinBook::kMaxPresentBytes * 21 / 20);
+  const auto size_without_prints = [&] {
+    wire::TwinBookState state;
+    ledger.twins().save(state);
+    for (wire::TwinRunState& run : *state.mutable_runs()) run.clear_prints();
+    return state.ByteSizeLong();
+  };
+  EXPECT_LT(size_without_prints(), TwinBook::kMaxPresentBytes * 21 / 20);
   ledger = Ledger(ledger.checkpoint());
   EXPECT_THAT(offer(5), HasSubstr("no longer knows"));
   EXPECT_THAT(offer(31), HasSubstr("no longer knows"));
@@ -134,7 +178,43 @@ TEST_F(TwinLedger, PastItsRoomATwinIsRefusedButCanStillFillAHole) {
   EXPECT_EQ(offer(number - 1), "new");
 
   open(2);
-  EXPECT_LT(ledger.checkpoint().size(), TwinBook::kMaxPastBytes * 21 / 20);
+  EXPECT_LT(size_without_prints(), TwinBook::kMaxPastBytes * 21 / 20);
+}
+
+TEST_F(TwinLedger, ACopyIsComparedOrElseRefused) {
+  constexpr std::uint64_t kLast = TwinBook::kSavedPrints + TwinBook::kOlderPrints + (1 << 16);
+  open(1);
+  for (std::uint64_t first = 1; first < kLast; first += 1 << 16) {
+    store(first, {{first, first + (1 << 16) - 1}});
+  }
+  const std::uint64_t older = kLast - TwinBook::kSavedPrints - 1;
+  EXPECT_THAT(offer(1), HasSubstr("too long ago to compare"));
+  EXPECT_EQ(offer(older), "copy");
+  EXPECT_THROW(offer(older, kTime - 1ns), Error);
+
+  const std::string checkpoint = ledger.checkpoint();
+  EXPECT_LT(checkpoint.size(), 5 * TwinBook::kSavedPrints);
+  Ledger running = std::exchange(ledger, Ledger(checkpoint));
+  EXPECT_THAT(offer(older), HasSubstr("too long ago to compare"));
+  EXPECT_EQ(offer(older + 2 * TwinPrints::kBlockPrints), "copy");
+  EXPECT_THROW(offer(kLast, kTime - 1ns), Error);
+
+  store(kLast + 1, {{kLast + 1, kLast + 5000}});
+  std::swap(ledger, running);
+  store(kLast + 1, {{kLast + 1, kLast + 5000}});
+  EXPECT_TRUE(ledger.checkpoint() == running.checkpoint());
+}
+
+TEST_F(TwinLedger, ACheckpointWithoutPrintsVouchesForNoCopy) {
+  open(1);
+  store(1, {{1, 10}});
+  wire::LedgerState state;
+  state.ParseFromString(ledger.checkpoint());
+  state.mutable_twins()->mutable_runs(0)->clear_prints();
+  ledger = Ledger(state.SerializeAsString());
+  store(11, {{11, 20}});
+  EXPECT_THAT(offer(10), HasSubstr("too long ago to compare"));
+  EXPECT_EQ(offer(11), "copy");
 }
 
 TEST_F(TwinLedger, AHoleThatIsGivenUpIsStillNamedAndCanStillBeFilled) {

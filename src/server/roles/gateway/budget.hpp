@@ -59,7 +59,7 @@ static_assert(kSealBytes < log::kMaxPayloadBytes && kBatchBytes < log::kMaxPaylo
 
 /// The symbols, the instruments, the lines and their twins, each of which has a bound of its own.
 inline constexpr std::size_t kTablesBytes = kMaxSymbols * kNamedBytes + Listings::kMaxListed * 100 +
-                                            kCursorsBytes + Splits::kMaxBytes + (32 << 20);
+                                            kCursorsBytes + Splits::kMaxBytes + (56 << 20);
 /// The open prices, with the batch that passes their bound, and the results.
 inline constexpr std::size_t kBacklogBytes =
     kOpenBytes + kBatchBytes + kRemovedViewsBytes +

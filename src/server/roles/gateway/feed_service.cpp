@@ -131,8 +131,8 @@ void FeedService::open(Producer& producer) {
   const wire::OpenLine request = *std::exchange(producer.waiting, std::nullopt);
   if (log_.fate_of(request.seen()) == log::ReplicatedLog::Fate::kLost) {
     throw Error(
-        "the log has lost its end, as by a restore, and with it quotes that were acknowledged "
-        "to this twin");
+        "the log has lost its end, as by a restore, and with it what this producer was told is "
+        "stored. Start the producer again, from the line's stored cursor");
   }
   producer.session = leader_->open(request);
   producer.receipt.reset();
@@ -302,7 +302,7 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
         "quotes have come after their versions were sealed, and count only for later ones", false));
   }
   receipt.set_term(term_);
-  if (producer.session->twin) *receipt.mutable_place() = log_.place();
+  *receipt.mutable_place() = log_.place();
   receipt.set_step_s(committed_.settings().step_s());
   if (!last) {
     receipt.set_cursor(line.cursor());

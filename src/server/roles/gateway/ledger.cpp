@@ -20,7 +20,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   settings_ = book().settings();
   sealed_ = book().sealed();
   lines_ = Lines(state);
-  twins_ = TwinBook(state.twins());
+  twins_ = TwinBook(state.twins(), book().symbols());
   results_ = ResultBook(state);
   turns_ = TurnBook(state);
   late_ = LateBook(state);
@@ -124,7 +124,7 @@ void Ledger::take_quotes(const wire::QuotesRecord& record, std::vector<Quote> qu
 void Ledger::note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
   site_.take(record.line(), quotes, sealed_, settings());
   lines_.take(record, quotes, sealed_, settings());
-  if (record.has_twin()) twins_.take(record, lines_);
+  twins_.take(record, quotes, lines_);
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,

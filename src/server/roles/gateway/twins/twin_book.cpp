@@ -11,9 +11,9 @@ namespace {
 
 constexpr std::size_t kHoleBytes = 32;
 constexpr std::size_t kDoubtBytes = 48;
-constexpr std::size_t kStretchBytes = 48;
 /// The book's size is checked whenever a run has grown by this much.
 constexpr std::size_t kBytesPerCheck = 4096;
+constexpr std::size_t kPrintsPerCheck = 512;
 
 bool is_present(const auto& key, const Lines& lines) {
   const wire::LineState* line = lines.find(key.first);
@@ -40,7 +40,7 @@ TwinRun::TwinRun(const wire::TwinRunState& state)
       holes_(state.holes().begin(), state.holes().end()),
       given_up_(state.given_up()),
       doubts_(state.doubts()),
-      stretches_(state) {}
+      prints_(state) {}
 
 wire::TwinRunState TwinRun::state() const {
   wire::TwinRunState state;
@@ -52,11 +52,11 @@ wire::TwinRunState TwinRun::state() const {
   state.mutable_holes()->Add(holes_.begin(), holes_.end());
   *state.mutable_given_up() = given_up_;
   *state.mutable_doubts() = doubts_.state();
-  stretches_.save(state);
+  prints_.save(state);
   return state;
 }
 
-void TwinRun::take(const wire::QuotesRecord& record) {
+void TwinRun::take(const wire::QuotesRecord& record, std::span<const std::uint32_t> hashes) {
   const wire::TwinNumbers& numbers = record.twin();
   const UnixNanos before =
       std::exchange(reached_, std::max(reached_, to_time(record.reached_ns())));
@@ -76,10 +76,20 @@ void TwinRun::take(const wire::QuotesRecord& record) {
   close_holes({numbers.first(), numbers.last()});
   if (holes_.size() > kMaxHoles) give_up_oldest_hole();
   stored_.add(stored);
-  if (!stored.empty()) {
-    stretches_.take(numbers, {stored.front().first, stored.back().last}, through_);
-  }
   through_ = record.through();
+  std::vector<Print> prints;
+  prints.reserve(hashes.size());
+  for (const auto [first, last] : stored) {
+    for (std::uint64_t number = first; number <= last && prints.size() < hashes.size(); ++number) {
+      prints.push_back({number, hashes[prints.size()]});
+    }
+  }
+  prints_.add(prints);
+}
+
+std::span<const Print> TwinRun::prints_from(std::uint64_t number) const {
+  const std::span<const Print> found = prints_.from(number);
+  return found.empty() ? older_prints_.from(number) : found;
 }
 
 void TwinRun::note_fills(std::span<const NumberRange> stored) {
@@ -141,26 +151,22 @@ std::optional<wire::Hole> TwinRun::span_of_holes(UnixNanos since, UnixNanos unti
 }
 
 std::size_t TwinRun::bytes() const {
-  return stored_.bytes() + holes_.size() * kHoleBytes + doubts_.size() * kDoubtBytes +
-         stretch_bytes();
-}
-
-/// A run always keeps one.
-std::size_t TwinRun::stretch_bytes() const {
-  return (std::max<std::size_t>(stretches_.all().size(), 1) - 1) * kStretchBytes;
+  return stored_.bytes() + holes_.size() * kHoleBytes + doubts_.size() * kDoubtBytes;
 }
 
 void TwinRun::forget_oldest() {
-  if (4 * stretch_bytes() > bytes()) return stretches_.join_shortest();
   if (2 * doubts_.size() * kDoubtBytes > bytes()) return doubts_.forget_oldest();
   if (stored_.bytes() > holes_.size() * kHoleBytes) return stored_.forget_oldest();
   give_up_oldest_hole();
 }
 
-TwinBook::TwinBook(const wire::TwinBookState& state)
+TwinBook::TwinBook(const wire::TwinBookState& state, const SymbolTable& symbols)
     : forgotten_until_(to_time(state.forgotten_until_ns())) {
   for (const wire::TwinRunState& run : state.runs()) {
     runs_.emplace(Key{run.line(), run.run()}, run);
+  }
+  for (std::uint32_t place = 0; place < symbols.size(); ++place) {
+    symbol_hashes_.push_back(twin_run(symbols.name(SymbolId{place})));
   }
 }
 
@@ -187,11 +193,45 @@ void TwinBook::start_run(const wire::RunRecord& record, const Lines& lines) {
   keep_within_bytes(lines);
 }
 
-void TwinBook::take(const wire::QuotesRecord& record, const Lines& lines) {
+void TwinBook::take(const wire::QuotesRecord& record, std::span<const Quote> quotes,
+                    const Lines& lines) {
+  for (int i = 0; i < record.new_symbols_size(); ++i) {
+    // Format 1 gives no places, and only adds to the table.
+    const std::size_t place = i < record.new_ids_size() ? record.new_ids(i) : symbol_hashes_.size();
+    if (place >= symbol_hashes_.size()) symbol_hashes_.resize(place + 1);
+    symbol_hashes_[place] = twin_run(record.new_symbols(i));
+  }
+  if (!record.has_twin()) return;
+  std::vector<std::uint32_t> hashes(quotes.size());
+  std::ranges::transform(quotes, hashes.begin(), [&](const Quote& quote) {
+    return hash_of(quote, symbol_hashes_.at(index(quote.symbol)));
+  });
   TwinRun& run = runs_.at({record.line(), lines.find(record.line())->run()});
   const std::size_t checks = run.bytes() / kBytesPerCheck;
-  run.take(record);
+  const std::size_t print_checks = run.prints_.size() / kPrintsPerCheck;
+  run.take(record, hashes);
   if (run.bytes() / kBytesPerCheck > checks) keep_within_bytes(lines);
+  if (run.prints_.size() / kPrintsPerCheck == print_checks) return;
+  while (TwinRun* full = next_to_forget(&TwinRun::prints_, kSavedPrints, lines)) {
+    full->older_prints_.add(*full->prints_.take_oldest());
+  }
+  while (TwinRun* full = next_to_forget(&TwinRun::older_prints_, kOlderPrints, lines)) {
+    full->older_prints_.take_oldest();
+  }
+}
+
+/// Null if all runs together have at most so many. Those that have been replaced go first, and
+/// then the largest.
+TwinRun* TwinBook::next_to_forget(TwinPrints TwinRun::*prints, std::size_t most,
+                                  const Lines& lines) {
+  std::size_t all = 0;
+  for (const auto& [key, run] : runs_) all += (run.*prints).size();
+  if (all <= most) return nullptr;
+  const auto rank = [&](const auto& entry) {
+    const std::size_t size = (entry.second.*prints).size();
+    return std::pair{size > 0 && !is_present(entry.first, lines), size};
+  };
+  return &std::ranges::max_element(runs_, {}, rank)->second;
 }
 
 const TwinRun* TwinBook::find(const std::string& line, std::uint64_t run) const {

@@ -14,10 +14,11 @@
 
 #include "base/time.hpp"
 #include "comove/record.pb.h"
+#include "market/symbol_table.hpp"
 #include "roles/gateway/lines.hpp"
 #include "roles/gateway/twins/number_set.hpp"
 #include "roles/gateway/twins/twin_doubts.hpp"
-#include "roles/gateway/twins/twin_stretches.hpp"
+#include "roles/gateway/twins/twin_prints.hpp"
 
 namespace comove {
 
@@ -36,7 +37,8 @@ class TwinRun {
   explicit TwinRun(const wire::TwinRunState& state);
   wire::TwinRunState state() const;
 
-  void take(const wire::QuotesRecord& record);
+  /// `hashes` are those of its quotes, in order.
+  void take(const wire::QuotesRecord& record, std::span<const std::uint32_t> hashes);
 
   /// The greatest number that a twin has sent.
   std::uint64_t through() const { return through_; }
@@ -49,7 +51,8 @@ class TwinRun {
 
   const NumberSet& stored() const { return stored_; }
   const TwinDoubts& doubts() const { return doubts_; }
-  const TwinStretches& stretches() const { return stretches_; }
+  /// As TwinPrints::from().
+  std::span<const Print> prints_from(std::uint64_t number) const;
   bool overlaps_hole(NumberRange range) const;
   /// The same, but what precedes the run's lowest number does not count.
   bool lacks(NumberRange range) const;
@@ -64,10 +67,11 @@ class TwinRun {
   void forget_oldest();
 
  private:
+  friend class TwinBook;
+
   void note_fills(std::span<const NumberRange> stored);
   void close_holes(NumberRange range);
   void give_up_oldest_hole();
-  std::size_t stretch_bytes() const;
 
   std::uint64_t through_;
   std::uint64_t records_;
@@ -77,7 +81,8 @@ class TwinRun {
   std::vector<wire::Hole> holes_;  ///< In order.
   wire::Hole given_up_;            ///< Spans the times of those that were dropped while open.
   TwinDoubts doubts_;
-  TwinStretches stretches_;
+  TwinPrints prints_;
+  TwinPrints older_prints_;  ///< No part of the state: a gateway that starts has none.
 };
 
 /// The ledger's runs of twins. They are kept apart from its lines, and so outlast a line's end, a
@@ -89,14 +94,18 @@ class TwinBook {
   /// forgets its oldest numbers. Numbers that leave no gaps take next to no room.
   static constexpr std::size_t kMaxPresentBytes = 4 << 20;
   static constexpr std::size_t kMaxPastBytes = 1 << 20;
+  /// For the prints of all runs together: those that checkpoints hold, and those kept beyond them.
+  static constexpr std::size_t kSavedPrints = 1 << 20;
+  static constexpr std::size_t kOlderPrints = 3 << 20;
 
   TwinBook() = default;
-  explicit TwinBook(const wire::TwinBookState& state);
+  /// `symbols` is the log's table at that state.
+  TwinBook(const wire::TwinBookState& state, const SymbolTable& symbols);
   void save(wire::TwinBookState& state) const;
 
   /// These two follow the same calls of `lines`.
   void start_run(const wire::RunRecord& record, const Lines& lines);
-  void take(const wire::QuotesRecord& record, const Lines& lines);
+  void take(const wire::QuotesRecord& record, std::span<const Quote> quotes, const Lines& lines);
 
   const TwinRun* find(const std::string& line, std::uint64_t run) const;
 
@@ -110,8 +119,11 @@ class TwinBook {
 
   void forget_oldest_run(const Lines& lines);
   void keep_within_bytes(const Lines& lines);
+  TwinRun* next_to_forget(TwinPrints TwinRun::*prints, std::size_t most, const Lines& lines);
 
   std::map<Key, TwinRun> runs_;
+  /// By place in the log's table, which itself may be in use on another thread.
+  std::vector<std::uint64_t> symbol_hashes_;
   UnixNanos forgotten_until_;  ///< The greatest time that a forgotten run had reached.
 };
 

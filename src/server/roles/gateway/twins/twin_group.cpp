@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/error.hpp"
 #include "roles/gateway/line_limits.hpp"
 #include "roles/gateway/line_timing.hpp"
 
@@ -26,16 +25,6 @@ bool has_quote_beyond(const wire::LineState& line, Version version) {
 }
 
 }  // namespace
-
-void throw_differ(NumberRange numbers) {
-  throw Error(
-      "the twins of this line differ at {}: they have different quotes there. What came "
-      "first stays stored. Twins must give each quote the same number, symbol, time and prices, "
-      "and need a new name if their source starts its numbers again",
-      numbers.first == numbers.last
-          ? fmt::format("number {}", numbers.first)
-          : fmt::format("one of the numbers {} to {}", numbers.first, numbers.last));
-}
 
 std::shared_ptr<TwinGroup::Member> TwinGroup::join(std::uint64_t producer, Instant now) {
   std::erase_if(members_, [](const auto& entry) { return entry.second.expired(); });
@@ -110,23 +99,6 @@ bool TwinGroup::has_other(const Member& self,
     const std::shared_ptr<Member> member = entry.second.lock();
     return member && member.get() != &self && !member->has_left && condition(*member);
   });
-}
-
-void TwinGroup::compare(std::span<const Print> copies) const {
-  if (copies.empty()) return;
-  auto stored = std::ranges::lower_bound(stored_, copies.front().number, {}, &Print::number);
-  for (const Print& copy : copies) {
-    while (stored != stored_.end() && stored->number < copy.number) ++stored;
-    if (stored == stored_.end()) return;
-    if (stored->number != copy.number || stored->hash == copy.hash) continue;
-    throw_differ({copy.number, copy.number});
-  }
-}
-
-void TwinGroup::remember(Print print) {
-  if (!stored_.empty() && print.number <= stored_.back().number) return;
-  if (stored_.size() == kRemembered) stored_.pop_front();
-  stored_.push_back(print);
 }
 
 /// A wait only spares the missing quotes from counting late, so it is for a twin that is close

@@ -1,13 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
-#include <span>
 
 #include "base/time.hpp"
 #include "comove/record.pb.h"
@@ -15,16 +12,10 @@
 
 namespace comove {
 
-/// A twin has another quote under one of these numbers than the run has stored.
-[[noreturn]] void throw_differ(NumberRange numbers);
-
-/// What one leader knows of the twins of one run, beyond what the log holds: who is there, whether
-/// a gap is worth waiting for, and what the newest quotes were. No acknowledgement rests on it.
+/// What one leader knows of the twins of one run, beyond what the log holds: who is there, and
+/// whether a gap is worth waiting for. No acknowledgement rests on it.
 class TwinGroup {
  public:
-  /// Copies are compared with this many of the newest quotes.
-  static constexpr std::size_t kRemembered = 1 << 18;
-
   /// One producer, whichever ways it uses. It lives as long as any of its connections.
   struct Member {
     std::uint64_t id = 0;
@@ -40,11 +31,6 @@ class TwinGroup {
     UnixNanos quoted;            ///< The time of its last quote.
     Duration lag{};              ///< How old that was when it came.
     UnixNanos idle_until;        ///< By its lag, it has sent all that is stamped before this.
-  };
-  /// A quote's number, and a hash of the rest of it.
-  struct Print {
-    std::uint64_t number;
-    std::uint32_t hash;
   };
 
   /// Twins that ran under an earlier leader may take until `gathered_at` to find this one.
@@ -73,11 +59,6 @@ class TwinGroup {
   /// Whether the version's last quotes may have been lost by one twin, and still come from another.
   /// No doubt shows such a loss, until a later quote shows the gap.
   bool doubts_end(const wire::LineState& line, const TwinRun& run, Version version) const;
-
-  /// Throws Error if another quote is remembered under one of these numbers, which must rise.
-  void compare(std::span<const Print> copies) const;
-  /// The run has stored this quote.
-  void remember(Print print);
 
   /// Whether a batch that begins at `number` is taken now, though that leaves a hole before it.
   bool skips_to(const wire::LineState& line, const Member& member, std::uint64_t number,
@@ -115,7 +96,6 @@ class TwinGroup {
   std::map<std::uint64_t, Trace> traces_;
   std::uint64_t passed_over_ = 0;
   GapWidths found_empty_ = 0;
-  std::deque<Print> stored_;  ///< In order.
   Standstill standstill_;
   Skip skip_;
 };

@@ -19,6 +19,18 @@ constexpr std::uint64_t kMaxNumber = std::numeric_limits<std::int64_t>::max();
 /// A batch's gaps are joined into this many doubts at most.
 constexpr std::size_t kDoubtsPerBatch = 4;
 
+constexpr const char* kNotCompared =
+    "their numbers are stored, but too long ago to compare the quotes. A twin that starts again "
+    "need only send what follows the line's stored number";
+
+[[noreturn]] void throw_differ(std::uint64_t number) {
+  throw Error(
+      "the twins of this line differ at number {}: they have different quotes there. What came "
+      "first stays stored. Twins must give each quote the same number, symbol, time and prices, "
+      "and need a new name if their source starts its numbers again",
+      number);
+}
+
 std::string too_far_behind(const TwinRun& run) {
   return fmt::format(
       "the line no longer knows which numbers below {} it has, so these may or may not be stored",
@@ -104,17 +116,17 @@ std::optional<wire::Batch> TwinWay::admit(const wire::LineState& line, const Twi
   }
   std::vector<NumberRange> stored;
   if (!quotes.empty()) {
-    const NumberRange numbers{first_, prints_.back().number};
+    const NumberRange numbers{first_, numbers_.back()};
     stored = run.stored().overlapping(numbers);
     moves_run_ = numbers.last > run.through() || run.overlaps_hole(numbers);
     check_gaps(line, run, stored, quotes);
   }
   findings_.set_empty_widths(group_->found_empty());
   note_progress(batch, quotes, clock);
-  if (!quotes.empty()) {
-    take_prints(names, quotes);
-    keep_lacking(run, stored, quotes, clock);
+  for (const std::string& name : names.subspan(symbol_hashes_.size())) {
+    symbol_hashes_.push_back(twin_run(name));
   }
+  keep_lacking(run, stored, quotes, clock);
   return marks_of(line, batch);
 }
 
@@ -123,8 +135,8 @@ void TwinWay::note_progress(const wire::Batch& batch, std::span<const Quote> quo
   if (first_ == 0) return;
   member_->waits_at = 0;
   member_->reached = std::max(member_->reached, to_time(batch.heartbeat_ns()));
-  if (!quotes.empty()) offered_ = std::max(offered_, prints_.back().number);
-  if (!quotes.empty() && prints_.back().number > member_->offered) {
+  if (!quotes.empty()) offered_ = std::max(offered_, numbers_.back());
+  if (!quotes.empty() && numbers_.back() > member_->offered) {
     member_->offered = offered_;
     member_->quoted = std::min(quotes.back().time, clock);
     member_->lag = clock - member_->quoted;
@@ -143,13 +155,12 @@ void TwinWay::check_gaps(const wire::LineState& line, const TwinRun& run,
     findings_.set_missed_from(member_->offered + 1);
   }
   const std::uint64_t from = findings_.missed_from() != 0 ? findings_.missed_from() : first_;
-  moves_run_ |= doubts.find_for(id, {from, prints_.back().number}) != nullptr;
-  if (!moves_run_ || prints_.back().number - first_ < prints_.size()) return;
+  moves_run_ |= doubts.find_for(id, {from, numbers_.back()}) != nullptr;
+  if (!moves_run_ || numbers_.back() - first_ < numbers_.size()) return;
 
   std::vector<Gap> doubted;
-  for (std::size_t place = 0; place < prints_.size(); ++place) {
-    const NumberRange gap{place == 0 ? first_ : prints_[place - 1].number + 1,
-                          prints_[place].number - 1};
+  for (std::size_t place = 0; place < numbers_.size(); ++place) {
+    const NumberRange gap{place == 0 ? first_ : numbers_[place - 1] + 1, numbers_[place] - 1};
     if (gap.first > gap.last) continue;
     const bool is_new = gap.last > run.through();
     if (is_new) group_->note_passed_over(gap.last);
@@ -195,26 +206,14 @@ void TwinWay::read_numbers(const wire::Batch& batch) {
   if (size > 0 && (first_ == 0 || (!steps.empty() && steps.size() != size))) {
     throw Error("a twin's batch needs a first number of 1 or more, and a step for each quote");
   }
-  prints_.resize(size);
+  numbers_.resize(size);
   std::uint64_t number = first_ - 1;
   for (int i = 0; i < size; ++i) {
     const std::uint64_t step = steps.empty() ? 1 : steps[i];
     if (step == 0 || number > kMaxNumber || step > kMaxNumber - number) {
       throw Error("a twin's numbers must rise, and stay below 2^63");
     }
-    prints_[i].number = number += step;
-  }
-}
-
-void TwinWay::take_prints(std::span<const std::string> names, std::span<const Quote> quotes) {
-  for (const std::string& name : names.subspan(symbol_hashes_.size())) {
-    symbol_hashes_.push_back(twin_run(name));
-  }
-  for (std::size_t i = 0; i < quotes.size(); ++i) {
-    const Quote& quote = quotes[i];
-    const std::uint64_t stamp = mix(symbol_hashes_[index(quote.symbol)] + count(quote.time));
-    prints_[i].hash =
-        static_cast<std::uint32_t>(mix(mix(stamp + quote.bid.nanos) + quote.ask.nanos));
+    numbers_[i] = number += step;
   }
 }
 
@@ -227,31 +226,25 @@ void TwinWay::refuse(std::size_t place, const auto& reason) {
   refusals_.back().set_last(place);
 }
 
-void TwinWay::check_copy(const TwinRun& run, const TwinGroup::Print& copy, UnixNanos time) {
-  const wire::Stretch& stretch = run.stretches().all()[run.stretches().find(copy.number)];
-  if (count(time) < stretch.oldest_ns() || count(time) > stretch.newest_ns() ||
-      (copy.number == stretch.sample() && copy.hash != stretch.hash())) {
-    throw_differ({copy.number, copy.number});
-  }
-  if (copy.number <= last_copied_) return;
-  last_copied_ = copy.number;
-  // A stretch that has been joined to the one before it still holds the copies so far.
-  if (copied_.first() < stretch.first()) copied_.Clear();
-  copied_.set_first(stretch.first());
-  add_to_sum(copied_, copy.number, copy.hash);
-  if (copied_.quotes() == stretch.quotes() && copied_.sum() != stretch.sum()) {
-    throw_differ({std::min(stretch.first(), copy.number), copy.number});
-  }
+/// `ahead` has the prints that follow the last copy's, which spares most copies a search.
+void TwinWay::compare_copy(const TwinRun& run, std::size_t place, const Quote& copy,
+                           std::span<const Print>& ahead) {
+  const std::uint64_t number = numbers_[place];
+  if (ahead.empty() || ahead.front().number != number) ahead = run.prints_from(number);
+  if (ahead.empty()) return refuse(place, [] { return kNotCompared; });
+  if (ahead.front().hash != hash_of(copy, symbol_hashes_[index(copy.symbol)])) throw_differ(number);
+  ahead = ahead.subspan(1);
+  ++copies_;
 }
 
-/// A quote is dropped in silence only if the run has stored its number. Nothing else may be, since
-/// the twin takes a receipt to mean just that.
+/// A quote is dropped in silence only if the run has stored that very quote. Nothing else may be,
+/// since the twin takes a receipt to mean just that.
 void TwinWay::keep_lacking(const TwinRun& run, std::span<const NumberRange> stored,
                            std::vector<Quote>& quotes, UnixNanos clock) {
-  group_->compare(prints_);
+  std::span<const Print> prints;
   auto range = stored.begin();
   for (std::size_t place = 0; place < quotes.size(); ++place) {
-    const std::uint64_t number = prints_[place].number;
+    const std::uint64_t number = numbers_[place];
     const UnixNanos time = quotes[place].time;
     if (!is_plausible(time, clock) && number <= run.through()) {
       refuse(place, [&] { return why_implausible(time, clock); });
@@ -265,8 +258,7 @@ void TwinWay::keep_lacking(const TwinRun& run, std::span<const NumberRange> stor
         throw_counts_again(number, run);
       }
       if (is_copy) {
-        check_copy(run, prints_[place], time);
-        ++copies_;
+        compare_copy(run, place, quotes[place], prints);
         continue;
       }
       if (number < run.stored().known_from() && !run.overlaps_hole({number, number})) {
@@ -295,7 +287,7 @@ wire::Batch TwinWay::marks_of(const wire::LineState& line, const wire::Batch& ba
   marks.set_live(batch.live());
   marks.set_heartbeat_ns(speaks ? batch.heartbeat_ns() : 0);
   marks.set_idle(batch.idle() && speaks && (first_ == 0 || first_ > line.through()));
-  if (!prints_.empty() && prints_.back().number > line.through()) marks.set_cursor(batch.cursor());
+  if (!numbers_.empty() && numbers_.back() > line.through()) marks.set_cursor(batch.cursor());
   if (batch.ends()) {
     state_ = State::kEnding;
     member_->has_left = true;
@@ -307,18 +299,7 @@ wire::Batch TwinWay::marks_of(const wire::LineState& line, const wire::Batch& ba
   return marks;
 }
 
-/// Where the record counts a quote that it stores. Numbers must rise from call to call.
-wire::Stretch& TwinWay::sum_for(const TwinRun& run, std::uint64_t number) {
-  const TwinStretches& stretches = run.stretches();
-  if (number > run.through() || stretches.all().empty()) return *findings_.mutable_stretch();
-  const std::uint64_t first = stretches.all()[stretches.find(number)].first();
-  auto& fills = *findings_.mutable_fills();
-  if (fills.empty() || fills.rbegin()->first() != first) fills.Add()->set_first(first);
-  return *fills.rbegin();
-}
-
-void TwinWay::renumber(const wire::LineState& line, const TwinRun& run,
-                       std::span<const Quote> quotes, wire::QuotesRecord& record) {
+void TwinWay::renumber(const wire::LineState& line, wire::QuotesRecord& record) {
   const std::uint64_t next = line.through() + 1;
   std::vector<NumberRange> stored;
   auto refusal = record.refusals().begin();
@@ -328,33 +309,21 @@ void TwinWay::renumber(const wire::LineState& line, const TwinRun& run,
       refuse(lacking_[i], [&] { return refusal->reason(); });
       continue;
     }
-    const TwinGroup::Print& print = prints_[lacking_[i]];
-    if (stored.empty()) {
-      findings_.mutable_stretch()->set_sample(print.number);
-      findings_.mutable_stretch()->set_hash(print.hash);
-    }
-    append(stored, {print.number, print.number});
-    add_to_sum(sum_for(run, print.number), print.number, print.hash);
-    group_->remember(print);
+    append(stored, {numbers_[lacking_[i]], numbers_[lacking_[i]]});
   }
   for (wire::RefusedQuotes& range : *record.mutable_refusals()) {
-    range.set_first(prints_[lacking_[range.first() - next]].number);
-    range.set_last(prints_[lacking_[range.last() - next]].number);
+    range.set_first(numbers_[lacking_[range.first() - next]]);
+    range.set_last(numbers_[lacking_[range.last() - next]]);
   }
 
   wire::TwinNumbers& numbers = *record.mutable_twin() = findings_;
   record.set_through(line.through());
   if (stored.empty() && !moves_run_) return;
-  if (!quotes.empty()) {
-    const auto [oldest, newest] = std::ranges::minmax(quotes, {}, &Quote::time);
-    numbers.mutable_stretch()->set_oldest_ns(count(oldest.time));
-    numbers.mutable_stretch()->set_newest_ns(count(newest.time));
-  }
   const auto any = [&](auto flag) { return *member_.*flag || group_->has_other(*member_, flag); };
   // The twin that asked for every version may only have yet to reconnect.
   const bool is_too_soon = line.every_version() && !line.ended() && !any(&Member::every_version) &&
                            !group_->has_gathered(member_->heard_at);
-  if (!stored.empty() && stored.back().last > run.through() && !is_too_soon) {
+  if (!stored.empty() && stored.back().last > line.through() && !is_too_soon) {
     const auto is_running = [](const Member& other) { return !other.is_new; };
     numbers.set_starts(member_->is_new && !group_->has_other(*member_, is_running));
     member_->is_new = false;
@@ -365,14 +334,14 @@ void TwinWay::renumber(const wire::LineState& line, const TwinRun& run,
   }
   numbers.set_twin(member_->id);
   numbers.set_first(first_);
-  numbers.set_last(prints_.back().number);
+  numbers.set_last(numbers_.back());
   numbers.set_source(mix(mix(twin_run(line.name())) + line.run()) | 1);
   *numbers.mutable_stored() = to_wire(stored, first_);
   record.set_through(std::max(line.through(), numbers.last()));
 }
 
 void TwinWay::owe_receipt(const TwinRun& run) {
-  if (prints_.empty() && state_ != State::kEnding) return;
+  if (numbers_.empty() && state_ != State::kEnding) return;
   if (debts_.empty() || debts_.back().records != run.records() || !debts_.back().refusals.empty()) {
     debts_.push_back({.records = run.records()});
   }
@@ -380,8 +349,8 @@ void TwinWay::owe_receipt(const TwinRun& run) {
   std::ranges::sort(refusals_, {}, &wire::RefusedQuotes::first);
   for (wire::RefusedQuotes& range : refusals_) {
     const std::uint64_t places = range.last() - range.first();
-    range.set_first(prints_[range.first()].number);
-    range.set_last(prints_[range.last()].number);
+    range.set_first(numbers_[range.first()]);
+    range.set_last(numbers_[range.last()]);
     range.set_stored(range.last() - range.first() - places);
   }
   debts_.back().refusals = std::exchange(refusals_, {});

@@ -17,7 +17,8 @@
 namespace comove {
 
 /// One connection of a twin. It turns the twin's batches into what the run has yet to store, and
-/// owes the twin a verdict on each quote: stored, from whichever twin, or refused.
+/// owes the twin a verdict on each quote: stored, from whichever twin, or refused. A copy
+/// counts as stored only if it has been compared.
 ///
 /// A batch goes through admit(), then renumber() if it makes a record, and then owe_receipt().
 class TwinWay {
@@ -31,7 +32,7 @@ class TwinWay {
                                    const wire::Batch& batch, std::span<const std::string> names,
                                    std::vector<Quote>& quotes, Instant now, UnixNanos clock);
 
-  /// How many of the batch's quotes were dropped for being stored already.
+  /// How many of the batch's quotes were dropped as true copies.
   std::size_t copies() const { return copies_; }
 
   /// Whether the batch needs a record even if it stores nothing: it has new numbers, or bears on a
@@ -39,9 +40,8 @@ class TwinWay {
   bool moves_run() const { return moves_run_; }
 
   /// Gives the twins' numbers to the record of the quotes that were admitted, in which they count
-  /// from `line.through()` + 1. `quotes` are those that it stores.
-  void renumber(const wire::LineState& line, const TwinRun& run, std::span<const Quote> quotes,
-                wire::QuotesRecord& record);
+  /// from `line.through()` + 1.
+  void renumber(const wire::LineState& line, wire::QuotesRecord& record);
 
   /// The batch's verdicts hold once all that `run` has had so far is committed.
   void owe_receipt(const TwinRun& run);
@@ -77,7 +77,6 @@ class TwinWay {
   };
 
   void read_numbers(const wire::Batch& batch);
-  void take_prints(std::span<const std::string> names, std::span<const Quote> quotes);
   void note_progress(const wire::Batch& batch, std::span<const Quote> quotes, UnixNanos clock);
   void check_gaps(const wire::LineState& line, const TwinRun& run,
                   std::span<const NumberRange> stored, std::span<const Quote> quotes);
@@ -85,8 +84,8 @@ class TwinWay {
                  std::span<const Quote> quotes);
   void keep_lacking(const TwinRun& run, std::span<const NumberRange> stored,
                     std::vector<Quote>& quotes, UnixNanos clock);
-  void check_copy(const TwinRun& run, const TwinGroup::Print& copy, UnixNanos time);
-  wire::Stretch& sum_for(const TwinRun& run, std::uint64_t number);
+  void compare_copy(const TwinRun& run, std::size_t place, const Quote& copy,
+                    std::span<const Print>& ahead);
   void refuse(std::size_t place, const auto& reason);
   wire::Batch marks_of(const wire::LineState& line, const wire::Batch& batch);
 
@@ -100,16 +99,13 @@ class TwinWay {
   std::uint64_t settled_;  ///< And up to this one, it has had its verdict.
   std::uint64_t last_refused_ = 0;
   std::deque<Debt> debts_;
-  /// The sum of the copies that it has carried of one stretch, and the last of their numbers.
-  wire::Stretch copied_;
-  std::uint64_t last_copied_ = 0;
 
   // The last batch, which in kAhead is the one that began it.
   std::uint64_t first_ = 0;
   bool moves_run_ = false;
   wire::TwinNumbers findings_;  ///< What it shows of gaps and of company.
   std::size_t copies_ = 0;
-  std::vector<TwinGroup::Print> prints_;
+  std::vector<std::uint64_t> numbers_;
   std::vector<std::size_t> lacking_;           ///< The places of the quotes that were admitted.
   std::vector<wire::RefusedQuotes> refusals_;  ///< By place, until the receipt is owed.
 };
