@@ -154,6 +154,35 @@ def test_a_twin_notices_though_another_has_gone_past_the_loss(cluster):
     assert piped.returncode == 1
 
 
+@pytest.mark.parametrize("twin", ["", "day"])
+def test_an_idle_producer_notices_that_its_stored_cursor_is_lost(cluster, twin):
+    def send(number):
+        with Feed(cluster.file, twin=twin) as feed:
+            feed.send("A", number, time_ns=START_NS + number, number=number if twin else None,
+                      cursor=number)
+
+    send(1)
+    back_up(cluster, "backup")
+    send(2)
+    idle = Feed(cluster.file, twin=twin)
+    assert idle.stored_cursor() == b"2"
+    put_back(cluster, "backup", *GATEWAYS)
+    with pytest.raises(Error, match="as by a restore"):
+        wait_for(lambda: not idle.flush())
+
+
+def test_an_idle_twin_of_the_command_notices_too(cluster):
+    header = "number,ts,symbol,price\n"
+    cluster.pipe("--twin", "day", "--numbered").communicate(header + rows([1]), timeout=60)
+    back_up(cluster, "backup")
+    cluster.pipe("--twin", "day", "--numbered").communicate(header + rows([2]), timeout=60)
+    idle = cluster.pipe("--twin", "day", "--numbered")
+    write(idle, header)
+    assert any("live, after" in line for line in idle.stderr)
+    put_back(cluster, "backup", *GATEWAYS)
+    assert idle.wait(60) == 1 and "as by a restore" in idle.stderr.read()
+
+
 @pytest.mark.parametrize("loses_quotes", [False, True])
 def test_a_python_twin_stops_only_if_its_own_quotes_are_lost(cluster, loses_quotes):
     feed = Feed(cluster.file, twin="day")

@@ -129,6 +129,30 @@ def test_a_twin_that_differs_gets_an_error_even_after_the_other_has_gone(cluster
     assert stored(cluster) == list(range(1, 20))
 
 
+def test_a_later_leader_notices_one_price_of_a_twin_that_sends_only_a_part(cluster):
+    assert follow(cluster, range(1, 201), "--numbered").returncode == 0
+    cluster.stop()
+    cluster.start()
+    for number in 150, 151, 152:
+        with pytest.raises(Error, match=f"differ at number {number}:"):
+            with Feed(cluster.file, twin="day") as other:
+                send(other, range(149, number))
+                other.send(f"S{number % 7}", 999, time_ns=time_ns(number), number=number)
+    assert follow(cluster, range(149, 201), "--numbered").returncode == 0
+
+
+@pytest.mark.parametrize("call, named", [(Feed.resume, []), (Feed.stored_number, ["default"])])
+def test_only_a_twin_that_resumes_vouches_for_the_numbers_before_its_first(cluster, call, named):
+    for seconds in range(1, 6), range(6, 11):
+        with Feed(cluster.file, twin="day", every_version=True) as twin:
+            assert call(twin) == (seconds[0] - 1) ** 2
+            for n in seconds:
+                twin.send("A", n, time_ns=START_NS + n * SECOND, number=n * n)
+    path = f"/v1/results/{START_NS // SECOND + 11}"
+    wait_for(lambda: cluster.get(path)[0] == 200)
+    assert cluster.json(path)["missing_lines"] == named
+
+
 def test_a_twin_that_is_misused_says_how_and_takes_nothing(cluster):
     with Feed(cluster.file, twin="day") as twin, Feed(cluster.file, line="plain") as plain:
         send(twin, [7])

@@ -90,6 +90,15 @@ class Feed:
         self.stored_cursor()
         return self._line.stored_number
 
+    def resume(self) -> int:
+        """As stored_number(), with a promise: the first quote sent will be the source's very next
+        after that number, so the numbers in between are no hole."""
+        number = self.stored_number()
+        if twin := self._outbox.twin:
+            with self._lock():
+                self._put(lambda: twin.resume_after(number))
+        return number
+
     def note_gap(self) -> None:
         """For a twin that has missed a part of its source: there may be quotes before the next that
         it sends. The line waits a little for another twin to bring them."""

@@ -159,7 +159,7 @@ class Line:
             twin.note_refusals(receipt)
         if receipt.through < acked:
             return
-        if receipt.through > acked and receipt.HasField("place"):
+        if self.stored_cursor is None or receipt.through > acked:
             self._request.seen.CopyFrom(receipt.place)
         receipt = twin.translate(receipt) if twin else receipt
         self._acknowledge(receipt)

@@ -93,7 +93,7 @@ class Outbox:
     def note_gap(self) -> None:
         if self.twin:
             self._cut()
-            self.twin.next = 0
+            self.twin.note_gap()
 
     def add(self, symbol: str, time_ns: int, bid: int, ask: int, cursor: bytes = b"") -> bool:
         """Returns whether the quote began a batch. Takes nothing if the symbol is bad."""

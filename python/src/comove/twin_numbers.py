@@ -18,6 +18,7 @@ class TwinNumbers:
         self.next = 0
         """The number after the last quote that was cut, or 0 while what follows is not known."""
         self.last = 0
+        self._resumes_after = 0
         self.acknowledged = 0
         self._unacknowledged: list[int] = []
         self._refusing = Receipt()  # The newest that had the run's refusals.
@@ -34,9 +35,19 @@ class TwinNumbers:
         self._unacknowledged += numbers
         self.last = numbers[-1] if numbers else self.last
 
+    def note_gap(self) -> None:
+        self.next = self._resumes_after = 0
+
+    def resume_after(self, number: int) -> None:
+        """The source had none between this number and the first quote. Later, it does nothing."""
+        if not self.last:
+            self._resumes_after = number
+
     def cut(self, quotes: int) -> tuple[int, list[int]]:
         """The `first` and the steps of a batch that has the newest so many quotes."""
         numbers = self._unacknowledged[-quotes:]
+        if not self.next and self._resumes_after:
+            self.next = min(self._resumes_after + 1, numbers[0])
         first, self.next = self.next or numbers[0], numbers[-1] + 1
         if self.next == first + quotes:
             return first, []

@@ -397,6 +397,12 @@ void Feed::send_numbered(std::span<const Quote> quotes, std::span<const std::uin
   worker().send(quotes, numbers, cursor);
 }
 
+std::uint64_t Feed::resume() {
+  const std::uint64_t number = stored_number();
+  worker().then(&FeedClient::resume);
+  return number;
+}
+
 void Feed::note_gap() { worker().then(&FeedClient::note_gap); }
 
 void Feed::heartbeat(UnixNanos time) {

@@ -52,6 +52,8 @@ class Feed {
   /// These are for twins, and are explained in FeedClient. The first waits until the line is
   /// open.
   std::uint64_t stored_number();
+  /// The same, with a promise: the first quote sent will be the source's very next after it.
+  std::uint64_t resume();
   /// Waits likewise, and returns the time that the line's earlier runs had reached, or 0.
   UnixNanos stored_time();
   /// Waits likewise, and returns how far the quotes of the line's earlier runs reach.

@@ -71,6 +71,10 @@ void FeedClient::note_gap() {
   pump();
 }
 
+void FeedClient::resume() {
+  if (outbox_.twin() != nullptr) outbox_.twin()->resume_after(stored_number_);
+}
+
 void FeedClient::send_numbered(std::span<const Quote> quotes,
                                std::span<const std::uint64_t> numbers, std::string_view cursor) {
   if (phase_ == Phase::kEnding) {
@@ -256,7 +260,7 @@ void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt)
   if (twin == nullptr) floors_[way] = receipt.through();
   if (twin != nullptr) twin->note_refusals(receipt);
   if (receipt.through() < outbox_.acknowledged_number()) return;
-  if (receipt.through() > outbox_.acknowledged_number()) seen_ = receipt.place();
+  if (!has_opened() || receipt.through() > outbox_.acknowledged_number()) seen_ = receipt.place();
   acknowledge(twin != nullptr ? twin->translate(receipt) : receipt);
 }
 

@@ -71,6 +71,10 @@ class FeedClient {
   /// sends. The line waits a little for another twin to bring them.
   void note_gap();
 
+  /// For a twin that has sent nothing, once the line is open: its first quote will be the source's
+  /// very next after stored_number(), so the numbers in between are no hole.
+  void resume();
+
   /// For a twin: the last number that was stored when the line first opened, or 0.
   std::uint64_t stored_number() const { return stored_number_; }
   /// The line's time when it opened, or 0.
@@ -160,8 +164,8 @@ class FeedClient {
   std::uint64_t late_ = 0;
   std::uint64_t earlier_late_ = 0;
   std::uint64_t holds_ = 0;
-  /// For a twin: what was acknowledged is in the log up to here. Its numbers cannot show a loss,
-  /// since another twin may have gone past them.
+  /// What the caller has been told is in the log up to here: the stored cursor and number, and all
+  /// that was acknowledged. Numbers cannot show a loss, since another twin may have passed them.
   wire::LogPlace seen_;
 
   Outbox outbox_;

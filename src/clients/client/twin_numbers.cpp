@@ -13,6 +13,7 @@ void TwinNumbers::add(std::span<const std::uint64_t> numbers) {
 void TwinNumbers::cut(wire::Batch& batch) {
   const int size = batch.quotes().symbol_size();
   const auto numbers = unacknowledged_.end() - static_cast<std::ptrdiff_t>(uncut_);
+  if (next_ == 0 && resumes_after_ != 0) next_ = std::min(resumes_after_ + 1, numbers[0]);
   const std::uint64_t first = next_ != 0 ? next_ : numbers[0];
   batch.set_first(first);
   next_ = numbers[size - 1] + 1;

@@ -16,7 +16,11 @@ class TwinNumbers {
   void add(std::span<const std::uint64_t> numbers);
 
   /// The source may have had quotes between the last and the next. All so far must have been cut.
-  void note_gap() { next_ = 0; }
+  void note_gap() { next_ = resumes_after_ = 0; }
+  /// The source had none between this number and the first quote. Later, the call does nothing.
+  void resume_after(std::uint64_t number) {
+    if (last_ == 0) resumes_after_ = number;
+  }
 
   /// Numbers a batch that has the oldest quotes not yet cut.
   void cut(wire::Batch& batch);
@@ -36,6 +40,7 @@ class TwinNumbers {
   std::deque<std::uint64_t> unacknowledged_;
   std::size_t uncut_ = 0;  ///< How many of those, at their end.
   std::uint64_t next_ = 0;
+  std::uint64_t resumes_after_ = 0;
   std::uint64_t last_ = 0;
   std::uint64_t acknowledged_ = 0;
   wire::Receipt refusing_;  ///< The newest that had the run's refusals.
