@@ -1,5 +1,6 @@
 """Twin producers, in Python and as `comove feed --follow`, and runs that follow one another."""
 
+import json
 import subprocess
 
 import pytest
@@ -150,7 +151,7 @@ def test_only_a_twin_that_resumes_vouches_for_the_numbers_before_its_first(clust
                 twin.send("A", n, time_ns=START_NS + n * SECOND, number=n * n)
     path = f"/v1/results/{START_NS // SECOND + 11}"
     wait_for(lambda: cluster.get(path)[0] == 200)
-    assert cluster.json(path)["missing_lines"] == named
+    assert json.loads(cluster.get(path)[1])["missing_lines"] == named
 
 
 def test_a_twin_that_is_misused_says_how_and_takes_nothing(cluster):

@@ -72,6 +72,7 @@ class Feed:
         self._max_unacked = max_unacked
         self._patience_s = min(patience_s, threading.TIMEOUT_MAX)
         self._failure = ""
+        self._is_refused = False
         self._awaited = AwaitedResults(whole) if every_version else None
         self._loop = Loop()
         self._task = self._loop.create_task(self._line.run())
@@ -96,7 +97,7 @@ class Feed:
         number = self.stored_number()
         if twin := self._outbox.twin:
             with self._lock():
-                self._put(lambda: twin.resume_after(number))
+                self._put(functools.partial(twin.resume_after, number))
         return number
 
     def note_gap(self) -> None:
@@ -224,6 +225,8 @@ class Feed:
         sent = self.totals().sent
         self.stored_cursor()
         self._wait(lambda: self._outbox.receipt.through >= sent)
+        if self._is_refused and not self._outbox.receipt.ended:
+            raise Error(self._failure)  # A restore may have taken back what was acknowledged.
         return self.totals()
 
     def finish(self) -> Totals:
@@ -274,6 +277,7 @@ class Feed:
                 runner.get_loop().run_until_complete(self._task)
             except (Exception, asyncio.CancelledError) as error:
                 self._failure = str(error) or "the feed is closed"
+                self._is_refused = isinstance(error, Error)
                 self._inbox.ring()
 
     def _check_numbers(self, numbers: list[int] | None, has_times: bool) -> None:
