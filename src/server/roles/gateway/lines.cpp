@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "market/number_ranges.hpp"
 #include "market/price_book.hpp"
 #include "roles/gateway/budget.hpp"
 #include "roles/gateway/floor.hpp"
@@ -56,8 +57,13 @@ std::span<const Quote> without_stragglers(const wire::LineState& line,
 }
 
 /// The quotes are in the order of their numbers.
-std::span<const Quote> without_fills(const wire::TwinNumbers& twin, std::span<const Quote> quotes) {
-  return quotes.last(std::min<std::size_t>(twin.stretch().quotes(), quotes.size()));
+std::span<const Quote> without_fills(const wire::TwinNumbers& twin, std::uint64_t through,
+                                     std::span<const Quote> quotes) {
+  std::size_t fresh = 0;
+  for (const auto [first, last] : from_wire(twin.stored(), twin.first())) {
+    if (last > through) fresh += last - std::max(first - 1, through);
+  }
+  return quotes.last(std::min(fresh, quotes.size()));
 }
 
 std::ptrdiff_t count_before(std::span<const Quote> quotes, Version version) {
@@ -139,6 +145,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   }
   wire::LineState& line = lines_.at(record.line());
   const bool fills = record.has_twin() && record.twin().first() <= line.through();
+  const auto fresh = fills ? without_fills(record.twin(), line.through(), quotes) : quotes;
   if (const wire::TwinNumbers& twin = record.twin(); twin.starts()) {
     if (!twin.every_version()) keep_asked(line, settings);
     line.set_history(twin.history());
@@ -161,7 +168,6 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
 
   const auto late = count_before(quotes, sealed);
   const Version by_any = std::max(sealed, to_version(record.sealed_by_main()));
-  const auto fresh = fills ? without_fills(record.twin(), quotes) : quotes;
   line.set_too_late(line.too_late() +
                     (by_any > sealed || fills ? count_before(fresh, by_any) : late));
   line.set_late_quotes(line.late_quotes() + late);
