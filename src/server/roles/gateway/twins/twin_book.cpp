@@ -204,7 +204,8 @@ void TwinBook::take(const wire::QuotesRecord& record, std::span<const Quote> quo
   if (!record.has_twin()) return;
   std::vector<std::uint32_t> hashes(quotes.size());
   std::ranges::transform(quotes, hashes.begin(), [&](const Quote& quote) {
-    return hash_of(quote, symbol_hashes_.at(index(quote.symbol)));
+    const std::size_t place = index(quote.symbol);
+    return hash_of(quote, place < symbol_hashes_.size() ? symbol_hashes_[place] : 0);
   });
   TwinRun& run = runs_.at({record.line(), lines.find(record.line())->run()});
   const std::size_t checks = run.bytes() / kBytesPerCheck;
