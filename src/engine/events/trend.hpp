@@ -7,6 +7,7 @@
 
 #include "base/crew.hpp"
 #include "comove/result.pb.h"
+#include "comove/settings.pb.h"
 #include "view/statistics.hpp"
 
 /// The evidence for events. A list of groups cannot tell whether one came because its names drew
@@ -15,6 +16,10 @@
 namespace comove::events {
 
 using Watched = std::vector<wire::WatchedGroup>;
+
+/// Whether the view raises `broke_up`. An emerging one does not, nor one whose window has too few
+/// independent returns to tell a group's fall from chance.
+bool tells_break_ups(const wire::View& view, const wire::Settings& settings);
 
 /// The groups that the result after `previous` must report on, because they were lately firm.
 /// `previous` need not have been named.

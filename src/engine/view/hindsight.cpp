@@ -27,6 +27,18 @@ double loudness_of(const Place& place, const Window& window) {
   return slots == 0 ? 0 : roots * roots / (slots * slots);
 }
 
+/// To 1.5 times the mean size of the moves, which is 1.2 standard deviations of normal returns.
+void cut_outliers(std::span<std::int32_t> returns) {
+  std::int64_t total = 0;
+  std::int64_t moves = 0;
+  for (const std::int32_t x : returns) {
+    total += std::abs(x);
+    moves += x != 0 ? 1 : 0;
+  }
+  const auto most = static_cast<std::int32_t>(3 * total / std::max<std::int64_t>(2 * moves, 1));
+  for (std::int32_t& x : returns) x = std::clamp(x, -most, most);
+}
+
 }  // namespace
 
 void Hindsight::move_on(const Window& last, const Window& next, std::size_t shift) {
@@ -119,7 +131,7 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   std::vector<double> scales(length, 1);
   std::vector<double> market(length);
   for (std::size_t t = 0; t < length; ++t) {
-    if (steps == Steps::kEvened && loudness_[first + t] > usual_loudness_) {
+    if (steps != Steps::kAsTheyAre && loudness_[first + t] > usual_loudness_) {
       scales[t] = usual_loudness_ / loudness_[first + t];
     }
     market[t] = scales[t] * market_[first + t];
@@ -127,10 +139,11 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   Fit fit(market);
   std::vector<std::int32_t> scaled(length);
   for (std::span<const std::int32_t> returns : series) {
-    if (steps == Steps::kEvened) {
+    if (steps != Steps::kAsTheyAre) {
       for (std::size_t t = 0; t < length; ++t) {
         scaled[t] = static_cast<std::int32_t>(returns[t] * scales[t]);
       }
+      if (steps == Steps::kTamed) cut_outliers(scaled);
       returns = scaled;
     }
     fit.add(returns);

@@ -35,6 +35,9 @@ class Hindsight {
     /// A step in which the whole market moved more than usual, as at an opening bell, is scaled
     /// down to a usual one.
     kEvened,
+    /// Each member's outliers are then cut too, so that heavy tails stray little more than normal
+    /// ones.
+    kTamed,
   };
 
   /// Of two or more gathered slots, with the caps that they have in the window. Empty if under half

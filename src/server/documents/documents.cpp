@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "events/trend.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
 #include "screen/lean.hpp"
@@ -206,7 +207,8 @@ json::object with_settings(json::object fields, const wire::Settings& settings) 
                         {"horizon", view.horizon()},
                         {"window", wire::window_of(view, settings)},
                         {"robust", view.robust()},
-                        {"emerging", view.emerging()}};
+                        {"emerging", view.emerging()},
+                        {"break_ups", events::tells_break_ups(view, settings)}};
   });
   return fields;
 }
