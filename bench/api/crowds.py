@@ -125,6 +125,7 @@ def main() -> None:
             running(*bench.command("up", "--host", "127.0.0.1", "--data", folder / "data")) as up,
             running(*bench.command("gen", "--profile", options.profile, "--rate", options.rate)),
         ):
+            output(*bench.command("gateways", "found", "--wait", 60))
             time.sleep(options.fill)
             if up.poll() is not None:
                 sys.exit(f"the cluster did not start; are the ports from {options.port} free?")

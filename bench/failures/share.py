@@ -21,6 +21,9 @@ class Share:
         self._command = [binary, "up", "--cluster", cluster, "--host", host, "--data", data]
         data.mkdir(parents=True)
         self._up = self._launch()
+        if host == self.hosts[0]:
+            found = str(binary), "gateways", "found", "--cluster", str(cluster), "--wait", "600"
+            subprocess.run(found, check=True, stdout=subprocess.DEVNULL)
 
     def start(self) -> None:
         """Starts it again, once it has been killed."""

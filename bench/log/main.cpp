@@ -60,7 +60,7 @@ class Loaded final : public Role, public Listener {
         feeder_(env.every(1ms, [this] { feed(); })),
         saver_(
             env.every(1s, [this] { log_->save_checkpoint(applied_, std::string(1 << 20, 'c')); })) {
-    log_->found();
+    log_->found(first_roster(configure(shared, rank), 1));
   }
 
   Status status() const { return log_->status(); }

@@ -97,6 +97,7 @@ def measure(options: argparse.Namespace, rate: int) -> Json:
             stack.enter_context(running(*node, "--name", name, "--data", folder / name)).pid
             for name in ("gateway-1", "gateway-2", "gateway-3")
         ]
+        run(options.binary, "gateways", "found", "--cluster", cluster, "--wait", 60)
         report = play(options, cluster, rate, gateways)
     return report
 

@@ -78,6 +78,8 @@ class Trial:
     def run_node(self, name: str, port: int) -> Json | None:
         command = "node", "--name", name, "--data", self._options.data / name
         process = self._launch(*command)
+        if name == "gateway-1":
+            self._launch("gateways", "found")
         if "gateway" not in name:
             sleep_until(self._end + self._options.linger)
             return None

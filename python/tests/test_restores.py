@@ -54,6 +54,7 @@ def put_back(cluster, copy, name, *emptied):
         shutil.rmtree(cluster.folder / each)
     shutil.copytree(cluster.folder / copy, cluster.folder / name)
     cluster.start_nodes(name, *emptied)
+    cluster.found()
     cluster.wait_for_gateways()
 
 

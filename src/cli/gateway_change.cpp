@@ -15,7 +15,7 @@
 namespace comove::cli {
 namespace {
 
-constexpr Duration kPause = 100ms;
+constexpr Duration kPause = 25ms;
 constexpr Duration kElectionPatience = 3s;
 /// A wait that ends sooner than this is not worth a line.
 constexpr Duration kQuietWait = 1s;
@@ -55,6 +55,23 @@ std::string obstacle_to_seat(const SeatSurvey& found, std::size_t rank, const No
   if (held_by(leader->roster(), rank, gateway) != nullptr) return {};
   return leader->obstacle().empty() ? gateway.name + " has yet to be given its seat"
                                     : leader->obstacle();
+}
+
+/// The report of a gateway whose log leads, or has most of its members. Otherwise null.
+const wire::SeatReport* find_viable(const SeatSurvey& found) {
+  std::map<wire::LogIdentity, int> members;
+  for (const auto& [address, report] : found.reports) {
+    if (!report.is_member()) continue;
+    const wire::Roster& roster = report.roster();
+    if (report.leads() || ++members[roster.lineage().identity()] > roster.seats_size() / 2) {
+      return &report;
+    }
+  }
+  return nullptr;
+}
+
+std::string name_log(const Cluster& cluster) {
+  return cluster.site.empty() ? "The main log" : "The log of site " + cluster.site;
 }
 
 }  // namespace
@@ -165,42 +182,78 @@ void GatewayChange::announce(const std::vector<NodeSpec>& newcomers) {
   }
 }
 
-void GatewayChange::found() {
-  const NodeSpec& gateway = *cluster_.with_role(RoleKind::kGateway).front();
-  wire::Roster roster;
-  bool is_waiting = false;
-  const auto silence = [&](const SeatSurvey& found) -> std::string {
-    if (found.reports.contains(gateway.address)) {
-      roster = found.reports.at(gateway.address).roster();
-      is_waiting = !found.reports.at(gateway.address).has_rejoined();
+std::vector<wire::SeatReport> GatewayChange::gather_founders(bool forced) {
+  const std::vector<const NodeSpec*> gateways = cluster_.with_role(RoleKind::kGateway);
+  for (const NodeSpec* gateway : gateways) newcomers_[gateway->address] = gateway->name;
+  std::vector<wire::SeatReport> reports;
+  wire::SeatRequest request;
+  await(request, [&](const SeatSurvey& found) -> std::string {
+    reports.clear();
+    if (!found.refusal.empty()) throw Error("{}", found.refusal);
+    if (const wire::SeatReport* viable = find_viable(found); viable != nullptr && !forced) {
+      say(fmt::format("{} is already founded, as {}.", name_log(cluster_),
+                      wire::format_identity(viable->roster().lineage().identity())));
       return {};
     }
-    if (!found.refusal.empty()) throw Error("{}", found.refusal);
-    return describe_silence(found, gateway);
-  };
-  const auto log = [&] { return wire::format_identity(roster.lineage().identity()); };
-  await({}, silence);
-  if (roster.has_lineage() && is_waiting && roster.seats_size() > 1) {
-    throw Error("{} keeps log {} with {} other gateways. {}", gateway.name, log(),
-                roster.seats_size() - 1,
-                wire::was_changed(roster)
-                    ? "They have been changed, so its folder can be restored only to as many"
-                    : "To go on alone with its folder, start it at another address or port");
-  }
-  if (roster.has_lineage() && !is_waiting)
-    return say(fmt::format("{} already keeps log {}.", gateway.name, log()));
-  if (roster.seats_size() > 1) {
-    throw Error("{} runs with a cluster file of {} gateways, which found their log together",
-                gateway.name, roster.seats_size());
-  }
-  wire::SeatRequest request;
-  request.set_found(true);
-  await(request, [&](const SeatSurvey& found) {
-    std::string waiting = silence(found);
-    if (!waiting.empty() || found.is_ready(gateway.address)) return waiting;
-    return gateway.name + " is not ready; `comove status` says why";
+    for (const auto& [address, report] : found.reports) {
+      if (newcomers_.contains(address) || !report.is_member() || !report.has_rejoined()) continue;
+      throw Error("{} still keeps the log at {}, and is not in {}: stop it first",
+                  report.sender().name(), to_string(address), file_.string());
+    }
+    for (const NodeSpec* gateway : gateways) {
+      if (!found.reports.contains(gateway->address)) return describe_silence(found, *gateway);
+      reports.push_back(found.reports.at(gateway->address));
+    }
+    request.set_check_files(true);
+    const auto unchecked = std::ranges::find(reports, false, &wire::SeatReport::is_checked);
+    return unchecked == reports.end() ? "" : unchecked->sender().name() + " is checking its files";
   });
-  say(fmt::format("{} has founded log {}.", gateway.name, log()));
+  return reports;
+}
+
+void GatewayChange::found(bool forced) {
+  std::vector<wire::SeatReport> reports = gather_founders(forced);
+  if (reports.empty()) return;
+  wire::SeatRequest request;
+  wire::Roster& roster = *request.mutable_founding() = wire::plan_founding(reports, env_.entropy());
+  // The log can start once most gateways have it, so the furthest must be among the first.
+  std::ranges::stable_sort(reports, std::greater{}, [](const wire::SeatReport& report) {
+    return std::pair(report.last_term(), report.last_index());
+  });
+  for (const wire::SeatReport& report : reports) {
+    const Address address = address_of(report.sender());
+    repeat([&]() -> std::string {
+      const SeatSurvey told = ask_seat(env_, cluster_, address, request);
+      if (!told.refusal.empty()) throw Error("{}", told.refusal);
+      const auto answer = told.reports.find(address);
+      if (answer != told.reports.end() && answer->second.is_member() && answer->second.durable()) {
+        // The first gateway keeps a new log that another run of this command has begun to found.
+        if (&report == &reports.front() && report.is_blank()) roster = answer->second.roster();
+        if (told.has_stored(address, roster)) return {};
+      }
+      return report.sender().name() + " has yet to store the new log";
+    });
+  }
+  await({}, [](const SeatSurvey& found) {
+    return found.leader() != nullptr ? "" : "no gateway leads; `comove status` says why";
+  });
+  const wire::Lineage& lineage = roster.lineage();
+  const bool is_new = reports.front().is_blank();
+  say(fmt::format("{} is {}, as {}.", name_log(cluster_),
+                  is_new ? "founded" : "restored from " + reports.front().sender().name(),
+                  wire::format_identity(lineage.identity())));
+  if (lineage.damaged_through() > reports.front().roster().lineage().damaged_through()) {
+    say("Some of its entries are lost, so it has forgotten how far each line was fed. "
+        "`comove export quotes` shows what is left.");
+  }
+}
+
+void GatewayChange::publish(const wire::Roster& roster, std::size_t rank) {
+  if (wire::was_changed(roster)) return;
+  wire::SeatRequest request;
+  *request.mutable_stand_in() =
+      wire::with_holder(roster, rank, roster.seats(static_cast<int>(rank)));
+  survey(request);
 }
 
 void GatewayChange::reserve_seat(std::size_t rank, const NodeSpec& gateway) {
@@ -262,9 +315,13 @@ void GatewayChange::stand_in(const wire::Roster& roster, std::size_t rank,
 
 void GatewayChange::await(const wire::SeatRequest& request,
                           const std::function<std::string(const SeatSurvey&)>& obstacle) {
+  repeat([&] { return obstacle(survey(request)); });
+}
+
+void GatewayChange::repeat(const std::function<std::string()>& obstacle) {
   std::string said;
   Instant may_speak = env_.now() + kQuietWait;
-  for (std::string waiting; !(waiting = obstacle(survey(request))).empty();) {
+  for (std::string waiting; !(waiting = obstacle()).empty();) {
     if (deadline_ && env_.now() >= *deadline_) {
       throw Error("gave up waiting: {}. Give the same command again to go on", waiting);
     }

@@ -47,8 +47,12 @@ class GatewayChange {
   /// Says that the cluster file has been rewritten, and waits until `newcomers` run.
   void announce(const std::vector<NodeSpec>& newcomers);
 
-  /// Has the single gateway found a log, unless it keeps one, and waits until it is ready.
-  void found();
+  /// Has the file's gateways found a log, which starts from any entries that they have, and waits
+  /// until one leads. Unless it is `forced`, it leaves alone a log that can run as it is.
+  void found(bool forced);
+
+  /// Has the gateways tell every caller who they are, which they do once the roster has changed.
+  void publish(const wire::Roster& roster, std::size_t rank);
 
   /// Has the leader pass the seat to `gateway`, which need not run yet.
   void reserve_seat(std::size_t rank, const NodeSpec& gateway);
@@ -62,9 +66,14 @@ class GatewayChange {
   void stand_in(const wire::Roster& roster, std::size_t rank, const NodeSpec& gateway);
 
  private:
+  /// The reports of the file's gateways by rank, once all have checked their files. Empty if there
+  /// is a log that can run as it is, and the founding is not `forced`.
+  std::vector<wire::SeatReport> gather_founders(bool forced);
+
   /// Repeats `request` until `obstacle` has nothing to say of the answers.
   void await(const wire::SeatRequest& request,
              const std::function<std::string(const SeatSurvey&)>& obstacle);
+  void repeat(const std::function<std::string()>& obstacle);
 
   std::filesystem::path file_;
   Cluster cluster_;

@@ -21,6 +21,8 @@ struct Options {
   std::optional<std::uint16_t> port;
   std::optional<double> wait_s;
   bool gone = false;
+  bool restore = false;
+  bool only_main = false;
 
   GatewayChange begin() const {
     for (const std::string& host : hosts) require_host(host);
@@ -81,27 +83,33 @@ Options at_site_of_gateway(Options options) {
 /// The roster of a cluster that can be changed.
 wire::Roster require_several(const SeatSurvey& survey) {
   wire::Roster roster = survey.roster();
-  if (roster.seats_size() > 1) return roster;
-  throw Error(
-      "a single gateway cannot be changed while it runs: stop the cluster, edit the gateways in "
-      "the cluster file, keep the folder of gateway-1, and start the cluster again");
+  if (roster.has_lineage() && roster.seats_size() > 1) return roster;
+  throw Error("{}: list the gateways in the cluster file, start them all with it, and run `{}`",
+              roster.has_lineage() ? "a single gateway cannot be changed while it runs"
+                                   : "the gateways have no log",
+              founding_command("FILE", ""));
 }
 
-/// The gateways as the log has them, which an older cluster file may not.
-std::vector<NodeSpec> current_gateways(const GatewayChange& change, const wire::Roster& roster) {
+/// The gateways as the log has them, which an older cluster file may not. For one that does not
+/// answer, the file may already say where its successor will be.
+std::vector<NodeSpec> current_gateways(const GatewayChange& change, const SeatSurvey& survey) {
+  const wire::Roster roster = survey.roster();
   std::vector<NodeSpec> gateways = change.list_gateways(roster);
-  std::size_t rank = 0;
-  for (const wire::Seat& seat : roster.seats()) gateways[rank++].address = address_of(seat);
+  for (std::size_t rank = 0; const wire::Seat& seat : roster.seats()) {
+    if (survey.reports.contains(address_of(seat))) gateways[rank].address = address_of(seat);
+    ++rank;
+  }
   return gateways;
 }
 
-void found(const Options& options) {
-  GatewayChange change = options.begin();
-  if (const std::size_t count = change.cluster().with_role(RoleKind::kGateway).size(); count > 1) {
-    throw Error("{} gateways found their log together, once all of them run; {}", count,
-                "this command is for a single one");
+void found(const Options& given) {
+  Options options = given;
+  options.begin().found(options.restore);
+  if (!options.site.empty() || options.only_main || options.restore) return;
+  for (const Site& site : load_cluster(options.cluster).sites) {
+    options.site = site.name;
+    options.begin().found(false);
   }
-  change.found();
 }
 
 void add(const Options& options) {
@@ -112,7 +120,7 @@ void add(const Options& options) {
 
   // An earlier run of this command may have seated some of the newcomers.
   if (options.hosts.size() != 2) throw Error("name two hosts, since the log needs 3 or 5 gateways");
-  std::vector<NodeSpec> gateways = current_gateways(change, roster);
+  std::vector<NodeSpec> gateways = current_gateways(change, survey);
   const std::size_t first = wire::kMaxSeats - options.hosts.size();
   gateways.resize(first);
   Address address{.port = options.port.value_or(gateways.front().address.port)};
@@ -134,59 +142,31 @@ void add(const Options& options) {
   for (std::size_t rank = first; rank < gateways.size(); ++rank) change.seat(rank, gateways[rank]);
 }
 
-/// Until the log is founded each gateway goes by its own cluster file, and a stand-in would impose
-/// one of those on all. It founds the log too: the one that some disk holds, or else a new one.
-void prepare_founding(const SeatSurvey& survey, wire::Roster& roster, std::size_t rank) {
-  if (std::ranges::any_of(survey.reports, [](const auto& it) { return it.second.durable(); })) {
-    return;
-  }
-  const auto others = [rank](const wire::Roster& of) {
-    std::vector<Address> addresses;
-    for (const wire::Seat& seat : of.seats()) {
-      addresses.push_back(addresses.size() == rank ? Address{} : address_of(seat));
-    }
-    return addresses;
-  };
-  for (const auto& [address, report] : survey.reports) {
-    if (report.roster().has_lineage()) *roster.mutable_lineage() = report.roster().lineage();
-    if (others(report.roster()) == others(roster)) continue;
-    throw Error("the gateways run with cluster files that list different gateways, as at {}; {}",
-                to_string(address), "restart them with the same file first");
-  }
-  if (!roster.has_lineage()) *roster.mutable_lineage() = wire::new_lineage(SystemEnv().entropy());
-}
-
-/// With empty disks in most seats, the log goes on from what the rest have, though the old holders
-/// may be only cut off and still acknowledge. That is a restore, which starts by stopping all.
+/// With empty disks in most seats, more is lost than the log survives.
 void require_most_disks(const SeatSurvey& survey, const wire::Roster& roster, std::size_t rank) {
-  int blank = 1;
-  std::string running;
+  int empty = 1;
   for (std::size_t other = 0; const wire::Seat& seat : roster.seats()) {
     const auto answer = survey.reports.find(address_of(seat));
-    if (other++ == rank || answer == survey.reports.end()) continue;
-    blank += answer->second.is_blank() ? 1 : 0;
-    if (answer->second.has_rejoined()) running = seat.name();
+    if (other++ != rank && answer != survey.reports.end() && !answer->second.is_member()) ++empty;
   }
-  if (blank <= roster.seats_size() / 2 || running.empty()) return;
+  if (empty <= roster.seats_size() / 2) return;
   throw Error(
       "most of the gateways would then be empty, so what only the old ones have acknowledged would "
-      "be lost. If they are gone for good, and not just cut off, restart {} and give this again",
-      running);
+      "be lost. If they are gone for good, start all the new ones, and restore the log with `{}`",
+      founding_command("FILE", ""));
 }
 
 void replace(const Options& options) {
   GatewayChange change = options.begin();
   const SeatSurvey survey = options.gone ? change.survey() : change.survey_with_leader();
-  wire::Roster roster = require_several(survey);
+  const wire::Roster roster = require_several(survey);
   const auto seat = std::ranges::find(roster.seats(), options.name, &wire::Seat::name);
   if (seat == roster.seats().end()) {
     throw Error("there is no gateway named \"{}\"; `comove gateways list` shows them",
                 options.name);
   }
   const std::size_t rank = seat - roster.seats().begin();
-  // When several are gone, the file may already say where the others will be.
-  std::vector<NodeSpec> gateways =
-      options.gone ? change.list_gateways(roster) : current_gateways(change, roster);
+  std::vector<NodeSpec> gateways = current_gateways(change, survey);
   NodeSpec& newcomer = gateways[rank];
   if (options.port && *options.port != newcomer.address.port) {
     newcomer = change.make_gateway(rank, {.port = *options.port});
@@ -197,7 +177,6 @@ void replace(const Options& options) {
   if (options.gone && old != newcomer.address && survey.reports.contains(old)) {
     throw Error("{} still runs at {}, so leave out --gone", options.name, to_string(old));
   }
-  if (options.gone) prepare_founding(survey, roster, rank);
   if (!options.gone && survey.leader() == nullptr) {
     throw Error("no gateway leads. If {} at {} will never run again, add --gone", options.name,
                 to_string(old));
@@ -210,6 +189,8 @@ void replace(const Options& options) {
   const bool gives_way = !survey.reports.contains(old) ||
                          (beside > roster.seats_size() / 2 && change.is_under_up(*seat));
   change.rewrite_file(gateways);
+  // The new file does not lead to the old holder, which may go on leading for a long time.
+  if (!options.gone && !gives_way && old != newcomer.address) change.publish(roster, rank);
   if (!options.gone && gives_way) change.reserve_seat(rank, newcomer);
   change.announce({newcomer});
   if (options.gone) return change.stand_in(roster, rank, newcomer);
@@ -224,7 +205,7 @@ void replace(const Options& options) {
 void add_gateways(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& parent =
-      *app.add_subcommand("gateways", "List, replace or add gateways, or found a log");
+      *app.add_subcommand("gateways", "List, replace or add gateways, or found or restore a log");
   parent.require_subcommand(1);
   const auto add_command = [&](const char* name, const char* help, void (*run)(const Options&)) {
     CLI::App* command = parent.add_subcommand(name, help);
@@ -244,8 +225,13 @@ void add_gateways(CLI::App& app) {
   CLI::App* adding = add_command("add", "Grow from three gateways to five", add);
   adding->add_option("hosts", options->hosts, "The hosts of gateway-4 and gateway-5")->required();
 
-  CLI::App* founding = add_command("found", "Start a new log on a single, empty gateway", found);
-  founding->add_option("--site", options->site, "Found this site's log [the main log]");
+  CLI::App* founding =
+      add_command("found", "Start a new log, or restore one from the gateways' folders", found);
+  auto* site = founding->add_option("--site", options->site,
+                                    "Only this site's [the main log and every site's]");
+  founding->add_flag("--main", options->only_main, "Only the main log")->excludes(site);
+  founding->add_flag("--restore", options->restore,
+                     "Restore the main log, or that of --site, even though it can run as it is");
 
   listing->add_option("--site", options->site,
                       "Only this site's [the main log's and every site's]");

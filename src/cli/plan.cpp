@@ -87,13 +87,7 @@ void print_next_steps(const Cluster& cluster, const std::string& file) {
   fmt::print("\nWrote {}{}. Copy its folder to each machine, and run there:\n", file,
              cluster.credentials.secured() ? " and the credentials beside it" : "");
   fmt::print("  comove up --cluster {} --host HOST --data DIR\n", file);
-  if (cluster.with_role(RoleKind::kGateway).size() == 1) {
-    fmt::print("A single gateway starts a log only when it is told to. Run once, anywhere:\n");
-    fmt::print("  {}\n", founding_command(file, ""));
-    for (const Site& site : cluster.sites) {
-      fmt::print("  {}\n", founding_command(file, site.name));
-    }
-  }
+  fmt::print("Then start the log, once and from anywhere:\n  {}\n", founding_command(file, ""));
   fmt::print("The screen will be at {}\n",
              screen_url(cluster, *cluster.with_role(RoleKind::kPublisher).front()));
 }

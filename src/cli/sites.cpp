@@ -67,10 +67,8 @@ void add(const Options& options) {
     fmt::print("  comove up --cluster {} --host {} --only {} --data DIR\n", options.cluster, host,
                site.name);
   }
-  if (options.hosts.size() == 1) {
-    fmt::print("A single gateway starts a log only when it is told to. Run once, anywhere:\n  {}\n",
-               founding_command(options.cluster, site.name));
-  }
+  fmt::print("Start its log, once and from anywhere:\n  {}\n",
+             founding_command(options.cluster, site.name));
   fmt::print(
       "Then start the producers of those lines with the new file. A line that another log has had "
       "stays there, so a feed that comes from one needs a new name.\n");

@@ -43,14 +43,18 @@ std::vector<NodeReport> ask_everyone(const Cluster& cluster) {
   return reports;
 }
 
-/// The gateways that were added to a log after this file was written.
+/// The gateways that were added to a log after this file was written. If none of the file's
+/// leads, also those that are still where the file no longer has them.
 std::vector<NodeSpec> find_unlisted(const Cluster& cluster,
                                     const std::vector<NodeReport>& reports) {
   std::vector<NodeSpec> found;
+  const std::set<std::string> leaderless = leaderless_logs(reports);
   for (const NodeReport& report : reports) {
     for (const wire::Seat& seat : report.status.roster().seats()) {
       const auto has = [&](const auto& nodes) {
-        return std::ranges::count(nodes, seat.name(), &NodeSpec::name) > 0;
+        return leaderless.contains(report.spec->site)
+                   ? std::ranges::count(nodes, address_of(seat), &NodeSpec::address) > 0
+                   : std::ranges::count(nodes, seat.name(), &NodeSpec::name) > 0;
       };
       if (has(cluster.nodes) || has(found)) continue;
       found.push_back(

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <memory>
 
 #include "base/cores.hpp"
@@ -21,6 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLocalHost = "127.0.0.1";
+/// Lies beside a cluster file that `up` has made, until the logs of that file are founded.
+constexpr const char* kUnfoundedMark = "unfounded";
 constexpr std::string_view kDemoIdPrefix = "demo-";
 constexpr const char* kDemoProfile = "desk";
 constexpr std::uint64_t kDemoSeed = 1;
@@ -137,6 +140,7 @@ Cluster prepare_local(const Options& options, const fs::path& file) {
   } catch (const Error& error) {
     throw Error("{}; choose another --port", error.what());
   }
+  if (!exists) std::ofstream(file.parent_path() / kUnfoundedMark).close();
   if (!exists || cluster.nodes != load_cluster(file).nodes) save_cluster(cluster, file);
   return cluster;
 }
@@ -156,6 +160,12 @@ void run(const Options& options) {
     note_run_apart(file, options.data, options.host, options.only_site);
 
   std::vector<Supervisor::Program> programs = node_programs(nodes, file, options.data);
+  if (const fs::path mark = file.parent_path() / kUnfoundedMark; local && fs::exists(mark)) {
+    programs.push_back(
+        {.name = "founder",
+         .command = own_command({"gateways", "found", "--cluster", fs::absolute(file)}),
+         .on_success = [mark] { fs::remove(mark); }});
+  }
   if (options.demo) {
     programs.push_back(
         {"generator", own_command({"gen", "--profile", kDemoProfile, "--seed",

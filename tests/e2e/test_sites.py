@@ -69,6 +69,7 @@ def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path
         assert "--only tokyo" in cluster.run("sites", "add", "tokyo", *hosts).stdout
         assert "CANNOT take quotes at tokyo" in cluster.run("status", check=False).stdout
         cluster.spawn("up", "--host", hosts[0], "--only", "tokyo", "--data", cluster.folder)
+        cluster.found()
         cluster.run("status", "--wait", 60)
         assert cluster.run("gateways", "list").stdout.count("tokyo-gateway-") == 3
 
@@ -110,6 +111,7 @@ def test_a_site_that_starts_empty_is_missing_until_it_is_retired(tmp_path):
         for folder in cluster.folder.glob("east-gateway-?"):
             shutil.rmtree(folder)
         cluster.spawn("up", "--host", "127.0.0.1", "--data", cluster.folder)
+        cluster.found()
         wait_for(lambda: "retire site.east" in cluster.run("status", check=False).stdout)
         cluster.run("retire", "site.east")
         cluster.run("status", "--wait", 60)
@@ -157,6 +159,7 @@ def test_retention_at_a_site_waits_for_the_main_log(tmp_path):
         cluster.stop()
         for folder in cluster.folder.glob("gateway-?"):
             shutil.rmtree(folder)
+        cluster.founds = True
         cluster.start()
         wait_for(lambda: main_log_has(newest), 120)
 

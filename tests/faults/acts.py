@@ -426,3 +426,4 @@ def restore_from_backup(rig, _):
         wipe(rig.data(node), None)
     put_back(rig.data(gateways[0]), backup)
     start(rig.units.values())
+    rig.found()

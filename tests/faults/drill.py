@@ -199,6 +199,7 @@ def record(file, spares, start, folder, seed, stop):
     # The small lines do not learn of new gateways, which the certificate does not name either.
     target.gateways += [(host, target.gateways[0][1]) for host in spares]
     target.tls.check_hostname = False
+    subprocess.run(target.command("gateways", "found", "--wait", 60), check=True)
     target.json_lines("status", "--wait", 60, "--expect", "up")
     recorder = Recorder(target, folder, Mixed("busy", seed, INSTRUMENTS), uses_python_client=True)
     with recorder, open(Path(folder) / "timeline.jsonl", "w") as timeline:

@@ -140,9 +140,8 @@ class Rig:
         comove("plan", "--hosts", hosts, "--out", file, "--searchers", 4, *VIEWS, *plan_flags)
         self.target = Target(file)
         self.units = self._machine_units() if supervised else self._node_units()
-        if len(self.nodes("gateway")) == 1:
-            start(self.units.values())
-            comove("gateways", "found", "--cluster", file, "--wait", 60)
+        start(self.units.values())
+        self.found()
         self.restore()
 
     def _machine_units(self):
@@ -187,6 +186,10 @@ class Rig:
             self.units[name].reap()
         start(self.units.values())
         self.wait("up")
+
+    def found(self):
+        """Founds or restores the logs that cannot run as they are."""
+        comove("gateways", "found", "--cluster", self.target.file, "--wait", 60)
 
     def wait(self, expect):
         comove("status", "--cluster", self.target.file, "--wait", 60, "--expect", expect)

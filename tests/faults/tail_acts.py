@@ -34,6 +34,7 @@ def _losing_the_tail(rig, recorder, since, units, backfills):
     yield
     recorder.note_lost_tail(since)
     start(units)
+    rig.found()
     if not backfills:
         recorder.probe = recorder.open_line("probe")
         time.sleep(2)

@@ -40,6 +40,7 @@ def test_results_resume_and_are_true(tmp_path):
         flip_bit(segments(folder)[-1], offset + 100)
         os.kill(gateway["pid"], signal.SIGKILL)
         lost_at = time.time()
+        cluster.found()
         cluster.spawn(*market)
         last = int(lost_at) + 2 * RULES.window
         wait_for(lambda: (cluster.latest() or {}).get("version", 0) >= last)

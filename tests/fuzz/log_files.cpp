@@ -6,6 +6,7 @@
 #include "fuzz/support/input.hpp"
 #include "log/replicated_log.hpp"
 #include "sim/world/world.hpp"
+#include "wire/roster.hpp"
 
 namespace comove::fuzz {
 namespace {
@@ -17,7 +18,10 @@ struct Replica final : log::Listener {
       : log(log::ReplicatedLog::open(
             env, {.replicas = {{"only", {"only", 1}}}, .cluster_id = "fuzz", .segment_bytes = 300},
             *this)) {
-    log->found();
+    // It goes on past any damage, so that what is left gets read.
+    if (!log->status().no_log.empty()) {
+      log->found(wire::plan_founding(std::array{log->report()}, env.entropy()));
+    }
   }
 
   void on_restore(log::Index index, std::string_view state) override { on_apply(index, state); }

@@ -1,4 +1,4 @@
-"""An empty disk founds no log by itself, and whoever knows one log refuses another."""
+"""Only a command founds or restores a log, and whoever knows one log refuses another."""
 
 import re
 import shutil
@@ -33,8 +33,7 @@ def is_acknowledged(file, symbol, seconds=3):
 
 
 def found(file):
-    # Unchecked, so that the tests can also be shown to fail with a release that lacks the command.
-    return comove("gateways", "found", "--cluster", file, "--wait", 60, check=False).stdout
+    return comove("gateways", "found", "--cluster", file, "--wait", 60).stdout
 
 
 def plan(folder, *flags):
@@ -44,9 +43,12 @@ def plan(folder, *flags):
     return cluster, comove("plan", *flags).stdout
 
 
-def start_three(gateways):
+def start_three(gateways, founds=False):
     for number in (1, 2, 3):
         gateways.start(number, gateways.new)
+    if founds:
+        wait_for(lambda: gateways.states(gateways.new) == ["no log"] * 3)
+        found(gateways.new)
     wait_for(lambda: gateways.states(gateways.new) == ["ready"] * 3)
 
 
@@ -67,7 +69,7 @@ def grown(tmp_path):
         assert is_acknowledged(gateways.old, "ALONE", 60)
         gateways.kill("gateway-1")
         shutil.copytree(tmp_path / "gateway-1", tmp_path / "early")
-        start_three(gateways)
+        start_three(gateways, founds=True)
         assert is_acknowledged(gateways.new, "GROWN", 60)
         gateways.kill(*THREE)
         yield gateways
@@ -88,19 +90,19 @@ def test_a_wiped_gateway_with_its_old_file_loses_no_acknowledged_quote(grown):
     assert stored(grown.cluster) == ["ALONE", "GROWN", *acknowledged, "AFTER"]
     assert status["state"] == "no log" and "comove gateways found" in status["detail"]
     await_state(grown.new, "ready")
-    assert "already keeps log" in found(grown.old)
+    assert "already founded" in found(grown.old)
 
 
 def test_a_log_founded_in_error_is_never_joined_to_the_first(grown):
     wipe(grown, "gateway-1")
     grown.start(1, grown.old)
-    [second] = re.findall(r"has founded log (\w{16})", found(grown.old))
+    [second] = re.findall(r"is founded, as (\w{16})", found(grown.old))
     assert is_acknowledged(grown.old, "SECOND", 60)
     assert not is_acknowledged(grown.new, "MEANT_FOR_THREE")
     grown.kill("gateway-1")
     for number in (1, 2, 3):
         grown.start(number, grown.new)
-    wait_for(lambda: grown.states(grown.new) == ["other log"] * 3)
+    wait_for(lambda: grown.states(grown.new) == ["other log", "ready", "ready"])
     assert second in await_state(grown.new, "other log")["detail"]
 
     grown.restart(1, grown.new, wipe=True)
@@ -111,35 +113,24 @@ def test_a_folder_from_before_the_growth_stops_for_good_once_it_hears_of_it(grow
     grown.start(1, grown.old, "early")
     await_state(grown.old, "ready")
     grown.start(2, grown.new)
-    assert "ran on alone" in await_state(grown.old, "other log")["detail"]
-    grown.kill("early", "gateway-2")
+    assert "restored from the other" in await_state(grown.old, "other log")["detail"]
+    grown.kill("gateway-2")
+    await_state(grown.old, "no log")
+    grown.kill("early")
     grown.start(1, grown.old, "early")
-    await_state(grown.old, "no quorum")
+    assert "has been restored" in await_state(grown.old, "no log")["detail"]
     assert not is_acknowledged(grown.old, "FORKED")
 
 
-@pytest.mark.parametrize("is_changed", [False, True])
-def test_what_such_a_folder_acknowledged_is_saved_as_its_status_says(grown, is_changed):
-    cluster = grown.cluster
-    if is_changed:
-        start_three(grown)
-        command = grown.begin("replace", "gateway-3", "127.0.0.1")
-        grown.start(3, cluster.file, "newcomer")
-        assert command.wait(60) == 0
-        grown.kill(*THREE, "newcomer")
+def test_what_such_a_folder_acknowledged_can_be_exported(grown):
     grown.start(1, grown.old, "early")
     assert is_acknowledged(grown.old, "FORKED", 60)
-    grown.start(2, cluster.file)
-    assert "alone on another port" in await_state(grown.old, "other log")["detail"]
-    grown.kill("early", "gateway-2")
-
-    port = re.search(r'role = "gateway".*?\bport = (\d+)', grown.old.read_text(), re.DOTALL)
-    aside = cluster.folder / "aside.toml"
-    aside.write_text(f"{port.string[:port.start(1)]}{int(port[1]) + 2}{port.string[port.end(1):]}")
-    grown.start(1, aside, "early")
-    found(aside)
-    await_state(aside, "ready")
-    rows = comove("export", "quotes", "--cluster", aside).stdout.splitlines()[1:]
+    grown.start(2, grown.new)
+    await_state(grown.old, "other log")
+    grown.kill("gateway-2")
+    await_state(grown.old, "no log")
+    found(grown.old)
+    rows = comove("export", "quotes", "--cluster", grown.old).stdout.splitlines()[1:]
     assert [row.split(",")[1] for row in rows] == ["ALONE", "FORKED"]
 
 
@@ -148,17 +139,46 @@ def test_one_of_three_does_not_lead_alone_with_a_file_from_before_it_moved(grown
     before, after = port.string[:port.start(1)], port.string[port.end(1):]
     grown.old.write_text(f"{before}{int(port[1]) + 2}{after}")
     grown.start(1, grown.old)
-    assert await_state(grown.old, "no log", "ready")["state"] == "no log"
+    assert await_state(grown.old, "no seat", "ready")["state"] == "no seat"
     grown.kill("gateway-1")
     start_three(grown)
     assert stored(grown.cluster) == ["ALONE", "GROWN"]
 
 
-def test_found_says_what_keeps_one_of_three_from_going_on_alone(grown):
+def test_one_of_three_goes_on_alone_when_it_is_told_to(grown):
     grown.start(1, grown.old)
     await_state(grown.old, "no quorum")
-    refused = comove("gateways", "found", "--cluster", grown.old, "--wait", 60, check=False)
-    assert refused.returncode == 1 and "start it at another address or port" in refused.stderr
+    assert "restored from gateway-1" in found(grown.old)
+    await_state(grown.old, "ready")
+
+
+def test_a_backup_waits_for_the_command_and_a_later_one_is_then_refused(grown):
+    folder = grown.cluster.folder
+    shutil.copytree(folder / "gateway-2", folder / "backup")
+    start_three(grown)
+    assert is_acknowledged(grown.new, "ABANDONED", 60)
+    grown.kill(*THREE)
+    (folder / "gateway-3").rename(folder / "later")
+    wipe(grown, "gateway-1", "gateway-2")
+    (folder / "backup").rename(folder / "gateway-2")
+    start_three(grown, founds=True)
+    assert is_acknowledged(grown.new, "RESTORED", 60)
+
+    grown.kill(*THREE)
+    for number, name in enumerate(["gateway-1", "gateway-2", "later"], 1):
+        grown.start(number, grown.new, name)
+    wait_for(lambda: grown.states(grown.new) == ["ready", "ready", "other log"])
+    assert "already founded" in found(grown.new)
+    symbols = stored(grown.cluster)
+    assert "ABANDONED" not in symbols and symbols[-1] == "RESTORED"
+
+
+def test_a_log_that_can_run_is_restored_only_on_demand(grown):
+    start_three(grown)
+    [before] = re.findall(r"already founded, as (\w{16})", found(grown.new))
+    [after] = re.findall(r"restored from .*, as (\w{16})", grown.cluster.found("--restore"))
+    assert after != before and after in found(grown.new)
+    assert stored(grown.cluster) == ["ALONE", "GROWN"]
 
 
 def test_a_producer_with_the_old_file_that_has_met_the_three_refuses_such_a_folder(grown):
@@ -168,7 +188,7 @@ def test_a_producer_with_the_old_file_that_has_met_the_three_refuses_such_a_fold
     wait_for(lambda: len(stored(grown.cluster)) > 2)
     grown.kill(*THREE)
     grown.start(1, grown.old, "early")
-    assert any("alone, but the log that is meant has 3" in str(line) for line in producer.stderr)
+    assert any("two logs are never joined" in str(line) for line in producer.stderr)
     await_state(grown.old, "ready")
     assert len(comove("export", "quotes", "--cluster", grown.old).stdout.splitlines()) == 2
 
@@ -184,7 +204,7 @@ def test_nodes_and_producers_that_run_on_refuse_a_new_log(grown):
     wait_for(lambda: len(stored(cluster)) > 2 and cluster.latest())
     grown.kill(*THREE)
     wipe(grown, *THREE)
-    start_three(grown)
+    start_three(grown, founds=True)
 
     assert "two logs are never joined" in producer.communicate(timeout=60)[1]
     assert producer.returncode == 1
@@ -196,25 +216,37 @@ def test_nodes_and_producers_that_run_on_refuse_a_new_log(grown):
     wait_for(lambda: all(refuses(node) for node in cluster.nodes() if node["name"] in followers))
 
 
-def test_each_log_of_a_single_gateway_is_founded_as_plan_says(tmp_path):
-    cluster, advice = plan(tmp_path, "--gateways", 1, "--site", "east")
-    commands = re.findall(r"comove (gateways found .*)", advice)
+@pytest.mark.parametrize("count", [1, 3])
+def test_all_logs_are_founded_by_the_one_command_that_plan_prints(tmp_path, count):
+    cluster, advice = plan(tmp_path, "--gateways", count, "--site", "east")
+    [command] = re.findall(r"comove (gateways found .*)", advice)
     try:
         cluster.spawn("up", "--host", "127.0.0.1", "--data", tmp_path / "data")
-        expected = ["no log", "no log"]
-        for number, command in enumerate(commands):
-            wait_for(lambda: [node["state"] for node in cluster.nodes("gateway")] == expected)
-            assert "has founded log" in comove(*command.split()).stdout
-            expected[number] = "ready"
-        assert expected == ["ready", "ready"]
+        wait_for(lambda: {node["state"] for node in cluster.nodes("gateway")} == {"no log"})
+        assert comove(*command.split()).stdout.count("is founded") == 2
         cluster.run("status", "--wait", 60, "--expect", "up")
     finally:
         cluster.__exit__()
 
 
-def test_three_gateways_need_no_command(tmp_path):
-    cluster, advice = plan(tmp_path)
-    refused = cluster.run("gateways", "found", check=False)
-    cluster.__exit__()
-    assert "found" not in advice.replace(str(tmp_path), "")
-    assert refused.returncode == 1 and "3 gateways found their log together" in refused.stderr
+def test_commands_that_are_given_at_once_found_one_log(tmp_path):
+    cluster, _ = plan(tmp_path, "--searchers", 1)
+    try:
+        commands = [cluster.spawn("gateways", "found", "--wait", 60) for _ in range(4)]
+        cluster.spawn("up", "--host", "127.0.0.1", "--data", tmp_path / "data")
+        said = "".join(command.communicate()[0] for command in commands)
+        named = re.findall(r"founded, as (\w{16})", said)
+        assert len(named) == 4 and len(set(named)) == 1
+    finally:
+        cluster.__exit__()
+
+
+def test_up_founds_only_the_log_of_a_file_that_it_has_written(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1) as cluster:
+        wait_for(lambda: not (tmp_path / "unfounded").exists())
+        cluster.stop()
+        for name in THREE:
+            shutil.rmtree(tmp_path / name)
+        cluster._launch("up", "--data", tmp_path)
+        wait_for(lambda: {node["state"] for node in cluster.nodes("gateway")} == {"no log"})
+        assert not is_acknowledged(cluster.file, "LOST")

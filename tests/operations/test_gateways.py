@@ -231,9 +231,8 @@ def test_a_backup_is_restored_at_other_addresses(cluster):
     cluster.file.write_text(text)
     for host in moved.values():
         cluster.start_machine(host)
-    wait_for(lambda: all(node["state"] == "no seat" for node in cluster.nodes("gateway")))
-    for number, host in enumerate(moved.values(), 1):
-        cluster.run("gateways", "replace", f"gateway-{number}", host, "--gone", "--wait", 60)
+    wait_for(lambda: all(node["pid"] for node in cluster.nodes("gateway")))
+    assert "restored from gateway-1" in cluster.found()
     wait_for(lambda: all(node["state"] != "no gateway" for node in cluster.nodes()))
     send(cluster, "AFTER")
     assert stored(cluster) == ["KEPT", "AFTER"]
@@ -285,6 +284,7 @@ def test_a_single_gateway_becomes_three_while_it_is_stopped(tmp_path):
         assert "a single gateway cannot be changed while it runs" in refused.stderr
         cluster.stop()
         cluster.file.write_text(three)
+        cluster.founds = True
         cluster.start()
         await_gateways(cluster)
         send(cluster, "AFTER")

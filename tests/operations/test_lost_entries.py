@@ -11,6 +11,13 @@ from support import BINARY, wait_for
 from support.nodes import NodeCluster
 
 
+def found_after_the_loss(cluster):
+    wait_for(lambda: "damaged or missing" in cluster.node("gateway-1")["detail"])
+    assert cluster.node("gateway-1")["state"] == "no log"
+    assert "forgotten how far each line was fed" in cluster.found()
+    cluster.wait_for_gateways()
+
+
 def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path):
     start = int(time.time()) - 600
     file = tmp_path / "quotes.csv"
@@ -27,10 +34,10 @@ def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path)
         [segment] = segments(folder)
         flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
         cluster.start_nodes("gateway-1")
-        cluster.wait_for_gateways()
+        found_after_the_loss(cluster)
 
         again = cluster.run("feed", file, check=False)
-        assert again.returncode == 1 and "20 quotes that an earlier run sent may" in again.stderr
+        assert again.returncode == 1 and "--from-start" in again.stderr
 
         # What is stored after the loss is known to be there.
         cluster.run("feed", file, "--from-start", check=False)  # They are late by now.
@@ -59,9 +66,9 @@ def test_feed_does_not_vouch_for_the_oldest_segment_of_a_lone_gateway_that_lacks
         cluster.stop_nodes("gateway-1")
         oldest.unlink()
         cluster.start_nodes("gateway-1")
-        cluster.wait_for_gateways()
+        found_after_the_loss(cluster)
         again = cluster.run("feed", file, check=False)
-        assert again.returncode == 1 and "20 quotes that an earlier run sent may" in again.stderr
+        assert again.returncode == 1 and "--from-start" in again.stderr
         exported = subprocess.run([BINARY, "export", "quotes", "--cluster", cluster.file],
                                   stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         assert exported.returncode == 1 and "the log has lost the" in exported.stderr
@@ -71,6 +78,7 @@ def test_quotes_after_damage_that_nobody_can_repair_are_exported(tmp_path):
     cluster = restore(RELEASE, tmp_path, "gateway-[23]/*")
     [sealed] = tmp_path.glob("gateway-1/segment-*-*.*")
     flip_bit(sealed, sealed.stat().st_size // 2)
+    cluster.founds = True
     with cluster:
         await_gateways(cluster)
         send(cluster, "LATER")

@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import signal
 
 import pytest
 
@@ -63,6 +62,7 @@ def gateways(request, tmp_path):
             running.start(number, running.old)
         for name in (node["name"] for node in cluster.nodes() if node["role"] != "gateway"):
             cluster.spawn("node", "--name", name, "--data", tmp_path / name)
+        cluster.found()
         wait_for(lambda: set(running.states(running.old)) == {"ready"})
         send(cluster, "BEFORE")
         yield running
@@ -127,8 +127,7 @@ def test_a_stand_in_is_not_reported_until_the_gateways_have_stored_it(gateways):
     assert stored(gateways.cluster) == ["BEFORE", "AFTER"]
 
 
-@pytest.mark.parametrize("ending", ["same file", "stand-in"])
-def test_a_released_cluster_with_no_roster_waits_while_its_files_differ(ending, tmp_path):
+def test_a_released_cluster_with_no_roster_takes_a_stand_in(tmp_path):
     [release] = [release for release in RELEASES if release.name == "0.3.0"]
     expected = json.loads((release / "expected.json").read_text())
     cluster = restore(release, tmp_path, "nothing")
@@ -138,19 +137,10 @@ def test_a_released_cluster_with_no_roster_waits_while_its_files_differ(ending, 
             gateways.start(number, gateways.old)
         wait_for(lambda: gateways.states(gateways.old) == ["no quorum", "down", "no quorum"])
         command = gateways.begin("replace", "gateway-2", "127.0.0.1", "--gone")
-        command.send_signal(signal.SIGSTOP)
         gateways.kill("gateway-1")
         gateways.start(1, gateways.new)
         gateways.start(2, gateways.new, "newcomer")
-        wait_for(lambda: gateways.states(gateways.new) == ["no quorum"] * 3)
-        assert cluster.run("status", "--wait", 2, check=False).returncode == 1
-        if ending == "stand-in":
-            command.send_signal(signal.SIGCONT)
-            assert command.wait(100) == 0
-        else:
-            command.kill()
-            gateways.kill("gateway-3")
-            gateways.start(3, gateways.new)
+        assert command.wait(100) == 0
         wait_for(lambda: set(gateways.states(gateways.new)) == {"ready"})
         gateways.kill(*gateways.running)
         shutil.rmtree(tmp_path / "gateway-2")

@@ -8,7 +8,7 @@ import urllib.request
 
 import pytest
 
-from operations.test_founding import plan
+from operations.test_founding import is_acknowledged, plan
 from operations.test_procedures import await_gateways, send, stored
 from support import BINARY, LocalCluster, comove, json_lines, wait_for
 from support.nodes import NodeCluster
@@ -91,8 +91,19 @@ def test_replaced_gateways_that_start_empty_take_no_part(cluster):
     for name in GATEWAYS:
         shutil.rmtree(cluster.folder / name)
     cluster.start_nodes(*GATEWAYS, file=cluster.first_file)
-    wait_for(lambda: set(cluster.states(cluster.first_file)) <= {"no seat", "other log"})
+    wait_for(lambda: set(cluster.states(cluster.first_file)) <= {"no seat", "no log"})
     assert stored(cluster) == ["BEFORE"]
+
+
+def test_wiped_former_gateways_acknowledge_nothing_while_the_present_ones_are_away(cluster):
+    for rank, name in enumerate(GATEWAYS):
+        cluster.move(name, 6 + rank)
+    cluster.stop_nodes(*GATEWAYS, *(f"{name}-moved" for name in GATEWAYS))
+    for name in GATEWAYS:
+        shutil.rmtree(cluster.folder / name)
+    cluster.start_nodes(*GATEWAYS, file=cluster.first_file)
+    wait_for(lambda: cluster.states(cluster.first_file) == ["no log"] * 3)
+    assert not is_acknowledged(cluster.first_file, "LOST")
 
 
 def test_most_gateways_are_not_given_up_while_the_rest_runs_on(cluster):
@@ -105,15 +116,30 @@ def test_most_gateways_are_not_given_up_while_the_rest_runs_on(cluster):
     assert command.wait(90) == 0
     flags = "127.0.0.1", "--port", cluster.port + 7, "--gone", "--wait", 3
     refused = cluster.run("gateways", "replace", second, *flags, check=False)
-    assert refused.returncode == 1 and f"restart {kept}" in refused.stderr
+    assert refused.returncode == 1 and "comove gateways found" in refused.stderr
 
-    cluster.stop_nodes(kept)
-    cluster.start_nodes(kept)
-    wait_for(lambda: cluster.node(kept)["pid"])
-    command = cluster.begin_replace(second, 7, "--gone", "--wait", 60)
     cluster.start_other(second, "other")
-    assert command.wait(90) == 0
+    assert f"restored from {kept}" in cluster.found()
     assert stored(cluster) == ["BEFORE"]
+
+
+def test_a_replacement_keeps_the_new_address_of_another_gateway_that_is_gone(tmp_path):
+    with Movable(tmp_path, gateway=5) as cluster:
+        cluster.stop_nodes("gateway-2", "gateway-4")
+        second = cluster.begin_replace("gateway-2", 7, "--gone")
+        second.kill()
+        fourth = cluster.begin_replace("gateway-4", 8, "--wait", 60)
+        ports = [node["port"] - cluster.port for node in cluster.nodes("gateway")[:5]]
+        assert ports == [2, 7, 4, 8, 6]
+        cluster.start_other("gateway-4", "fourth")
+        assert fourth.wait(90) == 0
+
+
+def test_commands_reach_a_leader_whose_successor_is_awaited(cluster):
+    send(cluster, "BEFORE")
+    cluster.begin_replace(wait_for(cluster.leader), 6)
+    for command in ["status", "--wait", 20], ["settings"], ["export", "quotes"]:
+        cluster.run(*command, timeout=60)
 
 
 def test_a_gateway_that_has_restarted_without_a_checkpoint_is_not_called_empty(cluster):
@@ -149,6 +175,7 @@ def test_a_gateway_of_one_planned_machine_moves_to_another_port(tmp_path):
     share = "up", "--host", "127.0.0.1", "--data", tmp_path / "data"
     try:
         up = cluster.spawn(*share)
+        cluster.found()
         await_gateways(cluster)
         send(cluster, "BEFORE")
         flags = "127.0.0.1", "--port", cluster.port + 60, "--wait", 90
@@ -181,6 +208,7 @@ def test_up_restarts_beside_a_site_that_was_added(tmp_path, site_folder):
         cluster.run("sites", "add", "tokyo", host, host, host, "--port", cluster.port + 60)
         flags = "--host", host, "--only", "tokyo", "--data", tmp_path / (host + site_folder)
         site = cluster.spawn("up", *flags)
+        cluster.found()
         cluster.run("status", "--wait", 60, "--expect", "up")
         cluster.stop_machine(host)
         if site_folder:

@@ -85,6 +85,7 @@ def test_a_backup_of_one_gateway_restores_the_cluster(cluster, tmp_path):
     for host in cluster.HOSTS:
         shutil.rmtree(cluster.folder / host)
     shutil.copytree(tmp_path / "backup", gateway["data"])
+    cluster.founds = True
     cluster.start()
     await_gateways(cluster)
     cluster.stop_machine(gateway["host"])

@@ -16,6 +16,7 @@ def test_a_site_that_starts_empty_at_the_upgrade_takes_no_quotes_until_it_is_ret
 
     try:
         cluster.spawn("up", "--host", "127.0.0.1", "--data", tmp_path)
+        cluster.found()
         wait_for(lambda: all("the main log has had its prices" in it for it in of_site("detail")))
         assert not any(of_site("ready"))
         exported = cluster.run("export", "quotes", check=False)

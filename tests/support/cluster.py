@@ -80,7 +80,7 @@ class LocalCluster:
         self._flags = flags
         self._processes = []
         self.founds = False
-        """Whether the next start is that of a single gateway's log."""
+        """Whether the next start is to found the log. `up` does that only for a new file."""
 
     def __enter__(self):
         try:
@@ -99,8 +99,12 @@ class LocalCluster:
         self.supervisor = self._launch("up", *flags)
         if self.founds:
             self.founds = False
-            self.run("gateways", "found", "--wait", 60)
+            self.found()
         self.run("status", "--wait", 60, "--expect", "up")
+
+    def found(self, *flags):
+        """Founds or restores the logs that cannot run as they are."""
+        return self.run("gateways", "found", "--wait", 60, *flags).stdout
 
     def stop(self):
         """Ends every process, the newest first, even if one of them has to be killed."""

@@ -16,7 +16,7 @@ class NodeCluster(LocalCluster):
         super().__init__(folder)
         self.counts = {"gateway": 3, "correlator": 1, "judge": 1, "publisher": 1} | counts
         self.running = {}
-        self.founds = self.counts["gateway"] == 1
+        self.founds = True
         self.write(settings, more)
 
     def write(self, settings="", more=""):
@@ -43,9 +43,9 @@ class NodeCluster(LocalCluster):
             flags = ["--cluster", file or self.file, "--name", name, "--data", self.folder / name]
             with (self.folder / f"{name}.log").open("a") as log:
                 self.running[name] = self._launch("node", *flags, stderr=log, **options)
-        if self.founds and "gateway-1" in names:
+        if self.founds and self.running.keys() >= set(self.names("gateway")):
             self.founds = False
-            self.run("gateways", "found", "--wait", 60)
+            self.found("--main")
 
     def stop_nodes(self, *names, how=signal.SIGTERM):
         for name in names:

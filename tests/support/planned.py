@@ -18,9 +18,13 @@ class PlannedCluster(LocalCluster):
             hosts.write_text("".join(f"{host} 2\n" for host in self.HOSTS))
             flags = ["--secure", "--port", self.port, *self._flags]
             comove("plan", "--hosts", hosts, "--out", self.file, *flags)
+            self.founds = True
         self.machines = {}
         for host in self.HOSTS:
             self.start_machine(host)
+        if self.founds:
+            self.founds = False
+            self.found()
         self.run("status", "--wait", 60, "--expect", "up")
 
     def start_machine(self, host, file=None):

@@ -44,7 +44,7 @@ class LeaderLink:
     """The ways are its own connection, and one that a follower forwards. It listens to every
     gateway, so it hears of a new leader at once. All its ways lead to one leader, in one term.
     It follows what the gateways say of their own changes, so it finds one that is new. It keeps to
-    the first log that a gateway speaks for, and refuses a gateway of another."""
+    the first log that a gateway speaks for, through restores, and refuses a gateway of another."""
 
     def __init__(self, cluster: Cluster, listener: Listener) -> None:
         self.wants_spare = False
@@ -57,6 +57,8 @@ class LeaderLink:
         self._ways: dict[Address, Link] = {}
         self._term = 0
         self._log = 0
+        self._lineage: list[int] = []
+        """The logs that it was restored from, the oldest first, and then itself."""
         self._era = 0
         self._eras: dict[Address, int] = {}
         """The last that each gateway spoke of."""
@@ -89,7 +91,7 @@ class LeaderLink:
 
     def _check(self, log: LogTag) -> None:
         theirs = f"{ANOTHER_LOG}it keeps log {log.identity:016x}"
-        if self._log not in (0, log.identity):
+        if not self._may_enter(log):
             raise PermissionError(
                 f"{theirs}, but this program has been using log {self._log:016x}; "
                 "restart it if the new log is meant"
@@ -98,34 +100,32 @@ class LeaderLink:
             raise PermissionError(
                 f"{theirs} alone, but the log that is meant has {len(self._gateways)} gateways"
             )
-        self._log = log.identity
+
+    def _may_enter(self, log: LogTag) -> bool:
+        """Whether it is the log that is known, or may have taken its place by a restore."""
+        origin = log.ancestors[0] if log.ancestors else log.identity
+        known = self._lineage or [origin]
+        return origin == known[0] and log.identity not in known[:-1]
 
     def _notice_fall(self, gateway: Address, era: int) -> None:
-        """Only a restore under clocks that were set back takes a gateway to an earlier era."""
+        """Only disks that were all put back take a gateway to an earlier era."""
         if era < self._eras.get(gateway, 0):
             self._era = era - 1
         self._eras[gateway] = era
 
     def _enter_era(self, log: LogTag) -> None:
         """It may be that of a restored log, which has undone changes of gateways."""
-        if self._log not in (0, log.identity) or log.era <= self._era:
+        is_known = log.identity == self._log and log.era <= self._era
+        if is_known or not log.identity or not self._may_enter(log):
             return
-        is_first, self._era = not self._era, log.era
-        if is_first:
-            return
+        self._log, self._era = log.identity, log.era
+        self._lineage = [*log.ancestors, log.identity]
         self._generations.clear()
         if log.HasField("roster"):
             self._follow(log.roster)
         else:
             for rank, address in enumerate(self._cluster.gateways):
                 self._move(rank, address)
-
-    def _hear(self, roster: Roster) -> None:
-        """A gateway from an earlier era may know of changes that a restore has undone."""
-        if 0 < roster.term_era < self._era:
-            return
-        self._era = self._era or roster.term_era
-        self._follow(roster)
 
     def _follow(self, roster: Roster) -> None:
         if self._log and roster.lineage.identity not in (0, self._log):
@@ -165,7 +165,7 @@ class LeaderLink:
                 for _ in range(SCOUT_MESSAGES):
                     news = (await link.receive()).keepalive
                     self._enter_era(news.log)
-                    self._hear(news.roster)
+                    self._follow(news.roster)
 
     async def _seek_route(self) -> None:
         """With no leader at two checks in a row, there may be one that only followers can reach."""
@@ -216,7 +216,7 @@ class LeaderLink:
             self._refusers.discard(gateway)
             self._links[gateway] = link
             if message.keepalive.HasField("roster"):
-                self._hear(message.keepalive.roster)
+                self._follow(message.keepalive.roster)
                 if gateway not in self._gateways:
                     raise ConnectionError("it has been replaced")
             elif message.feed.HasField("leadership"):

@@ -14,7 +14,8 @@ namespace {
 
 class Calls {
  public:
-  Calls(SystemEnv& env, const Cluster& cluster, const wire::SeatRequest& request) : env_(env) {
+  Calls(SystemEnv& env, const Cluster& cluster, const wire::SeatRequest& request, bool spreads)
+      : env_(env), spreads_(spreads) {
     *hello_.mutable_hello() = cluster.hello("gateways", wire::Hello::SEATS);
     *request_.mutable_seat_request() = request;
   }
@@ -54,7 +55,9 @@ class Calls {
     }
     if (!message.has_seat_report()) return;
     survey_.reports[address] = message.seat_report();
-    for (const wire::Seat& seat : message.seat_report().roster().seats()) call(address_of(seat));
+    for (const wire::Seat& seat : message.seat_report().roster().seats()) {
+      if (spreads_) call(address_of(seat));
+    }
     hang_up(address);
   }
 
@@ -72,21 +75,14 @@ class Calls {
   }
 
   SystemEnv& env_;
+  /// Whether those that an answer names are called too.
+  bool spreads_;
   wire::Message hello_;
   wire::Message request_;
   std::set<Address> called_;
   std::map<Address, Call> open_;
   SeatSurvey survey_;
 };
-
-/// An era starts only once every gateway has been heard. So one that has not reached an era of the
-/// log runs on an old folder, and a change that only it knows of was undone by a restore.
-bool is_outdated(const wire::SeatReport& report, const SeatSurvey& survey) {
-  if (report.has_rejoined() || report.is_blank() || report.term_era() == 0) return false;
-  return std::ranges::any_of(survey.reports, [&](const auto& other) {
-    return other.second.has_rejoined() && other.second.applied_era() > report.term_era();
-  });
-}
 
 }  // namespace
 
@@ -102,18 +98,19 @@ wire::Roster SeatSurvey::roster() const {
     throw Error("no gateway answers ({})",
                 refusal.empty() ? fmt::format("{}: {}", to_string(address), reason) : refusal);
   }
+  // Beside a leader, a gateway of another log is no more than one that has lost its disk.
   std::optional<wire::Roster> newest;
+  if (leader() != nullptr) newest = leader()->roster();
   for (const auto& [address, report] : reports) {
-    if (!report.durable() && !wire::was_changed(report.roster())) continue;
-    wire::validate(report.roster());
     const wire::Roster& theirs = report.roster();
-    if (newest && newest->has_lineage() && theirs.has_lineage() &&
-        newest->lineage() != theirs.lineage()) {
+    if (!theirs.has_lineage()) continue;
+    wire::validate(theirs);
+    if (!newest || newest->lineage().identity() == theirs.lineage().identity()) {
+      newest = wire::merge(newest.value_or(theirs), theirs);
+    } else if (leader() == nullptr) {
       throw Error("{}the gateways keep different ones, as at {}; `comove status` says more",
                   wire::kAnotherLog, to_string(address));
     }
-    if (is_outdated(report, *this)) continue;
-    newest = newest ? wire::merge(*newest, report.roster()) : report.roster();
   }
   return newest.value_or(reports.begin()->second.roster());
 }
@@ -126,13 +123,20 @@ bool SeatSurvey::has_stored(const Address& address, const wire::Roster& roster) 
   const auto found = reports.find(address);
   if (found == reports.end() || !found->second.durable()) return false;
   const wire::Roster& stored = found->second.roster();
-  return wire::merge(stored, roster).SerializeAsString() == stored.SerializeAsString();
+  return stored.lineage().identity() == roster.lineage().identity() && !wire::lacks(stored, roster);
 }
 
 SeatSurvey survey_seats(SystemEnv& env, const Cluster& cluster, const std::set<Address>& addresses,
                         const wire::SeatRequest& request) {
-  Calls calls(env, cluster, request);
+  Calls calls(env, cluster, request, true);
   for (const Address& address : addresses) calls.call(address);
+  return calls.finish();
+}
+
+SeatSurvey ask_seat(SystemEnv& env, const Cluster& cluster, const Address& address,
+                    const wire::SeatRequest& request) {
+  Calls calls(env, cluster, request, false);
+  calls.call(address);
   return calls.finish();
 }
 

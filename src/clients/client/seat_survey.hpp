@@ -36,4 +36,8 @@ struct SeatSurvey {
 SeatSurvey survey_seats(SystemEnv& env, const Cluster& cluster, const std::set<Address>& addresses,
                         const wire::SeatRequest& request = {});
 
+/// The same for just one gateway.
+SeatSurvey ask_seat(SystemEnv& env, const Cluster& cluster, const Address& address,
+                    const wire::SeatRequest& request);
+
 }  // namespace comove

@@ -32,7 +32,7 @@ void GatewayDialers::send_to_all(const wire::Message& message) const {
 
 void GatewayDialers::add(const Address& address) {
   Dialer::Handlers handlers = make_handlers_(size());
-  handlers.on_roster = [this](const wire::Roster& roster) { hear(roster); };
+  handlers.on_roster = [this](const wire::Roster& roster) { follow(roster); };
   handlers.on_log = [this, rank = size()](const wire::LogTag& log) { check(rank, log); };
   gateways_.push_back(
       {std::make_unique<Dialer>(env_, std::vector{address}, hello_, std::move(handlers))});
@@ -48,19 +48,18 @@ std::string GatewayDialers::objection() const {
 void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
   Gateway& gateway = gateways_[rank];
   std::string why;
-  if (identity_ != 0 && log.identity() != identity_) {
+  if (!may_enter(log)) {
     why = fmt::format("keeps log {}, but this program has been using log {}; {}",
-                      wire::format_identity(log.identity()), wire::format_identity(identity_),
+                      wire::format_identity(log.identity()), wire::format_identity(identity()),
                       "restart it if the new log is meant");
   } else if (log.alone() && size() > 1) {
     why = fmt::format("keeps log {} alone, but the log that is meant has {} gateways",
                       wire::format_identity(log.identity()), size());
   } else {
-    identity_ = log.identity();
     gateway.objection.clear();
-    // Only a restore under clocks that were set back takes a gateway to an earlier era.
-    if (log.era() < std::exchange(gateway.era, log.era())) era_ = log.era() - 1;
-    return enter_era(log);
+    // Only disks that were all put back take a gateway to an earlier era.
+    if (log.era() < std::exchange(gateway.era, log.era())) log_.clear_era();
+    return enter(log);
   }
   why = fmt::format("{}the gateway at {} {}", wire::kAnotherLog,
                     to_string(gateway.dialer->address()), why);
@@ -68,9 +67,13 @@ void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
   gateway.dialer->redial(fmt::format("{}{}", kRefusedPrefix, why));
 }
 
-void GatewayDialers::enter_era(const wire::LogTag& log) {
-  if ((identity_ != 0 && log.identity() != identity_) || log.era() <= era_) return;
-  if (std::exchange(era_, log.era()) == 0) return;
+bool GatewayDialers::may_enter(const wire::LogTag& log) const {
+  return identity() == 0 || wire::may_succeed(log, log_);
+}
+
+void GatewayDialers::enter(const wire::LogTag& log) {
+  if (!may_enter(log) || (log.identity() == identity() && log.era() <= log_.era())) return;
+  log_ = log;
   for (std::size_t rank = 0; rank < size(); ++rank) {
     gateways_[rank].generation.reset();
     if (!log.has_roster() && rank < listed_.size())
@@ -79,15 +82,9 @@ void GatewayDialers::enter_era(const wire::LogTag& log) {
   if (log.has_roster()) follow(log.roster());
 }
 
-void GatewayDialers::hear(const wire::Roster& roster) {
-  if (roster.term_era() != 0 && roster.term_era() < era_) return;
-  if (era_ == 0) era_ = roster.term_era();
-  follow(roster);
-}
-
 void GatewayDialers::follow(const wire::Roster& roster) {
   wire::validate(roster);
-  if (identity_ != 0 && roster.has_lineage() && roster.lineage().identity() != identity_) return;
+  if (identity() != 0 && roster.lineage().identity() != identity()) return;
   if (!scout_review_) scout_review_ = env_.every(kScoutReviewPeriod, [this] { review_scout(); });
   std::size_t rank = 0;
   for (const wire::Seat& seat : roster.seats()) {
@@ -103,8 +100,8 @@ void GatewayDialers::review_scout() {
   if (std::ranges::any_of(gateways_, [](const Gateway& each) { return each.dialer->is_open(); })) {
     scout_.reset();
   } else if (!scout_) {
-    const Dialer::Handlers handlers{.on_roster = [this](const auto& roster) { hear(roster); },
-                                    .on_log = [this](const auto& log) { enter_era(log); }};
+    const Dialer::Handlers handlers{.on_roster = [this](const auto& roster) { follow(roster); },
+                                    .on_log = [this](const auto& log) { enter(log); }};
     scout_ = std::make_unique<Dialer>(env_, listed_, hello_, handlers);
   }
 }

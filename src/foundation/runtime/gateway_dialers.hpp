@@ -20,11 +20,12 @@ namespace comove {
 ///
 /// It may be sent to gateways that are all gone, as when a backup is restored on other machines. So
 /// while it reaches none of them, it also asks for news at the cluster file's addresses. A restore
-/// also undoes changes, so the word of a gateway in a later wire::Era replaces all that was heard,
-/// and that of one in an earlier era is ignored.
+/// also undoes changes, so the word of a gateway in a new log or wire::Era replaces all that was
+/// heard.
 ///
-/// It keeps to the first log that a gateway speaks for. The link to a gateway of another closes
-/// before it brings anything, for a reason that is_about_another_log().
+/// It keeps to the first log that a gateway speaks for, and follows that through restores. The link
+/// to a gateway of another closes before it brings anything, for a reason that
+/// is_about_another_log().
 class GatewayDialers {
  public:
   /// Called once for each rank, in rising order: at first from the constructor, and later whenever
@@ -43,9 +44,13 @@ class GatewayDialers {
 
   void send_to_all(const wire::Message& message) const;
 
+  /// That of the log, which changes when it is restored. 0 until a gateway has spoken for it.
+  wire::LogIdentity identity() const { return log_.identity(); }
+
   /// Changes whenever the log may have lost its end. Empty until a gateway has spoken for it.
   std::string history() const {
-    return identity_ == 0 ? "" : fmt::format("{}-{:x}", wire::format_identity(identity_), era_);
+    return identity() == 0 ? ""
+                           : fmt::format("{}-{:x}", wire::format_identity(identity()), log_.era());
   }
 
   /// Why some gateway was refused when it last spoke for a log. Empty if none was.
@@ -63,8 +68,8 @@ class GatewayDialers {
 
   void add(const Address& address);
   void check(std::size_t rank, const wire::LogTag& log);
-  void enter_era(const wire::LogTag& log);
-  void hear(const wire::Roster& roster);
+  bool may_enter(const wire::LogTag& log) const;
+  void enter(const wire::LogTag& log);
   void follow(const wire::Roster& roster);
   void review_scout();
 
@@ -72,8 +77,8 @@ class GatewayDialers {
   std::vector<Address> listed_;
   wire::Hello hello_;
   MakeHandlers make_handlers_;
-  wire::LogIdentity identity_ = 0;
-  wire::Era era_ = 0;
+  /// The first word of the present log and era.
+  wire::LogTag log_;
   std::vector<Gateway> gateways_;
   std::unique_ptr<Dialer> scout_;
   Handle scout_review_;

@@ -1,18 +1,18 @@
 #include "wire/roster.hpp"
 
 #include <algorithm>
-#include <iterator>
+#include <optional>
 #include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
+#include "wire/log_identity.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::wire {
 namespace {
 
 constexpr std::size_t kMaxHostBytes = 253;
-constexpr int kMaxFormerHolders = 3;
 
 bool is_sound(const Seat& seat) {
   return is_name(seat.name()) && !seat.host().empty() && seat.host().size() <= kMaxHostBytes &&
@@ -22,17 +22,49 @@ bool is_sound(const Seat& seat) {
 /// The address breaks a tie between stand-ins, so that all gateways come to the same roster.
 auto recency(const Seat& seat) { return std::tuple(seat.generation(), seat.host(), seat.port()); }
 
+/// What the gateways that have entries know of their log, if they know which it is.
+std::optional<Roster> find_parent(std::span<const SeatReport> reports) {
+  std::optional<Roster> parent;
+  std::string holder;
+  for (const SeatReport& report : reports) {
+    if (report.is_blank() || !report.roster().has_lineage()) continue;
+    const LogIdentity theirs = report.roster().lineage().identity();
+    if (parent && parent->lineage().identity() != theirs) {
+      throw Error("{}{} keeps log {}, but {} keeps log {}; {}", kAnotherLog, holder,
+                  format_identity(parent->lineage().identity()), report.sender().name(),
+                  format_identity(theirs), "move the folder that is not wanted away");
+    }
+    parent = parent ? merge(*parent, report.roster()) : report.roster();
+    holder = report.sender().name();
+  }
+  return parent;
+}
+
+/// Programs with an older cluster file are told of a seat whose generation is not 0. If no gateway
+/// is where it was, none of them will call.
+void inherit_generations(Roster& roster, const Roster& parent) {
+  bool has_any_stayed = false;
+  for (int rank = 0; Seat & seat : *roster.mutable_seats()) {
+    const Seat& was = rank < parent.seats_size() ? parent.seats(rank) : Seat::default_instance();
+    has_any_stayed = has_any_stayed || is_same_holder(seat, was);
+    seat.set_generation(was.generation() + (is_same_holder(seat, was) ? 0 : 1));
+    ++rank;
+  }
+  if (has_any_stayed && roster.seats_size() > 1) return;
+  for (Seat& seat : *roster.mutable_seats()) seat.clear_generation();
+}
+
 }  // namespace
 
 void validate(const Roster& roster) {
-  if (roster.format() != kRosterFormat) {
+  if (roster.format() == 0 || roster.format() > kRosterFormat) {
     throw Error("the list of gateways has format {}, but this comove reads format {}: {}",
                 roster.format(), kRosterFormat, "run a newer comove");
   }
   if (std::cmp_greater(roster.seats_size(), kMaxSeats) ||
-      std::ranges::count_if(roster.seats(), &Seat::votes) < 2 ||
+      std::ranges::count_if(roster.seats(), &Seat::votes) < (roster.seats_size() == 1 ? 1 : 2) ||
       !std::ranges::all_of(roster.seats(), is_sound)) {
-    throw Error("a list of gateways has 2 to {} voters, each with a name, a host and a port",
+    throw Error("a list of gateways has up to {} voters, each with a name, a host and a port",
                 kMaxSeats);
   }
 }
@@ -46,30 +78,38 @@ bool is_same_holder(const Seat& a, const Seat& b) {
   return a.name() == b.name() && a.host() == b.host() && a.port() == b.port();
 }
 
-Lineage new_lineage(std::uint64_t lot) {
-  Lineage lineage;
-  lineage.set_identity(lot | 1);
-  return lineage;
+bool have_same_founders(const Roster& a, const Roster& b) {
+  if ((a.seats_size() == 1) != (b.seats_size() == 1)) return false;
+  for (int rank = 0; rank < std::min(a.seats_size(), b.seats_size()); ++rank) {
+    const bool are_founders = a.seats(rank).generation() == 0 && b.seats(rank).generation() == 0;
+    if (are_founders && !is_same_holder(a.seats(rank), b.seats(rank))) return false;
+  }
+  return true;
 }
 
-std::vector<Seat> former_holders(const Roster& roster) {
-  std::vector<Seat> found;
-  for (const Seat& seat : roster.seats()) {
-    std::ranges::copy_if(seat.former(), std::back_inserter(found), [&](const Seat& former) {
-      return is_sound(former) && std::ranges::none_of(roster.seats(), [&](const Seat& present) {
-               return present.host() == former.host() && present.port() == former.port();
-             });
-    });
+Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
+  Roster roster;
+  roster.set_format(kRosterFormat);
+  Lineage& lineage = *roster.mutable_lineage();
+  std::uint64_t end = 0;
+  for (const SeatReport& report : reports) {
+    (*roster.add_seats() = report.sender()).set_votes(true);
+    end = std::max(end, report.last_index());
   }
-  return found;
+  if (const std::optional<Roster> parent = find_parent(reports)) {
+    lineage = parent->lineage();
+    lineage.add_ancestors(lineage.identity());
+    inherit_generations(roster, *parent);
+  }
+  lineage.set_identity(lot | 1);
+  if (std::ranges::any_of(reports, &SeatReport::is_damaged)) lineage.set_damaged_through(end);
+  return roster;
 }
 
 Roster merge(const Roster& ours, const Roster& theirs) {
   const bool theirs_is_newer = theirs.serial() > ours.serial();
   Roster merged = theirs_is_newer ? theirs : ours;
   const Roster& other = theirs_is_newer ? ours : theirs;
-  merged.clear_term_era();
-  merged.clear_settled_era();
   if (!merged.has_lineage() && other.has_lineage()) *merged.mutable_lineage() = other.lineage();
   for (int rank = 0; rank < std::min(merged.seats_size(), other.seats_size()); ++rank) {
     Seat& seat = *merged.mutable_seats(rank);
@@ -84,10 +124,11 @@ Roster merge(const Roster& ours, const Roster& theirs) {
 
 bool lacks(const Roster& ours, const Roster& theirs) {
   const auto changes = [](Roster roster) {
+    roster.clear_format();
     roster.clear_lineage();
     return roster.SerializeAsString();
   };
-  return changes(merge(ours, theirs)) != changes(merge(ours, ours));
+  return changes(merge(ours, theirs)) != changes(ours);
 }
 
 Roster with_holder(Roster roster, std::size_t rank, const Seat& holder) {
@@ -100,13 +141,6 @@ Roster with_holder(Roster roster, std::size_t rank, const Seat& holder) {
   for (const Seat& other : roster.seats()) {
     if (&other == &seat || other.host() != holder.host() || other.port() != holder.port()) continue;
     throw Error("{} is already at {}:{}", other.name(), other.host(), other.port());
-  }
-  auto& former = *seat.mutable_former();
-  if (seat.port() != 0 && !is_same_holder(seat, holder)) {
-    Seat leaving = seat;
-    leaving.clear_former();
-    if (former.size() == kMaxFormerHolders) former.erase(former.begin());
-    former.Add(std::move(leaving));
   }
   seat.set_name(holder.name());
   seat.set_host(holder.host());

@@ -2,16 +2,16 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <vector>
+#include <span>
 
 #include "comove/roster.pb.h"
 
 namespace comove::wire {
 
-inline constexpr std::uint32_t kRosterFormat = 1;
+inline constexpr std::uint32_t kRosterFormat = 2;
 inline constexpr std::size_t kMaxSeats = 5;
 
-/// Throws Error unless `roster` is one that a change of gateways could have made.
+/// Throws Error unless `roster` is one that a founding or a change of gateways could have made.
 void validate(const Roster& roster);
 
 /// False for the gateways that a cluster began with.
@@ -20,15 +20,13 @@ bool was_changed(const Roster& roster);
 /// Whether the names and addresses are the same.
 bool is_same_holder(const Seat& a, const Seat& b);
 
-/// For a new log. `lot` is random.
-Lineage new_lineage(std::uint64_t lot);
+/// Whether no seat has two holders that each have had it since the founding, nor is just one of the
+/// rosters a single gateway's. Otherwise they are not of one log, whatever their identities.
+bool have_same_founders(const Roster& a, const Roster& b);
 
-inline bool operator==(const Lineage& a, const Lineage& b) {
-  return a.identity() == b.identity() && a.lone_run() == b.lone_run();
-}
-
-/// Those that have lost their seats, at addresses which no seat has now.
-std::vector<Seat> former_holders(const Roster& roster);
+/// The first roster of a new log. `reports` are those of its gateways, by rank. If any has entries,
+/// the log is restored from theirs. Throws Error if those are of several logs. `lot` is random.
+Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot);
 
 /// What two gateways of one log know together. The higher serial decides which seats there are and
 /// which of them vote, and each seat's higher generation decides its address.

@@ -11,36 +11,39 @@
 namespace comove::log {
 namespace {
 
-wire::Roster list_founders(const Config& config) {
-  wire::Roster founders;
-  founders.set_format(wire::kRosterFormat);
-  for (const Replica& replica : config.replicas) {
-    wire::Seat& seat = *founders.add_seats() = make_seat(replica.name, replica.address);
-    seat.set_votes(true);
-  }
-  return founders;
+SharedRoster share(wire::Roster roster) {
+  return std::make_shared<const wire::Roster>(std::move(roster));
 }
 
 /// Whether a log that was never changed is being started with none of its replicas where they were,
-/// as from a backup or on other ports. It is then founded anew. No change makes such a file, and
-/// the two lists have no process in common that could serve both.
+/// as on other ports. No change makes such a file, and the two lists have no process in common.
 bool has_moved(const wire::Roster& stored, const wire::Roster& listed) {
-  const auto differ = [](const auto& a, const auto& b) { return !wire::is_same_holder(a, b); };
-  const auto [ours, theirs] = std::ranges::mismatch(stored.seats(), listed.seats(), differ);
   return !wire::was_changed(stored) &&
-         (ours == stored.seats().end() || theirs == listed.seats().end());
+         std::ranges::equal(stored.seats(), listed.seats(), std::not_fn(wire::is_same_holder));
 }
 
-/// That of a log which was stored without one. Every replica works it out alone, so they can be
-/// upgraded one at a time, and a backup gets the same. A single replica's may be a second log that
-/// an earlier release founded beside that of several.
-wire::Lineage inherited_lineage(const Config& config, bool is_alone = false) {
+/// That of a log which was stored without one. Every replica works it out alone, and a backup gets
+/// the same. A single replica's may be a second log that an earlier release founded beside that of
+/// several.
+wire::Lineage inherited_lineage(const Config& config, bool is_alone) {
   wire::LogIdentity identity = is_alone ? 1 : 0;
   for (const unsigned char byte : config.cluster_id) identity = mix(identity ^ byte);
-  return wire::new_lineage(identity);
+  wire::Lineage lineage;
+  lineage.set_identity(identity | 1);
+  return lineage;
 }
 
 }  // namespace
+
+wire::Roster first_roster(const Config& config, wire::LogIdentity identity) {
+  wire::Roster roster;
+  roster.set_format(wire::kRosterFormat);
+  for (const Replica& replica : config.replicas) {
+    (*roster.add_seats() = make_seat(replica.name, replica.address)).set_votes(true);
+  }
+  if (identity != 0) roster.mutable_lineage()->set_identity(identity);
+  return roster;
+}
 
 Voters voters_of(const wire::Roster& roster) {
   Voters voters;
@@ -50,154 +53,115 @@ Voters voters_of(const wire::Roster& roster) {
 }
 
 Membership::Membership(const Config& config, MembersRecord record)
-    : config_(config),
-      roster_(std::make_shared<const wire::Roster>(list_founders(config))),
-      record_(std::move(record)) {
-  const SharedRoster stored = record_.roster;
-  if (!stored) return;
-  const bool was_alone = stored->seats_size() == 1;
-  if (!was_alone) wire::validate(*stored);
-  if (!was_alone && !has_moved(*stored, *roster_)) {
-    roster_ = stored;
-    stage_ = record_.is_promise ? Stage::kPromised : Stage::kFounded;
-  }
-  if (stored->has_lineage() || !record_.is_promise) hold(lineage_of(*stored));
+    : config_(config), roster_(share(first_roster(config, 0))), record_(std::move(record)) {
+  if (!record_.roster) return;
+  const wire::Roster& stored = *record_.roster;
+  wire::validate(stored);
+  set_roster(has_moved(stored, roster()) ? roster() : stored, lineage_of(stored));
+  if (roster().SerializeAsString() == stored.SerializeAsString()) roster_ = record_.roster;
 }
 
-void Membership::resume(bool has_entries, std::uint64_t lot) {
-  if (seats() == 1) {
-    // The others may be running, and its cluster file may be from before it had any.
-    const bool had_peers = record_.roster && record_.roster->seats_size() > 1;
-    if (has_entries && record_.predates_lineage && !holds_log()) {
-      hold(inherited_lineage(config_, true));
-    }
-    if (!had_peers && (has_entries || holds_log())) found_alone(lot);
-  } else if (has_entries && record_.predates_lineage && !holds_log()) {
-    hold(inherited_lineage(config_));
-  }
+void Membership::upgrade(Index damaged_through) {
+  if (!is_of_earlier_release() || (!holds_log() && !record_.predates_lineage)) return;
+  wire::Lineage ours = holds_log() ? lineage() : inherited_lineage(config_, seats() == 1);
+  // Several replicas must come to the same number alone, and none of them halts by it.
+  ours.set_damaged_through(seats() == 1 ? damaged_through : std::min<Index>(damaged_through, 1));
+  set_roster(roster(), ours);
 }
 
-void Membership::unlearn_founding() {
-  // An inherited identity was not drawn, so no other founding has another.
-  if (!agreed() || record_.predates_lineage || wire::was_changed(roster()) || !is_seated()) return;
-  wire::Roster founders = roster();
-  founders.clear_lineage();
-  roster_ = std::make_shared<const wire::Roster>(std::move(founders));
-  stage_ = Stage::kPromised;
-  record_ = {.roster = roster_, .is_promise = true};
+wire::Lineage Membership::lineage_of(const wire::Roster& stored) const {
+  return stored.has_lineage() ? stored.lineage() : inherited_lineage(config_, false);
 }
 
-wire::Lineage Membership::lineage_of(const wire::Roster& agreed) const {
-  return agreed.has_lineage() ? agreed.lineage() : inherited_lineage(config_);
-}
-
-void Membership::hold(const wire::Lineage& lineage) {
-  if (lineage == this->lineage()) return;
-  wire::Roster roster = *roster_;
+void Membership::set_roster(wire::Roster roster, const wire::Lineage& lineage) {
+  roster.set_format(wire::kRosterFormat);
   *roster.mutable_lineage() = lineage;
-  roster_ = std::make_shared<const wire::Roster>(std::move(roster));
-  if (stage_ != Stage::kProposed) record_.roster = roster_;
+  roster_ = share(std::move(roster));
 }
 
-std::string Membership::objection(const wire::Lineage& theirs, std::string_view peer) const {
-  if (!holds_log() || theirs.identity() == 0 || theirs == lineage()) return {};
+std::string Membership::obstacle() const {
+  if (!holds_log()) return "its folder has no log";
+  if (seats() == 1 && config_.replicas.size() > 1) return "its folder is that of a single gateway";
+  return record_.halt;
+}
+
+std::string Membership::objection(const wire::Roster& theirs, std::string_view peer) const {
+  if (!holds_log() || (is_ours(theirs) && wire::have_same_founders(roster(), theirs))) return {};
   const std::string& self = config_.replicas[config_.rank].name;
   const std::string ours = wire::format_identity(lineage().identity());
-  if (theirs.identity() == lineage().identity()) {
-    return fmt::format(
-        "{} and {} have different copies of log {}, one of which ran on alone after the log had "
-        "grown. What that one acknowledged meanwhile is only in its folder: start it alone on "
-        "another port, `comove gateways found`, `comove export quotes`, and feed those before you "
-        "empty it",
-        self, peer, ours);
+  if (is_ours(theirs)) {
+    return fmt::format("{} and {} keep copies of log {} that began with different gateways", self,
+                       peer, ours);
   }
+  const auto note = [](const wire::Lineage& log, const wire::Lineage& other) {
+    return wire::descends_from(log, other.identity()) ? " (restored from the other)" : "";
+  };
   return fmt::format(
-      "{} keeps log {}, but {} keeps another log, {}; export the quotes of the one that is not "
-      "wanted, and then empty its folder",
-      self, ours, peer, wire::format_identity(theirs.identity()));
+      "{} keeps log {}{}, but {} keeps another log, {}{}; move away the folder of the one that is "
+      "not wanted, and start that gateway empty",
+      self, ours, note(lineage(), theirs.lineage()), peer,
+      wire::format_identity(lineage_of(theirs).identity()), note(theirs.lineage(), lineage()));
 }
 
-std::string Membership::objection(const wire::Roster& roster, std::string_view peer) const {
-  return objection(lineage_of(roster), peer);
+void Membership::found(const wire::Roster& roster, bool is_blank) {
+  wire::validate(roster);
+  const Replica& self = config_.replicas[config_.rank];
+  if (roster.lineage().identity() == 0 || std::cmp_less_equal(roster.seats_size(), config_.rank) ||
+      address_of(roster.seats(static_cast<int>(config_.rank))) != self.address) {
+    throw Error("{} at {} has no seat in that log", self.name, to_string(self.address));
+  }
+  if (is_ending()) return;
+  if (is_ours(roster)) return note_refilled();
+  // Of two commands at once, the one that reaches the first replica first decides for both.
+  const bool is_rival = config_.rank == 0 && roster.lineage().ancestors().empty() &&
+                        std::ranges::equal(roster.seats(), roster_->seats(), wire::is_same_holder);
+  if (is_rival && obstacle().empty() && !is_refilling()) return;
+  if (!is_blank && holds_log() && !wire::descends_from(roster.lineage(), lineage().identity())) {
+    throw Error("{}{}", wire::kAnotherLog, objection(roster, "the command"));
+  }
+  spdlog::info("log: {} is founded", wire::format_identity(roster.lineage().identity()));
+  if (holds_log() || !is_blank) {
+    next_ = MembersRecord{.roster = share(roster)};
+  } else {
+    roster_ = share(roster);
+    confirm();
+  }
 }
 
-void Membership::found_alone(std::uint64_t lot) {
-  invariant(seats() == 1 && stage_ == Stage::kProposed, "only a single replica founds by itself");
-  wire::Lineage run = holds_log() ? lineage() : wire::new_lineage(lot);
-  run.set_lone_run(lot);
-  hold(run);
-  stage_ = Stage::kFounded;
-  record_ = {.roster = roster_};
-  has_run_alone_ = true;
-}
-
-void Membership::promise() {
-  if (stage_ != Stage::kProposed) return;
-  stage_ = Stage::kPromised;
-  record_ = {.roster = roster_, .is_promise = true};
+void Membership::halt(std::string why, Index damaged_through) {
+  const bool is_news = record_.halt.empty() || damaged_through > lineage().damaged_through();
+  if (seats() > 1 || !holds_log() || is_ending() || !is_news) return;
+  wire::Roster halted = roster();
+  halted.mutable_lineage()->set_damaged_through(
+      std::max(damaged_through, lineage().damaged_through()));
+  next_ = MembersRecord{.roster = share(std::move(halted)), .halt = std::move(why)};
 }
 
 void Membership::learn(const wire::Roster& roster) {
   wire::validate(roster);
+  if (roster.seats_size() == 1) throw Error("a single gateway has no peers");
   if (const std::string why = objection(roster, "the list given"); !why.empty()) {
     throw Error("{}{}", wire::kAnotherLog, why);
   }
-  adopt(roster);
+  if (holds_log()) return adopt(roster);
+  set_roster(roster, lineage_of(roster));
+  record_ = {.roster = roster_, .is_refilling = true};
 }
 
-void Membership::yield_to(const wire::Roster& foreign) {
+void Membership::yield_to(const wire::Roster& foreign, bool is_blank) {
   wire::validate(foreign);
-  if (lineage_of(foreign).identity() != lineage().identity()) {
-    const auto is_ours = [this](const wire::Seat& former) {
-      return address_of(former) == config_.replicas[config_.rank].address;
-    };
-    if (wire::was_changed(roster()) || std::ranges::none_of(wire::former_holders(foreign), is_ours))
-      return;
-    retired_ = has_yielded_ = true;
-    return;
+  if (is_ending() || !wire::may_succeed(foreign.lineage(), lineage())) return;
+  if (is_blank && is_refilling() && wire::descends_from(foreign.lineage(), lineage().identity())) {
+    next_ = MembersRecord{.roster = share(foreign), .is_refilling = true};
   }
-  if (!has_run_alone_) return;
-  // With several seats on its disk, no later start at this address will lead alone either. They
-  // count as never changed, so that a start at another can still give out what it has stored.
-  wire::Roster grown = foreign;
-  *grown.mutable_seats(0) = roster().seats(0);
-  for (wire::Seat& seat : *grown.mutable_seats()) seat.clear_generation();
-  adopt(grown);
-  retired_ = has_yielded_ = true;
+  halt(fmt::format("its log has been restored as log {}, which has more gateways",
+                   wire::format_identity(foreign.lineage().identity())));
 }
 
 void Membership::adopt(const wire::Roster& roster) {
-  wire::Roster merged = wire::merge(agreed() ? *roster_ : roster, roster);
-  *merged.mutable_lineage() = holds_log() ? lineage() : lineage_of(roster);
-  if (agreed() && merged.SerializeAsString() == roster_->SerializeAsString()) return;
-  stage_ = Stage::kFounded;
-  roster_ = std::make_shared<const wire::Roster>(std::move(merged));
-  record_ = {.roster = roster_};
-}
-
-SharedRoster Membership::dated() const {
-  if (!agreed()) return nullptr;
-  if (std::exchange(undated_, roster_) != roster_) {
-    wire::Roster roster = *roster_;
-    roster.set_term_era(term_era_);
-    roster.set_settled_era(settled_era_);
-    dated_ = std::make_shared<const wire::Roster>(std::move(roster));
-  }
-  return dated_;
-}
-
-void Membership::date(wire::Era term, wire::Era settled) {
-  if (term != term_era_ || settled != settled_era_) undated_.reset();
-  term_era_ = term;
-  settled_era_ = settled;
-}
-
-void Membership::go_back_to(const wire::Roster& told) {
-  wire::validate(told);
-  if (!agreed() || !wire::lacks(told, roster())) return;
-  spdlog::warn("log: this folder knows of a change of gateways that a restore has undone");
-  stage_ = Stage::kPromised;
-  adopt(told);
+  if (!wire::lacks(*roster_, roster)) return;
+  set_roster(wire::merge(*roster_, roster), lineage());
+  confirm();
 }
 
 void Membership::put(const Entry& entry) {
@@ -210,7 +174,9 @@ void Membership::put(const Entry& entry) {
 }
 
 void Membership::commit(Index index) {
-  if (change_ && change_->index() <= index) adopt(std::exchange(change_, nullptr)->roster());
+  if (!change_ || change_->index() > index) return;
+  const Entry change = std::exchange(change_, nullptr);
+  if (is_ours(change->roster())) adopt(change->roster());
 }
 
 }  // namespace comove::log

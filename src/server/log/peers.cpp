@@ -16,16 +16,6 @@ constexpr Duration kWarningPeriod = 10s;
 /// Those in dispute redial each other several times in this long.
 constexpr Duration kDisputeLife = 1s;
 
-std::string founding_advice(const Membership& members) {
-  if (members.stage() == Membership::Stage::kProposed) {
-    return "start them all with the same cluster file";
-  }
-  std::string advice = "this one has stored its own, so start them all with a file that lists";
-  for (const wire::Seat& seat : members.roster().seats())
-    advice += " " + to_string(address_of(seat));
-  return advice + ", and then change them with `comove gateways`";
-}
-
 }  // namespace
 
 Peers::Peers(Env& env, const Config& config, const Membership& members, Handlers handlers)
@@ -36,12 +26,14 @@ Peers::Peers(Env& env, const Config& config, const Membership& members, Handlers
       hello_(config.hello) {
   const Replica& self = config.replicas[config.rank];
   *hello_.mutable_seat() = make_seat(self.name, self.address);
-  *hello_.mutable_founders() = members.roster();
   follow_roster();
 }
 
 void Peers::follow_roster() {
   const std::size_t seats = members_.is_seated() ? members_.seats() : 0;
+  // A replica that has only just got its log must say so to those that it calls.
+  const bool is_news = members_.holds_log() && !hello_.has_founders();
+  if (is_news) *hello_.mutable_founders() = members_.roster();
   ranks_.clear();
   for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
     Peer& peer = peers_[rank];
@@ -51,7 +43,7 @@ void Peers::follow_roster() {
     }
     ranks_.push_back(rank);
     const Address address = address_of(members_.seat(rank));
-    if (!peer.dialer || peer.dialer->address() != address) dial(rank, address);
+    if (is_news || !peer.dialer || peer.dialer->address() != address) dial(rank, address);
   }
 }
 
@@ -61,9 +53,10 @@ void Peers::dial(std::size_t peer, const Address& address) {
     peers_[peer].told.reset();
     handlers_.on_dialled(peer);
   };
-  const auto on_close = [this](std::string_view reason) {
-    if (is_about_another_log(reason))
-      note_dispute(std::string(reason.substr(reason.find(wire::kAnotherLog))));
+  const auto on_close = [this, peer](std::string_view reason) {
+    if (!is_about_another_log(reason)) return;
+    note_dispute(std::string(reason.substr(reason.find(wire::kAnotherLog))));
+    handlers_.on_refused(peer);
   };
   const auto on_roster = [this, name = members_.seat(peer).name()](const wire::Roster& roster) {
     take_roster(name, roster);
@@ -80,10 +73,8 @@ void Peers::dial(std::size_t peer, const Address& address) {
 }
 
 std::optional<std::size_t> Peers::identify(const wire::Hello& hello) const {
-  if (!members_.objection(hello.founders().lineage(), hello.name()).empty()) return std::nullopt;
-  // Until the log is founded, only those with the very same list are peers.
-  if (!members_.agreed() && !std::ranges::equal(hello.founders().seats(), members_.roster().seats(),
-                                                wire::is_same_holder)) {
+  if (!members_.agreed() || !hello.has_founders() ||
+      !members_.objection(hello.founders(), hello.name()).empty()) {
     return std::nullopt;
   }
   const auto found = std::ranges::find_if(ranks_, [&](std::size_t rank) {
@@ -114,18 +105,14 @@ void Peers::hear_out(std::unique_ptr<Link> link, const wire::Hello& hello) {
   if (strangers_.size() == kMaxStrangers) strangers_.pop_front();
   if (members_.agreed()) {
     wire::Message greeting;
-    *greeting.mutable_keepalive()->mutable_roster() = *members_.dated();
+    *greeting.mutable_keepalive()->mutable_roster() = members_.roster();
     link->send(greeting);
   }
   link->set_handlers({
       .on_message =
-          [this, name = hello.name(), held = hello.founders().lineage()](wire::Message& message) {
+          [this, name = hello.name()](wire::Message& message) {
             if (message.log().has_roster()) take_roster(name, message.log().roster());
-            if (const std::string why = members_.objection(held, name); !why.empty()) refuse(why);
-            if (members_.agreed()) throw Error("{} is not known here as a replica", name);
-            warn(fmt::format("{} has another list of gateways; {}", name,
-                             founding_advice(members_)));
-            throw Error("the gateways' cluster files list different gateways");
+            throw Error("{} is not known here as a replica", name);
           },
       .on_close =
           [this, closed = link.get()](std::string_view) {
@@ -139,24 +126,16 @@ void Peers::take_roster(const std::string& sender, const wire::Roster& roster) {
   const std::string why = members_.objection(roster, sender);
   if (why.empty()) return handlers_.on_roster(roster);
   handlers_.on_foreign_roster(roster);
-  refuse(why);
-}
-
-void Peers::refuse(const std::string& objection) {
-  note_dispute(fmt::format("{}{}", wire::kAnotherLog, objection));
+  note_dispute(fmt::format("{}{}", wire::kAnotherLog, why));
   throw Error("{}", dispute_);
 }
 
 void Peers::note_dispute(std::string dispute) {
   dispute_ = std::move(dispute);
   dispute_ends_ = env_.now() + kDisputeLife;
-  warn(dispute_);
-}
-
-void Peers::warn(const std::string& text) {
   if (env_.now() < next_warning_) return;
   next_warning_ = env_.now() + kWarningPeriod;
-  spdlog::warn("log: {}", text);
+  spdlog::warn("log: {}", dispute_);
 }
 
 void Peers::receive(std::size_t peer, wire::Message& message) {
@@ -181,8 +160,8 @@ void Peers::notice_boot(std::size_t peer, std::uint64_t boot) {
 
 void Peers::send(std::size_t peer, wire::LogMessage message) {
   if (!is_open(peer) || backlog_bytes(peer) >= kMaxBacklogBytes) return;
-  if (SharedRoster& told = peers_[peer].told; told != members_.dated()) {
-    told = members_.dated();
+  if (SharedRoster& told = peers_[peer].told; told != members_.agreed()) {
+    told = members_.agreed();
     *message.mutable_roster() = *told;
   }
   wire::Message outer;

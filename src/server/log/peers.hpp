@@ -34,6 +34,8 @@ class Peers {
     std::function<void(std::size_t peer)> on_accepted;
     /// The peer's link to us has closed.
     std::function<void(std::size_t peer)> on_lost;
+    /// Our link to the peer has closed, since it holds another log.
+    std::function<void(std::size_t peer)> on_refused;
     /// The peer has answered the probe that was sent at that time.
     std::function<void(std::size_t peer, Instant sent)> on_probed;
     /// Somebody has told us an agreed roster. May throw Error.
@@ -80,9 +82,7 @@ class Peers {
   std::optional<std::size_t> identify(const wire::Hello& hello) const;
   void hear_out(std::unique_ptr<Link> link, const wire::Hello& hello);
   void take_roster(const std::string& sender, const wire::Roster& roster);
-  [[noreturn]] void refuse(const std::string& objection);
   void note_dispute(std::string dispute);
-  void warn(const std::string& text);
   void receive(std::size_t peer, wire::Message& message);
   void notice_boot(std::size_t peer, std::uint64_t boot);
 

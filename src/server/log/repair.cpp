@@ -138,7 +138,7 @@ void Repairer::receive(wire::LogFetched& fetched) {
 void Repairer::check() {
   if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
     if (!draft_->extends && store_.members().seats() == 1 && has_place()) {
-      store_.note_segment(draft_->name.last->index, true);
+      store_.note_lost(draft_->name.last->index);
     } else if (!draft_->extends && !peers_.ranks().empty()) {
       store_.archive().note_unrepaired(draft_->name.last->index);
     }
@@ -166,13 +166,7 @@ void Repairer::give_up() {
 }
 
 void Repairer::start_next() {
-  // A restart forgets which segments are damaged, but not which count as lost.
-  std::set<Index> archived = store_.losses().segments();
-  std::erase_if(archived, [this](Index last) {
-    const SealedSegment* segment = store_.archive().find(last);
-    return segment == nullptr || segment->last() != last;
-  });
-  archived.insert(store_.archive().damaged().begin(), store_.archive().damaged().end());
+  const std::set<Index>& archived = store_.archive().damaged();
   std::set<Index> ends = archived;
   ends.insert(store_.shelf().damaged().begin(), store_.shelf().damaged().end());
   const auto next = std::find_if(ends.upper_bound(last_tried_), ends.end(),
@@ -235,7 +229,6 @@ void Repairer::write(Entries entries) {
 void Repairer::finish(const Draft& draft) {
   spdlog::info("log: repaired {}", draft.name.text());
   env_.metrics().add("log_repairs", 1);
-  store_.note_segment(draft.name.last->index, false);
   if (draft.name.is_shelved) return store_.shelf().repaired(*draft.sealed);
   if (!draft.extends) return store_.archive().repaired(*draft.sealed);
   store_.archive().prepend(*draft.sealed);

@@ -83,8 +83,6 @@ class Log final : public ReplicatedLog {
     checkpoint.set_state(std::move(state));
     Eras& eras = *checkpoint.mutable_eras() = store_.eras();
     note_era(eras, index + 1, era_at(eras, index));
-    const LossList losses = store_.losses();
-    checkpoint.mutable_losses()->Add(losses.events().begin(), losses.events().end());
     keep_marks(checkpoint, std::move(keep_from), *store_.checkpoints().latest());
     store_.checkpoints().save(std::move(checkpoint));
   }
@@ -135,7 +133,6 @@ class Log final : public ReplicatedLog {
   }
 
   wire::LogIdentity identity() const override {
-    // Founders that have no entry may found the log again.
     return member_.is_gated() || store_.settled() == kOrigin.index
                ? 0
                : store_.members().lineage().identity();
@@ -156,15 +153,35 @@ class Log final : public ReplicatedLog {
     return may_come ? Fate::kUnknown : Fate::kLost;
   }
 
-  void found() override {
-    member_.found();
+  void found(const wire::Roster& roster) override {
+    member_.found(roster);
     wake();
+  }
+
+  void check_files() override { scrubber_.hurry(); }
+
+  wire::SeatReport report() const override {
+    const Membership& members = store_.members();
+    const Replica& self = config_.replicas[config_.rank];
+    wire::SeatReport report;
+    *report.mutable_sender() = make_seat(self.name, self.address);
+    *report.mutable_roster() = roster();
+    report.set_leads(told_reign_.has_value());
+    report.set_durable(members.holds_log() && !members.is_ending() && store_.has_stored_members());
+    report.set_has_rejoined(member_.has_rejoined());
+    report.set_is_blank(store_.is_blank());
+    report.set_is_member(members.obstacle().empty() && !members.is_ending() &&
+                         members.is_seated() && !members.is_refilling());
+    report.set_is_checked(scrubber_.has_checked());
+    report.set_is_damaged(has_new_damage());
+    report.set_last_term(store_.end().term);
+    report.set_last_index(store_.end().index);
+    return report;
   }
 
   const wire::Roster& roster() const override { return store_.members().roster(); }
   SharedRoster changed_roster() const override {
-    const bool has_grown = roster().lineage().lone_run() != 0;
-    return has_grown || wire::was_changed(roster()) ? store_.members().dated() : nullptr;
+    return wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
   }
 
   std::string seat(std::size_t rank, const Replica& holder) override {
@@ -175,10 +192,8 @@ class Log final : public ReplicatedLog {
   void stand_in(const wire::Roster& roster) override { learn(roster); }
 
   Status status() const override {
-    return {.awaits_founding = store_.members().awaits_founding(),
-            .alone = store_.members().has_run_alone(),
+    return {.no_log = member_.founding_obstacle(),
             .seated = store_.members().is_seated(),
-            .roster_is_durable = store_.members().agreed() && store_.has_stored_members(),
             .votes = store_.members().votes(config_.rank),
             .gated = !member_.has_rejoined(),
             .catching_up = catching_up_,
@@ -192,7 +207,7 @@ class Log final : public ReplicatedLog {
             .whole = store_.base() == kOrigin,
             .keeps_oldest = store_.first_kept() == kOrigin.index + 1,
             .all_marks = store_.first_marked() == kOrigin.index + 1,
-            .has_lost_start = has_lost_start(),
+            .has_lost_start = start_record_.has_lost_start(),
             .copying_history = history_repairer_.is_copying(),
             .applied = applier_.applied(),
             .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
@@ -200,7 +215,6 @@ class Log final : public ReplicatedLog {
             .history_bytes = store_.history().bytes(),
             .is_blocked = applier_.is_blocked(),
             .damaged_segments = count_damage(),
-            .losses = store_.losses().newest(),
             .disk_error = member_.disk_error(),
             .dispute = peers_.dispute()};
   }
@@ -219,15 +233,21 @@ class Log final : public ReplicatedLog {
     std::function<void(bool)> callback;
   };
 
-  bool has_lost_start() const {
-    return config_.retention.keeps_all() &&
-           store_.losses().segments().contains(store_.base().index);
+  /// Whether it lacks entries, other than those that the log was founded without.
+  bool has_new_damage() const {
+    const Index known = roster().lineage().damaged_through();
+    const std::set<Index>& damaged = store_.archive().damaged();
+    // Without limits, a log that starts late has lost its start.
+    const bool lacks_start =
+        start_record_.has_lost_start() ||
+        (config_.retention.keeps_all() && roster().seats_size() > 1 && store_.base() != kOrigin);
+    return store_.lacks_end() || damaged.upper_bound(known) != damaged.end() ||
+           (lacks_start && store_.base().index > known);
   }
 
   std::size_t count_damage() const {
     return store_.archive().damaged().size() + store_.shelf().damaged().size() +
-           history_repairer_.count_damage() +
-           (store_.members().seats() == 1 && has_lost_start() ? 1 : 0);
+           history_repairer_.count_damage() + (start_record_.has_lost_start() ? 1 : 0);
   }
 
   const wire::LogHoldings* last_word(std::size_t peer) const {
@@ -252,11 +272,16 @@ class Log final : public ReplicatedLog {
                   member_.lost(peer);
                   wake();
                 },
+            .on_refused =
+                [this](std::size_t peer) {
+                  member_.refused(peer);
+                  wake();
+                },
             .on_probed = [this](std::size_t peer, Instant sent) { member_.probed(peer, sent); },
             .on_roster = [this](const wire::Roster& roster) { learn(roster); },
             .on_foreign_roster =
                 [this](const wire::Roster& roster) {
-                  member_.yield_to(roster);
+                  store_.members().yield_to(roster, store_.is_blank());
                   wake();
                 }};
   }
@@ -268,7 +293,7 @@ class Log final : public ReplicatedLog {
 
   void receive(std::size_t peer, wire::LogMessage& message) {
     wake();
-    if (member_.is_abandoned()) return;
+    if (member_.is_abandoned() || store_.members().is_ending()) return;
     if (message.poll().check_files()) scrubber_.hurry();
     // Until then it takes no part in repairs, which could mix two histories.
     if (!member_.is_vetted()) return member_.receive(peer, message);
@@ -323,6 +348,10 @@ class Log final : public ReplicatedLog {
       throw StartAgain(
           "log: this folder holds a history that was abandoned when the log was restored; its "
           "files are set aside, and the log is copied afresh");
+    }
+    if (store_.members().is_ending() && store_.has_stored_members()) {
+      const std::string& halt = store_.members().record().halt;
+      throw StartAgain("log: {}", halt.empty() ? "this gateway goes over to a new log" : halt);
     }
     store_.flush();
     retainer_.poll();

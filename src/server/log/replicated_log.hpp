@@ -75,9 +75,8 @@ struct Retention {
 };
 
 struct Config {
-  /// 3 or 5, which found a new log once all of them have the same list, or 1, which waits for
-  /// found(). From then on the log knows better, and only this replica's own name and address are
-  /// taken from here.
+  /// 1, 3 or 5. A replica that has no log asks these for one. From then on the log knows better,
+  /// and only this replica's own name and address are taken from here.
   std::vector<Replica> replicas;
   std::size_t rank = 0;
   /// Written into every file. Files of another cluster are refused.
@@ -107,16 +106,14 @@ struct Config {
   std::uint64_t max_replay_entries = 100'000;
 };
 
+/// The roster of a new log with the replicas of `config`.
+wire::Roster first_roster(const Config& config, wire::LogIdentity identity);
+
 struct Status {
-  /// This is a single replica whose disk is empty, or was one of several. It does nothing until
-  /// found(), or until a peer calls.
-  bool awaits_founding = false;
-  /// It has kept the log as a single replica since it started.
-  bool alone = false;
+  /// If not empty, why this replica waits for found(), or for a peer that has the log.
+  std::string no_log;
   /// False if this process has been replaced, or has yet to be given its seat.
   bool seated = true;
-  /// The roster is agreed among several replicas, and is on this one's disk.
-  bool roster_is_durable = false;
   /// False while it is new in its seat, and copies the log.
   bool votes = true;
   /// This replica has yet to make sure that its disk lacks nothing that it once held.
@@ -146,8 +143,6 @@ struct Status {
   bool is_blocked = false;
   /// Segments and history files known to be damaged and not yet repaired.
   std::size_t damaged_segments = 0;
-  /// How often the log has lost entries of which it had no other copy.
-  std::size_t losses = 0;
   /// If not empty, why this replica, or a majority, cannot store entries. Fit for a user.
   std::string disk_error;
   /// If not empty, why this replica and another refuse each other's logs. Fit for a user.
@@ -184,7 +179,8 @@ class Listener {
 /// applies it. No call blocks, except that open() reads the disk.
 ///
 /// If the disk turns out to hold a history that the log has abandoned, a timer throws StartAgain.
-/// The next open() sets the files aside, and the replica is refilled.
+/// The next open() sets the files aside, and the replica is refilled. It also starts again to halt,
+/// and to be founded anew.
 class ReplicatedLog {
  public:
   using ReadCallback = std::function<void(ReadResult)>;
@@ -246,6 +242,10 @@ class ReplicatedLog {
   /// 0 until this replica has passed the rejoin gate, and an entry is committed. It is on disk by
   /// then and never changes, so a leader always has it.
   virtual wire::LogIdentity identity() const = 0;
+  /// The same for the identity that the log had before any restore.
+  wire::LogIdentity origin() const {
+    return identity() == 0 ? 0 : wire::origin_of(roster().lineage());
+  }
 
   /// The last entry that was applied. Only past the gate, as is fate_of().
   virtual wire::LogPlace place() const = 0;
@@ -255,14 +255,19 @@ class ReplicatedLog {
   enum class Fate { kKept, kLost, kUnknown };
   virtual Fate fate_of(const wire::LogPlace& place) const = 0;
 
-  /// If Status::awaits_founding, starts a new log, or goes on alone with that of the disk. Only a
-  /// person's word is ground for this, since a new disk looks like one that was wiped.
-  virtual void found() = 0;
+  /// Makes this replica a founder of a new log, from wire::plan_founding(). Only a person's word is
+  /// ground for that. Entries on the disk stay, so the replicas that have some must be told first.
+  /// Call it until report() has that log, and is durable. Throws Error if the disk does not fit.
+  virtual void found(const wire::Roster& roster) = 0;
+  /// Has every file read at once. Call it until report() says that they are checked.
+  virtual void check_files() = 0;
+  /// All but what only the listener knows: whether it is ready.
+  virtual wire::SeatReport report() const = 0;
 
-  /// Who keeps the log: the newest agreed roster, or until there is one the would-be founders.
+  /// Who keeps the log: the newest agreed roster, or until there is one the Config's list.
   virtual const wire::Roster& roster() const = 0;
-  /// The same, but null until the first change, or growth from one. It is for telling others, and
-  /// the pointer changes exactly when they should be told again.
+  /// The same, but null until the first change. It is for telling others, and the pointer changes
+  /// exactly when they should be told again.
   virtual SharedRoster changed_roster() const = 0;
 
   /// Works towards `holder` voting in the seat of `rank`, which may be the next new one. Call it on

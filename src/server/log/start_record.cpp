@@ -15,16 +15,19 @@ constexpr Duration kRetryDelay = 1s;
 
 StartRecord::StartRecord(Env& env, const Config& config, Store& store)
     : env_(env), config_(config), store_(store) {
+  store.archive().on_drop = [this] {
+    if (store_.members().seats() == 1) save();
+  };
   wire::LogHoldings then;
   if (!store.folder().load(kFile, then)) return;
   stored_ = {then.first(), then.first_marked(), then.first_kept()};
   const wire::LogHoldings now = describe_holdings(store, config);
   const bool had_limits = !is_no_tighter(then.all(), {}) || !is_no_tighter(then.unmarked(), {});
-  if (keeps_only_copy() && had_limits) {
-    stored_.whole = 0;  // So that the record is made anew, without them.
-  } else if (keeps_only_copy() && stored_.whole != 0 && stored_.whole < now.first()) {
-    store.note_segment(store.base().index, true);
+  // Earlier releases deleted a segment first, and recorded that afterwards.
+  if (store.members().seats() == 1 && store.members().is_of_earlier_release() && had_limits) {
+    stored_.whole = 0;
   }
+  if (has_lost_start()) store.note_lost(store.base().index);
   // Under looser limits, what was deleted is wanted back.
   if (is_no_tighter(then.all(), now.all())) {
     if (stored_.marked != 0) {
@@ -38,15 +41,15 @@ StartRecord::StartRecord(Env& env, const Config& config, Store& store)
   if (stored_.denied == now.first_marked()) store.history().note_denied_before(stored_.denied);
 }
 
-bool StartRecord::keeps_only_copy() const {
-  return store_.members().seats() == 1 && config_.retention.keeps_all() &&
-         store_.archive().last() != kOrigin;
+bool StartRecord::has_lost_start() const {
+  return store_.members().seats() == 1 && first_whole() <= store_.base().index;
 }
 
 Index StartRecord::first_whole() const {
   const Index first = store_.base().index + 1;
-  if (keeps_only_copy()) return stored_.whole == 0 ? first : std::min(stored_.whole, first);
-  return store_.archive().starts_by_retention() ? first : 0;
+  if (store_.archive().starts_by_retention()) return first;
+  if (store_.members().seats() > 1) return 0;
+  return stored_.whole == 0 ? first : std::min(stored_.whole, first);
 }
 
 StartRecord::Starts StartRecord::present() const {
@@ -57,19 +60,23 @@ StartRecord::Starts StartRecord::present() const {
 }
 
 void StartRecord::poll() {
+  const bool is_due = present() != stored_ && saving_ == 0 && env_.now() >= retry_at_;
+  if (is_due && !store_.is_blank()) save();
+}
+
+void StartRecord::save() {
   const Starts starts = present();
-  if (starts == stored_ || is_saving_ || env_.now() < retry_at_) return;
   wire::LogHoldings record = describe_holdings(store_, config_);
   record.set_first(starts.whole);
   record.set_first_marked(starts.marked);
   record.set_first_kept(starts.denied);
-  is_saving_ = true;
-  // Retention does not wait for this, as it may be what makes room for it.
+  ++saving_;
+  // Retention goes on if this fails, as it may be what makes room for it.
   attempt(
       store_.archive().upkeep_lane(),
       [&folder = store_.folder(), record] { folder.save(kFile, record); },
       [this, starts](const std::string& error) {
-        is_saving_ = false;
+        --saving_;
         if (error.empty()) {
           stored_ = starts;
         } else {

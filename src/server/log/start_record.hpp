@@ -14,11 +14,15 @@ class StartRecord {
   /// Starts to store any news. Cheap when there is none.
   void poll();
 
+  /// Whether a single replica lacks old segments that no limit has dropped. It records each drop
+  /// before it makes it.
+  bool has_lost_start() const;
+
  private:
   /// Each is an index before which nothing is owed, or 0.
   struct Starts {
-    /// This replica's limits have dropped the segments before it. A lone replica without limits
-    /// has had those from it on.
+    /// This replica's limits have dropped the segments before it. A single one has had all the
+    /// rest.
     Index whole = 0;
     /// They have deleted the marked entries before it.
     Index marked = 0;
@@ -29,15 +33,14 @@ class StartRecord {
   };
 
   Starts present() const;
-  /// Whether the oldest segment has no other copy, and can only go by being lost.
-  bool keeps_only_copy() const;
+  void save();
   Index first_whole() const;
 
   Env& env_;
   const Config& config_;
   Store& store_;
   Starts stored_;
-  bool is_saving_ = false;
+  int saving_ = 0;
   Instant retry_at_{};
 };
 

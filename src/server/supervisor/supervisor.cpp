@@ -102,7 +102,12 @@ void Supervisor::wait_until(Instant deadline) {
     const auto child = std::ranges::find(children_, pid, &Child::pid);
     if (child == children_.end()) continue;
     child->pid = 0;
-    if (!stopping_) retry_later(*child, describe_end(status));
+    if (status == 0 && child->program.on_success) {
+      child->program.on_success();
+      children_.erase(child);
+    } else if (!stopping_) {
+      retry_later(*child, describe_end(status));
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,9 @@ class Supervisor {
     std::vector<std::string> command;
     /// Lower stages are stopped first, and each is waited for before the next.
     int stop_stage = 0;
+    /// If set, the program is a task. Once it has ended with 0, this is called in place of a
+    /// restart.
+    std::function<void()> on_success;
   };
 
   /// A program that dies is restarted after a delay that doubles from the first to the last, and

@@ -5,6 +5,7 @@
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
 #include "roles/gateway/gateway.hpp"
+#include "wire/roster.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::fuzz {
@@ -61,7 +62,9 @@ SmallCluster::SmallCluster() : cluster(make_cluster()) {
     machine.conditions.slice = spec.role == RoleKind::kSearcher ? 20ms : 100us;
     machine.boot([this, &spec](Env& env) {
       auto node = std::make_shared<Node>(env, cluster, spec);
-      if (auto* gateway = dynamic_cast<Gateway*>(node->role.get())) gateway->found();
+      if (auto* gateway = dynamic_cast<Gateway*>(node->role.get())) {
+        gateway->replica().found(wire::plan_founding(std::array{gateway->replica().report()}, 1));
+      }
       nodes_[spec.role] = node;
       return node;
     });

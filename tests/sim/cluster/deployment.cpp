@@ -6,6 +6,7 @@
 #include "roles/gateway/gateway.hpp"
 #include "roles/judge/judge.hpp"
 #include "sim/cluster/screens.hpp"
+#include "sim/world/founding.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::sim {
@@ -84,10 +85,15 @@ Deployment::Deployment(World& world, History& history, int gateways, const wire:
       return node;
     });
   }
-  if (gateways == 1 || grows) found();
+  found();
 }
 
-void Deployment::found() { dynamic_cast<Gateway&>(*nodes_.at("gateway-1").lock()->role).found(); }
+void Deployment::found() {
+  const auto gateways = (has_lone_file() ? lone_cluster_ : cluster_).with_role(RoleKind::kGateway);
+  found_log(world_, gateways.size(), [&](std::size_t rank) -> log::ReplicatedLog& {
+    return dynamic_cast<Gateway&>(*nodes_.at(gateways[rank]->name).lock()->role).replica();
+  });
+}
 
 Deployment::~Deployment() {
   for (const NodeSpec& spec : cluster_.nodes) world_.machine(spec.name).kill();

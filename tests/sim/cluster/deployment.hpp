@@ -38,7 +38,7 @@ class Deployment {
   /// The same with only the first gateway.
   const Cluster& lone_cluster() const { return lone_cluster_; }
 
-  /// As `comove gateways found`.
+  /// As `comove gateways found --restore`. The gateways must be running.
   void found();
 
   /// Empty while the node is down.

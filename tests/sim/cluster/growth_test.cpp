@@ -16,7 +16,9 @@ class GrownFromOne : public Seeded {
     ASSERT_GT(last_run().acked, 0U);
     scenario.deployment.has_lone_file = [] { return false; };
     scenario.faults.inject(Fault::kPowerLoss, kFirst, world.between(1ms, 1s));
-    world.run_for(12s);
+    world.run_for(1100ms);
+    scenario.deployment.found();
+    world.run_for(11s);
     ASSERT_TRUE(scenario.settle(30s)) << scenario.describe();
     scenario.deployment.has_lone_file = [this] { return is_empty_or_grown(); };
   }

@@ -175,6 +175,9 @@ bool Scenario::lose_tail(const std::function<void(Machine&)>& damage, Duration d
     damage(world.machine(gateway->name));
   }
   world.network().heal();
+  if (gateways.size() > 1) return true;
+  world.run_for(downtime + 100ms);
+  if (deployment.status(gateways[0]->name).state() == "no log") deployment.found();
   return true;
 }
 

@@ -7,8 +7,8 @@
 namespace comove {
 namespace {
 
-/// g2 starts on a folder from an earlier era, by which the other gateways have moved. The parameter
-/// says whether g2 has moved too, and so has no seat.
+/// g2 starts on a folder from before a restore, by which the other gateways have moved. The
+/// parameter says whether g2 has moved too, and so has no seat.
 class AbandonedRoster : public testing::TestWithParam<bool> {
  protected:
   void move_seats_on_disk() {
@@ -33,6 +33,7 @@ TEST_P(AbandonedRoster, LeadsNoCallerAstray) {
   const sim::DiskImage backup = g2.sim_disk().durable_image();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
+  rig.found();
   Producer& producer = rig.produce("a", {});
   const Watcher& running = rig.watch("running");
   rig.world.run_for(3s);
@@ -49,7 +50,7 @@ TEST_P(AbandonedRoster, LeadsNoCallerAstray) {
   rig.world.run_for(2s);
   rig.world.network().heal();
   rig.world.run_for(10s);
-  EXPECT_TRUE(rig.gateways["g2"].lock()->reception.status().ready());
+  EXPECT_FALSE(rig.gateways["g2"].lock()->reception.status().ready());
 
   g2.kill();
   rig.world.run_for(5s);
@@ -83,6 +84,7 @@ TEST_P(AbandonedRoster, IsLeftOutOfTheOperatorsSurvey) {
   const sim::DiskImage backup = g2.sim_disk().durable_image();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
+  rig.found();
   rig.world.run_for(3s);
   g2.kill();
   g2.sim_disk().restore(backup);

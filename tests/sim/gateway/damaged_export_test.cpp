@@ -65,6 +65,7 @@ class DamagedExport : public testing::Test {
       rig.world.machine(name).sim_disk().restore(copies ? backup : decltype(backup){});
     }
     for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
+    rig.found();
     rig.world.run_for(1min);
   }
 

@@ -10,6 +10,7 @@
 #include "market/stepper.hpp"
 #include "node/reception.hpp"
 #include "roles/gateway/gateway.hpp"
+#include "sim/world/founding.hpp"
 #include "sim/world/world.hpp"
 #include "wire/settings.hpp"
 
@@ -121,11 +122,19 @@ class Rig {
         return node;
       });
     }
+    found();
     EXPECT_TRUE(world.run_until([&] { return !leader().empty(); }, 10s));
     read_from("reader");
   }
   ~Rig() {
     for (const std::string& host : hosts_) world.machine(host).kill();
+  }
+
+  /// As `comove gateways found --restore`. The gateways must be running.
+  void found() {
+    sim::found_log(world, 3, [&](std::size_t rank) -> log::ReplicatedLog& {
+      return gateways.at(cluster.nodes[rank].name).lock()->gateway.replica();
+    });
   }
 
   std::string leader() const {

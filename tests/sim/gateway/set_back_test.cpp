@@ -3,7 +3,7 @@
 namespace comove {
 namespace {
 
-/// The abandoned history began an era while the clocks were fast, so the restored log's is lower.
+/// The abandoned history began an era while the clocks were fast.
 TEST(ClocksSetBack, AtARestoreStillChangeTheHistoryThatAFollowerNames) {
   Rig rig(1);
   const Watcher& watcher = rig.watch("watcher");
@@ -15,6 +15,7 @@ TEST(ClocksSetBack, AtARestoreStillChangeTheHistoryThatAFollowerNames) {
       if (backup != nullptr) machine.sim_disk().restore(name == "g1" ? *backup : sim::DiskImage{});
       machine.reboot();
     }
+    if (backup != nullptr) rig.found();
     rig.world.run_for(5s);
     return watcher.follower.history();
   };

@@ -66,35 +66,53 @@ TEST_P(Identity, ThatHoldsThoughItsVoteFileIsLost) {
   expect_refusal(image);
 }
 
-TEST_P(Identity, ThatHoldsWhenAllAreMovedAndSoFoundTheLogAgain) {
-  // As after a move, each has an identity and a list that is only promised.
-  const auto demote = [this](std::size_t rank) {
-    const Folder folder(cluster.disk(rank), "test");
-    wire::StoredVote vote;
-    ASSERT_TRUE(folder.load("vote", vote));
-    vote.set_allocated_promised(vote.release_roster());
-    folder.save("vote", vote);
-  };
+TEST_P(Identity, ADiskOfAnotherLogKeepsNoRestartOfAllFromEnding) {
   cluster.replace_disk(0, other_logs_disk(0));
   for (std::size_t rank = 0; rank < 3; ++rank) {
     cluster.machine(rank).kill();
-    demote(rank);
     cluster.machine(rank).reboot();
   }
-  EXPECT_FALSE(await([this] { return cluster.leader().has_value(); }, 3s));
+  ASSERT_TRUE(await([this] { return cluster.leader().has_value(); }, 3s));
+  EXPECT_EQ(cluster.log(*cluster.leader()).roster().lineage().identity(), identity);
+  EXPECT_TRUE(cluster.status(0).gated);
   EXPECT_THAT(cluster.status(1).dispute, HasSubstr(wire::format_identity(others)));
   restart_from(0, {});
-  EXPECT_EQ(cluster.log(cluster.settle()).identity(), identity);
 }
 
-TEST_P(Identity, ReplicasOfAnEarlierReleaseGetTheSameOneWhenUpgradedInTurn) {
-  // Those that have yet to be upgraded send rosters without one.
+TEST_P(Identity, NothingStartsWithMostDisksEmptyUntilTheLogIsRestored) {
+  // The one that is left may run on, or restart too.
+  if (GetParam() % 2 == 0) cluster.machine(leader).kill();
+  for (const std::size_t n : {0, 1}) cluster.replace_disk(follower(n), {});
+  run_for(1s);
+  for (int starts = 0; starts < 2; ++starts) {
+    for (std::size_t rank = 0; rank < 3; ++rank) cluster.machine(rank).reboot();
+    EXPECT_FALSE(await([this] { return cluster.leader().has_value(); }, 5s));
+    EXPECT_THAT(cluster.status(follower(0)).no_log, HasSubstr("most gateways have empty folders"));
+    for (const std::size_t n : {0, 1}) cluster.machine(follower(n)).kill();
+  }
+  for (std::size_t rank = 0; rank < 3; ++rank) cluster.machine(rank).reboot();
+  cluster.found();
+  const ReplicatedLog& log = cluster.log(cluster.settle());
+  EXPECT_NE(log.roster().lineage().identity(), identity);
+  EXPECT_THAT(log.roster().lineage().ancestors(), testing::ElementsAre(identity));
+  EXPECT_EQ(log.roster().lineage().damaged_through(), 0U);
+}
+
+TEST_P(Identity, SabotageThatHidesEmptyDisksStartsALogWithoutACommand) {
   cluster.tamper = [](std::size_t, std::size_t, Message& message) {
-    if (message.has_roster()) message.mutable_roster()->clear_lineage();
+    if (message.has_answer()) message.mutable_answer()->clear_is_refilling();
     return true;
   };
+  cluster.machine(leader).kill();
+  for (const std::size_t n : {0, 1}) cluster.replace_disk(follower(n), {});
+  for (std::size_t rank = 0; rank < 3; ++rank) cluster.machine(rank).reboot();
+  EXPECT_TRUE(await([this] { return cluster.leader().has_value(); }, 5s));
+}
+
+TEST_P(Identity, ReplicasOfAnEarlierReleaseGetTheSameOne) {
   wire::Roster earlier = cluster.roster();
   earlier.clear_lineage();
+  earlier.set_format(1);
   for (std::size_t rank = 0; rank < 3; ++rank) {
     cluster.machine(rank).kill();
     cluster.store_roster(rank, &earlier);
@@ -109,7 +127,23 @@ TEST_P(Identity, ReplicasOfAnEarlierReleaseGetTheSameOneWhenUpgradedInTurn) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Identity, testing::Range(1, 7));
 
-TEST(Founding, FoundersThatKeepCrashingAndLosingTheirDisksAgreeOnOneIdentity) {
+TEST(Founding, EmptyReplicasWaitAndThenFoundAnotherLog) {
+  for (const std::size_t replicas : {1, 3, 5}) {
+    LogCluster cluster(1, replicas);
+    ASSERT_TRUE(cluster.commits(20, 1s));
+    const wire::LogIdentity first = cluster.roster().lineage().identity();
+    cluster.load_period.reset();
+    for (std::size_t rank = 0; rank < replicas; ++rank) cluster.replace_disk(rank, {});
+    for (std::size_t rank = 0; rank < replicas; ++rank) cluster.machine(rank).reboot();
+    EXPECT_FALSE(cluster.world().run_until([&] { return cluster.leader().has_value(); }, 1min));
+    EXPECT_THAT(cluster.status(0).no_log, HasSubstr("no log"));
+    cluster.found();
+    const wire::Lineage& lineage = cluster.log(cluster.settle()).roster().lineage();
+    EXPECT_THAT(wire::origin_of(lineage), testing::Not(testing::AnyOf(0U, first)));
+  }
+}
+
+TEST(Founding, FoundersThatKeepCrashingAndLosingTheirDisksKeepOneIdentity) {
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
     LogCluster cluster(seed, seed % 2 == 0 ? 3 : 5);
     sim::World& world = cluster.world();
@@ -121,60 +155,17 @@ TEST(Founding, FoundersThatKeepCrashingAndLosingTheirDisksAgreeOnOneIdentity) {
       if (rank == seed % 3 && world.random().chance(0.5)) cluster.replace_disk(rank, {});
       cluster.machine(rank).reboot();
     }
-    const wire::LogIdentity identity = cluster.log(cluster.settle()).identity();
+    cluster.settle();
     for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
-      ASSERT_EQ(cluster.log(rank).roster().lineage().identity(), identity) << "seed " << seed;
+      ASSERT_EQ(cluster.log(rank).roster().lineage().identity(),
+                cluster.roster().lineage().identity())
+          << "seed " << seed;
     }
     ASSERT_EQ(cluster.violation(), "") << "seed " << seed;
   }
 }
 
-TEST(Founding, ABackupOfAFoundingThatAllHaveForgottenJoinsTheNextOne) {
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    LogCluster cluster(seed, 3);
-    // The first replica to be founded tells nobody, and hears no more.
-    std::optional<std::size_t> founder;
-    cluster.tamper = [&](std::size_t from, std::size_t to, Message& message) {
-      if (message.has_roster() && !founder) founder = from;
-      if (founder == from || founder == to) message.Clear();
-      return true;
-    };
-    cluster.world().run_for(2s);
-    ASSERT_TRUE(founder) << "seed " << seed;
-    if (seed % 2 == 0) {  // It has also passed its gate, and so has a vote.
-      const Folder folder(cluster.disk(*founder), "test");
-      wire::StoredVote vote;
-      ASSERT_TRUE(folder.load("vote", vote));
-      vote.set_voted_for(*founder + 1);
-      folder.save("vote", vote);
-    }
-    const sim::DiskImage backup = cluster.disk(*founder).durable_image();
-    // Whatever the others have concluded, their disks have only the promise.
-    for (std::size_t rank = 0; rank < 3; ++rank) {
-      cluster.machine(rank).kill();
-      const Folder folder(cluster.disk(rank), "test");
-      wire::StoredVote vote;
-      ASSERT_TRUE(folder.load("vote", vote));
-      ASSERT_TRUE(vote.has_roster() || rank != founder) << "seed " << seed;
-      if (vote.has_roster()) vote.set_allocated_promised(vote.release_roster());
-      vote.mutable_promised()->clear_lineage();
-      folder.save("vote", vote);
-    }
-    cluster.tamper = nullptr;
-    cluster.replace_disk(*founder, {});
-    for (std::size_t rank = 0; rank < 3; ++rank) cluster.machine(rank).reboot();
-    const wire::LogIdentity identity = cluster.log(cluster.settle()).identity();
-
-    cluster.replace_disk(*founder, backup);
-    cluster.machine(*founder).reboot();
-    ASSERT_TRUE(cluster.world().run_until([&] { return !cluster.status(*founder).gated; }, 3s))
-        << "seed " << seed << ": " << cluster.status(*founder).dispute;
-    EXPECT_EQ(cluster.log(*founder).roster().lineage().identity(), identity) << "seed " << seed;
-    EXPECT_EQ(cluster.violation(), "") << "seed " << seed;
-  }
-}
-
-TEST(Founding, ASingleReplicasFolderOfAnEarlierReleaseIsTheSameLogEachTimeThatItIsRestored) {
+TEST(Founding, ASingleReplicasFolderOfAnEarlierReleaseHasTheSameOriginEachTimeThatItIsRestored) {
   LogCluster cluster(1, 1);
   ASSERT_TRUE(cluster.commits(50, 5s));
   cluster.machine(0).kill();
@@ -183,26 +174,9 @@ TEST(Founding, ASingleReplicasFolderOfAnEarlierReleaseIsTheSameLogEachTimeThatIt
   std::set<wire::LogIdentity> identities;
   for (int restores = 0; restores < 2; ++restores) {
     cluster.restore(backup, 0);
-    identities.insert(cluster.log(cluster.settle()).identity());
+    identities.insert(wire::origin_of(cluster.log(cluster.settle()).roster().lineage()));
   }
   EXPECT_EQ(identities.size(), 1U);
-}
-
-TEST(Founding, ASingleReplicaThatIsWipedWaitsAndThenFoundsAnotherLog) {
-  LogCluster cluster(1, 1);
-  ASSERT_TRUE(cluster.commits(20, 1s));
-  const wire::LogIdentity first = cluster.log(0).identity();
-  cluster.load_period.reset();
-  cluster.replace_disk(0, {});
-  for (int start = 0; start < 2; ++start) {
-    cluster.machine(0).reboot();
-    EXPECT_FALSE(cluster.world().run_until([&] { return cluster.leader().has_value(); }, 20min));
-    EXPECT_TRUE(cluster.status(0).awaits_founding);
-    cluster.machine(0).kill();
-  }
-  cluster.machine(0).reboot();
-  cluster.log(0).found();
-  EXPECT_THAT(cluster.log(cluster.settle()).identity(), testing::Not(testing::AnyOf(0U, first)));
 }
 
 }  // namespace

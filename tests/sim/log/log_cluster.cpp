@@ -12,6 +12,7 @@
 #include "comove/log_files.pb.h"
 #include "log/storage/history_file.hpp"
 #include "node/reception.hpp"
+#include "sim/world/founding.hpp"
 
 namespace comove::log {
 namespace {
@@ -155,7 +156,6 @@ LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config,
   for (std::size_t rank = 0; rank < replicas; ++rank) {
     config_.replicas.push_back({host(rank), {host(rank), 1}});
   }
-  roster_ = Membership(config_).roster();
   network().inspector = [this](const auto& from, const auto& to, wire::Message& message) {
     return !message.has_log() || inspect(rank_at(from), rank_at(to), *message.mutable_log());
   };
@@ -163,7 +163,19 @@ LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config,
     nodes_.push_back({.seat = rank, .file = config_.replicas});
   }
   for (std::size_t rank = 0; rank < replicas; ++rank) boot(rank);
-  if (replicas == 1) log(0).found();
+  std::vector<std::size_t> founders(replicas);
+  std::iota(founders.begin(), founders.end(), 0);
+  found(founders);
+  // The command returns once the founders have stored the log.
+  const auto is_stored = [this](std::size_t rank) { return log(rank).report().durable(); };
+  world_.run_until([&] { return std::ranges::all_of(founders, is_stored); }, 1s);
+}
+
+void LogCluster::found(std::vector<std::size_t> founders) {
+  if (founders.empty()) founders = members();
+  changes_.clear();
+  roster_ = sim::found_log(world_, founders.size(),
+                           [&](std::size_t seat) -> ReplicatedLog& { return log(founders[seat]); });
 }
 
 void LogCluster::boot(std::size_t rank) {
@@ -175,8 +187,11 @@ void LogCluster::boot(std::size_t rank) {
     if (adjust_) adjust_(own);
     nodes_[rank].deletes = nodes_[rank].deletes || own.retention.all.max_bytes > 0;
     if (obeys_files && !wire::was_changed(load_vote(disk(rank)).roster())) {
-      wire::Roster listed = Membership(own).roster();
-      if (roster().has_lineage()) *listed.mutable_lineage() = roster().lineage();
+      wire::Roster listed = first_roster(own, roster().lineage().identity());
+      // Its peers would otherwise refuse it, for having other founders.
+      for (wire::Seat& seat : *listed.mutable_seats()) {
+        seat.set_generation(rank_at(seat.host()) < config_.replicas.size() ? 0 : 1);
+      }
       store_roster(rank, &listed);
     }
     return std::make_shared<Process>(*this, rank, env, own);
@@ -204,11 +219,9 @@ void LogCluster::scrap(std::size_t rank) {
 
 const wire::Roster& LogCluster::roster() {
   for (const Node& node : nodes_) {
-    if (!roster_.has_lineage() && node.process && node.process->log().identity() != 0) {
-      *roster_.mutable_lineage() = node.process->log().roster().lineage();
-    }
     const SharedRoster known = node.process ? node.process->log().changed_roster() : nullptr;
-    if (known && !node.is_suspect) roster_ = wire::merge(roster_, *known);
+    const bool is_ours = known && known->lineage().identity() == roster_.lineage().identity();
+    if (is_ours && !node.is_suspect) roster_ = wire::merge(roster_, *known);
   }
   return roster_;
 }
@@ -414,7 +427,18 @@ void LogCluster::restore(const Backup& backup, std::size_t rank) {
   }
   truth_ = backup.truth;
   roster_ = backup.roster;
-  changes_.clear();
+  const std::vector<std::size_t> founders = members();
+  for (std::size_t each = 0; each < size(); ++each) machine(each).reboot();
+  found(founders);
+}
+
+void LogCluster::roll_back(const Backup& backup) {
+  for (std::size_t each = 0; each < size(); ++each) {
+    replace_disk(each, backup.image);
+    nodes_[each].latest_start = 0;
+  }
+  truth_ = backup.truth;
+  roster_ = backup.roster;
   for (std::size_t each = 0; each < size(); ++each) machine(each).reboot();
 }
 
@@ -425,7 +449,6 @@ void LogCluster::put_back(const Backup& backup, std::size_t rank) {
 
 void LogCluster::store_roster(std::size_t rank, const wire::Roster* roster) {
   wire::StoredVote vote = load_vote(disk(rank));
-  vote.clear_promised();
   vote.clear_roster();
   vote.clear_tells_lineage();
   if (roster != nullptr) *vote.mutable_roster() = *roster;
@@ -466,7 +489,8 @@ bool LogCluster::inspect(std::size_t from, std::size_t to, wire::LogMessage& mes
 
 void LogCluster::check_change(const wire::Roster& next) {
   const std::uint64_t committed = roster().serial();
-  if (next.serial() <= committed) return;
+  if (next.serial() <= committed || next.lineage().identity() != roster_.lineage().identity())
+    return;
   if (next.serial() > committed + 1) fail("a change follows one that is not committed");
   if ((voters_of(next) ^ voters_of(roster_)).count() > 1) fail("a change moves several votes");
   changes_.emplace(next.serial(), voters_of(next));

@@ -38,6 +38,9 @@ class LogCluster {
   sim::Machine& machine(std::size_t rank) { return world_.machine(host(rank)); }
   sim::Disk& disk(std::size_t rank) { return machine(rank).sim_disk(); }
 
+  /// As `comove gateways found --restore`, with the machines for each seat, or else the members.
+  void found(std::vector<std::size_t> founders = {});
+
   /// Starts another machine, for `seat`. Its cluster file lists the present holders and itself.
   std::size_t add_machine(std::size_t seat);
   /// The machine never runs a replica again.
@@ -88,8 +91,11 @@ class LogCluster {
   struct Backup;
   /// A copy of the disk as it is now.
   Backup back_up(std::size_t rank);
-  /// Stops all, empties their disks but for the backup on that of `rank`, and starts them.
+  /// Stops all, empties their disks but for the backup on that of `rank`, starts them, and founds
+  /// the log anew on the machines that kept it at the time of the backup.
   void restore(const Backup& backup, std::size_t rank);
+  /// Puts the backup on every disk, and starts all with no command.
+  void roll_back(const Backup& backup);
   /// As replace_disk(), with a backup that may be of an abandoned history.
   void put_back(const Backup& backup, std::size_t rank);
   /// Rewrites the roster in the vote file of a machine that is down. Null leaves it none.

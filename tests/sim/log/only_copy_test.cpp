@@ -180,6 +180,7 @@ TEST_F(OnlyCopy, AMissingSegmentTakesNoOtherWithIt) {
   cluster->machine(0).kill();
   cluster->disk(0).rename(newest, "elsewhere");
   cluster->machine(0).reboot();
+  cluster->found();
   cluster->load_period = 5ms;
   ASSERT_TRUE(cluster->commits(100, 5s));
   EXPECT_EQ(cluster->status(0).damaged_segments, 1U);
@@ -207,6 +208,8 @@ TEST_F(OnlyCopy, ABadBitInALoneOpenSegmentCostsOneEntryAtMost) {
     run_for(100ms);
     cluster->machine(0).lose_power();
     cluster->machine(0).reboot();
+    run_for(100ms);
+    cluster->found();
     cluster->settle();
     const std::map<Index, std::string> kept = exported(0);
     ASSERT_LE(
@@ -238,6 +241,7 @@ TEST_F(OnlyCopy, ABadBitInTheOpenSegmentOfABackupCostsOneEntry) {
   for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).lose_power();
   for (const std::size_t rank : {1, 2}) cluster->disk(rank).restore({});
   for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
+  cluster->found();
   run_for(3s);
   for (const std::size_t rank : {0, 1, 2}) {
     const std::map<Index, std::string> kept = exported(rank);
@@ -259,6 +263,7 @@ TEST_F(OnlyCopy, TheSoundEndOfADamagedBackupOutlastsRestartsBeforeTheFirstElecti
     cluster->machine(0).lose_power();
   }
   for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
+  cluster->found();
   run_for(3s);
   const std::map<Index, std::string> kept = exported(1);
   EXPECT_EQ(std::ranges::count_if(had, [&](auto& it) { return kept.at(it.first) != it.second; }),

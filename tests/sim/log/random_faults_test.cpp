@@ -2,10 +2,10 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
-#include <sstream>
+#include <tuple>
 
 #include "sim/log/steward.hpp"
+#include "sim/world/seeds.hpp"
 
 namespace comove::log {
 namespace {
@@ -233,7 +233,6 @@ struct Variant {
   /// cluster's.
   bool clocks_jump = false;
   Duration trial = Config{}.trial;
-  std::uint64_t seeds = 40;
 };
 
 void jump_clocks(LogCluster& cluster) {
@@ -289,39 +288,33 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   ASSERT_EQ(cluster.violation(), "") << describe(cluster);
 }
 
-void run_seeds(std::size_t replicas, Variant variant) {
-  std::uint64_t first = 1;
-  std::uint64_t last = variant.seeds;
-  if (const char* seeds = std::getenv("COMOVE_SEEDS")) {
-    char dash = 0;
-    if (!(std::istringstream(seeds) >> first >> dash >> last)) last = first;
+/// The parameters are the number of replicas and the seed.
+class RandomFaults : public testing::TestWithParam<std::tuple<std::size_t, std::uint64_t>> {
+ protected:
+  static void run(const Variant& variant) {
+    run_seed(std::get<1>(GetParam()), std::get<0>(GetParam()), variant);
   }
-  for (std::uint64_t seed = first; seed <= last; ++seed) {
-    EXPECT_NO_THROW(run_seed(seed, replicas, variant)) << "COMOVE_SEEDS=" << seed;
-  }
-}
+};
+using RandomChanges = RandomFaults;
+using RandomThinning = RandomFaults;
 
-class RandomFaults : public testing::TestWithParam<std::size_t> {};
+TEST_P(RandomFaults, LoseNothingAndHeal) { run({}); }
 
-TEST_P(RandomFaults, LoseNothingAndHeal) { run_seeds(GetParam(), {}); }
-
-TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run_seeds(GetParam(), {.thins = true}); }
+TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run({.thins = true}); }
 
 /// Few leaders outlast their trial under these faults. Without one, most elections are hurried, and
 /// many suspicions are false.
-TEST_P(RandomFaults, LoseNothingInHurriedElections) { run_seeds(GetParam(), {.trial = 0s}); }
+TEST_P(RandomFaults, LoseNothingInHurriedElections) { run({.trial = 0s}); }
 
 /// The steward lingers over some changes, so it takes more seeds to see about 500 of them.
-TEST_P(RandomFaults, LoseNothingWhileMembersChange) {
-  run_seeds(GetParam(), {.changes_members = true, .seeds = 70});
+TEST_P(RandomChanges, LoseNothingWhileMembersChange) { run({.changes_members = true}); }
+
+TEST_P(RandomThinning, LoseNoHistoryWhileMembersChange) {
+  run({.thins = true, .changes_members = true});
 }
 
-TEST_P(RandomFaults, LoseNoHistoryWhileMembersChange) {
-  run_seeds(GetParam(), {.thins = true, .changes_members = true, .seeds = 20});
-}
-
-TEST_P(RandomFaults, LoseNoHistoryUnderUnlikeLimitsAndWrongClocks) {
-  run_seeds(GetParam(), {.thins = true, .has_keeper = true, .clocks_jump = true, .seeds = 20});
+TEST_P(RandomThinning, LoseNoHistoryUnderUnlikeLimitsAndWrongClocks) {
+  run({.thins = true, .has_keeper = true, .clocks_jump = true});
 }
 
 TEST(RandomFaultsSabotage, FindEntriesWithoutAMajorityIfEachReplicaObeysItsFile) {
@@ -338,8 +331,17 @@ TEST(RandomFaultsSabotage, FindEntriesWithoutAMajorityIfEachReplicaObeysItsFile)
   EXPECT_GT(caught, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, testing::Values(3, 5),
-                         testing::PrintToStringParamName());
+auto cases(std::uint64_t seeds) {
+  return testing::Combine(testing::Values<std::size_t>(3, 5), sim::seeds(seeds, 1));
+}
+
+std::string name_case(const testing::TestParamInfo<RandomFaults::ParamType>& info) {
+  return fmt::format("{}_seed_{}", std::get<0>(info.param), std::get<1>(info.param));
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, cases(40), name_case);
+INSTANTIATE_TEST_SUITE_P(Replicas, RandomChanges, cases(70), name_case);
+INSTANTIATE_TEST_SUITE_P(Replicas, RandomThinning, cases(20), name_case);
 
 }  // namespace
 }  // namespace comove::log

@@ -80,6 +80,8 @@ TEST_F(Readiness, ABackupWithABadBitStillRestoresACluster) {
   cluster->replace_disk(0, cluster->disk(0).durable_image());
   for (const std::size_t rank : {1, 2}) cluster->replace_disk(rank, {});
   for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
+  cluster->found();
+  EXPECT_NE(cluster->roster().lineage().damaged_through(), 0U);
   cluster->load_period = 5ms;
   EXPECT_TRUE(cluster->commits(10, 10s));
   EXPECT_TRUE(await([&] { return is_ready(1) && is_ready(2); }, 30s));

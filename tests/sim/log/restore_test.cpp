@@ -30,7 +30,18 @@ void run(LogCluster& cluster, Duration duration) {
   cluster.settle();
 }
 
-/// The second backup has gone much further than the log that is restored from the first.
+/// The others go on without the replica, which takes part again once its folder is emptied.
+void expect_other_log(LogCluster& cluster, std::size_t rank) {
+  cluster.world().run_for(1s);
+  EXPECT_TRUE(cluster.commits(20, 5s));
+  EXPECT_TRUE(cluster.status(rank).gated);
+  cluster.replace_disk(rank, {});
+  cluster.machine(rank).reboot();
+  run(cluster, 1s);
+}
+
+/// Every disk is put back without a word to the log, which so keeps its identity. The second backup
+/// has gone much further than the first.
 class Restored : public testing::TestWithParam<int> {
  protected:
   void restore_at(Duration error) {
@@ -40,7 +51,7 @@ class Restored : public testing::TestWithParam<int> {
     run(cluster, 4s);
     abandoned = cluster.back_up(1);
     set_clocks(cluster, error);
-    cluster.restore(first, 0);
+    cluster.roll_back(first);
     run(cluster, 0s);
     unlucky = (cluster.settle() + 1) % 3;
   }
@@ -57,7 +68,6 @@ class Restored : public testing::TestWithParam<int> {
   LogCluster cluster{static_cast<std::uint64_t>(GetParam()), 3};
   Backup abandoned;
   std::size_t unlucky = 0;
-  /// In every other run, the restored log's terms are lower than those that it abandons.
   const Duration clock_error = GetParam() % 2 == 0 ? 0h : -24h;
 };
 
@@ -125,8 +135,7 @@ TEST_P(Restored, SabotageThatHidesTheErasIsCaught) {
 INSTANTIATE_TEST_SUITE_P(Seeds, Restored, testing::Range(1, 5));
 
 /// The seed also says whether the change is a stand-in, whether the backup's checkpoint has reached
-/// it, and whether all start together. From 16 on the others have a leader, and the clocks were set
-/// back at the restore.
+/// it, and whether all start together. From 16 on the clocks were set back at the restore.
 class UndoneChange : public testing::TestWithParam<int> {};
 
 TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
@@ -157,13 +166,9 @@ TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
   run(cluster, 0s);
 
   cluster.put_back(abandoned, 0);
-  if (GetParam() >= 16) {
-    run(cluster, 0s);
-  } else if (GetParam() / 4 % 2 == 0) {
-    restart_all(cluster);
-  }
+  if (GetParam() / 4 % 2 == 0) restart_all(cluster);
   cluster.machine(0).reboot();
-  run(cluster, 1s);
+  expect_other_log(cluster, 0);
   EXPECT_THAT(cluster.members(), testing::ElementsAre(0, 1, 2));
   cluster.machine(1).kill();
   EXPECT_TRUE(cluster.commits(20, 5s));
@@ -173,7 +178,7 @@ TEST_P(UndoneChange, OfGatewaysIsNotBroughtBackByAnAbandonedBackup) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UndoneChange, testing::Range(0, 24));
 
-TEST(Backups, FromBetweenARestoreAndItsUndoingAreSetAside) {
+TEST(Backups, FromBetweenARestoreAndItsUndoingAreRefused) {
   LogCluster cluster(1, 3);
   const auto replace = [&](std::size_t seat) {
     cluster.machine(seat).kill();
@@ -199,7 +204,7 @@ TEST(Backups, FromBetweenARestoreAndItsUndoingAreSetAside) {
 
   cluster.put_back(between, 1);
   cluster.machine(1).reboot();
-  run(cluster, 1s);
+  expect_other_log(cluster, 1);
   EXPECT_TRUE(cluster.reads_everything(1));
   EXPECT_EQ(cluster.violation(), "");
 }
@@ -281,12 +286,15 @@ TEST_P(RandomRestores, NeverJoinTwoHistories) {
     const std::size_t rank = random.below(cluster.size());
     const Backup& backup = backups[random.below(backups.size())];
     if (random.chance(0.4)) {
-      cluster.restore(backup, rank);
+      random.chance(0.7) ? cluster.restore(backup, rank) : cluster.roll_back(backup);
       continue;
     }
     cluster.put_back(backup, rank);
     if (random.chance(0.4)) restart_all(cluster);
     cluster.machine(rank).reboot();
+    if (backup.roster.lineage().identity() != cluster.roster().lineage().identity()) {
+      expect_other_log(cluster, rank);
+    }
   }
   run(cluster, 1s);
   for (std::size_t rank = 0; rank < cluster.size(); ++rank) {

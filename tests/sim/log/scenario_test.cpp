@@ -277,6 +277,7 @@ TEST_F(Scenario, AnOldSegmentThatIsGoneDoesNotFailLookupsOfLaterKeys) {
   cluster->machine(0).kill();
   cluster->disk(0).remove(cluster->sealed_segments(0)[1]);
   cluster->machine(0).reboot();
+  cluster->found();
   cluster->settle();
   ReadResult result;
   const Handle read = cluster->log(0).read_marked("even", 250, 253, 1 << 20,
@@ -302,6 +303,8 @@ TEST_F(Scenario, ALogThatEndsBeforeItsCheckpointGoesOnFromTheCheckpoint) {
       cluster->disk(rank).restore(rank == leader ? backup : sim::DiskImage{});
     }
     for (std::size_t rank = 0; rank < replicas; ++rank) cluster->machine(rank).reboot();
+    cluster->found();
+    EXPECT_NE(cluster->roster().lineage().damaged_through(), 0U);
     leader = cluster->settle();
     cluster->append(leader);
     EXPECT_TRUE(cluster->commits(1, 1s)) << replicas << " replicas";

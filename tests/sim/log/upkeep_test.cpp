@@ -87,50 +87,5 @@ TEST_F(Upkeep, ANewcomerWaitsForWhatTheLimitHasDeletedOnlyIfAnAbsentVoterKeepsMo
   }
 }
 
-TEST_F(Upkeep, ALoneReplicaCountsEachLossOnceAndForGood) {
-  start(1);
-  ASSERT_TRUE(await([&] { return content(0, open_segment(0)).size() / 1000 == 3; }));
-  rest();
-  EXPECT_EQ(cluster->status(0).losses, 0);
-  cluster->machine(0).kill();
-  cluster->disk(0).flip_bit(open_segment(0), 8000);
-  cluster->machine(0).reboot();
-  cluster->settle();
-  EXPECT_EQ(cluster->status(0).losses, 1);
-
-  cluster->disk(0).flip_bit(cluster->sealed_segments(0).front(), 8000);
-  cluster->load_period = 5ms;
-  for (int starts = 0; starts < 2; ++starts) {
-    run_for(10s);
-    EXPECT_EQ(cluster->status(0).losses, 2);
-    restart(0);
-    cluster->settle();
-    EXPECT_EQ(cluster->status(0).losses, 2);
-  }
-}
-
-TEST_F(Upkeep, ASegmentThatComesBackIsNoLossAndALaterOneIsNew) {
-  start(1);
-  std::size_t earlier = 0;
-  for (const bool restarts : {false, true, true}) {
-    const std::string name = cluster->sealed_segments(0).front();
-    cluster->disk(0).rename(name, "away");
-    // Wherever the scrub has started, a whole pass and its rest must fit into the wait.
-    cluster->load_period.reset();
-    ASSERT_LT(cluster->sealed_segments(0).size(), 100U);
-    ASSERT_TRUE(await([&] { return cluster->status(0).losses > earlier; }, 20s));
-    earlier = cluster->status(0).losses;
-    cluster->load_period = 5ms;
-    run_for(1s);
-    if (restarts) cluster->machine(0).kill();
-    cluster->disk(0).rename("away", name);
-    cluster->machine(0).reboot();
-    run_for(3s);
-    EXPECT_EQ(cluster->status(0).losses, 0);
-    restart(0);
-    EXPECT_EQ(cluster->status(0).losses, 0);
-  }
-}
-
 }  // namespace
 }  // namespace comove::log

@@ -7,6 +7,7 @@
 #include "client/archive.hpp"
 #include "node/reception.hpp"
 #include "roles/gateway/gateway.hpp"
+#include "sim/world/founding.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::sim {
@@ -109,7 +110,14 @@ SiteWorld::SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings
       return node;
     });
   }
+  for (const std::string& site : kLogs) found(site);
   world.run_for(2s);
+}
+
+void SiteWorld::found(const std::string& site) {
+  found_log(world, 3, [&, names = hosts(site)](std::size_t rank) -> log::ReplicatedLog& {
+    return nodes_.at(names[rank]).lock()->gateway.replica();
+  });
 }
 
 SiteWorld::~SiteWorld() {
@@ -220,6 +228,7 @@ void SiteWorld::restore(const std::string& site, const Backup& backup) {
     world.machine(host).sim_disk().restore(image);
     world.machine(host).reboot();
   }
+  found(site);
 }
 
 void SiteWorld::wipe(const std::string& site) {

@@ -96,7 +96,9 @@ class SiteWorld {
   /// Stops the log's producers and gateways, and starts the gateways from the backup. What they had
   /// stored since is kept for the audit.
   void restore(const std::string& site, const Backup& backup);
-  /// The same with empty disks, on which the gateways found a new log.
+  /// As `comove gateways found --restore`.
+  void found(const std::string& site);
+  /// As restore() with empty disks, on which a new log is founded.
   void wipe(const std::string& site);
 
   /// Runs until the true time is `offset` after a whole second, at least a second from now.

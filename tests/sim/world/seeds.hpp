@@ -10,11 +10,12 @@ namespace comove::sim {
 
 /// COMOVE_SEEDS=FIRST-LAST replaces the fixed seeds, and COMOVE_TRACE=1 shows the nodes' logs and
 /// the records.
-inline auto seeds(std::uint64_t fixed_count) {
+inline auto seeds(std::uint64_t fixed_count, std::uint64_t fixed_first = 0) {
   spdlog::set_level(std::getenv("COMOVE_TRACE") != nullptr ? spdlog::level::debug
                                                            : spdlog::level::off);
   const char* range = std::getenv("COMOVE_SEEDS");
-  if (range == nullptr) return testing::Range<std::uint64_t>(0, fixed_count);
+  if (range == nullptr)
+    return testing::Range<std::uint64_t>(fixed_first, fixed_first + fixed_count);
   char* dash = nullptr;
   const std::uint64_t first = std::strtoull(range, &dash, 10);
   return testing::Range<std::uint64_t>(

@@ -22,14 +22,28 @@ wire::LogAnswer answer(std::uint64_t round, Standing standing, Term term, Index 
   return result;
 }
 
-wire::Roster voters(int count) {
-  wire::Roster roster;
-  for (int rank = 0; rank < count; ++rank) roster.add_seats()->set_votes(true);
-  return roster;
+const Config kThree{.replicas = std::vector<Replica>(3)};
+const Config kFive{.replicas = std::vector<Replica>(5)};
+
+TEST(Gate, HasNoFloorWhileMostVotersAreEmpty) {
+  const Membership members(kThree);
+  Gate gate(members, 0);
+  const auto poll = [&](std::uint64_t round, bool is_second_empty) {
+    for (const std::size_t peer : {1, 2}) {
+      wire::LogAnswer said = answer(round, Standing::kGated, 1, 1);
+      said.set_is_refilling(peer == 1 || is_second_empty);
+      gate.hear(peer, said, round + 1);
+    }
+  };
+  for (std::uint64_t round = 1; round <= 3; ++round) poll(round, true);
+  EXPECT_EQ(gate.floor(), std::nullopt);
+  poll(4, false);
+  EXPECT_EQ(gate.floor(), kOrigin);
 }
 
 TEST(Gate, TakesTheHighestSecondAnswerAndFallsIfItsHolderLosesItsDisk) {
-  Gate gate(voters(3));
+  const Membership members(kThree);
+  Gate gate(members, 0);
   EXPECT_FALSE(gate.hear(1, answer(1, Standing::kGated, 4, 10), 2));
   EXPECT_TRUE(gate.hear(2, answer(1, Standing::kGated, 4, 10), 3));
   gate.hear(1, answer(2, Standing::kGated, 4, 11), 4);
@@ -48,7 +62,8 @@ TEST(Gate, TakesTheHighestSecondAnswerAndFallsIfItsHolderLosesItsDisk) {
 }
 
 TEST(Gate, DoesNotMixAnswersFromBeforeAndAfterAnEntryMoved) {
-  Gate gate(voters(5));
+  const Membership members(kFive);
+  Gate gate(members, 0);
   for (std::size_t peer = 1; peer <= 4; ++peer)
     gate.hear(peer, answer(1, Standing::kGated, 4, peer == 4 ? 20 : 10), 2);
   for (std::size_t peer = 1; peer <= 3; ++peer)

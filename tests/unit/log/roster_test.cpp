@@ -19,7 +19,7 @@ Config three() {
 /// The first change, which adds a seat.
 wire::Roster four() {
   const Config config = three();
-  wire::Roster roster = wire::with_holder(Membership(config).roster(), 3, make_seat("d", {"d", 1}));
+  wire::Roster roster = wire::with_holder(first_roster(config, 1), 3, make_seat("d", {"d", 1}));
   roster.set_serial(1);
   return roster;
 }
@@ -36,7 +36,7 @@ Entry make_entry(Index index, Term term, const std::optional<wire::Roster>& rost
 TEST(Roster, AStandInOutlastsALaterChangeThatDidNotKnowOfIt) {
   const Config config = three();
   const wire::Roster moved =
-      wire::with_holder(Membership(config).roster(), 1, make_seat("b", {"spare", 1}));
+      wire::with_holder(first_roster(config, 1), 1, make_seat("b", {"spare", 1}));
   for (const wire::Roster& merged : {wire::merge(moved, four()), wire::merge(four(), moved)}) {
     EXPECT_EQ(merged.seats(1).host(), "spare");
     EXPECT_EQ(merged.serial(), 1U);
@@ -57,6 +57,18 @@ TEST(Roster, AChangeCountsFromWhenItIsAppendedUntilItIsOverwritten) {
   members.put(make_entry(5, 3));
   members.commit(5);
   EXPECT_FALSE(members.votes(3));
+}
+
+TEST(Roster, AChangeOfTheLogThatWasRestoredIsVoid) {
+  const Config config = three();
+  wire::Roster restored = first_roster(config, 3);
+  restored.mutable_lineage()->add_ancestors(1);
+  Membership members(config);
+  members.found(restored, true);
+  members.put(make_entry(5, 2, four()));
+  EXPECT_FALSE(members.is_changing());
+  members.commit(5);
+  EXPECT_EQ(members.seats(), 3U);
 }
 
 TEST(Roster, OneOfANewerFormatIsRefusedAtStartUp) {
@@ -83,6 +95,7 @@ TEST(Roster, APowerCutAfterTheCommitNeverLosesAStoredChange) {
       store = opened.get();
       return opened;
     });
+    store->members().found(first_roster(config, 1), true);
     for (const Entry& entry : {make_entry(2, 1, four()), make_entry(3, 1), make_entry(4, 1)}) {
       store->put(entry);
       store->flush();

@@ -8,14 +8,8 @@
 namespace comove::log {
 namespace {
 
-/// Eras follow the clock, about 30 a millisecond, so that of two histories the later one wins an
-/// election. Where the clock is behind, they only differ, and chance needs more room for that.
-wire::Era draw_era(wire::Era after, UnixNanos clock, std::uint64_t lot) {
-  constexpr Duration kTick{1 << 15};
-  const auto timely = static_cast<wire::Era>(std::max(clock.time_since_epoch(), kTick) / kTick);
-  const bool is_behind = after > timely + 1s / kTick;
-  return std::max(timely, after + 1) + lot % (is_behind ? 1 << 24 : 1 << 10);
-}
+/// Histories that part at one era draw different ones, but for a chance of one in this many.
+constexpr std::uint64_t kEraLots = 1 << 24;
 
 }  // namespace
 
@@ -23,7 +17,9 @@ bool Gate::is_everyone(const auto& has) const {
   return std::cmp_equal(std::ranges::count_if(peers_, has) + 1, peers_.size());
 }
 
-Gate::Gate(const wire::Roster& roster, bool is_blank) : is_blank_(is_blank) { follow(roster); }
+Gate::Gate(const Membership& members, std::size_t rank) : members_(members), rank_(rank) {
+  follow(members.roster());
+}
 
 void Gate::follow(const wire::Roster& roster) {
   peers_.assign(roster.seats_size(), {});
@@ -37,6 +33,7 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
   from.heard = true;
   from.is_gated = answer.gated();
   from.leads = answer.leader();
+  from.is_empty = answer.is_refilling();
   term_ = std::max(term_, answer.term());
   if (voters_[peer] && !answer.gated() && !from.ungated_term) from.ungated_term = answer.term();
   if (answer.leader() && is_current(answer.term())) lower_floor(stored);
@@ -49,35 +46,36 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
     from.second = stored;
     from.is_voteless = answer.voteless();
   }
-  if (is_everyone([](const Peer& p) { return p.second.has_value(); })) {
-    // Nobody could be elected if the floor were set by a peer that cannot stand. But if only such
-    // a peer has a log, it takes its vote back.
-    lower_floor(furthest(is_blank_ && are_voters_blank()));
+  if (is_everyone([](const Peer& p) { return p.second.has_value(); }) && !are_most_empty()) {
+    lower_floor(furthest());
   }
   return false;
 }
 
-Position Gate::furthest(bool counts_voteless) const {
+/// Nobody could be elected if the floor were set by a peer that cannot stand.
+Position Gate::furthest() const {
   Position position = kOrigin;
   for (const Peer& peer : peers_) {
-    if (counts_voteless || !peer.is_voteless)
-      position = std::max(position, peer.second.value_or(kOrigin));
+    if (!peer.is_voteless) position = std::max(position, peer.second.value_or(kOrigin));
   }
   return position;
 }
 
-bool Gate::are_voters_blank() const {
-  return is_everyone([](const Peer& p) { return p.second.has_value(); }) &&
-         furthest(false) == kOrigin;
+bool Gate::are_most_empty() const {
+  Voters empty;
+  for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
+    empty[rank] = rank == rank_ ? members_.is_refilling() : peers_[rank].is_empty;
+  }
+  return (empty & voters_).count() > voters_.count() / 2;
 }
 
-Term Gate::first_term(Term stored, UnixNanos clock, std::uint64_t lot) const {
+Term Gate::first_term(Term stored, std::uint64_t lot) const {
   const Term heard = std::max(term_, stored);
   Voters running;
   for (std::size_t rank = 0; rank < peers_.size(); ++rank) running[rank] = !peers_[rank].is_gated;
   const bool goes_on = (running & voters_).count() > voters_.count() / 2 ||
                        std::ranges::any_of(peers_, &Peer::leads);
-  return goes_on ? heard : wire::first_term_of(draw_era(wire::era_of(heard), clock, lot));
+  return goes_on ? heard : wire::first_term_of(wire::era_of(heard) + 1 + lot % kEraLots);
 }
 
 void Gate::forget(std::size_t peer) {

@@ -22,12 +22,15 @@ namespace comove::log {
 ///   The first ones show that nobody still counts on us for an entry that only we held. The second
 ///   ones cover all that the peers held at one moment, when one of them had every committed entry.
 ///
+/// The second holds only while most voters have their disks. If more than half are empty or hold
+/// another log, there is no floor, and the log waits for a person to restore it.
+///
 /// Both go by the newest committed roster that any of those peers knows. The majority is of its
 /// voters. "Every peer" includes one without a vote, since it may have been given one meanwhile.
 class Gate {
  public:
-  /// `is_blank` says that this replica's disk has no entry.
-  explicit Gate(const wire::Roster& roster, bool is_blank = false);
+  /// `members` outlives this, and `rank` is this replica's.
+  Gate(const Membership& members, std::size_t rank);
 
   /// Starts the count of answers again, for a newer roster. What has been concluded stays.
   void follow(const wire::Roster& roster);
@@ -45,15 +48,15 @@ class Gate {
   /// its disk does not leave us waiting for an entry that nobody has.
   const std::optional<Position>& floor() const { return floor_; }
 
-  /// Whether every peer has answered twice, and none that votes has any entry.
-  bool are_voters_blank() const;
+  /// By their last answers.
+  bool are_most_empty() const;
 
   /// The highest term heard of.
   Term term() const { return term_; }
 
   /// The term to start in. If nobody leads and most voters are starting too, their disks may be
   /// older than what the log has been, so it is the first of a new wire::Era. `lot` is random.
-  Term first_term(Term stored, UnixNanos clock, std::uint64_t lot) const;
+  Term first_term(Term stored, std::uint64_t lot) const;
 
  private:
   struct Peer {
@@ -61,6 +64,7 @@ class Gate {
     /// From its last answer.
     bool is_gated = true;
     bool leads = false;
+    bool is_empty = false;
     /// From its first answer as an ungated replica.
     std::optional<Term> ungated_term;
     std::optional<Position> second;
@@ -68,13 +72,14 @@ class Gate {
   };
 
   bool is_everyone(const auto& has) const;
-  Position furthest(bool counts_voteless) const;
+  Position furthest() const;
   bool is_current(Term leader_term) const;
   void lower_floor(Position floor);
 
+  const Membership& members_;
+  std::size_t rank_;
   std::vector<Peer> peers_;
   Voters voters_;
-  bool is_blank_;
   Term term_ = 0;
   std::optional<std::uint64_t> second_round_;
   std::optional<Position> floor_;

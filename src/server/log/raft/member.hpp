@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -12,7 +13,6 @@
 #include "log/raft/cadence.hpp"
 #include "log/raft/core.hpp"
 #include "log/raft/election_timer.hpp"
-#include "log/raft/founding.hpp"
 #include "log/raft/gate.hpp"
 #include "log/raft/handover_brake.hpp"
 #include "log/raft/peer_health.hpp"
@@ -48,6 +48,9 @@ class Member {
   void dialled(std::size_t peer);
   void accepted(std::size_t peer);
   void lost(std::size_t peer) { timer_.lost(peer); }
+
+  /// The peer has refused our link, since it holds another log. That is an empty disk's answer.
+  void refused(std::size_t peer);
 
   /// The peer has answered a probe.
   void probed(std::size_t peer, Instant sent) { health_.hear_probe(peer, sent); }
@@ -88,10 +91,10 @@ class Member {
 
   /// Takes in an agreed roster from outside the log. These are as Membership's.
   void learn(const wire::Roster& roster);
-  void yield_to(const wire::Roster& foreign);
+  void found(const wire::Roster& roster);
 
-  /// As ReplicatedLog::found().
-  void found();
+  /// Why the replica waits for found(), or nothing.
+  std::string founding_obstacle() const;
 
   bool is_gated() const { return standing_ != Standing::kAdmitted; }
 
@@ -151,14 +154,12 @@ class Member {
   void settle();
   void check_invariants() const;
   void follow_members();
-  void date_roster();
 
   /// Only a timed poll measures round trips, whose few samples must be spread out.
   void poll(bool timed = true);
   void answer(std::size_t peer, const wire::LogPoll& poll);
   void hear(std::size_t peer, const wire::LogAnswer& answer);
   void pass_gate();
-  void take_vote_back();
 
   void take_part(std::size_t peer, wire::LogMessage& message);
   void follow(std::size_t peer, wire::LogAppend& append);
@@ -195,11 +196,12 @@ class Member {
   std::uint64_t wanted_round_ = 0;
   PeerHealth health_;
   HandoverBrake brake_;
-  Founding founding_;
   Vetting vetting_{store_};
   /// The voters whose last answer said that some entry is committed.
   Voters claimants_;
   Gate gate_;
+  /// The last poll before each peer's last refusal. Its next one comes on a link from after that.
+  std::array<std::uint64_t, wire::kMaxSeats> refused_rounds_{};
   Standing standing_ = Standing::kAsking;
   bool has_rejoined_ = false;
   /// Empty until the gate has a floor.

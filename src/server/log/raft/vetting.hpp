@@ -6,11 +6,11 @@
 
 namespace comove::log {
 
-/// Finds out whether this replica's disk is of a history that the log has abandoned, as a backup is
-/// once an earlier one has been restored. Raft would take its word for what is committed.
+/// Finds out whether this replica's disk is of a history that the log has abandoned, as when every
+/// disk has been put back to an older copy. Raft would take its word for what is committed.
 ///
 /// A leader's word is enough, and comes with its first message. But such a disk could be elected
-/// itself if a wrong clock has given it the later era. So answers at the gate count too: of one
+/// itself if it has drawn the higher era. So answers at the gate count too: of one
 /// replica that is past it, or of a majority.
 class Vetting {
  public:

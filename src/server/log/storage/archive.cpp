@@ -124,6 +124,7 @@ void Archive::drop_oldest() {
   dropped_to_ = base_ = *name.last;
   discount(segments_.front());
   segments_.pop_front();
+  if (on_drop) on_drop();
   remover_.remove(*upkeep_lane_, name.text());
 }
 

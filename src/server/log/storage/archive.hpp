@@ -58,6 +58,9 @@ class Archive {
 
   /// Starts to remove the oldest segment. There must be one, and is_removing() must be false.
   void drop_oldest();
+  /// If set, it is called once base() has moved. What it posts to upkeep_lane() is done before the
+  /// file is removed.
+  std::function<void()> on_drop;
   /// Whether that is how base() came about.
   bool starts_by_retention() const { return dropped_to_ == base_; }
   void note_start_by_retention() { dropped_to_ = base_; }

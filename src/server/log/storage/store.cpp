@@ -58,10 +58,12 @@ Vote load_vote(const Folder& folder) {
   if (!folder.load(kVoteFile, stored) && !folder.load(kRosterFile, stored)) return {};
   Vote vote{std::max(stored.term(), kOrigin.term),
             stored.voted_for(),
-            {.is_promise = stored.has_promised(), .predates_lineage = !stored.tells_lineage()}};
-  if (stored.has_promised() || stored.has_roster()) {
+            {.is_refilling = stored.is_refilling(),
+             .halt = stored.halt(),
+             .predates_lineage = !stored.tells_lineage()}};
+  if (stored.has_roster() || stored.promised().has_lineage()) {
     vote.members.roster = std::make_shared<const wire::Roster>(
-        stored.has_promised() ? stored.promised() : stored.roster());
+        stored.has_roster() ? stored.roster() : stored.promised());
   }
   return vote;
 }
@@ -69,9 +71,9 @@ Vote load_vote(const Folder& folder) {
 void save_vote(const Folder& folder, const Vote& vote, bool with_copy) {
   wire::StoredVote stored;
   const MembersRecord& members = vote.members;
-  if (members.roster) {
-    *(members.is_promise ? stored.mutable_promised() : stored.mutable_roster()) = *members.roster;
-  }
+  if (members.roster) *stored.mutable_roster() = *members.roster;
+  stored.set_is_refilling(members.is_refilling);
+  stored.set_halt(members.halt);
   stored.set_tells_lineage(!members.predates_lineage);
   if (with_copy) folder.save(kRosterFile, stored);
   stored.set_term(vote.term);
@@ -132,9 +134,15 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   env.disk().sync_names();
   if (checkpoints_.stored() < base().index) checkpoints_.save(spare_.latest());
   recover_tail(names);
-  const bool has_entries = !is_blank();
-  members_.resume(has_entries, env.entropy());
-  if (!has_entries) members_.unlearn_founding();
+  if (!is_blank()) members_.upgrade(checkpoints_.latest()->losses().empty() ? 0 : end().index);
+  // The first segment is there before a replica first stands for election.
+  const bool has_stood = term_ > std::max(kOrigin.term, wire::first_term_of(wire::era_of(term_)));
+  if (tail_.was_damaged() || lacks_end() || (names.empty() && has_stood && is_blank())) {
+    members_.halt("entries at the end of its log are damaged or missing", end().index);
+  }
+  for (const Index damaged : archive_.damaged()) {
+    if (archive_.find(damaged)->bytes == 0) note_lost(damaged);
+  }
   vote_damaged_ = stored_vote_.members.roster && !is_vote_whole(folder_);
   if (term_ < last().term) {
     set_vote(last().term, 0);
@@ -216,8 +224,20 @@ std::uint64_t Store::reserve_bytes() const {
                   config_.reserve_bytes / 2 + 2 * checkpoints_.latest()->state().size());
 }
 
-void Store::note_segment(Index last, bool is_lost) {
-  if (const auto event = losses().of_segment(last, is_lost)) losses_.push_back(*event);
+bool Store::lacks_end() const {
+  return checkpoints_.latest()->index() >
+         std::max(last().index, members_.lineage().damaged_through());
+}
+
+void Store::note_lost(Index last) {
+  if (last <= members_.lineage().damaged_through()) return;
+  members_.halt(fmt::format("the segment that ends with entry {} is damaged or missing", last));
+}
+
+Position Store::end() const {
+  const wire::LogCheckpoint& checkpoint = *checkpoints_.latest();
+  return checkpoint.index() > last().index ? Position{checkpoint.term(), checkpoint.index()}
+                                           : last();
 }
 
 Entries Store::slice(Index after, Index last) const {
@@ -252,9 +272,6 @@ void Store::put(Entry entry) {
   while (!arrivals_.empty() && arrivals_.back().index > keep) arrivals_.pop_back();
   if (arrivals_.empty() || env_.now() >= arrivals_.back().at + kArrivalGrain) {
     arrivals_.push_back({keep + 1, env_.now()});
-  }
-  if (entry->barrier() && entry->key() != 0 && std::ranges::count(losses_, entry->key()) == 0) {
-    losses_.push_back(entry->key());
   }
   members_.put(entry);
   note_era(entry_eras_, *entry);

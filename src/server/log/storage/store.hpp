@@ -14,7 +14,6 @@
 #include "log/storage/checkpoints.hpp"
 #include "log/storage/eras.hpp"
 #include "log/storage/history.hpp"
-#include "log/storage/loss_list.hpp"
 #include "log/storage/shelf.hpp"
 #include "log/storage/tail_files.hpp"
 
@@ -73,10 +72,13 @@ class Store {
   /// of use only if no peer has it.
   Entry stranded(Index index) const;
 
-  /// The checkpoint still counts the entries that these are about.
-  LossList losses() const { return {*checkpoints_.latest(), losses_}; }
-  /// Says whether the sealed segment that ends at `last` lacks entries that have no other copy.
-  void note_segment(Index last, bool is_lost);
+  /// As last(), or the checkpoint's entry if that comes later.
+  Position end() const;
+  /// Whether it does, and the log was not founded with that damage.
+  bool lacks_end() const;
+  /// Halts a single replica, whose sealed segment that ends at `last` has lost entries, unless the
+  /// log was founded with that damage.
+  void note_lost(Index last);
 
   /// Adds `entry`, in place of any at its index or later.
   void put(Entry entry);
@@ -181,8 +183,6 @@ class Store {
   Position cache_base_;
   std::deque<Entry> cache_;
   Entries stranded_;
-  /// Those that the checkpoint may lack.
-  std::vector<std::uint64_t> losses_;
   std::uint64_t cached_bytes_ = 0;
   Index stored_ = 0;
   Index committed_ = 0;

@@ -53,6 +53,7 @@ Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names
       inspect_file(folder_, name->text());  // Refuses another cluster's.
       spdlog::warn("log: {} does not continue the log", name->text());
       set_aside(folder_.disk(), name->text());
+      was_damaged_ = true;
       continue;
     }
     const auto next = name + 1 == names.end() ? std::nullopt : std::optional(name[1].after);
@@ -81,6 +82,7 @@ Entries TailFiles::recover_file(Position after, std::optional<Position> next,
   if (lone_checkpoint) bridge(scan.entries, after, found, next, *lone_checkpoint);
   if (!lone_checkpoint && !found.empty()) stranded_ = found;
   const bool is_damaged = !found.empty() || scan.entries.size() > sound_entries;
+  was_damaged_ = was_damaged_ || is_damaged;
   if (is_damaged && !rest.empty()) remains_.emplace_back(name.text(), rest);
 
   // Writing over a bad sector need not mend it.

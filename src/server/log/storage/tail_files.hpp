@@ -32,6 +32,9 @@ class TailFiles {
   /// The sound entries that recover() found beyond the end of the log, in the same file.
   Entries take_stranded() { return std::exchange(stranded_, {}); }
 
+  /// Whether recover() found more amiss than a torn end.
+  bool was_damaged() const { return was_damaged_; }
+
   /// If a file is damaged or gone, and has to be written anew: where the oldest file starts.
   std::optional<Position> mends_after() const;
 
@@ -80,6 +83,7 @@ class TailFiles {
   std::uint64_t segment_bytes_;
   std::deque<Open> open_;
   Entries stranded_;
+  bool was_damaged_ = false;
   /// By the file's name, its damaged part, which is set aside before anything replaces it.
   std::vector<std::pair<std::string, std::string>> remains_;
 };

@@ -83,7 +83,6 @@ void FeedService::announce(Producer& producer) const {
     wire::Head& head = *message.mutable_feed()->mutable_leadership()->mutable_head();
     head = committed_.head();
     head.set_clock_ns(count(leader_->clock().value_or(UnixNanos{})));
-    head.set_losses(log_.status().losses);
   }
   producer.link->send(message);
 }

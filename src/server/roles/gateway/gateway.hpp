@@ -10,7 +10,6 @@
 #include "log/replicated_log.hpp"
 #include "roles/gateway/checkpointer.hpp"
 #include "roles/gateway/feed_service.hpp"
-#include "roles/gateway/former_seats.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/proposal_box.hpp"
@@ -39,8 +38,8 @@ class Gateway : public Role, private log::Listener {
   log::SharedRoster roster() const override;
   std::optional<wire::LogTag> log_tag() const override;
 
-  /// As log::ReplicatedLog::found().
-  void found() { log_->found(); }
+  /// For simulations, in place of `comove gateways`.
+  log::ReplicatedLog& replica() { return *log_; }
 
   /// Hands over the leadership first, so that a planned stop costs no election timeout.
   void leave(const std::function<void()>& done) override;
@@ -76,7 +75,6 @@ class Gateway : public Role, private log::Listener {
   ProposalBox proposals_;
   StallWatch stalls_;
   SeatService seats_;
-  FormerSeats former_seats_;
   SiteService sites_;
   std::unique_ptr<SiteUplink> uplink_;  ///< Only at a site.
   Handle after_commits_;

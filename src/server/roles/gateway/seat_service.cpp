@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "wire/era.hpp"
 
 namespace comove {
 
@@ -20,27 +19,20 @@ void SeatService::accept(std::unique_ptr<Link>&& link) {
 }
 
 wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
-  wire::SeatReport report;
-  if (request.found()) {
-    log_.found();
+  std::string obstacle;
+  if (request.check_files()) log_.check_files();
+  if (request.has_founding()) {
+    log_.found(request.founding());
   } else if (request.has_stand_in()) {
     log_.stand_in(request.stand_in());
   } else if (request.has_seat()) {
-    const log::Replica holder{request.seat().name(), address_of(request.seat())};
-    report.set_obstacle(log_.seat(request.rank(), holder));
+    obstacle = log_.seat(request.rank(), {request.seat().name(), address_of(request.seat())});
   }
   wire::NodeStatus status;
   gateway_.describe(status);
-  report.set_leads(status.leader());
+  wire::SeatReport report = log_.report();
   report.set_ready(status.ready());
-  const log::Status log = log_.status();
-  report.set_durable(log.roster_is_durable);
-  report.set_has_rejoined(!log.gated);
-  report.set_is_blank(log.is_blank);
-  report.set_term_era(wire::era_of(log.term));
-  report.set_applied_era(log_.place().era());
-  *report.mutable_sender() = make_seat(spec_.name, spec_.address);
-  *report.mutable_roster() = log_.roster();
+  report.set_obstacle(obstacle);
   return report;
 }
 

@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 
-#include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
 #include "runtime/role.hpp"
 
@@ -14,8 +13,7 @@ namespace comove {
 class SeatService {
  public:
   /// The references outlive this.
-  SeatService(log::ReplicatedLog& log, const Role& gateway, const NodeSpec& spec)
-      : log_(log), gateway_(gateway), spec_(spec) {}
+  SeatService(log::ReplicatedLog& log, const Role& gateway) : log_(log), gateway_(gateway) {}
 
   void accept(std::unique_ptr<Link>&& link);
 
@@ -24,7 +22,6 @@ class SeatService {
 
   log::ReplicatedLog& log_;
   const Role& gateway_;
-  const NodeSpec& spec_;
   std::map<const Link*, std::unique_ptr<Link>> callers_;
 };
 

@@ -179,7 +179,7 @@ void SiteUplink::send_pulse(std::optional<wire::SitePulse> said) {
   wire::SitePulse& pulse = *message.mutable_site()->mutable_pulse();
   if (said) {
     pulse = std::move(*said);
-    pulse.set_log(log_.identity());
+    pulse.set_log(log_.origin());
   }
   gateways_[target_->gateway].send(message);
 }
@@ -187,7 +187,7 @@ void SiteUplink::send_pulse(std::optional<wire::SitePulse> said) {
 std::string SiteUplink::obstacle() const {
   if (is_refused()) {
     return fmt::format("site {} has the log {}, but the main log knows it as {}: {}", cluster_.site,
-                       wire::format_identity(log_.identity()), wire::format_identity(known_as_),
+                       wire::format_identity(log_.origin()), wire::format_identity(known_as_),
                        advice_on_other_disks(cluster_.site));
   }
   const auto has_opened = [](const auto& entry) { return entry.second.run() != 0; };
@@ -244,7 +244,7 @@ bool SiteUplink::may_give_up_on_gap() {
 void SiteUplink::send(wire::SitePrices prices) {
   sent_ = prices.part().number();
   gap_since_.reset();
-  prices.mutable_part()->set_log(log_.identity());
+  prices.mutable_part()->set_log(log_.origin());
   wire::Message message;
   *message.mutable_site()->mutable_prices() = std::move(prices);
   wire::Frame frame = wire::encode(message);
@@ -267,11 +267,11 @@ void SiteUplink::inform_leader() {
 }
 
 bool SiteUplink::is_refused() const {
-  return known_as_ != 0 && log_.identity() != 0 && known_as_ != log_.identity();
+  return known_as_ != 0 && log_.origin() != 0 && known_as_ != log_.origin();
 }
 
 bool SiteUplink::has_room() const {
-  return target_ && log_.identity() != 0 && !is_refused() &&
+  return target_ && log_.origin() != 0 && !is_refused() &&
          gateways_[target_->gateway].backlog_bytes() < kMaxBacklogBytes;
 }
 

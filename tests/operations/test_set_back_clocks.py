@@ -1,4 +1,4 @@
-"""Open bugs of restores."""
+"""A restore does not depend on the clocks."""
 
 import os
 import shutil
@@ -8,10 +8,8 @@ from e2e.test_feeding_whole import SLOW_CLOCK
 from operations.test_operators_slips import GATEWAYS, Movable
 from operations.test_procedures import send
 from support import wait_for
-from support.bugs import known_bug, promised
 
 
-@known_bug("operator2-3", always=False)
 def test_an_abandoned_backup_from_under_fast_clocks_does_not_stop_a_cluster_that_starts(tmp_path):
     shim = tmp_path / "fast.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim],
@@ -34,9 +32,10 @@ def test_an_abandoned_backup_from_under_fast_clocks_does_not_stop_a_cluster_that
 
         cluster.file.write_text(first_file)
         start_with("first", "gateway-2", "gateway-3")
+        cluster.found()
         cluster.wait_for_gateways()
         send(cluster, "KEPT")
         cluster.stop_nodes(*GATEWAYS)
         start_with("abandoned")
-        with promised():
-            wait_for(lambda: cluster.states(cluster.file) == ["ready"] * 3, 15)
+        wait_for(lambda: cluster.states(cluster.file) == ["other log", "ready", "ready"])
+        send(cluster, "LATER")
