@@ -383,6 +383,7 @@ class Replacing : public Keeping {
       return true;
     };
     wipe(1);
+    cluster->settle();
     wipe(2);
     cluster->settle();
   }

@@ -433,6 +433,7 @@ TEST_F(Scenario, OneDiskRestoresAClusterWhoseOtherDisksAreBlank) {
         rank, rank == follower ? cluster->disk(rank).durable_image() : sim::DiskImage{});
   }
   for (std::size_t rank = 0; rank < 5; ++rank) cluster->machine(rank).reboot();
+  cluster->found();
   cluster->load_period = 5ms;
   EXPECT_TRUE(cluster->commits(10, 5s));
   EXPECT_TRUE(cluster->converges(5s));
