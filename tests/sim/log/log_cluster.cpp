@@ -187,11 +187,7 @@ void LogCluster::boot(std::size_t rank) {
     if (adjust_) adjust_(own);
     nodes_[rank].deletes = nodes_[rank].deletes || own.retention.all.max_bytes > 0;
     if (obeys_files && !wire::was_changed(load_vote(disk(rank)).roster())) {
-      wire::Roster listed = first_roster(own, roster().lineage().identity());
-      // Its peers would otherwise refuse it, for having other founders.
-      for (wire::Seat& seat : *listed.mutable_seats()) {
-        seat.set_generation(rank_at(seat.host()) < config_.replicas.size() ? 0 : 1);
-      }
+      const wire::Roster listed = first_roster(own, roster().lineage().identity());
       store_roster(rank, &listed);
     }
     return std::make_shared<Process>(*this, rank, env, own);
