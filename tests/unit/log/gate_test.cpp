@@ -76,7 +76,8 @@ TEST(Gate, DoesNotMixAnswersFromBeforeAndAfterAnEntryMoved) {
 }
 
 TEST(Gate, ThreeOfFourPeersSufficeOnlyWithTheLeaderOfTheirHighestTerm) {
-  Gate gate(voters(5));
+  const Membership members(kFive);
+  Gate gate(members, 0);
   gate.hear(1, answer(1, Standing::kFollower, 5, 30), 2);
   gate.hear(2, answer(1, Standing::kFollower, 4, 10), 2);
   gate.hear(3, answer(1, Standing::kLeader, 4, 10), 2);
