@@ -78,7 +78,6 @@ def test_quotes_after_damage_that_nobody_can_repair_are_exported(tmp_path):
     cluster = restore(RELEASE, tmp_path, "gateway-[23]/*")
     [sealed] = tmp_path.glob("gateway-1/segment-*-*.*")
     flip_bit(sealed, sealed.stat().st_size // 2)
-    cluster.founds = True
     with cluster:
         await_gateways(cluster)
         send(cluster, "LATER")

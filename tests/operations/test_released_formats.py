@@ -128,6 +128,7 @@ def restore(release, folder, lost):
     for path in list(folder.glob(lost)):
         path.unlink()
     cluster = LocalCluster(folder, port=AGED_PORT if is_aged(release) else None)
+    cluster.founds = lost.startswith("gateway-[") and lost.endswith("/*")  # That is a restore.
     text = cluster.file.read_text()
     shift = cluster.port - int(re.search(r"http_port = (\d+)", text)[1])
     cluster.file.write_text(re.sub(r"(?<=port = )\d+", lambda old: str(int(old[0]) + shift), text))
