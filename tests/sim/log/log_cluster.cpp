@@ -166,9 +166,6 @@ LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config,
   std::vector<std::size_t> founders(replicas);
   std::iota(founders.begin(), founders.end(), 0);
   found(founders);
-  // The command returns once the founders have stored the log.
-  const auto is_stored = [this](std::size_t rank) { return log(rank).report().durable(); };
-  world_.run_until([&] { return std::ranges::all_of(founders, is_stored); }, 1s);
 }
 
 void LogCluster::found(std::vector<std::size_t> founders) {

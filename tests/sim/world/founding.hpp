@@ -13,7 +13,7 @@
 namespace comove::sim {
 
 /// As `comove gateways found --restore`, for `count` replicas that are running. `replica` gives
-/// each by its rank. No time passes if none has a log. Returns the new roster.
+/// each by its rank. Returns the new roster, once all have stored it.
 inline wire::Roster found_log(World& world, std::size_t count,
                               const std::function<log::ReplicatedLog&(std::size_t)>& replica) {
   std::vector<wire::SeatReport> reports(count);
@@ -41,6 +41,9 @@ inline wire::Roster found_log(World& world, std::size_t count,
     };
     invariant(has_it() || world.run_until(has_it, 60s), "a replica takes the new log");
   }
+  const auto is_stored = [&](std::size_t rank) { return replica(rank).report().durable(); };
+  invariant(world.run_until([&] { return std::ranges::all_of(ranks, is_stored); }, 60s),
+            "the replicas store the new log");
   return roster;
 }
 
