@@ -115,5 +115,6 @@ def test_a_site_brings_its_splits_back_to_a_restored_main_log(tmp_path, by_comma
         for gateway in list(cluster.folder.glob("gateway-*")):
             shutil.rmtree(gateway)
         (tmp_path / "backup").rename(cluster.folder / "gateway-1")
+        cluster.founds = True
         cluster.start()
         check_last_window(cluster, tmp_path)

@@ -98,16 +98,18 @@ wire::Roster SeatSurvey::roster() const {
     throw Error("no gateway answers ({})",
                 refusal.empty() ? fmt::format("{}: {}", to_string(address), reason) : refusal);
   }
-  // Beside a leader, a gateway of another log is no more than one that has lost its disk.
+  // Beside a gateway that has rejoined, one of another log is no more than a lost disk.
   std::optional<wire::Roster> newest;
-  if (leader() != nullptr) newest = leader()->roster();
+  const auto rejoined =
+      std::ranges::find_if(reports, [](const auto& each) { return each.second.has_rejoined(); });
+  if (rejoined != reports.end()) newest = rejoined->second.roster();
   for (const auto& [address, report] : reports) {
     const wire::Roster& theirs = report.roster();
     if (!theirs.has_lineage()) continue;
     wire::validate(theirs);
     if (!newest || newest->lineage().identity() == theirs.lineage().identity()) {
       newest = wire::merge(newest.value_or(theirs), theirs);
-    } else if (leader() == nullptr) {
+    } else if (rejoined == reports.end() || report.has_rejoined()) {
       throw Error("{}the gateways keep different ones, as at {}; `comove status` says more",
                   wire::kAnotherLog, to_string(address));
     }
