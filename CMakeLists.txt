@@ -7,7 +7,7 @@ include(cmake/Precompiled.cmake)
 include(cmake/Targets.cmake)
 
 # A library may link only those before it.
-comove_layer(foundation base wire runtime cluster system)
+comove_layer(foundation base wire catalog runtime cluster system)
 comove_layer(engine universe market graph view measure search groups arena events round)
 comove_layer(input files generator)
 comove_layer(clients client feeding screen crowd replay)

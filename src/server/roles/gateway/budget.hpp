@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "catalog/catalog.hpp"
 #include "cluster/site.hpp"
 #include "log/replicated_log.hpp"
 #include "market/price_book.hpp"
@@ -65,6 +66,6 @@ inline constexpr std::size_t kBacklogBytes =
     kOpenBytes + kBatchBytes + kRemovedViewsBytes +
     wire::kMaxViews * (kResultBytes + std::max(kResultBytes, kEarlyBytesPerView));
 
-static_assert(kTablesBytes + kBacklogBytes < log::kMaxCheckpointBytes);
+static_assert(kTablesBytes + kBacklogBytes + Catalog::kMaxBytes < log::kMaxCheckpointBytes);
 
 }  // namespace comove::budget

@@ -3,6 +3,7 @@
 #include <google/protobuf/arena.h>
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 
 #include "base/error.hpp"
@@ -29,6 +30,9 @@ Ledger::Ledger(std::string_view checkpoint) {
   gaps_ = GapBook{state.gaps()};
   site_ = SiteBook{state.site()};
   for (const wire::LineClaims& each : state.line_claims()) claims_[each.site()] = each;
+  wire::CatalogUpdate catalog;
+  invariant(catalog.ParseFromString(state.catalog()), "a checkpoint's catalog parses");
+  catalog_.take(catalog);
   in_turn_reaches_.assign(state.in_turn_reaches().begin(), state.in_turn_reaches().end());
 }
 
@@ -47,6 +51,7 @@ std::string Ledger::checkpoint() const {
   *state.mutable_gaps() = gaps_.state();
   site_.save(*state.mutable_site());
   for (const auto& [site, each] : claims_) *state.add_line_claims() = each;
+  state.set_catalog(catalog_.whole(std::array{std::string()}).SerializeAsString());
   state.mutable_in_turn_reaches()->Add(in_turn_reaches_.begin(), in_turn_reaches_.end());
   return state.SerializeAsString();
 }
@@ -94,6 +99,12 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
     case wire::Record::kVoidCursors:
       void_cursors_ = record.void_cursors();
       return lines_.clear_cursors();
+    case wire::Record::kCatalog: {
+      wire::CatalogChange change;
+      invariant(change.ParseFromString(record.catalog()), "a change to the catalog parses");
+      catalog_update_ = catalog_.apply(change, sealed_);
+      return;
+    }
     case wire::Record::KIND_NOT_SET:
       invariant(false, "a record has a kind");
   }
