@@ -51,7 +51,7 @@ struct Counter {
   }
 
   void add(int made_before) {
-    if (number() < made_before) ++tally.stale_reads;
+    if (client.has_copy() && number() < made_before) ++tally.stale_reads;
     const wire::CatalogEntry* entry = client.copy().find("n");
     const auto change = write("n", std::to_string(number() + 1), entry ? entry->revision() : 0);
     busy = client.change(change, [this](const Outcome& outcome) {
@@ -86,6 +86,10 @@ Tally count_under_faults(std::uint64_t seed, bool confirms) {
       rig.world.network().isolate(victim);
       rig.world.run_for(1s);
       rig.world.network().rejoin(victim);
+      rig.world.run_for(700ms);
+      rig.world.network().isolate("b");
+      rig.world.run_for(500ms);
+      rig.world.network().rejoin("b");
     } else {
       rig.world.machine(victim).lose_power();
       rig.world.run_for(300ms);
