@@ -7,7 +7,7 @@ import { Study } from "./data/study.js";
 import { FeedSymbols } from "./data/symbols.js";
 import { heirOf, recentRises } from "./model/crowds.js";
 import { holds, whereIs } from "./model/members.js";
-import { formatPlace } from "./model/place.js";
+import { LINKED_ID_LENGTH, formatPlace } from "./model/place.js";
 import { anyCase } from "./model/spelling.js";
 import { AlertsPanel } from "./ui/alerts-panel.js";
 import { showCrowds } from "./ui/crowd-bell.js";
@@ -89,11 +89,13 @@ export class Screen {
   constructor(api, cluster, directory) {
     const kept = recall();
     this.#positions = new PositionsPanel(
-      kept?.holdings ?? null,
+      kept,
       (book) => this.#learn({ book }),
       (id) => this.#choose(id),
       (before, holdings) => {
         this.#memory.replaceHoldings(before, holdings);
+        const { layouts } = this.#positions;
+        this.#memory.amend((stored) => ({ layouts: { ...stored.layouts, ...layouts } }));
         this.#memory.show();
       },
     );
@@ -108,6 +110,7 @@ export class Screen {
         ...this.#alerts.preferences,
         watched: this.#context.watched,
         holdings: this.#positions.holdings,
+        layouts: this.#positions.layouts,
       }),
       (text) => this.toast(text),
     );
@@ -141,6 +144,7 @@ export class Screen {
   moveTo(api, cluster, directory) {
     this.#navigation.close();
     this.#source.inquiries.close();
+    this.#source.study.close();
     history.replaceState(null, "", location.pathname);
     this.#source = this.#connect(api, cluster);
     this.#opensLargest = true;
@@ -189,14 +193,14 @@ export class Screen {
     showFooter(result, live.range);
     this.#watched.show(scene, context);
     this.#time.show(place.at ?? result?.version);
-    const isEmerging = cluster.views.some(({ name, emerging }) => emerging && name === place.view);
+    const view = cluster.views.find(({ name }) => name === place.view);
     const newIds = recentRises(events.events, result)
-      .filter(({ kind }) => isEmerging || kind === "formed")
+      .filter(({ kind }) => view?.emerging || kind === "formed")
       .map(({ id }) => id);
     this.#table.show(scene, place.group, newIds, context);
     this.#related.show(inquiries.related, scene, place.group, context);
     this.#group.show(study, scene, place.group, context);
-    this.#events.show(events, scene, cluster.step);
+    this.#events.show(events, scene, cluster.step, view);
     this.#search.show(scene, context);
     inquiries.follow(live.scene, scene);
     this.#positions.show(inquiries.picture(scene), this.#table.order, context);
@@ -404,7 +408,8 @@ export class Screen {
     const { scene, place } = this.#navigation;
     const at = scene.pending ?? scene.result?.version;
     if (at === undefined) return this.toast("There is no version to link to.");
-    const link = formatPlace({ ...place, at, cluster: this.#source.cluster.id });
+    const cluster = this.#source.cluster.id.slice(0, LINKED_ID_LENGTH);
+    const link = formatPlace({ ...place, at, cluster });
     const url = new URL(link, location.href).href;
     try {
       await navigator.clipboard.writeText(url);

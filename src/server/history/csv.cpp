@@ -4,11 +4,33 @@
 
 #include <algorithm>
 #include <iterator>
+#include <regex>
 
 #include "base/csv.hpp"
 
 namespace comove::history {
 namespace {
+
+/// A spreadsheet converts what looks like a number, a date, a time or a truth value, even in
+/// quotes. Only a short whole number comes back as it was.
+std::string text_cell(std::string_view text) {
+  constexpr std::size_t kLongestConverted = 64;
+  static const std::regex converted{
+      R"('*(?![1-9]\d{0,10}$)(true|false|(?=.*\d)([\d .,:/%$()+-]|\de[+-]?\d|\d ?[ap]m$|)"
+      R"((jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec))"
+      R"((uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?)+))",
+      std::regex::icase};
+  std::string cell = csv_cell(text);
+  const bool may_match = text.find_first_of("0123456789") != std::string_view::npos ||
+                         text.ends_with('e') || text.ends_with('E');
+  if (!may_match || text.size() > kLongestConverted ||
+      !std::regex_match(text.begin(), text.end(), converted)) {
+    return cell;
+  }
+  if (!cell.starts_with('"')) return fmt::format("\"'{}\"", cell);
+  // What starts like a formula has its apostrophe already.
+  return cell.size() == text.size() + 2 ? cell.insert(1, "'") : cell;
+}
 
 void add_rows(const wire::Result& result, const Names& names, std::string& out) {
   const Instrument unnamed;
@@ -17,7 +39,7 @@ void add_rows(const wire::Result& result, const Names& names, std::string& out) 
     const std::string shared =
         fmt::format("{},{:%FT%T}Z,{},{},{},{},{},{:.4f},{:.2f}", result.version(),
                     fmt::gmtime(static_cast<std::time_t>(result.version())),
-                    csv_cell(result.view()), ++rank, group.id(), group.since(),
+                    text_cell(result.view()), ++rank, group.id(), group.since(),
                     group.members_size(), group.mean_correlation(), group.return_bp());
     const std::string rests_on = group.rests_on() != 0 ? std::to_string(group.rests_on()) : "";
     // A result of release 0.3.0 or earlier says it only of all its groups together.
@@ -25,8 +47,8 @@ void add_rows(const wire::Result& result, const Names& names, std::string& out) 
     for (const std::string& member : group.members()) {
       const auto found = names.find(member);
       const Instrument& instrument = found != names.end() ? found->second : unnamed;
-      fmt::format_to(std::back_inserter(out), "{},{},{},{},{},{},{}\r\n", shared, csv_cell(member),
-                     csv_cell(instrument.name), csv_cell(instrument.sector),
+      fmt::format_to(std::back_inserter(out), "{},{},{},{},{},{},{}\r\n", shared, text_cell(member),
+                     text_cell(instrument.name), text_cell(instrument.sector),
                      std::ranges::find(group.quiet(), member) != group.quiet().end(), rests_on,
                      warming_up);
     }

@@ -9,8 +9,8 @@
 namespace comove::history {
 
 /// A byte-order mark, without which Excel misreads names; a header; and a row for each member of
-/// each group. Text that a spreadsheet would run as a
-/// formula gets an apostrophe in front.
+/// each group. Text that a spreadsheet would run as a formula, or would turn into another text as
+/// it does 0700 and MAR1, gets an apostrophe in front.
 std::string results_csv(std::span<const wire::Result> results, const Names& names);
 
 }  // namespace comove::history

@@ -21,6 +21,21 @@ bool is_same_secret(std::string_view a, std::string_view b) {
   return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
 }
 
+void collect(const Request& request, Field field, char separator, std::string_view prefix,
+             std::vector<std::string_view>& found) {
+  for (const std::string_view part : split(request, field, separator)) {
+    if (iequals(part.substr(0, prefix.size()), prefix)) found.push_back(part.substr(prefix.size()));
+  }
+}
+
+/// Those that the caller has put in the request itself, unlike a cookie.
+std::vector<std::string_view> shown_secrets(const Request& request) {
+  std::vector<std::string_view> found;
+  collect(request, Field::authorization, '\n', "Bearer ", found);
+  collect(request, Field::sec_websocket_protocol, ',', "ticket.", found);
+  return found;
+}
+
 }  // namespace
 
 Access::Access(const Cluster& cluster)
@@ -48,14 +63,18 @@ Access::Access(const Cluster& cluster)
       peers);
 }
 
-void Access::check_source(const Request& request) const {
-  const std::string_view authority = request[Field::host];
-  if (!is_own_host(cluster_, authority)) {
+void Access::check_host(const Request& request) const {
+  if (!is_own_host(cluster_, request[Field::host])) {
     throw Refusal(Status::forbidden,
-                  "the Host header is not this cluster's; use the address in the cluster file");
+                  "the Host header is not this cluster's; use the address in the cluster file, and "
+                  "have any proxy send that as the Host");
   }
+}
+
+void Access::check_origin(const Request& request, UnixNanos now) const {
   const auto origin = request.find(Field::origin);
-  if (origin != request.end() && !is_own_origin(origin->value(), authority)) {
+  if (origin == request.end() || is_own_origin(origin->value(), request[Field::host])) return;
+  if (!expiry_of(shown_secrets(request), now)) {
     throw Refusal(Status::forbidden, "only pages from this cluster's publishers may read from it");
   }
 }
@@ -66,29 +85,12 @@ bool Access::is_own_origin(std::string_view origin, std::string_view authority) 
                              [&](const std::string& own) { return iequals(origin, own); });
 }
 
-std::vector<std::string_view> Access::secrets(const Request& request) const {
-  std::vector<std::string_view> found;
-  const auto collect = [&](Field field, char separator, std::string_view prefix) {
-    for (const std::string_view part : split(request, field, separator)) {
-      if (iequals(part.substr(0, prefix.size()), prefix)) {
-        found.push_back(part.substr(prefix.size()));
-      }
-    }
-  };
-  collect(Field::authorization, '\n', "Bearer ");
-  collect(Field::sec_websocket_protocol, ',', "ticket.");
-  collect(Field::cookie, ';', cookie_name_ + "=");
-  return found;
-}
-
-sys_seconds Access::authenticate(const Request& request, UnixNanos now) const {
+std::optional<sys_seconds> Access::expiry_of(const std::vector<std::string_view>& secrets,
+                                             UnixNanos now) const {
   const Credentials& credentials = cluster_.credentials;
   const auto second = std::chrono::floor<std::chrono::seconds>(now);
-  if (!credentials.secured()) {
-    return second + kSessionLength;
-  }
-  for (const std::string_view secret : secrets(request)) {
-    if (is_same_secret(secret, credentials.view_token)) {
+  for (const std::string_view secret : secrets) {
+    if (is_same_secret(secret, credentials.secured() ? credentials.view_token : pass())) {
       return second + kSessionLength;
     }
     std::int64_t expiry = 0;
@@ -97,6 +99,16 @@ sys_seconds Access::authenticate(const Request& request, UnixNanos now) const {
       return to_version(expiry);
     }
   }
+  return std::nullopt;
+}
+
+sys_seconds Access::authenticate(const Request& request, UnixNanos now) const {
+  if (!cluster_.credentials.secured()) {
+    return std::chrono::floor<std::chrono::seconds>(now) + kSessionLength;
+  }
+  std::vector<std::string_view> secrets = shown_secrets(request);
+  collect(request, Field::cookie, ';', cookie_name_ + "=", secrets);
+  if (const auto expiry = expiry_of(secrets, now)) return *expiry;
   throw Refusal(Status::unauthorized,
                 "sign in, or send the cluster's view token as Authorization: Bearer");
 }
@@ -112,7 +124,8 @@ std::string Access::cookie(std::optional<sys_seconds> expiry, UnixNanos now) con
 }
 
 std::string Access::sign(std::string_view text) const {
-  const std::string& key = cluster_.credentials.view_token;
+  const Credentials& credentials = cluster_.credentials;
+  const std::string& key = credentials.secured() ? credentials.view_token : cluster_.id;
   std::array<unsigned char, 32> digest{};
   const unsigned char* done = HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
                                    reinterpret_cast<const unsigned char*>(text.data()), text.size(),

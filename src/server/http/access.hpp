@@ -11,12 +11,15 @@
 
 namespace comove::http {
 
-/// Decides who may read. Always, a page may only if one of the cluster's publishers served it.
-/// With credentials, a caller must also show the view token or a ticket.
+/// Decides who may read. With credentials, a caller must show the view token or a ticket.
 ///
 /// A ticket is an expiry time signed with the view token, so every publisher can check it and none
 /// stores it. A browser keeps one in a cookie, and shows one to the publishers on other hosts,
 /// which the cookie does not reach. The page never holds the token itself beyond signing in.
+///
+/// A browser lends its cookie and its place in the network to any page. So a page whose address is
+/// not a publisher's, as behind a proxy, must itself show a secret: the token or a ticket, or
+/// without credentials the pass. It can have read those only from its own origin.
 class Access {
  public:
   static constexpr std::chrono::hours kSessionLength{7 * 24};
@@ -26,13 +29,19 @@ class Access {
 
   explicit Access(const Cluster& cluster);
 
-  /// Throws Refusal if the request names a foreign host or comes from a foreign page.
-  void check_source(const Request& request) const;
+  /// Throws Refusal if the request names a foreign host.
+  void check_host(const Request& request) const;
+
+  /// Throws Refusal if the request comes from a foreign page that shows no secret.
+  void check_origin(const Request& request, UnixNanos now) const;
 
   /// When the caller's right to read ends. Throws Refusal if it has none.
   std::chrono::sys_seconds authenticate(const Request& request, UnixNanos now) const;
 
   std::string ticket(std::chrono::sys_seconds expiry) const;
+
+  /// What stands in for a ticket in a cluster without credentials. It is signed with the id.
+  std::string pass() const { return sign("pass"); }
 
   /// The Set-Cookie value that keeps a browser signed in until `expiry`, or with none signs it out.
   std::string cookie(std::optional<std::chrono::sys_seconds> expiry, UnixNanos now) const;
@@ -45,7 +54,8 @@ class Access {
 
  private:
   bool is_own_origin(std::string_view origin, std::string_view authority) const;
-  std::vector<std::string_view> secrets(const Request& request) const;
+  std::optional<std::chrono::sys_seconds> expiry_of(const std::vector<std::string_view>& secrets,
+                                                    UnixNanos now) const;
   std::string sign(std::string_view text) const;
 
   const Cluster& cluster_;

@@ -185,7 +185,11 @@ void Api::handle(const Request& request, Caller caller) {
   caller.respond = respond_to({});
   caller.takes_gzip = std::ranges::count(split(request, Field::accept_encoding, ','), "gzip") > 0;
   refuse_errors(caller, [&] {
-    access_.check_source(request);
+    access_.check_host(request);
+    // The screen's files are public, and a preflight cannot show a secret.
+    if (request.method() != Verb::options && Target{request.target()}.path().starts_with("/v1/")) {
+      access_.check_origin(request, env_.wall_clock());
+    }
     caller.respond = respond_to(request[Field::origin]);
     route(request, caller);
   });
@@ -382,6 +386,8 @@ Response Api::describe_cluster(std::chrono::sys_seconds expiry) const {
                              {"ticket", nullptr}};
   if (cluster_.credentials.secured()) {
     fields["ticket"] = access_.ticket(expiry);
+  } else {
+    fields["pass"] = access_.pass();
   }
   return json_response(
       screen::compact(documents::with_settings(std::move(fields), publisher_.settings().value())));

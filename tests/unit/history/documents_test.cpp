@@ -33,6 +33,22 @@ TEST(Csv, TextThatASpreadsheetWouldRunIsDefused) {
   EXPECT_THAT(csv, HasSubstr(R"(,XOM,"'-Exxon, Inc.",Energy,true)"));
 }
 
+TEST(Csv, ASymbolThatASpreadsheetWouldConvertStaysText) {
+  const auto cell_of = [](const char* symbol) {
+    wire::Result result;
+    result.add_groups()->add_members(symbol);
+    const std::string csv = results_csv({&result, 1}, {});
+    const std::size_t start = csv.find("0.00,") + 5;
+    return csv.substr(start, csv.find(",,,false") - start);
+  };
+  for (const char* symbol : {"0700", "1E5", "1.10", "MAR1", "3-4", "TRUE", "123456789012", "-1"}) {
+    EXPECT_EQ(cell_of(symbol), std::string{"\"'"} + symbol + '"');
+  }
+  for (const char* symbol : {"7203", "0700.HK", "MAR", "E", "3M", "S001", "E5"}) {
+    EXPECT_EQ(cell_of(symbol), symbol);
+  }
+}
+
 TEST(Names, ATableWithoutSymbolsIsAnError) {
   EXPECT_THROW(parse_names("name,sector\nExxon,Energy\n"), Error);
   EXPECT_TRUE(parse_names("").empty());

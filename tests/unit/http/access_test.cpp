@@ -32,6 +32,26 @@ TEST(Access, EvenOnLoopbackOnlyOurOwnPagesMayRead) {
             0);
 }
 
+TEST(Access, APageAtAnotherAddressMustItselfShowASecret) {
+  const std::string origin = header("Origin", "https://desk.test");
+  for (const bool secured : {false, true}) {
+    Site site{secured};
+    const Access access{site.cluster};
+    const std::string secret = secured ? access.ticket(site.now() + 1h) : access.pass();
+    const auto open_with = [&](const std::string& headers) {
+      return site.get("/v1/stream", kUpgrade + origin + headers, 1).result();
+    };
+    const auto offer = [](const std::string& text) {
+      return header("Sec-WebSocket-Protocol", "comove, ticket." + text);
+    };
+    const std::string cookie = access.cookie(site.now() + 1h, site.now());
+    EXPECT_EQ(site.get("/main.js", origin).result(), Status::ok);
+    EXPECT_EQ(open_with(offer(secret)), Status::switching_protocols);
+    EXPECT_EQ(open_with(offer(secured ? access.pass() : site.cluster.id)), Status::forbidden);
+    EXPECT_EQ(open_with(header("Cookie", cookie.substr(0, cookie.find(';')))), Status::forbidden);
+  }
+}
+
 TEST(Access, AForeignNameThatResolvesToUsIsRefused) {
   Site site{false};
   const auto as_host = [&](std::string_view host) {

@@ -46,8 +46,14 @@ export function reasonOf(error) {
  * @param {Cluster} cluster
  */
 export function originsOf(cluster) {
-  return [location.origin, ...cluster.publishers.filter((other) => other !== cluster.publisher)];
+  return [home(), ...cluster.publishers.filter((other) => other !== cluster.publisher)];
 }
+
+/** The page's own address, which behind a proxy may have a path. */
+const home = () => new URL(".", location.href).href.slice(0, -1);
+
+/** @param {Cluster} cluster What shows the publishers that this page is theirs. */
+export const secretOf = (cluster) => cluster.ticket ?? cluster.pass ?? null;
 
 /**
  * Trades the view token for a cookie.
@@ -59,8 +65,8 @@ export async function signIn(token) {
   // A header holds bytes, one for each character.
   const headers = bearing(String.fromCharCode(...new TextEncoder().encode(token.trim())));
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  if (!(await fetch("/v1/session", { method: "POST", headers, signal })).ok) return null;
-  const response = await fetch("/v1/cluster", { headers, signal });
+  if (!(await fetch("v1/session", { method: "POST", headers, signal })).ok) return null;
+  const response = await fetch("v1/cluster", { headers, signal });
   if (!response.ok) throw new Refusal(response.status, {});
   return (await response.json()).ticket ?? "";
 }
@@ -72,7 +78,7 @@ export async function signIn(token) {
  */
 export function statusAtHome(cluster, ticket) {
   const options = { headers: bearing(ticket), signal: AbortSignal.timeout(PATIENCE_MS) };
-  return fetch(`/v1/cluster?cluster=${cluster}`, { method: "HEAD", ...options }).then(
+  return fetch(`v1/cluster?cluster=${cluster}`, { method: "HEAD", ...options }).then(
     ({ status }) => status,
     () => 0,
   );
@@ -86,9 +92,14 @@ function bearing(secret) {
   return secret ? { Authorization: `Bearer ${secret}` } : {};
 }
 
-export async function signOut() {
+/** @param {string | null | undefined} ticket */
+export async function signOut(ticket) {
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  const response = await fetch("/v1/session", { method: "DELETE", signal });
+  const response = await fetch("v1/session", {
+    method: "DELETE",
+    headers: bearing(ticket),
+    signal,
+  });
   if (!response.ok) throw new Refusal(response.status, {});
 }
 
@@ -99,8 +110,8 @@ export async function signOut() {
 export class Api {
   /** @type {string | null} What it shows to the publishers, if they ask for one. */
   ticket = null;
-  #origins = [location.origin];
-  #current = location.origin;
+  #origins = [home()];
+  #current = home();
   /** @type {Cluster | undefined} */
   #cluster;
   #shutOut;
@@ -115,7 +126,7 @@ export class Api {
     /** @type {Cluster} */
     const cluster = await this.#json("/v1/cluster");
     if (!this.#cluster) this.#origins = originsOf(cluster);
-    this.ticket = cluster.ticket;
+    this.ticket = secretOf(cluster);
     return (this.#cluster = cluster);
   }
 
@@ -250,7 +261,7 @@ export class Api {
         if (!origin) return;
         timer = setTimeout(askNext, hedgeMs);
         [asking, hedgeMs] = [asking + 1, 2 * hedgeMs];
-        const outcome = await this.#ask(new URL(path, origin), query, done.signal);
+        const outcome = await this.#ask(new URL(origin + path), query, done.signal);
         asking -= 1;
         if (done.signal.aborted) return;
         if (outcome instanceof Blob) {
@@ -259,7 +270,7 @@ export class Api {
         }
         if (outcome && outcome.status < 500 && !shutsOut(outcome)) return reject(outcome);
         // Another publisher's address may have passed to another cluster while ours lives on.
-        if (outcome && (origin === location.origin || !shutsOut(failure))) failure = outcome;
+        if (outcome && (origin === home() || !shutsOut(failure))) failure = outcome;
         if (waiting.length > 0) return askNext();
         if (asking > 0) return;
         if (shutsOut(failure)) this.#shutOut(/** @type {Refusal} */ (failure).status);

@@ -46,6 +46,10 @@ export class EventLog {
     this.#changed = changed;
   }
 
+  close() {
+    this.#loading.stop();
+  }
+
   /** Whether older events could be read. */
   get hasEarlier() {
     return this.from > this.#first && this.events.length < MAX_EVENTS;

@@ -2,7 +2,7 @@
 // followers are read with or without a book, so that asking does not show that there is one.
 
 import { circlesOf } from "../model/circles.js";
-import { RECENT_STEPS, ofEachCrowd, recentRises } from "../model/crowds.js";
+import { RECENT_STEPS, heirOf, ofEachCrowd, recentRises } from "../model/crowds.js";
 import { followersRemark, isOffLive } from "../model/status.js";
 import { Inquiry } from "./inquiry.js";
 
@@ -10,6 +10,8 @@ import { Inquiry } from "./inquiry.js";
 /** @import { Scene } from "../model/status.js" */
 /** @import { Api } from "./api.js" */
 /** @import { Cluster, Followers, GroupEvent, Related, Result, Subject } from "./types.js" */
+
+/** @typedef {GroupEvent & {view: string, members: string[]}} Rise */
 
 const PAUSE_MS = 3000;
 const CROWDS_PAUSE_MS = 2000;
@@ -22,7 +24,7 @@ export class Inquiries {
   #liveFollowers;
   /** @type {Inquiry<null, Followers[]>} */
   #pastFollowers;
-  /** @type {Inquiry<string[], (GroupEvent & {view: string})[]>} The given views' recent events. */
+  /** @type {Inquiry<string[], Rise[]>} The given views' recent events. */
   #crowds;
   /** @type {Result | undefined} The newest result, if there is a live feed. */
   #live;
@@ -57,12 +59,11 @@ export class Inquiries {
       changed,
     );
     this.#crowds = new Inquiry(
-      async ({ version, step }, views) => {
-        const read = async (/** @type {string} */ view) => {
-          const { events } = await api.events(view, version - RECENT_STEPS * step, version);
-          return events.map((event) => ({ ...event, view }));
-        };
-        return (await Promise.all(views.map(read))).flat();
+      async (result, views) => {
+        const before = this.#crowds.outcome?.answer ?? [];
+        return (
+          await Promise.all(views.map((view) => readRises(api, view, result, before)))
+        ).flat();
       },
       CROWDS_PAUSE_MS,
       changed,
@@ -117,6 +118,34 @@ export class Inquiries {
       remark: followersRemark(followers),
     };
   }
+}
+
+/**
+ * A view's recent events. Several may be of one crowd, which their small samples need not show. So
+ * each then gets its group's members, and those of any group that this is seen to become.
+ * @param {Api} api
+ * @param {string} view
+ * @param {Result} result The newest of any view.
+ * @param {Rise[]} before What the last call gave.
+ * @returns {Promise<Rise[]>}
+ */
+async function readRises(api, view, { version, step }, before) {
+  const { events } = await api.events(view, version - RECENT_STEPS * step, version);
+  if (events.length < 2) return events.map((event) => ({ ...event, view, members: event.sample }));
+  const groupsAt = async (/** @type {number} */ at) =>
+    (await api.result(view, at, "earlier")).result?.groups ?? [];
+  const groups = await groupsAt(version);
+  const complete = async (/** @type {GroupEvent} */ event) => {
+    const { id, listed_at, size, sample } = event;
+    const last = before.find((one) => one.view === view && one.id === id && one.size === size);
+    const known =
+      last && last.members.length >= size
+        ? last.members
+        : ((await groupsAt(listed_at)).find((group) => group.id === id)?.members ?? sample);
+    const members = [...new Set(known.concat(heirOf(known, groups)?.members ?? []))];
+    return { ...event, view, members };
+  };
+  return Promise.all(events.map(complete));
 }
 
 /**

@@ -9,8 +9,8 @@ import { Stream } from "./stream.js";
 
 /** A notice outlasts its cause by this long, so that it can be read and does not blink. */
 const NOTICE_MS = 30_000;
-/** Searchers work on earlier graphs, so they are heard again only this many steps after one. */
-const SEARCH_STEPS = 2;
+/** Searchers work on earlier graphs, so after any break this many results lack their help. */
+const UNHELPED_STEPS = 3;
 const BACKFILL_PAUSE_MS = 5000;
 const RANGE_PAUSE_MS = 3000;
 
@@ -30,10 +30,10 @@ export class Live {
   #sizesHaveGap = true;
   /** @type {{skip: Skipped, at?: number}[]} Each with when it first stood beside a result. */
   #skips = [];
-  /** The last version that came without the graph before it. */
-  #graphless = -Infinity;
-  #wasSearched = false;
-  #unsearchedAt = -Infinity;
+  /** How many results in a row have lacked a graph, and how many only the searchers. */
+  #lacking = { graph: 0, searchers: 0 };
+  #arrivedAt = -Infinity;
+  #after;
   #resettledAt = -Infinity;
   /** @type {string | undefined} It changes whenever the log may have lost versions. */
   #log;
@@ -42,17 +42,26 @@ export class Live {
    * @param {Api} api
    * @param {Cluster} cluster Its settings are kept current.
    * @param {string} view
+   * @param {number} after The `outageAfter` of the view that was on show before, or 0.
    * @param {() => void} changed
    * @param {() => void} rewound Told when history that was read may no longer be in the log.
    */
-  constructor(api, cluster, view, changed, rewound) {
+  constructor(api, cluster, view, after, changed, rewound) {
+    this.#after = after;
     this.view = view;
     this.#api = api;
     this.#cluster = cluster;
     this.#changed = changed;
     this.#rewound = rewound;
-    this.#stream = new Stream(cluster, view, (message) => this.#take(message));
+    this.#stream = new Stream(cluster, view, (message) => this.#take(message), after);
     this.#ranging.now();
+  }
+
+  /** In an outage, where another view's stream must start so as to announce all that is skipped. */
+  get outageAfter() {
+    const { result, stale } = this.scene;
+    if (!result) return this.#after;
+    return stale ? result.version - result.step : 0;
   }
 
   close() {
@@ -111,20 +120,25 @@ export class Live {
   }
 
   /**
-   * Searchers that have no graph to work on are not to blame for their silence.
+   * Blames a part only for what outlasts a recovery, whose results come in a burst. Searchers that
+   * have no graph to work on are not to blame for their silence.
    * @param {Result} result The next one.
    * @param {number} now
    */
-  #noteHelp({ version, step, searchers, unaided }, now) {
+  #noteHelp({ step, searchers, unaided }, now) {
     const { scene } = this;
     const last = scene.result;
     const hasGraph = scene.graph?.version === last?.version && scene.graph?.edges !== undefined;
-    if (unaided || (searchers === 0 && last?.graph_pending && !hasGraph)) this.#graphless = version;
-    scene.graphless = searchers === 0 && version - this.#graphless <= SEARCH_STEPS * step;
-    // A view's first results never have searchers, which is no reason for a lasting notice.
-    this.#wasSearched ||= searchers > 0;
-    if (searchers === 0 && this.#wasSearched && !scene.graphless) this.#unsearchedAt = now;
-    scene.unsearched = now - this.#unsearchedAt <= NOTICE_MS;
+    const lacksGraph = unaided || (searchers === 0 && last?.graph_pending && !hasGraph);
+    const before = scene.stale ? { graph: 0, searchers: 0 } : this.#lacking;
+    const counts = Number(now - this.#arrivedAt > (step * 1000) / 2);
+    this.#arrivedAt = now;
+    this.#lacking = {
+      graph: lacksGraph ? before.graph + counts : 0,
+      searchers: searchers === 0 && !lacksGraph ? before.searchers + counts : 0,
+    };
+    scene.graphless = this.#lacking.graph > UNHELPED_STEPS;
+    scene.unsearched = this.#lacking.searchers > UNHELPED_STEPS;
   }
 
   /**

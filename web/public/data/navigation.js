@@ -61,6 +61,7 @@ export class Navigation {
   close() {
     this.#changed = () => {};
     this.live.close();
+    this.events.close();
     this.#past?.close();
     clearTimeout(this.#addressTimer);
   }
@@ -136,8 +137,8 @@ export class Navigation {
     if (at === undefined || view !== this.live.view) this.#leavePast("live");
     if (view !== this.live.view) {
       this.live.close();
-      this.live = this.#listen(view);
-      this.events = this.#newEvents();
+      this.live = this.#listen(view, this.live.outageAfter);
+      this.#renewEvents();
     }
     if (at !== undefined) {
       this.#mode = "past";
@@ -177,16 +178,21 @@ export class Navigation {
   }
 
   /** @param {string} view */
-  #listen(view) {
+  #listen(view, after = 0) {
     const changed = () => {
       this.#followLive();
       this.#changed();
     };
-    return new Live(this.#api, this.#cluster, view, changed, () => {
+    return new Live(this.#api, this.#cluster, view, after, changed, () => {
       this.rewinds += 1;
-      this.events = this.#newEvents();
+      this.#renewEvents();
       this.#past?.seek(this.#past.version, undefined);
     });
+  }
+
+  #renewEvents() {
+    this.events.close();
+    this.events = this.#newEvents();
   }
 
   #newEvents() {

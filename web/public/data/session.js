@@ -13,6 +13,7 @@ export class Session {
   /** Whether the browser has been seen to hold the cookie. It never does if site data is blocked. */
   #hadCookie = false;
   #wasMissing = false;
+  #cluster;
   #ended;
 
   /**
@@ -20,6 +21,7 @@ export class Session {
    * @param {() => void} ended
    */
   constructor(cluster, ended) {
+    this.#cluster = cluster;
     this.#ended = ended;
     if (this.#tabs) this.#tabs.onmessage = ended;
     setInterval(() => this.check(cluster()), CHECK_MS);
@@ -27,7 +29,7 @@ export class Session {
 
   /** Throws if the publisher does not answer. */
   async signOut() {
-    await signOut();
+    await signOut(this.#cluster()?.ticket);
     this.#tabs?.postMessage("signed out");
   }
 

@@ -1,6 +1,6 @@
 // Keeps WebSockets open to two publishers, and gives what they bring to a Merger.
 
-import { originsOf } from "./api.js";
+import { originsOf, secretOf } from "./api.js";
 import { expand } from "./lean.js";
 import { Merger } from "./merger.js";
 
@@ -33,13 +33,15 @@ export class Stream {
    * @param {Cluster} cluster
    * @param {string} view
    * @param {(message: StreamMessage) => void} show Gets each version once, in order.
+   * @param {number} after The version to go on from, or 0 to start with the newest.
    */
-  constructor(cluster, view, show) {
+  constructor(cluster, view, show, after) {
     this.#cluster = cluster;
     this.#view = view;
     this.#show = show;
     this.#origins = originsOf(cluster);
     this.#merger = new Merger(cluster.step, performance.now());
+    this.#merger.covered = after;
     this.#connections = this.#origins.slice(0, LINKS).map((_, link) => this.#dial(link, link));
   }
 
@@ -66,8 +68,8 @@ export class Stream {
    * @returns {Connection}
    */
   #dial(link, publisher) {
-    const { id, ticket } = this.#cluster;
-    const url = new URL("/v1/stream", this.#origins[publisher].replace(/^http/, "ws"));
+    const [id, ticket] = [this.#cluster.id, secretOf(this.#cluster)];
+    const url = new URL(`${this.#origins[publisher].replace(/^http/, "ws")}/v1/stream`);
     const query = { view: this.#view, cluster: id, settings: "true", lean: "true" };
     url.search = String(new URLSearchParams(query));
     url.searchParams.set("groups_first", "true");

@@ -6,6 +6,7 @@
  * @property {string} publisher The one that answered.
  * @property {string[]} publishers
  * @property {string | null} ticket What to show to the other publishers, if they ask for one.
+ * @property {string} [pass] What stands in for a ticket if they do not.
  * @property {number} step
  * @property {number} window
  * @property {View[]} views
@@ -20,6 +21,7 @@
  * @property {boolean} market_neutral
  * @property {boolean} robust
  * @property {boolean} emerging
+ * @property {boolean} [break_ups] False if it raises no `broke_up`.
  */
 
 /** @typedef {{symbol: string, name: string, sector: string}} Instrument */

@@ -25,19 +25,24 @@ export function recentRises(events, result) {
   return rises.sort((a, b) => b.version - a.version || b.size - a.size);
 }
 
+/** With less of a crowd than this, a group has only picked up some strays. */
+const HEIR_SHARE = 0.25;
+
 /**
- * @template {GroupEvent & {view: string}} Event
- * @param {Event[]} rises Newest first.
+ * @template {GroupEvent & {view: string, members: string[]}} Event
+ * @param {Event[]} rises Newest first, each with all who are known to have been in its group.
  * @returns {Event[]} The newest of each crowd, which may have had several ids.
  */
 export function ofEachCrowd(rises) {
-  const isSame = (/** @type {Event} */ a, /** @type {Event} */ b) =>
-    a.view === b.view && (a.id === b.id || a.sample.some((one) => b.sample.includes(one)));
-  return rises.filter((rise, at) => rises.findIndex((other) => isSame(rise, other)) >= at);
+  return rises.filter(({ view, id, members }, at) => {
+    const own = new Set(members);
+    return !rises.slice(0, at).some((other) => {
+      const shared = other.members.filter((one) => own.has(one)).length;
+      const least = HEIR_SHARE * Math.min(own.size, other.members.length);
+      return other.view === view && (other.id === id || shared >= least);
+    });
+  });
 }
-
-/** With less of a crowd than this, a group has only picked up some strays. */
-const HEIR_SHARE = 0.25;
 
 /**
  * The group that a crowd has become. Its pieces merge, and the whole may take any of their ids or a

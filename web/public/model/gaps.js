@@ -2,7 +2,7 @@
 
 import { counted, moment } from "./format.js";
 
-/** @import { Gap } from "../data/types.js" */
+/** @import { Gap, View } from "../data/types.js" */
 
 const CAUSES = new Map([
   ["no quotes", "there were no quotes"],
@@ -20,9 +20,10 @@ export const causeText = (cause) => CAUSES.get(cause) ?? (cause || "not in the l
  * What must be said beside a list of events, so that it is not taken for complete.
  * @param {{from: number, to: number, gaps: Gap[], events: unknown[]}} log
  * @param {number} step
+ * @param {View} [view]
  * @returns {string[]}
  */
-export function eventRemarks({ from, to, gaps, events }, step) {
+export function eventRemarks({ from, to, gaps, events }, step, view) {
   const versions = (/** @type {{from: number, to: number}[]} */ spans) =>
     spans.reduce((sum, span) => sum + (span.to - span.from) / step + 1, 0);
   const knowsSome = versions(gaps) < versions([{ from, to }]);
@@ -35,7 +36,16 @@ export function eventRemarks({ from, to, gaps, events }, step) {
     const part = spans.length > 1 ? `${counted(versions(spans), "version")} from ` : "";
     return `Not known for ${part}${when}: ${causeText(cause)}.`;
   });
-  if (events.length > 0 || !knowsSome) return remarks;
   const rest = remarks.length > 0 ? " in the other versions" : "";
-  return [...remarks, `No group has formed, grown or broken up${rest}.`];
+  const tellsBreakUps = view?.break_ups !== false;
+  if (events.length === 0 && knowsSome) {
+    remarks.push(
+      `No group has formed${tellsBreakUps ? ", grown or broken up" : " or grown"}${rest}.`,
+    );
+  }
+  if (tellsBreakUps) return remarks;
+  const why = view?.emerging
+    ? "a crowd leaves it once it is no longer new"
+    : "its window has too few returns to tell one from chance";
+  return [...remarks, `This view reports no break-ups: ${why}.`];
 }

@@ -5,11 +5,14 @@
  * @property {string} view
  * @property {number} [at] The version, in history.
  * @property {number} [group] The id of the open group.
- * @property {string} [cluster] The cluster's id, in a link that was copied.
+ * @property {string} [cluster] The start of the cluster's id, in a link that was copied.
  */
 
 /** The year 2100, beyond which publishers refuse a version. */
 export const MAX_VERSION = 4_102_444_800;
+
+/** Links are passed around, and without credentials the whole id signs the pass. */
+export const LINKED_ID_LENGTH = 6;
 
 /**
  * Any view is taken, since one that has been removed still has its history.
@@ -22,7 +25,7 @@ export function parsePlace(query, { id, views }) {
   const place = { view: view || views[0].name };
   const isNumber = (/** @type {string} */ text) => /^\d{1,15}$/.test(text);
   let problem;
-  if (cluster !== id) {
+  if (!cluster || !id.startsWith(cluster)) {
     problem = "This link is to another cluster than the one at this address.";
   } else if (at !== undefined && !(isNumber(at) && Number(at) <= MAX_VERSION)) {
     problem = `This link's time, “${at}”, is not a version: a Unix time in whole seconds.`;

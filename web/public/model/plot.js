@@ -35,9 +35,14 @@ export function line(values, low, high) {
 }
 
 /**
- * The area under such a path. It starts from 0, so that noise looks small.
+ * The area under the values, with a column for each. It starts from 0, so that noise looks small.
  * @param {number[]} values
  */
 export function area(values) {
-  return `${line(values, 0, Math.max(1, ...values))}V${SIDE}H0Z`;
+  const high = Math.max(1, ...values);
+  const columns = values.map((value, index) => {
+    const right = ((SIDE * (index + 1)) / values.length).toFixed(1);
+    return value === values[index + 1] ? "" : `V${Math.round(SIDE * (1 - value / high))}H${right}`;
+  });
+  return `M0,${SIDE}${columns.join("")}V${SIDE}Z`;
 }

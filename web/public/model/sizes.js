@@ -30,12 +30,13 @@ export class Sizes {
 
   /**
    * @param {number} id
-   * @returns {number[]} Oldest first, with 0 wherever the group was not listed.
+   * @returns {(number | null)[]} Oldest first: 0 where it was not listed, and null with no result.
    */
   of(id) {
     return Array.from({ length: SIZE_STEPS }, (_, index) => {
       const version = this.#newest - (SIZE_STEPS - 1 - index) * this.#step;
-      return this.versions.get(version)?.get(id) ?? 0;
+      const listed = this.versions.get(version);
+      return listed ? (listed.get(id) ?? 0) : null;
     });
   }
 }

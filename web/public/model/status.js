@@ -14,8 +14,8 @@ import { causeText } from "./gaps.js";
  * @property {Stale} [stale]
  * @property {Skipped[]} [skips] The recent ones, oldest first.
  * @property {Graph} [graph] The last word on a graph, which may be of an earlier version.
- * @property {boolean} [graphless] The result was chosen while graphs were not coming.
- * @property {boolean} [unsearched] No searcher reported for this result or a recent one.
+ * @property {boolean} [graphless] Several results in a row were chosen with no graph.
+ * @property {boolean} [unsearched] No searcher reported for several results in a row.
  * @property {boolean} [resettled] The view's settings have just changed.
  * @property {boolean} [history]
  * @property {string} [offLive] Why the newest version is shown as history, though live was wanted.
@@ -91,7 +91,7 @@ export function noticesOf(scene) {
   const lateQuotes = Object.entries(result.late_quotes).map(
     ([line, n]) => `${whole(n)} on ${line}`,
   );
-  const unsearched = scene.unsearched || result.searchers === 0;
+  const unsearched = scene.history ? result.searchers === 0 : scene.unsearched;
   const still = (result.unmoved_steps ?? 0) * result.step;
   return Object.entries({
     History: scene.history && historyText(result, scene),
@@ -111,8 +111,8 @@ export function noticesOf(scene) {
 }
 
 /** @param {Scene} scene */
-export const lacksGraph = ({ result, graphless }) =>
-  graphless || result?.unaided || result?.graph_missing;
+export const lacksGraph = ({ result, history, graphless }) =>
+  history ? result?.unaided || result?.graph_missing : graphless;
 
 /**
  * In a thin window a step or two without a move are usual.

@@ -82,16 +82,6 @@ export function booksOf(positions, nets = true, keyOf = anyCase) {
 
 /**
  * @param {Position[]} positions
- * @returns {Position[][]} The rows of each symbol that is long and short in one book.
- */
-export function opposed(positions, keyOf = anyCase) {
-  return holdingsOf(positions, keyOf).filter(
-    (rows) => rows.some(({ value }) => value > 0) && rows.some(({ value }) => value < 0),
-  );
-}
-
-/**
- * @param {Position[]} positions
  * @param {KeyOf} keyOf
  * @returns {Position[][]} The rows of each symbol in each book.
  */

@@ -1,12 +1,10 @@
 // What a column's heading says: which part the column could play, and in what unit it is.
 
-import { speaksOfUnit } from "./contents.js";
-
 /**
- * A plain heading means one thing wherever it is seen. A loose one might mean it, so the user is
- * asked before such a column is used or passed over. An aside, as a profit is, plays no part.
- * @typedef {"symbol" | "value" | "loose value" | "shares" | "value or shares" | "share of book"
- *   | "price" | "factor" | "date" | "side" | "book" | "currency" | "aside" | "other"} Kind
+ * Only a plain heading, which means one thing wherever it is seen, is proposed. A loose one might
+ * mean a value, and an aside, as a profit is, never does.
+ * @typedef {"symbol" | "value" | "loose value" | "shares" | "value or shares" | "price" | "factor"
+ *   | "side" | "book" | "currency" | "aside" | "other"} Kind
  */
 
 /**
@@ -15,8 +13,6 @@ import { speaksOfUnit } from "./contents.js";
  * @property {string} name In lower case, without spaces, punctuation and unit.
  * @property {Kind} kind
  * @property {boolean} oneCurrency It names a currency, or says "base".
- * @property {boolean} local It says that each row is in its own currency.
- * @property {"long" | "short" | undefined} side The only side that it names.
  * @property {number | undefined} scale What one unit is worth. Undefined if the unit is not known.
  */
 
@@ -24,15 +20,6 @@ import { speaksOfUnit } from "./contents.js";
 export const SYMBOLS = "symbol ticker tickersymbol sym instrument code security stock".split(" ");
 export const PRICES =
   "lastprice marketprice currentprice markprice price last mark closeprice close px".split(" ");
-
-/** What a heading's name may say of a column that has no part of its own. */
-export const OF_A_PRICE = /price|px|last|clos(e|ing)|quote/;
-export const OF_A_SIDE = /^(is)?(short|long)(flag)?$|side|^sign$|longshort|buysell|direction/;
-export const OF_SALES =
-  /^(total|qty|quantity|shares|units)*(sells?|sold)(qty|quantity|shares|units|vol|volume)?$/;
-export const OF_A_LOT = /acqui|purchas|bought|open|trade|entry|entered|expir|matur/;
-export const DESCRIBES =
-  /name|desc|company|issuer|sector|industry|country|region|venue|isin|cusip|sedol|note|comment/;
 
 /** @type {Kind[]} */
 export const AMOUNTS = ["value", "loose value", "shares", "value or shares"];
@@ -43,14 +30,13 @@ const KINDS = [
   ["price", new RegExp(`^(${PRICES.join("|")})$`)],
   ["side", /^(side|longshort|shortlong|ls|dir|direction|buysell|bs|positionside)$/],
   ["factor", /multiplier|^mult$|^(contract|lot)size$|^(fx|exchange)rate|^fx$/],
-  ["date", /^(asof|(asof|position|report|business)?date)$/],
   ["aside", /cost|bookval|change|chg|gain|loss|profit|pn?l$|^pn?l|prev|prior|date|return/],
   ["value", /^((net)?exposure|(market|mkt|net|current|position)?value|mktval|mv|notional)$/],
   ["loose value", /value|exposure|notional|mktval|^[gn]?mv|mv$/],
   ["shares", /quantity|qty|shares|^units$/],
   ["value or shares", /^(position|netposition|pos|net|holdings?|(net)?amount|size)$/],
   ["book", /^(sub)?(book|portfolio|account|acct|fund|strategy|desk|trader)(name|id|no|number)?$/],
-  ["currency", /^(trade|trading|quote|price)?(currency|ccy|crncy|curr?)(code)?$/],
+  ["currency", /currency|ccy|crncy|^curr?$/],
 ];
 
 /** @type {[RegExp, number | undefined][]} "M" is a thousand to some, and a million to others. */
@@ -67,6 +53,11 @@ const CURRENCY = new RegExp(`^(\\p{Sc}|us|base|${CURRENCY_CODES.replaceAll(" ", 
 const UNDECODED_SIGN = /^[^\ufffd]*[\s([]\ufffd[^\p{L}\ufffd]*$/u;
 const LOCAL = /^(local|lcl|lcy|native)$/;
 const FILLER = /^(in|of|s|net|currency|ccy|market|value|quantity|shares|last|price)$/;
+const UNIT =
+  /(?<![\d,.])0{3}|(?<!\d)1[,.']?00+s?\b|\b(?:thousand|[mb]illi|lakh|crore|tausend|(?:pence|cents|gbx|mn|mio|bn|tsd)\b)|(?:\p{Sc}|usd|eur|gbp|chf) ?(?:[kmb]|mm)\b|\b[kmt](?:usd|eur|gbp|chf)\b|[千万萬億亿]/iu;
+
+/** @param {string} text Whether it may say that amounts are in thousands, pence or the like. */
+export const speaksOfUnit = (text) => UNIT.test(text);
 
 /**
  * @param {string} text
@@ -88,17 +79,13 @@ export function readHeading(text) {
   const scales = SCALES.filter(([form]) => words.some((word) => form.test(word)));
   const inside = wordsOf(text.match(bracketed)?.join(" ") ?? "");
   const strange = inside.some((word) => !isUnit(word) && !FILLER.test(word));
-  const hasOtherUnit =
-    scales.length === 0 && (speaksOfUnit(text) || /(?<!\d)10{2,}(?!\d)/.test(text));
+  const hasOtherUnit = scales.length === 0 && speaksOfUnit(text);
   const isUnclear = strange || hasOtherUnit || scales.length > 1 || /GBp|000\D000/.test(text);
-  const [long, short] = [/long|^lmv$/i.test(text), /short|^smv$/i.test(text)];
   return {
     text,
     name,
-    kind: isRatio && !/change|chg|gain|return|p&?n?l/i.test(text) ? "share of book" : kind,
+    kind: isRatio ? "aside" : kind,
     oneCurrency: words.some((word) => CURRENCY.test(word)) || UNDECODED_SIGN.test(text),
-    local: words.some((word) => LOCAL.test(word)),
-    side: long === short ? undefined : long ? "long" : "short",
     scale: isUnclear ? undefined : scales.length > 0 ? scales[0][1] : 1,
   };
 }

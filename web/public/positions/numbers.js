@@ -47,18 +47,6 @@ export function signOf(text) {
 export const isNumber = (text) => signOf(text) !== null;
 
 /**
- * @param {string} text Such as "500 S", "<1,000>" or "110.5p".
- * @returns {string} What stands around its only figure and keeps it from being a number, or "".
- */
-export function besideFigure(text) {
-  const [, before, after] = /^(\D*)\d(?:[\d.,'’\s]*\d)?(\D*)$/.exec(text) ?? [];
-  return before === undefined || isNumber(text) ? "" : `${before} ${after}`.trim();
-}
-
-/** @param {string} text */
-export const isOne = (text) => /^\+?1([.,]0*)?$/.test(text);
-
-/**
  * Whether the two decimal marks give different numbers, as in 1,250.
  * @param {string} text
  */
@@ -72,9 +60,6 @@ export function markOf(text) {
   const marks = MARKS.filter((mark) => parseNumber(text, mark) !== null);
   return marks.length === 1 ? marks[0] : null;
 }
-
-/** @param {string} text Its value, with a decimal point where either mark would do, or NaN. */
-export const likelyNumber = (text) => parseNumber(text, markOf(text) ?? ".") ?? NaN;
 
 /**
  * Brackets, or a minus before or after, make it negative. A lone dash is 0, as in accounts.

@@ -12,7 +12,8 @@ import { FileError, rowsOf } from "./table.js";
  * @typedef {object} Sheet
  * @property {string} name What tells it from the file's other tables.
  * @property {string} separator
- * @property {Heading[]} headings Made up if the file has none.
+ * @property {boolean} bare The file has no headings, so they are made up.
+ * @property {Heading[]} headings
  * @property {Row[]} titles The rows above the headings.
  * @property {Row[]} rows The rows below them.
  */
@@ -50,16 +51,16 @@ export function readSheets(content) {
     if (!top) return [];
     const mayBePosition = top.cells.some(isNumber) && headingScore(top.cells) < 2;
     const bare = mayBePosition && !isDatedHead(top);
+    const titles = all.slice(0, all.indexOf(top) + Number(mayBePosition && !bare));
+    const upper = !mayBePosition && isUpperHalf(titles.at(-1), top) ? titles.pop()?.cells : [];
     const headings = top.cells.map((cell, at) =>
-      readHeading((!bare && cell) || `Column ${at + 1}`),
+      readHeading((!bare && `${upper?.[at] ?? ""} ${cell}`.trim()) || `Column ${at + 1}`),
     );
     if (bare && headings.length === 2 && isNumber(top.cells[1])) {
       [headings[0].kind, headings[1].kind] = ["symbol", "value"];
     }
     const name = `Line ${top.line}: ${top.cells.join(", ")}`;
-    // The titles are listed as left out, and so is a row of headings that may be none.
-    const titles = all.slice(0, all.indexOf(top) + Number(mayBePosition && !bare));
-    const sheet = { name, separator, headings, titles, rows: rows.slice(bare ? 0 : 1) };
+    const sheet = { name, separator, bare, headings, titles, rows: rows.slice(bare ? 0 : 1) };
     return sheet.rows.length > 0 ? [sheet] : [];
   });
   if (sheets.length === 0) throw new FileError("no positions follow the headings.", first.line);
@@ -98,6 +99,13 @@ function headingScore(cells) {
   return 2 * Number(hasSymbols) + Number(hasAmounts);
 }
 
+/** @type {(row: Row | undefined, top: Row) => boolean} Headings may take two rows. */
+const isUpperHalf = (row, top) =>
+  row?.line === top.line - 1 &&
+  row.cells.length > 1 &&
+  (row.cells.includes("") || row.cells.length === top.cells.length) &&
+  !row.cells.some((cell) => /[\d:]/.test(cell));
+
 /** @type {(row: Row) => boolean} As CODE and 2025 are, which could be a position too. */
 const isDatedHead = ({ cells }) =>
   cells.some((cell) => readHeading(cell).kind === "symbol") &&
@@ -127,8 +135,7 @@ function stacked(sheet) {
   if (lead < 0 || width < 2 || !repeats || !hasOwnSymbols) return sheet;
   const starts = [...texts.keys()].filter((at) => at >= lead && (at - lead) % width === 0);
   const rows = starts.flatMap((start, index) => {
-    const above = [sheet.titles.at(-1)?.cells ?? [], texts];
-    const words = above.flatMap((cells) => cells.slice(start, start + width)).filter(Boolean);
+    const words = texts.slice(start, start + width);
     return sheet.rows.flatMap(({ line, cells }) => {
       const own = headings.map((_, at) => cells[at < lead ? at : at - lead + start] ?? "");
       const row = {

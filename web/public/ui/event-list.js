@@ -4,7 +4,7 @@ import { eventRemarks } from "../model/gaps.js";
 import { byId, keysOf, onItem, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 
 /** @import { EventLog } from "../data/event-log.js" */
-/** @import { GroupEvent } from "../data/types.js" */
+/** @import { GroupEvent, View } from "../data/types.js" */
 /** @import { Scene } from "../model/status.js" */
 
 const KINDS = { formed: "formed", grew: "grew", broke_up: "broke up" };
@@ -34,8 +34,9 @@ export class EventList {
    * @param {EventLog} log
    * @param {Scene} scene
    * @param {number} step
+   * @param {View | undefined} view
    */
-  show(log, { result, history }, step) {
+  show(log, { result, history }, step, view) {
     const { from, to, problem, isCurrent } = log;
     const known = isCurrent ? log.events : [];
     // A row that is about to be clicked must not move, so newer ones wait, and are counted.
@@ -49,7 +50,7 @@ export class EventList {
     const range = isCurrent ? `${moment(from, to)} to ${moment(to, from)}` : "";
     const note = waiting > 0 ? `${counted(waiting, "newer event")}: move the pointer away` : range;
     setText(part(this.#root, "note"), problem ? `Not updating: ${problem}.` : note);
-    const remarks = isCurrent ? eventRemarks(log, step) : [];
+    const remarks = isCurrent ? eventRemarks(log, step, view) : [];
     reconcile(part(this.#root, "remarks"), remarks, (_, index) => index, setText);
     byId("earlier-events").hidden = !isCurrent || !log.hasEarlier;
 

@@ -142,6 +142,12 @@ function showFigures(row, group, { result, sizes }, { book }) {
   showDoubt(row, group);
   setAttributes(part(row, "move"), { "data-sign": Math.sign(group.return_bp) });
   const series = sizes.of(group.id);
-  setAttributes(part(row, "spark-area"), { d: area(series) });
-  setAttributes(part(row, "spark"), { title: `From 0 to ${whole(Math.max(...series))} members` });
+  const known = series.map((size) => size ?? 0);
+  const first = series.findIndex((size) => size !== null);
+  const gaps = series.map((size, at) => Number(size === null && at > first));
+  setAttributes(part(row, "spark-area"), { d: area(known) });
+  setAttributes(part(row, "spark-gaps"), { d: area(gaps) });
+  const remark = gaps.includes(1) ? ". Grey versions have no result." : "";
+  const title = `From 0 to ${whole(Math.max(...known))} members${remark}`;
+  setAttributes(part(row, "spark"), { title });
 }

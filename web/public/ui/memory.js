@@ -8,11 +8,13 @@ import { fullTime } from "../model/status.js";
 import { byId, setText } from "./dom.js";
 import { store, stored } from "./storage.js";
 
+/** @import { Layouts } from "../positions/draft.js" */
 /** @import { Holdings } from "./positions-dialog.js" */
 
 /**
  * @typedef {object} Kept
  * @property {Holdings | null} holdings
+ * @property {Layouts} [layouts] Absent if release 0.5.0 or an earlier one stored it.
  * @property {string[]} watched
  * @property {number | null} share A group that holds more than this of a book raises an alert.
  * @property {boolean} desktop Whether alerts go to the desktop too.
@@ -107,6 +109,7 @@ export class Memory {
     const own = this.#current();
     this.amend((kept) => ({
       holdings: kept.holdings ?? own.holdings,
+      layouts: { ...own.layouts, ...kept.layouts },
       watched: [...new Set([...kept.watched, ...own.watched])],
       share: kept.share ?? own.share,
       desktop: kept.desktop || own.desktop,

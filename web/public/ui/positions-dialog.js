@@ -2,20 +2,17 @@ import { counted, signed, whole } from "../model/format.js";
 import { groupBy } from "../model/group-by.js";
 import { anyCase } from "../model/spelling.js";
 import { booksOf } from "../positions/book.js";
-import { BY_SECTIONS, BY_SIGNS, COMMA, FACTORS, NONE, POINT, ROLES } from "../positions/choices.js";
-import { hasUnreadableSigns, propose } from "../positions/choices.js";
-import { nameRows, wordingOf } from "../positions/doubts.js";
-import { UNREADABLE } from "../positions/numbers.js";
-import { readPositions } from "../positions/reading.js";
-import { readSheets } from "../positions/sheet.js";
+import { BY_SECTIONS, BY_SIGNS, COMMA, FACTORS, LABELS, NONE } from "../positions/columns.js";
+import { POINT, SYMBOLS_TOO, propose } from "../positions/columns.js";
+import { begin, decode, hasUnreadableSigns, layoutOf, withLayout } from "../positions/draft.js";
+import { Reading } from "../positions/reading.js";
 import { FileError } from "../positions/table.js";
 import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
-import { unmatchedText } from "./unmatched.js";
 
 /** @import { KeyOf } from "../model/spelling.js" */
-/** @import { Choices, Role } from "../positions/choices.js" */
-/** @import { Answers } from "../positions/doubts.js" */
-/** @import { Position, Reading, Ticks } from "../positions/reading.js" */
+/** @import { Choices, Role } from "../positions/columns.js" */
+/** @import { Draft, Layouts, Source } from "../positions/draft.js" */
+/** @import { Position } from "../positions/reading.js" */
 /** @import { Sheet } from "../positions/sheet.js" */
 
 /**
@@ -25,31 +22,14 @@ import { unmatchedText } from "./unmatched.js";
  * @property {string} meaning How the file was read.
  * @property {Position[]} positions
  * @property {boolean} nets Whether a symbol's longs and shorts in one book offset each other.
+ * @property {string[]} [unmatched] The symbols that were left out for matching no instrument.
  * @property {Source} [source] Without it, the file cannot be read anew after a reload.
- */
-
-/** @typedef {Omit<Draft, "file" | "loaded" | "sheets" | "western">} Source */
-
-/**
- * @typedef {object} Draft A file, and what the user has said of it. It is replaced, never changed.
- * @property {File} file
- * @property {string} bytes The file, a character for each byte, or "" if it is too large to remember.
- * @property {number} loaded When, in Unix seconds.
- * @property {string} encoding
- * @property {Sheet[]} sheets
- * @property {Sheet[]} western
- * @property {number} [table] Which of them, if the user has chosen.
- * @property {Partial<Choices>} picked
- * @property {Answers} answers
- * @property {Ticks} ticks
  */
 
 const MAX_FILE_BYTES = 20_000_000;
 /** A browser stores about five million characters for an address. */
 const MAX_REMEMBERED_BYTES = 2_000_000;
 const PREVIEW_ROWS = 100;
-const LEFT_OUT_NAMED = 6;
-const SKIPPED_NAMED = 200;
 
 /**
  * @typedef {object} Field A list to choose from. It waits for the user if it has no value.
@@ -90,22 +70,25 @@ const CHOICES = {
     [BY_SIGNS, "Apart, by their signs"],
     [BY_SECTIONS, "Apart, by headings between the rows"],
   ],
-  date: [
-    "Date",
-    [NONE, "All rows count, and are added"],
-    [BY_SECTIONS, "One, by headings between the rows"],
-  ],
   book: ["Books", [NONE, "One book"], [BY_SECTIONS, "Headings between the rows"]],
+  only: ["Rows", [NONE, "All"], [BY_SECTIONS, "Only under one heading"]],
+  fill: [
+    "Empty cells",
+    [NONE, "Stay empty"],
+    [LABELS, "As above, but for symbols"],
+    [SYMBOLS_TOO, "As above, symbols too"],
+  ],
   decimals: ["Numbers", [POINT, "1,234.50"], [COMMA, "1.234,50"]],
 };
+const ROLES = /** @type {Role[]} */ (Object.keys(CHOICES));
 /** @type {Partial<Record<Role, string>>} What stands before a column's name. */
-const PREFIXES = { currency: "Apart, by ", date: "One, by " };
-/** @type {ReturnType<typeof propose>} */
-const NO_PROPOSAL = { choices: {}, questions: new Map() };
+const PREFIXES = { currency: "Apart, by ", only: "Only of one " };
 const ENCODINGS = { "utf-8": "Unicode", "windows-1252": "Windows, Western European" };
 
-/** Shows how a file will be read, with a preview and totals, and lets the user change that. */
+/** Has the user confirm how a file is read, beside the totals and the rows that count. */
 export class PositionsDialog {
+  /** @type {Layouts} Those that the user has confirmed. */
+  layouts = {};
   #root = /** @type {HTMLDialogElement} */ (byId("columns"));
   #fromLine = /** @type {HTMLInputElement} */ (byId("from-line"));
   #accept = /** @type {HTMLButtonElement} */ (byId("use-positions"));
@@ -115,8 +98,8 @@ export class PositionsDialog {
   #accepted;
   /** @type {Holdings | undefined} The positions in use, if they are from before a reload. */
   #restored;
-  /** @type {Holdings | undefined} What accepting would give. */
-  #holdings;
+  /** @type {{holdings: Holdings, layouts: Layouts} | undefined} What accepting would give. */
+  #outcome;
   /** @type {Map<string, string> | null} */
   #carried = null;
   #keyOf = anyCase;
@@ -127,9 +110,10 @@ export class PositionsDialog {
     // Enter would otherwise accept the file.
     this.#fromLine.onkeydown = ({ key }) => key !== "Enter";
     this.#accept.onclick = () => {
-      if (!this.#holdings) return;
+      if (!this.#outcome) return;
+      this.layouts = this.#outcome.layouts;
       [this.#accepted, this.#restored] = [this.#draft, undefined];
-      accepted(this.#holdings);
+      accepted(this.#outcome.holdings);
     };
   }
 
@@ -138,9 +122,12 @@ export class PositionsDialog {
     return this.#accepted !== undefined || this.#restored?.source !== undefined;
   }
 
-  /** @param {Holdings} remembered */
-  restore(remembered) {
-    this.#restored = remembered;
+  /**
+   * @param {Holdings | null} holdings
+   * @param {Layouts} layouts
+   */
+  restore(holdings, layouts) {
+    [this.#restored, this.layouts] = [holdings ?? undefined, layouts];
   }
 
   /**
@@ -154,9 +141,8 @@ export class PositionsDialog {
     const content = new Uint8Array(await file.arrayBuffer());
     const kept = file.size > MAX_REMEMBERED_BYTES ? [] : content;
     const bytes = Array.from(kept, (byte) => String.fromCharCode(byte)).join("");
-    const decoded = await decode(new File([content], file.name), "utf-8");
-    const loaded = Math.floor(Date.now() / 1000);
-    this.#open({ ...decoded, bytes, loaded, picked: {}, answers: {}, ticks: {} });
+    const draft = await begin(new File([content], file.name), this.layouts);
+    this.#open({ ...draft, bytes, loaded: Math.floor(Date.now() / 1000) });
   }
 
   /** Shows how the positions in use were read. */
@@ -170,7 +156,7 @@ export class PositionsDialog {
 
   forget() {
     this.#root.close();
-    this.#draft = this.#accepted = this.#restored = this.#holdings = undefined;
+    this.#draft = this.#accepted = this.#restored = this.#outcome = undefined;
   }
 
   /**
@@ -189,8 +175,10 @@ export class PositionsDialog {
     this.#fromLine.value = "";
     this.#draw();
     this.#root.showModal();
+    // Enter alone must not confirm a new layout.
+    const waits = this.#root.dataset.new === "true" ? "#choose-symbol" : "#use-positions";
     const asked = this.#root.querySelector("[data-asked=true] select");
-    (asked instanceof HTMLElement ? asked : this.#accept).focus();
+    /** @type {HTMLElement} */ (asked ?? this.#root.querySelector(waits)).focus();
   }
 
   /** @param {Partial<Draft>} change */
@@ -204,123 +192,123 @@ export class PositionsDialog {
    * @param {number} choice
    */
   #pick(role, choice) {
-    const { symbol, book, ...others } = this.#draft?.picked ?? {};
+    const picked = this.#draft?.picked ?? {};
     // The others were about another column of amounts, and any choice can change the rows in doubt.
-    const picked = { symbol, book, ...(role !== "amount" && others), [role]: choice };
-    this.#revise({ picked, answers: {} });
+    const kept = role === "amount" ? { symbol: picked.symbol, book: picked.book } : picked;
+    this.#revise({ picked: { ...kept, [role]: choice }, answers: {} });
   }
 
-  /** @param {Draft} draft */
-  #showChoices({ file, encoding, sheets, western, table, picked }) {
-    const index = sheets.length > 1 ? table : 0;
-    const sheet = sheets[index ?? 0];
-    const { choices, questions } = index === undefined ? NO_PROPOSAL : propose(sheet, picked);
-    const unreadable =
-      index !== undefined && hasUnreadableSigns(sheet, western[index] ?? sheet, picked);
+  /**
+   * @param {Draft} draft
+   * @param {ReturnType<typeof propose>} proposal
+   * @returns {Field[]}
+   */
+  #columnFields(draft, { choices, open }) {
+    const { file, encoding, sheets, table } = draft;
     /** @type {Field[]} */
     const fields = ROLES.filter((role) => isOffered(role, choices)).map((role) => {
       const [label, ...others] = CHOICES[role];
-      const prefix = PREFIXES[role] ?? "";
-      const columns = isColumn(role) ? sheet.headings : [];
-      const options = [...others, ...columns.map(({ text }, column) => [column, prefix + text])];
-      const choose = (/** @type {string} */ value) => this.#pick(role, Number(value));
+      const columns = isColumn(role) ? sheets[table ?? 0].headings : [];
+      const named = columns.map(({ text }, column) => [column, (PREFIXES[role] ?? "") + text]);
       return {
         key: role,
         label,
-        options,
-        value: choices[role],
-        question: questions.get(role),
-        choose,
+        options: [...others, ...named],
+        value: open.has(role) ? undefined : choices[role],
+        question: open.get(role),
+        choose: (value) => this.#pick(role, Number(value)),
       };
     });
-    fields.unshift({
-      key: "table",
-      label: "Table",
-      options: sheets.map(({ name }, at) => [at, name]),
-      value: index,
-      question: index === undefined ? "The file has several. Which holds the positions?" : "",
-      choose: (at) => this.#revise({ table: Number(at), picked: {}, answers: {}, ticks: {} }),
-    });
+    const isUnclear = hasUnreadableSigns(draft, choices);
     fields.push({
       key: "encoding",
       label: "Saved as",
       options: Object.entries(ENCODINGS),
-      value: encoding,
-      question: unreadable
-        ? "Some values hold characters that are not UTF-8. How was it saved?"
-        : "",
+      value: isUnclear ? undefined : encoding,
+      question: isUnclear ? "Some values hold characters that are not UTF-8." : "",
       choose: async (chosen) => this.#revise(await decode(file, chosen)),
     });
-    showFields(part(this.#root, "choices"), fields, ({ question }) => !!question);
-    return { sheet, choices, isReady: !fields.some(({ question }) => question) };
+    if (sheets.length === 1) return fields;
+    /** @type {Field} */
+    const tables = {
+      key: "table",
+      label: "Table",
+      options: sheets.map(({ name }, at) => [at, name]),
+      value: table,
+      question: table === undefined ? "The file has several. Which holds the positions?" : "",
+      choose: (at) => this.#revise({ table: Number(at), picked: {}, answers: {}, ticks: {} }),
+    };
+    return table === undefined ? [tables] : [tables, ...fields];
   }
 
   #draw() {
-    if (!this.#draft) return;
-    const { file, loaded, bytes, encoding, table, picked, answers, ticks } = this.#draft;
-    const { sheet, choices, isReady } = this.#showChoices(this.#draft);
-    let [reading, error] = [/** @type {Reading | undefined} */ (undefined), ""];
-    const settled = /** @type {Choices} */ (choices);
-    try {
-      if (isReady) reading = readPositions(sheet, settled, answers, ticks, this.#keyOf);
-    } catch (thrown) {
-      if (!(thrown instanceof FileError)) throw thrown;
-      error = thrown.message;
-    }
-    /** @type {Field[]} */
-    const doubts = [...(reading?.questions ?? [])].map(([key, question]) => {
-      const { label, options } = wordingOf(key);
-      const choose = (/** @type {string} */ one) =>
-        this.#revise({ answers: { ...answers, [key]: one } });
-      return {
-        key,
-        label,
-        options:
-          key === "day" ? (reading?.days ?? []).map((day) => [day, day]) : Object.entries(options),
-        value: answers[key],
-        question,
-        choose,
-      };
-    });
-    showFields(part(this.#root, "doubts"), doubts, ({ value }) => !value);
-    if (reading && !answers.unreadable) error = reading.fault;
-    this.#showPreview(sheet, choices, reading, ticks);
-    if (!reading?.isSettled) reading = undefined;
-    this.#holdings = reading && {
-      name: file.name,
-      loaded,
-      meaning: meaningOf(sheet, settled, answers, reading),
-      positions: reading.positions,
-      nets: reading.nets,
-      source: bytes ? { bytes, encoding, table, picked, answers, ticks } : undefined,
-    };
-    this.#accept.disabled = !reading;
-    setTexts(this.#root, { file: file.name, error });
+    const draft = this.#draft;
+    if (!draft) return;
+    const { file, loaded, bytes, encoding, sheets, table, picked, answers, ticks } = draft;
+    const sheet = sheets[table ?? 0];
+    const proposal = propose(sheet, picked);
+    const { choices } = proposal;
+    const fields = this.#columnFields(draft, proposal);
+    const hasTable = table !== undefined || sheets.length === 1;
+    const canRead = hasTable && choices.symbol !== NONE && choices.amount !== NONE;
+    const feed = { carried: this.#carried, keyOf: this.#keyOf };
+    const reading = canRead ? new Reading(sheet, choices, draft, feed) : undefined;
+    const doubts = (reading?.questions ?? []).map((question) => ({
+      ...question,
+      choose: (/** @type {string} */ one) =>
+        this.#revise({ answers: { ...answers, [question.key]: one } }),
+    }));
+    showFields(part(this.#root, "choices"), fields);
+    showFields(part(this.#root, "doubts"), doubts);
+    this.#showPreview(draft, choices, reading);
     this.#showTotals(reading);
+
+    this.#outcome = undefined;
+    if (reading?.isSettled && fields.every(({ value }) => value !== undefined)) {
+      const { positions, nets, unmatched } = reading;
+      const meaning = meaningOf(sheet, choices, reading);
+      const source = { bytes, encoding, table, picked: choices, answers, ticks };
+      const holdings = { name: file.name, loaded, meaning, positions, nets, unmatched };
+      this.#outcome = {
+        holdings: { ...holdings, source: bytes ? source : undefined },
+        layouts: withLayout(this.layouts, draft, choices),
+      };
+    }
+    const confirmed = this.layouts[layoutOf(sheet)]?.picked;
+    const isNew = !ROLES.every((role) => confirmed?.[role] === choices[role]);
+    this.#accept.disabled = !this.#outcome;
+    setText(this.#accept, isNew ? "Confirm columns and use" : "Use these positions");
+    setAttributes(this.#root, { "data-new": isNew });
+    setTexts(this.#root, {
+      file: file.name,
+      error: reading?.error || (reading?.entries.length === 0 ? "No row counts." : ""),
+      layout: isNew
+        ? "These columns are not confirmed yet. Check them, and that the totals are your book's."
+        : "You have confirmed these columns before.",
+      titles: sheet.titles.map(({ cells }) => cells.filter(Boolean).join(" ")).join("  ·  "),
+    });
   }
 
-  /**
-   * @param {Sheet} sheet
-   * @param {Partial<Choices>} choices
-   * @param {Reading | undefined} reading
-   * @param {Ticks} ticks
-   */
-  #showPreview({ headings, rows }, choices, reading, ticks) {
+  /** @type {(draft: Draft, choices: Choices, reading: Reading | undefined) => void} */
+  #showPreview({ sheets, table = 0, ticks }, choices, reading) {
+    const { headings, rows } = sheets[table];
     const used = new Set(ROLES.filter(isColumn).map((role) => choices[role]));
     const isUsed = (/** @type {number} */ column) => used.has(column - 2) && column > 1;
     // A row with a long and a short gives two positions.
-    const read = groupBy(reading?.positions ?? [], (_, at) => reading?.counted[at].id);
+    const read = groupBy(reading?.entries ?? [], ({ id }) => id);
     const from = Number(this.#fromLine.value);
     const shown = rows.filter(({ line }) => line >= from).slice(0, PREVIEW_ROWS);
     const heads = ["Line", "Read as", ...headings.map(({ text }) => text)];
     showCells(part(this.#root, "headings"), heads, isUsed);
     reconcile(part(this.#root, "preview"), shown, byPlace, (item, { id, line, cells }) => {
-      const values = read.get(id)?.map(({ value }) => signed(value, whole));
-      const verdict = values?.join(" ") ?? (reading ? "left out" : "");
+      const values = read.get(id)?.map(({ amount }) => signed(amount, whole));
+      const verdict = values?.join(" ") ?? reading?.reasons.get(id) ?? "";
       showCells(item, [String(line), verdict, ...headings.map((_, at) => cells[at] ?? "")], isUsed);
       const box = /** @type {HTMLInputElement} */ (part(item, "counts"));
-      box.checked = reading ? values !== undefined : (ticks[id] ?? true);
+      box.checked = values !== undefined;
+      box.disabled = !reading;
       box.onchange = () => this.#revise({ ticks: { ...ticks, [id]: box.checked } });
+      setAttributes(item, { "data-counts": box.checked });
     });
   }
 
@@ -330,57 +318,18 @@ export class PositionsDialog {
     const table = books.map(({ name, total: { held, long, short, net, gross } }) => {
       return [name, ...[held, long, short].map(whole), signed(net, whole), whole(gross)];
     });
-    if (reading) table.unshift(["", "Symbols", "Long", "Short", "Net", "Gross"]);
+    if (table.length > 0) table.unshift(["", "Symbols", "Long", "Short", "Net", "Gross"]);
     reconcile(part(this.#root, "totals"), table, byPlace, (row, cells) => showCells(row, cells));
-    const leftOut = nameRows(reading?.leftOut ?? [], LEFT_OUT_NAMED);
-    const skipped = nameRows(reading?.skipped ?? [], SKIPPED_NAMED);
-    setTexts(this.#root, {
-      "left-out": leftOut && `Left out as totals or notes: ${leftOut}.`,
-      skipped: skipped && `Left out by your choice: ${skipped}.`,
-      unmatched: unmatchedText(
-        books.filter(({ isWhole }) => isWhole),
-        this.#carried,
-      ),
-    });
   }
 }
 
-/**
- * @param {File} file
- * @param {string} encoding
- */
-async function decode(file, encoding) {
-  const text = await textOf(file, encoding);
-  const sheets = readSheets(text);
-  // This second reading is never used. It only tells whether to ask how the file was saved.
-  const western = text.includes(UNREADABLE)
-    ? readSheets(await textOf(file, "windows-1252"))
-    : sheets;
-  return { file, encoding, sheets, western };
-}
-
-/**
- * A byte order mark overrules the encoding, which is how UTF-16 is read.
- * @param {File} file
- * @param {string} encoding
- * @returns {Promise<string>}
- */
-function textOf(file, encoding) {
-  return new Promise((resolve, reject) => {
-    const reader = new FileReader();
-    reader.onload = () => resolve(String(reader.result));
-    reader.onerror = () => reject(reader.error);
-    reader.readAsText(file, encoding);
-  });
-}
-
 /** @type {(role: Role) => boolean} */
-const isColumn = (role) => role !== "scale" && role !== "decimals";
+const isColumn = (role) => !["scale", "fill", "decimals"].includes(role);
 
-/** @type {(role: Role, choices: Partial<Choices>) => boolean} A further factor waits its turn. */
+/** @type {(role: Role, choices: Choices) => boolean} A further factor waits its turn. */
 function isOffered(role, choices) {
   const at = FACTORS.findIndex((factor) => factor === role);
-  return at < 1 || [role, FACTORS[at - 1]].some((one) => (choices[one] ?? NONE) !== NONE);
+  return at < 1 || [role, FACTORS[at - 1]].some((one) => choices[one] !== NONE);
 }
 
 /** @type {(item: unknown, index: number) => number} */
@@ -388,22 +337,21 @@ const byPlace = (_, index) => index;
 /** @type {(field: Field) => string} */
 const byKey = ({ key }) => key;
 
-/** @type {(parent: HTMLElement, fields: Field[], isAsked: (field: Field) => boolean) => void} */
-function showFields(parent, fields, isAsked) {
+/** @type {(parent: HTMLElement, fields: Field[]) => void} */
+function showFields(parent, fields) {
   reconcile(parent, fields, byKey, (item, field) => {
     const { key, label, options, value, question = "", choose } = field;
     const select = /** @type {HTMLSelectElement} */ (part(item, "answer"));
-    const all = value === undefined ? [["", question && "Choose…"], ...options] : options;
+    const all = value === undefined ? [["", "Choose…"], ...options] : options;
     reconcile(select, all, byPlace, (option, [optionValue, text]) => {
       setAttributes(option, { value: optionValue });
       setText(option, String(text));
     });
     select.id = `choose-${key}`;
     select.value = String(value ?? "");
-    select.disabled = value === undefined && !question;
     select.onchange = () => choose(select.value);
     setTexts(item, { name: label, question });
-    setAttributes(item, { "data-asked": isAsked(field) });
+    setAttributes(item, { "data-asked": value === undefined });
   });
 }
 
@@ -418,10 +366,9 @@ function showCells(row, cells, isUsed = () => true) {
 /**
  * @param {Sheet} sheet
  * @param {Choices} choices
- * @param {Answers} answers
  * @param {Reading} reading
  */
-function meaningOf({ headings }, choices, answers, reading) {
+function meaningOf({ headings }, choices, reading) {
   const { amount, shorts, price, scale, side } = choices;
   const name = (/** @type {number} */ column) => `“${headings[column].text}”`;
   const value =
@@ -429,19 +376,17 @@ function meaningOf({ headings }, choices, answers, reading) {
       ? `${name(amount)} is read as money, not shares`
       : `Value is ${name(amount)} × ${name(price)}`;
   const unit = CHOICES.scale.find(([factor]) => factor === scale)?.[1].toLowerCase();
+  const kept = reading.questions.find(({ key }) => key === "kept");
   const parts = [
     value,
     ...FACTORS.map((role) => choices[role] !== NONE && `times ${name(choices[role])}`),
     scale !== 1 && `in ${unit}`,
-    reading.questions.has("hundredths") &&
-      answers.hundredths === "divide" &&
-      "with pence and cents divided by 100",
-    reading.questions.has("day") && `as of ${answers.day}`,
+    kept && `only the rows of “${kept.value}”`,
     side !== NONE && `signed by ${side === BY_SECTIONS ? "its headings" : name(side)}`,
     shorts !== NONE && `with the shorts from ${name(shorts)}`,
-    reading.questions.has("netting") && `${reading.nets ? "" : "not "}netted within a book`,
+    !reading.nets && "not netted within a book",
   ];
-  const skipped = new Set(reading.skipped.map(({ id }) => id)).size;
-  const without = skipped > 0 ? ` You left out ${counted(skipped, "row")}.` : "";
+  const skipped = [...reading.reasons.values()].filter((why) => why !== "no position").length;
+  const without = skipped > 0 ? ` Left out: ${counted(skipped, "row")}.` : "";
   return `${parts.filter(Boolean).join(", ")}.${without}`;
 }

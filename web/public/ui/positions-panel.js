@@ -17,12 +17,13 @@ import {
   setTexts,
 } from "./dom.js";
 import { PositionsDialog } from "./positions-dialog.js";
-import { unmatchedText } from "./unmatched.js";
+import { uncountedText, unmatchedText } from "./unmatched.js";
 
 /** @import { Circle, Picture, Stake } from "../model/circles.js" */
 /** @import { KeyOf } from "../model/spelling.js" */
 /** @import { Book, Exposure } from "../positions/book.js" */
 /** @import { Context } from "./context.js" */
+/** @import { Kept } from "./memory.js" */
 /** @import { Holdings } from "./positions-dialog.js" */
 
 /** Loads a positions file, from the picker or dropped anywhere, and shows each book's exposure. */
@@ -41,16 +42,16 @@ export class PositionsPanel {
   #drawn;
 
   /**
-   * @param {Holdings | null} remembered
+   * @param {Kept | null} kept
    * @param {(book: Book | null) => void} chosen Told of each book that is to be shown.
    * @param {(id: number) => void} open
    * @param {(before: Holdings | null, holdings: Holdings | null) => void} replaced
    */
-  constructor(remembered, chosen, open, replaced) {
+  constructor(kept, chosen, open, replaced) {
     this.#chosen = chosen;
     this.#replaced = replaced;
-    if (remembered) this.#dialog.restore(remembered);
-    this.#hold(remembered);
+    if (kept) this.#dialog.restore(kept.holdings, kept.layouts ?? {});
+    this.#hold(kept?.holdings ?? null);
     byId("load-positions").onclick = () => this.#picker.click();
     byId("change-columns").onclick = () => this.#dialog.reopen();
     byId("clear-positions").onclick = () => {
@@ -68,6 +69,11 @@ export class PositionsPanel {
     };
     onItem(part(this.#root, "bars"), "click", (key) => open(Number(key)));
     onItem(part(this.#root, "books"), "click", (key) => chosen(this.books[Number(key)]));
+  }
+
+  /** The layouts that the user has confirmed. */
+  get layouts() {
+    return this.#dialog.layouts;
   }
 
   /**
@@ -103,7 +109,12 @@ export class PositionsPanel {
     if (context !== this.#drawn) {
       this.#drawn = context;
       setTexts(this.#root, {
-        unmatched: unmatchedText(book ? [book] : [], carried),
+        unmatched: [
+          unmatchedText(book ? [book] : [], carried),
+          uncountedText(this.holdings?.unmatched ?? [], carried, this.#keyOf),
+        ]
+          .join(" ")
+          .trim(),
         reading: this.holdings ? readingText(this.holdings) : "",
       });
     }

@@ -5,6 +5,8 @@ import { byId, onItem, reconcile, setAttributes, setTexts } from "./dom.js";
 /** @import { Context } from "./context.js" */
 
 const MAX_MATCHES = 8;
+/** Shorter text may be a symbol that the feed lacks, so Enter never takes it for part of a name. */
+const MIN_NAME_LENGTH = 6;
 
 /** Finds a symbol by itself or by its name, and says which group it is in. */
 export class SearchBox {
@@ -50,11 +52,15 @@ export class SearchBox {
     this.#draw();
   }
 
-  /** The matches, and then the text itself, so that a symbol can be watched before it is seen. */
+  /** The matches and the text itself, so that a symbol can be watched before it is seen. */
   #options() {
     const typed = this.#input.value.trim().toUpperCase();
-    const isListed = this.#matches.some((symbol) => symbol.toUpperCase() === typed);
-    return isListed || !typed ? this.#matches : [...this.#matches, typed];
+    if (!typed) return [];
+    const exact = this.#matches.find((symbol) => symbol.toUpperCase() === typed);
+    const others = this.#matches.filter((symbol) => symbol !== exact);
+    const name = this.#shown?.context.directory.get(others[0]).name.toUpperCase();
+    const isName = !exact && typed.length >= MIN_NAME_LENGTH && name?.includes(typed);
+    return isName ? [...others, typed] : [exact ?? typed, ...others];
   }
 
   /** @param {KeyboardEvent} event */
@@ -97,7 +103,7 @@ export class SearchBox {
       "aria-activedescendant": open ? `match-${this.#active}` : "",
     });
     reconcile(this.#list, open ? this.#options() : [], String, (item, symbol, index) => {
-      const name = index < this.#matches.length ? directory.get(symbol).name : "Watch for it";
+      const name = this.#matches.includes(symbol) ? directory.get(symbol).name : "Watch for it";
       setTexts(item, { symbol, name, where: whereIs(symbol, scene, carried, keyOf).text });
       setAttributes(item, { id: `match-${index}`, "aria-selected": index === this.#active });
     });

@@ -1,5 +1,6 @@
 import { counted, percent, signed, whole } from "../model/format.js";
 
+/** @import { KeyOf } from "../model/spelling.js" */
 /** @import { Book } from "../positions/book.js" */
 
 const MAX_NAMED = 200;
@@ -23,4 +24,20 @@ export function unmatchedText(books, carried) {
     return `No instrument matches ${count}, ${sums}: ${named.join(", ")}.`;
   });
   return sentences.filter(Boolean).join(" ");
+}
+
+/**
+ * Names what was left out for matching no instrument, and any that the feed has carried since.
+ * @param {string[]} symbols
+ * @param {Map<string, string> | null} carried
+ * @param {KeyOf} keyOf
+ */
+export function uncountedText(symbols, carried, keyOf) {
+  const found = symbols.filter((symbol) => carried?.has(keyOf(symbol)));
+  const named = (/** @type {string[]} */ some) =>
+    some.slice(0, MAX_NAMED).join(", ") + (some.length > MAX_NAMED ? " and more" : "");
+  if (found.length > 0) {
+    return `Not counted, but now in the feed: ${named(found)}. Load the file again, or press Columns.`;
+  }
+  return symbols.length > 0 ? `Not counted, as no instrument matches: ${named(symbols)}.` : "";
 }

@@ -1,0 +1,63 @@
+// Finds the rows that equal a sum of others, by their amounts alone.
+
+import { groupBy } from "../model/group-by.js";
+
+/** @typedef {{key: string, book: string, amount: number}} Part The key is its symbol's. */
+
+/**
+ * @template {Part} Row
+ * @param {Row[]} rows In the file's order.
+ * @returns {Set<Row>}
+ */
+export function findSums(rows) {
+  /** @type {Set<Row>} */
+  const sums = new Set();
+  const groups = [
+    ...groupBy(rows, ({ key, book }) => `${book}\n${key}`).values(),
+    ...groupBy(rows, ({ key }) => key).values(),
+  ].filter((group) => group.length > 1);
+  let standAbove = 0;
+  for (const group of groups) {
+    if (sweep(group, sums, 2)) standAbove -= 1;
+    else if (sweep(group.toReversed(), sums, 2)) standAbove += 1;
+  }
+  // Of two equal rows either may be the sum, so it is taken to stand where the others do.
+  for (const group of groups.filter((some) => !some.some((row) => sums.has(row)))) {
+    const total = group.reduce((sum, { amount }) => sum + amount, 0);
+    const ordered = standAbove > 0 ? group.toReversed() : group;
+    if (sweep(ordered, sums, 1)) continue;
+    const half = ordered.find(({ amount }) => isNear(amount, total - amount, group.length));
+    if (half) sums.add(half);
+  }
+  // A total of other symbols may be spelled like a ticker, as ALL is.
+  for (const list of [...groupBy(rows, ({ book }) => book).values(), rows]) {
+    const rest = list.filter((row) => !sums.has(row));
+    if (!sweep(rest, sums, 2)) sweep(rest.toReversed(), sums, 2);
+  }
+  return sums;
+}
+
+/**
+ * Holds each row against those before it: all of them, and those since the last sum.
+ * @template {Part} Row
+ * @param {Row[]} rows
+ * @param {Set<Row>} sums What it finds is added.
+ * @param {number} least How many rows make a sum.
+ * @returns {boolean} Whether it found any.
+ */
+function sweep(rows, sums, least) {
+  const before = sums.size;
+  const [all, run] = [0, 1].map(() => ({ sum: 0, count: 0 }));
+  for (const row of rows) {
+    if ([all, run].some(({ sum, count }) => count >= least && isNear(row.amount, sum, count))) {
+      sums.add(row);
+    }
+    if (sums.has(row)) [run.sum, run.count] = [0, 0];
+    else for (const one of [all, run]) [one.sum, one.count] = [one.sum + row.amount, one.count + 1];
+  }
+  return sums.size > before;
+}
+
+/** @type {(amount: number, sum: number, count: number) => boolean} Each row may be rounded. */
+const isNear = (amount, sum, count) =>
+  Math.abs(sum - amount) <= Math.min(Math.sqrt(count), Math.abs(amount) / 1000);
