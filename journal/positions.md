@@ -116,3 +116,25 @@ Of 129 resaved forms of two sheets (separators, encodings, titles, number styles
 102 right and the new one 100, and neither misread any. The two lost had a stray NUL, which the test
 for workbooks now looks for only at the start. A sheet of 200,000 rows (6 MB) took 2.2 s in Node on a
 shared, busy machine; the dialog repeats most of that work at each change.
+
+## Confirming a layout, and no more advisers
+
+By 0.5.0 the reader had 2,534 lines, and each search still found sheets that it doubled or mis-signed in silence: a subtotal
+with an empty book, a pivot in outline form, a cash fund, two rows of headings, a put. Every adviser had exceptions meant to
+save a question, and the misreads lived in those. The reader now has about 1,480 lines, of which 340 parse files and numbers as before.
+
+| Question | Options | Choice |
+|---|---|---|
+| A known layout | Load it with no dialog; or show the dialog with its columns chosen | Show it. The same export can bring a second date or a new subtotal, and it costs one key. |
+| What a layout remembers | Everything; or columns and words for sides | The second. "Add them" was right for yesterday's lots and is wrong for today's two dates. |
+| The side | Look for columns that may be sides; or have the user choose whenever a column is unused | The user chooses. It replaces about 200 lines, and ends the unknown words that hid behind negative values. |
+| Dates, lots, earlier lists, netting | A question for each; or one about a symbol's repeats in a book | One. All four show as repeats. |
+| A row that equals a sum | Leave it out by default; or wait | Wait. Round books have such rows by chance, so neither default is safe. |
+| A row with no instrument | Wait; or leave it out by default | Leave it out. It can be in no group, so only the gross changes, and a smaller gross makes alerts come sooner. |
+| Such a row once the feed carries it | Count it by itself; or say so | Say so. It has not been through the questions about sums and repeats. |
+
+One list of words stays, for options and for tickers such as CASH. A lone put under its stock's symbol is no sum and no repeat, so nothing else would show it.
+Dividing single rows by 100 for pence is gone: `GBp` is now a currency that is kept apart.
+
+Two things were wrong at first, and the old books showed both. Sums of a symbol and sums of other symbols shared one question, and in one book
+a real position equalled the two rows above it, so "Leave out" would have dropped it with the subtotals. And of a summary and its only lot, both were taken for the sum.

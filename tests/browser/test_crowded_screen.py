@@ -117,6 +117,7 @@ def test_a_group_that_leaves_keeps_its_row_while_that_is_pointed_at(page, rows):
 
 def test_a_new_alert_does_not_move_the_one_under_the_pointer(page):
     page.offer_positions("Book,Symbol,Value\nA,GS,60\nA,CLOSED,41\nB,GS,90\nB,CLOSED,12")
+    page.choose("unmatched", "Count")
     page.use_positions()
     page.press("a")
     page.element("#alert-share").send_keys("50", Keys.TAB)
@@ -178,6 +179,7 @@ def test_watched_symbols_that_do_not_fit_are_counted_and_can_be_shown(page):
 def test_book_names_that_do_not_fit_can_still_be_told_apart(page):
     names = [f"{LONG_NAME} {number}" for number in (1, 2)]
     page.offer_positions("Book,Symbol,Value\n" + "".join(f'"{name}",GS,5\n' for name in names))
+    page.choose("sums", "Count")
     page.use_positions()
     assert page.texts(".books .book-name")[1:] == names
     cut = "return [...document.querySelectorAll('.book-name')]"
@@ -189,6 +191,8 @@ def test_every_alert_is_listed_with_its_view_and_the_largest_breach_first(page):
     shares = [55, 60, 65, 70, 75, 80, 85, 99]
     rows = [f"B{share},GS,{share}\nB{share},CLOSED,{100 - share}\n" for share in shares]
     page.offer_positions("Book,Symbol,Value\n" + "".join(rows))
+    page.choose("unmatched", "Count")
+    page.choose("sums", "Count")
     page.use_positions()
     page.press("a")
     page.element("#alert-share").send_keys("50", Keys.TAB)

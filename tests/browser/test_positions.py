@@ -12,22 +12,16 @@ RIGHT = ["", "2", "80,000", "65,000", "+15,000", "145,000"]
 TOTALS = "#columns .totals tr:last-child td"
 IN_ENERGY = "#group-rows tr:first-child :is(.net, .gross)"
 
+SIGN = {"side": "The value's sign"}
+
 # Each is long 80,000 and short 65,000: its text, its encoding and the answers that it needs.
 SHEETS = [
-    ("Ticker,Market Value,Exposure (%)\nXOM,80000,4\nCVX,-65000,-3", "utf-8", {}),
-    ("Ticker,% Market Value,Market Value\nXOM,4,80000\nCVX,-3,-65000", "utf-8-sig", {}),
-    ("Symbol\tPosition\tValue\nXOM\tLong\t80000\nCVX\tShort\t65000", "utf-16", {}),
+    ("Ticker,% Market Value,Market Value\nXOM,4,80000\nCVX,-3,-65000", "utf-8-sig", SIGN),
+    ("Symbol\tSide\tValue\nXOM\tLong\t80000\nCVX\tShort\t65000", "utf-16", {}),
     ("Symbol,Buy/Sell,Value\nXOM,Buy,£80000\nCVX,Sell,£65000", "cp1252", {}),
-    ("Symbol;Qty;Value;Name\nXOM;8;80\xa0000 €;é\nCVX;-6;65\xa0000 €;ü", "cp1252", {}),
-    ("Symbol,Price,Amount (USD)\nXOM,100,80000\nCVX,130,-65000", "utf-8", {}),
+    ("Symbol;Qty;Value\nXOM;8;80\xa0000 €\nCVX;-6;65\xa0000 €", "cp1252", {"side": "Qty"}),
     ("Symbol,Value ($000)\nXOM,80\nXOM Total,80\nCVX,-65\nTotal Long,80\n,15", "utf-8", {}),
-    (
-        "Symbol,Market Value (Local),Market Value (USD)\nXOM,80000,80000\nCVX,-9750000,-65000",
-        "utf-8",
-        {"amount": "Market Value (USD)"},
-    ),
     ("Symbol,Value (M)\nXOM,80\nCVX,-65", "utf-8", {"scale": "Thousands"}),
-    ("Symbol,Type,Value\nXOM,Long,80000\nCVX,Short,65000", "utf-8", {"side": "Type"}),
     ("Symbol,Value\nXOM,80000\nCVX,–65000", "cp1252", {"encoding": "Windows, Western European"}),
     ("Symbol,Shares,Price\nXOM,800,£100\nCVX,-500,£130", "cp1252", {}),
     (
@@ -35,22 +29,10 @@ SHEETS = [
         "utf-8",
         {"amount": "Long Market Value", "shorts": "Short Market Value"},
     ),
-    ("Symbol,Name,Value\nXOM,,80000\n,Cash,5000\nCVX,,-65000", "utf-8", {"cash": "Leave out"}),
     (
-        "Symbol,Qty,Price\nXOM,800,100\nSWEEP,5000,\nCVX,-650,100",
+        "Symbol,Name,Cost\nKO,Cola,1\n\nSymbol,Value\nXOM,80000\nCVX,-65000",
         "utf-8",
-        {"unreadable": "Leave out"},
-    ),
-    ("Book,Symbol,Value\nLong-Short,XOM,80000\nLong-Short,CVX,-65000", "utf-8", {}),
-]
-
-# Each has the books A, long 80,000, and B, short 65,000.
-BOOKS = [
-    ("Portfolio Code,Symbol,Value\nA,XOM,80000\nB,XOM,-65000", {"book": "Portfolio Code"}),
-    ("Symbol,Value\nA\nXOM,80000\nB\nXOM,-65000", {"book": "Headings between the rows"}),
-    (
-        "Book,Symbol,Value\nA,CVX,1\n,XOM,79999\nB,CVX,-1\n,XOM,-64999",
-        {"empty-book": "As the row above"},
+        {"table": "Line 4: Symbol, Value"},
     ),
 ]
 
@@ -64,8 +46,8 @@ def page(page, market):
 def give_answers(page, answers):
     """The dialog must wait for each."""
     for role, answer in answers.items():
-        assert not page.element("#use-positions").is_enabled() and page.texts(TOTALS) == []
-        assert page.texts(f"[data-asked=true] #choose-{role}"), role
+        assert not page.element("#use-positions").is_enabled()
+        assert page.texts(f"[data-asked=true] [id='choose-{role}']"), role
         page.choose(role, answer)
 
 
@@ -73,8 +55,7 @@ def test_sheets_give_the_right_money_or_wait_for_a_choice(page):
     for text, encoding, answers in SHEETS:
         page.offer_positions(text, encoding)
         give_answers(page, answers)
-        wait_for(lambda: page.texts(TOTALS))
-        assert page.texts(TOTALS) == RIGHT, text
+        wait_for(lambda: page.texts(TOTALS) == RIGHT)
         page.use_positions()
         assert page.texts(IN_ENERGY) == ["+15.0K", "145K"]
         page.element("#clear-positions").click()
@@ -85,7 +66,7 @@ def test_signs_that_only_windows_1252_tells_apart_are_not_taken_for_one(page):
         page.offer_positions(text, "cp1252")
         assert not page.element("#use-positions").is_enabled()
         page.choose("encoding", "Windows, Western European")
-        page.await_text("[data-asked=true] .question", "mixes £ and €")
+        page.await_text("[data-asked=true] .question", "in one currency?")
         assert not page.element("#use-positions").is_enabled()
         page.press(Keys.ESCAPE)
     page.offer_positions("Symbol,Value\nXOM,–80\nCVX,–65", "cp1252")
@@ -94,26 +75,66 @@ def test_signs_that_only_windows_1252_tells_apart_are_not_taken_for_one(page):
     wait_for(lambda: page.texts(TOTALS) == ["", "2", "0", "145", "−145", "145"])
 
 
+def test_a_new_layout_is_confirmed_once_and_never_by_enter_alone(page):
+    page.offer_positions("Symbol,Value\nXOM,80")
+    assert page.text("#use-positions") == "Confirm columns and use"
+    assert page.run("return document.activeElement.id") == "choose-symbol"
+    page.press(Keys.ESCAPE)
+
+    page.offer_positions("Symbol,Richtung,Value\nXOM,Kauf,80\nCVX,Verkauf,-60\nCOP,Verkauf,5")
+    give_answers(page, {"side": "Richtung", "side:Kauf": "Long", "side:Verkauf": "Short"})
+    page.use_positions()
+    assert page.texts(IN_ENERGY) == ["+15", "145"]
+    page.press("a")
+    page.element("#remember").click()
+    page.driver.refresh()
+    page.await_text("#group-rows", "XOM")
+    page.offer_positions("Symbol,Richtung,Value\nXOM,Verkauf,7")
+    assert page.text("#use-positions") == "Use these positions"
+    page.press(Keys.ENTER)
+    assert page.texts(IN_ENERGY) == ["−7", "7"]
+    page.offer_positions("Symbol,Richtung,Value\nXOM,Leerverkauf,7")
+    give_answers(page, {"side:Leerverkauf": "Short"})
+
+
 def test_the_preview_follows_a_change_of_column_and_cancel_changes_nothing(page):
     page.offer_positions("Symbol,Value,Risk\nXOM,100,7\nTotal,100,7")
     read_as = "#columns .preview td:nth-child(2)"
-    assert page.texts(read_as) == ["+100", "left out"]
-    assert "line 3 (Total 100 7)" in page.text("#columns .left-out")
+    assert page.texts(read_as) == ["+100", "no instrument"]
     assert page.texts(IN_ENERGY) == ["–", "–"]
-    page.press(Keys.ENTER)
+    give_answers(page, SIGN)
+    page.use_positions()
     page.element("#change-columns").click()
     page.choose("amount", "Risk")
-    assert page.texts(read_as) == ["+7", "left out"]
+    assert page.texts(read_as) == ["+7", "no instrument"]
     page.press(Keys.ESCAPE)
     assert page.texts(IN_ENERGY) == ["+100", "100"]
 
 
-def test_positions_in_no_instrument_are_named_and_totalled(page):
+def test_positions_in_no_instrument_are_named_and_count_only_on_request(page):
     page.offer_positions("Symbol,Value\nXOM US Equity,80000\nBRK B,-65000\npg,5000\nCVX,50000")
-    words = "2 symbols, net +15,000, gross 145,000 (73%): XOM US EQUITY, BRK B."
-    page.await_text("#columns .unmatched", words)
     page.use_positions()
+    assert page.texts(".books .book-gross") == ["55.0K"]
+    assert "Not counted, as no instrument matches: XOM US Equity" in page.text(".unmatched")
+    page.element("#change-columns").click()
+    page.choose("unmatched", "Count")
+    page.use_positions()
+    words = "2 symbols, net +15,000, gross 145,000 (73%): XOM US EQUITY, BRK B."
     assert words in page.text("#positions .unmatched")
+
+
+def test_any_row_can_be_left_out_or_counted(page):
+    def tick(place):
+        page.element(f"#columns .preview tr:nth-child({place}) .counts").click()
+
+    rows = [f"S{number},0" for number in range(150)]
+    page.offer_positions("\n".join(["Symbol,Value", "XOM,80", "Total SA,7", *rows, "CVX,-65"]))
+    tick(2)
+    assert page.texts(TOTALS)[-2:] == ["+22", "152"]
+    page.element("#from-line").send_keys("154", Keys.ENTER)
+    tick(1)
+    page.use_positions()
+    assert page.texts(IN_ENERGY) == ["+80", "80"]
 
 
 def test_books_are_kept_apart(page):
@@ -126,35 +147,15 @@ def test_books_are_kept_apart(page):
     assert page.texts(IN_ENERGY) == ["−65.0K", "65.0K"]
 
 
-@pytest.mark.parametrize("text, answers", BOOKS)
-def test_books_under_any_heading_or_none_are_asked_about(page, text, answers):
-    page.offer_positions(text)
-    give_answers(page, answers)
-    page.use_positions()
-    assert page.texts(".books .book-name") == ["All books", "A", "B"]
-    assert page.texts(".books .book-gross") == ["145K", "80.0K", "65.0K"]
-
-
-def test_a_book_may_be_named_like_a_total(page):
-    names = ["Long-Short", "Long Value", "US Equity Total"]
-    rows = [f"{name},XOM,{number}000" for number, name in enumerate(["Macro", *names], 2)]
-    page.offer_positions("\n".join(["Book,Symbol,Value", *rows]))
-    page.use_positions()
-    assert page.texts(".books .book-name")[2:] == names
-    assert page.texts(IN_ENERGY) == ["+14.0K", "14.0K"]
-
-
-def test_netting_and_rows_that_are_left_out_are_the_users_choice(page):
-    page.offer_positions("Symbol,Value\nXOM,600\nXOM,-200\nCash,50")
-    give_answers(page, {"cash": "Leave out"})
-    assert "gross is 400 if such rows are netted, and 800 if not" in page.text("#columns .doubts")
-    give_answers(page, {"netting": "Count both in the gross"})
-    assert "line 4 (Cash 50)" in page.text("#columns .skipped")
+def test_sums_and_repeats_wait_for_the_user(page):
+    page.offer_positions("Symbol,Value\nXOM,400\nXOM,600\nXOM,-200")
+    assert "Equal to a sum of its symbol's rows: line 2 (XOM +400)" in page.text("#columns .doubts")
+    give_answers(page, {"sums": "Leave out", "repeats": "Add longs and shorts apart"})
     page.use_positions()
     assert page.texts(IN_ENERGY) == ["+400", "800"]
-    assert "not netted within a book. You left out 1 row." in page.text("#positions .reading")
+    assert "not netted within a book. Left out: 1 row." in page.text("#positions .reading")
     page.element("#change-columns").click()
-    page.choose("netting", "Net them")
+    page.choose("repeats", "Add them")
     page.use_positions()
     assert page.texts(IN_ENERGY) == ["+400", "400"]
 
@@ -168,7 +169,7 @@ def requests_of(page):
         request = parameters.get("request", {"method": "GET", "url": parameters.get("url", "")})
         if method.endswith(("WillBeSent", "webSocketCreated")) and "//" in request["url"][:8]:
             url = urlsplit(request["url"])
-            assert (request["method"], url.hostname) == ("GET", "127.0.0.1")
+            assert request["method"] in ("GET", "OPTIONS") and url.hostname == "127.0.0.1"
             asked.add(re.sub(r"(&base=)?\b\d{10}\b", "", f"{url.path}?{url.query}"))
     return {request for request in asked if request.startswith("/v1/")}
 
@@ -188,6 +189,7 @@ def test_positions_are_not_stored_and_change_no_request(page):
     page.press("l")
     wait_for(lambda: page.state() == "live")
     page.offer_positions("My book\n\nTicker;Value\nxom;1.250.000,00\nCVX;(500.000)\nXOM;250.000\n")
+    page.choose("repeats", "Add them")
     page.use_positions()
     assert "read as money, not shares" in page.text("#positions .reading")
     assert page.texts("#group-rows .net") == ["+1.00M", "–", "–"]

@@ -87,7 +87,7 @@ def test_hostile_symbols_names_and_sectors_stay_text(market, page, tmp_path):
     assert "<script>alert(2)</script>" in page.text("#members .name")
     assert page.texts("#group-rows .sector-name")[2] == MARKUP
     page.offer_positions(f"Symbol,Value,{MARKUP}\nXOM,{MARKUP}\n")
-    page.await_text("#columns .error", f"Line 2: “{MARKUP}” is not a number")
+    page.await_text("#columns .doubts", f"Line 2 is unreadable: “{MARKUP}” is not a number")
     assert page.texts("body img, body script") == []
 
 
@@ -196,6 +196,27 @@ def test_a_page_from_another_origin_cannot_read(market, page, tmp_path):
         site.shutdown()
     assert page.driver.execute_async_script(try_reading, host) == ["close", "refused"]
     assert "CORS" in str(page.faults())
+
+
+def test_enter_never_takes_a_short_symbol_for_part_of_another_stock(market, page):
+    page.open(market)
+    for typed, watched in [("ol", "OL"), ("xo", "XO"), ("xom", "XOM"), ("cvx oil", "CVX")]:
+        page.press("/", typed, Keys.ENTER)
+        assert page.texts("#watched .symbol")[0] == watched
+
+
+def test_the_page_fits_a_phone_and_a_laptop_shows_joiners_and_leavers(market, page):
+    page.open(market)
+    page.await_text("#members", "XOM")
+    page.set_viewport(1366, 650)
+    panel = page.element("#group").rect
+    for side in ("joined", "left"):
+        box = page.element(f"#turnover .{side}").rect
+        assert box["height"] > 40 and box["y"] + box["height"] <= panel["y"] + panel["height"]
+    page.set_viewport(360, 740)
+    for selector in ("html", "main", "#groups"):
+        box = page.element(selector)
+        assert box.get_property("scrollWidth") <= box.get_property("clientWidth") <= 360, selector
 
 
 def test_a_group_of_2000_keeps_a_small_page_and_its_scroll(page, tmp_path):

@@ -163,6 +163,26 @@ def test_version_2_of_the_storage_opens_whole(market, page):
     assert json.loads(page.run("return localStorage['comove-interests-2']")) == kept
 
 
+def test_a_file_that_release_0_5_0_remembered_keeps_its_figures_and_can_be_read_anew(market, page):
+    source = {
+        "bytes": "Book,Symbol,Value,Risk\nAlpha,XOM,1,600\nAlpha,XOM,1,-200\nBeta,CVX,1,-100",
+        "encoding": "utf-8",
+        "picked": {"amount": 3, "side": -1, "date": -1},
+        "answers": {"netting": "net"},
+        "ticks": {},
+    }
+    kept = {**VERSION_1, "holdings": {**VERSION_1["holdings"], "nets": True, "source": source}}
+    page.open(market)
+    page.run("localStorage.setItem('comove-interests-2', arguments[0])", json.dumps(kept))
+    reload(page)
+    assert page.texts(IN_ENERGY) == ["+300", "500"]
+    page.element("#change-columns").click()
+    page.await_text("#columns .doubts", "several rows")
+    page.choose("repeats", "Add them")
+    page.use_positions()
+    assert page.texts(IN_ENERGY) == ["+300", "500"]
+
+
 def test_a_file_that_is_not_used_leaves_the_positions(market, page):
     page.open(market)
     load(page, 100)
@@ -190,7 +210,7 @@ def test_version_1_of_the_storage_opens_whole_and_is_replaced(market, page):
     assert page.run("return Object.keys(localStorage)") == ["comove-interests-2"]
 
     page.offer_positions("Symbol,Value\nXOM,600\nXOM,-200")
-    page.choose("netting", "Count both in the gross")
+    page.choose("repeats", "Add longs and shorts apart")
     page.use_positions()
     reload(page)
     assert page.texts(IN_ENERGY) == ["+400", "800"]
@@ -252,6 +272,8 @@ def test_positions_that_were_cleared_or_replaced_never_return(market, page):
     reload(page)
     rows = [f"{'S' * 5000}{number},{number}.5" for number in range(1200)]
     page.offer_positions("\n".join(["Symbol,Value", *rows]))
+    page.choose("unmatched", "Count")
+    page.choose("totals", "Count")
     page.use_positions()
     page.await_text("#toast", "no room")
     reload(page)
@@ -261,6 +283,7 @@ def test_positions_that_were_cleared_or_replaced_never_return(market, page):
 def test_a_remembered_file_can_be_read_anew_and_keeps_its_time(market, page):
     page.open(market)
     page.offer_positions("Symbol,Value,Risk\nXOM,£100,7", "cp1252")
+    page.choose("side", "The value's sign")
     page.use_positions()
     toggle_remember(page)
     loaded = page.text("#positions .reading").split(". ")[0]
@@ -269,6 +292,7 @@ def test_a_remembered_file_can_be_read_anew_and_keeps_its_time(market, page):
     page.element("#change-columns").click()
     wait_for(page.element("#columns").is_displayed)
     page.choose("amount", "Risk")
+    page.choose("side", "The value's sign")
     page.use_positions()
     reload(page)
     assert page.texts(IN_ENERGY) == ["+7", "7"]

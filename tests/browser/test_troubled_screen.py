@@ -150,7 +150,7 @@ def test_a_thin_window_no_searchers_and_a_missing_line_are_all_announced(page, t
         page.open(cluster)
         second = start_feed(cluster, [BANKS], history_s=0, line="banks")
         page.await_text("#inputs", "11 instruments")
-        assert page.texts("#notices .label") == ["No searchers", "Warming up"]
+        wait_for(lambda: page.texts("#notices .label") == ["No searchers", "Warming up"])
         second.kill()
         page.await_text("#notices", "Sealed without banks")
         assert page.texts("#lines li:first-child :is(.name, .trouble)") == ["banks", "missing"]

@@ -56,10 +56,10 @@ class LoopbackService(Service):
 class Page:
     """A tab of headless Chromium."""
 
-    def __init__(self, downloads, preferences=None):
+    def __init__(self, downloads, preferences=None, flags=()):
         options = webdriver.ChromeOptions()
         options.binary_location = program("chromium")
-        for flag in FLAGS + ["--no-sandbox"] * (os.geteuid() == 0):
+        for flag in [*FLAGS, *flags] + ["--no-sandbox"] * (os.geteuid() == 0):
             options.add_argument(flag)
         options.accept_insecure_certs = True  # A test cluster has an authority of its own.
         options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
@@ -128,7 +128,7 @@ class Page:
 
     def choose(self, role, text):
         """Answers a question of the dialog that shows how positions are read."""
-        Select(self.element(f"#choose-{role}")).select_by_visible_text(text)
+        Select(self.driver.find_element(By.ID, f"choose-{role}")).select_by_visible_text(text)
 
     def pick_file(self, text, encoding="utf-8", name="book.csv"):
         path = self._folder / name
@@ -139,8 +139,10 @@ class Page:
         """Loads a file, as far as that dialog."""
         self.pick_file(text, encoding, name)
         wait_for(self.element("#columns").is_displayed)
+        wait_for(lambda: "not known yet" not in self.text("#columns .doubts"))
 
     def use_positions(self):
+        assert self.element("#use-positions").is_enabled(), self.texts("[data-asked=true] .name")
         self.element("#use-positions").click()
 
     def copy_link(self):

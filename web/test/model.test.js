@@ -3,7 +3,7 @@ import { test } from "node:test";
 
 import { Alerts, REARM_RESULTS, byGravity } from "../public/model/alerts.js";
 import { circlesOf, stakeIn } from "../public/model/circles.js";
-import { heirOf } from "../public/model/crowds.js";
+import { heirOf, ofEachCrowd } from "../public/model/crowds.js";
 import {
   duration,
   inputTime,
@@ -15,7 +15,7 @@ import {
 import { eventRemarks } from "../public/model/gaps.js";
 import { Directory, turnover, whereIs } from "../public/model/members.js";
 import { formatPlace, parsePlace } from "../public/model/place.js";
-import { line, ticks } from "../public/model/plot.js";
+import { area, line, ticks } from "../public/model/plot.js";
 import { seriate, steadySeriation } from "../public/model/seriation.js";
 import { SIZE_STEPS, Sizes } from "../public/model/sizes.js";
 import { isOffLive, noticesOf, stateOf } from "../public/model/status.js";
@@ -63,6 +63,27 @@ test("a day of sizes is forgotten as it passes", () => {
   assert.deepEqual(sizes.of(1440).slice(-4), [0, 7, 0, 2]);
 });
 
+test("a version with no result has no size, and is drawn apart", () => {
+  const sizes = new Sizes();
+  for (const version of [1, 3]) sizes.advance({ version, step: 1, groups: [] });
+  assert.deepEqual(sizes.of(1).slice(-3), [0, null, 0]);
+  assert.equal(area([0, 1, 1, 0]), "M0,1000V1000H250.0V0H750.0V1000H1000.0V1000Z");
+});
+
+test("events of one crowd are told by all their members, and not by samples or strays", () => {
+  const rise = (id, members) => ({ view: "a", id, members: [...members], sample: [members[0]] });
+  const rises = [rise(3, "abcdefghijklmnopqrst"), rise(2, "klmnopqrst"), rise(1, "aBCDEFGHIJ")];
+  assert.deepEqual(ofEachCrowd(rises), [rises[0], rises[2]]);
+});
+
+test("a view that raises no break-ups does not claim that there were none", () => {
+  const log = { from: 1, to: 9, gaps: [], events: [] };
+  assert.deepEqual(eventRemarks(log, 1, { break_ups: false }), [
+    "No group has formed or grown.",
+    "This view reports no break-ups: its window has too few returns to tell one from chance.",
+  ]);
+});
+
 test("search ranks the exact symbol, then prefixes with members first, then names", () => {
   const names = { CAT: "Caterpillar", CATY: "Cathay", BOB: "Bobcat", DE: "Deere" };
   const directory = new Directory(
@@ -90,7 +111,10 @@ test("every fault has its notice, and stale hides the rest", () => {
   assert.equal(labels({}), "connecting");
   assert.equal(labels({ result: calm }), "live");
   assert.equal(labels({ result: calm, unsearched: true }), "live,No searchers");
-  assert.equal(labels(scene), "late,Late,Missing feed,No searchers,Warming up,Skipped");
+  assert.equal(
+    labels({ ...scene, unsearched: true }),
+    "late,Late,Missing feed,No searchers,Warming up,Skipped",
+  );
   assert.match(noticesOf(scene).at(-1).text, /^3 versions/);
   assert.equal(labels({ ...scene, stale: { reason: "no quorum" } }), "stale,Stale");
   const rough = { ...calm, late_quotes: { a: 1200 }, silent_lines: ["b"] };

@@ -1,6 +1,6 @@
 // The parts that a sheet's columns play. Plain headings give a proposal, and the user decides.
 
-import { PRICES, SYMBOLS, speaksOfUnit } from "./headings.js";
+import { PRICES, SYMBOLS, unitsIn } from "./headings.js";
 import { currencyOf, isAmbiguous, isNumber, markOf, signOf } from "./numbers.js";
 
 /** @import { Kind } from "./headings.js" */
@@ -81,7 +81,7 @@ export function propose({ headings, rows, titles, separator }, picked) {
 
   const money = [choices.amount, choices.price].filter((at) => at !== NONE);
   const scale = money.reduce((product, at) => product * (headings[at].scale ?? NaN), 1);
-  const isTitled = titles.some(({ cells }) => speaksOfUnit(cells.join(separator)));
+  const isTitled = unitsIn(titles).length > 0;
   offer("scale", scale || 1, (!scale || isTitled) && "In what unit are the values?");
 
   const paid = money.at(-1) ?? NONE;

@@ -1,6 +1,6 @@
 // A file on its way to being used: its tables, and what the user has said of them.
 
-import { speaksOfUnit } from "./headings.js";
+import { unitsIn } from "./headings.js";
 import { UNREADABLE, currencyOf, signOf } from "./numbers.js";
 import { readSheets } from "./sheet.js";
 
@@ -32,8 +32,7 @@ const MAX_LAYOUTS = 100;
  * @param {Sheet} sheet
  */
 export function layoutOf({ separator, headings, titles }) {
-  const units = titles.map(({ cells }) => cells.join(separator)).filter(speaksOfUnit);
-  return JSON.stringify([separator, headings.map(({ text }) => text), units]);
+  return JSON.stringify([separator, headings.map(({ text }) => text), unitsIn(titles)]);
 }
 
 /**

@@ -57,7 +57,13 @@ const UNIT =
   /(?<![\d,.])0{3}|(?<!\d)1[,.']?00+s?\b|\b(?:thousand|[mb]illi|lakh|crore|tausend|(?:pence|cents|gbx|mn|mio|bn|tsd)\b)|(?:\p{Sc}|usd|eur|gbp|chf) ?(?:[kmb]|mm)\b|\b[kmt](?:usd|eur|gbp|chf)\b|[千万萬億亿]/iu;
 
 /** @param {string} text Whether it may say that amounts are in thousands, pence or the like. */
-export const speaksOfUnit = (text) => UNIT.test(text);
+const speaksOfUnit = (text) => UNIT.test(text);
+
+/** @param {{cells: string[]}[]} titles Gives their cells that do, and are no mere figures. */
+export const unitsIn = (titles) =>
+  titles.flatMap(({ cells }) =>
+    cells.filter((cell) => /[^\d\s.,()-]/.test(cell) && speaksOfUnit(cell)),
+  );
 
 /**
  * @param {string} text

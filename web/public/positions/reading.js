@@ -4,7 +4,7 @@
 import { counted, signed, whole } from "../model/format.js";
 import { groupBy } from "../model/group-by.js";
 import { entriesOf } from "./entries.js";
-import { findSums } from "./sums.js";
+import { findSums, findTotals } from "./sums.js";
 
 /** @import { KeyOf } from "../model/spelling.js" */
 /** @import { Choices } from "./columns.js" */
@@ -97,7 +97,9 @@ export class Reading {
     });
     this.#applySides();
     const sums = findSums(this.entries.filter(({ amount }) => amount));
-    this.#askAbout("sums", "Sums", "Equal to a sum of other rows", (one) => sums.has(one));
+    this.#askAbout("sums", "Sums", "Equal to a sum of its symbol's rows", (one) => sums.has(one));
+    const totals = findTotals(this.entries.filter(({ amount }) => amount));
+    this.#askAbout("totals", "Totals", "Equal to a sum of other rows", (one) => totals.has(one));
     this.#askAboutRepeats();
   }
 

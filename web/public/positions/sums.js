@@ -5,6 +5,7 @@ import { groupBy } from "../model/group-by.js";
 /** @typedef {{key: string, book: string, amount: number}} Part The key is its symbol's. */
 
 /**
+ * Those that sum other rows of their own symbol: its lots, or its books.
  * @template {Part} Row
  * @param {Row[]} rows In the file's order.
  * @returns {Set<Row>}
@@ -22,19 +23,30 @@ export function findSums(rows) {
     else if (sweep(group.toReversed(), sums, 2)) standAbove += 1;
   }
   // Of two equal rows either may be the sum, so it is taken to stand where the others do.
-  for (const group of groups.filter((some) => !some.some((row) => sums.has(row)))) {
+  for (const group of groups) {
+    if (group.some((row) => sums.has(row))) continue;
     const total = group.reduce((sum, { amount }) => sum + amount, 0);
     const ordered = standAbove > 0 ? group.toReversed() : group;
     if (sweep(ordered, sums, 1)) continue;
     const half = ordered.find(({ amount }) => isNear(amount, total - amount, group.length));
     if (half) sums.add(half);
   }
-  // A total of other symbols may be spelled like a ticker, as ALL is.
-  for (const list of [...groupBy(rows, ({ book }) => book).values(), rows]) {
-    const rest = list.filter((row) => !sums.has(row));
-    if (!sweep(rest, sums, 2)) sweep(rest.toReversed(), sums, 2);
-  }
   return sums;
+}
+
+/**
+ * Those that sum other symbols of their book. A total may be spelled like a ticker, as ALL is.
+ * @template {Part} Row
+ * @param {Row[]} rows In the file's order.
+ * @returns {Set<Row>}
+ */
+export function findTotals(rows) {
+  /** @type {Set<Row>} */
+  const totals = new Set();
+  for (const list of groupBy(rows, ({ book }) => book).values()) {
+    if (!sweep(list, totals, 2)) sweep(list.toReversed(), totals, 2);
+  }
+  return totals;
 }
 
 /**
