@@ -139,7 +139,7 @@ def test_symbols_that_differ_in_case_are_different_instruments(page, tmp_path):
         page.open(cluster)
         load(page, "Symbol,Value\nTPC,100\nTpC,-7\ntpc,30\nxom,2")
         wait_for(lambda: page.texts("#group-rows .net") == ["+102", "−7"])
-        page.await_text("#positions .unmatched", "gross 30 (22%): tpc.")
+        page.await_text("#positions .unmatched", "no instrument matches: tpc.")
         ids = page.texts("#group-rows .id")
         for symbol, group, peer in (("TpC", ids[1], "JPM"), ("TPC", ids[0], "XOM")):
             page.press("/", symbol, Keys.ENTER)

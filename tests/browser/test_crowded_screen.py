@@ -192,7 +192,6 @@ def test_every_alert_is_listed_with_its_view_and_the_largest_breach_first(page):
     rows = [f"B{share},GS,{share}\nB{share},CLOSED,{100 - share}\n" for share in shares]
     page.offer_positions("Book,Symbol,Value\n" + "".join(rows))
     page.choose("unmatched", "Count")
-    page.choose("sums", "Count")
     page.use_positions()
     page.press("a")
     page.element("#alert-share").send_keys("50", Keys.TAB)

@@ -30,9 +30,9 @@ SHEETS = [
         {"amount": "Long Market Value", "shorts": "Short Market Value"},
     ),
     (
-        "Symbol,Name,Cost\nKO,Cola,1\n\nSymbol,Value\nXOM,80000\nCVX,-65000",
+        "Symbol,Name,Cost\nKO,Cola,1\n\nTicker,Value\nXOM,80000\nCVX,-65000",
         "utf-8",
-        {"table": "Line 4: Symbol, Value"},
+        {"table": "Line 4: Ticker, Value"},
     ),
 ]
 

@@ -200,7 +200,8 @@ def test_a_page_from_another_origin_cannot_read(market, page, tmp_path):
 
 def test_enter_never_takes_a_short_symbol_for_part_of_another_stock(market, page):
     page.open(market)
-    for typed, watched in [("ol", "OL"), ("xo", "XO"), ("xom", "XOM"), ("cvx oil", "CVX")]:
+    meant = {"ol": "OL", "COLA": "COLA", "xo": "XO", "xom": "XOM", "cola": "KO", "cvx oil": "CVX"}
+    for typed, watched in meant.items():
         page.press("/", typed, Keys.ENTER)
         assert page.texts("#watched .symbol")[0] == watched
 

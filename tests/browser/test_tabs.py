@@ -273,7 +273,6 @@ def test_positions_that_were_cleared_or_replaced_never_return(market, page):
     rows = [f"{'S' * 5000}{number},{number}.5" for number in range(1200)]
     page.offer_positions("\n".join(["Symbol,Value", *rows]))
     page.choose("unmatched", "Count")
-    page.choose("totals", "Count")
     page.use_positions()
     page.await_text("#toast", "no room")
     reload(page)

@@ -248,7 +248,7 @@ def test_a_new_cluster_at_the_same_address_is_not_mixed_with_the_old(cluster, pa
     assert page.element("#search").get_property("value") == ""
     start_feed(cluster, [BANKS], history_s=30)
     wait_for(lambda: page.state() == "live" and page.texts("#group-rows .net") == ["+5"])
-    assert page.element("#group-rows .spark-area").get_attribute("d").startswith("M0.0,1000")
+    assert page.element("#group-rows .spark-area").get_attribute("d").startswith("M0,1000V1000H")
     page.driver.get(link)
     page.await_text("#notices", "This link is to another cluster")
 

@@ -5,8 +5,17 @@ import { byId, onItem, reconcile, setAttributes, setTexts } from "./dom.js";
 /** @import { Context } from "./context.js" */
 
 const MAX_MATCHES = 8;
-/** Shorter text may be a symbol that the feed lacks, so Enter never takes it for part of a name. */
-const MIN_NAME_LENGTH = 6;
+
+/**
+ * Short text may be a symbol that the feed lacks, which Enter must not take for another stock.
+ * @param {string} text As typed.
+ * @param {string} name
+ */
+function isNameOf(text, name) {
+  const [wanted, whole] = [text.toUpperCase(), name.toUpperCase()];
+  if (text.length > 5) return whole.includes(wanted);
+  return text.length > 3 && text !== wanted && whole.split(" ")[0] === wanted;
+}
 
 /** Finds a symbol by itself or by its name, and says which group it is in. */
 export class SearchBox {
@@ -58,8 +67,8 @@ export class SearchBox {
     if (!typed) return [];
     const exact = this.#matches.find((symbol) => symbol.toUpperCase() === typed);
     const others = this.#matches.filter((symbol) => symbol !== exact);
-    const name = this.#shown?.context.directory.get(others[0]).name.toUpperCase();
-    const isName = !exact && typed.length >= MIN_NAME_LENGTH && name?.includes(typed);
+    const name = this.#shown?.context.directory.get(others[0]).name ?? "";
+    const isName = !exact && isNameOf(this.#input.value.trim(), name);
     return isName ? [...others, typed] : [exact ?? typed, ...others];
   }
 
