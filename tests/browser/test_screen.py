@@ -60,7 +60,7 @@ def test_search_and_views(market, page):
     page.open(market)
     page.press("/", "cola")
     assert page.texts("#matches li:first-child > *") == ["KO", "Cola", "in no group"]
-    page.press(Keys.ESCAPE, "/", "jp", Keys.ENTER)
+    page.press(Keys.ESCAPE, "/", "jp", Keys.DOWN, Keys.ENTER)
     page.await_text("#members [aria-current=true]", "JPM")
     page.await_text("#paths .readout", "JPM")
     assert page.texts("#group-rows .found") == ["", "JPM", ""]
