@@ -530,6 +530,7 @@ components:
         publisher: { type: string, description: The one that answered. }
         publishers: { type: array, items: { type: string, format: uri } }
         ticket: { type: [string, "null"] }
+        pass: { type: string, description: Stands in for a ticket in a cluster without credentials. }
     Settings:
       $ref: "#/components/schemas/SettingsInForce"
       required: [type, cluster, view]

@@ -112,6 +112,7 @@ options that lost.
 | [related-names](related-names.md) | Answering what moves with any name, for many screens at once |
 | [events](events.md) | Events that noise does not raise |
 | [screen](screen.md) | A steady screen over results that change every second |
+| [page-origin](page-origin.md) | Which pages may read, behind a proxy or under an alias |
 | [positions](positions.md) | Reading a trader's sheet of positions without guessing |
 | [doubtful-rows](doubtful-rows.md) | Asking about rows as well as columns: totals, netting, cash and empty cells |
 | [tabs](tabs.md) | What several tabs may store, and ending them all at a sign-out |

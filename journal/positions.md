@@ -55,7 +55,7 @@ We thought of trusting any symbol that the feed carries. But `ALL`, `NET` and `S
 **Twelve new files,** written by the model after the seven passed, and model-labelled. Ten were right or named their
 fault at the first try. One was silently wrong: with desks and a firm as books, no row is half of its symbol's sum.
 One was wrong after its question, as a subtotal of a single row hid all later ones. So runs are also sought within
-each symbol, and a copy of one row counts once another ticker sums several. All are in `tests/browser/books`.
+each symbol, and a copy of one row counts once another ticker sums several. All are in `web/test/books`.
 
 **Side by side.** A refusal was shorter. But stacking the halves, with their headings in a new column, lets the
 question about "short" do the rest.
