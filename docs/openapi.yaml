@@ -551,7 +551,7 @@ components:
           type: array
           items:
             type: object
-            required: [name, threshold, market_neutral, horizon, window, robust, emerging]
+            required: [name, threshold, market_neutral, horizon, window, robust, emerging, break_ups]
             properties:
               name: { type: string }
               threshold: { type: number }
@@ -560,6 +560,7 @@ components:
               window: { type: integer, description: Steps. }
               robust: { type: boolean }
               emerging: { type: boolean }
+              break_ups: { type: boolean, description: Whether the view raises broke_up. }
     Range:
       type: object
       required: [view, from, to, gaps]

@@ -21,6 +21,7 @@ options that lost.
 | [twins](twins.md) | Two producers on one line: sharing numbers, joining ahead, and comparing copies |
 | [twin-holes](twin-holes.md) | Letting twins fill each other's lost quotes, and naming a line while a hole stays |
 | [twin-doubts](twin-doubts.md) | Losses that a twin does not notice: when a gap is doubted, and what cannot be known |
+| [twin-prints](twin-prints.md) | Comparing every copy that is acknowledged; a twin that resumes; a restore that an idle twin missed |
 | [cursors](cursors.md) | What a producer may vouch for, and how a killed one resumes |
 | [line-owners](line-owners.md) | Keeping a line in one log for life, by dividing the names ahead of use |
 | [line-floor](line-floor.md) | What `feed` may send: one bookmark, a floor in the log, and a question in place of guesses |
@@ -54,6 +55,7 @@ options that lost.
 | [measures](measures.md) | Robust and emerging views, and calibration against chance |
 | [moves](moves.md) | Counting nights and halts in a move, and figures that lost their digits |
 | [market-hours](market-hours.md) | Whose window is warming up, and when a few instruments are no market |
+| [chance-events](chance-events.md) | Standard errors that hold for overlapping returns and heavy tails |
 | [true-events](true-events.md) | Events that the prices bear out, the opening bell, and chance in calibration |
 | [newest-steps](newest-steps.md) | Raising only the events that the newest steps bear out |
 | [end-to-end](end-to-end.md) | Why parts that each met their share missed the targets together; the runs that were not kept |

@@ -64,10 +64,12 @@ def send_as_twin(cluster, line, header, rows):
     flags = f"feed - --follow --numbered --twin day --line {line} --cluster {cluster.file}"
     sent = subprocess.run([BINARY, *flags.split()], input="seq,time,symbol,price\n" + text,
                           text=True, stderr=subprocess.PIPE, timeout=120)
-    # Format 3 does not say which numbers a run has, so no copy of one can be acknowledged.
+    # Format 3 does not say which numbers a run has, and a checkpoint of format 4 has no hashes
+    # of its quotes. No copy of those can be acknowledged.
     if sent.returncode != 0:
         recorded = SYMBOLS * sum(second < 40 for second in TWINS[line])
-        assert f"no longer knows which numbers below {recorded + 1} " in sent.stderr
+        reasons = f"no longer knows which numbers below {recorded + 1} ", "too long ago to compare"
+        assert any(reason in sent.stderr for reason in reasons)
         assert f"the cluster refused {recorded} quotes" in sent.stderr
 
 
