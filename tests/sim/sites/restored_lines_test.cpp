@@ -46,12 +46,36 @@ class RestoredMainLog : public testing::Test {
     sites.world.run_for(12s);
   }
 
-  SiteWorld sites{1, [](wire::Settings& settings) {
-                    settings.add_lines("west");
-                    settings.add_lines("east");
-                  }};
+  explicit RestoredMainLog(const char* other = "west")
+      : sites(1, [other](wire::Settings& settings) {
+          settings.add_lines(other);
+          settings.add_lines("east");
+        }) {}
+
+  SiteWorld sites;
   Version next = sites.now() - 1h;
 };
+
+class RestoredMainLogWithALine : public RestoredMainLog {
+ protected:
+  RestoredMainLogWithALine() : RestoredMainLog("home") {}
+};
+
+TEST_F(RestoredMainLogWithALine, NamesADeclaredLineThatHadRunAgainInWhatASiteResends) {
+  backfill({"home", "east"});
+  const SiteWorld::Backup backup = sites.back_up("");
+  backfill({"home", "east"});
+  sites.restore("", backup);
+  sites.world.run_for(15s);
+  expect_timely(sites, next - 9s, next, 2h, {"home"});
+  backfill({"home", "east"});
+  expect_timely(sites, next - 9s, next, 2h);
+
+  // A later leader does not do it again.
+  sites.world.machine(sites.leader("")).kill();
+  backfill({"east"});
+  expect_timely(sites, next - 9s, next, 2h);
+}
 
 TEST_F(RestoredMainLog, DoesNotNameOneThatHasAlwaysRunAtAnotherSite) {
   backfill({"west", "east"});

@@ -197,6 +197,29 @@ void Leader::expect_sites() {
   });
 }
 
+/// Sites send a restored main log their prices again, and nobody does that for its own lines, which
+/// may have run since the backup. So each declared one is missing until it restarts or is retired.
+/// The log notes which restore it has done this for, as a claim of its own.
+void Leader::await_declared_lines(wire::LogIdentity restored_as) {
+  const std::string identity = wire::format_identity(restored_as);
+  const auto last = ledger_.claims().find({});
+  if (last != ledger_.claims().end() && std::ranges::count(last->second.heeded(), identity) > 0) {
+    return;
+  }
+  const auto is_site = [](const auto& entry) { return entry.second.has_site(); };
+  const bool has_sites = !cluster_.sites.empty() || std::ranges::any_of(ledger_.lines(), is_site);
+  for (const std::string& name : ledger_.settings().lines()) {
+    const wire::LineState* line = ledger_.find_line(name);
+    if (!has_sites || line == nullptr || !line->ended() || line->moved_ns() != 0) continue;
+    wire::OpenLine request;
+    request.set_line(name);
+    log_run(request, Lines::kForgottenRun, 0);
+  }
+  wire::Record record;
+  record.mutable_line_claims()->add_heeded(identity);
+  apply_and_append(record);
+}
+
 void Leader::restore_line(const std::string& line) {
   const wire::LineState* known = ledger_.find_line(line);
   const bool is_running = known != nullptr && known->run() != 0 && !known->ended();
