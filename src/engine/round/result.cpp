@@ -38,11 +38,8 @@ events::Listing describe_group(GroupStatistics& statistics, const Clique& member
 /// one that is left out for lack of room has.
 std::uint32_t count_too_few_moves(const Window& window) {
   const wire::Step& step = window.step();
-  std::uint32_t left = step.instruments() - std::min(step.instruments(), step.left_out());
-  for (Vertex v = 0; v < window.instruments() && left > 0; ++v) {
-    if (window.moves(v) > 0 && window.moves_enough(v)) --left;
-  }
-  return left;
+  const std::uint32_t left = step.instruments() - std::min(step.instruments(), step.left_out());
+  return left - std::min(left, window.count_moving());
 }
 
 /// Whether most of the listed instruments are in groups that are warming up.

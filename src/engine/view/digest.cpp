@@ -1,5 +1,7 @@
 #include "view/digest.hpp"
 
+#include <hwy/cache_control.h>
+
 #include <bit>
 
 #include "base/random.hpp"
@@ -114,6 +116,7 @@ std::uint64_t digest(const Window& window, std::uint64_t graph_hash) {
 }
 
 std::uint64_t identify(const Window& window) {
+  for (const Place& place : window.places()) hwy::Prefetch(place.returns.get());
   std::uint64_t hash = digest(window, window.symbols().hash);
   for (const Place& place : window.places()) hash = fold(hash, place.step_returns->hash());
   hash = fold(hash, symbol_key(window.view().SerializeAsString()));

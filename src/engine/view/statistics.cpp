@@ -20,18 +20,6 @@ constexpr std::uint32_t kMaxIdle = 16;
 
 std::size_t padded(std::size_t length) { return (length + kBlock - 1) / kBlock * kBlock; }
 
-/// By how many places `next` has moved on from `last`, if all its others are the very same slices.
-std::optional<std::size_t> places_moved(const Window& last, const Window& next) {
-  const std::uint64_t shift = next.position() - last.position();
-  if (next.length() != last.length() || shift >= last.length()) return std::nullopt;
-  const auto same = [](const Place& a, const Place& b) {
-    return a.returns == b.returns && a.step_returns == b.step_returns;
-  };
-  const auto kept = last.places().subspan(shift);
-  if (!std::ranges::equal(kept, next.places().first(kept.size()), same)) return std::nullopt;
-  return shift;
-}
-
 }  // namespace
 
 std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
@@ -43,7 +31,7 @@ std::optional<double> correlation(const Window& window, Vertex a, Vertex b) {
 
 void GroupStatistics::move_to(const Window& next, Crew& crew) {
   const Window& last = *std::exchange(window_, &next);
-  const std::optional<std::size_t> shift = places_moved(last, next);
+  const std::optional<std::size_t> shift = next.places_since(last);
   std::erase_if(members_, [&](Member& member) {
     const Vertex v = member.vertex;
     return !shift || ++member.idle > kMaxIdle || v >= next.instruments() ||

@@ -10,6 +10,7 @@
 #include "base/random.hpp"
 #include "view/digest.hpp"
 #include "view/moves.hpp"
+#include "view/vectorised.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -56,6 +57,18 @@ bool is_all_quiet(const wire::Step& step) {
   return quiet >= step.returns_size();
 }
 
+bool is_within(const google::protobuf::RepeatedField<std::int32_t>& returns, std::int32_t limit) {
+  return vectorised([limit, all = std::span(returns.data(), returns.size())] {
+    std::int32_t lowest = 0;
+    std::int32_t highest = 0;
+    for (const std::int32_t x : all) {
+      lowest = std::min(lowest, x);
+      highest = std::max(highest, x);
+    }
+    return -limit <= lowest && highest <= limit;
+  });
+}
+
 std::vector<Jump> gaps_of(const wire::Step& step) {
   std::vector<Jump> gaps;
   gaps.reserve(step.gap_symbols_size());
@@ -90,6 +103,14 @@ void Tape::absorb(const wire::Step& step) {
   step_ = without_returns(step);
   apply_settings();
   windows_.clear();
+}
+
+void Tape::prepare() {
+  if (!spare_symbols_) spare_symbols_ = *symbols_;
+  for (auto& [name, view] : views_) {
+    view.recent.prepare();
+    if (view.earlier) view.earlier->prepare();
+  }
 }
 
 WindowPtr Tape::open(std::string_view view) {
@@ -145,9 +166,7 @@ void Tape::check(const wire::Step& step) const {
     throw Error("step {} has {} returns, which do not fit its symbols", version, slots);
   }
   const std::int32_t limit = step.settings().whole_returns() ? kWholeReturnLimit : kReturnLimit;
-  const auto in_range = [limit](std::int32_t x) { return -limit <= x && x <= limit; };
-  if (!std::ranges::all_of(step.returns(), in_range) ||
-      !std::ranges::all_of(step.unslotted_returns(), in_range)) {
+  if (!is_within(step.returns(), limit) || !is_within(step.unslotted_returns(), limit)) {
     throw Error("step {} has a return beyond the limit", version);
   }
 }
@@ -162,7 +181,8 @@ void Tape::assign_slots(const wire::Step& step) {
   if (slots == symbols_->names.size() && step.new_symbols().empty() && step.reassigned().empty()) {
     return;
   }
-  auto symbols = std::make_shared<Symbols>(*symbols_);
+  if (!spare_symbols_) spare_symbols_ = *symbols_;
+  auto symbols = std::make_shared<Symbols>(*std::exchange(spare_symbols_, std::nullopt));
   // Columns are let go only at the end, so that none changes hands within one step.
   std::vector<Column> vacated;
   const auto assign = [&](Vertex slot, const std::string& name) {
@@ -196,15 +216,15 @@ SlicePtr Tape::make_slice(const wire::Step& step) {
   std::vector<Column> unslotted;
   for (const std::string& name : step.unslotted_symbols()) unslotted.push_back(columns_.hold(name));
   std::vector<std::int32_t> returns(columns_.keys().size());
-  for (int v = 0; v < step.returns_size(); ++v) {
-    returns[index(symbols_->columns[v])] = step.returns(v);
+  for (const std::int32_t* value = step.returns().data(); const Column column : symbols_->columns) {
+    returns[index(column)] = *value++;
   }
   for (int i = 0; i < step.unslotted_returns_size(); ++i) {
     returns[index(unslotted[i])] = step.unslotted_returns(i);
   }
   returns[index(kNoColumn)] = 0;
-  SlicePtr slice = Slice::make(returns, columns_.keys());
-  slice->for_each_move([&](Column column, std::int32_t) { columns_.hold(column); });
+  SlicePtr slice = Slice::make(std::move(returns), columns_.keys());
+  columns_.hold(*slice);
   for (const Column column : unslotted) columns_.release(column);
   return slice;
 }
@@ -229,7 +249,9 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
   entries_.back().gaps_left_out += step.gaps_left_out();
   // Late quotes in a step that takes no place belong to an earlier one, so they go with the last.
   for (const wire::LineReport& line : step.lines()) {
-    if (line.late_quotes() > 0) entries_.back().late_quotes[line.name()] += line.late_quotes();
+    if (line.late_quotes() == 0) continue;
+    entries_.back().late_quotes[line.name()] += line.late_quotes();
+    late_at_ = position_;
   }
   for (const wire::LineReport& line : step.lingering()) {
     std::uint64_t& quotes = entries_.back().lingering[line.name()];
@@ -260,8 +282,7 @@ void Tape::append(TapeEntry entry) {
 }
 
 void Tape::drop_oldest() {
-  entries_.front().returns->for_each_move(
-      [&](Column column, std::int32_t) { columns_.release(column); });
+  columns_.release(*entries_.front().returns);
   entries_.pop_front();
   if (unseen_ > 0) --unseen_;
 }
@@ -335,7 +356,8 @@ std::vector<wire::LineReport> Tape::lines_over(std::size_t places) const {
   for (const wire::LineReport& line : step_->lines()) {
     (by_name[line.name()] = line).clear_late_quotes();
   }
-  for (auto entry = entries_.end() - places; entry != entries_.end(); ++entry) {
+  const std::size_t without = std::min<std::uint64_t>(places, position_ - late_at_);
+  for (auto entry = entries_.end() - places; entry != entries_.end() - without; ++entry) {
     for (const auto& [name, late] : entry->late_quotes) {
       wire::LineReport& line = by_name[name];
       line.set_name(name);

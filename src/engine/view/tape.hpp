@@ -31,6 +31,9 @@ class Tape {
   /// been asked for it. This is the quick way to reach a version, or to follow only some views.
   void absorb(const wire::Step& step);
 
+  /// Does ahead what it can of the next push(), for a caller that waits for it. It may be left out.
+  void prepare();
+
   /// The last step's window in one view, or null if the step has no such view. The first call for
   /// a view takes time in proportion to the size of its window.
   WindowPtr open(std::string_view view);
@@ -80,9 +83,13 @@ class Tape {
   std::shared_ptr<const wire::Step> step_;
   Columns columns_;
   std::shared_ptr<const Symbols> symbols_ = std::make_shared<Symbols>();
+  /// A copy of them, for the next step that changes a holder.
+  std::optional<Symbols> spare_symbols_;
   /// Oldest first: wire::reach() of them.
   std::deque<TapeEntry> entries_;
   std::uint64_t position_ = 0;
+  /// The position of the newest entry with late quotes.
+  std::uint64_t late_at_ = 0;
   /// How many of the oldest entries stand in for versions before the first step that it was given.
   std::size_t unseen_ = 0;
   /// The newest of those versions.

@@ -52,6 +52,7 @@ class Judge : public Role {
   Crew front_crew_;
   Crew rear_crew_;
   FollowedTape steps_;
+  Handle tape_timer_;
   /// The last result under each name. A view that comes back goes on from its own.
   std::map<std::string, wire::Result> committed_;
   ViewTable<JudgedView> views_;
