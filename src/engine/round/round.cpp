@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "arena/drawing.hpp"
 #include "base/error.hpp"
 #include "groups/pool.hpp"
 #include "search/cliques.hpp"

@@ -12,14 +12,8 @@
 
 namespace comove::sim {
 
-/// Makes a judge treat a simulated market as a large one, with arenas that leave much of it out.
-inline constexpr ArenaLimits kTinyArenas{.cheap_products = 0,
-                                         .steady_places = 0,
-                                         .steady_members = 0,
-                                         .most_around = 1,
-                                         .margin = 0,
-                                         .loud = 2,
-                                         .vast = 6};
+/// Makes a judge treat a simulated market as a large one, with rings that leave much of it out.
+inline constexpr ArenaLimits kTinyArenas{.steady_members = 0, .most_products = 0, .large = 6};
 
 /// A plain view and a market-neutral one with a horizon, over a short window.
 wire::Settings usual_settings();

@@ -29,7 +29,7 @@ class Renumbering : public testing::Test {
       wire::Result next = round.decide(window(), result, leads, 100'000);
       name_groups(next, *result);
       result = std::make_shared<wire::Result>(std::move(next));
-      round.prepare(window(), result, leads);
+      round.prepare(window(), result, leads, 100'000);
     }
   }
 

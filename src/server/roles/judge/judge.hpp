@@ -22,7 +22,7 @@ namespace comove {
 /// It waits for no searcher and, as a rule, for no correlator. It keeps its own windows and checks
 /// every clique against them, so the others can make a result better but never wrong or late.
 ///
-/// It chooses for one view at a time, and each judge of a cluster starts with a different one.
+/// It chooses for one view on each core, and each judge of a cluster starts with a different one.
 /// So the judges share the views while all are well, and each does them all if it must.
 class Judge : public Role {
  public:

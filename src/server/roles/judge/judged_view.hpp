@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "client/log_follower.hpp"
@@ -25,9 +26,8 @@ namespace comove {
 /// to give the front leads for the next version. Each has its own lane and crew, so nothing that
 /// the rear does holds up a result.
 ///
-/// Some versions wait for their graphs, and the rear chooses their groups: history, and the views
-/// that arenas do not suit. If such a graph fails to come, the front goes on without it, but not
-/// ahead of a judge that does get graphs.
+/// History waits for its graphs, and the rear chooses its groups. If such a graph fails to come,
+/// the front goes on without it, but not ahead of a judge that does get graphs.
 ///
 /// The front is idle whenever the rear is kDeciding, so versions are drafted in rising order.
 class JudgedView {
@@ -55,6 +55,7 @@ class JudgedView {
 
   /// `committed` is the view's last result in the log, if it has one.
   JudgedView(const Court& court, std::string name, const wire::Result& committed);
+  ~JudgedView() { stop_preparing_.request_stop(); }
 
   /// Of the newest draft or result.
   Version version() const { return to_version(proposals_.newest()->version()); }
@@ -129,6 +130,8 @@ class JudgedView {
   EarlyRound early_round_;
   /// The result that it has prepared to follow, with the present leads.
   ResultPtr prepared_for_;
+  /// A new step does not wait for the preparation to end.
+  std::stop_source stop_preparing_;
   /// Calls advance() when the front has waited long enough.
   Handle front_timer_;
 
