@@ -8,7 +8,7 @@ include(cmake/Targets.cmake)
 
 # A library may link only those before it.
 comove_layer(foundation base wire runtime cluster system)
-comove_layer(engine universe market graph view measure search groups arena events round)
+comove_layer(engine universe market graph view measure figures search groups arena events round)
 comove_layer(input files generator)
 comove_layer(clients client feeding screen crowd replay)
 comove_layer(server log farm documents

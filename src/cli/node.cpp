@@ -100,6 +100,8 @@ Handle give_back_freed_memory(Env& env, RoleKind role) {
   // Left alone, these bounds grow with the largest block that was ever freed.
   ::mallopt(M_MMAP_THRESHOLD, 4 << 20);
   ::mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  // A result's freed names would wait in the fast bins, and be coalesced just after the next close.
+  if (role == RoleKind::kJudge) ::mallopt(M_MXFAST, 0);
   // A publisher trims after its history queries, and not on the thread that feeds the screens.
   if (role == RoleKind::kPublisher) return {};
   return env.every(1min, [] { ::malloc_trim(0); });

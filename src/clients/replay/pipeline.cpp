@@ -2,9 +2,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "events/trend.hpp"
-#include "groups/naming.hpp"
-
 namespace comove {
 namespace {
 
@@ -37,12 +34,11 @@ void Pipeline::push(const WindowPtr& window) {
 }
 
 wire::Result Pipeline::choose(const WindowPtr& window, const wire::GraphUpdate& update) {
-  round_.move_to(window, update, previous_);
-  wire::Result result = round_.decide(Round::work_alone(*window, budget_), statistics_);
+  round_.move_to(window, update, *previous_);
+  wire::Result result = round_.decide(Round::work_alone(*window, budget_), previous_, drafter_);
   result.set_searchers(1);
-  name_groups(result, previous_);
-  events::link_to_past(result, previous_);
-  return previous_ = std::move(result);
+  previous_ = std::make_shared<wire::Result>(result);
+  return result;
 }
 
 void Pipeline::finish() {

@@ -46,8 +46,8 @@ class Pipeline {
   Crew crew_;
   /// This and the next two are the search thread's.
   Round round_;
-  MovingStatistics statistics_;
-  wire::Result previous_;
+  Drafter drafter_;
+  ResultPtr previous_ = std::make_shared<wire::Result>();
   Crew stripe_crew_;
   /// The whole graph, as one stripe. It is the stripe thread's.
   Stripe stripe_;

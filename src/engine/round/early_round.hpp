@@ -5,18 +5,17 @@
 
 #include "arena/chooser.hpp"
 #include "comove/result.pb.h"
+#include "round/drafter.hpp"
 #include "round/leads.hpp"
-#include "round/result.hpp"
 
 namespace comove {
 
 /// One view from its window to its groups, without the whole graph. A Round checks them later.
 class EarlyRound {
  public:
-  /// The statistics and the crew are borrowed.
-  EarlyRound(std::uint64_t seed, MovingStatistics& statistics, Crew& crew,
-             const ArenaLimits& limits = {})
-      : statistics_(statistics), crew_(crew), chooser_(seed, crew, limits) {}
+  /// The drafter and the crew are borrowed.
+  EarlyRound(std::uint64_t seed, Drafter& drafter, Crew& crew, const ArenaLimits& limits = {})
+      : drafter_(drafter), crew_(crew), chooser_(seed, crew, limits) {}
 
   /// Does what it can of the next decide(), which is to follow `previous` and the window `last`.
   /// It may be left out, or called again with better leads. Once it is asked to stop, it returns
@@ -36,14 +35,13 @@ class EarlyRound {
  private:
   void move_to(const WindowPtr& window, const ResultPtr& previous);
 
-  MovingStatistics& statistics_;
+  Drafter& drafter_;
   Crew& crew_;
   WindowPtr window_;
   Chooser chooser_;
-  /// The result that the next two are from.
+  /// The result that the hints are from.
   ResultPtr previous_;
   Chooser::Hints hints_;
-  events::Watched watched_;
   std::size_t searched_ = 0;
 };
 

@@ -255,7 +255,7 @@ class Checking : public testing::Test {
   void SetUp() override {
     market.groups = {range(0, 30), range(100, 20)};
     market.run(100);
-    early = EarlyRound(1, statistics, Crew::alone())
+    early = EarlyRound(1, drafter, Crew::alone())
                 .decide(market.window(), std::make_shared<wire::Result>(), {}, kWork);
     name_groups(early, {});
     wire::GraphUpdate update;
@@ -264,14 +264,14 @@ class Checking : public testing::Test {
   }
 
   Market market{1, 300, settings_for({}, 100, 5500)};
-  MovingStatistics statistics;
+  Drafter drafter;
   wire::Result early;
   Round round{1, 1, Crew::alone()};
 };
 
 TEST_F(Checking, GivesTheEdgesAndDigestOfAWholeResult) {
   const wire::GraphReport report = round.check(early);
-  const wire::Result whole = round.decide(kWork, statistics);
+  const wire::Result whole = round.decide(kWork, std::make_shared<wire::Result>(), drafter);
   EXPECT_TRUE(early.graph_pending());
   EXPECT_THAT(report.disputed(), IsEmpty());
   EXPECT_EQ(report.edges(), 30 * 29 / 2 + 20 * 19 / 2);
@@ -288,8 +288,8 @@ TEST(Drafting, DoesNotCountThoseThatAreLeftOutAsHavingTooFewMoves) {
     step.set_left_out(5);
     tape.push(step);
   }
-  GroupStatistics statistics(*tape.windows().front());
-  EXPECT_EQ(draft_result(statistics, {}, true).too_few_moves(), 2);
+  const ResultPtr none = std::make_shared<wire::Result>();
+  EXPECT_EQ(Drafter().draft(tape.windows().front(), none, {}).too_few_moves(), 2);
 }
 
 TEST_F(Checking, DisputesAFalsePair) {

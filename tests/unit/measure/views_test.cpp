@@ -12,7 +12,6 @@
 #include "unit/view/shuffler.hpp"
 #include "unit/view/steps.hpp"
 #include "view/digest.hpp"
-#include "view/statistics.hpp"
 #include "view/tape.hpp"
 
 namespace comove::test {
@@ -109,26 +108,6 @@ struct Model {
   }
 };
 
-/// Statistics that follow a tape from window to window.
-class CarriedStatistics {
- public:
-  void expect_as_if_fresh(const WindowPtr& window) {
-    if (!carried_) carried_.emplace(*window);
-    carried_->move_to(*window);
-    held_ = window;
-    GroupStatistics fresh(*window);
-    for (Vertex v = 0; v + 1 < window->instruments(); v += 2) {
-      const Clique pair{v, v + 1};
-      EXPECT_EQ(carried_->cohesion(pair).mean_correlation, fresh.cohesion(pair).mean_correlation);
-      EXPECT_EQ(carried_->return_bp(pair), fresh.return_bp(pair));
-    }
-  }
-
- private:
-  WindowPtr held_;
-  std::optional<GroupStatistics> carried_;
-};
-
 TEST(Views, MatchTheirDefinitionsWhileSlotsChangeHands) {
   std::map<std::uint64_t, std::size_t> edges_by_kind;
   for (std::uint64_t seed = 0; seed < 32; ++seed) {
@@ -146,7 +125,6 @@ TEST(Views, MatchTheirDefinitionsWhileSlotsChangeHands) {
     Stripe stripes[] = {Stripe({0, 2}), Stripe({1, 2})};
     GraphCopy copy(2);
     std::set<std::string> all;
-    CarriedStatistics statistics;
     for (int t = 0; t < 60; ++t) {
       // Names come and go, and now and then one has a return far beyond its usual size.
       Moves moves;
@@ -161,7 +139,6 @@ TEST(Views, MatchTheirDefinitionsWhileSlotsChangeHands) {
       if (!model.settings.trading_time() || !moves.empty()) model.places.push_back(moves);
       tape.push(shuffler.step(model.settings, moves, empty));
       if (random.chance(0.4)) continue;
-      statistics.expect_as_if_fresh(tape.windows().front());
 
       const WindowPtr window = tape.windows().front();
       const Symbols& symbols = window->symbols();

@@ -102,7 +102,8 @@ class JudgedView {
   void hear(Tally report);
   void post_to_rear(std::function<void()> work, std::function<void()> done);
 
-  void add_draft(wire::Result draft, const Window& window, std::uint32_t searchers);
+  void add_draft(wire::Result draft, const ResultPtr& followed, const Window& window,
+                 std::uint32_t searchers);
 
   Court court_;
   Env& env_;
@@ -123,7 +124,7 @@ class JudgedView {
   Leads leads_;
 
   /// The front's unless that is idle, and the rear's while that is kDeciding.
-  MovingStatistics statistics_;
+  Drafter drafter_;
 
   Front front_ = Front::kIdle;
   /// The front's lane has it unless the front is idle, and likewise for the rear's round.

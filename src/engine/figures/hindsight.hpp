@@ -1,13 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "base/crew.hpp"
 #include "view/window.hpp"
 
 namespace comove {
@@ -18,12 +18,15 @@ class Hindsight {
  public:
   static constexpr std::size_t kMostPlaces = 120;
 
-  /// The window has moved on from `last` by `shift` places, which are fewer than it has.
-  void move_on(const Window& last, const Window& next, std::size_t shift);
+  /// Moves to any window. It forgets all unless that shares places with the last.
+  void move_to(const WindowPtr& window);
+  const Window& window() const { return *window_; }
 
-  /// Brings its copies of these slots' returns up to `window`, which is the last that it moved to,
-  /// and drops all others. Several threads may then ask about them at once.
-  void gather(const Window& window, std::span<const Vertex> slots, Crew& crew = Crew::alone());
+  /// Brings its copies of these slots' returns up to the window, so that it can be asked of them.
+  void gather(std::span<const Vertex> slots);
+
+  /// The same, and makes room, so that the next gather() of these only adds their new places.
+  void prepare(std::span<const Vertex> slots);
 
   /// The `length` places that end `age` places before the window does, or as many as are known.
   struct Stretch {
@@ -48,32 +51,39 @@ class Hindsight {
   /// How many places before the window it has.
   std::size_t remembered() const { return places_.size(); }
 
-  /// Whether all their pairs reach the threshold in `window`, in floating point.
-  bool is_clique(const Window& window, std::span<const Vertex> members) const;
+  /// Whether all their pairs reach the threshold in the window, in floating point.
+  bool is_clique(std::span<const Vertex> members) const;
 
  private:
   /// One slot's returns over `places_` and the window. Reading them afresh misses the cache at
   /// every place.
   struct Trace {
-    std::uint64_t key = 0;
+    /// 0 until it has been read.
     std::int32_t cap = 0;
     /// The Window::position() that its last return belongs to.
     std::uint64_t position = 0;
+    /// It may begin with a few that are older.
     std::vector<std::int32_t> returns;
   };
 
-  const Place& place_at(const Window& window, std::size_t t) const {
-    return t < places_.size() ? places_[t] : window.places()[t - places_.size()];
+  std::size_t length() const { return places_.size() + window_->length(); }
+  const Place& place_at(std::size_t t) const {
+    return t < places_.size() ? places_[t] : window_->places()[t - places_.size()];
   }
-  void update(Trace& trace, const Window& window, Vertex v) const;
-  void follow_market(const Window& window);
+  std::span<const std::int32_t> returns_of(Vertex v) const {
+    return std::span(traces_.at(v).returns).last(length());
+  }
+  void move_on(const Window& last, std::size_t shift);
+  void read_afresh(std::span<const Vertex> slots);
+  void follow_market();
 
+  WindowPtr window_;
   /// Oldest first. The last is just before the window.
   std::deque<Place> places_;
   /// By slot: how many of those, from the oldest on, left before its holder came. Its column may
   /// have been another instrument's in them.
   std::vector<std::uint8_t> foreign_;
-  std::map<Vertex, Trace> traces_;
+  absl::flat_hash_map<Vertex, Trace> traces_;
   /// By place, as a trace is: the market's return, and how much a typical instrument moved.
   std::vector<double> market_;
   std::vector<double> loudness_;

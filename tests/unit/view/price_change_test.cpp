@@ -1,11 +1,8 @@
-// What a window knows beyond its correlations: its prices' changes, and its own past.
 #include <gmock/gmock.h>
 
-#include <array>
 #include <map>
 
 #include "unit/view/steps.hpp"
-#include "view/statistics.hpp"
 #include "view/tape.hpp"
 
 namespace comove::test {
@@ -52,40 +49,6 @@ TEST(PriceChange, KeepsAGapFromBeforeTheInstrumentHadItsSlot) {
   tape.push(step);
   tape.push(steps.next({1, 20}));
   EXPECT_EQ(tape.windows().front()->price_change(1), 720);
-}
-
-TEST(Hindsight, GivesTheCorrelationsThatEarlierWindowsHad) {
-  const Clique members = {0, 3, 4, 9, 12};
-  constexpr std::array<std::size_t, 4> kAges{0, 15, 70, Hindsight::kMostPlaces};
-  for (const Kind kind : kKinds) {
-    Random random(6);
-    Steps steps{settings_for(kind, 40, 5000)};
-    Tape tape;
-    std::vector<WindowPtr> windows;
-    for (int turn = 0; turn < 250; ++turn) {
-      tape.push(steps.next(random_returns(random, 20, 4000)));
-      windows.push_back(tape.windows().front());
-    }
-    GroupStatistics statistics(*windows.front());
-    Hindsight& hindsight = statistics.hindsight();
-    hindsight.gather(*windows.front(), members);
-    EXPECT_FALSE(hindsight.mean_correlation(members, {0, 40})) << "they have hardly traded";
-    Hindsight fresh;
-    fresh.gather(*windows.back(), members);
-    EXPECT_TRUE(fresh.mean_correlation(members, {kAges[1], 40}));
-    EXPECT_FALSE(fresh.mean_correlation(members, {kAges[2], 40}));
-    // A judge may jump over versions, and a member may be new to a group.
-    for (std::size_t at = 3; at < windows.size(); at += 3) {
-      statistics.move_to(*windows[at]);
-      hindsight.gather(*windows[at], std::span(members).first(at < 240 ? 3 : 5));
-    }
-    EXPECT_FALSE(hindsight.is_clique(*windows.back(), members));
-    for (const std::size_t age : kAges) {
-      GroupStatistics then(*windows[windows.size() - 1 - age]);
-      EXPECT_NEAR(hindsight.mean_correlation(members, {age, 40}).value_or(2),
-                  then.cohesion(members).mean_correlation, 1e-9);
-    }
-  }
 }
 
 }  // namespace

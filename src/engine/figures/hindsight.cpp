@@ -1,4 +1,6 @@
-#include "view/hindsight.hpp"
+#include "figures/hindsight.hpp"
+
+#include <hwy/cache_control.h>
 
 #include <algorithm>
 #include <cmath>
@@ -6,12 +8,20 @@
 
 #include "view/fit.hpp"
 #include "view/renumbering.hpp"
+#include "view/vectorised.hpp"
 
 namespace comove {
 namespace {
 
 /// With moves at fewer places, a stretch says nothing. A closed market is not an uncorrelated one.
 constexpr std::size_t kLeastTraded = 5;
+
+/// A trace has room for this many new places before it is moved up.
+constexpr std::size_t kSparePlaces = 8;
+
+void drop_all_but(std::vector<std::int32_t>& returns, std::size_t newest) {
+  returns.erase(returns.begin(), returns.end() - static_cast<std::ptrdiff_t>(newest));
+}
 
 /// The size of a typical return at the place, from a sample of the slots. Through the root, a few
 /// wild instruments count for little.
@@ -41,7 +51,18 @@ void cut_outliers(std::span<std::int32_t> returns) {
 
 }  // namespace
 
-void Hindsight::move_on(const Window& last, const Window& next, std::size_t shift) {
+void Hindsight::move_to(const WindowPtr& window) {
+  if (window == window_) return;
+  const WindowPtr last = window_;
+  const std::optional<std::size_t> shift = last ? window->places_since(*last) : std::nullopt;
+  if (!shift) *this = {};
+  window_ = window;
+  if (shift) return move_on(*last, *shift);
+  foreign_.resize(window->instruments());
+}
+
+void Hindsight::move_on(const Window& last, std::size_t shift) {
+  const Window& next = *window_;
   for (const Place& place : last.places().first(shift)) {
     places_.push_back({.returns = place.returns, .market = place.market});
   }
@@ -49,8 +70,9 @@ void Hindsight::move_on(const Window& last, const Window& next, std::size_t shif
   places_.erase(places_.begin(), places_.begin() + static_cast<std::ptrdiff_t>(dropped));
 
   const auto drop = static_cast<std::uint8_t>(std::min(dropped, kMostPlaces));
-  for (std::uint8_t& foreign : foreign_) foreign -= std::min(foreign, drop);
-  foreign_.resize(last.instruments());
+  vectorised([drop, all = std::span(foreign_)] {
+    for (std::uint8_t& foreign : all) foreign -= std::min(foreign, drop);
+  });
   if (&last.symbols() == &next.symbols()) return;
   const auto before = std::exchange(foreign_, {});
   foreign_.assign(next.instruments(), places_.size());
@@ -60,48 +82,70 @@ void Hindsight::move_on(const Window& last, const Window& next, std::size_t shif
     }
     ++v;
   }
-}
-
-void Hindsight::gather(const Window& window, std::span<const Vertex> slots, Crew& crew) {
-  follow_market(window);
-  std::map<Vertex, Trace> before = std::exchange(traces_, {});
-  std::vector<std::pair<Vertex, Trace*>> due;
-  for (const Vertex v : slots) {
-    const auto [trace, is_new] = traces_.try_emplace(v, std::move(before[v]));
-    if (is_new) due.emplace_back(v, &trace->second);
-  }
-  constexpr std::size_t kAtOnce = 32;
-  crew.for_each((due.size() + kAtOnce - 1) / kAtOnce, [&](std::size_t task) {
-    for (std::size_t i = task * kAtOnce; i < std::min(due.size(), (task + 1) * kAtOnce); ++i) {
-      update(*due[i].second, window, due[i].first);
-    }
+  absl::erase_if(traces_, [&](const auto& entry) {
+    const Vertex v = entry.first;
+    return v >= next.instruments() || last.symbols().keys[v] != next.symbols().keys[v] ||
+           last.symbols().columns[v] != next.symbols().columns[v];
   });
 }
 
-void Hindsight::update(Trace& trace, const Window& window, Vertex v) const {
-  const std::size_t length = places_.size() + window.length();
-  const std::uint64_t shift = window.position() - trace.position;
-  const bool is_same = trace.key == window.symbols().keys[v] && trace.cap == window.cap(v);
-  const std::size_t kept = is_same && shift < length ? length - shift : 0;
-  trace.returns.erase(trace.returns.begin(),
-                      trace.returns.end() - static_cast<std::ptrdiff_t>(kept));
-  for (std::size_t t = kept; t < length; ++t) {
-    const bool is_foreign = t < places_.size() && t < foreign_[v];
-    trace.returns.push_back(is_foreign ? 0 : window.at(place_at(window, t), v));
+void Hindsight::gather(std::span<const Vertex> slots) {
+  const Window& window = *window_;
+  follow_market();
+  // Where nothing is ever prepared, this is what bounds the copies.
+  absl::erase_if(traces_, [&](const auto& entry) {
+    return window.position() - entry.second.position > kSparePlaces;
+  });
+  std::vector<Vertex> unread;
+  for (const Vertex v : slots) {
+    Trace& trace = traces_[v];
+    const std::uint64_t shift =
+        window.position() - std::exchange(trace.position, window.position());
+    if (trace.cap != window.cap(v) || shift > window.length()) {
+      trace.cap = window.cap(v);
+      unread.push_back(v);
+      continue;
+    }
+    if (trace.returns.size() > length() + kSparePlaces / 2) drop_all_but(trace.returns, length());
+    for (const Place& place : window.places().last(shift))
+      trace.returns.push_back(window.at(place, v));
   }
-  trace = {window.symbols().keys[v], window.cap(v), window.position(), std::move(trace.returns)};
+  std::ranges::sort(unread);
+  read_afresh(unread);
 }
 
-void Hindsight::follow_market(const Window& window) {
-  const std::size_t length = places_.size() + window.length();
+void Hindsight::prepare(std::span<const Vertex> slots) {
+  gather(slots);
+  for (const Vertex v : slots) drop_all_but(traces_.at(v).returns, length());
+}
+
+void Hindsight::read_afresh(std::span<const Vertex> slots) {
+  if (slots.empty()) return;
+  std::vector<const Slice*> slices(length());
+  for (std::size_t t = 0; t < slices.size(); ++t) slices[t] = place_at(t).returns.get();
+  std::vector<Column> columns;
+  columns.reserve(slots.size());
+  for (const Vertex v : slots) columns.push_back(window_->symbols().columns[v]);
+  read_series(slices, columns, [&](std::size_t i, std::span<std::int32_t> series) {
+    Trace& trace = traces_.at(slots[i]);
+    cap_all(series, trace.cap);
+    std::fill_n(series.begin(), std::min<std::size_t>(foreign_[slots[i]], places_.size()), 0);
+    trace.returns.reserve(kMostPlaces + window_->length() + kSparePlaces);
+    trace.returns.assign(series.begin(), series.end());
+  });
+}
+
+void Hindsight::follow_market() {
+  const Window& window = *window_;
+  const std::size_t length = this->length();
   const std::uint64_t shift = window.position() - position_;
   const std::size_t kept = !market_.empty() && shift < length ? length - shift : 0;
   for (std::vector<double>* series : {&market_, &loudness_}) {
     series->erase(series->begin(), series->end() - static_cast<std::ptrdiff_t>(kept));
   }
   for (std::size_t t = kept; t < length; ++t) {
-    market_.push_back(static_cast<double>(place_at(window, t).market));
-    loudness_.push_back(loudness_of(place_at(window, t), window));
+    market_.push_back(static_cast<double>(place_at(t).market));
+    loudness_.push_back(loudness_of(place_at(t), window));
   }
   position_ = window.position();
 
@@ -120,8 +164,11 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   const std::size_t first = end - length;
   std::vector<std::span<const std::int32_t>> series;
   series.reserve(members.size());
-  for (const Vertex v : members)
-    series.push_back(std::span(traces_.at(v).returns).subspan(first, length));
+  for (const Vertex v : members) series.push_back(returns_of(v).subspan(first, length));
+  for (const std::span<const std::int32_t> returns : series) {
+    constexpr std::size_t kInLine = 16;
+    for (std::size_t t = 0; t < length; t += kInLine) hwy::Prefetch(&returns[t]);
+  }
   std::size_t traded = 0;
   for (std::size_t t = 0; t < length && traded < kLeastTraded; ++t) {
     if (std::ranges::any_of(series, [t](const auto& returns) { return returns[t] != 0; })) ++traded;
@@ -140,9 +187,10 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   std::vector<std::int32_t> scaled(length);
   for (std::span<const std::int32_t> returns : series) {
     if (steps != Steps::kAsTheyAre) {
-      for (std::size_t t = 0; t < length; ++t) {
-        scaled[t] = static_cast<std::int32_t>(returns[t] * scales[t]);
-      }
+      vectorised([returns, scale = scales.data(), out = scaled.data()] {
+        for (std::size_t t = 0; t < returns.size(); ++t)
+          out[t] = static_cast<std::int32_t>(returns[t] * scale[t]);
+      });
       if (steps == Steps::kTamed) cut_outliers(scaled);
       returns = scaled;
     }
@@ -151,12 +199,12 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   return fit.mean_correlation();
 }
 
-bool Hindsight::is_clique(const Window& window, std::span<const Vertex> members) const {
+bool Hindsight::is_clique(std::span<const Vertex> members) const {
+  const Window& window = *window_;
   Fit fit(std::span{market_}.last(window.length()));
   std::vector<std::vector<double>> directions;
   for (const Vertex v : members) {
-    const std::vector<double>& own =
-        fit.add(std::span(traces_.at(v).returns).last(window.length()));
+    const std::vector<double>& own = fit.add(returns_of(v).last(window.length()));
     const auto is_linked = [&](const auto& other) {
       return dot(own, other) >= window.threshold_e4() / 1e4;
     };
