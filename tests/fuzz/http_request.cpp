@@ -22,7 +22,8 @@ struct Site {
 
   SmallCluster target;
   const NodeSpec& spec = target.cluster.node("publisher-1");
-  http::Api api{target.world.machine(spec.name), target.cluster, spec, target.publisher()};
+  http::Api api{target.world.machine(spec.name), target.cluster, spec,
+                target.publisher().outlook()};
 };
 
 void check(http::Response response) {
@@ -48,8 +49,9 @@ void run(Input& input) {
     check(std::move(response));
     ++answers;
   };
-  const auto stream = [&](const http::StreamRequest& wanted) {
-    site.target.publisher().subscribe(wanted.view, wanted.after, [] {})->next();
+  const auto stream = [&](const std::shared_ptr<publisher::Subscription>& subscription) {
+    subscription->next(*site.target.publisher().outlook().board()->newest(),
+                       Instant{} + site.target.world.elapsed());
     ++answers;
   };
   must_succeed([&] { site.api.handle(parser.get(), {respond, stream}); });

@@ -1,7 +1,5 @@
 #include "crowd/tally.hpp"
 
-#include <xxhash.h>
-
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,10 +7,6 @@
 #include "screen/json.hpp"
 
 namespace comove::crowd {
-
-std::uint64_t hash_groups(std::string_view groups) {
-  return XXH3_64bits(groups.data(), groups.size());
-}
 
 void Tally::add_shown(const screen::Message& message, UnixNanos arrival) {
   using Type = screen::Message::Type;

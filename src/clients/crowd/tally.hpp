@@ -23,9 +23,6 @@ struct Span {
   std::int64_t versions() const { return last < first ? 0 : (last - first) / step + 1; }
 };
 
-/// A hash of the groups in a result's body, equal wherever they are equal.
-std::uint64_t hash_groups(std::string_view groups);
-
 /// What some screens received in a span. A version that a screen did not get as a result, for
 /// whatever reason, counts as infinitely late.
 class Tally {

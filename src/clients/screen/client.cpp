@@ -10,7 +10,6 @@
 #include "base/error.hpp"
 #include "screen/transport.hpp"
 #include "system/resolve.hpp"
-#include "system/verify_node.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::screen {
@@ -60,7 +59,13 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
         address_(std::move(address)),
         target_(std::move(target)),
         stream_(tcp::socket{client.env_.io()}, client.env_.client_tls()),
-        reader_(*client.options_.expander) {}
+        reader_(*client.options_.expander) {
+    if (client.options_.copies == nullptr) return;
+    stream_.next_layer().set_gate([this] {
+      const bool is_behind = !closed_ && reader_.version() < client_.merger_.covered();
+      return is_behind ? client_.options_.copies : nullptr;
+    });
+  }
 
   void start() {
     resolve(stream_.get_executor(), address_, then([this](const auto& endpoints) {
@@ -91,12 +96,8 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
  private:
   void secure() {
     idle_checks_ = 0;
-    Transport::Tls* tls = stream_.next_layer().tls();
-    if (tls == nullptr) {
-      return upgrade();
-    }
-    tls->set_verify_callback(verify_node(address_.host));
-    tls->async_handshake(Transport::Tls::client, then([this] { upgrade(); }));
+    stream_.next_layer().call(address_.host);
+    stream_.next_layer().async_handshake(then([this] { upgrade(); }));
   }
 
   void upgrade() {
@@ -108,6 +109,7 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
             request.set(beast::http::field::authorization, "Bearer " + token);
           }));
     }
+    stream_.set_option(deflate_options());
     stream_.read_message_max(kMaxMessageBytes);
     stream_.async_handshake(response_, url_authority(address_), target_, then([this] {
                               client_.probe(link_);

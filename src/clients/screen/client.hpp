@@ -1,5 +1,8 @@
 #pragma once
 
+#include <utility>
+
+#include <boost/asio/steady_timer.hpp>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -7,7 +10,6 @@
 #include <set>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "cluster/cluster.hpp"
@@ -38,11 +40,16 @@ class Client {
     std::size_t links = 2;
     /// Whether to ask for the lean stream. The handlers get full lists of members either way.
     bool lean = true;
-    /// Whether to take each result as soon as its groups are known. It then lacks `edges` and
-    /// `digest`, which follow in a `graph` message.
+    /// Whether to take each result as soon as its groups are known. That is 30 ms sooner at 4,000
+    /// instruments, and 200 at 40,000. It is off because the result then lacks `edges` and
+    /// `digest`, which follow in a `graph` message. Turn it on to show groups
+    /// (journal/two-messages.md).
     bool groups_first = false;
     /// Clients on one thread may share it.
     std::shared_ptr<Expander> expander = std::make_shared<Expander>();
+    /// For a thread that plays many screens. What comes on a link that is behind the other is read
+    /// only once a wait for this timer is cancelled, so no screen waits for another's second copy.
+    boost::asio::steady_timer* copies = nullptr;
   };
 
   /// The arguments are valid only during the call. Any but the first may be empty.

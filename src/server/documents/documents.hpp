@@ -9,6 +9,7 @@
 #include "comove/result.pb.h"
 #include "comove/settings.pb.h"
 #include "events/outline.hpp"
+#include "screen/listing.hpp"
 
 /// Results, events and settings as the API gives them. See docs/api.md.
 namespace comove::documents {
@@ -16,17 +17,32 @@ namespace comove::documents {
 /// Empty if they are not known.
 using KnownEvents = std::optional<std::vector<events::Event>>;
 
-/// A live result is screen::result_head, then one of these two, then groups_text(). The first is
-/// for a whole result. The second leaves out all that the graph adds, which graph_json() has.
-std::string whole_fields(const wire::Result& result, const KnownEvents& events = {});
-std::string early_fields(const wire::Result& result, const KnownEvents& events = {});
+/// A live result is screen::result_head, then its fields, then groups_key(), and then its listing.
+/// This keeps what the fields and the `graph` message are made from, without the groups.
+class Fields {
+ public:
+  Fields(const wire::Result& result, const KnownEvents& events);
 
-/// The end of a live result. With a `base`, it is for a lean stream whose previous result that was.
-std::string groups_text(const wire::Result& result,
-                        const wire::Result& base = wire::Result::default_instance());
+  /// They leave out all that the graph adds.
+  std::string early() const;
+  /// `report` is not `missing`.
+  std::string whole(const wire::GraphReport& report) const;
+  /// The message that follows the early ones.
+  std::string graph(const wire::GraphReport& report) const;
 
-/// The message that follows a version's groups, given its result in its final form.
-std::string graph_json(const wire::Result& result);
+  UnixNanos decided_at() const { return to_time(times_.decided_at_ns()); }
+
+ private:
+  boost::json::object early_;
+  wire::Result times_;
+};
+
+/// With a `base`, it is for a lean stream whose previous result had that version.
+std::string groups_key(Version base = {});
+screen::Listing listing_of(const wire::Result& result);
+
+/// All that follows the head of a whole result.
+std::string result_body(const wire::Result& result, const KnownEvents& events = {});
 
 /// A whole result message with an age of 0, as a replay prints it.
 std::string result_json(const wire::Result& result, const KnownEvents& events = {});

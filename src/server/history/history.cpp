@@ -59,7 +59,8 @@ json::array sorted_names(std::vector<std::string> names) {
 
 }  // namespace
 
-History::History(Env& env, const Cluster& cluster, std::string_view name, Publisher& publisher)
+History::History(Env& env, const Cluster& cluster, std::string_view name,
+                 const publisher::Outlook& publisher)
     : env_(env),
       publisher_(publisher),
       names_(parse_names(cluster.names_csv)),
@@ -297,7 +298,7 @@ void History::read_recalled(QueryRef query, const Range& range, const std::funct
 }
 
 void History::extend_recent(const Query& query, const std::string& view) {
-  events::Recent* recent = publisher_.recent(view);
+  publisher::Outlines* recent = publisher_.outlines(view);
   if (recent != nullptr && query.rewinds == publisher_.rewinds()) {
     recent->extend_back(query.outlines);
   }
@@ -306,11 +307,11 @@ void History::extend_recent(const Query& query, const std::string& view) {
 /// A publisher starts with a few minutes of results, which in trading time may all be of a night.
 /// A query for the newest events reads what the stream's next ones will depend on.
 void History::recall_for_streams() {
-  const std::optional<wire::Settings>& settings = publisher_.settings();
+  const wire::Settings* settings = publisher_.settings();
   if (!settings || !settings->trading_time() || recalling_ > 0) return;
   const std::chrono::seconds step = wire::step_of(*settings);
   for (const wire::View& view : settings->views()) {
-    const events::Recent* recent = publisher_.recent(view.name());
+    const publisher::Outlines* recent = publisher_.outlines(view.name());
     if (recent == nullptr || recent->recalls_enough(step)) continue;
     const Version newest = publisher_.newest(view.name());
     ++recalling_;
@@ -391,17 +392,11 @@ void History::read_results(QueryRef query, const Range& range, std::function<voi
 }
 
 void History::read_outlines(QueryRef query, const Range& range, const std::function<void()>& next) {
-  std::vector<OutlinePtr> known;
-  Version unknown_to = range.to;
-  const events::Recent* kept = publisher_.recent(range.view);
-  if (kept != nullptr && !kept->outlines().empty() &&
-      range.to <= kept->outlines().back()->version) {
-    const std::deque<OutlinePtr>& recent = kept->outlines();
-    std::ranges::copy_if(recent, std::back_inserter(known), [&](const OutlinePtr& outline) {
-      return range.from <= outline->version && outline->version <= range.to;
-    });
-    unknown_to = std::min(range.to, recent.front()->follows);
-  }
+  const publisher::Outlines* kept = publisher_.outlines(range.view);
+  auto found = kept != nullptr ? kept->between(range.from, range.to)
+                               : publisher::Outlines::Known{.unknown_to = range.to};
+  std::vector<OutlinePtr> known = std::move(found.outlines);
+  const Version unknown_to = found.unknown_to;
   if (unknown_to < range.from || unknown_to == Version{}) {
     query->outlines = std::move(known);
     return next();
@@ -415,11 +410,11 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
   });
 }
 
-/// An hour of outlines is a second of work, which the screens must not wait for. So they are made
-/// on the lane, and the next stretch is read only once that has caught up.
+/// An hour of outlines is a second of work, which other requests must not wait for. So they are
+/// made on the lane, and the next stretch is read only once that has caught up.
 void History::outline_results(QueryRef query, const Range& range,
                               const std::function<void()>& next) {
-  const std::optional<wire::Settings>& settings = publisher_.settings();
+  const wire::Settings* settings = publisher_.settings();
   if (!settings) return finish(query, lost_tail());
   Range rest = range;
   rest.from = std::min(range.to, range.from + (kStretchSteps - 1) * range.step) + 1s;

@@ -30,8 +30,8 @@ enum class Format { kJson, kCsv };
 enum class Fallback { kNone, kEarlier, kLater };
 
 /// Answers questions about the past from the log. Documents are built on lanes, so that they do
-/// not delay the screens. Sizes and events of the recent past come from the publisher's outlines.
-/// It may be asked only while the publisher knows the settings.
+/// not delay other requests. Sizes and events of the recent past come from the publisher's
+/// outlines. It may be asked only while the publisher knows the settings.
 class History {
  public:
   /// What a live screen asks has places of its own, so that no study of the past can take them.
@@ -57,7 +57,8 @@ class History {
   static constexpr int kMaxOutlineSteps = Publisher::kOutlineSteps;
 
   /// Throws Error if the cluster's names are malformed.
-  History(Env& env, const Cluster& cluster, std::string_view name, Publisher& publisher);
+  History(Env& env, const Cluster& cluster, std::string_view name,
+          const publisher::Outlook& publisher);
 
   const Names& names() const { return names_; }
 
@@ -182,7 +183,7 @@ class History {
   }
 
   Env& env_;
-  Publisher& publisher_;
+  const publisher::Outlook& publisher_;
   /// The publisher's count when the windows and extents were read.
   std::uint64_t rewinds_ = 0;
   Names names_;

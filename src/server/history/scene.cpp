@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "wire/members.hpp"
 
 namespace comove::history {
 namespace {
@@ -46,7 +47,7 @@ Scene::Scene(Tape& tape, wire::Result result)
   }
   for (const wire::Group& group : result_.groups()) {
     std::vector<Vertex>& members = members_.emplace_back();
-    for (const std::string& name : group.members()) {
+    for (const std::string_view name : wire::members_of(group)) {
       const std::optional<Vertex> v = find_slot(name);
       if (!v) throw Error("the log has no returns for some members of group {}", group.id());
       members.push_back(*v);

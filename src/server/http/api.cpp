@@ -131,6 +131,10 @@ bool takes_groups_first(const Target& target) {
   return target.choice("groups_first", "false", "true");
 }
 
+publisher::Form form_of(const Target& target) {
+  return takes_groups_first(target) ? publisher::Form::kGroupsFirst : publisher::Form::kWhole;
+}
+
 history::Range range_of(const Target& target, const Subject& subject, int usual_steps,
                         int most_steps) {
   const Version to = version_parameter(target, "to").value_or(subject.newest);
@@ -161,7 +165,8 @@ std::vector<std::size_t> places_to_keep(const Target& target) {
 
 }  // namespace
 
-Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher)
+Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
+         const publisher::Outlook& publisher)
     : env_(env),
       cluster_(cluster),
       spec_(spec),
@@ -231,8 +236,8 @@ void Api::route(const Request& request, const Caller& caller) {
   if (!view.empty() && !wire::is_name(view)) {
     return caller.respond(no_such_view(view));
   }
-  const std::optional<wire::Settings>& settings = publisher_.settings();
-  if (!settings) {
+  const wire::Settings* settings = publisher_.settings();
+  if (settings == nullptr) {
     return is_live(target) ? route_live(target, view, caller) : caller.respond(starting());
   }
   if (route == Route::kCluster) {
@@ -252,11 +257,11 @@ void Api::route(const Request& request, const Caller& caller) {
 
 void Api::route_after_lookup(const Target& target, const std::string& view, const Caller& caller) {
   // Our settings may be out of date, so we cannot deny the view.
-  if (!publisher_.has_quorum() && publisher_.recent(view) == nullptr) {
+  if (!publisher_.has_quorum() && publisher_.outlines(view) == nullptr) {
     return caller.respond(starting());
   }
   const auto go_on = [=, this](const history::Extent& extent) {
-    if (!publisher_.settings()) {
+    if (publisher_.settings() == nullptr) {
       return caller.respond(starting());
     }
     refuse_errors(caller, [&] {
@@ -271,7 +276,7 @@ void Api::route_after_lookup(const Target& target, const std::string& view, cons
 }
 
 Subject Api::subject_of(const Target& target, const std::string& view, Version last) const {
-  const wire::Settings& settings = publisher_.settings().value();
+  const wire::Settings& settings = *publisher_.settings();
   Subject subject{view, wire::step_of(settings), wire::find_view(settings, view) != nullptr, last,
                   takes_groups_first(target)};
   if (const Version whole = publisher_.newest_whole(view);
@@ -293,16 +298,16 @@ void Api::route_live(const Target& target, const std::string& view, const Caller
     if (!target.text("graphs_after").empty() && !takes_groups_first(target)) {
       throw Error("graphs_after needs groups_first=true");
     }
-    return caller.stream({.view = view,
-                          .after = version_parameter(target, "after"),
-                          .settings = target.choice("settings", "false", "true"),
-                          .lean = target.choice("lean", "false", "true"),
-                          .spare = target.choice("spare", "false", "true"),
-                          .groups_first = takes_groups_first(target),
-                          .graphs_after = version_parameter(target, "graphs_after")});
+    return caller.stream(
+        publisher_.subscribe({.view = view,
+                              .after = version_parameter(target, "after"),
+                              .settings = target.choice("settings", "false", "true"),
+                              .lean = target.choice("lean", "false", "true"),
+                              .spare = target.choice("spare", "false", "true"),
+                              .form = form_of(target),
+                              .graphs_after = version_parameter(target, "graphs_after")}));
   }
-  auto [stale, json] = publisher_.latest(
-      view, takes_groups_first(target) ? publisher::Form::kGroupsFirst : publisher::Form::kWhole);
+  auto [stale, json] = publisher_.latest(view, form_of(target));
   caller.respond(json_response(std::move(json), stale ? Status::service_unavailable : Status::ok));
 }
 
@@ -390,7 +395,7 @@ Response Api::describe_cluster(std::chrono::sys_seconds expiry) const {
     fields["pass"] = access_.pass();
   }
   return json_response(
-      screen::compact(documents::with_settings(std::move(fields), publisher_.settings().value())));
+      screen::compact(documents::with_settings(std::move(fields), *publisher_.settings())));
 }
 
 void Api::add_headers(Response& response, std::string_view origin) const {

@@ -7,20 +7,9 @@
 #include "history/history.hpp"
 #include "http/access.hpp"
 #include "http/message.hpp"
-#include "roles/publisher/publisher.hpp"
+#include "roles/publisher/outlook.hpp"
 
 namespace comove::http {
-
-struct StreamRequest {
-  /// Empty for the first.
-  std::string view;
-  std::optional<Version> after;
-  bool settings = false;
-  bool lean = false;
-  bool spare = false;
-  bool groups_first = false;
-  std::optional<Version> graphs_after;
-};
 
 /// What each request means, apart from sockets. See docs/api.md.
 class Api {
@@ -28,9 +17,8 @@ class Api {
   /// The connection that a request came on. Exactly one of the two is called, now or later.
   struct Caller {
     std::function<void(Response)> respond;
-    /// Turns the connection into a WebSocket. It subscribes before it answers, and lets an Error
-    /// from that pass.
-    std::function<void(const StreamRequest&)> stream;
+    /// Turns the connection into a WebSocket.
+    std::function<void(std::shared_ptr<publisher::Subscription>)> stream;
     /// Whether there is room to hold an answer of this size until it is read. Empty means always.
     std::function<bool(std::size_t bytes)> has_room;
     /// Whether it still waits for the answer.
@@ -39,7 +27,7 @@ class Api {
     bool takes_gzip = false;
   };
 
-  Api(Env& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher);
+  Api(Env& env, const Cluster& cluster, const NodeSpec& spec, const publisher::Outlook& publisher);
   Api(const Api&) = delete;
   Api& operator=(const Api&) = delete;
   ~Api() = default;
@@ -62,7 +50,7 @@ class Api {
   Env& env_;
   const Cluster& cluster_;
   const NodeSpec& spec_;
-  Publisher& publisher_;
+  const publisher::Outlook& publisher_;
   Access access_;
   history::History history_;
   history::Answer names_;

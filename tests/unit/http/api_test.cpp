@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "http/exchange.hpp"
 #include "unit/http/site.hpp"
 
 namespace comove::http {
@@ -88,7 +89,7 @@ TEST_F(ApiTest, AnswersHaveTheHeadersThatHttpRequires) {
 TEST_F(ApiTest, MalformedAndOversizedRequestsHarmNothing) {
   EXPECT_EQ(site.send("\x16\x03\x01 nonsense\r\n\r\n").result(), Status::bad_request);
   EXPECT_EQ(site.get("/", "Content-Length: 5\r\n\r\nabc").result(), Status::bad_request);
-  EXPECT_EQ(site.get("/", "X: " + std::string(Server::kMaxHeaderBytes, 'x') + "\r\n").result(),
+  EXPECT_EQ(site.get("/", "X: " + std::string(kMaxHeaderBytes, 'x') + "\r\n").result(),
             Status::request_header_fields_too_large);
   EXPECT_EQ(site.get("/").result(), Status::ok);
 }

@@ -34,8 +34,9 @@ class FakeLog final : public Role {
     for (int member = 0; member < members; ++member) {
       result.mutable_groups(0)->add_members(fmt::format("S{}", member));
     }
-    results_.push_back(message);
-    for (Link* follower : followers_) follower->send(message);
+    const wire::Frame frame = wire::encode(message);
+    for (Link* follower : followers_) follower->send(frame);
+    results_.push_back(std::move(message));
   }
 
   Version newest() { return to_version(newest_["default"]); }
