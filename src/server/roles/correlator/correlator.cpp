@@ -71,6 +71,8 @@ LogFollower::Handlers Correlator::log_handlers(bool shares_machine) {
       .judges_age = false};
   if (shares_machine) {
     handlers.on_result = [this](const wire::Result& result) { courtesy_.note_result(result); };
+    // Without this only whole results come, and the courtesy never holds anything back.
+    handlers.on_graph = [](const wire::GraphReport& /*report*/) {};
   }
   return handlers;
 }
