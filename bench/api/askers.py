@@ -35,6 +35,7 @@ class Connection:
     headers: str
 
     async def get(self, path: str, **query: object) -> tuple[int, bytes]:
+        query = {name: value for name, value in query.items() if value != ""}
         self.writer.write(f"GET {path}?{urlencode(query)} HTTP/1.1\r\n{self.headers}\r\n".encode())
         head = await self.reader.readuntil(b"\r\n\r\n")
         length = int(head.partition(b"Content-Length: ")[2].split()[0])
