@@ -242,7 +242,7 @@ void GatewayChange::found(bool forced) {
   say(fmt::format("{} is {}, as {}.", name_log(cluster_),
                   is_new ? "founded" : "restored from " + reports.front().sender().name(),
                   wire::format_identity(lineage.identity())));
-  if (lineage.damaged_through() > reports.front().roster().lineage().damaged_through()) {
+  if (!is_new && lineage.damaged_through() >= reports.front().last_index()) {
     say("Some of its entries are lost, so it has forgotten how far each line was fed. "
         "`comove export quotes` shows what is left.");
   }
