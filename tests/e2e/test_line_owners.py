@@ -21,6 +21,7 @@ def add_site(cluster):
     before.write_text(cluster.file.read_text())
     cluster.run("sites", "add", "tokyo", *["127.0.0.1"] * 3)
     cluster.spawn("up", "--host", "127.0.0.1", "--only", "tokyo", "--data", cluster.folder)
+    cluster.found()
     cluster.run("status", "--wait", 60)
     return before
 
