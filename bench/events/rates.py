@@ -14,26 +14,28 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import NDArray
 
 START = 1_700_000_000
-VIEWS = "300:1", "100:1", "60:1", "30:1", "20:1", "300:3", "300:10", "120:10"
+VIEWS = ["300:1", "100:1", "60:1", "30:1", "300:10", "120:10"]
 GROUPS, SIZE, NAMES = 5, 8, 60
 STEADY_STEPS, CHANGE_AT = 3000, 600
 # The correlation within each group before and after the change, and that between all names.
-KINDS = {
+KINDS: dict[str, tuple[list[float], float | None, float]] = {
     "steady": ([0.45, 0.5, 0.55, 0.6, 0.7], None, 0.0),
     "forms": ([0.0] * GROUPS, 0.75, 0.0),
     "dissolves": ([0.75] * GROUPS, 0.0, 0.0),
     "falls": ([0.75] * GROUPS, 0.3, 0.3),
 }
+Counts = Counter[tuple[str, bool, str]]
 
 
-def returns_of(kind, is_heavy, seed):
+def returns_of(kind: str, is_heavy: bool, seed: int) -> NDArray[np.float64]:
     chance = np.random.default_rng([seed, is_heavy, list(KINDS).index(kind)])
     before, after, market = KINDS[kind]
     steps = STEADY_STEPS if after is None else CHANGE_AT + 400
 
-    def draw(columns):
+    def draw(columns: int) -> NDArray[np.float64]:
         shape = steps, columns
         return chance.standard_t(3, shape) / 3**0.5 if is_heavy else chance.standard_normal(shape)
 
@@ -44,14 +46,15 @@ def returns_of(kind, is_heavy, seed):
     shares[:, :GROUPS * SIZE] = (within - market).repeat(SIZE, axis=1)
     shared = draw(NAMES).repeat(SIZE, axis=1)[:, :NAMES]
     own = draw(NAMES)
-    return market**0.5 * draw(1) + shares**0.5 * shared + (1 - market - shares) ** 0.5 * own
+    return np.asarray(market**0.5 * draw(1) + shares**0.5 * shared
+                      + (1 - market - shares) ** 0.5 * own)
 
 
-def count(job):
+def count(job: tuple[str, list[str], str, bool, int]) -> Counts:
     binary, views, kind, is_heavy, seed = job
     prices = 100 * np.exp(1e-4 * returns_of(kind, is_heavy, seed).cumsum(0))
     due = "formed" if kind == "forms" else "broke_up"
-    counts = Counter()
+    counts: Counts = Counter()
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder) / "prices.csv"
         np.savetxt(path, np.c_[START + np.arange(len(prices)), prices], ["%d"] + ["%.7f"] * NAMES,
@@ -71,14 +74,14 @@ def count(job):
     return counts
 
 
-def main():
+def main() -> None:
     binary, first, markets, *views = sys.argv[1:]
     views = views or VIEWS
     seeds = range(int(first), int(first) + int(markets))
     jobs = [(binary, views, kind, is_heavy, seed)
             for kind in KINDS for is_heavy in (False, True) for seed in seeds]
     with ProcessPoolExecutor(4) as pool:
-        counts = sum(pool.map(count, jobs), Counter())
+        counts: Counts = sum(pool.map(count, jobs), Counter())
     print(f"Normal / heavy tails. {GROUPS * len(seeds)} groups change in each way, and as many "
           f"stay the same for {STEADY_STEPS} steps.")
     print("| Window | Horizon | Forms | Dissolves | Falls | False `formed` | False `grew` "
