@@ -62,7 +62,12 @@ void add_column_flags(CLI::App& group, ReadOptions& options) {
 
 void add_value_flags(CLI::App& group, ReadOptions& options) {
   group.add_option("--date", options.date, "The day of a file with times of day alone: 2025-02-11");
-  group.add_option("--zone", options.zone, "For times with no zone: America/New_York, +05:30");
+  group
+      .add_option("--date-pattern", options.date_pattern,
+                  "A regular expression whose first group finds that day in a file's path")
+      ->excludes("--date");
+  group.add_option("--zone", options.zone,
+                   "For times with no zone, and daily bars in UTC: America/New_York, +05:30");
   add_choice<DateOrder>(group, "--date-order", options.date_order,
                         {{"dmy", DateOrder::kDayFirst}, {"mdy", DateOrder::kMonthFirst}},
                         "How to read 01/02/2024");

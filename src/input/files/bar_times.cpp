@@ -1,10 +1,11 @@
 #include "files/bar_times.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <numeric>
-#include <set>
 
-#include "base/error.hpp"
+#include "files/read_report.hpp"
 
 namespace comove {
 namespace {
@@ -13,75 +14,47 @@ using std::chrono::days;
 
 Duration clock_of(UnixNanos time) { return time - std::chrono::floor<days>(time); }
 
-/// Whether the time can be midnight in a zone east of Greenwich, written in UTC.
-bool may_be_eve(Stamp stamp) {
-  const Duration clock = clock_of(stamp.time);
-  return stamp.offset == 0s && clock > 12h && clock % 30min == 0s;
+Duration offset_at(const absl::TimeZone& zone, UnixNanos time) {
+  return std::chrono::seconds{zone.At(absl::FromUnixNanos(count(time))).offset};
 }
 
 }  // namespace
 
-std::optional<DailyCalendar> DailyCalendar::of(std::span<const Stamp> sample, bool one_a_day,
-                                               const ReadOptions& options,
-                                               std::optional<absl::TimeZone> zone) {
-  std::set<UnixNanos> times;
-  std::set<std::chrono::sys_days> dates;
-  std::map<Duration, std::set<unsigned>> eves;
-  for (const Stamp stamp : sample) {
-    const auto date = std::chrono::floor<days>(stamp.local());
-    times.insert(stamp.local());
-    dates.insert(date);
-    if (may_be_eve(stamp))
-      eves[clock_of(stamp.time)].insert(std::chrono::weekday{date}.iso_encoding());
-  }
-  const std::size_t midnights = std::ranges::count(times, 0s, clock_of);
-  // A download made during the day ends with a bar that has the time of the download.
-  const bool at_midnight = midnights >= 2 && midnights * 2 > times.size();
-  if (!at_midnight && !(one_a_day && (dates.size() >= 2 || (midnights == 1 && times.size() == 1)) &&
-                        options.step == days{1})) {
-    return std::nullopt;
-  }
-  DailyCalendar calendar;
-  calendar.zone_ = zone;
-  calendar.next_day_from_ = std::chrono::hours{options.next_day_from.value_or(24)};
-  // A week whose bars start on Sunday evening is one whose first date is Monday.
-  calendar.on_the_eve_ = !eves.empty() && std::ranges::all_of(eves, [](const auto& hour) {
-    return hour.second.contains(7) && !hour.second.contains(6);
-  });
-  return calendar;
-}
-
-std::optional<DailyCalendar> DailyCalendar::of_one_date(std::span<const Stamp> sample,
-                                                        bool are_closes, bool is_absolute,
-                                                        const ReadOptions& options,
-                                                        std::optional<absl::TimeZone> zone) {
-  const bool are_shorter = options.bar_seconds > 0 && options.bar_seconds < 86'400;
-  if (sample.empty() || options.step != days{1} || are_shorter) return std::nullopt;
-  DailyCalendar calendar;
-  calendar.zone_ = is_absolute ? zone : std::nullopt;
-  calendar.next_day_from_ = std::chrono::hours{options.next_day_from.value_or(24)};
-  calendar.is_of_one_date_ = true;
-  const auto is_midnight = [&](Stamp stamp) { return clock_of(calendar.place(stamp)) == 0s; };
-  if (!are_closes && !std::ranges::all_of(sample, is_midnight)) return std::nullopt;
-  if (calendar.zone_ || options.next_day_from || sample.front().offset != 0s) return calendar;
-  // Only a whole week can show whether it starts on Sunday evening.
-  const std::chrono::weekday weekday{std::chrono::floor<days>(sample.front().time)};
-  if (weekday == std::chrono::Sunday && std::ranges::all_of(sample, may_be_eve)) {
-    throw Error(
-        "bars of a Sunday evening may be Monday's; give --zone if they are an eastern midnight "
-        "written in UTC, or --next-day-from HOUR, with 24 if no bar belongs to the next date");
-  }
-  return zone ? std::optional{calendar} : std::nullopt;
+bool is_eastern_midnight(UnixNanos time) {
+  return clock_of(time) >= 10h && clock_of(time) % 15min == 0s;
 }
 
 UnixNanos DailyCalendar::place(Stamp stamp) const {
-  if (zone_ && stamp.offset == 0s && clock_of(stamp.time) != 0s) {
-    stamp.offset = std::chrono::seconds{zone_->At(absl::FromUnixNanos(count(stamp.time))).offset};
-  }
+  const bool is_in_utc = stamp.offset ? stamp.offset == 0s : is_utc;
+  // A midnight in UTC is how a bare date is written.
+  if (zone && is_in_utc && clock_of(stamp.time) != 0s) stamp.offset = offset_at(*zone, stamp.time);
   const UnixNanos local = std::max(stamp.local(), UnixNanos{});
-  const bool is_eve =
-      clock_of(local) >= next_day_from_ || (!zone_ && on_the_eve_ && may_be_eve(stamp));
-  return is_eve ? std::chrono::ceil<days>(local) : local;
+  return clock_of(local) >= next_day_from.value_or(24) * 1h ? std::chrono::ceil<days>(local)
+                                                            : local;
+}
+
+std::optional<std::string> DailyCalendar::question(Stamp stamp, UnixNanos before) const {
+  if (stamp.offset ? stamp.offset != 0s : !is_utc) return std::nullopt;
+  if (zone) {
+    if (!is_intraday || clock_of(stamp.time) != 0s || offset_at(*zone, stamp.time) == 0s) {
+      return std::nullopt;
+    }
+    return fmt::format(
+        "{} UTC may be a bare date, or a moment of the market's day; give --bar-seconds 0 to count "
+        "days in UTC, or write each time with the market's offset",
+        in_utc(stamp.time));
+  }
+  const bool follows_a_tick = before <= stamp.time && stamp.time - before < 15min;
+  if (next_day_from || is_final || is_intraday || follows_a_tick ||
+      !is_eastern_midnight(stamp.time)) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "{} UTC may be a time of that date, or the next date's midnight in the east; give --zone the "
+      "market's zone, such as Asia/Tokyo, or --next-day-from {} if rows from that hour on belong "
+      "to "
+      "the next date, or --next-day-from 24 if none does",
+      in_utc(stamp.time), clock_of(stamp.time) / 1h);
 }
 
 void BarLength::add(UnixNanos time, std::optional<UnixNanos> neighbour) {
@@ -116,11 +89,20 @@ Duration BarLength::usual_gap() const {
 Duration BarLength::delay(const ReadOptions& options) const {
   const Duration length =
       options.bar_seconds ? std::chrono::seconds{*options.bar_seconds} : usual_gap();
-  if (length == 0s || (options.step % length == 0s && grid_ns_ % length.count() == 0)) {
-    return 0s;
-  }
+  if (length == 0s || lines_up(length, options.step)) return 0s;
   // A bar that ends just as a window closes belongs to that window.
   return length - 1ns;
+}
+
+bool BarLength::are_too_few(const ReadOptions& options) const {
+  if (bars_ == 0 || all_gaps_ > 2 || options.bar_seconds || usual_gap() != 0s) return false;
+  const auto is_moved = [&](Duration length) { return !lines_up(length, options.step); };
+  if (all_gaps_ != 0) {
+    return std::ranges::any_of(gaps_, [&](const auto& gap) { return is_moved(gap.first); });
+  }
+  // A midnight is a date, and bars that start within a minute are ticks.
+  return grid_ns_ % Duration{24h}.count() != 0 && grid_ns_ % Duration{1min}.count() == 0 &&
+         is_moved(std::max<Duration>(options.step, 1min));
 }
 
 }  // namespace comove

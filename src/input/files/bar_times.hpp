@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <span>
+#include <string>
 
 #include "base/time.hpp"
 #include "files/read_options.hpp"
@@ -14,42 +14,34 @@
 /// shorter one to the moment at which it ends.
 namespace comove {
 
-/// A row's time, and the offset from UTC that it was written with.
+/// A row's time, and the offset from UTC that it was written with. An epoch time has one of 0.
 struct Stamp {
   UnixNanos time;
-  Duration offset{};
+  std::optional<Duration> offset;
 
-  UnixNanos local() const { return time + offset; }
+  UnixNanos local() const { return time + offset.value_or(0s); }
 };
 
-/// Puts daily bars on the UTC day that has their own date, so that one date is one version.
-class DailyCalendar {
- public:
-  /// Nothing unless the sample is of daily bars. `one_a_day` says that no symbol has two times on
-  /// one date. `zone` is the market's, if it is known and the times are written in UTC.
-  static std::optional<DailyCalendar> of(std::span<const Stamp> sample, bool one_a_day,
-                                         const ReadOptions& options,
-                                         std::optional<absl::TimeZone> zone);
-
-  /// For a sample that of() passes over, with one date on which no symbol has two times. Nothing
-  /// unless it may be of daily bars, and their date depends on that. `are_closes` says that its
-  /// prices may be. `zone` is the one that was given. Throws Error if the date has two readings.
-  static std::optional<DailyCalendar> of_one_date(std::span<const Stamp> sample, bool are_closes,
-                                                  bool is_absolute, const ReadOptions& options,
-                                                  std::optional<absl::TimeZone> zone);
-
-  bool is_of_one_date() const { return is_of_one_date_; }
-  void take_dates_as_written() { on_the_eve_ = false; }
+/// Puts each row on the UTC day that has the row's own date, so that one date is one version.
+/// Where a row lands depends on that row and the flags alone.
+struct DailyCalendar {
+  /// The market's, for times that are written in UTC.
+  std::optional<absl::TimeZone> zone;
+  std::optional<int> next_day_from;
+  /// The heading says that times with no offset are in UTC.
+  bool is_utc = false;
+  /// These two only decide what is asked: comove wrote the times, and symbols have several a day.
+  bool is_final = false;
+  bool is_intraday = false;
 
   UnixNanos place(Stamp stamp) const;
 
- private:
-  std::optional<absl::TimeZone> zone_;
-  Duration next_day_from_{};
-  /// The times are an eastern midnight written in UTC, and so fall on the day before their date.
-  bool on_the_eve_ = false;
-  bool is_of_one_date_ = false;
+  /// What must be asked before the row is placed, or nothing. `before` is the last row's place.
+  std::optional<std::string> question(Stamp stamp, UnixNanos before) const;
 };
+
+/// Whether it is then midnight, of the next date, somewhere east of Greenwich.
+bool is_eastern_midnight(UnixNanos time);
 
 /// A wide table does not say what its prices are. Rows this far apart are nearly always closes,
 /// and if they are not, counting them late at least uses no price before it was known.
@@ -73,7 +65,14 @@ class BarLength {
   /// steps line up, or if the rows are too irregular to be bars.
   Duration delay(const ReadOptions& options) const;
 
+  /// Whether there are too few bars to show their length, and that may move their times.
+  bool are_too_few(const ReadOptions& options) const;
+
  private:
+  bool lines_up(Duration length, Duration step) const {
+    return step % length == 0s && grid_ns_ % length.count() == 0;
+  }
+
   std::uint64_t bars_ = 0;
   /// The greatest number of nanoseconds that divides every time.
   std::int64_t grid_ns_ = 0;

@@ -11,6 +11,7 @@
 #include "files/best_quotes.hpp"
 #include "files/columns.hpp"
 #include "files/csv.hpp"
+#include "files/path_date.hpp"
 #include "files/series_check.hpp"
 #include "market/prices.hpp"
 #include "market/splits.hpp"
@@ -34,34 +35,6 @@ constexpr char kVenueMark = '\n';
 /// Enough to tell a few bad rows from a file that is being read wrongly.
 constexpr std::uint64_t kMaxBadRows = 1'000;
 
-/// Summer time ends in the night at a weekend, in the autumn of either half of the world. A zone
-/// with a name knows its own changes.
-bool may_end_summer(UnixNanos time, const TimeStyle& style) {
-  if (style.zone && !style.zone->name().starts_with("Fixed/")) return false;
-  const absl::CivilSecond clock =
-      absl::ToCivilSecond(absl::FromUnixNanos(count(time)), style.zone.value_or(absl::TimeZone{}));
-  const int month = clock.month();
-  return (month == 3 || month == 4 || (month >= 9 && month <= 11)) &&
-         absl::GetWeekday(clock) >= absl::Weekday::saturday &&
-         (clock.hour() >= 22 || clock.hour() < 4);
-}
-
-constexpr std::string_view kSummerEnds =
-    "an hour, as when summer time ends; give --zone a name such as America/New_York";
-
-/// A symbol's rows since its time stepped back `from` there, as it would at the end of summer time.
-struct Setback {
-  UnixNanos from;
-  std::uint64_t line = 0;
-  std::uint64_t rows = 1;
-};
-
-/// Where a block ends before the time is back, more rows than this are no late prints.
-constexpr std::uint64_t kFewLatePrints = 2;
-
-/// Rows that are further apart may cross an hour in too few steps to tell a walk from a leap.
-constexpr Duration kThinGap = 5min;
-
 class BatchParser {
  public:
   BatchParser(const Layout& layout, std::string_view text, const ReadOptions& options,
@@ -70,7 +43,8 @@ class BatchParser {
         text_(text),
         options_(options),
         rows_(text, layout.separator, layout.origin != Origin::kOther),
-        times_(layout.time_style, after) {
+        times_(layout.time_style, after),
+        last_placed_(after) {
     constexpr std::size_t kShortRowBytes = 32;
     column_listings_.resize(layout.series.size());
     batch_.quotes.reserve(text.size() / kShortRowBytes);
@@ -87,9 +61,6 @@ class BatchParser {
       if (batch_.unclear_date_line == 0 && !times_.seen().dates.unclear.empty()) {
         batch_.unclear_date_line = rows_.line();
       }
-    }
-    for (const auto& [listing, setback] : setbacks_) {
-      if (setback.rows > kFewLatePrints) refuse_step_back(kSummerEnds, setback.line);
     }
     if (order == BatchOrder::kByTime) {
       if (!batch_.misread) batch_.misread = find_mixed_series(layout_, batch_, text_, starts_);
@@ -121,7 +92,14 @@ class BatchParser {
              std::chrono::seconds{layout_.calendar ? 1 : *options_.bar_seconds};
     }
     if (layout_.calendar) {
-      time = layout_.calendar->place({*time, times_.written_offset()});
+      const Stamp stamp{*time, times_.written_offset()};
+      if (const auto question = layout_.calendar->question(stamp, last_placed_)) refuse(*question);
+      time = layout_.calendar->place(stamp);
+      last_placed_ = stamp.offset == 0s || layout_.calendar->is_utc ? *time : UnixNanos{};
+    }
+    for (const auto& [column, date] : layout_.path_date_cells) {
+      if (cells[column] != date && has_digit(cells[column]))
+        refuse(ask_for_date_column(layout_, column));
     }
     if (layout_.series.size() == 1) {
       return parse_long_row(cells, *time);
@@ -176,51 +154,35 @@ class BatchParser {
       const auto before = std::exchange(own.closing, time);
       if (!before) own.opening = time;
       if (layout_.may_hold_closes() && !layout_.calendar) batch_.bars.add(time, before);
-      if (!setbacks_.empty() && before) follow_setback(listing, *before, time);
-      if (before > time && !times_.seen().saw_absolute) check_step_back(listing, *before, time);
-      if (before && *before < time) own.is_thin = time - *before > kThinGap;
+      if (before && !times_.seen().saw_absolute) check_step(*before, time);
     }
     add(quote);
   }
 
   /// A symbol's clock that turns back leaves two stretches under one time, or in the wrong order.
-  void check_step_back(SymbolId listing, UnixNanos before, UnixNanos time) {
-    if (layout_.newest_first || options_.row_order != RowOrder::kDetect) return;
+  void check_step(UnixNanos before, UnixNanos time) {
+    if (!is_unsorted_ && ends_summer(layout_, options_, before, time)) refuse(kSummerEnds);
     const Duration back = before - time;
-    is_unsorted_ |= back > 1h;
-    if (times_.seen().took_day && back > 18h && back < 24h) {
-      refuse_step_back("as at midnight, and the date stays; give each row its own calendar date",
-                       rows_.line());
-    } else if (!times_.seen().saw_24_hours && back >= 11h && back < 12h) {
-      refuse_step_back("from 12 to 1, with no AM or PM; export the times with 24 hours",
-                       rows_.line());
-    } else if (back >= 30min && !is_unsorted_ && may_end_summer(time, layout_.time_style)) {
-      const Batch::Listing& own = batch_.listings[index(listing)];
-      // A first row shows no pace. Bars that come newest first go back by whole half hours.
-      if (own.is_thin || (own.opening == before && back % 30min != 0s))
-        refuse_step_back(kSummerEnds, rows_.line());
-      setbacks_.try_emplace(listing, Setback{before, rows_.line()});
+    if (back <= 1h || layout_.newest_first || options_.row_order != RowOrder::kDetect ||
+        options_.is_followed) {
+      return;
     }
+    is_unsorted_ = true;
+    const std::string_view how =
+        times_.seen().took_day && back > 18h && back < 24h
+            ? "as at midnight, and the date stays; give each row its own calendar date"
+        : !times_.seen().saw_24_hours && back >= 11h && back < 12h
+            ? "from 12 to 1, with no AM or PM; export the times with 24 hours"
+            : "";
+    if (how.empty()) return;
+    refuse(fmt::format(
+        "the clock turns back {}, or --row-order oldest-first if the rows are only out of order",
+        how));
   }
 
-  /// After late prints the time leaps back to where it was. A clock that was turned back walks.
-  void follow_setback(SymbolId listing, UnixNanos before, UnixNanos time) {
-    const auto found = setbacks_.find(listing);
-    if (found == setbacks_.end()) return;
-    Setback& setback = found->second;
-    ++setback.rows;
-    if (time < setback.from) return;
-    if (time - before <= 30min || time - setback.from > kThinGap) {
-      refuse_step_back(kSummerEnds, setback.line);
-    }
-    setbacks_.erase(found);
-  }
-
-  void refuse_step_back(std::string_view how, std::uint64_t line) {
-    if (batch_.misread && batch_.misread->first <= line) return;
-    batch_.misread = {line, fmt::format("the clock turns back {}, or --row-order oldest-first if "
-                                        "the rows are only out of order",
-                                        how)};
+  /// The row has two readings. That is not for --skip-bad-rows to pass over.
+  void refuse(std::string_view question) {
+    if (!batch_.misread) batch_.misread.emplace(rows_.line(), question);
   }
 
   /// Marks what a side that is empty or 0 means. False if the row tells nothing.
@@ -392,9 +354,10 @@ class BatchParser {
   std::size_t row_start_ = 0;
   std::vector<std::size_t> starts_;
   TimeParser times_;
+  /// Where the calendar put the last row, if that was written in UTC.
+  UnixNanos last_placed_;
   /// Whether a symbol's time has stepped back further than a change of clocks takes it.
   bool is_unsorted_ = false;
-  absl::flat_hash_map<SymbolId, Setback> setbacks_;
   absl::flat_hash_map<std::string, SymbolId> ids_;
   /// In a wide table, the listing of each series that has had a price.
   std::vector<std::optional<SymbolId>> column_listings_;
@@ -414,6 +377,16 @@ std::vector<SymbolId> Batch::first_listings() const {
     first_of[i] = firsts.try_emplace(listings[i].symbol(), static_cast<SymbolId>(i)).first->second;
   }
   return first_of;
+}
+
+bool ends_summer(const Layout& layout, const ReadOptions& options, UnixNanos before,
+                 UnixNanos time) {
+  if (layout.newest_first) std::swap(before, time);
+  if (before - time <= 1min || options.row_order != RowOrder::kDetect || layout.calendar)
+    return false;
+  const std::optional<absl::TimeZone>& zone = layout.time_style.zone;
+  return (!zone || zone->name().starts_with("Fixed/")) &&
+         come_twice(time, before, zone.value_or(absl::TimeZone{}));
 }
 
 Batch parse_batch(const Layout& layout, std::string_view text, const ReadOptions& options,

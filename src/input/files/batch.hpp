@@ -30,10 +30,8 @@ struct Batch {
     std::string key;
     std::size_t symbol_size = 0;
     bool has_price = false;
-    /// Its time last moved on by minutes.
-    bool is_thin = false;
     std::array<std::uint32_t, kPriceFaults> faults{};
-    /// The times of its first and last rows, if they may be closes.
+    /// The times of its first and last rows, if they may be closes or have no zone.
     std::optional<UnixNanos> opening;
     std::optional<UnixNanos> closing;
 
@@ -78,10 +76,20 @@ struct Batch {
   std::vector<SymbolId> first_listings() const;
 };
 
+/// Whether a symbol's time, from one row to the next, turns back as at the end of summer time. A
+/// zone with a name knows its own changes, and a tick that is a minute late is no such turn.
+bool ends_summer(const Layout& layout, const ReadOptions& options, UnixNanos before,
+                 UnixNanos time);
+
+inline constexpr std::string_view kSummerEnds =
+    "the clock turns back an hour, as when summer time ends; give --zone a name such as "
+    "America/New_York, or --row-order oldest-first if the rows are only out of order";
+
 enum class BatchOrder { kByTime, kAsWritten };
 
 /// Parses whole rows. It throws nothing: whatever is wrong with them is told in the batch.
-/// `after` is the time of the row before, which only an hour that comes twice depends on.
+/// `after` is the time of the row before, on which only an hour that comes twice, and what is
+/// asked, depend.
 Batch parse_batch(const Layout& layout, std::string_view text, const ReadOptions& options,
                   BatchOrder order = BatchOrder::kByTime, UnixNanos after = {});
 

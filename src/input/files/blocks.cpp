@@ -87,6 +87,7 @@ ReadOptions BlockReader::open_lobster(const std::string& book) {
   report_.note("LOBSTER files: times from the messages, prices from the top of the book");
   return {.header = "time,ask,size,bid",
           .symbol = options_.symbol,
+          .date_pattern = R"(_(\d{4}-\d\d-\d\d)_[^/]*$)",
           .zone = options_.zone.empty() ? "America/New_York" : options_.zone,
           .time_unit_ns = Duration{1s}.count(),
           .price_decimals = 4};

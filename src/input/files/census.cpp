@@ -20,7 +20,6 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
   ++report_.files;
   report_.has_counter |= layout.has_counter;
   named_files_.add_words(layout);
-  if (!layout.path_dates.empty()) dated_files_.emplace_back(layout.file, layout.path_dates);
   for (const std::string& note : layout.notes) {
     report_.note(note);
   }
@@ -39,6 +38,7 @@ void Census::take(const Layout& layout, Batch& batch) {
   if (layout.origin != Origin::kLog) file_.crossed += batch.crossed;
   file_.passes |= batch.times.passes;
   if (!batch.quotes.empty()) {
+    count_packed(layout, batch);
     count_times(layout, batch);
     check_daily_ids(layout, batch);
   }
@@ -176,22 +176,44 @@ void Census::renumber(const Layout& layout, Batch& batch) {
   }
   report_.symbols = symbols_.size();
   count_bars(layout, batch, ids);
-  check_path_date(layout, ids);
+  check_clocks(layout, batch, ids);
 }
 
-/// The date of a download or of an expiry would put several days of a symbol on one.
-void Census::check_path_date(const Layout& layout, std::span<const SymbolId> ids) {
-  if (layout.path_dates.empty() || !layout.time_style.day) return;
-  for (const SymbolId listing : ids) {
-    const std::pair key{listing, layout.time_style.day->time_since_epoch().count()};
-    const std::size_t first = path_days_.try_emplace(key, dated_files_.size() - 1).first->second;
-    const auto& [file, dates] = dated_files_[first];
-    if (dates == layout.path_dates) continue;
-    throw Error(
-        "{} and {} would put {} on one day, though other dates in their paths differ; make each "
-        "path's last date that of its rows, as 2025-02-11, or give --date if they are of one day",
-        file, layout.file, shown(name_of(listing)));
+/// A clock may turn back just where a block ends, or between a stream's rows.
+void Census::check_clocks(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids) {
+  if (batch.times.saw_absolute) return;
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    const Batch::Listing& listing = batch.listings[i];
+    if (!listing.opening || !listing.closing) continue;
+    UnixNanos& clock = file_.clocks.try_emplace(ids[i], *listing.opening).first->second;
+    if (ends_summer(layout, options_, std::exchange(clock, *listing.closing), *listing.opening)) {
+      throw Error("{}: {}", place(layout, batch.opening_line), kSummerEnds);
+    }
   }
+}
+
+void Census::count_packed(const Layout& layout, const Batch& batch) {
+  if (batch.times.proves_epoch) {
+    first_epoch_ = std::min(first_epoch_, batch.opening);
+    last_epoch_ = std::max(last_epoch_, batch.closing);
+  } else if (!batch.times.packed_format.empty() &&
+             // A live line's first row must not be refused by the luck of its digits.
+             std::chrono::abs(batch.opening - std::chrono::system_clock::now()) > 24h) {
+    packed_[batch.opening] = fmt::format(
+        "{}: the times under {} all look like dates; give --time-format {} if they are, or "
+        "--time-unit {} if they are epoch times",
+        place(layout, batch.opening_line), shown(layout.name_of(layout.time)),
+        batch.times.packed_format, batch.times.packed_format.ends_with('S') ? "ms" : "s");
+  }
+  constexpr std::chrono::days kNear{100};
+  std::erase_if(packed_, [&](const auto& one) {
+    return one.first + kNear >= first_epoch_ && one.first - kNear <= last_epoch_;
+  });
+  if (options_.is_followed || (options_.in_order && !options_.is_checked)) check_packed();
+}
+
+void Census::check_packed() const {
+  if (!packed_.empty()) throw Error("{}", packed_.begin()->second);
 }
 
 /// Keeps what only rows in other batches can give a meaning to.
@@ -256,6 +278,12 @@ Duration Census::bar_delay() const {
         ended_file_, started_file_,
         (bars.usual_gap() != 0s ? bars.usual_gap() : options_.step) / 1s);
   }
+  if (bars.are_too_few(options_) && bars_.bars() == report_.quotes) {
+    throw Error(
+        "{}: the bars count when they end, and are too few to show their length; give "
+        "--bar-seconds with it, or --bar-seconds 0 to take the times as they are written",
+        input_);
+  }
   const Duration delay = bars.delay(options_);
   if (delay == 0s || bars.bars() == 0) return 0s;
   if (bars.bars() != report_.quotes) {
@@ -269,6 +297,7 @@ Duration Census::bar_delay() const {
 
 void Census::finish() {
   check_file();
+  check_packed();
   check_sides();
   named_files_.check();
   note_lookalikes(symbols_, report_);

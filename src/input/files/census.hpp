@@ -4,7 +4,6 @@
 
 #include <bitset>
 #include <map>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -86,6 +85,8 @@ class Census {
     std::uint64_t open = 0;
     std::uint64_t crossed = 0;
     std::bitset<2> passes;
+    /// By listing: its last time that had no zone.
+    absl::flat_hash_map<SymbolId, UnixNanos> clocks;
   };
 
   void check_file() const;
@@ -93,7 +94,9 @@ class Census {
   void check_zones(const Layout& layout, const Batch& batch);
   void count_times(const Layout& layout, const Batch& batch);
   void check_daily_ids(const Layout& layout, const Batch& batch);
-  void check_path_date(const Layout& layout, std::span<const SymbolId> ids);
+  void count_packed(const Layout& layout, const Batch& batch);
+  void check_packed() const;
+  void check_clocks(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids);
   void renumber(const Layout& layout, Batch& batch);
   void count_bars(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids);
   SymbolId enter(const Batch::Listing& listing);
@@ -116,10 +119,11 @@ class Census {
   /// The day of the ids that are unique only within one.
   std::optional<std::chrono::sys_days> ids_day_;
 
-  /// By listing and day, where that was one of several in a path: the index of its first file in
-  /// `dated_files_`, which has each one's name and dates.
-  absl::flat_hash_map<std::pair<SymbolId, std::int64_t>, std::size_t> path_days_;
-  std::vector<std::pair<std::string, std::set<std::string>>> dated_files_;
+  /// By time: the question about a batch whose epoch times may all be packed dates. It is settled
+  /// by times near those that can be none, which lie between these two.
+  std::map<UnixNanos, std::string> packed_;
+  UnixNanos first_epoch_ = UnixNanos::max();
+  UnixNanos last_epoch_ = UnixNanos::min();
 
   UnixNanos previous_time_;
   bool assumed_utc_ = false;

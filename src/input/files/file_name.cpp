@@ -1,6 +1,7 @@
 #include "files/file_name.hpp"
 
 #include <regex>
+#include <set>
 
 #include "base/error.hpp"
 
@@ -47,15 +48,16 @@ std::string symbol_in_name(std::string_view file) {
   return std::regex_replace(name, kPeriod, "");
 }
 
-std::string symbol_by_pattern(std::string_view file, const std::string& pattern) try {
+std::string find_in_path(std::string_view file, std::string_view flag,
+                         const std::string& pattern) try {
   const std::string path = tail_of(file);
   std::smatch match;
   if (!std::regex_search(path, match, std::regex{pattern}) || match.length(1) == 0) {
-    throw Error("--symbol-pattern {} has no group in brackets that matches this path", pattern);
+    throw Error("{} {} has no group in brackets that matches this path", flag, pattern);
   }
   return match[1];
 } catch (const std::regex_error& error) {
-  throw Error("--symbol-pattern {} is not a regular expression: {}", pattern, error.what());
+  throw Error("{} {} is not a regular expression: {}", flag, pattern, error.what());
 }
 
 std::string undated_name(std::string_view file) {
@@ -83,16 +85,17 @@ std::optional<std::chrono::sys_days> date_in_name(std::string_view file) {
   return date.ok() ? std::optional{std::chrono::sys_days{date}} : std::nullopt;
 }
 
-std::set<std::string> dates_in_name(std::string_view file) {
+std::vector<std::string> dates_in_name(std::string_view file) {
   static const std::regex kAnyOrder{
       R"((?:^|\D)((?:19|20)\d\d\D?[01]\d\D?[0-3]\d|[0-3]\d\D?[0-3]\d\D?(?:19|20)\d\d)(?!\d))"};
   const std::string name = tail_of(file);
-  std::set<std::string> dates;
+  std::vector<std::string> dates;
+  std::set<std::string> seen;
   for (std::sregex_iterator found{name.begin(), name.end(), kAnyOrder}, end; found != end;
        ++found) {
     std::string digits = found->str(1);
     std::erase_if(digits, [](char c) { return c < '0' || c > '9'; });
-    dates.insert(std::move(digits));
+    if (seen.insert(std::move(digits)).second) dates.push_back(found->str(1));
   }
   return dates;
 }

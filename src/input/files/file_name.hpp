@@ -2,9 +2,9 @@
 
 #include <chrono>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace comove {
 
@@ -14,7 +14,7 @@ namespace comove {
 std::string symbol_in_name(std::string_view file);
 
 /// What the first group of a regular expression matches in the path. Throws Error.
-std::string symbol_by_pattern(std::string_view file, const std::string& pattern);
+std::string find_in_path(std::string_view file, std::string_view flag, const std::string& pattern);
 
 /// The path without its dates and extensions, which the days of one series have in common.
 std::string undated_name(std::string_view file);
@@ -25,8 +25,8 @@ std::string header_for_name(std::string_view file);
 /// The date, as 2024-01-31 or 20240131, in a file's name, or else in its nearest folder's.
 std::optional<std::chrono::sys_days> date_in_name(std::string_view file);
 
-/// The digits of whatever in a path may be a date, in any order of day, month and year.
-std::set<std::string> dates_in_name(std::string_view file);
+/// Whatever in a path may be a date, in any order of day, month and year. Each comes once.
+std::vector<std::string> dates_in_name(std::string_view file);
 
 /// LOBSTER keeps times in a message file and prices in a book file. Given the first, this is the
 /// name of the second.

@@ -96,6 +96,10 @@ inline constexpr auto kCondition = std::to_array<std::string_view>(
     {"cond", "condition", "conditions", "salecondition", "saleconditions", "tradecondition",
      "tradeconditions", "quotecondition"});
 
+/// Parts of the headings of dates that are not the row's own.
+inline constexpr auto kOtherDateParts = std::to_array<std::string_view>(
+    {"expir", "expdate", "matur", "settle", "valuedate", "deliver"});
+
 /// Remarks and row numbers, which a wide table may have beside its prices.
 inline constexpr auto kRemark = std::to_array<std::string_view>(
     {"remark", "remarks", "note", "notes", "comment", "comments", "weekday", "id", "unnamed0"});

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "files/archive_end.hpp"
 #include "files/gunzip.hpp"
 #include "files/unzstd.hpp"
 
@@ -106,16 +107,14 @@ class Input::Layer {
   }
 
   bool next_entry(const LeftOut& left_out) {
-    if (decompressor_) {
-      // A tar file ends before its gzip does, and the checksum comes last.
-      while (!read().empty()) {
-      }
-    }
     archive_entry* entry = nullptr;
-    while (!is_plain() && check(archive_read_next_header(archive_.get(), &entry)) != ARCHIVE_EOF) {
+    for (finish_entry();
+         !is_plain() && check(archive_read_next_header(archive_.get(), &entry)) != ARCHIVE_EOF;
+         finish_entry()) {
       const char* path = archive_entry_pathname(entry);
       entry_ = path != nullptr ? path : "?";
-      has_entries_ = true;
+      ++entries_;
+      entry_ended_ = false;
       if (archive_entry_filetype(entry) == AE_IFDIR) continue;
       const bool is_file =
           archive_entry_filetype(entry) == AE_IFREG && archive_entry_hardlink(entry) == nullptr;
@@ -126,9 +125,8 @@ class Input::Layer {
       left_out(fmt::format("{}/{}: {}", name_, entry_,
                            is_file ? "is hidden" : "is a link or the like; unpack the archive"));
     }
-    const int family = archive_format(archive_.get()) & ARCHIVE_FORMAT_BASE_MASK;
-    if (family == ARCHIVE_FORMAT_TAR || family == ARCHIVE_FORMAT_EMPTY) check_all_unpacked();
-    if (!has_entries_) left_out(name_ + ": is empty");
+    check_end();
+    if (entries_ == 0) left_out(name_ + ": is empty");
     return false;
   }
 
@@ -156,7 +154,6 @@ class Input::Layer {
 
   void open_entry() {
     plain_ = archive_format(archive_.get()) == ARCHIVE_FORMAT_RAW;
-    entry_ended_ = false;
     peeked_ = plain_ ? read_stored() : std::string_view{};
     const auto source = [this] { return read_stored(); };
     if (Gunzip::recognises(peeked_)) {
@@ -179,6 +176,54 @@ class Input::Layer {
     return {static_cast<const char*>(data), size};
   }
 
+  /// What is passed over is read all the same, since only that shows it to be whole. libarchive's
+  /// own skipping seeks beyond the end of a tar file, and fails on some sound 7z files.
+  void finish_entry() {
+    if (is_innermost() && archive_filter_count(archive_.get()) == 1) return;
+    while (!read().empty()) {
+    }
+    entry_end_ = archive_filter_bytes(archive_.get(), 0);
+  }
+
+  int family() const { return archive_format(archive_.get()) & ARCHIVE_FORMAT_BASE_MASK; }
+
+  /// Each kind of archive must end with its own mark, and nothing but zeros may follow.
+  void check_end() {
+    constexpr std::int64_t kTarBlock = 512;
+    bool is_whole = true;
+    if (family() == ARCHIVE_FORMAT_TAR) {
+      is_whole = archive_filter_bytes(archive_.get(), 0) >= entry_end_ + kTarBlock;
+    } else if (family() == ARCHIVE_FORMAT_ZIP) {
+      if (archive_filter_count(archive_.get()) > 1) {
+        throw Error("{}: is a zip inside another compression; unpack that first", name_);
+      }
+      const std::int64_t size = file_ ? file_->seek(0, SEEK_END) : -1;
+      read_rest(std::max<std::int64_t>(size - std::int64_t{kZipTailBytes}, 0));
+      is_whole = is_whole_zip(tail_, position_, entries_);
+    } else if (const auto size = size_of_7z(head_); size && family() == ARCHIVE_FORMAT_7ZIP) {
+      filled_until_ = 0;
+      read_rest(*size);
+      is_whole = filled_until_ <= *size;
+    }
+    if (!is_whole) {
+      throw Error(
+          "{}: the archive does not end where it should, so it is cut short, damaged or joined to "
+          "another; fetch it again, or unpack it with its own program",
+          name_);
+    }
+    if (!is_plain()) check_all_unpacked();
+  }
+
+  /// Reads to the end: a file from that byte, and a pipe from where it is.
+  void read_rest(std::int64_t from) {
+    if (file_ && file_->seek(from, SEEK_SET) == from) {
+      position_ = from;
+      tail_.clear();
+    }
+    while (!next_block().empty()) {
+    }
+  }
+
   /// libarchive takes for the end of bzip2 or lz4 data whatever does not start a part with bytes
   /// in it. Only zeros may be left, with which writers to tape and to pipes pad the end.
   void check_all_unpacked() {
@@ -197,6 +242,11 @@ class Input::Layer {
     const std::string_view block = file_ ? file_->read() : outer_->read();
     if (const std::size_t last = block.find_last_not_of('\0'); last != block.npos) {
       filled_until_ = position_ + static_cast<std::int64_t>(last) + 1;
+    }
+    if (position_ == std::ssize(head_)) head_ += block.substr(0, k7zHeadBytes - head_.size());
+    if (entries_ == 0 || family() == ARCHIVE_FORMAT_ZIP) {
+      tail_ += block.substr(block.size() - std::min(block.size(), kZipTailBytes));
+      tail_.erase(0, tail_.size() - std::min(tail_.size(), kZipTailBytes));
     }
     position_ += std::ssize(block);
     return block;
@@ -245,9 +295,14 @@ class Input::Layer {
   std::unique_ptr<archive, decltype(&archive_read_free)> archive_{archive_read_new(),
                                                                   &archive_read_free};
   std::string entry_;
-  bool has_entries_ = false;
+  std::uint64_t entries_ = 0;
+  /// Where the last entry ended, among the bytes that the filters give.
+  std::int64_t entry_end_ = 0;
+  /// The first bytes, and the last if they may be a zip's.
+  std::string head_;
+  std::string tail_;
   bool plain_ = false;
-  bool entry_ended_ = false;
+  bool entry_ended_ = true;
   std::string_view peeked_;
   std::unique_ptr<Decompressor> decompressor_;
 };

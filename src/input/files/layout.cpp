@@ -122,7 +122,7 @@ void choose_symbol(Layout& layout, const Header& header, const ReadOptions& opti
     return;
   }
   if (!options.symbol_pattern.empty()) {
-    layout.series[0].symbol = symbol_by_pattern(layout.file, options.symbol_pattern);
+    layout.series[0].symbol = find_in_path(layout.file, "--symbol-pattern", options.symbol_pattern);
     layout.is_named_for_symbol = true;
     return;
   }

@@ -64,8 +64,8 @@ struct Layout {
   std::vector<std::size_t> unread;
   std::vector<Words> words;
   TimeStyle time_style;
-  /// If its times of day take one of several dates in its path: all of those.
-  std::set<std::string> path_dates;
+  /// If its times of day take the path's date: the columns that repeat it, and how they write it.
+  std::vector<std::pair<std::size_t, std::string>> path_date_cells;
   PriceStyle price_style;
 
   /// The symbol was taken from the file's path.
@@ -91,7 +91,7 @@ struct Layout {
   /// A wide table with one time. Only the gaps to the other files can show that it holds closes.
   bool is_snapshot = false;
   bool is_stamped_at_end = false;
-  /// Set for daily bars.
+  /// Set if each row counts on its own date.
   std::optional<DailyCalendar> calendar;
   bool newest_first = false;
 

@@ -28,12 +28,6 @@ void Opening::check_as_file(std::string_view text) const {
     throw Error("{0}: the column {1} holds no prices; give --ignore-column {1}", name,
                 shown(taken->symbol));
   }
-  if (layout_.calendar && layout_.calendar->is_of_one_date() && !layout.calendar) {
-    throw Error(
-        "{}: the first row was taken for a daily bar, and later ones are not; give "
-        "--bar-seconds with their length",
-        name);
-  }
   NamedFiles{}.add_words(layout);
   const Batch batch = parse_batch(layout, text.substr(header->bytes), options_);
   // Each look is another chance for a few rows to mislead, and more are on their way.

@@ -30,7 +30,7 @@ class OrderedFile : public QuoteFile {
         checked_ = scan_->report();
         first_times_ = scan_->census().first_times();
         stages_.measure_bars(scan_->census());
-        options_.in_order = true;
+        options_.in_order = options_.is_checked = true;
         options_.on_progress = nullptr;
         scan_.emplace(path, options_);
         return;

@@ -29,10 +29,9 @@ class QuoteStream::Reader {
         check_row_(std::move(check_row)),
         census_(name_, options_) {
     options_.in_order = false;
-    options_.row_order = RowOrder::kOldestFirst;
-    options_.takes_splits = true;
+    options_.is_followed = options_.takes_splits = true;
     given_ = options_;
-    options_.bar_seconds = options_.bar_seconds.value_or(0);
+    if (options_.step != 24h) options_.bar_seconds = options_.bar_seconds.value_or(0);
   }
 
   std::span<const Quote> add(std::string_view bytes, bool is_end) {
@@ -139,7 +138,8 @@ class QuoteStream::Reader {
     const Batch::Tally& bad = batch.skipped[static_cast<std::size_t>(Skip::kBadRow)];
     std::uint64_t first = 0;
     for (const std::uint64_t line :
-         {options_.skip_bad_rows ? 0 : bad.first_line, batch.unclear_date_line}) {
+         {options_.skip_bad_rows ? 0 : bad.first_line, batch.unclear_date_line,
+          batch.misread ? batch.misread->first : 0}) {
       if (line != 0 && (first == 0 || line < first)) first = line;
     }
     return first;

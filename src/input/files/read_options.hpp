@@ -59,6 +59,8 @@ struct ReadOptions {
   std::string date;
   /// A regular expression whose first group, in a file's path, is that file's symbol.
   std::string symbol_pattern;
+  /// The same for the date of its times of day.
+  std::string date_pattern;
 
   /// An IANA name or an offset, for written times that have neither.
   std::string zone;
@@ -102,6 +104,9 @@ struct ReadOptions {
   bool may_be_unfinished = false;
   /// Hand out quotes at once, without a pass to check the file. A step back in time is an Error.
   bool in_order = false;
+  /// Set by the readers: a pass has checked the input already, or its rows are a stream's.
+  bool is_checked = false;
+  bool is_followed = false;
   /// The most quotes to hold, in MiB. Beyond it, sorting uses the temporary folder.
   std::uint32_t memory_mib = 1024;
   /// Parsing threads, or 0 for one a core, up to 8.

@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <map>
 #include <set>
-#include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
 #include "files/columns.hpp"
 #include "files/csv.hpp"
-#include "files/file_name.hpp"
+#include "files/path_date.hpp"
 
 namespace comove {
 namespace {
@@ -18,34 +17,10 @@ bool is_daily_taq(const Header& header) {
   return has_key(header, "offerprice") && has_key(header, "sequencenumber");
 }
 
-/// Dates with only an hour, or with a short year, have the size of epoch times. Few of those could
-/// be such a date, so several in a row do not come by chance.
-void refuse_packed_dates(const Layout& layout, const Header& header) {
-  for (const auto& [format, size, telling] :
-       {std::tuple{"%E4Y%m%d%H", 10U, 8U}, std::tuple{"%y%m%d%H%M%S", 12U, 12U}}) {
-    std::set<std::string_view> seen;
-    const auto fits = [&](const Row& row) {
-      const std::string_view cell = row[layout.time];
-      if (is_missing(cell)) return true;
-      const bool has_century = cell.starts_with("19") || cell.starts_with("20");
-      absl::Time time;
-      seen.insert(cell.substr(0, telling));
-      return cell.size() == size && has_century == (size == 10) &&
-             absl::ParseTime(format, std::string{cell}, &time, nullptr);
-    };
-    if (!std::ranges::all_of(header.sample, fits) || seen.size() < 3) continue;
-    throw Error(
-        "the times under {} all look like dates; give --time-format {} if they are, or "
-        "--time-unit if they are epoch times",
-        shown(layout.name_of(layout.time)), format);
-  }
-}
-
 /// Recognises the numbers that are neither epoch times nor dates.
 void choose_number_form(Layout& layout, const Header& header) {
   TimeStyle& style = layout.time_style;
   if (style.unit_ns != 0 || style.clock_digits != 0 || !style.format.empty()) return;
-  refuse_packed_dates(layout, header);
   const auto all_times = [&](const auto& test) {
     const auto fails = [&](std::string_view time) { return !is_missing(time) && !test(time); };
     return header.any_in(layout.time, test) && !header.any_in(layout.time, fails);
@@ -76,22 +51,21 @@ void choose_number_form(Layout& layout, const Header& header) {
   }
 }
 
-std::optional<absl::TimeZone> choose_zone(Layout& layout, const Header& header,
-                                          const ReadOptions& options) {
-  const auto given = options.zone.empty() ? std::nullopt : std::optional{parse_zone(options.zone)};
-  const std::string& key = header.keys[layout.time];
+bool is_headed_utc(const std::string& key) {
   const bool has_offset = key.find_first_of("0123456789") != key.npos;  // As in "Time (GMT+2)".
-  if (!has_offset && (key.find("utc") != key.npos || key.find("gmt") != key.npos)) {
-    return absl::UTCTimeZone();
-  }
-  if (!given && is_taq(header)) {
-    layout.notes.emplace_back("a TAQ file, so its times are New York's");
-    return parse_zone("America/New_York");
-  }
-  return given;
+  return !has_offset && (key.find("utc") != key.npos || key.find("gmt") != key.npos);
 }
 
-/// Judges whether a sample's symbols have one time a date. Closes may have a few more.
+std::optional<absl::TimeZone> choose_zone(Layout& layout, const Header& header,
+                                          const ReadOptions& options) {
+  if (!options.zone.empty()) return parse_zone(options.zone);
+  if (!is_taq(header)) return std::nullopt;
+  layout.notes.emplace_back("a TAQ file, so its times are New York's");
+  return parse_zone("America/New_York");
+}
+
+/// Judges whether a sample's symbols have one time a date. Closes may have a few more. This
+/// chooses what is checked and asked, and moves no time.
 class DailyTimes {
  public:
   explicit DailyTimes(const Layout& layout)
@@ -113,12 +87,13 @@ class DailyTimes {
     }
   }
 
-  bool may_be_daily(std::size_t rows) const { return strays_ <= (are_closes_ ? rows / 10 : 0); }
-
-  /// Two dates may be just the first and the last minutes of a large file.
   bool are_daily(std::size_t rows) const {
-    return dates_.size() > 2 ? may_be_daily(rows) : strays_ == 0;
+    // Two dates may be just the first and the last minutes of a large file.
+    return strays_ <= (are_closes_ && dates_.size() > 2 ? rows / 10 : 0);
   }
+
+  std::size_t dates() const { return dates_.size(); }
+  bool are_intraday() const { return strays_ * 2 > times_.size(); }
 
  private:
   bool are_closes_;
@@ -131,10 +106,13 @@ class DailyTimes {
 struct SampleTimes {
   std::vector<Stamp> stamps;
   TimeEvidence seen;
+  /// These are judged only at a step of a day.
   bool one_a_day = true;
+  bool is_intraday = false;
+  std::size_t dates = 0;
 };
 
-SampleTimes read_sample(const Layout& layout, const Header& header) {
+SampleTimes read_sample(const Layout& layout, const Header& header, Duration step) {
   SampleTimes sample;
   TimeParser parser{layout.time_style};
   // A file whose every row is bad would otherwise pay for thousands of exceptions.
@@ -148,7 +126,7 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
       const UnixNanos local =
           sample.stamps.emplace_back(Stamp{*time, parser.written_offset()}).local();
       for (const Layout::Series& series : layout.series) {
-        if (!days.may_be_daily(header.sample.size()) || !has_digit((*row)[series.bid])) continue;
+        if (step != 24h || !has_digit((*row)[series.bid])) continue;
         days.add(layout.symbol ? (*row)[*layout.symbol] : series.symbol, local);
       }
     } catch (const Error&) {
@@ -157,6 +135,8 @@ SampleTimes read_sample(const Layout& layout, const Header& header) {
   }
   sample.seen = parser.seen();
   sample.one_a_day = days.are_daily(header.sample.size());
+  sample.dates = days.dates();
+  sample.is_intraday = days.are_intraday();
   return sample;
 }
 
@@ -216,54 +196,6 @@ void refuse_bare_dates(const Layout& layout, const Header& header, std::span<con
   }
 }
 
-/// Whether a column holds only dates, and the clock of the first row's symbol starts again each
-/// time that they change. It runs on when an expiry or a value date does.
-bool counts_days(const Layout& layout, const Header& header, std::size_t column) try {
-  TimeParser parser{layout.time_style};
-  const auto day_in = [&](const Row& row) {
-    return parse_date(row[column], layout.time_style.date_order);
-  };
-  const Row* last = nullptr;
-  bool has_changed = false;
-  for (const Row& row : header.sample) {
-    if (layout.symbol && row[*layout.symbol] != header.sample.front()[*layout.symbol]) continue;
-    if (!layout.wants(std::vector<std::string_view>{row.begin(), row.end()})) continue;
-    const Row* before = std::exchange(last, &row);
-    if (before == nullptr || (*before)[column] == row[column]) continue;
-    if (is_spreadsheet_day(row[column])) return false;
-    const auto from = parser.parse((*before)[layout.time]);
-    const auto to = parser.parse(row[layout.time]);
-    if (day_in(*before) < day_in(row) ? from <= to : to <= from) return false;
-    has_changed = true;
-  }
-  return has_changed;
-} catch (const Error&) {
-  return false;
-}
-
-/// The path's date is only for times of day whose rows have none.
-void refuse_unread_dates(const Layout& layout, const Header& header) {
-  const auto is_other_date = [&](std::string_view cell) {
-    try {
-      return !is_spreadsheet_day(cell) &&
-             parse_date(cell, layout.time_style.date_order) != layout.time_style.day;
-    } catch (const Error&) {
-      return false;
-    }
-  };
-  for (std::size_t column = 0; column < header.keys.size(); ++column) {
-    if (column == layout.time) continue;
-    const bool has_others =
-        is_among(header.keys[column], {headings::kTime})
-            ? is_other_date(header.sample.front()[column]) ||
-                  is_other_date(header.sample.back()[column])
-            : std::ranges::count(layout.unread, column) != 0 && counts_days(layout, header, column);
-    if (!has_others) continue;
-    throw Error("the path has one date, and {0} has others; give --date-column {0}, or --date",
-                shown(layout.name_of(column)));
-  }
-}
-
 /// A program that parses times of day gives them all a date of its own, such as today's. A true
 /// time may precede its trading date by a long weekend, or fall in the night after it.
 void refuse_added_date(const Layout& layout, const Header& header, const SampleTimes& sample) {
@@ -300,25 +232,65 @@ Duration least_gap(std::span<const Stamp> stamps) {
   return least;
 }
 
-/// Prices that all have one time may be a day's bars or a snapshot. It matters if the date that
-/// they show is not their date in UTC.
-void refuse_unclear_date(const SampleTimes& sample, const ReadOptions& options,
-                         std::optional<absl::TimeZone> zone) {
-  if (sample.stamps.size() < 2 || least_gap(sample.stamps) != 0s) return;
-  // Nothing gives it another date than in UTC.
-  if (!zone && !options.next_day_from && sample.stamps.front().offset == 0s) return;
-  const bool is_absolute = sample.seen.saw_absolute;
-  const auto daily = DailyCalendar::of_one_date(sample.stamps, true, is_absolute, options, zone);
-  if (!daily) return;
-  const Stamp stamp = sample.stamps.front();
-  UnixNanos time = stamp.time;
-  if (zone && !is_absolute) time -= zone->At(absl::FromUnixNanos(count(time))).offset * 1s;
-  using std::chrono::days;
-  if (std::chrono::floor<days>(time) == std::chrono::floor<days>(daily->place(stamp))) return;
+/// Times with no zone count on the date that they show. But a week that runs from Sunday evening to
+/// Thursday evening may be eastern midnights that have lost their mark of UTC.
+void refuse_week_of_eves(std::span<const Stamp> stamps) {
+  const auto has_eve = [&](std::chrono::weekday weekday) {
+    return std::ranges::any_of(stamps, [&](Stamp stamp) {
+      return !stamp.offset && is_eastern_midnight(stamp.time) &&
+             std::chrono::weekday{std::chrono::floor<std::chrono::days>(stamp.time)} == weekday;
+    });
+  };
+  if (!has_eve(std::chrono::Sunday) || has_eve(std::chrono::Saturday)) return;
   throw Error(
-      "the prices all have one time, whose date is another in UTC; give --bar-seconds 86400 if "
-      "they are daily, and count on their own date, or --bar-seconds 0 to take the time as "
-      "written");
+      "the bars of a Sunday evening may be Monday's; give --next-day-from HOUR if rows from that "
+      "hour on belong to the next date, or --next-day-from 24 if none does");
+}
+
+/// At a step of a day, every row counts on its own date. At another, so do bars at midnight.
+/// Returns whether the rows are to be checked as daily bars.
+bool choose_calendar(Layout& layout, const Header& header, const SampleTimes& sample,
+                     const ReadOptions& options) {
+  const DailyCalendar calendar{.zone = choose_zone(layout, header, options),
+                               .next_day_from = options.next_day_from,
+                               .is_utc = is_headed_utc(header.keys[layout.time]),
+                               .is_final = layout.origin != Origin::kOther,
+                               .is_intraday = sample.is_intraday};
+  std::set<UnixNanos> times;
+  for (const Stamp stamp : sample.stamps) times.insert(stamp.local());
+  const std::size_t midnights =
+      std::ranges::count_if(times, [](UnixNanos t) { return t.time_since_epoch() % 24h == 0s; });
+  const bool may_be_days = options.bar_seconds.value_or(86'400) == 86'400;
+  const bool is_told = options.step == 24h || options.bar_seconds;
+  // A download made during the day ends with a bar that has the time of the download.
+  const bool at_midnight = midnights * 2 > times.size() && (midnights >= 2 || is_told);
+  if (layout.origin == Origin::kLog) return false;
+  if (may_be_days && (options.step == 24h || at_midnight)) {
+    layout.calendar = calendar;
+    // The files of a folder may each be a snapshot of one day's prices.
+    const bool are_closes =
+        (layout.holds_closes || layout.is_wide) && (!layout.is_member || calendar.zone);
+    if (!at_midnight &&
+        !(sample.one_a_day && (sample.dates > 1 || are_closes || options.bar_seconds))) {
+      layout.notes.emplace_back("daily bars are made of the rows, each on its own calendar date");
+      return false;
+    }
+    if (!options.next_day_from && !calendar.zone) refuse_week_of_eves(sample.stamps);
+    layout.notes.emplace_back("daily bars: each counts on its own calendar date");
+    return true;
+  }
+  layout.time_style.zone = calendar.is_utc ? absl::UTCTimeZone() : calendar.zone;
+  const auto is_moved = [&](Stamp stamp) {
+    return stamp.offset ? stamp.offset != 0s
+                        : layout.time_style.zone.value_or(absl::TimeZone{}) != absl::TimeZone{};
+  };
+  if (midnights == 1 && times.size() == 1 && !options.bar_seconds && !options.is_followed &&
+      (layout.holds_closes || !layout.is_member) && is_moved(sample.stamps.front())) {
+    throw Error(
+        "the rows are all of one midnight; give --step 86400 if they are daily bars, or "
+        "--bar-seconds 0 to take the time as it is written");
+  }
+  return false;
 }
 
 /// A file that is grouped by symbol steps the other way once for each symbol.
@@ -342,59 +314,39 @@ bool is_taq(const Header& header) {
 
 void choose_times(Layout& layout, const Header& header, const ReadOptions& options) {
   TimeStyle& style = layout.time_style;
-  const bool may_take_path = options.date.empty() && !layout.date;
-  style = {.day = may_take_path ? date_in_name(layout.file) : std::nullopt,
+  style = {.day = choose_day(layout, options),
            .date_order = options.date_order,
            .format = options.time_format,
            .unit_ns = options.time_unit_ns,
            .clock_digits = options.clock_digits};
-  if (!options.date.empty()) style.day = parse_date(options.date, options.date_order);
   if (layout.origin != Origin::kOther && style.unit_ns == 0) style.unit_ns = 1;
   choose_number_form(layout, header);
 
   // The sample is read with no zone, so that it shows the clock as it is written.
-  SampleTimes sample = read_sample(layout, header);
+  SampleTimes sample = read_sample(layout, header, options.step);
   if (const DateOrder proven = sample.seen.dates.proven(); proven != DateOrder::kUnknown) {
     style.date_order = proven;
-    sample = read_sample(layout, header);
+    sample = read_sample(layout, header, options.step);
   }
-  if (may_take_path && style.day && sample.seen.took_day) {
-    refuse_unread_dates(layout, header);
-    if (auto dates = dates_in_name(layout.file); dates.size() > 1) {
-      layout.path_dates = std::move(dates);
-      layout.notes.emplace_back(
-          "the path has several dates, and the times of day are on its last "
-          "that starts with the year; --date gives another");
-    }
+  if (style.day && sample.seen.took_day && options.date.empty() && options.date_pattern.empty() &&
+      !is_daily_taq(header)) {
+    check_path_date(layout, header);
   }
   if (options.time_column.empty()) refuse_added_date(layout, header, sample);
-  const auto zone = choose_zone(layout, header, options);
-  if (layout.origin != Origin::kLog) {
-    layout.calendar = DailyCalendar::of(sample.stamps, sample.one_a_day, options,
-                                        sample.seen.saw_absolute ? zone : std::nullopt);
-  }
-  if (layout.origin == Origin::kOther && !layout.calendar && sample.one_a_day) {
-    const bool are_closes = layout.holds_closes || layout.is_wide || options.bar_seconds >= 86'400;
-    layout.calendar = DailyCalendar::of_one_date(sample.stamps, are_closes,
-                                                 sample.seen.saw_absolute, options, zone);
-    if (!layout.calendar && !options.bar_seconds) refuse_unclear_date(sample, options, zone);
-  }
+  const bool are_daily = choose_calendar(layout, header, sample, options);
   if (options.repeats == RepeatRule::kAsk) refuse_bare_dates(layout, header, sample.stamps);
-  if (layout.calendar) {
-    if (layout.origin != Origin::kOther) layout.calendar->take_dates_as_written();
-    layout.notes.emplace_back("daily bars: each counts on its own calendar date");
-  } else {
-    style.zone = zone;
-  }
 
   const Duration gap = least_gap(sample.stamps);
   layout.holds_closes |= layout.series.size() > 1 && gap >= kWideBarGap;
   layout.is_snapshot =
       layout.is_member && layout.series.size() > 1 && gap == 0s && !layout.holds_closes;
-  if (!layout.has_parts() && (layout.calendar || layout.holds_closes || layout.is_wide)) {
-    layout.kind = layout.calendar          ? RowKind::kDailyBar
-                  : gap > 0s && gap < 1min ? RowKind::kTickOrBar
-                                           : RowKind::kBar;
+  if (!layout.has_parts() && (are_daily || layout.holds_closes || layout.is_wide)) {
+    // By the calendar, the two passes of an hour that comes twice have the same times.
+    const bool is_local =
+        layout.calendar && sample.is_intraday &&
+        (layout.calendar->zone || sample.stamps.front().local() != sample.stamps.front().time);
+    const bool may_repeat = is_local || (gap > 0s && gap < 1min);
+    layout.kind = are_daily ? RowKind::kDailyBar : may_repeat ? RowKind::kTickOrBar : RowKind::kBar;
   }
   // No bar starts in the last second of a minute.
   const auto ends_minute = [](Stamp stamp) { return stamp.time.time_since_epoch() % 1min >= 59s; };
@@ -406,9 +358,10 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
                               std::ranges::all_of(sample.stamps, ends_minute));
   layout.is_snapshot &= !layout.is_stamped_at_end && !options.bar_seconds;
   layout.holds_closes = options.bar_seconds || (layout.holds_closes && !layout.is_stamped_at_end);
-  layout.newest_first = options.row_order == RowOrder::kDetect
-                            ? layout.origin != Origin::kLog && runs_backwards(sample.stamps)
-                            : options.row_order == RowOrder::kNewestFirst;
+  layout.newest_first =
+      options.row_order == RowOrder::kDetect
+          ? layout.origin != Origin::kLog && !options.is_followed && runs_backwards(sample.stamps)
+          : options.row_order == RowOrder::kNewestFirst;
   if (layout.newest_first) {
     layout.notes.emplace_back("the newest row comes first, also among equal times");
   }

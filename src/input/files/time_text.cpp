@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <vector>
 
 #include "base/error.hpp"
 #include "files/csv.hpp"
@@ -31,6 +32,22 @@ std::int64_t unit_by_size(std::uint64_t count) {
 /// YYYYMMDD, YYYYMMDDhhmm or YYYYMMDDhhmmss: as epoch times, in 1970, in 1976 or after 2500.
 bool is_compact_date(std::string_view text, std::size_t digits) {
   return written::has_compact_size(digits) && (text.starts_with("19") || text.starts_with("20"));
+}
+
+/// The format by which a number that has the size of an epoch time is a date and an hour, if any.
+std::string_view packed_format(std::string_view digits) {
+  if (digits.size() != 10 && digits.size() != 12) return {};
+  const auto fits = [&](std::size_t year_digits) {
+    Cursor text{digits.substr(year_digits)};
+    const int month = text.take_number(2);
+    const int day = text.take_number(2);
+    bool is_date = month >= 1 && month <= 12 && day >= 1 && day <= 31 && text.take_number(2) <= 24;
+    while (!text.rest().empty()) is_date &= text.take_number(2) < 60;
+    return is_date;
+  };
+  if (digits.size() == 12) return fits(2) ? "%y%m%d%H%M%S" : "";
+  if ((digits.starts_with("19") || digits.starts_with("20")) && fits(4)) return "%E4Y%m%d%H";
+  return fits(2) ? "%y%m%d%H%M" : "";
 }
 
 UnixNanos midnight(sys_days day) {
@@ -88,6 +105,41 @@ absl::TimeZone parse_zone(std::string_view text) {
                 shown(text));
   }
   return zone;
+}
+
+bool come_twice(UnixNanos earlier, UnixNanos later, const absl::TimeZone& zone) {
+  // One zone for each hour and rule at which markets have changed their clocks.
+  static const auto kZones = [] {
+    std::vector<absl::TimeZone> zones;
+    for (const char* name : {"America/New_York",
+                             "America/Mexico_City",
+                             "America/Sao_Paulo",
+                             "America/Santiago",
+                             "America/Argentina/Buenos_Aires",
+                             "America/Asuncion",
+                             "America/Montevideo",
+                             "Europe/London",
+                             "Europe/Berlin",
+                             "Europe/Athens",
+                             "Europe/Moscow",
+                             "Europe/Istanbul",
+                             "Africa/Cairo",
+                             "Africa/Casablanca",
+                             "Asia/Jerusalem",
+                             "Asia/Beirut",
+                             "Asia/Amman",
+                             "Asia/Tehran",
+                             "Australia/Sydney",
+                             "Pacific/Auckland"}) {
+      absl::LoadTimeZone(name, &zones.emplace_back());
+    }
+    return zones;
+  }();
+  const auto clock = [&](UnixNanos time) { return zone.At(absl::FromUnixNanos(count(time))).cs; };
+  return later - earlier < 1h && std::ranges::any_of(kZones, [&](const absl::TimeZone& market) {
+           return market.At(clock(earlier)).kind == absl::TimeZone::TimeInfo::REPEATED &&
+                  market.At(clock(later)).kind == absl::TimeZone::TimeInfo::REPEATED;
+         });
 }
 
 sys_days parse_date(std::string_view text, DateOrder order) {
@@ -161,6 +213,11 @@ std::optional<UnixNanos> TimeParser::parse_number(std::string_view text, std::st
     refuse_small_number(UnixNanos{since}, text, date);
   }
   seen_.saw_absolute |= since > 24h;
+  written_offset_ = 0s;
+  if (!seen_.proves_epoch && since > 24h) {
+    seen_.packed_format = style_.unit_ns == 0 && digits == text.size() ? packed_format(text) : "";
+    seen_.proves_epoch = seen_.packed_format.empty();
+  }
   return UnixNanos{since};
 }
 
@@ -254,6 +311,7 @@ UnixNanos TimeParser::parse_formatted(std::string_view text, std::string_view da
     written_offset_ = to_offset(Cursor{text.substr(std::min(sign, text.size()))}).value_or(0min);
     return midnight(day) + (read - day);
   }
+  seen_.took_day |= day == sys_days{};
   return from_local(day == sys_days{} ? style_.day.value_or(day) : day, read - day);
 }
 

@@ -45,6 +45,10 @@ std::chrono::sys_days parse_date(std::string_view text, DateOrder order);
 /// Whether the text starts with five digits that a spreadsheet would show as a date before 2100.
 bool is_spreadsheet_day(std::string_view text);
 
+/// Whether a market's clocks, when its summer time ends, show both of these times twice. They are
+/// read off a clock in `zone`.
+bool come_twice(UnixNanos earlier, UnixNanos later, const absl::TimeZone& zone);
+
 /// The message for a date that has two readings.
 std::string ask_for_date_order(std::string_view date);
 
@@ -57,6 +61,10 @@ struct TimeEvidence {
   bool took_day = false;
   /// Whether any hour was one that a clock of twelve hours lacks.
   bool saw_24_hours = false;
+  /// The --time-format by which all that were read as epoch times are also dates, or else that
+  /// one of them is no date.
+  std::string_view packed_format;
+  bool proves_epoch = false;
   /// Which passes of an hour that comes twice the times were put in, by their order.
   std::bitset<2> passes;
   /// If a date here is unclear, the times must not be used.
@@ -78,8 +86,8 @@ class TimeParser {
 
   bool was_before_1970() const { return was_before_1970_; }
 
-  /// The offset from UTC that the last time was written with, or 0.
-  Duration written_offset() const { return written_offset_; }
+  /// The offset from UTC that the last time was written with, which is 0 for an epoch time.
+  std::optional<Duration> written_offset() const { return written_offset_; }
 
  private:
   std::optional<UnixNanos> parse_any(std::string_view time, std::string_view date);
@@ -94,7 +102,7 @@ class TimeParser {
   const TimeStyle& style_;
   UnixNanos last_;
   TimeEvidence seen_;
-  Duration written_offset_{};
+  std::optional<Duration> written_offset_;
   bool was_before_1970_ = false;
   /// The zone's offset in the local minute that was last asked about.
   std::optional<std::chrono::sys_time<std::chrono::minutes>> minute_;
