@@ -94,24 +94,53 @@ def test_daily_bars_have_the_same_date_alone_and_among_others(tmp_path, stamp, f
 
 
 def snapshots(folder, stamps):
-    return save(folder, {f"{n}.csv": text("time,symbol,price", [f"{stamp},{s},7" for s in "AB"])
+    return save(folder, {f"{n}.csv": text("time,symbol,price", [f"{stamp},{s},10{n}" for s in "AB"])
                          for n, stamp in enumerate(stamps)})
 
 
-@pytest.mark.parametrize("stamp", ["2025-02-11 1{}:00-05:00", "2025-02-09 2{}:00Z"])
-def test_snapshots_within_a_day_keep_their_times(tmp_path, stamp):
-    path = snapshots(tmp_path, [stamp.format(hour) for hour in range(3)])
-    assert comove("read", path, "--step", 86_400).stdout == comove("read", path).stdout
+def by_day(path, *flags):
+    return comove("read", path, "--step", 86_400, *flags, check=False)
+
+
+def dates_of(done):
+    assert done.returncode == 0, done.stderr
+    times = [int(row[:10]) for row in done.stdout.splitlines()[1:]]
+    return sorted({datetime.datetime.fromtimestamp(time, datetime.UTC).day for time in times})
+
+
+@pytest.mark.parametrize("stamp", ["2025-02-11 2{}:00-05:00", "2025-02-11 2{}:10Z"])
+def test_snapshots_within_a_day_all_count_on_it(tmp_path, stamp):
+    done = by_day(snapshots(tmp_path, [stamp.format(hour) for hour in range(3)]))
+    assert dates_of(done) == [11] and done.stdout.count("\n") == 7
 
 
 @pytest.mark.parametrize("stamp, flags", [
     ("20:00-05:00", []), ("10:00+11:00", []), ("20:00", ["--zone", "America/New_York"])])
-def test_prices_of_one_time_that_has_two_dates_are_asked_about(tmp_path, stamp, flags):
-    command = "read", snapshots(tmp_path, [f"2025-02-11 {stamp}"]), *flags
-    assert "--bar-seconds 86400" in comove(*command, "--step", 86_400, check=False).stderr
-    assert comove(*command, "--step", 86_400, "--bar-seconds", 0).stdout == comove(*command).stdout
+def test_prices_of_one_time_count_on_the_date_that_they_show(tmp_path, stamp, flags):
+    path = snapshots(tmp_path, [f"2025-02-11 {stamp}"])
+    assert dates_of(by_day(path, *flags)) == [11]
+    assert by_day(path, *flags, "--bar-seconds", 0).stdout == comove("read", path, *flags).stdout
 
 
-def test_a_sunday_evening_alone_is_asked_about(tmp_path):
-    path = save(tmp_path, {"q.csv": text("timestamp,symbol,close", ["2025-03-16T15:00Z,A,1"])})
-    assert "--zone" in comove("read", path, "--step", 86_400, check=False).stderr
+@pytest.mark.parametrize("days", [[16], [20], [21], [16, 17, 18, 19, 20], [17, 18, 19, 20, 21]])
+@pytest.mark.parametrize("headings, stamp, zone", [
+    ("time,close", "T15:00Z", "Asia/Tokyo"), ("time,price", "T18:30+00:00", "Asia/Kolkata"),
+    ("time_utc,close", " 11:00", "Pacific/Auckland")])
+def test_an_eastern_midnight_in_utc_is_asked_about_on_any_day(tmp_path, days, headings, stamp, zone):
+    path = save(tmp_path, {"A.csv": text(headings, [f"2025-03-{day}{stamp},7" for day in days])})
+    done = by_day(path, "--skip-bad-rows")
+    assert done.returncode == 1 and "A.csv:2: " in done.stderr and "--zone" in done.stderr
+    assert dates_of(by_day(path, "--zone", zone)) == [day + 1 for day in days]
+    assert dates_of(by_day(path, "--next-day-from", 11)) == [day + 1 for day in days]
+    assert dates_of(by_day(path, "--next-day-from", 24)) == days
+
+
+def test_a_week_with_no_zone_that_starts_on_sunday_evening_is_asked_about(tmp_path):
+    rows = [f"2025-03-{day} 18:30,7" for day in range(16, 21)]
+    assert "--next-day-from" in by_day(save(tmp_path, {"A.csv": text("time,close", rows)})).stderr
+
+
+def test_hourly_bars_may_pass_a_change_of_clocks_at_a_step_of_a_day(tmp_path):
+    clocks = ["00:00-04", "01:00-04", "01:00-05", "02:00-05"]
+    rows = [f"2024-11-03 {clock}:00,10{n}" for n, clock in enumerate(clocks)]
+    assert dates_of(by_day(save(tmp_path, {"A.csv": text("time,close", rows)}))) == [3]

@@ -46,6 +46,7 @@ STOOQ = "<TICKER>,<PER>,<DATE>,<TIME>,<OPEN>,<HIGH>,<LOW>,<CLOSE>,<VOL>,<OPENINT
 KLINES = "open_time,open,high,low,close,volume,close_time,quote_volume,count,a,b,ignore"
 ZONES = {"AAA": "-04:00", "BBB": "+01:00"}
 MIDNIGHTS = {"AAA": 1_741_579_200, "BBB": 1_741_561_200}
+EVES = [*DAILY, "--next-day-from", 22]
 
 READ = {
     "local midnights": (
@@ -58,7 +59,7 @@ READ = {
     ),
     "local midnights as epoch times": (
         each("{}.csv", "t,o,h,l,c", lambda i, s, p: f"{MIDNIGHTS[s] + 86_400 * i},1,1,1,{p}"),
-        DAILY,
+        EVES,
     ),
     "adjusted close": (
         long(
@@ -126,7 +127,7 @@ READ = {
     ),
     "local midnights as epoch times in one file": (
         long("t,symbol,close", lambda i, s, p: f"{MIDNIGHTS[s] + 86_400 * i},{s},{p}"),
-        DAILY,
+        EVES,
     ),
     "the same bar twice": (
         long("date,symbol,close", lambda i, s, p: f"{day(i)},{s},{p}\n{day(i)},{s},{p}"),

@@ -21,22 +21,31 @@ def test_minutes_and_seconds_are_not_hours_and_minutes(tmp_path, time):
     assert done.returncode == 1 and "is not a time" in done.stderr
 
 
-@pytest.mark.parametrize("spell", ["{:%Y%m%d%H}", "{:%y%m%d%H%M%S}"])
-def test_packed_dates_are_not_epoch_times(tmp_path, spell):
-    times = [datetime.datetime(2025, 2, 11) + datetime.timedelta(hours=n) for n in range(72)]
+@pytest.mark.parametrize("hours", [1, 24, 72])
+@pytest.mark.parametrize("spell", ["{:%Y%m%d%H}", "{:%y%m%d%H%M}", "{:%y%m%d%H%M%S}"])
+def test_packed_dates_are_not_epoch_times(tmp_path, spell, hours):
+    times = [datetime.datetime(2025, 2, 11) + datetime.timedelta(hours=n) for n in range(hours)]
     right = read(tmp_path, "time,price", [f"{time},100" for time in times]).stdout
     rows = [f"{spell.format(time)},100" for time in times]
     advice = re.search(r"--time-format \S+", read(tmp_path, "time,price", rows).stderr)[0]
     assert read(tmp_path, "time,price", rows, *advice.split()).stdout == right
-    unit = "s" if "Y" in spell else "ms"
+    unit = "ms" if "S" in spell else "s"
     assert read(tmp_path, "time,price", rows, "--time-unit", unit).returncode == 0
 
 
 @pytest.mark.parametrize("first, gap", [
-    (2025021100, 1), (2025021100, 60), (250214400000, 86_400_000), (201101020930, 1)])
+    (2025021100, 2), (2025021100, 60), (250214400000, 86_400_000), (201101020930, 1)])
 def test_other_times_of_those_sizes_are_read(tmp_path, first, gap):
     rows = [f"{first + gap * n},100" for n in range(20)]
     assert read(tmp_path, "time,price", rows).returncode == 0
+
+
+def test_epoch_seconds_that_look_like_dates_are_settled_by_others_near_them(tmp_path):
+    files = {"A.csv": text("time,price", ["1704071000,100"]),
+             "B.csv": text("time,price", ["1704071060,100"])}
+    assert comove("read", save(tmp_path, files)).stdout.count("\n") == 3
+    files["C.csv"] = text("time,price", ["2025021110,100"])
+    assert "C.csv:2: the times" in comove("read", save(tmp_path, files), check=False).stderr
 
 
 @pytest.mark.parametrize("headings, cells", [

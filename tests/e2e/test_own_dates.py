@@ -1,6 +1,8 @@
 """A price counts on its own date, and not on another that its row or its path happens to have."""
 
 import datetime
+import re
+import shlex
 
 import pytest
 
@@ -52,20 +54,36 @@ def test_a_value_date_that_rolls_leaves_the_paths_date(tmp_path):
 def test_a_column_of_expiries_leaves_the_paths_date(tmp_path, symbols):
     rows = [f"2025-0{month}-21,10:00:0{n},{symbol},100"
             for n in range(4) for month, symbol in zip((3, 6), symbols)]
-    assert days_of(read(tmp_path, {"q_2025-02-11.csv": text(f"Verfall,{HEADER}", rows)})) == {11}
+    assert days_of(read(tmp_path, {"q_2025-02-11.csv": text(f"Expiry,{HEADER}", rows)})) == {11}
 
 
 @pytest.mark.parametrize("name", [
     "dl_2025-03-01/q_{}-02-2025.csv", "2025-03-01/2025/02/{}/q.csv", "2025-02-{}/F_20250321.csv"])
 def test_days_that_a_date_in_their_paths_would_join_are_refused(tmp_path, name):
     done = read(tmp_path, {name.format(day): text(HEADER, CLOCKS) for day in (11, 12)})
-    assert done.returncode == 1 and 'would put "A" on one day' in done.stderr
+    assert done.returncode == 1 and "the path has several" in done.stderr
 
 
-def test_files_of_their_own_days_may_lie_in_a_dated_folder(tmp_path):
-    files = {f"dl_2025-03-01/{venue}_2025-02-{day}.csv": text(HEADER, CLOCKS)
-             for day in (11, 12) for venue in ("nyse", "arca")}
-    assert days_of(read(tmp_path, files)) == {11, 12}
+@pytest.mark.parametrize("name, choice", [
+    ("2025-02-{}/FUT_20250321.csv", 0), ("dl_2025-03-01/nyse_2025-02-{}.csv", 1)])
+def test_the_advice_for_a_path_with_two_dates_works(tmp_path, name, choice):
+    files = {name.format(day): text(HEADER, CLOCKS) for day in (11, 12)}
+    advice = re.findall("--date-pattern '.*?'", read(tmp_path, files).stderr)[choice]
+    assert days_of(read(tmp_path, files, *shlex.split(advice))) == {11, 12}
+    assert read(tmp_path, {name.format(11): text(HEADER, CLOCKS)}).returncode == 1
+
+
+@pytest.mark.parametrize("days", [[11], [11, 12]])
+def test_days_under_an_unknown_heading_are_seen_though_the_clock_runs_on(tmp_path, days):
+    rows = [f"2025-02-{day},{day}:00:0{second},A,100" for day in days for second in (0, 1)]
+    done = read(tmp_path, {"export_2025-03-01.csv": text(f"Tag,{HEADER}", rows)})
+    assert done.returncode == 1 and '--date-column "Tag"' in done.stderr
+
+
+def test_one_row_of_another_day_is_seen_wherever_it_is(tmp_path):
+    rows = [f"2025-02-{11 + (n == 3000)},{CLOCKS[0]}" for n in range(6000)]
+    done = read(tmp_path, {"q_2025-02-11.csv": text(f"Tag,{HEADER}", rows)}, "--skip-bad-rows")
+    assert done.returncode == 1 and "csv:3002: the path has one date" in done.stderr
 
 
 def sheet(header, spell, holidays):

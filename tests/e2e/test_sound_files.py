@@ -140,9 +140,17 @@ def test_a_thin_symbols_clock_that_turns_back_is_refused(tmp_path, minutes):
     assert done.returncode == 1 and "q.csv:4: the clock turns back an hour" in done.stderr
 
 
-def test_a_clock_that_turns_back_after_a_symbols_first_row_is_refused(tmp_path):
-    done = read(tmp_path, "time,symbol,price", from_clock("2024-11-03 01:55", [0, -2700]))
+@pytest.mark.parametrize("start, back", [
+    ("2024-11-03 01:55", 2700), ("2024-11-03 01:45", 1800), ("2024-10-27 02:40", 600),
+    ("2025-04-06 02:30", 1800)])
+def test_a_clock_that_turns_back_after_a_symbols_first_row_is_refused(tmp_path, start, back):
+    done = read(tmp_path, "time,symbol,price", from_clock(start, [0, -back]))
     assert done.returncode == 1 and "q.csv:3: the clock turns back an hour" in done.stderr
+
+
+def test_ticks_may_be_slightly_out_of_order_in_an_hour_that_comes_twice(tmp_path):
+    rows = from_clock("2024-11-03 01:30", [0, 5, 2, 60, 20, 90])
+    assert_whole(read(tmp_path, "time,symbol,price", rows), len(rows))
 
 
 def test_a_few_bars_that_come_newest_first_are_no_change_of_clocks(tmp_path):

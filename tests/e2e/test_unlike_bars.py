@@ -86,17 +86,24 @@ def test_a_follower_stops_at_a_split(cluster, tmp_path, split_on, ratio):
     assert stored() == 60
 
 
-@pytest.mark.parametrize("gap, is_daily", [(86_400, True), (60, False)])
-def test_a_follower_dates_daily_bars_as_a_file_does_or_stops(cluster, tmp_path, gap, is_daily):
+def test_a_file_of_daily_prices_that_grows_by_its_second_date_is_stored_once(cluster, tmp_path):
+    rows = [f"2025-03-{day}T16:00:00-04:00,{symbol},100" for day in (17, 18) for symbol in "AB"]
+    for count in (2, 4):
+        cluster.run("feed", save(tmp_path, {"q.csv": text("time,symbol,price", rows[:count])}))
+    assert cluster.run("export", "quotes").stdout.count("\n") == 5
+
+
+@pytest.mark.parametrize("gap", [86_400, 60])
+def test_a_follower_dates_its_rows_as_a_file_does(cluster, tmp_path, gap):
     rows = [f"{1_741_705_200 + gap * i},A,{100 + i}" for i in range(4)]
     path = save(tmp_path, {"q.csv": text("timestamp,symbol,close", rows)})
     zone = ["--zone", "Asia/Tokyo"]
     command = [BINARY, "feed", "-", "--follow", "--cluster", cluster.file, *zone]
     done = subprocess.run(command, input=path.read_text(), text=True, capture_output=True)
-    assert done.returncode == 0 if is_daily else "--bar-seconds" in done.stderr
+    assert done.returncode == 0, done.stderr
     stored = cluster.run("export", "quotes").stdout.splitlines()[1:]
     right = comove("read", path, *DAILY, *zone).stdout.splitlines()[1:]
-    assert [row.rsplit(",", 1)[0] for row in stored] == right * is_daily
+    assert [row.rsplit(",", 1)[0] for row in stored] == right
 
 
 @pytest.mark.parametrize("splitter", "AB")

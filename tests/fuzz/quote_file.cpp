@@ -16,6 +16,7 @@ void run(Input& input) {
   if (chosen(3)) options.date_order = DateOrder::kDayFirst;
   if (chosen(4)) options.header = "time,price";
   if (chosen(5)) options.shape = chosen(6) ? Shape::kWide : Shape::kLong;
+  if (chosen(6) && !chosen(5)) options.step = 24h;
   if (chosen(7)) options.price_column = "3";
   const auto path = scratch_file("ABC_2021-06-11.csv", input.ConsumeRemainingBytesAsString());
 

@@ -100,7 +100,7 @@ bool repeats_time(const Layout& layout, const Header& header, std::size_t column
   for (auto row = header.sample.begin(); row != header.sample.end() && !parts.empty(); ++row) {
     const auto time = times.parse((*row)[layout.time], layout.date ? (*row)[*layout.date] : "");
     const absl::Time local = absl::FromUnixNanos(count(time.value_or(UnixNanos{}))) +
-                             absl::FromChrono(times.written_offset());
+                             absl::FromChrono(times.written_offset().value_or(0s));
     std::erase_if(parts, [&](char part) {
       return !has_digit((*row)[column]) ||
              rough_price((*row)[column]) !=

@@ -248,6 +248,25 @@ TEST_F(Market, AStreamGivesEachRowAtOnceHoweverItIsCut) {
   }
 }
 
+TEST_F(Market, AStreamStopsAtItsFirstRowThatHasTwoReadings) {
+  const auto last_of = [&](const Lines& rows) -> std::string {
+    QuoteStream stream{"pipe", options};
+    try {
+      stream.add("time,symbol,price\n");
+      for (const std::string& time : rows) stream.add(time + ",A,7\n");
+    } catch (const Error& error) {
+      return error.what();
+    }
+    return "no error";
+  };
+  EXPECT_THAT(last_of({"2025021109"}), AllOf(HasSubstr("pipe:2: "), HasSubstr("--time-format")));
+  EXPECT_EQ(last_of({"1704070999", "1704071000"}), "no error");
+  EXPECT_THAT(last_of({"2024-11-03 01:59", "2024-11-03 01:00"}), HasSubstr("pipe:3: the clock"));
+  options.step = 24h;
+  EXPECT_THAT(last_of({"2025-03-21T15:00Z"}), AllOf(HasSubstr("pipe:2: "), HasSubstr("--zone")));
+  EXPECT_EQ(last_of({"2025-03-21T14:59:59Z", "2025-03-21T15:00Z"}), "no error");
+}
+
 /// What stops a stream that is given one row at a time.
 std::string error_in_stream(const std::string& header, int rows, const auto& row) try {
   QuoteStream stream{"pipe", {}};
