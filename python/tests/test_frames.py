@@ -212,7 +212,12 @@ def test_daily_bars_of_several_zones_count_on_their_own_dates(form):
         frame = frame.assign(ts=pd.to_datetime(frame.ts, utc=True))
     if form == "wide":
         frame = frame.pivot(index="ts", columns="symbol", values="price")
-    last = comove.replay(frame, step=86_400, window=20, min_moves=5).iloc[-1]
+    flags = {"step": 86_400, "window": 20, "min_moves": 5}
+    if form != "zoned":
+        with pytest.raises(comove.Error, match="--next-day-from"):
+            comove.replay(frame, **flags)
+        flags["next_day_from"] = 15
+    last = comove.replay(frame, **flags).iloc[-1]
     assert (sorted(last.members), last.time.date()) == (
         sorted(zones), (dates[-1] + pd.Timedelta(days=1)).date()
     )

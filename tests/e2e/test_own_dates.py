@@ -83,7 +83,7 @@ def test_days_under_an_unknown_heading_are_seen_though_the_clock_runs_on(tmp_pat
 def test_one_row_of_another_day_is_seen_wherever_it_is(tmp_path):
     rows = [f"2025-02-{11 + (n == 3000)},{CLOCKS[0]}" for n in range(6000)]
     done = read(tmp_path, {"q_2025-02-11.csv": text(f"Tag,{HEADER}", rows)}, "--skip-bad-rows")
-    assert done.returncode == 1 and "csv:3002: the path has one date" in done.stderr
+    assert done.returncode == 1 and 'csv:3002: "Tag" has another date' in done.stderr
 
 
 def sheet(header, spell, holidays):

@@ -45,8 +45,7 @@ std::optional<std::string> DailyCalendar::question(Stamp stamp, UnixNanos before
         in_utc(stamp.time));
   }
   const bool follows_a_tick = before <= stamp.time && stamp.time - before < 15min;
-  if (next_day_from || is_final || is_intraday || follows_a_tick ||
-      !is_eastern_midnight(stamp.time)) {
+  if (next_day_from || is_final || follows_a_tick || !is_eastern_midnight(stamp.time)) {
     return std::nullopt;
   }
   return fmt::format(

@@ -92,10 +92,7 @@ class BatchParser {
              std::chrono::seconds{layout_.calendar ? 1 : *options_.bar_seconds};
     }
     if (layout_.calendar) {
-      const Stamp stamp{*time, times_.written_offset()};
-      if (const auto question = layout_.calendar->question(stamp, last_placed_)) refuse(*question);
-      time = layout_.calendar->place(stamp);
-      last_placed_ = stamp.offset == 0s || layout_.calendar->is_utc ? *time : UnixNanos{};
+      time = place({*time, times_.written_offset()});
     }
     for (const auto& [column, date] : layout_.path_date_cells) {
       if (cells[column] != date && has_digit(cells[column]))
@@ -117,6 +114,17 @@ class BatchParser {
       if (!column_listings_[i]) column_listings_[i] = listing_of(layout_.series[i].symbol, "");
       take(cells, *time, *column_listings_[i], prices_[i], prices_[i]);
     }
+  }
+
+  UnixNanos place(Stamp stamp) {
+    const DailyCalendar& calendar = *layout_.calendar;
+    std::optional<Misreading>& doubt = calendar.zone ? batch_.misread : batch_.eve;
+    if (const auto question = doubt ? std::nullopt : calendar.question(stamp, last_placed_)) {
+      doubt.emplace(rows_.line(), *question);
+    }
+    const UnixNanos time = calendar.place(stamp);
+    last_placed_ = stamp.offset == 0s || calendar.is_utc ? time : UnixNanos{};
+    return time;
   }
 
   void parse_long_row(Cells cells, UnixNanos time) {
@@ -149,11 +157,14 @@ class BatchParser {
     if (const double ratio = layout_.split ? split_ratio(cells[*layout_.split]) : 0; ratio != 0) {
       batch_.splits.emplace_back(quote, ratio);
     }
-    if (layout_.may_hold_closes() || !times_.seen().saw_absolute) {
+    if (layout_.may_hold_closes() || layout_.calendar || !times_.seen().saw_absolute) {
       Batch::Listing& own = batch_.listings[index(listing)];
       const auto before = std::exchange(own.closing, time);
       if (!before) own.opening = time;
       if (layout_.may_hold_closes() && !layout_.calendar) batch_.bars.add(time, before);
+      if (layout_.calendar && before != time) {
+        batch_.intraday_lead += before && std::chrono::abs(time - *before) < 12h ? 1 : -1;
+      }
       if (before && !times_.seen().saw_absolute) check_step(*before, time);
     }
     add(quote);

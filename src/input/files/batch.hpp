@@ -31,7 +31,7 @@ struct Batch {
     std::size_t symbol_size = 0;
     bool has_price = false;
     std::array<std::uint32_t, kPriceFaults> faults{};
-    /// The times of its first and last rows, if they may be closes or have no zone.
+    /// The times of its first and last rows, if anything depends on them.
     std::optional<UnixNanos> opening;
     std::optional<UnixNanos> closing;
 
@@ -71,6 +71,10 @@ struct Batch {
   /// What was wrong with the first bad row.
   std::string bad_row;
   std::optional<Misreading> misread;
+  /// By a calendar: the first row that may be an eastern midnight, which no row of an intraday file
+  /// is. The lead is of rows that come hours or less after their symbol's last, over the others.
+  std::optional<Misreading> eve;
+  std::int64_t intraday_lead = 0;
 
   /// For each listing, the first that has its symbol.
   std::vector<SymbolId> first_listings() const;

@@ -49,6 +49,15 @@ void Census::take(const Layout& layout, Batch& batch) {
         layout.file);
   }
   for (ShareSplit& split : batch.split_rows) add_split(std::move(split));
+  if (batch.eve && file_.eve.empty()) {
+    file_.eve = fmt::format("{}: {}", place(layout, batch.eve->first), batch.eve->second);
+  }
+  file_.intraday_lead += batch.intraday_lead;
+  if (options_.is_followed || (options_.in_order && !options_.is_checked)) {
+    check_doubts();
+    file_.eve.clear();
+    file_.intraday_lead = std::max<std::int64_t>(file_.intraday_lead, 0);
+  }
   lone_bids_ += batch.lone_bids;
   lone_asks_ += batch.lone_asks;
   if (options_.in_order) check_sides();
@@ -57,6 +66,7 @@ void Census::take(const Layout& layout, Batch& batch) {
 }
 
 void Census::check_file() const {
+  check_eve();
   if (file_.passes.count() == 1)
     throw Error("{}: has times in an hour that comes twice, {}", file_.name, kUnclearHour);
   check_crossed(0.25);
@@ -209,11 +219,16 @@ void Census::count_packed(const Layout& layout, const Batch& batch) {
   std::erase_if(packed_, [&](const auto& one) {
     return one.first + kNear >= first_epoch_ && one.first - kNear <= last_epoch_;
   });
-  if (options_.is_followed || (options_.in_order && !options_.is_checked)) check_packed();
 }
 
-void Census::check_packed() const {
+/// What later rows might have settled.
+void Census::check_doubts() const {
   if (!packed_.empty()) throw Error("{}", packed_.begin()->second);
+  check_eve();
+}
+
+void Census::check_eve() const {
+  if (!file_.eve.empty() && file_.intraday_lead < 0) throw Error("{}", file_.eve);
 }
 
 /// Keeps what only rows in other batches can give a meaning to.
@@ -296,8 +311,8 @@ Duration Census::bar_delay() const {
 }
 
 void Census::finish() {
+  check_doubts();
   check_file();
-  check_packed();
   check_sides();
   named_files_.check();
   note_lookalikes(symbols_, report_);

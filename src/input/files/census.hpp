@@ -85,6 +85,9 @@ class Census {
     std::uint64_t open = 0;
     std::uint64_t crossed = 0;
     std::bitset<2> passes;
+    /// As in Batch.
+    std::string eve;
+    std::int64_t intraday_lead = 0;
     /// By listing: its last time that had no zone.
     absl::flat_hash_map<SymbolId, UnixNanos> clocks;
   };
@@ -95,7 +98,8 @@ class Census {
   void count_times(const Layout& layout, const Batch& batch);
   void check_daily_ids(const Layout& layout, const Batch& batch);
   void count_packed(const Layout& layout, const Batch& batch);
-  void check_packed() const;
+  void check_doubts() const;
+  void check_eve() const;
   void check_clocks(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids);
   void renumber(const Layout& layout, Batch& batch);
   void count_bars(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids);

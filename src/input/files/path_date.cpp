@@ -36,12 +36,6 @@ std::optional<std::chrono::sys_days> choose_day(const Layout& layout, const Read
 }
 
 void check_path_date(Layout& layout, const Header& header) {
-  if (const auto dates = dates_in_name(layout.file); dates.size() > 1) {
-    throw Error(
-        "the times have no date, and the path has several; give --date-pattern '({})' for {}, "
-        "--date-pattern '.*({})' for {}, or --date",
-        shape_of(dates.front()), dates.front(), shape_of(dates.back()), dates.back());
-  }
   for (std::size_t column = 0; column < header.keys.size(); ++column) {
     const auto is_in_heading = [&](std::string_view part) {
       return header.keys[column].find(part) != std::string::npos;
@@ -61,12 +55,18 @@ void check_path_date(Layout& layout, const Header& header) {
     }
     layout.path_date_cells.emplace_back(column, cell);
   }
+  if (const auto dates = dates_in_name(layout.file); dates.size() > 1) {
+    throw Error(
+        "the times have no date, and the path has several; give --date-pattern '({})' for {}, "
+        "--date-pattern '.*({})' for {}, or --date",
+        shape_of(dates.front()), dates.front(), shape_of(dates.back()), dates.back());
+  }
   layout.notes.emplace_back("times of day are on the date in the path; --date gives another");
 }
 
 std::string ask_for_date_column(const Layout& layout, std::size_t column) {
   return fmt::format(
-      "the path has one date, and {0} has others; give --date-column {0}, or --date or "
+      "{0} has another date than the path; give --date-column {0}, or --date or "
       "--date-pattern if the path's is right",
       shown(layout.name_of(column)));
 }

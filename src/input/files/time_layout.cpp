@@ -275,7 +275,8 @@ bool choose_calendar(Layout& layout, const Header& header, const SampleTimes& sa
       layout.notes.emplace_back("daily bars are made of the rows, each on its own calendar date");
       return false;
     }
-    if (!options.next_day_from && !calendar.zone) refuse_week_of_eves(sample.stamps);
+    if (!options.next_day_from && !calendar.zone && !calendar.is_utc)
+      refuse_week_of_eves(sample.stamps);
     layout.notes.emplace_back("daily bars: each counts on its own calendar date");
     return true;
   }
@@ -351,11 +352,11 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
   // No bar starts in the last second of a minute.
   const auto ends_minute = [](Stamp stamp) { return stamp.time.time_since_epoch() % 1min >= 59s; };
   const std::string& key = header.keys[layout.time];
-  layout.is_stamped_at_end = key.find("close") != std::string::npos || key.starts_with("end") ||
-                             key.ends_with("end") ||
-                             (layout.may_hold_closes() && !layout.calendar &&
-                              sample.stamps.size() > (layout.is_member ? 0 : 1) &&
-                              std::ranges::all_of(sample.stamps, ends_minute));
+  layout.is_stamped_at_end =
+      key.find("close") != std::string::npos || key.starts_with("end") || key.ends_with("end") ||
+      (layout.may_hold_closes() && !layout.calendar &&
+       sample.stamps.size() > (layout.is_member || options.bar_seconds >= 60 ? 0 : 1) &&
+       std::ranges::all_of(sample.stamps, ends_minute));
   layout.is_snapshot &= !layout.is_stamped_at_end && !options.bar_seconds;
   layout.holds_closes = options.bar_seconds || (layout.holds_closes && !layout.is_stamped_at_end);
   layout.newest_first =

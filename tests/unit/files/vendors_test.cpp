@@ -58,6 +58,7 @@ TEST_F(Vendors, DatabentoWithoutSymbols) {
 }
 
 TEST_F(Vendors, PolygonQuotesAndBars) {
+  options.step = 60s;
   EXPECT_THAT(read_text("ticker,ask_price,bid_price,conditions,participant_timestamp,"
                         "sip_timestamp,trf_timestamp\n"
                         "A,2.5,2.25,\"1,81\",1739284199000000000,1739284200000000000,0\n"),
@@ -122,6 +123,7 @@ TEST_F(Vendors, Kdb) {
 }
 
 TEST_F(Vendors, YfinanceInEitherOrder) {
+  options.step = 60s;
   const std::string fields = "Price,Close,Close,High,Volume\n";
   const std::string tickers = "Ticker,AAPL,MSFT,AAPL,AAPL\n";
   const std::string rows =
@@ -135,6 +137,7 @@ TEST_F(Vendors, YfinanceInEitherOrder) {
 }
 
 TEST_F(Vendors, AFolderOfOneFileASymbol) {
+  options.step = 60s;
   const std::string header = ",Open,High,Low,Close,Adj Close,Volume\n";
   write("all/BRK-B.csv", header + "2025-02-11 09:30:00-05:00,1,1,1,2,3,4\n");
   write("all/EMPTY.csv", header);
