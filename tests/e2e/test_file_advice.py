@@ -278,9 +278,10 @@ def test_codes_under_an_unknown_heading_do_not_become_one_symbol(tmp_path, price
     codes = {"AAA": "600001.SH", "BBB": "600002.SH"}
     rows = [f"{START + i * step},{codes[s]},{PRICES[s][i]}" for s in PRICES for i in range(6)]
     path = save(tmp_path, {"q.csv": text(f"ts,ts_code,{price}", rows)})
-    refusal = comove("replay", path, "--step", step, check=False).stderr
+    flags = ["--step", step, "--next-day-from", 24]
+    refusal = comove("replay", path, *flags, check=False).stderr
     assert re.search(r"--[a-z-]+ \S+", refusal)[0].startswith('--symbol-column "ts_code"')
-    found = correlations(path, "--step", step, "--symbol-column", "ts_code")
+    found = correlations(path, *flags, "--symbol-column", "ts_code")
     assert found == {("600001.SH", "600002.SH"): RIGHT}
 
 

@@ -123,7 +123,7 @@ class BatchParser {
       doubt.emplace(rows_.line(), *question);
     }
     const UnixNanos time = calendar.place(stamp);
-    last_placed_ = stamp.offset == 0s || calendar.is_utc ? time : UnixNanos{};
+    if (options_.is_followed) last_placed_ = time;
     return time;
   }
 
@@ -365,7 +365,7 @@ class BatchParser {
   std::size_t row_start_ = 0;
   std::vector<std::size_t> starts_;
   TimeParser times_;
-  /// Where the calendar put the last row, if that was written in UTC.
+  /// Where the calendar put a stream's last row. A file has later rows to show that it is intraday.
   UnixNanos last_placed_;
   /// Whether a symbol's time has stepped back further than a change of clocks takes it.
   bool is_unsorted_ = false;

@@ -123,7 +123,7 @@ TEST_F(Vendors, Kdb) {
 }
 
 TEST_F(Vendors, YfinanceInEitherOrder) {
-  options.step = 60s;
+  options.bar_seconds = 0;
   const std::string fields = "Price,Close,Close,High,Volume\n";
   const std::string tickers = "Ticker,AAPL,MSFT,AAPL,AAPL\n";
   const std::string rows =
