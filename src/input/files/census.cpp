@@ -18,7 +18,6 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
     (layout.is_stamped_at_end ? ended_file_ : started_file_) = layout.file;
   may_split_ |= layout.split.has_value();
   ++report_.files;
-  report_.has_counter |= layout.has_counter;
   named_files_.add_words(layout);
   for (const std::string& note : layout.notes) {
     report_.note(note);
@@ -179,11 +178,7 @@ void Census::renumber(const Layout& layout, Batch& batch) {
       health.faults.set(fault);
     }
   }
-  for (Quote& quote : batch.quotes) {
-    quote.symbol = ids[index(quote.symbol)];
-    UnixNanos& first = first_times_[index(quote.symbol)];
-    first = std::min(first, quote.time);
-  }
+  for (Quote& quote : batch.quotes) quote.symbol = ids[index(quote.symbol)];
   report_.symbols = symbols_.size();
   count_bars(layout, batch, ids);
   check_clocks(layout, batch, ids);
@@ -265,21 +260,8 @@ SymbolId Census::enter(const Batch::Listing& listing) {
     }
     symbol_of_.push_back(symbol->second);
     kinds_.emplace_back();
-    first_times_.push_back(UnixNanos::max());
   }
   return entry->second;
-}
-
-std::map<std::string, UnixNanos> Census::first_times() const {
-  std::map<std::string, UnixNanos> times;
-  const Duration delay = bar_delay();
-  for (std::size_t listing = 0; listing < first_times_.size(); ++listing) {
-    if (first_times_[listing] == UnixNanos::max()) continue;
-    const UnixNanos time = first_times_[listing] + delay;
-    UnixNanos& first = times.try_emplace(symbols_[index(symbol_of_[listing])], time).first->second;
-    first = std::min(first, time);
-  }
-  return times;
 }
 
 Duration Census::bar_delay() const {

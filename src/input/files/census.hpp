@@ -45,8 +45,6 @@ class Census {
 
   /// In no particular order.
   std::span<const std::string> symbols() const { return symbols_; }
-  /// For each symbol, when its earliest row counts.
-  std::map<std::string, UnixNanos> first_times() const;
   /// By listing. While no file has_parts(), a listing's number is its symbol's.
   std::span<const SymbolId> symbol_of() const { return symbol_of_; }
   bool has_parts() const { return has_parts_; }
@@ -115,8 +113,7 @@ class Census {
   std::vector<std::string> symbols_;
   std::vector<Health> health_;  ///< By symbol.
   std::vector<SymbolId> symbol_of_;
-  std::vector<RowKind> kinds_;          ///< By listing.
-  std::vector<UnixNanos> first_times_;  ///< By listing.
+  std::vector<RowKind> kinds_;  ///< By listing.
   absl::flat_hash_map<std::string, SymbolId> symbol_ids_;
   absl::flat_hash_map<std::string, SymbolId> listing_ids_;
   NamedFiles named_files_;

@@ -56,8 +56,6 @@ struct Layout {
   std::optional<std::size_t> suffix;
   std::vector<Series> series;
   bool is_wide = false;
-  /// A wide table has a column of row numbers, or of parts of the date.
-  bool has_counter = false;
   /// Only rows that have these texts in these columns are read.
   std::vector<std::pair<std::size_t, std::string>> wanted;
   /// The columns that may tell series apart, though they were not taken to.

@@ -28,7 +28,6 @@ class OrderedFile : public QuoteFile {
       }
       if (needs_no_sorter()) {
         checked_ = scan_->report();
-        first_times_ = scan_->census().first_times();
         stages_.measure_bars(scan_->census());
         options_.in_order = options_.is_checked = true;
         options_.on_progress = nullptr;
@@ -39,7 +38,6 @@ class OrderedFile : public QuoteFile {
       load(false);
     }
     if (scan_->census().has_bars()) check_bars(path);
-    first_times_ = scan_->census().first_times();
   }
 
   std::span<const Quote> next() override {
@@ -56,8 +54,6 @@ class OrderedFile : public QuoteFile {
 
   std::span<const ShareSplit> splits() const override { return scan_->census().splits(); }
   std::span<const std::string> symbols() const override { return stages_.symbols(); }
-  const std::map<std::string, UnixNanos>& first_times() const override { return first_times_; }
-  bool joins_rows() const override { return scan_->census().has_parts(); }
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
 
  private:
@@ -96,7 +92,6 @@ class OrderedFile : public QuoteFile {
   std::unique_ptr<Sorter> sorter_;
   /// The report of the first pass, if there are two.
   std::optional<ReadReport> checked_;
-  std::map<std::string, UnixNanos> first_times_;
   MarketStages stages_;
   std::vector<Quote> block_;
 };

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <memory>
 #include <string>
 
@@ -29,12 +28,6 @@ class QuoteFile : public QuoteSource {
  public:
   /// Complete from the start, or with ReadOptions::in_order once next() has reached the end.
   virtual const ReadReport& report() const = 0;
-
-  /// When each symbol of the whole input starts. Empty with ReadOptions::in_order.
-  virtual const std::map<std::string, UnixNanos>& first_times() const = 0;
-
-  /// Whether a quote so far is made of several rows, for venues or for each side.
-  virtual bool joins_rows() const = 0;
 };
 
 /// Opens a file, an archive or a folder of quotes. Unless `options.in_order` is set, it reads the

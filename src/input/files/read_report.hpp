@@ -64,8 +64,6 @@ struct ReadReport {
   std::uint64_t steps_back = 0;
   /// With ReadOptions::may_be_unfinished: a last row was read although it has no line end.
   bool has_open_row = false;
-  /// As Layout::has_counter, of any file. Releases before 0.5 read such a column as an instrument.
-  bool has_counter = false;
   UnixNanos first = UnixNanos::max();
   UnixNanos last = UnixNanos::min();
   std::map<Skip, Skipped> skipped;

@@ -227,7 +227,6 @@ void choose_wide_columns(Layout& layout, std::set<FoundColumn> passed_over, cons
     const bool is_remark =
         is_among(header.keys[column], {headings::kRemark}) && (is_text || !could_be_ticker(symbol));
     if (is_remark || (options.shape == Shape::kDetect && counts_rows(header, column))) {
-      layout.has_counter |= !is_remark;
       layout.notes.push_back(fmt::format("the column {} was passed over", shown(symbol)));
     } else if (is_text && options.shape == Shape::kDetect) {
       throw Error(
@@ -254,7 +253,6 @@ void choose_wide_columns(Layout& layout, std::set<FoundColumn> passed_over, cons
 void pass_over_dates(Layout& layout, const Header& header) {
   std::erase_if(layout.series, [&](const Layout::Series& series) {
     if (!is_word(series.symbol) || !repeats_time(layout, header, series.bid)) return false;
-    layout.has_counter = true;
     layout.notes.push_back(fmt::format("the column {} was passed over", shown(series.symbol)));
     return true;
   });
