@@ -279,6 +279,11 @@ class Input::Layer {
     if (status >= ARCHIVE_WARN && status != ARCHIVE_RETRY) {
       return status;
     }
+    if (size_of_7z(head_) && (!file_ || file_->seek(0, SEEK_CUR) < 0)) {
+      throw Error(
+          "{}: a 7z cannot be read from a pipe or from inside another archive; give its own file",
+          name_);
+    }
     const char* cause = archive_error_string(archive_.get());
     throw Error("{}: cannot be read, and may be damaged or cut short: {}", name_,
                 cause != nullptr ? cause : "bad data");

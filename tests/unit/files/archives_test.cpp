@@ -67,6 +67,10 @@ TEST_F(Archives, TwoThatWereJoinedLoseNoQuote) {
   }
 }
 
+TEST_F(Archives, A7zInsideAnotherArchiveIsNotCalledDamaged) {
+  EXPECT_THAT(error_of(pack("outer.tar", {{"q", packed("7z")}})), HasSubstr("give its own file"));
+}
+
 TEST_F(Archives, A7zMayPassOverAFileOfAnySize) {
   for (const std::size_t size : {65'536, 131'072, 65'000}) {
     const auto path = pack("q.7z", {{".index", std::string(size, 'x')}, {"a.csv", table("A")}});
