@@ -38,6 +38,7 @@ options that lost.
 | [splits](splits.md) | A split as a record in the log, and which log keeps it |
 | [mixed-series](mixed-series.md) | Finding the column that splits a symbol's rows into steadier series, without false alarms |
 | [unclear-bars](unclear-bars.md) | One check for bars that repeat, jump or lie a step apart; and holidays |
+| [rows-date-themselves](rows-date-themselves.md) | A row has one date alone and among others, or the reader asks; and whole archives |
 | [one-reader](one-reader.md) | Reading DataFrames with the reader of files, and the two examples |
 | [generator](generator.md) | How the synthetic market is made, and made hard to search |
 | [generator-parts](generator-parts.md) | Playing one market from many producers, with the same quotes for each seed |

@@ -16,3 +16,5 @@
 **Left.** With no `--zone`, one date cannot show that a week starts on Sunday evening. Only Sunday's file asks.
 
 No rule can tell: `15:00Z` is both Tokyo's midnight and a close in Europe, and `20:00Z` both Dubai's midnight and New York's close. To ask would stop each evening's file of most markets. The test is in `tests/bugs/test_reading.py`.
+
+**Later.** 0.6.0 replaced this with [one rule](../rows-date-themselves.md), and its tests moved to `tests/e2e`.

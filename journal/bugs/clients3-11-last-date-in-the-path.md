@@ -14,3 +14,5 @@
 
 **Left.** A single file with two dates in its path takes the last, and a single date under an unknown heading goes unseen. `2025-02-11/FUT_20250321.csv` has the form of `study-2025-02-11/AAPL_20250321.csv`,
 and a column with one date is as often an expiry. To ask whenever the last date is the later would refuse such a folder of days, for which `--date` is no answer. The test is in `tests/bugs/test_reading.py`.
+
+**Later.** 0.6.0 replaced this with [one rule](../rows-date-themselves.md), and its tests moved to `tests/e2e`.

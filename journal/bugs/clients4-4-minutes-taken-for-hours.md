@@ -11,3 +11,5 @@
 **Tests.** `tests/e2e/test_lookalike_columns.py`.
 
 **Left.** Packed hours of one or two days, and a followed file's first row, are still epoch times: so are some runs of seconds from 2032 on. The test is in `tests/bugs/test_reading.py`.
+
+**Later.** 0.6.0 replaced this with [one rule](../rows-date-themselves.md), and its tests moved to `tests/e2e`.

@@ -18,3 +18,5 @@
 has other times once it grows by a second date, so its first is stored again. The tests are in `tests/bugs/test_reading.py`.
 
 The two readings of that file must agree for it to resume. Reading one date as daily is the first attempt, which failed. Reading several dates as written would change the bookmarks of all such files that 0.4.0 has fed.
+
+**Later.** 0.6.0 replaced this with [one rule](../rows-date-themselves.md), and its tests moved to `tests/e2e`.
