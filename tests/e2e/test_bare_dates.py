@@ -126,7 +126,7 @@ def test_prices_of_one_time_count_on_the_date_that_they_show(tmp_path, stamp, fl
 @pytest.mark.parametrize("headings, stamp, zone", [
     ("time,close", "T15:00Z", "Asia/Tokyo"), ("time,price", "T18:30+00:00", "Asia/Kolkata"),
     ("time_utc,close", " 11:00", "Pacific/Auckland")])
-def test_an_eastern_midnight_in_utc_is_asked_about_on_any_day(tmp_path, days, headings, stamp, zone):
+def test_an_eastern_midnight_in_utc_is_always_asked_about(tmp_path, days, headings, stamp, zone):
     path = save(tmp_path, {"A.csv": text(headings, [f"2025-03-{day}{stamp},7" for day in days])})
     done = by_day(path, "--skip-bad-rows")
     assert done.returncode == 1 and "A.csv:2: " in done.stderr and "--zone" in done.stderr
