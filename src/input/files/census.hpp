@@ -4,7 +4,6 @@
 
 #include <bitset>
 #include <map>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -46,8 +45,6 @@ class Census {
 
   /// In no particular order.
   std::span<const std::string> symbols() const { return symbols_; }
-  /// For each symbol, when its earliest row counts.
-  std::map<std::string, UnixNanos> first_times() const;
   /// By listing. While no file has_parts(), a listing's number is its symbol's.
   std::span<const SymbolId> symbol_of() const { return symbol_of_; }
   bool has_parts() const { return has_parts_; }
@@ -86,6 +83,11 @@ class Census {
     std::uint64_t open = 0;
     std::uint64_t crossed = 0;
     std::bitset<2> passes;
+    /// As in Batch.
+    std::string eve;
+    std::int64_t intraday_lead = 0;
+    /// By listing: its last time that had no zone.
+    absl::flat_hash_map<SymbolId, UnixNanos> clocks;
   };
 
   void check_file() const;
@@ -93,7 +95,10 @@ class Census {
   void check_zones(const Layout& layout, const Batch& batch);
   void count_times(const Layout& layout, const Batch& batch);
   void check_daily_ids(const Layout& layout, const Batch& batch);
-  void check_path_date(const Layout& layout, std::span<const SymbolId> ids);
+  void count_packed(const Layout& layout, const Batch& batch);
+  void check_doubts() const;
+  void check_eve() const;
+  void check_clocks(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids);
   void renumber(const Layout& layout, Batch& batch);
   void count_bars(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids);
   SymbolId enter(const Batch::Listing& listing);
@@ -108,18 +113,18 @@ class Census {
   std::vector<std::string> symbols_;
   std::vector<Health> health_;  ///< By symbol.
   std::vector<SymbolId> symbol_of_;
-  std::vector<RowKind> kinds_;          ///< By listing.
-  std::vector<UnixNanos> first_times_;  ///< By listing.
+  std::vector<RowKind> kinds_;  ///< By listing.
   absl::flat_hash_map<std::string, SymbolId> symbol_ids_;
   absl::flat_hash_map<std::string, SymbolId> listing_ids_;
   NamedFiles named_files_;
   /// The day of the ids that are unique only within one.
   std::optional<std::chrono::sys_days> ids_day_;
 
-  /// By listing and day, where that was one of several in a path: the index of its first file in
-  /// `dated_files_`, which has each one's name and dates.
-  absl::flat_hash_map<std::pair<SymbolId, std::int64_t>, std::size_t> path_days_;
-  std::vector<std::pair<std::string, std::set<std::string>>> dated_files_;
+  /// By time: the question about a batch whose epoch times may all be packed dates. It is settled
+  /// by times near those that can be none, which lie between these two.
+  std::map<UnixNanos, std::string> packed_;
+  UnixNanos first_epoch_ = UnixNanos::max();
+  UnixNanos last_epoch_ = UnixNanos::min();
 
   UnixNanos previous_time_;
   bool assumed_utc_ = false;

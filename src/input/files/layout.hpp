@@ -56,16 +56,14 @@ struct Layout {
   std::optional<std::size_t> suffix;
   std::vector<Series> series;
   bool is_wide = false;
-  /// A wide table has a column of row numbers, or of parts of the date.
-  bool has_counter = false;
   /// Only rows that have these texts in these columns are read.
   std::vector<std::pair<std::size_t, std::string>> wanted;
   /// The columns that may tell series apart, though they were not taken to.
   std::vector<std::size_t> unread;
   std::vector<Words> words;
   TimeStyle time_style;
-  /// If its times of day take one of several dates in its path: all of those.
-  std::set<std::string> path_dates;
+  /// If its times of day take the path's date: the columns that repeat it, and how they write it.
+  std::vector<std::pair<std::size_t, std::string>> path_date_cells;
   PriceStyle price_style;
 
   /// The symbol was taken from the file's path.
@@ -91,7 +89,7 @@ struct Layout {
   /// A wide table with one time. Only the gaps to the other files can show that it holds closes.
   bool is_snapshot = false;
   bool is_stamped_at_end = false;
-  /// Set for daily bars.
+  /// Set if each row counts on its own date.
   std::optional<DailyCalendar> calendar;
   bool newest_first = false;
 
