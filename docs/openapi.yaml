@@ -530,6 +530,7 @@ components:
         publisher: { type: string, description: The one that answered. }
         publishers: { type: array, items: { type: string, format: uri } }
         ticket: { type: [string, "null"] }
+        pass: { type: string, description: Stands in for a ticket in a cluster without credentials. }
     Settings:
       $ref: "#/components/schemas/SettingsInForce"
       required: [type, cluster, view]
@@ -550,7 +551,7 @@ components:
           type: array
           items:
             type: object
-            required: [name, threshold, market_neutral, horizon, window, robust, emerging]
+            required: [name, threshold, market_neutral, horizon, window, robust, emerging, break_ups]
             properties:
               name: { type: string }
               threshold: { type: number }
@@ -559,6 +560,7 @@ components:
               window: { type: integer, description: Steps. }
               robust: { type: boolean }
               emerging: { type: boolean }
+              break_ups: { type: boolean, description: Whether the view raises broke_up. }
     Range:
       type: object
       required: [view, from, to, gaps]

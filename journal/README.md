@@ -21,6 +21,7 @@ options that lost.
 | [twins](twins.md) | Two producers on one line: sharing numbers, joining ahead, and comparing copies |
 | [twin-holes](twin-holes.md) | Letting twins fill each other's lost quotes, and naming a line while a hole stays |
 | [twin-doubts](twin-doubts.md) | Losses that a twin does not notice: when a gap is doubted, and what cannot be known |
+| [twin-prints](twin-prints.md) | Comparing every copy that is acknowledged; a twin that resumes; a restore that an idle twin missed |
 | [cursors](cursors.md) | What a producer may vouch for, and how a killed one resumes |
 | [line-owners](line-owners.md) | Keeping a line in one log for life, by dividing the names ahead of use |
 | [line-floor](line-floor.md) | What `feed` may send: one bookmark, a floor in the log, and a question in place of guesses |
@@ -37,6 +38,7 @@ options that lost.
 | [splits](splits.md) | A split as a record in the log, and which log keeps it |
 | [mixed-series](mixed-series.md) | Finding the column that splits a symbol's rows into steadier series, without false alarms |
 | [unclear-bars](unclear-bars.md) | One check for bars that repeat, jump or lie a step apart; and holidays |
+| [rows-date-themselves](rows-date-themselves.md) | A row has one date alone and among others, or the reader asks; and whole archives |
 | [one-reader](one-reader.md) | Reading DataFrames with the reader of files, and the two examples |
 | [generator](generator.md) | How the synthetic market is made, and made hard to search |
 | [generator-parts](generator-parts.md) | Playing one market from many producers, with the same quotes for each seed |
@@ -54,6 +56,7 @@ options that lost.
 | [measures](measures.md) | Robust and emerging views, and calibration against chance |
 | [moves](moves.md) | Counting nights and halts in a move, and figures that lost their digits |
 | [market-hours](market-hours.md) | Whose window is warming up, and when a few instruments are no market |
+| [chance-events](chance-events.md) | Standard errors that hold for overlapping returns and heavy tails |
 | [true-events](true-events.md) | Events that the prices bear out, the opening bell, and chance in calibration |
 | [newest-steps](newest-steps.md) | Raising only the events that the newest steps bear out |
 | [end-to-end](end-to-end.md) | Why parts that each met their share missed the targets together; the runs that were not kept |
@@ -112,6 +115,7 @@ options that lost.
 | [related-names](related-names.md) | Answering what moves with any name, for many screens at once |
 | [events](events.md) | Events that noise does not raise |
 | [screen](screen.md) | A steady screen over results that change every second |
+| [page-origin](page-origin.md) | Which pages may read, behind a proxy or under an alias |
 | [positions](positions.md) | Reading a trader's sheet of positions without guessing |
 | [doubtful-rows](doubtful-rows.md) | Asking about rows as well as columns: totals, netting, cash and empty cells |
 | [tabs](tabs.md) | What several tabs may store, and ending them all at a sign-out |

@@ -150,7 +150,7 @@ def test_a_thin_window_no_searchers_and_a_missing_line_are_all_announced(page, t
         page.open(cluster)
         second = start_feed(cluster, [BANKS], history_s=0, line="banks")
         page.await_text("#inputs", "11 instruments")
-        assert page.texts("#notices .label") == ["No searchers", "Warming up"]
+        wait_for(lambda: page.texts("#notices .label") == ["No searchers", "Warming up"])
         second.kill()
         page.await_text("#notices", "Sealed without banks")
         assert page.texts("#lines li:first-child :is(.name, .trouble)") == ["banks", "missing"]
@@ -248,7 +248,7 @@ def test_a_new_cluster_at_the_same_address_is_not_mixed_with_the_old(cluster, pa
     assert page.element("#search").get_property("value") == ""
     start_feed(cluster, [BANKS], history_s=30)
     wait_for(lambda: page.state() == "live" and page.texts("#group-rows .net") == ["+5"])
-    assert page.element("#group-rows .spark-area").get_attribute("d").startswith("M0.0,1000")
+    assert page.element("#group-rows .spark-area").get_attribute("d").startswith("M0,1000V1000H")
     page.driver.get(link)
     page.await_text("#notices", "This link is to another cluster")
 
