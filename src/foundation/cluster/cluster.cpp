@@ -145,7 +145,7 @@ void Cluster::require_room(std::uint32_t instruments, const wire::Settings& view
 wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) const {
   wire::Hello greeting;
   const bool writes = purpose == wire::Hello::REPLICA || purpose == wire::Hello::PROPOSE ||
-                      purpose == wire::Hello::CATALOG;
+                      purpose == wire::Hello::CATALOG || purpose == wire::Hello::LISTS;
   greeting.set_protocol(writes ? wire::kWritersProtocol : wire::kProtocol);
   greeting.set_cluster_id(log_id());
   greeting.set_name(std::string(name));

@@ -95,6 +95,8 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       ++claims_serial_;
       return;
     case wire::Record::kOldClaims:
+    case wire::Record::kLists:
+    case wire::Record::kPastDefinition:
       return;
     case wire::Record::kVoidCursors:
       void_cursors_ = record.void_cursors();
