@@ -1,0 +1,1 @@
+comove_library(users PUBLIC comove::cluster)
