@@ -95,6 +95,8 @@ struct Credentials {
   std::string node_token;
   std::string feed_token;
   std::string view_token;
+  /// The path of the file that describes single sign-on, if there is one. Only publishers read it.
+  std::string sign_on_file;
 
   bool secured() const { return !authority.empty(); }
 };

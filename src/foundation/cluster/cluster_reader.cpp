@@ -109,6 +109,7 @@ void read_credentials(TomlSection section, const fs::path& folder, Credentials& 
     credentials.*credential.text = section.checking(
         credential.key, [&] { return read_credential(credential, folder / *file); });
   }
+  if (const auto file = section.text("sign_on")) credentials.sign_on_file = folder / *file;
   section.refuse_unknown_keys();
   if (!credentials.secured()) throw section.error("authority", "authority is missing");
 }
