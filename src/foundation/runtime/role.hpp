@@ -8,8 +8,6 @@
 
 namespace comove {
 
-class Catalog;
-
 /// One of the six jobs that a node can have. Each is built as X(Env&, const Cluster&, const
 /// NodeSpec&), and the three arguments outlive it.
 class Role {
@@ -30,10 +28,6 @@ class Role {
 
   /// The log that this gateway speaks for, from before it says anything of it. It never changes.
   virtual std::optional<wire::LogTag> log_tag() const { return std::nullopt; }
-
-  /// A gateway of the main log has the catalog, by which its callers' named tokens are checked. It
-  /// is null while the gateway may be behind.
-  virtual const Catalog* current_catalog() const { return nullptr; }
 
   /// The node is about to stop. Hands over what others would otherwise wait for, then calls `done`.
   /// The node stops after a second regardless.
