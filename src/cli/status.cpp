@@ -83,6 +83,10 @@ void run(const Options& options) {
           cluster.nodes, [](const NodeSpec& node) { return node.role != RoleKind::kGateway; });
       cluster.nodes.insert(end, unlisted.begin(), unlisted.end());
       reports = ask_everyone(cluster);
+      // Beside the file's gateway of its name, only one that leads is worth a row.
+      std::erase_if(reports, [&](const NodeReport& report) {
+        return !report.status.leader() && report.spec != &cluster.node(report.spec->name);
+      });
     }
   } while (!is_as_expected(reports, options.expect) && may_retry());
 

@@ -16,6 +16,7 @@ def test_a_host_without_the_memory_for_them_is_refused(tmp_path, name):
     cluster, _ = plan(tmp_path, "--searchers", 0)
     try:
         cluster.spawn("up", "--host", "127.0.0.1", "--data", tmp_path / "data")
+        cluster.found()
         await_gateways(cluster)
         declared = cluster.file.read_text() + '[[machines]]\nhosts = ["127.0.0.1"]\nmemory_gb = 1\n'
         cluster.file.write_text(declared)
