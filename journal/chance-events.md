@@ -15,7 +15,7 @@ Release 0.5.0 on seeds 101 to 108, normal / heavy tails, in the terms of [the pr
 | 300 | 10 | 25 / 22 | 31 / 27 | 7 / 4 | 1 / 9 | 2 / 9 | 0 / 3 |
 | 120 | 10 | 13 / 15 | 30 / 28 | 5 / 4 | 4 / 11 | 5 / 21 | 7 / 14 |
 
-That is 355 false events, and there are now 5. We chose on seeds 1 to 3.
+That is 355 false events, and there are now 10. We chose on seeds 1 to 4, and on the US week.
 
 ## The standard error
 
@@ -31,6 +31,10 @@ a multiple of their mean size. The table has the true spread of Fisher's z over 
 
 The cut at 1.5 reads 0.55 as 0.52, and at 1 as 0.49. A rise now needs four such errors, the first figure that we tried. We did not
 measure the three changes apart on whole markets.
+
+Four errors left no false event at the default window, but dropped real ones from the US week: bonds that moved on news, and the sell-off of
+11 February, have only 2.5 to 4 once their largest moves are cut. Three kept two of the neutral view's three events, and two kept all. So a window of 300
+independent returns, which normal chance never lifted in our runs, asks for two. With heavy tails that lets 5 false rises through, where 0.5.0 had 14.
 
 The cut lost one fall of four in `test_partial_break_ups.py`. Our guess was that it had cost significance, but that fall still had 7 to 9
 errors. The newest steps also had to lose a third against the window before them, which the fall had long diluted. A clear step down now counts without that.
