@@ -18,8 +18,12 @@ function(comove_header_set name)
   target_precompile_headers(headers_${name} PRIVATE ${common_headers} ${ARGN})
 endfunction()
 
+# The engine does without. Its kernels have options and instruction sets of their own, and GCC 12
+# can crash when those differ from a precompiled header's.
 function(comove_use_headers target name)
-  if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  cmake_path(SET engine ${PROJECT_SOURCE_DIR}/src/engine)
+  cmake_path(IS_PREFIX engine ${CMAKE_CURRENT_SOURCE_DIR} is_engine)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND NOT is_engine)
     target_precompile_headers(${target} REUSE_FROM headers_${name})
   else()
     target_compile_options(${target} PRIVATE

@@ -30,7 +30,7 @@ their private names clash, so that stays. Sanitizers at `-O0` compile in a quart
 taken, since the sanitized simulations are the larger cost, and would be unoptimised.
 
 Precompiled headers need the same flags everywhere, so programs get `-fPIC` too. A second checkout then had 90 hits
-in 90 compilations.
+in 90 compilations. The engine gets none: GCC crashed on `fit.cpp`, whose `-O3` differed from the header's `-O1`.
 
 ## Not running things twice
 
