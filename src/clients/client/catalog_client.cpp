@@ -24,14 +24,7 @@ CatalogClient::CatalogClient(Env& env, const Cluster& cluster, std::string_view 
 
 Dialer::Handlers CatalogClient::add_gateway(std::size_t rank) {
   Gateway* gateway = &gateways_.emplace_back();
-  const auto follow = [this, rank] {
-    wire::CatalogMessage message;
-    message.mutable_follow()->mutable_prefixes()->Add(prefixes_.begin(), prefixes_.end());
-    message.mutable_follow()->set_log(log_);
-    message.mutable_follow()->set_revision(copy_.revision());
-    dialers_[rank].send(wire::encode(message));
-  };
-  return {.on_open = follow,
+  return {.on_open = [this, rank] { follow(rank); },
           .on_message =
               [this, gateway](wire::Message& message) {
                 receive(*gateway, wire::catalog_message(message));
@@ -39,16 +32,33 @@ Dialer::Handlers CatalogClient::add_gateway(std::size_t rank) {
           .on_close = [gateway](std::string_view) { *gateway = {}; }};
 }
 
+void CatalogClient::follow(std::size_t rank) {
+  wire::CatalogMessage message;
+  message.mutable_follow()->mutable_prefixes()->Add(prefixes_.begin(), prefixes_.end());
+  // A lone gateway may have lost its end since the last link, and given revisions anew.
+  if (dialers_.size() == 1) is_doubted_ = true;
+  if (!is_doubted_) {
+    message.mutable_follow()->set_log(log_);
+    message.mutable_follow()->set_revision(copy_.revision());
+  }
+  dialers_[rank].send(wire::encode(message));
+}
+
 void CatalogClient::receive(Gateway& gateway, const wire::CatalogMessage& message) {
+  const std::string before = std::exchange(history_, dialers_.history());
+  if (!before.empty() && before != history_) {
+    is_doubted_ = true;
+    for (std::size_t rank = 0; rank < gateways_.size(); ++rank) follow(rank);
+  }
   if (message.has_probe()) gateway.probe = std::max(gateway.probe, message.probe());
   if (message.has_update()) {
     const wire::CatalogUpdate& update = message.update();
     gateway.log = update.log();
     gateway.revision = update.revision();
     // The dialers admit another log only if it was restored from this one.
-    const bool is_news =
-        update.log() == log_ ? update.revision() > copy_.revision() : update.is_whole();
-    if (is_news) {
+    const bool goes_on = update.log() == log_ && !is_doubted_;
+    if (goes_on ? update.revision() > copy_.revision() : update.is_whole()) {
+      is_doubted_ = false;
       log_ = update.log();
       const std::vector<std::string> keys = copy_.take(update);
       if (on_change_ && (update.is_whole() || !keys.empty())) on_change_(keys);
@@ -141,7 +151,7 @@ std::optional<wire::CatalogOutcome> CatalogClient::outcome_of(std::uint64_t seri
 
 bool CatalogClient::most(const std::function<bool(const Gateway&)>& test) const {
   const auto passes = [&](const Gateway& gateway) { return gateway.log == log_ && test(gateway); };
-  return 2 * std::ranges::count_if(gateways_, passes) > std::ssize(gateways_);
+  return !is_doubted_ && 2 * std::ranges::count_if(gateways_, passes) > std::ssize(gateways_);
 }
 
 }  // namespace comove

@@ -66,6 +66,7 @@ class CatalogClient {
   };
 
   Dialer::Handlers add_gateway(std::size_t rank);
+  void follow(std::size_t rank);
   void receive(Gateway& gateway, const wire::CatalogMessage& message);
   Handle start(Request request);
   void send(std::uint64_t serial, Request& request);
@@ -80,6 +81,9 @@ class CatalogClient {
   OnChange on_change_;
   Catalog copy_;
   std::uint64_t log_ = 0;
+  std::string history_;  ///< As GatewayDialers::history(), at the last message.
+  /// The log may have lost its end, so only a whole update can be taken.
+  bool is_doubted_ = false;
   std::optional<Instant> confirmed_at_;
   std::uint64_t serial_ = 0;
   std::map<std::uint64_t, Request> requests_;

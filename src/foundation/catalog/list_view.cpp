@@ -29,7 +29,16 @@ Definition definition_in(const wire::CatalogEntry* entry) {
     return nullptr;
   }
   if (list->definition() == 0) list->set_definition(entry->revision());
+  std::uint64_t hash = stable_hash(list->view().SerializeAsString());
+  for (const std::string& symbol : list->symbols()) hash = stable_hash(symbol, hash);
+  list->set_fingerprint(hash);
   return list;
+}
+
+std::uint64_t stable_hash(std::string_view text, std::uint64_t seed) {
+  std::uint64_t hash = seed ^ 0xcbf29ce484222325;  // FNV-1a.
+  for (const unsigned char byte : text) hash = (hash ^ byte) * 0x100000001b3;
+  return hash ^ (hash >> 32);
 }
 
 wire::View resolve(const wire::ListView& list, const wire::Settings& settings) {
@@ -46,6 +55,8 @@ wire::ListResult pack(wire::Result result, const wire::ListView& list) {
   stored.set_version(result.version());
   stored.set_follows(result.follows());
   stored.set_next_group_id(result.next_group_id());
+  stored.set_sealed_at_ns(result.sealed_at_ns());
+  stored.set_fingerprint(list.fingerprint());
   result.clear_view();
   result.clear_definition();
   result.clear_version();
@@ -100,6 +111,20 @@ wire::Result unpack(const wire::ListResult& stored, const wire::ListView& list,
   result.set_forgotten_until(stored.forgotten_until());
   result.set_decided_at_ns(decided_at_ns);
   return result;
+}
+
+wire::Frame encode(const wire::ListMessage& inner) {
+  wire::Message message;
+  message.set_lists(inner.SerializeAsString());
+  return wire::encode(message);
+}
+
+wire::ListMessage list_message(const wire::Message& message) {
+  wire::ListMessage inner;
+  if (!message.has_lists() || !inner.ParseFromString(message.lists())) {
+    throw Error("only messages about list views are expected here");
+  }
+  return inner;
 }
 
 }  // namespace comove::lists

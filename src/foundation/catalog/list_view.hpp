@@ -1,6 +1,7 @@
 // List views as the catalog holds them, and their results as the log does.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -9,6 +10,7 @@
 
 #include "catalog/catalog.hpp"
 #include "comove/list_view.pb.h"
+#include "wire/frame.hpp"
 
 namespace comove::lists {
 
@@ -33,6 +35,16 @@ inline Definition find_view(const Catalog& catalog, std::string_view name) {
   return definition_in(catalog.find(kViewPrefix + std::string(name)));
 }
 
+/// The processor time that a judge has for one version of its list views. Every result is due
+/// within a fraction of a second, however long the step, and the whole market's views need time
+/// too.
+inline double time_for_a_version_us(const wire::ListJudge& judge) {
+  return 400'000.0 * std::max(judge.cores(), 1U);
+}
+
+/// A hash that no release changes, since the log's layout depends on it.
+std::uint64_t stable_hash(std::string_view text, std::uint64_t seed = 0);
+
 /// The view with what it leaves to the cluster filled in.
 wire::View resolve(const wire::ListView& list, const wire::Settings& settings);
 
@@ -42,5 +54,10 @@ wire::ListResult pack(wire::Result result, const wire::ListView& list);
 /// Throws Error if `stored` is no result of that definition.
 wire::Result unpack(const wire::ListResult& stored, const wire::ListView& list,
                     std::int64_t decided_at_ns);
+
+wire::Frame encode(const wire::ListMessage& inner);
+
+/// Throws Error for any other message.
+wire::ListMessage list_message(const wire::Message& message);
 
 }  // namespace comove::lists

@@ -111,6 +111,7 @@ bool holds(const std::filesystem::path& file, const std::string& text) {
 std::string format_settings(const wire::Settings& settings) {
   std::string text = "[settings]\n";
   for (const file_keys::Setting& setting : file_keys::kSettings) {
+    if (setting.key == "list_reach" && settings.list_reach() == 0) continue;
     text += fmt::format("{} = {}\n", setting.key, (settings.*setting.get)());
   }
   text += fmt::format("max_spread = {}\nlines = {}\n", settings.max_spread_e4() / 1e4,

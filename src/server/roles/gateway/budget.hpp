@@ -11,6 +11,7 @@
 #include "market/price_book.hpp"
 #include "market/quote_codec.hpp"
 #include "market/trail.hpp"
+#include "roles/gateway/lists/list_book.hpp"
 #include "wire/result.hpp"
 #include "wire/settings.hpp"
 
@@ -66,6 +67,7 @@ inline constexpr std::size_t kBacklogBytes =
     kOpenBytes + kBatchBytes + kRemovedViewsBytes +
     wire::kMaxViews * (kResultBytes + std::max(kResultBytes, kEarlyBytesPerView));
 
-static_assert(kTablesBytes + kBacklogBytes + Catalog::kMaxBytes < log::kMaxCheckpointBytes);
+static_assert(kTablesBytes + kBacklogBytes + Catalog::kMaxBytes + ListBook::kMaxBytes <
+              log::kMaxCheckpointBytes);
 
 }  // namespace comove::budget

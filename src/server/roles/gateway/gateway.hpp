@@ -13,6 +13,7 @@
 #include "roles/gateway/feed_service.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
+#include "roles/gateway/lists/list_service.hpp"
 #include "roles/gateway/proposal_box.hpp"
 #include "roles/gateway/read_service.hpp"
 #include "roles/gateway/seat_service.hpp"
@@ -54,6 +55,7 @@ class Gateway : public Role, private log::Listener {
   void propose(wire::ArchiveMessage& proposal);
   std::unique_ptr<Dialer> dial_leader(const wire::Hello& hello, Dialer::Handlers handlers);
   CatalogService::Handlers catalog_handlers(const wire::Hello& hello);
+  bool is_current() const;
   void after_commits();
   void tick();
   void report_later();
@@ -77,6 +79,7 @@ class Gateway : public Role, private log::Listener {
   ProposalBox proposals_;
   StallWatch stalls_;
   CatalogService catalog_;
+  ListService lists_;
   SeatService seats_;
   SiteService sites_;
   std::unique_ptr<SiteUplink> uplink_;  ///< Only at a site.

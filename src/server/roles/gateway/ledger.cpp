@@ -33,6 +33,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   wire::CatalogUpdate catalog;
   invariant(catalog.ParseFromString(state.catalog()), "a checkpoint's catalog parses");
   catalog_.take(catalog);
+  lists_ = ListBook(state.lists(), catalog_);
   in_turn_reaches_.assign(state.in_turn_reaches().begin(), state.in_turn_reaches().end());
 }
 
@@ -52,6 +53,7 @@ std::string Ledger::checkpoint() const {
   site_.save(*state.mutable_site());
   for (const auto& [site, each] : claims_) *state.add_line_claims() = each;
   state.set_catalog(catalog_.whole(std::array{std::string()}).SerializeAsString());
+  state.set_lists(lists_.save());
   state.mutable_in_turn_reaches()->Add(in_turn_reaches_.begin(), in_turn_reaches_.end());
   return state.SerializeAsString();
 }
@@ -95,8 +97,6 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       ++claims_serial_;
       return;
     case wire::Record::kOldClaims:
-    case wire::Record::kLists:
-    case wire::Record::kPastDefinition:
       return;
     case wire::Record::kVoidCursors:
       void_cursors_ = record.void_cursors();
@@ -105,8 +105,12 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       wire::CatalogChange change;
       invariant(change.ParseFromString(record.catalog()), "a change to the catalog parses");
       catalog_update_ = catalog_.apply(change, sealed_);
-      return;
+      return lists_.add(catalog_update_);
     }
+    case wire::Record::kLists:
+      return lists_.add_batch(record.lists());
+    case wire::Record::kPastDefinition:
+      return lists_.add_past_definition();
     case wire::Record::KIND_NOT_SET:
       invariant(false, "a record has a kind");
   }
@@ -151,6 +155,7 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
   note_gaps(step);
   step.mutable_missed()->Add(missing_lines.begin(), missing_lines.end());
   step.set_sealed_at_ns(count(sealed_at));
+  lists_.add(step);
   note_misses(step);
   name_holes(step);
   late_.mark(step, few);
@@ -207,6 +212,7 @@ void Ledger::note_seal(wire::Step step, std::uint32_t format) {
   }
   turns_.add(step);
   note_gaps(step);
+  lists_.add(step);
   if (format < 4) return lines_.seal(step);
   late_.add(step);
   note_misses(step);

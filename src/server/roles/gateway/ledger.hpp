@@ -16,6 +16,7 @@
 #include "roles/gateway/gap_book.hpp"
 #include "roles/gateway/late_book.hpp"
 #include "roles/gateway/lines.hpp"
+#include "roles/gateway/lists/list_book.hpp"
 #include "roles/gateway/result_book.hpp"
 #include "roles/gateway/sites/site_book.hpp"
 #include "roles/gateway/turn_book.hpp"
@@ -88,6 +89,7 @@ class Ledger {
   /// The effect of the last change to it that was applied.
   const wire::CatalogUpdate& catalog_update() const { return catalog_update_; }
 
+  const ListBook& lists() const { return lists_; }
   const ResultBook& results() const { return results_; }
   const TurnBook& turns() const { return turns_; }
   const GapBook& gaps() const { return gaps_; }
@@ -122,6 +124,7 @@ class Ledger {
   std::map<std::string, wire::LineClaims> claims_;
   Catalog catalog_;
   wire::CatalogUpdate catalog_update_;
+  ListBook lists_;
   std::size_t weight_ = 1;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "roles/gateway/lists/list_queries.hpp"
 #include "roles/gateway/past_names.hpp"
 #include "wire/result.hpp"
 
@@ -302,6 +303,7 @@ Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& 
 /// The last `to` for which a replica knows the whole answer without asking the others.
 std::int64_t known_until(const wire::Query& query, const log::Status& status,
                          const Ledger& ledger) {
+  if (list_queries::concerns(query, ledger)) return list_queries::known_until(query, ledger);
   switch (query.kind()) {
     case wire::Query::SUMMARY:
       return -1;
@@ -332,7 +334,9 @@ std::int64_t late_start(const wire::Query& query, const log::ReplicatedLog& log,
     return key < log.first_key(stream).value_or(known + 1);
   };
   bool is_late = false;
-  if (needs_quotes) {
+  if (list_queries::concerns(query, ledger)) {
+    is_late = list_queries::starts_late(query, log, ledger);
+  } else if (needs_quotes) {
     is_late = std::cmp_less(query.from(), records.first);
   } else if (query.kind() == wire::Query::NEWEST_RESULT) {
     is_late = query.to() < known && lacks(query.to());
@@ -373,6 +377,7 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
     }
     send(page);
   };
+  if (list_queries::concerns(query, ledger)) return list_queries::read(query, log, ledger, reply);
   switch (query.kind()) {
     case wire::Query::STEPS:
       return steps(query, log, ledger, reply);
@@ -419,7 +424,7 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
     send(page);
   };
   if (query.from() < 0 || query.to() < 0) throw Error("a query's range must not be negative");
-  if (query.view().size() > 64) throw Error("a view's name has at most 64 characters");
+  if (query.view().size() > lists::kMaxNameBytes) throw Error("a view's name is too long");
   const log::Status status = log.status();
   if (status.gated || !committed.is_started()) return decline("the gateway is catching up", reply);
   if (const auto fate = log.fate_of(query.seen()); fate != log::ReplicatedLog::Fate::kKept) {
