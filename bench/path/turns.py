@@ -97,6 +97,9 @@ class Turn:
     def play(self, machine: Machine) -> None:
         """Feeds the cluster, plays this machine's share of the screens, and checks the answers."""
         options, job = self.options, self.job
+        # Releases before 0.6.0 found their log by themselves, and refuse this.
+        found = ["gateways", "found", "--cluster", str(self.cluster), "--wait", "60"]
+        subprocess.run([self.binary, *found], capture_output=True)
         command = [sys.executable, END_TO_END, "--binary", self.binary, "--cluster", self.cluster]
         command += ["--profile", job.profile, "--seed", self.seed, f"--gen={job.gen} {options.gen}"]
         command += ["--screens", options.screens // len(options.players), "--links", 2]

@@ -25,9 +25,7 @@ class Nemesis:
         time.sleep(1)
         if ended := [name for name, each in self.processes.items() if each.poll() is not None]:
             raise OSError(f"{ended} did not start, perhaps for a port in use: see {self.folder}")
-        for site, gateways in self.logs.items():
-            if len(gateways) == 1:
-                self.ask("gateways", "found", *(["--site", site] if site else []))
+        self.ask("gateways", "found", "--wait=30")
         self.await_gateways(time.time() + 30)
 
     def ask(self, *arguments):
