@@ -1,4 +1,4 @@
-// A Chooser keeps rings, runners-up and watched pairs by slot. Bug 060 came from such numbers.
+// A Chooser keeps rings, runners-up and watched pairs by slot.
 #include <fmt/format.h>
 
 #include "arena/chooser.hpp"

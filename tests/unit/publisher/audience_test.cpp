@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "unit/publisher/fixture.hpp"
 
 namespace comove {
@@ -51,6 +53,27 @@ TEST_F(AudienceTest, GroupsGoToFirstConnectionsThenToSparesAndOnlyThenDoGraphs) 
   EXPECT_EQ(serve(),
             "b: 2; d: 2; f: 2; a: 2; c: 2; e: 2; b: graph of 2; d: graph of 2; f: graph of 2; "
             "a: graph of 2; c: graph of 2; e: graph of 2; ");
+}
+
+TEST_F(AudienceTest, InACrowdNoSpareIsAheadOfAFirstConnectionAndNoGraphAheadOfGroups) {
+  for (Screen& one : crowd) one.seat.reset();
+  std::deque<Screen> many(4000);
+  for (std::size_t index = 0; index < many.size(); ++index) {
+    attach(many[index], {.spare = index < 2000, .form = publisher::Form::kGroupsFirst});
+    many[index].take();
+  }
+  choose(2);
+  settle(2);
+  const auto expect_after = [&](int turns, std::string_view spares, std::string_view firsts) {
+    serve(turns);
+    for (std::size_t index = 0; index < many.size(); ++index) {
+      ASSERT_EQ(many[index].take(), index < 2000 ? spares : firsts) << index;
+    }
+  };
+  expect_after(2000, "", "2; ");
+  expect_after(2000, "2; ", "");
+  expect_after(2000, "", "graph of 2; ");
+  expect_after(2000, "graph of 2; ", "");
 }
 
 TEST_F(AudienceTest, ANewResultOvertakesTheSpareCopiesOfTheLast) {
