@@ -21,6 +21,8 @@ import usage
 from commands import BINARY, Comove, Json
 
 PATIENCE_S = 180
+PLAYERS = 4
+"""Processes that share the screens, since each may open only so many sockets."""
 
 
 class Nodes:
@@ -103,14 +105,16 @@ def outage(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
 
 def reconnect(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
     nodes = Nodes(options, stack, "--secure", "--screens", options.screens)
-    flags = ["--screens", options.screens, "--links", 2, "--local-clock", "--json"]
+    flags = ["--screens", options.screens // PLAYERS, "--links", 2, "--local-clock", "--json"]
     flags += ["--warm-up", options.seconds, "--seconds", options.seconds]
-    screens = nodes.spawn("screens", *flags, output=subprocess.PIPE)
+    players = [nodes.spawn("screens", *flags, output=subprocess.PIPE) for _ in range(PLAYERS)]
     time.sleep(options.seconds + 2)
     nodes.start(*nodes.kill("publisher"))
-    report = json.loads(screens.communicate()[0].splitlines()[0])
-    names = "longest_link_wait_ms", "links_made", "failed_dials", "expected", "late", "missing"
-    return {name: report[name] for name in (*names, "latency_ms")}
+    reports = [json.loads(player.communicate()[0].splitlines()[0]) for player in players]
+    counts = "links_made", "failed_dials", "expected", "late", "missing"
+    return {name: sum(report[name] for report in reports) for name in counts} | {
+        "longest_link_wait_ms": max(report["longest_link_wait_ms"] for report in reports)
+    }
 
 
 def main() -> None:

@@ -61,9 +61,9 @@ std::optional<Bundles> GraphAhead::foreseen_edges(bool has_products) const {
     if (standings[v] != Standing::kCalm)
       (standings[v] == Standing::kLoud ? loud : unwatched).push_back(v);
   }
-  const auto fresh =
-      static_cast<double>(loud.size() * loud.size() / 2 + unwatched.size() * all.size());
-  if (fresh > kMostFreshShare * static_cast<double>(all.size() * all.size() / 2))
+  const std::size_t fresh = loud.size() * loud.size() / 2 + unwatched.size() * all.size();
+  const std::size_t pairs = all.size() * all.size() / 2;
+  if (static_cast<double>(fresh) > kMostFreshShare * static_cast<double>(pairs))
     return std::nullopt;
 
   // The longest tasks come first.

@@ -43,8 +43,8 @@ std::optional<NearPairs::Plan> NearPairs::plan_for(const Window& window) {
   const std::uint64_t slots = window.instruments();
   const std::uint64_t products = slots * slots / 2 * window.length();
   const auto length = static_cast<float>(window.length());
-  const float wanted =
-      kSharesPerPlace * static_cast<float>(1 + products / kEasyProducts) + kSpareShares;
+  const std::uint64_t portions = 1 + products / kEasyProducts;
+  const float wanted = kSharesPerPlace * static_cast<float>(portions) + kSpareShares;
   // At these two ends, the near pairs begin at about 0.9 and 0.75 of the threshold.
   const float square = threshold_of(window) * threshold_of(window);
   const float outside = std::clamp(wanted / length, square / 4, square / 2);
