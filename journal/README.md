@@ -76,6 +76,10 @@ options that lost.
 | [search-ahead](search-ahead.md) | Letting the farm search the graph before, so that no result waits for it |
 | [arenas](arenas.md) | Choosing the groups from a few million pairs, before the graph is known |
 | [vast-groups](vast-groups.md) | Finding a crash's group of 18,000 from its missing edges |
+| [rings-before-the-close](rings-before-the-close.md) | Searching before the close, so that one thread mends the groups after it |
+| [all-pairs](all-pairs.md) | A window's whole graph in bytes, and a search of its core |
+| [crash-sweep](crash-sweep.md) | A crash swept by the judge, against a list from the correlators |
+| [step-to-proposal](step-to-proposal.md) | Making a window from a step, and a proposal from the groups, in few passes |
 | [stripes-behind](stripes-behind.md) | Arenas against staggered stripes, and whether a stripe still needs its twin |
 | [sharing](sharing.md) | What searchers share, and how often |
 | [specialising](specialising.md) | Why searchers do not divide the ranks among them |
@@ -110,6 +114,8 @@ options that lost.
 | [subscriptions](subscriptions.md) | Keeping a subscriber to one cluster and one view |
 | [gaps](gaps.md) | Giving the true reason why a version has no result |
 | [lean-stream](lean-stream.md) | Reaching ten thousand screens by sending only what changed |
+| [screen-threads](screen-threads.md) | Threads that own the screens' sockets, and the order in which they write |
+| [result-bytes](result-bytes.md) | A result's names: packed in the log, and compressed once for all screens |
 | [two-messages](two-messages.md) | Storing and sending a result whose graph comes later, or never |
 | [crowds-and-history](crowds-and-history.md) | Why a crowd that dialled at once never settled, and keeping history out of the stream's way |
 | [related-names](related-names.md) | Answering what moves with any name, for many screens at once |
@@ -155,16 +161,10 @@ Speed work that followed 0.4.0 and was left out, so that its bugs could be fixed
 |---|---|
 | [seal-cost](seal-cost.md) | Shortening the way from the closing batch to a step |
 | [quote-cost](quote-cost.md) | What a quote costs a gateway, and storing quotes as columns of bits |
-| [step-to-proposal](step-to-proposal.md) | Making a window from a step, and a proposal from the groups, in few passes |
-| [rings-before-the-close](rings-before-the-close.md) | Searching before the close, so that one thread mends the groups after it |
-| [all-pairs](all-pairs.md) | A window's whole graph in bytes, and a search of its core |
-| [crash-sweep](crash-sweep.md) | A crash swept by the judge, against a list from the correlators |
 | [judges-duties](judges-duties.md) | First, spare and standby judges, and why only two hold the whole graph |
 | [priorities](priorities.md) | The idle class in place of timers, and relieving it when it starves |
 | [commit-cost](commit-cost.md) | What a commit costs, spaced batches, and where a failover's time goes |
 | [fewer-crossings](fewer-crossings.md) | A judge that works ahead of the commit, followers that count the majority, and holding a step back |
-| [result-bytes](result-bytes.md) | A result's names: packed in the log, and compressed once for all screens |
-| [screen-threads](screen-threads.md) | Threads that own the screens' sockets, and the order in which they write |
 | [baseline-0.5.0](baseline-0.5.0.md) | Release 0.5.0 against 0.4.0 and the baseline, on one idle machine |
 | [real-machines-0.5.0](real-machines-0.5.0.md) | Every run of 0.5.0 on separate machines, beside 0.4.0 and the floor |
 | [audit-0.5.0](audit-0.5.0.md) | The outside check: states that no test reached, and what they showed |
