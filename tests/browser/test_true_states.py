@@ -171,5 +171,7 @@ def test_each_of_two_crowds_has_a_button_that_opens_it(page, tmp_path):
         page.open(cluster)
         wait_for(lambda: page.texts("#crowd[title^=B], #crowd [title^=B]"), 120)
         for letter in "BA":
-            page.run(f"document.querySelector('#crowd [title^={letter}]').click()")
+            # A change of view reads the crowds anew, so the button may be a moment away.
+            button = f"document.querySelector('#crowd [title^={letter}]')"
+            wait_for(lambda: page.run(f"const one = {button}; one?.click(); return one !== null"))
             wait_for(lambda: {one[0] for one in page.texts("#members .symbol")} - {"S"} == {letter})
