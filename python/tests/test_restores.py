@@ -54,7 +54,16 @@ def put_back(cluster, copy, name, *emptied):
         shutil.rmtree(cluster.folder / each)
     shutil.copytree(cluster.folder / copy, cluster.folder / name)
     cluster.start_nodes(name, *emptied)
-    cluster.found()
+    if emptied:
+        cluster.found()
+        cluster.wait_for_gateways()
+
+
+def empty_once_refused(cluster, name):
+    wait_for(lambda: cluster.node(name)["state"] == "other log")
+    cluster.stop_nodes(name)
+    shutil.rmtree(cluster.folder / name)
+    cluster.start_nodes(name)
     cluster.wait_for_gateways()
 
 
@@ -89,7 +98,7 @@ def write(producer, text):
     producer.stdin.flush()
 
 
-def test_a_backup_of_the_abandoned_history_is_set_aside_and_refilled(cluster):
+def test_a_backup_of_the_abandoned_history_is_refused(cluster):
     store(cluster, "MON")
     back_up(cluster, "first")
     for _ in range(10):
@@ -100,7 +109,7 @@ def test_a_backup_of_the_abandoned_history_is_set_aside_and_refilled(cluster):
     store(cluster, "WED")
     unlucky = next(name for name in GATEWAYS if name != cluster.leader())
     put_back(cluster, "second", unlucky)
-    assert list((cluster.folder / unlucky).glob("aside-1-segment-*"))
+    empty_once_refused(cluster, unlucky)
     for name in GATEWAYS:
         restart(cluster, name)
         assert symbols(cluster) == ["MON", "WED"]
@@ -117,6 +126,7 @@ def test_such_a_backup_does_not_bring_back_its_change_of_gateways(cluster):
     store(cluster, "WED")
     await_checkpoints(cluster)
     put_back(cluster, "second", "gateway-1")
+    empty_once_refused(cluster, "gateway-1")
     assert symbols(cluster) == ["WED"]
 
 

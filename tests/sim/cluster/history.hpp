@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,8 @@ struct Source {
   UnixNanos paired_at = UnixNanos::max();
   /// How many of them the present log has acknowledged.
   std::size_t acked = 0;
+  /// Where the operator has a producer go on whose cursor the log has cleared.
+  std::optional<std::size_t> resumes_at;
 };
 
 /// The log as a client reads it back: all records, and each result by looking up its version.

@@ -1,5 +1,6 @@
 #include "sim/cluster/resuming_producer.hpp"
 
+#include <utility>
 #include <vector>
 
 namespace comove::sim {
@@ -29,13 +30,15 @@ void ResumingProducer::on_acked(std::uint64_t through) {
   if (!first_) {
     const std::string cursor = client_.stored_cursor().value();
     first_ = cursor.empty() ? 0 : std::stoul(cursor);
+    awaits_operator_ = cursor.empty() && losses_ > 0;
     if (is_twin_) *first_ -= std::min<std::size_t>(*first_, 1 + world_.random().below(100));
   }
   if (losses_ == history_.logs.size()) source_.acked = std::max(source_.acked, *first_ + through);
 }
 
 void ResumingProducer::tick() {
-  if (!first_) return;
+  if (!first_ || (awaits_operator_ && !source_.resumes_at)) return;
+  if (std::exchange(awaits_operator_, false)) first_ = source_.resumes_at;
   const auto& arrivals = source_.arrivals;
   std::size_t next = *first_ + client_.sent();
   if (next == arrivals.size()) {

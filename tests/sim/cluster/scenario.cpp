@@ -177,7 +177,17 @@ bool Scenario::lose_tail(const std::function<void(Machine&)>& damage, Duration d
   world.network().heal();
   if (gateways.size() > 1) return true;
   world.run_for(downtime + 100ms);
-  if (deployment.status(gateways[0]->name).state() == "no log") deployment.found();
+  if (deployment.status(gateways[0]->name).state() != "no log") return true;
+  deployment.found();
+  // If the cursors have been cleared, the operator reads in the log how far each line had come.
+  History now = history;
+  if (!copy_log(now)) return false;
+  for (const wire::Record& record : now.logs.back().records) {
+    if (record.has_void_cursors()) break;
+    if (const std::string& cursor = record.quotes().cursor(); !cursor.empty()) {
+      history.sources.at(record.quotes().line()).resumes_at = std::stoul(cursor);
+    }
+  }
   return true;
 }
 

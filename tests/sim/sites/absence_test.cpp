@@ -203,7 +203,7 @@ TEST_F(SiteAbsence, AProducerThatOutlivesARestoreIsNotToldOfANewerRun) {
   sites.world.run_for(5s);
   sites.restore("east", night);
   expect_missing({"east"});
-  EXPECT_THAT(survivor.client().trouble(), HasSubstr("were restored"));
+  EXPECT_THAT(survivor.client().trouble(), HasSubstr("restore"));
 }
 
 }  // namespace

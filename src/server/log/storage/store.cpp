@@ -138,7 +138,8 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   // The first segment is there before a replica first stands for election.
   const bool has_stood = term_ > std::max(kOrigin.term, wire::first_term_of(wire::era_of(term_)));
   if (tail_.was_damaged() || lacks_end() || (names.empty() && has_stood && is_blank())) {
-    members_.halt("entries at the end of its log are damaged or missing", end().index);
+    members_.halt("entries at the end of its log are damaged or missing",
+                  tail_.has_gaps() || lacks_end() ? end().index : 0);
   }
   for (const Index damaged : archive_.damaged()) {
     if (archive_.find(damaged)->bytes == 0) note_lost(damaged);

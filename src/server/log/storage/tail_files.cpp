@@ -83,6 +83,7 @@ Entries TailFiles::recover_file(Position after, std::optional<Position> next,
   if (!lone_checkpoint && !found.empty()) stranded_ = found;
   const bool is_damaged = !found.empty() || scan.entries.size() > sound_entries;
   was_damaged_ = was_damaged_ || is_damaged;
+  has_gaps_ = has_gaps_ || scan.entries.size() > sound_entries;
   if (is_damaged && !rest.empty()) remains_.emplace_back(name.text(), rest);
 
   // Writing over a bad sector need not mend it.

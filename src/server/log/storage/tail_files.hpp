@@ -34,6 +34,8 @@ class TailFiles {
 
   /// Whether recover() found more amiss than a torn end.
   bool was_damaged() const { return was_damaged_; }
+  /// Whether it went on past lost entries. A log that merely ends early agrees with its own state.
+  bool has_gaps() const { return has_gaps_; }
 
   /// If a file is damaged or gone, and has to be written anew: where the oldest file starts.
   std::optional<Position> mends_after() const;
@@ -84,6 +86,7 @@ class TailFiles {
   std::deque<Open> open_;
   Entries stranded_;
   bool was_damaged_ = false;
+  bool has_gaps_ = false;
   /// By the file's name, its damaged part, which is set aside before anything replaces it.
   std::vector<std::pair<std::string, std::string>> remains_;
 };
