@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "view/vectorised.hpp"
+#include "wire/settings.hpp"
+#include "wire/view.hpp"
 
 namespace comove {
 namespace {
@@ -27,7 +29,30 @@ std::vector<Vertex> united(std::span<const Vertex> a, std::span<const Vertex> b)
   return both;
 }
 
+/// Within an hour, a move of over 10% is more often a bad price than a real one, and would outweigh
+/// the rest of a window. Over longer steps such moves are ordinary.
+std::int32_t clamp_of(const wire::Settings& settings) {
+  return settings.whole_returns() && wire::step_of(settings) > 1h ? kWholeReturnLimit
+                                                                  : kReturnLimit;
+}
+
 }  // namespace
+
+Track::Shape Track::Shape::of(const wire::View& view, const wire::Settings& settings) {
+  return {.length = window_of(view, settings),
+          .horizon = view.horizon(),
+          .market_neutral = view.market_neutral(),
+          .robust = view.robust(),
+          .limit = clamp_of(settings)};
+}
+
+std::optional<Track::Shape> Track::Shape::earlier(const wire::View& view,
+                                                  const wire::Settings& settings) {
+  if (!view.emerging()) return std::nullopt;
+  Shape shape = of(view, settings);
+  shape.lag = std::exchange(shape.length, settings.window());
+  return shape;
+}
 
 Track::Track(const Shape& shape)
     : shape_(shape),
@@ -129,7 +154,17 @@ void Track::prepare() {
   });
 }
 
-Window Track::window() {
+Window Track::window(std::shared_ptr<const wire::Step> step, int view_index,
+                     std::uint64_t position) {
+  window_.step_ = std::move(step);
+  window_.view_index_ = view_index;
+  window_.position_ = position;
+  const bool is_earlier = shape_.lag > 0;
+  const wire::Settings& settings = window_.settings();
+  window_.moves_needed_ =
+      is_earlier ? settings.min_moves() : moves_needed(window_.view(), settings);
+  window_.threshold_e4_ = is_earlier ? wire::kEarlierThresholdE4 : window_.view().threshold_e4();
+
   if (ahead_ && !ahead_->has_come) ahead_.reset();
   count_moves(uncounted_);
   count_moments(united(uncounted_, cap_watch_.outdated(window_.caps_)));
@@ -195,7 +230,9 @@ Place Track::make_place(const std::deque<TapeEntry>& entries, std::size_t at,
     }
     clamp_returns(place, keys);
   }
-  if (shape_.market_neutral) {
+  if (entry.market) {
+    place.market = *entry.market;
+  } else if (shape_.market_neutral) {
     place.market = shape_.robust ? robust_market(*place.returns) : place.returns->market();
   }
   return place;

@@ -163,7 +163,12 @@ class Window {
   /// The step's lines, each with the late quotes that affect this window.
   std::span<const wire::LineReport> lines() const { return lines_; }
 
+  /// Of a list: the slots of the symbols that hold none in the market, and have not moved within
+  /// its reach.
+  std::span<const Vertex> unknown() const { return unknown_; }
+
  private:
+  friend class ListTape;
   friend class Tape;
   friend class Track;
 
@@ -187,6 +192,7 @@ class Window {
   std::chrono::seconds spacing_{};
   std::vector<wire::LineReport> lines_;
   std::uint64_t gaps_left_out_ = 0;
+  std::vector<Vertex> unknown_;
 };
 
 }  // namespace comove
