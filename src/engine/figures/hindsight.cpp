@@ -55,9 +55,15 @@ void Hindsight::move_to(const WindowPtr& window) {
   if (window == window_) return;
   const WindowPtr last = window_;
   const std::optional<std::size_t> shift = last ? window->places_since(*last) : std::nullopt;
-  if (!shift) *this = {};
+  if (!shift) return start_at(window, {});
   window_ = window;
-  if (shift) return move_on(*last, *shift);
+  move_on(*last, *shift);
+}
+
+void Hindsight::start_at(const WindowPtr& window, std::span<const Place> before) {
+  *this = {};
+  window_ = window;
+  places_.assign(before.begin(), before.end());
   foreign_.resize(window->instruments());
 }
 

@@ -20,6 +20,8 @@ class Hindsight {
 
   /// Moves to any window. It forgets all unless that shares places with the last.
   void move_to(const WindowPtr& window);
+  /// Starts afresh at a window, and is told up to kMostPlaces that came before it, oldest first.
+  void start_at(const WindowPtr& window, std::span<const Place> before);
   const Window& window() const { return *window_; }
 
   /// Brings its copies of these slots' returns up to the window, so that it can be asked of them.

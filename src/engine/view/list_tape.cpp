@@ -70,6 +70,15 @@ WindowPtr ListTape::follow(const Tape& tape, const wire::View& view, MarketRetur
   return std::make_shared<Window>(std::move(window));
 }
 
+std::vector<Place> ListTape::places_before(const Tape& tape, wire::View view, MarketReturns* market,
+                                           std::size_t most) const {
+  const std::size_t more = std::min(most, tape.entries_.size() - entries_.size());
+  if (more == 0 || view.emerging()) return {};
+  view.set_window(wire::window_of(view, tape.settings()) + more);
+  const WindowPtr longer = ListTape(symbols_->names).follow(tape, view, market);
+  return {longer->places().begin(), longer->places().begin() + static_cast<std::ptrdiff_t>(more)};
+}
+
 /// How many of the tape's places lie between the oldest entry and now, both included.
 std::size_t ListTape::count_spanned() const {
   return positions_.empty() ? 0 : tape_position_ - positions_.front() + 1;

@@ -29,6 +29,10 @@ class ListTape {
   /// otherwise null. The window has no id().
   WindowPtr follow(const Tape& tape, const wire::View& view, MarketReturns* market);
 
+  /// The view's places before that window, oldest first: `most`, or as many as the tape reaches.
+  std::vector<Place> places_before(const Tape& tape, wire::View view, MarketReturns* market,
+                                   std::size_t most) const;
+
   /// Does ahead what it can of the next follow(). It may be left out.
   void prepare();
 
