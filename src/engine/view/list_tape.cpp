@@ -65,6 +65,7 @@ WindowPtr ListTape::follow(const Tape& tape, const wire::View& view, MarketRetur
   const std::shared_ptr<const wire::Step> step = narrow_step(tape, view);
   Window window = recent_->window(step, 0, position_);
   if (earlier_) window.earlier_ = std::make_shared<Window>(earlier_->window(step, 0, position_));
+  window.is_of_list_ = true;
   window.unknown_ = unknown_;
   tape.describe_feed(window, std::max(entries_.size(), count_spanned()));
   return std::make_shared<Window>(std::move(window));

@@ -163,6 +163,8 @@ class Window {
   /// The step's lines, each with the late quotes that affect this window.
   std::span<const wire::LineReport> lines() const { return lines_; }
 
+  /// Whether a ListTape made it.
+  bool is_of_list() const { return is_of_list_; }
   /// Of a list: the slots of the symbols that hold none in the market, and have not moved within
   /// its reach.
   std::span<const Vertex> unknown() const { return unknown_; }
@@ -192,6 +194,7 @@ class Window {
   std::chrono::seconds spacing_{};
   std::vector<wire::LineReport> lines_;
   std::uint64_t gaps_left_out_ = 0;
+  bool is_of_list_ = false;
   std::vector<Vertex> unknown_;
 };
 
