@@ -89,6 +89,7 @@ TEST(ListEngine, RaisesTheEventsThatTheWholeMarketsRulesFind) {
 TEST(ListEngine, IdsAndEventsSurviveMovesToJudgesWithOnlyTheLastResult) {
   wire::View emerging;
   wire::make_emerging(emerging);
+  emerging.set_market_neutral(false);  // The group is most of this market.
   for (const wire::View& view : {wire::View{}, emerging}) {
     const auto steps = life_of_a_group(far_reaching(60));
     const auto list = define("v", names_of(0, 50), view);
