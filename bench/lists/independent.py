@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times numpy with igraph on the views that `bench_lists --dump FOLDER` wrote, and checks the engine.
+"""Times numpy with igraph on the views of `bench_lists --dump FOLDER`, and checks the engine.
 
 It prints one JSON object, and fails if a view's edges differ or a proven first group is not the
 largest. Set OPENBLAS_NUM_THREADS=1 for one core. igraph's exact search has no budget, so each view

@@ -90,11 +90,12 @@ class Market {
 
 /// Half are plain, a quarter market-neutral and a quarter robust. Most have a window of 300.
 wire::View draw_view(std::uint32_t number, Random& random, bool is_real) {
-  constexpr std::pair<int, std::uint32_t> kWindows[] = {{70, 300}, {78, 60},  {85, 120},
-                                                        {92, 600}, {96, 900}, {100, kLongestWindow}};
+  constexpr std::pair<int, std::uint32_t> kWindows[] = {
+      {70, 300}, {78, 60}, {85, 120}, {92, 600}, {96, 900}, {100, kLongestWindow}};
   const auto die = static_cast<int>(random.below(100));
   wire::View view;
-  view.set_window(std::ranges::upper_bound(kWindows, die, {}, [](auto w) { return w.first; })->second);
+  view.set_window(
+      std::ranges::upper_bound(kWindows, die, {}, [](auto w) { return w.first; })->second);
   view.set_market_neutral(number % 4 == 1);
   view.set_robust(number % 4 == 3);
   view.set_threshold_e4((view.market_neutral() ? 2000 : 4000) + (is_real ? 1000 : 0) +
@@ -127,7 +128,8 @@ std::vector<lists::Definition> draw_lists(const Flags& flags, const Market& mark
     auto list = std::make_shared<wire::ListView>();
     for (const auto& [sector, place] : order) list->add_symbols(all[place]);
     std::ranges::sort(*list->mutable_symbols());
-    *list->mutable_view() = flags.size != 0 ? flags.shape : draw_view(i, random, !flags.file.empty());
+    *list->mutable_view() =
+        flags.size != 0 ? flags.shape : draw_view(i, random, !flags.file.empty());
     list->mutable_view()->set_name(fmt::format("v{}", i));
     lists.push_back(std::move(list));
   }
@@ -279,12 +281,14 @@ int main(int argc, char** argv) try {
   app.add_option("--views", flags.views)->check(CLI::PositiveNumber);
   app.add_option("--settling", flags.settling, "Versions before the timed ones");
   app.add_option("--steps", flags.steps, "Timed versions")->check(CLI::PositiveNumber);
-  app.add_option("--dump", flags.dump, "A folder for independent.py")->check(CLI::ExistingDirectory);
+  app.add_option("--dump", flags.dump, "A folder for independent.py")
+      ->check(CLI::ExistingDirectory);
   app.add_option("--size", flags.size, "Gives all lists this size, and the shape that follows");
   comove::wire::View& shape = flags.shape;
   app.add_option_function<std::uint32_t>("--window", [&](auto w) { shape.set_window(w); });
   app.add_option_function<std::uint32_t>("--horizon", [&](auto h) { shape.set_horizon(h); });
-  app.add_option_function<std::uint32_t>("--threshold-e4", [&](auto t) { shape.set_threshold_e4(t); });
+  app.add_option_function<std::uint32_t>("--threshold-e4",
+                                         [&](auto t) { shape.set_threshold_e4(t); });
   app.add_flag_callback("--neutral", [&] { shape.set_market_neutral(true); });
   app.add_flag_callback("--robust", [&] { shape.set_robust(true); });
   app.add_flag_callback("--emerging", [&] { comove::wire::make_emerging(shape); });

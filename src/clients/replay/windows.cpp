@@ -148,7 +148,8 @@ class LogReader {
   }
 
   /// If the selection names a list view, gives it the definition of that view's last result up to
-  /// its end. So a replay shows what one definition makes of the past, even from before it was made.
+  /// its end. So a replay shows what one definition makes of the past, even from before it was
+  /// made.
   void find_list_view(Selection& selection) {
     if (selection.view.empty() || find_view(summary_.head().settings(), selection.view)) return;
     std::uint64_t id = 0;
@@ -174,7 +175,8 @@ class LogReader {
                   selection.view);
     }
     selection.list_view = list.view();
-    if (selection.symbols.empty()) selection.symbols = {list.symbols().begin(), list.symbols().end()};
+    if (selection.symbols.empty())
+      selection.symbols = {list.symbols().begin(), list.symbols().end()};
   }
 
   /// Recomputes the steps from the quotes. If retention has dropped the oldest of those, or

@@ -100,7 +100,8 @@ class Past {
       course.for_each_number([&](std::uint32_t& number) { number = numbers.next(); });
       course.formed -= std::min(course.formed, 1U);
       course.grown -= std::min(course.grown, 1U);
-      if (course.arrived > 0) course.arrived = (course.arrived + 1) % (kEventLookbackSteps - kSpell);
+      if (course.arrived > 0)
+        course.arrived = (course.arrived + 1) % (kEventLookbackSteps - kSpell);
     }
   }
 

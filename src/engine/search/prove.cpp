@@ -66,7 +66,8 @@ class Prover {
         bit_matrix::transpose(strips[block]);
       }
       for (std::size_t i = 0; const Vertex v : order) {
-        rows_[i++].words[w] = strips[v / bit_matrix::kTileBits][v % 64][v / 64 % Graph::kBlockWords];
+        rows_[i++].words[w] =
+            strips[v / bit_matrix::kTileBits][v % 64][v / 64 % Graph::kBlockWords];
       }
     }
   }
@@ -176,7 +177,8 @@ std::vector<Vertex> find_hopefuls(const Graph& graph, VertexSet core, std::size_
     core.erase(v);
   });
   std::vector<std::uint32_t> degrees(graph.size());
-  for (std::size_t before = SIZE_MAX; members.size() > bar && members.size() < before - before / 8;) {
+  for (std::size_t before = SIZE_MAX;
+       members.size() > bar && members.size() < before - before / 8;) {
     before = members.size();
     for (const Vertex v : members) {
       degrees[v] = count_common(core.words().data(), graph.row(v).data(), graph.row_words());

@@ -169,7 +169,8 @@ std::vector<Jump> ListTape::part_of(const Jumps& jumps) const {
 
 /// A list that has all who moved trades whenever the market does.
 bool ListTape::trades(const Slice& part, const Slice& whole) const {
-  const std::size_t needed = std::min(1 + (sorted_keys_.size() - 1) / kSymbolsPerMover, kManyMovers);
+  const std::size_t needed =
+      std::min(1 + (sorted_keys_.size() - 1) / kSymbolsPerMover, kManyMovers);
   const std::size_t moves = count_moves(part, needed);
   return moves == needed || (moves > 0 && moves == count_moves(whole, needed));
 }
@@ -229,7 +230,9 @@ std::shared_ptr<const wire::Step> ListTape::narrow_step(const Tape& tape,
   std::string& quiet = *step->mutable_quiet();
   quiet.resize((market_slots_.size() + 7) / 8);
   for (Vertex v = 0; v < market_slots_.size(); ++v) {
-    const auto moved = [&](const TapeEntry& at) { return (*at.returns)[symbols_->columns[v]] != 0; };
+    const auto moved = [&](const TapeEntry& at) {
+      return (*at.returns)[symbols_->columns[v]] != 0;
+    };
     const Vertex slot = market_slots_[v];
     if (slot != kHasNoSlot ? has_bit(whole.quiet(), slot) : std::ranges::none_of(lately, moved)) {
       quiet[v / 8] = static_cast<char>(quiet[v / 8] | 1 << v % 8);

@@ -35,7 +35,8 @@ std::vector<wire::Step> life_of_a_group(const wire::Settings& settings) {
 
 using Story = std::vector<std::pair<std::int64_t, int>>;
 
-/// The versions and kinds of the view's events. It moves to a new judge at each multiple of `moves`.
+/// The versions and kinds of the view's events. It moves to a new judge at each multiple of
+/// `moves`.
 Story tell(const std::vector<wire::Step>& steps, const lists::Definition& list, int moves,
            std::vector<ResultPtr>* results = nullptr) {
   auto engine = std::make_unique<lists::Engine>();
