@@ -38,13 +38,14 @@ def capped(series: Series) -> Any:
 
 
 def find_links(view: dict[str, Any], returns: Series, market: Series) -> Any:
-    series = returns[view["columns"], -view["window"] :]
-    has_moved = np.count_nonzero(series, axis=1) >= min(MIN_MOVES, 2 * view["window"] // 3)
+    window = view["window"]
+    series = returns[view["columns"], -window:]
+    has_moved = np.count_nonzero(series, axis=1) >= min(MIN_MOVES, 2 * window // 3)
     if view["robust"]:
         series = capped(series)
     series = series - series.mean(axis=1, keepdims=True)
     if view["neutral"]:
-        common = market[-view["window"] :] - market[-view["window"] :].mean()
+        common = market[-window:] - market[-window:].mean()
         series -= np.outer(series @ common / (common @ common), common)
     series *= (has_moved / np.maximum(np.linalg.norm(series, axis=1), 1e-9))[:, None]
     return np.tril(series @ series.T >= view["threshold"], -1)
