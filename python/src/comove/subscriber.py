@@ -7,7 +7,6 @@ import os
 import random
 import ssl
 import time
-from collections import deque
 from collections.abc import AsyncGenerator, Callable, Generator
 from functools import partial
 from typing import Literal, overload
@@ -20,6 +19,7 @@ from comove.error import Error
 from comove.lean import LeanReader
 from comove.loop import iterate
 from comove.messages import Groups, GroupsFirstMessage, Heartbeat, Message, Stale, parse_message
+from comove.rotation import Rotation
 from comove.tracker import MAX_SILENCE_S, Incoming, Shown, Tracker
 from comove.websocket import Declined, Socket, open_socket
 
@@ -138,7 +138,7 @@ class _Reader:
         self._dial_s = MAX_SILENCE_S
         self._tls = cluster.tls()
         self._tracker = Tracker(cluster.step_s, time.monotonic(), after, view)
-        self._spares = deque(random.sample(cluster.publishers, len(cluster.publishers)))
+        self._rotation = Rotation(cluster)
         self._serving: set[int] = set()
         self._refusers: set[Address] = set()
         # While this is full the socket backs up, and the publisher skips versions and says so.
@@ -156,13 +156,13 @@ class _Reader:
     async def run(self, link: int) -> None:
         """Keeps one link, to a publisher that no other link has."""
         while True:
-            publisher = self._spares.popleft()
+            publisher = self._rotation.take(link)
             await self._news.put(partial(self._tracker.dialing, link, time.monotonic()))
             trouble = await self._visit(link, publisher)
             log.info("leaving publisher %s: %s", publisher, trouble)
             if self._refusers.issuperset(self._cluster.publishers):
                 raise Error(trouble)
-            self._spares.append(publisher)
+            self._rotation.give_back(link)
             await self._news.put(partial(self._tracker.closed, link))
             await asyncio.sleep(RETRY_PAUSE_S * random.uniform(1, 2))
 
@@ -198,6 +198,7 @@ class _Reader:
             ) as socket:
                 self._refusers.discard(publisher)
                 self._serving.add(link)
+                self._rotation.note_success(link)
                 self._dial_s = MAX_SILENCE_S
                 return await self._follow(link, socket)
         except Declined as error:

@@ -26,7 +26,11 @@ Cluster make_cluster(int gateways, const wire::Settings& settings) {
                                     {kPublisher, 3}}) {
     for (int i = 1; i <= count; ++i) {
       const std::string name = fmt::format("{}-{}", to_string(role), i);
-      cluster.nodes.push_back({.name = name, .role = role, .address = {name, 1}, .http_port = 2});
+      cluster.nodes.push_back({.name = name,
+                               .role = role,
+                               .address = {name, 1},
+                               .http_port = 2,
+                               .zone = kZones.at((i - 1) % kZones.size())});
     }
   }
   return cluster;

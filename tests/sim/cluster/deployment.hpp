@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <string>
@@ -18,7 +19,9 @@ inline constexpr ArenaLimits kTinyArenas{.steady_members = 0, .most_products = 0
 /// A plain view and a market-neutral one with a horizon, over a short window.
 wire::Settings usual_settings();
 
-/// Every role, each node on a machine of its own name.
+inline constexpr std::array kZones{"a", "b", "c"};
+
+/// Every role, each node on a machine of its own name. A role's nodes take the zones in turn.
 class Deployment {
  public:
   /// With `grows`, the first gateway starts with lone_cluster(), and keeps the log alone.

@@ -5,6 +5,7 @@
  * @property {string} id
  * @property {string} publisher The one that answered.
  * @property {string[]} publishers
+ * @property {string[]} [zones] Of each of the publishers.
  * @property {string | null} ticket What to show to the other publishers, if they ask for one.
  * @property {string} [pass] What stands in for a ticket if they do not.
  * @property {number} step
