@@ -110,6 +110,12 @@ void run(const Options& options) {
     cluster.credentials = create_credentials(hosts, options.valid_days);
   }
   save_new_cluster(cluster, options.out);
+  std::set<std::string> gateway_hosts;
+  for (const Address& at : cluster.addresses(RoleKind::kGateway)) gateway_hosts.insert(at.host);
+  if (gateway_hosts.size() < 3) {
+    spdlog::warn(
+        "with fewer than three machines for the main log, the loss of one can stop the cluster");
+  }
   print_roles(cluster);
   fmt::print("\n{}", to_text(assess_survival(cluster, [](const NodeSpec&) { return true; })));
   print_sites(cluster);
