@@ -351,8 +351,9 @@ ZONES = [
       for one, other in ZONE_PAIRS),
     in_zones("a gateway restarts while the zone of one is lost",
              zone_acts.restart_a_survivor(zone_acts.with_gateways(1))),
-    outage("a gateway restarts while a zone of two is lost",
-           zone_acts.restart_a_survivor(zone_acts.with_gateways(2)), holds_messages=True),
+    Scenario("a gateway restarts while a zone of two is lost",
+             zone_acts.restart_a_survivor(zone_acts.with_gateways(2)), single=False,
+             holds_messages=True),
     *(in_zones(f"a zone of two gateways returns, each with {name}",
                zone_acts.return_damaged(zone_acts.with_gateways(2), DAMAGES[name]))
       for name in ("an empty disk", "an old copy of its disk")),

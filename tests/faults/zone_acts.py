@@ -85,7 +85,9 @@ def restart_a_survivor(pick):
             time.sleep(HOLD_S)
             stop(survivor)
             start(survivor)
-            time.sleep(HOLD_S)
+            wait_for(lambda: all(
+                node["ready"] for node in rig.nodes("gateway") if node["zone"] != zone
+            ))
 
     return act
 

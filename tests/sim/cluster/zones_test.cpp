@@ -51,7 +51,7 @@ class Zones : public Seeded {
   std::map<std::string, std::string> zone_of;
   /// The zone that is 70 ms from the others, there and back.
   std::string far;
-  Scenario scenario{GetParam(), {.gateways = 5}};
+  Scenario scenario{GetParam(), {.gateways = 5, .has_zones = true}};
   World& world = scenario.world;
   const std::vector<NodeSpec>& nodes = scenario.deployment.cluster().nodes;
   const std::string zone = kZones.at(GetParam() % 3);
@@ -80,13 +80,17 @@ TEST_P(Zones, CuttingTwoApartSkipsNoVersionAndDelaysNoneASecond) {
 
 TEST_P(Zones, OneReturnsOnEmptyDisksAfterASurvivorHasRestarted) {
   prepare();
-  strike(zone, Fault::kPowerLoss, 6s);
+  strike(zone, Fault::kPowerLoss, 10s);
   for (const NodeSpec& node : nodes) {
     if (node.zone == zone) world.machine(node.name).sim_disk().restore({});
   }
   world.run_for(3s);
   scenario.faults.inject(Fault::kKill, scenario.deployment.leader(), 100ms);
-  world.run_for(5s);
+  world.run_for(3s);
+  const Version from = scenario.now();
+  world.run_for(3s);
+  expect_every_version_within(1s, from);
+  world.run_for(2s);
   expect_recovery_and_promises(scenario);
 }
 
@@ -101,6 +105,17 @@ TEST_P(Zones, TheLeadLeavesOneThatIsFarAndStaysAway) {
   // Anything that waited for the far zone would take a round trip more.
   expect_every_version_within(70ms, from);
   far.clear();
+  expect_recovery_and_promises(scenario);
+}
+
+TEST_P(Zones, MixedFaultsBreakNoPromise) {
+  while (world.elapsed() < 20s) {
+    world.run_for(world.between(0s, 2s));
+    scenario.faults.inject_any();
+    if (!world.random().chance(0.2)) continue;
+    strike(kZones.at(world.random().below(3)), Fault::kIsolate, world.between(2s, 5s));
+  }
+  world.run_for(5s);
   expect_recovery_and_promises(scenario);
 }
 
