@@ -389,6 +389,10 @@ Response Api::describe_cluster(std::chrono::sys_seconds expiry) const {
                              {"publisher", access_.publishers()[cluster_.rank(spec_)]},
                              {"publishers", screen::array_of(access_.publishers())},
                              {"ticket", nullptr}};
+  boost::json::array& zones = fields["zones"].emplace_array();
+  for (const NodeSpec* node : cluster_.with_role(RoleKind::kPublisher)) {
+    zones.emplace_back(node->zone);
+  }
   if (cluster_.credentials.secured()) {
     fields["ticket"] = access_.ticket(expiry);
   } else {
