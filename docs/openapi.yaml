@@ -636,6 +636,7 @@ components:
         id: { type: string }
         publisher: { type: string, description: The one that answered. }
         publishers: { type: array, items: { type: string, format: uri } }
+        zones: { type: array, items: { type: string }, description: Of each of the publishers. Empty text for none. }
         ticket: { type: [string, "null"] }
         pass: { type: string, description: Stands in for a ticket in a cluster without credentials. }
     Settings:

@@ -101,6 +101,8 @@ options that lost.
 | [lead-in-circles](lead-in-circles.md) | The brake on hand-overs between overloaded gateways |
 | [one-log-rate](one-log-rate.md) | Taking work off the leader's loop: links on threads, lanes, and why it still has two ledgers |
 | [membership](membership.md) | Replacing and adding gateways |
+| [excused-gateways](excused-gateways.md) | Restarting beside a lost zone: a model, a proposal that loses entries, and a rule that does not |
+| [zones](zones.md) | Placing roles over data centres; designs for redundancy that returns, and for rolling upgrades |
 | [founding](founding.md) | Why a cluster file must never say who votes, and how the first roster is agreed |
 | [busy-leader](busy-leader.md) | Telling a leader that is busy from one that is slow |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |

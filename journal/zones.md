@@ -59,3 +59,9 @@ page learns of a new one only when it is loaded again.
 
 To prove it, build the same source twice, with a test format that changes a record and a seal's rule. Run the `procedures` campaign over a mixed cluster,
 going back once, under the check that every checkpoint equals a replay.
+
+## State
+
+Compiled as single objects: the layout, `survival`, `outlook`, the screen client, and the log's gate, member and usher. Run: the Spin model,
+the browser's unit test, and the delay between two namespaces. **Nothing has been linked or run otherwise,** which includes the excusing of gateways.
+To be run: `cluster_test`, `monitoring_test`, `screen_test`, `sim_log_test`, `sim_cluster_test`, `tests/operations/test_zones.py`, and the campaign `zones`.
