@@ -205,6 +205,18 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
   return start(std::move(query), unpack, std::move(done), std::move(on_overtaken));
 }
 
+Handle Archive::catalog_changes(Each<wire::Record> each, Done done) {
+  const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
+    wire::Record record;
+    request.give(page.records(), [&](const std::string& bytes) {
+      if (!record.ParseFromString(bytes)) throw Error("a gateway sent a malformed record");
+      each(record);
+    });
+  };
+  return start(make_query(wire::Query::CATALOG_CHANGES, to_version(1), Version::max(), {}), unpack,
+               std::move(done));
+}
+
 Handle Archive::start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack,
                       Done done, Done on_overtaken) {
   const auto request = std::make_shared<Request>();

@@ -99,6 +99,9 @@ class Archive {
                                Each<RecordsStart> on_start = nullptr, bool with_symbols = false,
                                Done on_overtaken = nullptr);
 
+  /// The changes to the catalog that history still has, cut down to their part of the audit trail.
+  [[nodiscard]] Handle catalog_changes(Each<wire::Record> each, Done done);
+
  private:
   struct Request;
 

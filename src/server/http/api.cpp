@@ -21,6 +21,7 @@ using history::Format;
 using history::History;
 using history::Subject;
 using screen::kMaxVersion;
+using StatusClass = boost::beast::http::status_class;
 
 constexpr std::int64_t kMaxGroupId = std::numeric_limits<std::int64_t>::max();
 
@@ -53,6 +54,10 @@ Response wrong_method(std::string_view path, std::string_view allowed) {
       error_response(Status::method_not_allowed, fmt::format("{} takes only {}", path, allowed));
   response.set(Field::allow, allowed);
   return response;
+}
+
+bool only_reads(const Request& request) {
+  return request.method() == Verb::get || request.method() == Verb::head;
 }
 
 std::optional<Version> version_parameter(const Target& target, std::string_view name) {
@@ -171,7 +176,8 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
       cluster_(cluster),
       spec_(spec),
       publisher_(publisher),
-      access_(cluster),
+      access_(env, cluster, spec.name),
+      sessions_(env, cluster, access_),
       history_(env, cluster, spec.name, publisher),
       names_(history::compressed({.text = history::names_json(history_.names())})) {}
 
@@ -193,22 +199,23 @@ void Api::handle(const Request& request, Caller caller) {
     access_.check_host(request);
     // The screen's files are public, and a preflight cannot show a secret.
     if (request.method() != Verb::options && Target{request.target()}.path().starts_with("/v1/")) {
-      access_.check_origin(request, env_.wall_clock());
+      access_.check_origin(request);
     }
     caller.respond = respond_to(request[Field::origin]);
-    route(request, caller);
+    admit(request, caller);
   });
 }
 
-void Api::route(const Request& request, const Caller& caller) {
+void Api::admit(const Request& request, Caller& caller) {
   const Target target{request.target()};
   const std::string_view path = target.path();
   if (request.method() == Verb::options) {
     return caller.respond(preflight());
   }
   const bool is_session = path == "/v1/session";
-  if (!is_session && request.method() != Verb::get && request.method() != Verb::head) {
-    return caller.respond(wrong_method(path, "GET, HEAD"));
+  const Verb method = request.method();
+  if (!only_reads(request) && !(is_session && (method == Verb::post || method == Verb::delete_))) {
+    return caller.respond(wrong_method(path, is_session ? "GET, HEAD, POST, DELETE" : "GET, HEAD"));
   }
   if (!path.starts_with("/v1/")) {
     return caller.respond(asset(path));
@@ -220,12 +227,42 @@ void Api::route(const Request& request, const Caller& caller) {
         Status::conflict, fmt::format("this publisher belongs to another cluster than {}", meant),
         "other cluster"));
   }
-  const auto expiry =
-      is_session ? std::chrono::sys_seconds{} : access_.authenticate(request, env_.wall_clock());
-  const Route route = route_of(target);
-  if (route == Route::kSession) {
-    return caller.respond(session(request));
+  if (const auto need = need_of(target)) {
+    caller.who = access_.authenticate(request);
+    access_.require(caller.who, *need, describe(request));
+    audit_answer(request, caller);
+    return route(request, target, caller);
   }
+  const Route route = route_of(target);
+  if (route == Route::kSignOn) return sessions_.begin(target, caller.respond);
+  if (route == Route::kSignedOn) return sessions_.finish(request, target, caller.respond);
+  sessions_.handle(request, caller.respond);
+}
+
+void Api::audit_answer(const Request& request, Caller& caller) {
+  if (caller.who.is_unlimited) return;
+  caller.respond = [this, respond = caller.respond, who = caller.who, what = describe(request),
+                    is_change = !only_reads(request)](Response response) {
+    users::Registry& registry = access_.registry();
+    if (is_change && to_status_class(response.result()) == StatusClass::successful) {
+      return registry.audit(who, users::Event::kChange, what, [=](bool) { respond(response); });
+    }
+    if (response.count(Field::content_disposition) > 0) {
+      registry.audit(who, users::Event::kExport, what);
+    }
+    respond(std::move(response));
+  };
+}
+
+void Api::open_stream(const Caller& caller,
+                      const std::shared_ptr<publisher::Subscription>& subscription,
+                      std::function<bool(const users::Caller&)> allows) {
+  access_.registry().watch(subscription, caller.who, std::move(allows), caller.hang_up);
+  caller.stream(subscription);
+}
+
+void Api::route(const Request& request, const Target& target, const Caller& caller) {
+  const Route route = route_of(target);
   if (route == Route::kInstruments) {
     return reply_to(caller)(names_);
   }
@@ -241,7 +278,7 @@ void Api::route(const Request& request, const Caller& caller) {
     return is_live(target) ? route_live(target, view, caller) : caller.respond(starting());
   }
   if (route == Route::kCluster) {
-    return caller.respond(describe_cluster(expiry));
+    return caller.respond(describe_cluster(caller.who));
   }
   if (view.empty()) {
     view = settings->views(0).name();
@@ -298,14 +335,14 @@ void Api::route_live(const Target& target, const std::string& view, const Caller
     if (!target.text("graphs_after").empty() && !takes_groups_first(target)) {
       throw Error("graphs_after needs groups_first=true");
     }
-    return caller.stream(
-        publisher_.subscribe({.view = view,
-                              .after = version_parameter(target, "after"),
-                              .settings = target.choice("settings", "false", "true"),
-                              .lean = target.choice("lean", "false", "true"),
-                              .spare = target.choice("spare", "false", "true"),
-                              .form = form_of(target),
-                              .graphs_after = version_parameter(target, "graphs_after")}));
+    return open_stream(
+        caller, publisher_.subscribe({.view = view,
+                                      .after = version_parameter(target, "after"),
+                                      .settings = target.choice("settings", "false", "true"),
+                                      .lean = target.choice("lean", "false", "true"),
+                                      .spare = target.choice("spare", "false", "true"),
+                                      .form = form_of(target),
+                                      .graphs_after = version_parameter(target, "graphs_after")}));
   }
   auto [stale, json] = publisher_.latest(view, form_of(target));
   caller.respond(json_response(std::move(json), stale ? Status::service_unavailable : Status::ok));
@@ -369,22 +406,7 @@ void Api::route_related(const Target& target, const Subject& subject, const Call
      : history_.related(subject, version, symbol, limit, reply_to(caller));
 }
 
-Response Api::session(const Request& request) const {
-  if (request.method() != Verb::post && request.method() != Verb::delete_) {
-    return wrong_method("/v1/session", "POST, DELETE");
-  }
-  const UnixNanos now = env_.wall_clock();
-  Response response;
-  response.result(Status::no_content);
-  if (cluster_.credentials.secured()) {
-    response.set(Field::set_cookie, request.method() == Verb::post
-                                        ? access_.cookie(access_.authenticate(request, now), now)
-                                        : access_.cookie({}, now));
-  }
-  return response;
-}
-
-Response Api::describe_cluster(std::chrono::sys_seconds expiry) const {
+Response Api::describe_cluster(const users::Caller& who) const {
   boost::json::object fields{{"id", cluster_.id},
                              {"publisher", access_.publishers()[cluster_.rank(spec_)]},
                              {"publishers", screen::array_of(access_.publishers())},
@@ -394,7 +416,8 @@ Response Api::describe_cluster(std::chrono::sys_seconds expiry) const {
     zones.emplace_back(node->zone);
   }
   if (cluster_.credentials.secured()) {
-    fields["ticket"] = access_.ticket(expiry);
+    fields["ticket"] = access_.ticket(who);
+    fields["user"] = who.name;
   } else {
     fields["pass"] = access_.pass();
   }

@@ -7,6 +7,7 @@
 #include "history/history.hpp"
 #include "http/access.hpp"
 #include "http/message.hpp"
+#include "http/sessions.hpp"
 #include "roles/publisher/outlook.hpp"
 
 namespace comove::http {
@@ -23,8 +24,11 @@ class Api {
     std::function<bool(std::size_t bytes)> has_room;
     /// Whether it still waits for the answer.
     std::function<bool()> is_waiting = [] { return true; };
+    /// Closes the connection, also once it is a WebSocket.
+    std::function<void()> hang_up = [] {};
     /// Set by handle().
     bool takes_gzip = false;
+    users::Caller who;
   };
 
   Api(Env& env, const Cluster& cluster, const NodeSpec& spec, const publisher::Outlook& publisher);
@@ -35,7 +39,16 @@ class Api {
   void handle(const Request& request, Caller caller);
 
  private:
-  void route(const Request& request, const Caller& caller);
+  /// Answers what strangers may ask. For the rest it finds out who asks, and checks the route's
+  /// rule.
+  void admit(const Request& request, Caller& caller);
+  /// Has the answer go into the audit trail if it is that of a change or an export.
+  void audit_answer(const Request& request, Caller& caller);
+  /// Opens a stream, which is cut when the caller's credential ends or `allows` says no.
+  void open_stream(
+      const Caller& caller, const std::shared_ptr<publisher::Subscription>& subscription,
+      std::function<bool(const users::Caller&)> allows = [](const auto&) { return true; });
+  void route(const Request& request, const Target& target, const Caller& caller);
   /// Asks the log about a view that the publisher has no result of, and routes the request then.
   void route_after_lookup(const Target& target, const std::string& view, const Caller& caller);
   /// `last` is the view's newest result in any form.
@@ -43,8 +56,7 @@ class Api {
   void route_live(const Target& target, const std::string& view, const Caller& caller);
   void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
   void route_related(const Target& target, const history::Subject& subject, const Caller& caller);
-  Response session(const Request& request) const;
-  Response describe_cluster(std::chrono::sys_seconds expiry) const;
+  Response describe_cluster(const users::Caller& who) const;
   void add_headers(Response& response, std::string_view origin) const;
 
   Env& env_;
@@ -52,6 +64,7 @@ class Api {
   const NodeSpec& spec_;
   const publisher::Outlook& publisher_;
   Access access_;
+  Sessions sessions_;
   history::History history_;
   history::Answer names_;
 };

@@ -99,7 +99,13 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
                        return bytes <= kShortAnswerBytes ||
                               service.unread_bytes <= service.max_unread_bytes;
                      },
-                 .is_waiting = [presence = peer_->presence()] { return presence->is_there(); }});
+                 .is_waiting = [presence = peer_->presence()] { return presence->is_there(); },
+                 .hang_up =
+                     [&thread = thread_, peer = std::weak_ptr(peer_)] {
+                       thread.post([peer] {
+                         if (const auto open = peer.lock()) open->close();
+                       });
+                     }});
   }
 
   void write(const std::shared_ptr<Unread>& answer, bool keep_alive) {

@@ -68,7 +68,7 @@ bool may(const Caller& caller, Action action, const Thing& thing) {
     case Action::kManage:
       return has(Right::kCreate) && !caller.is_in_doubt && may_manage(caller, thing);
     case Action::kExport:
-      return has(Right::kExport);
+      return has(Right::kExport) && !caller.is_in_doubt;
     case Action::kFeed:
       return has(Right::kFeed) && may_feed(caller, thing);
     case Action::kOperate:
@@ -77,6 +77,28 @@ bool may(const Caller& caller, Action action, const Thing& thing) {
       return false;
   }
   return false;
+}
+
+std::string_view refusal_of(Action action) {
+  switch (action) {
+    case Action::kAskStatus:
+      return "this needs one of the cluster's tokens";
+    case Action::kRead:
+      return "reading needs the cluster's view token, or the right read";
+    case Action::kCreate:
+      return "this needs the right create";
+    case Action::kManage:
+      return "this needs the right create, and to be the owner or have a share to manage it";
+    case Action::kExport:
+      return "reading quotes needs the cluster's view token, or the right export";
+    case Action::kFeed:
+      return "sending quotes needs the cluster's feed token, or the right feed for that line";
+    case Action::kOperate:
+      return "this needs the cluster's node token, or the right operate";
+    case Action::kActAsNode:
+      break;
+  }
+  return "this needs the cluster's node token";
 }
 
 bool is_among(const Caller& caller, std::string_view whom) {

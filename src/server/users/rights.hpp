@@ -36,8 +36,12 @@ struct Caller {
   std::string token;
   std::string token_key;
   std::string session;
+  /// When it began, by the clock and by the catalog.
   UnixNanos since{};
+  std::uint64_t revision = 0;
   UnixNanos until = UnixNanos::max();
+
+  bool is_revocable() const { return !token.empty() || !session.empty(); }
 };
 
 enum class Action : std::uint8_t {
@@ -70,6 +74,9 @@ struct Thing {
 /// The one decision, for publishers and gateways alike. A thing that the caller may not read is to
 /// be treated as if it did not exist.
 bool may(const Caller& caller, Action action, const Thing& thing = {});
+
+/// Tells a caller that may not do this what it would need.
+std::string_view refusal_of(Action action);
 
 /// Whether "user:NAME", "token:NAME", "team:NAME" or "everyone" includes the caller.
 bool is_among(const Caller& caller, std::string_view whom);

@@ -56,7 +56,7 @@ const home = () => new URL(".", location.href).href.slice(0, -1);
 export const secretOf = (cluster) => cluster.ticket ?? cluster.pass ?? null;
 
 /**
- * Trades the view token for a cookie.
+ * Trades a token for a cookie.
  * @param {string} token
  * @returns {Promise<string | null>} A ticket, for a browser that refuses the cookie. Null if the
  *   token is wrong.
@@ -72,16 +72,14 @@ export async function signIn(token) {
 }
 
 /**
- * @param {string} cluster Its id.
- * @param {string} [ticket] Without one, only the cookie is shown.
- * @returns {Promise<number>} The status with which the page's own publisher answers, or 0.
+ * @param {string} [ticket]
+ * @returns {Promise<{sign_on: boolean, ended: boolean} | null>} Null if the page's own publisher
+ *   does not answer.
  */
-export function statusAtHome(cluster, ticket) {
-  const options = { headers: bearing(ticket), signal: AbortSignal.timeout(PATIENCE_MS) };
-  return fetch(`v1/cluster?cluster=${cluster}`, { method: "HEAD", ...options }).then(
-    ({ status }) => status,
-    () => 0,
-  );
+export function askSession(ticket) {
+  return fetch("v1/session", { headers: bearing(ticket), signal: AbortSignal.timeout(PATIENCE_MS) })
+    .then((response) => response.json())
+    .catch(() => null);
 }
 
 /**

@@ -7,6 +7,7 @@
  * @property {string[]} publishers
  * @property {string[]} [zones] Of each of the publishers.
  * @property {string | null} ticket What to show to the other publishers, if they ask for one.
+ * @property {string} [user] Whose ticket that is.
  * @property {string} [pass] What stands in for a ticket if they do not.
  * @property {number} step
  * @property {number} window

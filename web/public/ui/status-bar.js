@@ -32,6 +32,7 @@ export function showStatus(scene, cluster, view) {
   setText(byId("facts"), about);
   setAttributes(byId("facts"), { title: about });
   byId("sign-out").hidden = !cluster.ticket;
+  setAttributes(byId("sign-out"), { title: `Signed in as ${cluster.user}` });
   reconcile(
     byId("views"),
     cluster.views,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "catalog/audit.hpp"
 #include "roles/gateway/lists/list_queries.hpp"
 #include "roles/gateway/past_names.hpp"
 #include "wire/result.hpp"
@@ -252,15 +253,40 @@ struct RecordsStart {
         is_whole(query.all_symbols() ? status.keeps_oldest : status.whole) {}
 };
 
+bool is_private(const log::Record& stored) {
+  const wire::Record record = parse(stored);
+  return record.has_catalog() || record.has_lists() || record.has_past_definition();
+}
+
+/// Only the audit trail is wanted of them, and the rest may be private.
+Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
+  const auto add = [](log::Record& stored, wire::Page& page) {
+    page.set_next(stored.key + 1);
+    wire::CatalogChange change;
+    wire::CatalogChange audited;
+    invariant(change.ParseFromString(parse(stored).catalog()), "a change to the catalog parses");
+    for (const wire::CatalogEntry& entry : change.writes()) {
+      if (entry.key().starts_with(kAuditPrefix)) *audited.add_writes() = entry;
+    }
+    wire::Record record;
+    record.set_catalog(audited.SerializeAsString());
+    if (!audited.writes().empty()) page.add_records(record.SerializeAsString());
+  };
+  return log.read_marked(kCatalogStream, query.from(), query.to(), page_bytes(query),
+                         paged(add, reply));
+}
+
 /// Reads one page of records. One whose quotes are to be named ends where entries are lost.
 Handle read_records(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
-  const auto done = [reply](log::ReadResult result) {
+  const auto done = [reply, with_private = query.with_private()](log::ReadResult result) {
     wire::Page page;
     note_failure(page, result.error, result.damage_ends);
     for (log::Record& stored : result.records) {
       if (page.ends_in_loss() && !stored.is_lost) break;
       page.set_ends_in_loss(stored.is_lost);
-      if (!stored.is_lost) page.add_records(std::move(stored.payload));
+      if (!stored.is_lost && (with_private || !is_private(stored))) {
+        page.add_records(std::move(stored.payload));
+      }
       page.set_next(stored.index + 1);
     }
     if (!result.more && !page.ends_in_loss()) page.clear_next();
@@ -315,6 +341,8 @@ std::int64_t known_until(const wire::Query& query, const log::Status& status,
       return count(ledger.results().last_final(query.view()));
     case wire::Query::RECORDS:
       return status.applied;
+    case wire::Query::CATALOG_CHANGES:
+      return static_cast<std::int64_t>(ledger.catalog().revision());
     default:
       throw Error("a query has the unknown kind {}", static_cast<int>(query.kind()));
   }
@@ -328,8 +356,10 @@ std::int64_t late_start(const wire::Query& query, const log::ReplicatedLog& log,
   const bool needs_quotes = query.kind() == wire::Query::RECORDS;
   const RecordsStart records(query, status);
   if ((needs_quotes ? records.is_whole : status.all_marks) || known <= 0) return 0;
-  const std::string stream =
-      query.kind() == wire::Query::STEPS ? kStepStream : result_stream(query.view());
+  const std::string stream = query.kind() == wire::Query::STEPS ? kStepStream
+                             : query.kind() == wire::Query::CATALOG_CHANGES
+                                 ? kCatalogStream
+                                 : result_stream(query.view());
   const auto lacks = [&](std::int64_t key) {
     return key < log.first_key(stream).value_or(known + 1);
   };
@@ -387,6 +417,8 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
       return newest_result(query, log, ledger, reply);
     case wire::Query::RECORDS:
       return records(query, log, ledger, reply);
+    case wire::Query::CATALOG_CHANGES:
+      return catalog_changes(query, log, reply);
     default:
       return summary(query, log.status(), ledger, reply);
   }
