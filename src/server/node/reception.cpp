@@ -102,7 +102,7 @@ std::optional<users::Caller> Reception::check(const wire::Message& first, const 
   if (found.verdict == users::Verdict::kUndecided || found.caller.is_revocable()) {
     if (!is_gateway_) throw Error("only gateways and publishers' HTTP ports take named tokens");
     registry_.follow();
-    if (found.verdict == users::Verdict::kUndecided) return std::nullopt;
+    if (found.verdict == users::Verdict::kUndecided || !registry_.has_copy()) return std::nullopt;
   }
   // Nothing private is served here, and a token file cannot be revoked. What a named token may do
   // while it is in doubt is decided for each message.

@@ -33,6 +33,7 @@ class Registry {
 
   /// From now on it keeps a confirmed copy of the tokens and the ended sessions.
   void follow();
+  bool has_copy() const { return copy() != nullptr; }
 
   Finding identify(std::string_view secret) const;
 
