@@ -398,18 +398,49 @@ paths:
       responses:
         "204": { description: There is no such view now. }
         default: { $ref: "#/components/responses/Error" }
+  /v1/sign-on:
+    get:
+      operationId: signOn
+      summary: Send a browser to the identity provider, which sends it back to v1/signed-on
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - { name: page, in: query, required: true, description: The screen's address., schema: { type: string } }
+      responses:
+        "303": { description: To the provider. }
+        "502": { description: The provider does not answer. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/session:
     parameters:
       - $ref: "#/components/parameters/cluster"
+    get:
+      operationId: getSession
+      summary: Who is asking
+      security: [{}, { token: [] }]
+      responses:
+        "200":
+          description: The caller, whose name is null if it has shown no valid credential.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, sign_on, ended]
+                properties:
+                  name: { type: [string, "null"] }
+                  teams: { type: array, items: { type: string } }
+                  rights: { type: array, items: { type: string } }
+                  sign_on: { type: boolean, description: The cluster has single sign-on. }
+                  ended: { type: boolean, description: The session was signed out or revoked. }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: signIn
-      summary: Trade the view token for a cookie
+      summary: Trade a token for a cookie
       responses:
         "204": { description: Signed in. }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: signOut
-      summary: Clear the cookie
+      summary: End the session at every publisher
       responses:
         "204": { description: Signed out. }
         default: { $ref: "#/components/responses/Error" }
@@ -418,7 +449,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: The view token or a ticket. Needed only if the cluster has credentials.
+      description: The view token, a named token or a ticket. Needed only if the cluster has credentials.
   parameters:
     cluster:
       name: cluster
@@ -638,6 +669,7 @@ components:
         publishers: { type: array, items: { type: string, format: uri } }
         zones: { type: array, items: { type: string }, description: Of each of the publishers. Empty text for none. }
         ticket: { type: [string, "null"] }
+        user: { type: string, description: Whose ticket that is. }
         pass: { type: string, description: Stands in for a ticket in a cluster without credentials. }
     Settings:
       $ref: "#/components/schemas/SettingsInForce"

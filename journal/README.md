@@ -135,6 +135,7 @@ options that lost.
 | Entry | About |
 |---|---|
 | [layout-and-security](layout-and-security.md) | The cluster file, the placing of roles, and credentials |
+| [users](users.md) | Sessions that can be revoked within 2 s, one table of rights, and a trail that strangers cannot fill |
 | [joining-and-expiry](joining-and-expiry.md) | Letting a machine join without a new certificate |
 | [network-edge](network-edge.md) | What one client can cost a node |
 | [scaling](scaling.md) | Following the bottleneck on real machines |

@@ -45,3 +45,7 @@ the cookie: a leaver's page on a sibling host could have opened a stream as whoe
 - The provider's back-channel logout is not taken, and teams change only at the next sign-in.
 - Changes of gateways and retired lines are not in the trail.
 - A restore names the tokens that hold afterwards. It cannot know which of them the lost entries had revoked.
+
+## State
+
+Written in full, with its tests, but not yet compiled or run.

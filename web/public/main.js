@@ -101,7 +101,8 @@ byId("sign-in").onsubmit = async (event) => {
   const token = /** @type {HTMLInputElement} */ (byId("token"));
   const problem = await signIn(token.value).then(
     (given) => {
-      if (given === null) return "That is not this cluster's view token, nor a named token that may read.";
+      if (given === null)
+        return "That is not this cluster's view token, nor a named token that may read.";
       ticket = given;
       if (running) running.api.ticket = given;
       return "";
