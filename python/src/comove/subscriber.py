@@ -204,9 +204,8 @@ class _Reader:
         self._dial_s = MAX_SILENCE_S
         self._tls = cluster.tls()
         starts = after if isinstance(after, Mapping) else dict.fromkeys(views, after)
-        self._trackers = {
-            view: Tracker(cluster.step_s, time.monotonic(), starts.get(view), view) for view in views
-        }
+        self._trackers = {view: Tracker(cluster.step_s, time.monotonic(), starts.get(view), view)
+                          for view in views}
         self._rotation = Rotation(cluster)
         self._refusers: set[Address] = set()
         self._news = news
