@@ -1,15 +1,12 @@
 #include "cli/past_flags.hpp"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
-
 #include <algorithm>
-#include <fstream>
 #include <set>
 
 #include "base/error.hpp"
 #include "catalog/list_view.hpp"
 #include "cli/read_flags.hpp"
+#include "cli/symbol_list.hpp"
 #include "cluster/cluster_file.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
@@ -72,22 +69,16 @@ void PastFlags::add_to(CLI::App& command) {
 void PastFlags::add_list_to(CLI::App& command) {
   command.add_option("--symbols", symbols_, "Look at these alone, as a list view does")
       ->type_name("A,B,...")
-      ->delimiter(',')
       ->allow_extra_args(false);
-  command.add_option("--symbols-file", symbols_file_, "The same for a file with one on each line")
+  command.add_option("--symbols-file", symbols_file_, "The same for the list in a file")
       ->check(CLI::ExistingFile);
 }
 
 std::vector<std::string> PastFlags::list() const {
   if (symbols_.empty() && symbols_file_.empty()) return {};
-  std::vector<std::string> given = symbols_;
-  std::ifstream file(symbols_file_);
-  for (std::string line; std::getline(file, line);) given.push_back(line);
   std::set<std::string> symbols;
-  for (const std::string& symbol : given) {
-    symbols.emplace(absl::StripAsciiWhitespace(absl::StripPrefix(symbol, "\xEF\xBB\xBF")));
-  }
-  symbols.erase("");
+  if (!symbols_file_.empty()) symbols = read_symbol_list(symbols_file_);
+  for (const std::string& list : symbols_) symbols.merge(parse_symbol_list(list));
   if (symbols.empty() || symbols.size() > lists::kMaxSymbols) {
     throw Error("a list has 1 to {} symbols, and this one has {}", lists::kMaxSymbols,
                 symbols.size());

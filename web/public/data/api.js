@@ -350,7 +350,9 @@ export class Api {
 
 /** @param {Error} error */
 function shutsOut(error) {
-  return isRefusal(error, SIGNED_OUT) || (error instanceof Refusal && error.code === "other cluster");
+  return (
+    isRefusal(error, SIGNED_OUT) || (error instanceof Refusal && error.code === "other cluster")
+  );
 }
 
 /** @param {string} id */

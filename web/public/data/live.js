@@ -155,7 +155,9 @@ export class Live {
     const isOwn = (/** @type {View} */ { name }) => name === this.view;
     const [before, own] = [this.#cluster.views.find(isOwn), views.find(isOwn)];
     // Of the list views, a stream tells only of its own.
-    const lists = this.#cluster.views.filter((view) => view.id && (view === before || view.id !== own?.id));
+    const lists = this.#cluster.views.filter(
+      (view) => view.id && (view === before || view.id !== own?.id),
+    );
     const isNewList = own?.id && !before;
     const shown = isNewList
       ? [...lists.slice(-EARLIER_LISTS), own]

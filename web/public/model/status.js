@@ -92,7 +92,8 @@ export function noticesOf(scene) {
     ([line, n]) => `${whole(n)} on ${line}`,
   );
   // The farm does not search a list view.
-  const unsearched = !result.definition && (scene.history ? result.searchers === 0 : scene.unsearched);
+  const unsearched =
+    !result.definition && (scene.history ? result.searchers === 0 : scene.unsearched);
   const still = (result.unmoved_steps ?? 0) * result.step;
   return Object.entries({
     History: scene.history && historyText(result, scene),
@@ -149,7 +150,10 @@ const sentence = (start, items) => items.length > 0 && `${start} ${items.join(",
 /** @param {Result} result */
 function unknownText({ unknown_symbols = [], unknown_count = 0 }) {
   const more = unknown_count - unknown_symbols.length;
-  return sentence("The market lacks", [...unknown_symbols, ...(more ? [`${whole(more)} more`] : [])]);
+  return sentence("The market lacks", [
+    ...unknown_symbols,
+    ...(more ? [`${whole(more)} more`] : []),
+  ]);
 }
 
 /**

@@ -29,7 +29,9 @@ export function parseList(text) {
  * @param {string[]} symbols
  */
 export function formatList(symbols) {
-  const lines = symbols.map((one) => (/^[\w.-]+$/.test(one) ? one : `"${one.replaceAll('"', '""')}"`));
+  const lines = symbols.map((one) =>
+    /^[\w.-]+$/.test(one) ? one : `"${one.replaceAll('"', '""')}"`,
+  );
   const hasHeading = symbols.some((one) => HEADING.test(one) || SHORT_HEADING.test(one));
   return (hasHeading ? ["Symbol", ...lines] : lines).join("\n");
 }

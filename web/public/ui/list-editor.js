@@ -83,7 +83,9 @@ export class ListEditor {
     for (const name of NUMBERS) field(name).value = String(definition[name] ?? "");
     for (const name of FLAGS) field(name).checked = definition[name];
     for (const name of /** @type {const} */ (["threshold", "window"])) {
-      field(name).placeholder = view?.inherited.includes(name) ? `${view[name]}, inherited` : "inherited";
+      field(name).placeholder = view?.inherited.includes(name)
+        ? `${view[name]}, inherited`
+        : "inherited";
     }
     byId("list-name-label").hidden = !!view;
     byId("list-shares-label").hidden = !cluster.ticket;
