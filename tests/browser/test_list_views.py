@@ -78,8 +78,8 @@ def test_only_the_names_of_a_book_are_sent_and_only_when_it_is_saved(page, marke
     assert page.text("#list-editor .count") == "8 symbols"
 
     def sent():
-        requests = [it for kind, it in page.traffic() if kind == "Network.requestWillBeSent"]
-        return json.dumps([[it["request"]["url"], it["request"].get("postData")] for it in requests])
+        requests = [it["request"] for _, it in page.traffic() if "request" in it]
+        return json.dumps([[it.get("url"), it.get("postData")] for it in requests])
 
     assert "WFC" not in sent()
     save(page)

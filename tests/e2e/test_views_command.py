@@ -59,7 +59,8 @@ def test_a_change_keeps_the_rest_and_pins_no_default(cluster):
     assert view["inherited"] == ["threshold", "window"]
 
     view = views(cluster, "change", "kept", "--threshold", 0.57, "--unshare", "team:rates")
-    assert (view["threshold"], view["inherited"], view["shares"]) == (0.57, ["window"], ["user:bob"])
+    assert (view["threshold"], view["inherited"]) == (0.57, ["window"])
+    assert view["shares"] == ["user:bob"]
     view = views(cluster, "change", "kept", "--inherit", "threshold", "--no-robust", "--horizon", 1)
     assert views(cluster, "change", "kept", "--emerging")["market_neutral"]
     back = views(cluster, "change", "kept", "--no-emerging")

@@ -82,7 +82,7 @@ export class ViewFinder {
     const { cluster } = this.#source();
     setText(part(this.#dialog, "summary"), summary);
     reconcile(
-      part(this.#dialog, "found"),
+      part(this.#dialog, "views"),
       views,
       ({ id }) => id,
       (item, view) => {
