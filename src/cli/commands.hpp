@@ -25,6 +25,7 @@ void add_replay(CLI::App& app);
 void add_status(CLI::App& app);
 void add_tokens(CLI::App& app);
 void add_up(CLI::App& app);
+void add_views(CLI::App& app);
 void add_watch(CLI::App& app);
 
 /// Adds `graph` and `correlations` to the export command.

@@ -46,6 +46,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_status(app);
   comove::cli::add_tokens(app);
   comove::cli::add_up(app);
+  comove::cli::add_views(app);
   comove::cli::add_watch(app);
 
   int status = 0;

@@ -111,7 +111,8 @@ json::object amended(json::object body, const Options& options, const std::optio
 
   Names shares = names_in(body.at("shares"));
   const auto take_back = [&](const std::string& share) {
-    return std::erase_if(shares, [&](const auto& old) { return holder_of(old) == holder_of(share); });
+    return std::erase_if(shares,
+                         [&](const auto& old) { return holder_of(old) == holder_of(share); });
   };
   for (const std::string& share : options.unshare) {
     if (take_back(share) == 0) spdlog::warn("the view is not shared with {}", share);
@@ -195,9 +196,9 @@ void show(const Options& options, Publishers& publishers) {
   row("symbols", fmt::format("{}: {}", view.at("size").as_int64(), listed("symbols")));
   if (view.contains("unknown_symbols")) row("unknown", listed("unknown_symbols"));
   if (!view.contains("proven")) return row("first group", "no current result");
-  row("first group", fmt::format("{} largest at version {}",
-                                 view.at("proven").as_bool() ? "proven" : "not proven",
-                                 view.at("version").as_int64()));
+  row("first group",
+      fmt::format("{} largest at version {}", view.at("proven").as_bool() ? "proven" : "not proven",
+                  view.at("version").as_int64()));
 }
 
 void create(const Options& options, Publishers& publishers) {

@@ -97,9 +97,9 @@ std::string result_text(const Message& message) {
   const json::value parsed = json::parse(encode(message));
   const json::object& result = parsed.as_object();
   std::string out = fmt::format(
-      "{}  version {}  {}  age {:.0f} ms  {} instruments{}  {}{}\n",
-      clock_time(message.to), count(message.to), printable(result.at("view").as_string()),
-      to_millis(message.age), result.at("instruments").as_int64(),
+      "{}  version {}  {}  age {:.0f} ms  {} instruments{}  {}{}\n", clock_time(message.to),
+      count(message.to), printable(result.at("view").as_string()), to_millis(message.age),
+      result.at("instruments").as_int64(),
       result.contains("edges") ? fmt::format("  {} edges", result.at("edges").as_int64()) : "",
       search_text(result), warnings(message, result));
   if (const json::value* events = result.if_contains("events")) {
