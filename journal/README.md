@@ -129,6 +129,7 @@ options that lost.
 | [tabs](tabs.md) | What several tabs may store, and ending them all at a sign-out |
 | [following-a-crowd](following-a-crowd.md) | Keeping a crowd, a row, a label and an alert where the user looks for them |
 | [book](book.md) | Counting the names that follow or oppose a group |
+| [list-view-clients](list-view-clients.md) | How the screen, the command line and Python change a list view, and read a pasted list |
 
 ## Running a cluster
 
