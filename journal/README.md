@@ -116,6 +116,7 @@ options that lost.
 | [subscriptions](subscriptions.md) | Keeping a subscriber to one cluster and one view |
 | [gaps](gaps.md) | Giving the true reason why a version has no result |
 | [lean-stream](lean-stream.md) | Reaching ten thousand screens by sending only what changed |
+| [serving-lists](serving-lists.md) | A thousand list views at a publisher: names, following only what is watched, and bodies |
 | [screen-threads](screen-threads.md) | Threads that own the screens' sockets, and the order in which they write |
 | [result-bytes](result-bytes.md) | A result's names: packed in the log, and compressed once for all screens |
 | [two-messages](two-messages.md) | Storing and sending a result whose graph comes later, or never |

@@ -33,7 +33,7 @@ Client::Options checked(Client::Options options) {
   if (options.publishers.empty()) {
     throw Error("the cluster file lists no publisher");
   }
-  if (!options.view.empty() && !wire::is_name(options.view)) {
+  if (!options.view.empty() && !wire::is_name(options.view.substr(0, options.view.find('@')))) {
     throw Error("\"{}\" is not the name of a view", options.view);
   }
   options.links = std::clamp<std::size_t>(options.links, 1, options.publishers.size());

@@ -3,11 +3,14 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "history/history.hpp"
 #include "http/access.hpp"
 #include "http/message.hpp"
 #include "http/sessions.hpp"
+#include "http/view_finder.hpp"
+#include "http/views.hpp"
 #include "roles/publisher/outlook.hpp"
 
 namespace comove::http {
@@ -19,7 +22,7 @@ class Api {
   struct Caller {
     std::function<void(Response)> respond;
     /// Turns the connection into a WebSocket.
-    std::function<void(std::shared_ptr<publisher::Subscription>)> stream;
+    std::function<void(const publisher::Subscriptions&)> stream;
     /// Whether there is room to hold an answer of this size until it is read. Empty means always.
     std::function<bool(std::size_t bytes)> has_room;
     /// Whether it still waits for the answer.
@@ -44,16 +47,16 @@ class Api {
   void admit(const Request& request, Caller& caller);
   /// Has the answer go into the audit trail if it is that of a change or an export.
   void audit_answer(const Request& request, Caller& caller);
-  /// Opens a stream, which is cut when the caller's credential ends or `allows` says no.
-  void open_stream(
-      const Caller& caller, const std::shared_ptr<publisher::Subscription>& subscription,
-      std::function<bool(const users::Caller&)> allows = [](const auto&) { return true; });
+  /// It is cut when the caller's credential ends, or it may no longer read one of the views.
+  void open_stream(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   void route(const Request& request, const Target& target, const Caller& caller);
+  /// Routes a request once it is known which views it means.
+  void route_chosen(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   /// Asks the log about a view that the publisher has no result of, and routes the request then.
-  void route_after_lookup(const Target& target, const std::string& view, const Caller& caller);
+  void route_after_lookup(const Target& target, const Choice& choice, const Caller& caller);
   /// `last` is the view's newest result in any form.
-  history::Subject subject_of(const Target& target, const std::string& view, Version last) const;
-  void route_live(const Target& target, const std::string& view, const Caller& caller);
+  history::Subject subject_of(const Target& target, const Choice& choice, Version last) const;
+  void route_live(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
   void route_related(const Target& target, const history::Subject& subject, const Caller& caller);
   Response describe_cluster(const users::Caller& who) const;
@@ -67,6 +70,8 @@ class Api {
   Sessions sessions_;
   history::History history_;
   history::Answer names_;
+  Views views_;
+  ViewFinder finder_;
 };
 
 }  // namespace comove::http

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
+
+#include "screen/encode.hpp"
 
 namespace comove::http {
 namespace {
@@ -17,8 +20,10 @@ constexpr auto kRoutes = std::to_array<RouteEntry>({
     {Route::kSignedOn, kNothing, "/v1/signed-on", "*"},
     {Route::kCluster, kRead, "/v1/cluster", ""},
     {Route::kInstruments, kRead, "/v1/instruments", ""},
+    {Route::kViews, kRead, "/v1/views", "search mine limit"},
+    {Route::kView, kRead, "/v1/views/*", ""},
     {Route::kStream, kRead, "/v1/stream",
-     "view groups_first after graphs_after settings lean spare"},
+     "view views groups_first after graphs_after settings lean spare"},
     {Route::kLatest, kRead, "/v1/latest", "view groups_first"},
     {Route::kRange, kRead, "/v1/range", "view groups_first"},
     {Route::kSymbols, kRead, "/v1/symbols", "view groups_first version"},
@@ -54,12 +59,53 @@ const RouteEntry* entry_of(const Target& target) {
     return wanted == "*" || wanted == part;
   };
   for (const RouteEntry& entry : kRoutes) {
+    // The owner in a view's id may have a slash.
+    if (entry.route == Route::kView && !view_in(target).empty()) return &entry;
     if (std::ranges::equal(split(entry.path, '/'), parts, fits)) return &entry;
   }
   return nullptr;
 }
 
 }  // namespace
+
+std::string_view methods_of(const Target& target) {
+  if (target.path() == "/v1/session") return "GET, HEAD, POST, DELETE";
+  return view_in(target).empty() ? "GET, HEAD" : "GET, HEAD, PUT, DELETE";
+}
+
+std::vector<std::string> view_names(const Target& target) {
+  if (target.text("views").empty()) return {std::string{target.text("view")}};
+  if (!target.text("view").empty()) throw Error("give view or views, not both");
+  const std::vector<std::string_view> names = split(target.text("views"), ',');
+  if (names.empty() || names.size() > kMaxStreamViews) {
+    throw Error("views lists 1 to {} views; follow more on further connections", kMaxStreamViews);
+  }
+  for (const std::string_view name : names) {
+    if (std::ranges::count(names, name) > 1) throw Error("views lists {} twice", name);
+  }
+  return {names.begin(), names.end()};
+}
+
+std::vector<std::optional<Version>> versions_for(const Target& target, std::string_view name,
+                                                 std::size_t views) {
+  std::vector<std::optional<Version>> versions;
+  for (const auto part : std::views::split(target.text(name), ',')) {
+    const std::string_view text(part.begin(), part.end());
+    versions.emplace_back();
+    if (!text.empty())
+      versions.back() = to_version(parse_number(name, text, 0, screen::kMaxVersion));
+  }
+  if (versions.size() > 1 && versions.size() != views) {
+    throw Error("{} gives one version, or one for each view", name);
+  }
+  versions.resize(views, versions.empty() ? std::nullopt : std::optional{versions.front()});
+  return versions;
+}
+
+std::string_view view_in(const Target& target) {
+  constexpr std::string_view kStart = "/v1/views/";
+  return target.path().starts_with(kStart) ? target.path().substr(kStart.size()) : "";
+}
 
 std::span<const RouteEntry> routes() { return kRoutes; }
 

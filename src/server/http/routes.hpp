@@ -2,8 +2,11 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
+#include "base/time.hpp"
 #include "http/message.hpp"
 #include "users/rights.hpp"
 
@@ -15,6 +18,8 @@ enum class Route {
   kSignedOn,
   kCluster,
   kInstruments,
+  kViews,
+  kView,
   kStream,
   kLatest,
   kRange,
@@ -40,6 +45,22 @@ struct RouteEntry {
 };
 
 std::span<const RouteEntry> routes();
+
+/// As an Allow header lists them.
+std::string_view methods_of(const Target& target);
+
+/// The most that one connection can follow.
+inline constexpr std::size_t kMaxStreamViews = 256;
+
+/// The names in `views`, or else that in `view`, which may be empty. Throws Error for a bad list.
+std::vector<std::string> view_names(const Target& target);
+
+/// For each of that many views, its version in a parameter that gives one for each or for all.
+std::vector<std::optional<Version>> versions_for(const Target& target, std::string_view name,
+                                                 std::size_t views);
+
+/// The NAME of /v1/views/NAME. Empty for any other path.
+std::string_view view_in(const Target& target);
 
 /// A path that has no route needs the right to read, so that a stranger learns nothing.
 std::optional<users::Action> need_of(const Target& target);

@@ -88,6 +88,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"searchers_heard", "Searchers whose reports went into the newest version"},
     {"arena_slots", "Instruments among which the newest groups were searched for"},
     {"screens", "Screens connected to this publisher"},
+    {"watched_views", "List views that this publisher follows"},
     {"stale", "1 if the publisher has no current result"},
     {"unaided", "1 while groups are published with the whole graph out of reach"},
 });
