@@ -51,3 +51,4 @@ the cookie: a leaver's page on a sibling host could have opened a stream as whoe
 All is written. The sources of `src/server/users` and `src/server/node`, and the gateway's `queries.cpp`, compile, and the page's unit tests pass.
 The changes in `src/server/http` and `src/cli` have not been compiled, nothing has been linked, and clang-tidy has not run. These tests have never run:
 `users_test`, `http_test`, `Users.*` and `Revoked.*` of `sim_gateway_test`, `tests/operations/test_users.py` and `tests/browser/test_sign_on.py`.
+The existing tests of secured clusters have not run against it either.

@@ -116,6 +116,15 @@ def test_two_users_sign_on_and_only_the_revoked_one_goes_dark(firm, page, other_
         for address in publishers(firm):
             answer = ask(firm, "GET", "/v1/session", ticket, address)
             assert json.loads(answer.body)["name"] == "user:ann"
+        for each, name, other, other_name in ((ann, "ann", bob, "bob"), (bob, "bob", ann, "ann")):
+            own = fetched(each, "v1/cluster")["ticket"]
+            made = ask(firm, "PUT", "/v1/views/book", own, body={"symbols": ["XOM", "CVX"]})
+            assert made.status == 201, made.body
+            audited(firm, who=f"user:{name}", event="change", what="PUT /v1/views/book")
+            for path in ("v1/views/", "v1/latest?view=", "v1/results?view="):
+                assert fetched(other, f"{path}book@user:{name}")["cause"] == "no such view"
+            owners = {view["owner"] for view in fetched(other, "v1/views")["views"]}
+            assert owners <= {f"user:{other_name}"}
         bob.driver.refresh()
         bob.await_text("#members", "XOM")
 

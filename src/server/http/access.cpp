@@ -126,16 +126,14 @@ users::Caller Access::authenticate(const Request& request) {
                 "Bearer");
 }
 
-void Access::require(const users::Caller& caller, users::Action action, std::string_view what,
-                     const users::Thing& thing) {
-  if (may(caller, action, thing)) return;
+void require(const users::Caller& caller, users::Action action) {
+  if (may(caller, action)) return;
   users::Caller confirmed = caller;
   confirmed.is_in_doubt = false;
-  if (may(confirmed, action, thing)) {
+  if (may(confirmed, action)) {
     throw Refusal(Status::service_unavailable,
                   "this publisher is cut off from the log, so it serves nothing private");
   }
-  registry_.audit(caller, users::Event::kRefusal, what);
   throw Refusal(Status::forbidden, "{}", refusal_of(action));
 }
 

@@ -40,10 +40,6 @@ class Access {
   /// The holder of the first that is valid. Throws Refusal if there is none.
   users::Caller authenticate(const Request& request);
 
-  /// Throws Refusal, which it also records, unless the caller may do that.
-  void require(const users::Caller& caller, users::Action action, std::string_view what,
-               const users::Thing& thing = {});
-
   /// Of the caller's session, or else of a new one.
   std::string ticket(const users::Caller& caller) const;
 
@@ -71,6 +67,9 @@ class Access {
   std::vector<std::string> origins_;
   std::string page_policy_;
 };
+
+/// Throws Refusal unless the caller may do that.
+void require(const users::Caller& caller, users::Action action);
 
 /// The values of the request's cookies of that name.
 std::vector<std::string_view> cookies(const Request& request, const std::string& name);

@@ -220,8 +220,8 @@ void Api::admit(const Request& request, Caller& caller) {
   }
   if (const auto need = need_of(target)) {
     caller.who = access_.authenticate(request);
-    access_.require(caller.who, *need, describe(request));
     audit_answer(request, caller);
+    require(caller.who, *need);
     return route(request, target, caller);
   }
   const Route route = route_of(target);
@@ -238,7 +238,9 @@ void Api::audit_answer(const Request& request, Caller& caller) {
     if (is_change && to_status_class(response.result()) == StatusClass::successful) {
       return registry.audit(who, users::Event::kChange, what, [=](bool) { respond(response); });
     }
-    if (response.count(Field::content_disposition) > 0) {
+    if (response.result() == Status::forbidden) {
+      registry.audit(who, users::Event::kRefusal, what);
+    } else if (response.count(Field::content_disposition) > 0) {
       registry.audit(who, users::Event::kExport, what);
     }
     respond(std::move(response));
@@ -252,8 +254,7 @@ void Api::route(const Request& request, const Target& target, const Caller& call
   }
   if (route == Route::kViews) return views_.list(target, caller.who, caller.respond);
   if (route == Route::kView) {
-    if (!only_reads(request))
-      access_.require(caller.who, users::Action::kCreate, describe(request));
+    if (!only_reads(request)) require(caller.who, users::Action::kCreate);
     return views_.handle(request, view_in(target), caller.who, caller.respond);
   }
   if (route == Route::kStream && !boost::beast::websocket::is_upgrade(request)) {

@@ -45,7 +45,7 @@ class Api {
   /// Answers what strangers may ask. For the rest it finds out who asks, and checks the route's
   /// rule.
   void admit(const Request& request, Caller& caller);
-  /// Has the answer go into the audit trail if it is that of a change or an export.
+  /// Has the answer go into the audit trail if it is a refusal, or that of a change or an export.
   void audit_answer(const Request& request, Caller& caller);
   /// It is cut when the caller's credential ends, or it may no longer read one of the views.
   void open_stream(const Target& target, const std::vector<Choice>& choices, const Caller& caller);

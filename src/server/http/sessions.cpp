@@ -67,7 +67,10 @@ Response Sessions::describe_caller(const Request& request) const {
 Response Sessions::sign_in(const Request& request) {
   if (!cluster_.credentials.secured()) return empty(Status::no_content);
   users::Caller caller = access_.authenticate(request);
-  access_.require(caller, users::Action::kRead, describe(request));
+  if (!may(caller, users::Action::kRead)) {
+    access_.registry().audit(caller, Event::kRefusal, describe(request));
+    return error_response(Status::forbidden, refusal_of(users::Action::kRead));
+  }
   if (caller.session.empty()) caller = access_.registry().with_session(caller);
   access_.registry().audit(caller, Event::kSignIn, "by token");
   return empty(Status::no_content, cookie_for(caller));
