@@ -188,7 +188,7 @@ def measure(comove: Comove, options: argparse.Namespace) -> tuple[Json, list[Jso
             done.set()
         changing.result()
 
-    samples = []
+    samples: list[Json] = []
     for name in desks.draw.choices(names, k=options.reference):
         version = desks.draw.randint(report["from"], report["to"])
         result = api.ask(f"/v1/results/{version}?view={name}&or_earlier=true")
