@@ -62,6 +62,6 @@ going back once, under the check that every checkpoint equals a replay.
 
 ## State
 
-Compiled as single objects: the layout, `survival`, `outlook`, the screen client, and the log's gate, member and usher. Run: the Spin model,
+Compiled as single objects: the layout, `survival`, `outlook`, the screen client, the log's changes, and the new tests of the layout and the log. Run: the Spin model,
 the browser's unit test, and the delay between two namespaces. **Nothing has been linked or run otherwise,** which includes the excusing of gateways.
 To be run: `cluster_test`, `monitoring_test`, `screen_test`, `sim_log_test`, `sim_cluster_test`, `tests/operations/test_zones.py`, and the campaign `zones`.

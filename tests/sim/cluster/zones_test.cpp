@@ -17,9 +17,9 @@ class Zones : public Seeded {
     };
   }
 
-  void strike(const std::string& zone, Fault fault, Duration duration) {
+  void strike(const std::string& name, Fault fault, Duration duration) {
     for (const NodeSpec& node : nodes) {
-      if (node.zone == zone) scenario.faults.inject(fault, node.name, duration);
+      if (node.zone == name) scenario.faults.inject(fault, node.name, duration);
     }
   }
 
