@@ -32,6 +32,8 @@ positions would then leave the browser with its values.
 - The screen took every 409 for another cluster, and would have restarted at "name taken".
 - A result has its view's name, not its id. The screen asked for charts by that name, which for a shared view is the user's own view or none.
 - A list view has no searchers, which the screen and `watch` reported as a fault.
+- `SystemEnv::run()` returned at once if the run before had ended with no work left. The first retry of a request met that.
+- A drop carries `If-Match`, or a copy that a paused publisher takes later would drop a new view of that name. A late copy of a creation can still bring back a view that was dropped in between.
 - A connection with many views has one heartbeat. Each view's tracker must count the others' messages as signs of life, and only a publisher that is stale in all is left.
 
 `watch` opens two connections for each view, since a terminal follows few. Python shares them.
@@ -40,6 +42,7 @@ positions would then leave the browser with its values.
 
 - Run: the Node tests; the Python subscriber's tests over a stand-in publisher; the parser's cases in Python and JavaScript;
   `tests/browser/test_list_views.py` in Chromium, against a throwaway stand-in for the publisher.
-- Compiled as single objects, and never linked or run: the changed sources of `src/cli`, and `screen/text.cpp`.
+- Run against such a stand-in, without TLS: `comove views`, linked by itself, with its tests but for `watch` and the silent publisher; and `comove.Views`.
+- Compiled as single objects, and not run: `watch.cpp`, `up.cpp`, `past_flags.cpp` and `screen/text.cpp`. Not compiled: the new case of `system_env_test`.
 - Not run against a cluster: `tests/e2e/test_views_command.py`, `python/tests/test_list_views.py`, `tests/browser`, `tests/operations/test_demo.py`.
 - Not run: clang-tidy. The manual's pictures lack the Lists button.

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -49,6 +50,10 @@ std::string path_of(const std::string& name) {
     throw Error("the name of a view is 1 to 64 letters, digits, dots, dashes and underscores");
   }
   return "/v1/views/" + name;
+}
+
+std::map<std::string, std::string> if_match(const json::value& revision) {
+  return {{"If-Match", '"' + screen::compact(revision) + '"'}};
 }
 
 std::string text_of(const json::value& value) { return std::string{value.as_string()}; }
@@ -222,7 +227,7 @@ void change(const Options& options, Publishers& publishers) {
     const Publishers::Answer answer =
         publishers.ask({.method = "PUT",
                         .path = path_of(options.name),
-                        .headers = {{"If-Match", '"' + screen::compact(view.at("revision")) + '"'}},
+                        .headers = if_match(view.at("revision")),
                         .body = screen::compact(amended(body_of(view), options, symbols))});
     if (answer.status == kChanged && races < kMaxRaces) continue;
     const bool is_same = answer.value().at("revision") == view.at("revision");
@@ -231,8 +236,12 @@ void change(const Options& options, Publishers& publishers) {
 }
 
 void drop(const Options& options, Publishers& publishers) {
-  const bool is_absent = publishers.ask({.path = path_of(options.name)}).status == kNotFound;
-  publishers.ask({.method = "DELETE", .path = path_of(options.name)}).value();
+  const Publishers::Answer view = publishers.ask({.path = path_of(options.name)});
+  const bool is_absent = view.status == kNotFound;
+  // A copy that a paused publisher takes later must not drop a new view of this name.
+  const json::value revision = is_absent ? json::value(0) : view.value().at("revision");
+  publishers.ask({.method = "DELETE", .path = path_of(options.name), .headers = if_match(revision)})
+      .value();
   if (is_absent) return fmt::print("There is no list view {} to drop.\n", options.name);
   fmt::print("Dropped {}. Its history stays readable.\n", options.name);
 }

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from support import LocalCluster, json_lines, wait_for
+from support.cluster import frozen
 from support.small_market import BANKS, ENERGY, start_feed
 
 CASES = json.loads((Path(__file__).parents[1] / "traces/lists/cases.json").read_bytes())
@@ -97,3 +98,8 @@ def test_watch_gives_each_of_several_views_its_count(cluster):
     assert len(heads) == 2
     assert all("  proven" in line and "1 UNKNOWN: NONE" in line for line in heads)
     assert not any("NO SEARCHERS" in line for line in heads)
+
+
+def test_a_change_goes_to_another_publisher_if_the_first_is_silent(cluster):
+    with frozen(cluster.nodes("publisher")[:1]):
+        assert views(cluster, "create", "moved", "--symbols", ",".join(BANKS))["symbols"] == BANKS

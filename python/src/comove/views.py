@@ -124,7 +124,14 @@ class Views:
     def drop(self, name: str) -> None:
         """Its history stays readable. Dropping a view that is not there does nothing."""
         with self._publishers() as publishers:
-            publishers.change("DELETE", _path(name), None, {})
+            try:
+                revision = publishers.get(_path(name), {})["revision"]
+            except Refused as refusal:
+                if refusal.cause != "no such view":
+                    raise
+                revision = 0
+            # A copy that a paused publisher takes later must not drop a new view of this name.
+            publishers.change("DELETE", _path(name), None, {"If-Match": f'"{revision}"'})
 
     def _publishers(self) -> "contextlib.closing[Publishers]":
         return contextlib.closing(Publishers(self._cluster))

@@ -264,9 +264,10 @@ export class Api {
     return this.#json(pathOfView(name), {}, change);
   }
 
-  /** @param {string} id */
-  async dropView(id) {
-    await this.#request(pathOfView(id), {}, { method: "DELETE" });
+  /** @param {ListView} view It is dropped only if it is still like this. */
+  async dropView({ id, revision }) {
+    const headers = { "If-Match": `"${revision}"` };
+    await this.#request(pathOfView(id), {}, { method: "DELETE", headers });
   }
 
   /**

@@ -199,9 +199,9 @@ export class ListEditor {
   }
 
   async #drop() {
-    const { id } = /** @type {ListView} */ (this.#view);
-    await this.#host.source().api.dropView(id);
-    this.#host.dropped(id);
+    const view = /** @type {ListView} */ (this.#view);
+    await this.#host.source().api.dropView(view);
+    this.#host.dropped(view.id);
   }
 
   /** @param {() => Promise<void>} change */
