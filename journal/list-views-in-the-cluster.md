@@ -55,3 +55,7 @@ A restored log can give the same version or revision other contents. So a propos
 - Room is counted from estimates. Only placement uses measured costs, and a judge with one core measures none.
 - A checkpoint copies the whole catalog on the gateway's loop. Sharing its entries would end that.
 - If a view is changed while several steps arrive at once, as after an outage, the version before the change may be skipped.
+- **This code has been compiled, but not yet run, and no figure above is measured.** Start with `sim_cluster_test --gtest_filter='*List*'`, `admission_test`, `gateway_test` and
+  the catalog's tests in `sim_gateway_test`. Judges have a further link, which shifts every seed, so run the other simulations too.
+- `list_reach` is 0 by default, so a cluster with only a plain view refuses list views that are emerging or have a horizon at its full window. `up` and `plan`
+  should set it a fifth above the window. That changes their estimates of memory.
