@@ -74,6 +74,8 @@ def test_a_line_that_opened_behind_a_cut_is_refused_by_the_main_log(tmp_path):
                 later.enter_context(frozen(site))
             refused = comove("feed", file, "--line", "tokyo", "--cluster", before, check=False)
         assert refused.returncode == 1 and "belongs to site tokyo" in refused.stderr
+        cluster.run("status", "--wait", 60)
+        assert stored_prices(cluster) == []
 
 
 def test_a_site_that_is_retired_and_returns_has_its_rows_stored_once(tmp_path):

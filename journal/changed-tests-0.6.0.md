@@ -1,0 +1,48 @@
+# A second look at the tests that 0.6.0 changed
+
+Six new rules (founding by command, a line's one log, a line's floor, reading one way, claiming only what was checked, and logged splits)
+changed about 200 test files, each by whoever changed the code under it. The differences from 0.5.0 were read again by a reviewer who had
+written none of them. **That reviewer was a model.** It asked two things of each assertion that had gone or changed: did a rule require
+that, and is what replaced it as strict? Tests that only gained `gateways found` were checked for that alone. The long lists of deleted
+tests of moves and of the positions' advisers were read by name, or not at all. This was reading: only the mended tests were run.
+
+## Required, and as strict or stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| Fault checker `sealing.py` | A stamp inside the grace may pass a version | The checker was wrong. The probe puts each stamp in the same batch as a heartbeat, and the protocol gives a heartbeat no grace. The excuse needs a stamp at or after the close, sent before the seal. The check that a line was named without cause is unchanged. |
+| Fault rig, acts and drill | They give `gateways found` | No limit, timing, workload or seed changed. The command does nothing to a log that can run, so it hides no fault that the log should survive, and it is given only after a founding, a restore or a lost tail. |
+| Random faults of the log | One case for each seed | The same seeds, counts and variants |
+| `LogCluster::check_change` | Passes over a change of another identity | If a change lost its identity, it would be missing from the majorities that the checker accepts, so that fails closed. A founding keeps the record of what was committed. |
+| Restores in the simulator | An abandoned backup is refused, not set aside | The others must still commit, and the refused replica must read everything once emptied. Disks that are put back without a command are still tried. |
+| Losses of a single gateway | It halts, and no count is kept | Stricter: it must commit nothing over two starts, for four kinds of loss. |
+| Lines that move | Deleted; the other log must refuse | A random test checks that no line is in two logs, and has a sabotage. The 0.5.0 folder holds two moved lines. |
+| Files that overlap or repeat | Refused first, then fed with a flag | The final rows are checked as before, and the refusal must leave the log as it was. |
+| Dates, packed times, paths | Questions where there were guesses | Each former bug's input is there, and most now also try the advice. |
+| Twins' copies | Compared, or refused as too old | The exact number of the difference is now demanded. |
+| Events at a long horizon | No event of any kind | Stricter, and another test shows that events are still raised. |
+| Certificates, `held up`, history's caps | They asserted the bug | Each keeps its opposite case. |
+
+## The tests that were expected to fail
+
+| Outcome | Tests |
+|---|---|
+| Pass without the mark, as strict or stricter | Overlaps (3), an open window, a file after a pipe, splits, six of reading, quiet names, a later leader and a twin, a line behind a cut, wiped former gateways, long horizons |
+| Rewritten for a rule that asks or refuses | A file that is known again, a file that goes on within a second, the feed token, three of moves, clocks that were set back, a twin with irregular numbers (it must now call `resume()`, which a pipe cannot) |
+| Deleted, as assumptions in the guarantees | A quote that nobody expected (2), a price that is cut in its decimals, a bare client that stalls |
+| Deleted, and **not fixed** | A single gateway's backup from before it grew, and partial falls in a short window |
+
+The backup from before the growth, with its old cluster file, is byte for byte a single gateway that restarts, so nothing inside could tell.
+It now stands in the assumption about disks, and a test shows that it stops for good once reached. It is a fourth assumption, and a
+cost of keeping the single gateway.
+
+## Looser than they had to be
+
+| Test | What was lost | Now |
+|---|---|---|
+| Partial falls at a window of 30 | Deleted, though 3 of 40 are found and the view says that it raises break-ups | Back in `tests/bugs`, and in the known issues |
+| `sealing.py` | Its excuse was added in two places, and only one had a falsification | Both have. |
+| A line that opened behind a cut | It checked the refusal, and no longer what was stored | It checks both. |
+| A founding that is cut short at any moment | Deleted with the old founding. The simulator's stand-in for the command always runs to its end. | Tried on real processes: see [the checks](checks-0.6.0.md). |
+| Positions: shorts with their own column of names | The refusal went with its check | Left. A user who picks that column of values as the shorts now has them counted under the longs' symbols, beside the preview and totals. It is never proposed. |
+| Positions: a file's total that disagrees | No longer a question | Left, as one of the advisers that the rule deletes. A cut-off export now gives the sum of the rows that it has. |
