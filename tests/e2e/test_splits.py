@@ -67,6 +67,16 @@ def test_a_split_that_is_announced_twice_counts_once(cluster, tmp_path, first, f
     check_last_window(cluster, tmp_path)
 
 
+def test_a_split_that_two_lines_find_on_different_days_counts_once(tmp_path):
+    flags = ["--searchers", 1, "--line", "even", "--line", "odd", *DAILY, *WINDOW]
+    with LocalCluster(tmp_path / "data", *flags) as cluster:
+        feeds = [cluster.spawn("feed", closes(tmp_path / f"{line}.csv", range(first, 50, 2), 25, 2),
+                               "--line", line, *RESCALE)
+                 for first, line in enumerate(["even", "odd"])]
+        assert [feed.wait(120) for feed in feeds] == [0, 0]
+        check_last_window(cluster, tmp_path)
+
+
 def test_a_late_or_malformed_split_is_refused_with_its_reason(cluster, tmp_path):
     cluster.run("feed", closes(tmp_path / "a.csv", range(30)))
     for day, ratio, reason in [(29, "2:1", "too late"), (30, "2", "4:1"), (30, "0:1", "from 1")]:

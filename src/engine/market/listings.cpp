@@ -77,7 +77,7 @@ Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
     const Tick& end = listings_[position(start.symbol)].tick;
     const std::int64_t from = start.time_ns >= split_ns
                                   ? start.price
-                                  : splits.restate(symbols.name(start.symbol), start, end.time_ns);
+                                  : splits.restate(symbols.name(start.symbol), start, end);
     const std::int32_t value = std::clamp(step_return(from, end.price), -bound, bound);
     // Whether a price has moved cannot be predicted, so this does without a branch.
     moves[moved] = {end.symbol, value, start.turn};

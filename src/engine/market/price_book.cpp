@@ -273,7 +273,7 @@ void PriceBook::write_gaps(wire::Step& step, std::span<const Listings::Resumptio
       from = {.time_ns = past.time_ns, .price = past.price};
     }
     if (from.price == 0) continue;
-    const std::int32_t gap = step_return(splits_.restate(name, from, to.time_ns), to.price);
+    const std::int32_t gap = step_return(splits_.restate(name, from, to), to.price);
     if (gap == 0) continue;
     if (bytes >= kMaxGapBytes) {
       step.set_gaps_left_out(step.gaps_left_out() + 1);

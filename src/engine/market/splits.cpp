@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "market/prices.hpp"
 #include "market/symbol_table.hpp"
 
 namespace comove {
@@ -14,6 +15,8 @@ namespace {
 constexpr std::int64_t kMaxShares = 1'000'000'000'000;
 /// What the encoding takes at most beside the symbol.
 constexpr std::size_t kBytesPerSplit = 32;
+/// How long a thinly quoted line may take to see a split that another has announced.
+constexpr std::int64_t kRecentNs = std::chrono::nanoseconds{std::chrono::days{30}}.count();
 
 }  // namespace
 
@@ -99,20 +102,30 @@ std::vector<wire::Split> Splits::between(const std::string& symbol, std::int64_t
   return found;
 }
 
-/// A person and a feed may each announce one split, with times of their own. So one that goes the
-/// same way as the one before it, with no price between them, is taken for the same.
+/// A person and several feeds may each announce one split, with times of their own. So one that
+/// goes the same way as the one before it is taken for the same if no price lies between them. If
+/// that one is recent, so it is unless the prices jump again.
 std::int64_t Splits::restate(const std::string& symbol, const Tick& earlier,
-                             std::int64_t until_ns) const {
+                             const Tick& later) const {
   constexpr std::int64_t kMaxPrice = 2 * Price::kOne * Price::kOne;
-  __int128_t price = earlier.price;
+  const auto move_from = [&](std::int64_t from) {
+    return std::abs(step_return(from, later.price));
+  };
+  std::int64_t price = earlier.price;
   std::strong_ordering last_way = std::strong_ordering::equal;
-  for (const wire::Split& split : between(symbol, earlier.time_ns, until_ns)) {
+  std::int64_t last_ns = 0;
+  const std::int64_t recent_ns = std::max<std::int64_t>(earlier.time_ns, 0) - kRecentNs;
+  for (const wire::Split& split : between(symbol, recent_ns, later.time_ns)) {
     const std::strong_ordering way = split.shares() <=> split.per();
-    if (std::is_eq(way) || std::exchange(last_way, way) == way) continue;
-    price = (price * split.per() + split.shares() / 2) / split.shares();
-    price = std::clamp<__int128_t>(price, 1, kMaxPrice);
+    if (std::is_eq(way)) continue;
+    const bool repeats = std::exchange(last_way, way) == way;
+    const bool has_price_between = std::exchange(last_ns, split.time_ns()) <= earlier.time_ns;
+    if (split.time_ns() <= earlier.time_ns || (repeats && !has_price_between)) continue;
+    const auto restated = static_cast<std::int64_t>(std::clamp<__int128_t>(
+        (__int128_t{price} * split.per() + split.shares() / 2) / split.shares(), 1, kMaxPrice));
+    if (!repeats || move_from(restated) < move_from(price)) price = restated;
   }
-  return static_cast<std::int64_t>(price);
+  return price;
 }
 
 }  // namespace comove

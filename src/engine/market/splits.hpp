@@ -54,8 +54,8 @@ class Splits {
   std::vector<wire::Split> between(const std::string& symbol, std::int64_t after_ns,
                                    std::int64_t until_ns) const;
 
-  /// What the price of `earlier` is for a share as it trades at `until_ns`.
-  std::int64_t restate(const std::string& symbol, const Tick& earlier, std::int64_t until_ns) const;
+  /// What the price of `earlier` is for a share as it trades at `later`.
+  std::int64_t restate(const std::string& symbol, const Tick& earlier, const Tick& later) const;
 
  private:
   absl::btree_map<std::pair<std::string, std::int64_t>, wire::Split> by_symbol_;

@@ -55,6 +55,21 @@ TEST_F(SplitsTest, OneThatIsAnnouncedAgainAtAnyTimeCountsOnce) {
   EXPECT_THAT(step_to(kT + 2s, 101).returns(), ElementsAre(step_return(100, 101)));
 }
 
+TEST_F(SplitsTest, SoDoesOneThatAThinnerLineFindsLaterUnlessThePricesJumpAgain) {
+  step_to(kT, 400);
+  for (const Duration after : {1s, 2s, 3s}) announce(kT + after, "2:1");
+  EXPECT_THAT(step_to(kT + 1s, 202).returns(), ElementsAre(step_return(200, 202)));
+  EXPECT_THAT(step_to(kT + 2s, 200).returns(), ElementsAre(step_return(202, 200)));
+  EXPECT_THAT(step_to(kT + 3s, 101).returns(), ElementsAre(step_return(100, 101)));
+}
+
+TEST_F(SplitsTest, ASmallOneLongAfterTheLastCountsThoughAMoveHidesIt) {
+  announce(kT - 40 * 24h, "21:20");
+  step_to(kT, 105);
+  announce(kT + 1s, "21:20");
+  EXPECT_THAT(step_to(kT + 1s, 104).returns(), ElementsAre(step_return(100, 104)));
+}
+
 TEST_F(SplitsTest, AChangeOfUnitAndItsReturnCancel) {
   step_to(kT, 100);
   announce(kT + 1100ms, "1:100");
