@@ -152,6 +152,8 @@ options that lost.
 | [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
 | [outside-the-checkout](outside-the-checkout.md) | The packages of 0.4.0 in a fresh Debian root; two causes that the code had guessed |
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
+| [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for release 0.6.0, and what became of the tests that were expected to fail |
+| [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |
 
 ## Not in the product
 
