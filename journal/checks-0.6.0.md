@@ -30,7 +30,7 @@ A line that is silent for over 30 days across a split still counts it again.
 | A line that a `*` site opened behind its last cut | True: 10 quotes for 5 rows, with no warning, and both logs then went on taking the line. It needs a cut, a `retire`, and a producer whose file sends it to another log. |
 | A move that is unfinished at the upgrade | Nothing is stored twice. If only the file was edited, the line stays in its old log. If that had given it up and the new one had not opened it, every log refuses it, and so does `retire`: it needs a new name. |
 | A sparse delayed feed after its backlog | True, and 0.5.0 named it throughout. With bars every 8 s, 30 s late, five results did not name it at all, and four more only in `late_quotes`. With the default `max_gap` those were all in `silent_lines`. |
-| Fifty queries for an old hour's events | **Not checked.** The script could not store its hour of history within its 500 s on this machine. |
+| Fifty queries for an old hour's events | **Not checked.** The script could not store its hour of history within its 500 s on this machine, nor a copy with 400 instruments in 420 s: the log kept losing its leader. |
 
 The four that are true are in the known issues, each with a test in `tests/bugs`.
 
