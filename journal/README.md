@@ -81,6 +81,7 @@ options that lost.
 | [crash-sweep](crash-sweep.md) | A crash swept by the judge, against a list from the correlators |
 | [step-to-proposal](step-to-proposal.md) | Making a window from a step, and a proposal from the groups, in few passes |
 | [stripes-behind](stripes-behind.md) | Arenas against staggered stripes, and whether a stripe still needs its twin |
+| [catching-up](catching-up.md) | Bringing the shelved speed in; what shortens the way back to live after an outage |
 | [sharing](sharing.md) | What searchers share, and how often |
 | [specialising](specialising.md) | Why searchers do not divide the ranks among them |
 | [flips-or-returns](flips-or-returns.md) | Sending searchers the flips, or the returns |
