@@ -39,7 +39,8 @@ TEST(Access, APageAtAnotherAddressMustItselfShowASecret) {
     const Access access{site.cluster};
     const std::string secret = secured ? access.ticket(site.now() + 1h) : access.pass();
     const auto open_with = [&](const std::string& headers) {
-      return site.get("/v1/stream", kUpgrade + origin + headers, 1).result();
+      return site.get("/v1/stream", std::string(kUpgrade).append(origin).append(headers), 1)
+          .result();
     };
     const auto offer = [](const std::string& text) {
       return header("Sec-WebSocket-Protocol", "comove, ticket." + text);
