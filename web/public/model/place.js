@@ -25,7 +25,7 @@ export function parsePlace(query, { id, views }) {
   const place = { view: view || views[0].name };
   const isNumber = (/** @type {string} */ text) => /^\d{1,15}$/.test(text);
   let problem;
-  if (!cluster || !id.startsWith(cluster)) {
+  if (cluster.slice(0, LINKED_ID_LENGTH) !== id.slice(0, LINKED_ID_LENGTH)) {
     problem = "This link is to another cluster than the one at this address.";
   } else if (at !== undefined && !(isNumber(at) && Number(at) <= MAX_VERSION)) {
     problem = `This link's time, “${at}”, is not a version: a Unix time in whole seconds.`;
