@@ -32,7 +32,8 @@ TEST_F(WrongClocks, OfOneReplicaCostNoHistoryToOneThatCopiesItsFiles) {
     thin(config);
     config.retention.all.max_age = 72h;
     config.cluster_time = [&, rank = config.rank]() -> std::optional<UnixNanos> {
-      if (rank == 0 && is_lost) return std::nullopt;
+      // The log is founded while the cluster is still being made.
+      if (!cluster || (rank == 0 && is_lost)) return std::nullopt;
       return cluster->world().true_time();
     };
   });
