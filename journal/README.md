@@ -10,6 +10,7 @@ options that lost.
 | Entry | About |
 |---|---|
 | [quick-ci](quick-ci.md) | Where CI's time went, and what is reused, shared or run side by side |
+| [waiting-work](waiting-work.md) | Unreleased features that are kept in the history, and how to take them out |
 
 ## Feeds and sealing
 
@@ -82,6 +83,7 @@ options that lost.
 | [crash-sweep](crash-sweep.md) | A crash swept by the judge, against a list from the correlators |
 | [step-to-proposal](step-to-proposal.md) | Making a window from a step, and a proposal from the groups, in few passes |
 | [stripes-behind](stripes-behind.md) | Arenas against staggered stripes, and whether a stripe still needs its twin |
+| [catching-up](catching-up.md) | Bringing the shelved speed in; what shortens the way back to live after an outage |
 | [sharing](sharing.md) | What searchers share, and how often |
 | [specialising](specialising.md) | Why searchers do not divide the ranks among them |
 | [flips-or-returns](flips-or-returns.md) | Sending searchers the flips, or the returns |
@@ -158,6 +160,8 @@ options that lost.
 | [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
 | [outside-the-checkout](outside-the-checkout.md) | The packages of 0.4.0 in a fresh Debian root; two causes that the code had guessed |
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
+| [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for release 0.6.0, and what became of the tests that were expected to fail |
+| [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |
 
 ## Not in the product
 

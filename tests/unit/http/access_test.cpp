@@ -46,7 +46,8 @@ TEST(Access, APageAtAnotherAddressMustItselfShowASecret) {
     const std::string ticket = ticket_for(site.cluster, site.now() + 1h);
     const std::string secret = secured ? ticket : access.pass();
     const auto open_with = [&](const std::string& headers) {
-      return site.get("/v1/stream", kUpgrade + origin + headers, 1).result();
+      return site.get("/v1/stream", std::string(kUpgrade).append(origin).append(headers), 1)
+          .result();
     };
     const auto offer = [](const std::string& text) {
       return header("Sec-WebSocket-Protocol", "comove, ticket." + text);
