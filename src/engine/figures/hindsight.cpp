@@ -55,15 +55,10 @@ void Hindsight::move_to(const WindowPtr& window) {
   if (window == window_) return;
   const WindowPtr last = window_;
   const std::optional<std::size_t> shift = last ? window->places_since(*last) : std::nullopt;
-  if (!shift) return start_at(window, {});
+  if (!shift) *this = {};
   window_ = window;
-  move_on(*last, *shift);
-}
-
-void Hindsight::start_at(const WindowPtr& window, std::span<const Place> before) {
-  *this = {};
-  window_ = window;
-  places_.assign(before.begin(), before.end());
+  if (shift) return move_on(*last, *shift);
+  places_.assign(window->before().begin(), window->before().end());
   foreign_.resize(window->instruments());
 }
 
@@ -145,6 +140,7 @@ void Hindsight::follow_market() {
   const Window& window = *window_;
   const std::size_t length = this->length();
   const std::uint64_t shift = window.position() - position_;
+  if (shift == 0 && market_.size() == length) return;
   const std::size_t kept = !market_.empty() && shift < length ? length - shift : 0;
   for (std::vector<double>* series : {&market_, &loudness_}) {
     series->erase(series->begin(), series->end() - static_cast<std::ptrdiff_t>(kept));

@@ -16,12 +16,10 @@ namespace comove {
 /// instruments moved together in earlier windows, whether or not they were a group then.
 class Hindsight {
  public:
-  static constexpr std::size_t kMostPlaces = 120;
+  static constexpr std::size_t kMostPlaces = Window::kMostBefore;
 
   /// Moves to any window. It forgets all unless that shares places with the last.
   void move_to(const WindowPtr& window);
-  /// Starts afresh at a window, and is told up to kMostPlaces that came before it, oldest first.
-  void start_at(const WindowPtr& window, std::span<const Place> before);
   const Window& window() const { return *window_; }
 
   /// Brings its copies of these slots' returns up to the window, so that it can be asked of them.

@@ -1,25 +1,74 @@
 #include "lists/cost.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
+#include <numbers>
+#include <utility>
 
 #include "base/error.hpp"
 #include "catalog/list_view.hpp"
+#include "view/window.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
 namespace comove::lists {
 
+namespace {
+
+/// In nanoseconds and bytes.
+struct Sum {
+  double before = 0;
+  double after = 0;
+  double bytes = 0;
+};
+
+/// Adds the cost of one window's graph.
+void add_window(Sum& sum, const wire::View& view, double names, double places, double threshold) {
+  const double padded = 64 * std::ceil(names / 64);
+  const double pairs = padded * (names + 64) / 2;
+  const double products = places * (0.9 * names + 0.008 * pairs) + 0.3 * pairs;
+  sum.before += products + 25 * places;
+  sum.after += 0.7 * pairs + 25 * places;
+  sum.bytes += places * (600 + (view.horizon() > 1 ? 8 : 4) * names + 6 * padded) + 2 * pairs;
+
+  // Pairs within the rounding error of the threshold are settled from their returns. Beside a
+  // market's usual spread of correlations, unrelated names crowd around 0.
+  const double returns = places / view.horizon();
+  const double crowding = 1.5 + std::sqrt(returns / (2 * std::numbers::pi)) *
+                                    std::exp(-threshold * threshold * returns / 2);
+  const double near = crowding * (1e-4 + 4e-5 * std::sqrt(places));
+  sum.after += names * names / 2 * near * (150 + 0.5 * places);
+
+  // A series whose cap changes is read and multiplied again after the close.
+  if (!view.robust()) return;
+  sum.before += 0.4 * names * places;
+  sum.after += products * std::min(1.0, 0.1 + 12 / places);
+}
+
+}  // namespace
+
+/// The factors are fitted to bench/lists, on one core with AVX-512.
 Cost estimate_cost(const wire::ListView& list, const wire::Settings& settings) {
   const wire::View view = resolve(list, settings);
   const auto names = static_cast<double>(list.symbols_size());
-  const double pairs = names * (names + 64) / 2;
-  const double places = wire::reach(view, settings);
-  const double before_ns = 30 * places + 2 * names * places + pairs * places / 100;
-  const double after_ns = 100'000 + 1500 * names + 2 * pairs;
-  return {std::chrono::microseconds{static_cast<std::int64_t>(before_ns / 1000)},
-          std::chrono::microseconds{static_cast<std::int64_t>(after_ns / 1000)},
-          static_cast<std::size_t>(500 * places + 12 * names * places + 2 * pairs)};
+  const double places = wire::window_of(view, settings);
+  Sum sum;
+  add_window(sum, view, names, places, view.threshold_e4() / 1e4);
+  if (view.emerging()) {
+    add_window(sum, view, names, settings.window(), wire::kEarlierThresholdE4 / 1e4);
+  }
+  // The search, whose rows grow longer with the list.
+  sum.after += names * (700 + 0.25 * std::min(names, 2048.0));
+  // The groups' figures and trends, which read up to 32 members of each and all of the first.
+  const double groups = std::min<double>(settings.groups(), names / 8);
+  const double members = std::min(names, 20 * groups);
+  const double traced = places + Window::kMostBefore;
+  sum.before += 10'000 + 200 * members;
+  sum.after += 20'000 + groups * (4000 + 25 * places) + (members + names / 8) * 0.5 * traced;
+  sum.bytes += 60'000 + 400 * names + 4 * (Window::kMostBefore * names + 1.5 * members * traced);
+  const auto micros = [](double ns) { return std::chrono::microseconds{std::llround(ns / 1000)}; };
+  return {micros(sum.before), micros(sum.after), static_cast<std::size_t>(sum.bytes)};
 }
 
 void check_view(const wire::ListView& list, const wire::Settings& settings) {

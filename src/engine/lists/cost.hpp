@@ -18,7 +18,7 @@ struct Cost {
   std::chrono::microseconds time() const { return before + after; }
 };
 
-/// From the definition alone, so it allows for a market in which the search uses its whole budget.
+/// From the definition alone, for a market with clusters in every list.
 Cost estimate_cost(const wire::ListView& list, const wire::Settings& settings);
 
 /// Throws Error, with the cause and the remedy, unless the view can be computed under the settings.

@@ -23,11 +23,6 @@ class Drafter {
   void prepare(const WindowPtr& last, const ResultPtr& previous,
                std::span<const Clique> leads = {});
 
-  /// As Hindsight::start_at(), so that the first results have the evidence for events too.
-  void start_at(const WindowPtr& window, std::span<const Place> before) {
-    hindsight_.start_at(window, before);
-  }
-
   /// A window's groups, and what the search said of them.
   struct Chosen {
     std::span<const Clique> groups;

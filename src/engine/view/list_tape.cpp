@@ -57,27 +57,20 @@ WindowPtr ListTape::follow(const Tape& tape, const wire::View& view, MarketRetur
   tape_position_ = tape.position_;
   // A list that seldom trades forgets what the tape does, and so does the market's return.
   const bool is_short = market != nullptr && positions_.size() < entries_.size();
+  std::vector<Place> before;
   if (!moves_on || count_spanned() + (is_short ? view.horizon() - 1 : 0) > size) {
-    start_afresh(tape, view, market);
+    before = start_afresh(tape, view, market);
   }
   set_passed_over(add_jumps(passed_over_, part_of(tape.entries_.back().passed_over)));
 
   const std::shared_ptr<const wire::Step> step = narrow_step(tape, view);
   Window window = recent_->window(step, 0, position_);
   if (earlier_) window.earlier_ = std::make_shared<Window>(earlier_->window(step, 0, position_));
+  window.before_ = std::move(before);
   window.is_of_list_ = true;
   window.unknown_ = unknown_;
   tape.describe_feed(window, std::max(entries_.size(), count_spanned()));
   return std::make_shared<Window>(std::move(window));
-}
-
-std::vector<Place> ListTape::places_before(const Tape& tape, wire::View view, MarketReturns* market,
-                                           std::size_t most) const {
-  const std::size_t more = std::min(most, tape.entries_.size() - entries_.size());
-  if (more == 0 || view.emerging()) return {};
-  view.set_window(wire::window_of(view, tape.settings()) + more);
-  const WindowPtr longer = ListTape(symbols_->names).follow(tape, view, market);
-  return {longer->places().begin(), longer->places().begin() + static_cast<std::ptrdiff_t>(more)};
 }
 
 /// How many of the tape's places lie between the oldest entry and now, both included.
@@ -115,9 +108,13 @@ bool ListTape::can_move_on(const Tape& tape, const wire::View& view) const {
              Track::Shape::earlier(view, settings);
 }
 
-void ListTape::start_afresh(const Tape& tape, const wire::View& view, const MarketReturns* market) {
+/// Returns Window::before().
+std::vector<Place> ListTape::start_afresh(const Tape& tape, const wire::View& view,
+                                          const MarketReturns* market) {
   const wire::Settings& settings = tape.settings();
-  const std::size_t reach = wire::reach(view, settings);
+  const std::size_t own = wire::reach(view, settings);
+  const std::size_t reach =
+      view.emerging() ? own : std::min(own + Window::kMostBefore, tape.entries_.size());
   // Newest first, as far back as fills the view.
   std::vector<SlicePtr> parts;
   for (std::size_t places = 0; const TapeEntry& entry : std::views::reverse(tape.entries_)) {
@@ -132,9 +129,18 @@ void ListTape::start_afresh(const Tape& tape, const wire::View& view, const Mark
   for (std::size_t at = tape.entries_.size() - parts.size(); !parts.empty(); parts.pop_back()) {
     take(tape, at++, std::move(parts.back()), market);
   }
+  Track::Shape past = Track::Shape::of(view, settings);
+  past.lag = std::exchange(past.length, reach - own);
+  std::vector<Place> before;
+  if (reach > own) {
+    const Track track(past, entries_, keys_);
+    before.assign(track.places().begin(), track.places().end());
+  }
+  while (entries_.size() > own) entries_.pop_front();
+  while (positions_.size() > own) positions_.pop_front();
+
   const auto make_track = [this](const Track::Shape& shape) {
-    Track track(shape);
-    for (std::size_t at = 0; at < entries_.size(); ++at) track.slide(entries_, at, keys_);
+    Track track(shape, entries_, keys_);
     track.set_symbols(symbols_);
     return track;
   };
@@ -143,6 +149,7 @@ void ListTape::start_afresh(const Tape& tape, const wire::View& view, const Mark
   // No window from before is to be taken for a neighbour of the next.
   position_ += wire::kMaxWindow;
   tape_epoch_ = tape.epoch_;
+  return before;
 }
 
 SlicePtr ListTape::part_of(const Slice& slice) const {

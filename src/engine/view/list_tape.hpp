@@ -29,17 +29,14 @@ class ListTape {
   /// otherwise null. The window has no id().
   WindowPtr follow(const Tape& tape, const wire::View& view, MarketReturns* market);
 
-  /// The view's places before that window, oldest first: `most`, or as many as the tape reaches.
-  std::vector<Place> places_before(const Tape& tape, wire::View view, MarketReturns* market,
-                                   std::size_t most) const;
-
   /// Does ahead what it can of the next follow(). It may be left out.
   void prepare();
 
  private:
   void find_symbols(const Tape& tape);
   bool can_move_on(const Tape& tape, const wire::View& view) const;
-  void start_afresh(const Tape& tape, const wire::View& view, const MarketReturns* market);
+  std::vector<Place> start_afresh(const Tape& tape, const wire::View& view,
+                                  const MarketReturns* market);
   std::size_t count_spanned() const;
   SlicePtr part_of(const Slice& slice) const;
   std::vector<Jump> part_of(const Jumps& jumps) const;

@@ -18,7 +18,7 @@ void MarketReturns::follow(const Tape& tape) {
   }
   for (std::size_t at = size - lag; at < size; ++at) {
     track_->slide(tape.entries_, at, tape.columns_.keys());
-    returns_.push_back(track_->newest().market);
+    returns_.push_back(track_->places().back().market);
   }
   while (returns_.size() > size) returns_.pop_front();
   epoch_ = tape.epoch_;

@@ -327,9 +327,8 @@ Tape::View Tape::fit_view(const wire::View& definition, std::optional<View> kept
 }
 
 Track Tape::make_track(const Track::Shape& shape) const {
-  Track track(shape);
+  Track track(shape, entries_, columns_.keys());
   track.set_symbols(symbols_);
-  for (std::size_t at = 0; at < entries_.size(); ++at) track.slide(entries_, at, columns_.keys());
   return track;
 }
 

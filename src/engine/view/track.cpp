@@ -54,12 +54,21 @@ std::optional<Track::Shape> Track::Shape::earlier(const wire::View& view,
   return shape;
 }
 
-Track::Track(const Shape& shape)
+Track::Track(const Shape& shape, const std::deque<TapeEntry>& entries,
+             std::span<const std::uint64_t> keys)
     : shape_(shape),
       sums_(std::in_place, shape.length, shape.market_neutral),
       cap_watch_(shape.robust, shape.limit) {
   window_.places_.resize(shape.length);
   window_.symbols_ = std::make_shared<Symbols>();
+  const std::size_t end = entries.size() - std::min<std::size_t>(entries.size(), shape.lag);
+  for (std::size_t at = 0; at < end; ++at) {
+    Place place = make_place(entries, at, keys);
+    if (end - at > shape.length) continue;
+    window_.market_.sum += place.market;
+    window_.market_.squares += static_cast<__int128_t>(place.market) * place.market;
+    window_.places_[shape.length - (end - at)] = std::move(place);
+  }
 }
 
 SlotSums& Track::own_sums() {
@@ -182,14 +191,19 @@ Window Track::window(std::shared_ptr<const wire::Step> step, int view_index,
 }
 
 void Track::count_moves(std::span<const Vertex> slots) {
+  if (slots.empty()) return;
+  std::vector<const Jumps*> jumps;
+  for (const Place& place : window_.places_) {
+    for (const Jumps* some : {&place.gaps, &place.passed_over}) {
+      if (*some) jumps.push_back(some);
+    }
+  }
   window_.for_each_series(&Place::step_returns, slots, [&](Vertex v, auto series) {
     SlotSums& sums = own_sums();
     sums.count_moves(v, series);
     if (window_.symbols_->columns[v] == kNoColumn) return;
     const std::uint64_t key = window_.symbols_->keys[v];
-    for (const Place& place : window_.places_) {
-      sums.add_price_change(v, jump_of(place.gaps, key) + jump_of(place.passed_over, key));
-    }
+    for (const Jumps* some : jumps) sums.add_price_change(v, jump_of(*some, key));
   });
 }
 

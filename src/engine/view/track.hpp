@@ -52,8 +52,9 @@ class Track {
     static std::optional<Shape> earlier(const wire::View& view, const wire::Settings& settings);
   };
 
-  /// Starts with a window of zeros and no slots.
-  explicit Track(const Shape& shape);
+  /// Starts with no slots, as if it had slid over all these entries from a window of zeros.
+  explicit Track(const Shape& shape, const std::deque<TapeEntry>& entries = {},
+                 std::span<const std::uint64_t> keys = {});
 
   const Shape& shape() const { return shape_; }
 
@@ -71,7 +72,8 @@ class Track {
   /// Does ahead what it can of one slide() and the window() after it. It may be left out.
   void prepare();
 
-  const Place& newest() const { return window_.places_.back(); }
+  /// Oldest first.
+  std::span<const Place> places() const { return window_.places_; }
 
   /// The series and sums as they stand, as a window of one of the step's views. The Tape fills in
   /// the rest.

@@ -165,6 +165,10 @@ class Window {
 
   /// Whether a ListTape made it.
   bool is_of_list() const { return is_of_list_; }
+  /// Of a list's window that follows no other: the places before it that the tape has, oldest
+  /// first.
+  std::span<const Place> before() const { return before_; }
+  static constexpr std::size_t kMostBefore = 120;
   /// Of a list: the slots of the symbols that hold none in the market, and have not moved within
   /// its reach.
   std::span<const Vertex> unknown() const { return unknown_; }
@@ -195,6 +199,7 @@ class Window {
   std::vector<wire::LineReport> lines_;
   std::uint64_t gaps_left_out_ = 0;
   bool is_of_list_ = false;
+  std::vector<Place> before_;
   std::vector<Vertex> unknown_;
 };
 
