@@ -241,7 +241,9 @@ std::shared_ptr<const wire::Step> ListTape::narrow_step(const Tape& tape,
       return (*at.returns)[symbols_->columns[v]] != 0;
     };
     const Vertex slot = market_slots_[v];
-    if (slot != kHasNoSlot ? has_bit(whole.quiet(), slot) : std::ranges::none_of(lately, moved)) {
+    if (slot != kHasNoSlot
+            ? has_bit(whole.quiet(), slot)
+            : market_columns_[v] == kNoColumn || std::ranges::none_of(lately, moved)) {
       quiet[v / 8] = static_cast<char>(quiet[v / 8] | 1 << v % 8);
     }
   }

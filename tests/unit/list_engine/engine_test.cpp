@@ -177,6 +177,22 @@ TEST_F(ListViews, AViewBeyondTheReachSaysSoAndHarmsNoOther) {
   EXPECT_THROW(lists::check_view(*define("v", {"B", "A"}), steps_.settings), Error);
 }
 
+TEST_F(ListViews, OddViewsAreEstimatedDearer) {
+  steps_.settings.set_window(300);
+  const auto cost = [&](const auto& change, int symbols = 1000) {
+    wire::View view;
+    change(view);
+    return lists::estimate_cost(*define("v", names_of(0, symbols), view), steps_.settings);
+  };
+  const lists::Cost plain = cost([](auto&) {});
+  EXPECT_GT(cost([](auto&) {}, 10'000).time(), 20 * plain.time());
+  EXPECT_GT(cost([](auto& view) { view.set_window(3000); }).time(), 3 * plain.time());
+  EXPECT_GT(cost([](auto& view) { view.set_window(3000); }).bytes, 5 * plain.bytes);
+  EXPECT_GT(cost([](auto& view) { view.set_robust(true); }).after, plain.after);
+  EXPECT_GT(cost([](auto& view) { view.set_threshold_e4(1); }).after, plain.after);
+  EXPECT_GT(cost([](auto& view) { view.set_emerging(true); }).bytes, 3 * plain.bytes / 2);
+}
+
 TEST(ListEngine, GivesTheSameResultsWithAnyCrewAndHoweverItPrepared) {
   Random random(3);
   Steps steps{settings_for({}, 30, 5000)};
