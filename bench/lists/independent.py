@@ -2,8 +2,9 @@
 """Times numpy with igraph on the views of `bench_lists --dump FOLDER`, and checks the engine.
 
 It prints one JSON object, and fails if a view's edges differ or a proven first group is not the
-largest. Set OPENBLAS_NUM_THREADS=1 for one core. igraph's exact search has no budget, so each view
-gets a process with a limit on its time, and one that passes it counts as taking the limit.
+largest. Set OPENBLAS_NUM_THREADS=1 for one core, and OPENBLAS_CORETYPE to choose the instruction
+set. igraph's exact search has no budget, so each view gets a process with a limit on its time, and
+one that passes it counts as taking the limit.
 """
 
 import argparse
