@@ -22,7 +22,7 @@ A new watch may take a moment to load. For its first second a stream says nothin
 
 ## State
 
-Written, and read through, but not yet compiled or run. No figure has been measured, so the choices above rest on counting.
+The publisher, history and HTTP compile, but nothing has been run. No figure has been measured, so the choices above rest on counting.
 To finish it, build `comove`, `publisher_test`, `http_test`, `history_test`, `crowd_test` and the simulator's programs, and run those,
 `tests/e2e/test_list_view_api.py`, `tests/operations/test_private_views.py` and `bench/end_to_end/firm.py`.
 
