@@ -47,3 +47,29 @@ gets the idle scheduling class: clang-tidy, the other builds and the simulations
 The Python tests add up to 3,500 s, most of it waiting. On 16 workers they still took 534 s, because one file of
 422 s began late. The slow folders now go first, and the two longest files are split. Each worker has a network
 namespace, so that fixed ports cannot collide.
+
+## What it came to
+
+With nearly everything compiled and most simulations remembered, a run reached the fault tests after 14 minutes, while
+other builds shared the machine. The Python tests took 6 minutes of that. So the goal of 15 minutes in all is not met:
+the Python and the fault tests alone pass it. A change to the log, the gateways or a proto costs much more:
+
+| Part | Processor-minutes, roughly |
+|---|--:|
+| The sanitized simulations | 200 |
+| clang-tidy, all files | 200 |
+| The sanitized build | 130 |
+| The Python tests | 80 |
+| The other builds and simulations | 150 |
+
+Untried: running the light fault campaigns beside the Python tests, and finding where the sanitized simulations spend their time.
+
+## What went wrong
+
+- A pass was first remembered only if every program passed, so one failed test of 1,972 would have cost the whole 200 minutes again.
+- libraft's C files did not go through ccache, so each checkout's sanitized programs held its own path, and were never alike.
+- Two checkouts' release programs differed once, in files that include generated headers. That only costs a second run. The cause is not known.
+- Two browser tests failed by chance. One clicked a button that a change of view had taken away for a moment. The other
+  was a bug, one time in 16: a link's cluster `0` was taken for any id that starts with 0.
+- Beside a saturated machine, three fault campaigns broke "timely or marked" in their first seconds, and two scenarios missed
+  their limits. So they still run alone.
