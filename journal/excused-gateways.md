@@ -51,7 +51,7 @@ The model takes an election and a gate's two rounds for single steps. It has no 
 
 ## What is built
 
-It is narrower than the model allows.
+It is narrower than the model allows, and has [yet to be run](zones.md#state).
 
 - **Only five gateways excuse, and only down to three.** Beside one absent gateway the gate already has a way. For three, the argument found a hole that the model
   cannot see: three may grow to five, which may lose two disks. Two old disks that say "the third is excused" would then be a log of their own.
