@@ -48,7 +48,13 @@ the cookie: a leaver's page on a sibling host could have opened a stream as whoe
 
 ## State
 
-All is written. The sources of `src/server/users` and `src/server/node`, and the gateway's `queries.cpp`, compile, and the page's unit tests pass.
-The changes in `src/server/http` and `src/cli` have not been compiled, nothing has been linked, and clang-tidy has not run. These tests have never run:
-`users_test`, `http_test`, `Users.*` and `Revoked.*` of `sim_gateway_test`, `tests/operations/test_users.py` and `tests/browser/test_sign_on.py`.
-The existing tests of secured clusters have not run against it either.
+All is written, and `comove` compiles and links with it. The page's unit tests and ESLint passed on its changes. **The program has never been run with it**, so
+nothing above, and nothing in docs/security.md, has been seen to hold. Before it is released:
+
+1. Build and run `users_test`, `http_test`, and `Users*` and `*Revoked*` of `sim_gateway_test`. None of them has been compiled. Nor have the fuzzers or benchmarks, which now link `users`.
+2. Run `tests/operations/test_users.py`, `tests/operations/test_private_views.py` and `tests/browser/test_sign_on.py`.
+3. Run the existing tests of secured clusters, since refusals are worded anew and tickets have another form: `test_planned.py`, `test_tabs.py`,
+   `test_troubled_screen.py`, `test_other_addresses.py`, `test_packages.py`, the Python client's, and the fault tests.
+4. Run clang-tidy and the page's type check, and see what linking libcurl adds to each process's start and memory.
+
+The walk over routes in `access_test.cpp` tries token files and tickets. Named tokens are walked only over the wire messages.
