@@ -219,7 +219,9 @@ void play_version(lists::Engine& engine, const wire::Step& step, Tally& tally) {
                                     {"nine_tenths_done", quantile(done, 0.9)}}) {
     tally.ms[name].push_back(value);
   }
-  for (const lists::Answer& answer : answers) tally.add(answer);
+  tally.ms["pack"].push_back(cpu_ms([&] {
+    for (const lists::Answer& answer : answers) tally.add(answer);
+  }));
 }
 
 void run(const Flags& flags) {

@@ -2,12 +2,15 @@
 
 import io
 import itertools
+import json
+import urllib.request
 
 import numpy as np
 import pytest
 
 from reference import Rules, View, Window, read_returns
-from support import comove, json_lines
+from support import LocalCluster, comove, json_lines, wait_for
+from support.small_market import BANKS, ENERGY, start_feed
 
 START = 1_700_000_000
 VERSION = START + 55
@@ -68,3 +71,25 @@ def test_an_empty_list_is_refused(market, tmp_path):
     refused = comove("replay", market[0], "--symbols-file", tmp_path / "none.txt", check=False)
     assert refused.returncode != 0
     assert "a list has 1 to 10000 symbols" in refused.stderr
+
+
+def test_a_clusters_list_view_replays_with_its_live_digest(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1, "--window", 60, "--min-moves", 5) as cluster:
+        start_feed(cluster, history_s=80)
+        wait_for(lambda: (cluster.latest() or {"late": True})["late"] is False)
+        symbols = [*ENERGY, *BANKS[:2]]
+        body = json.dumps({"symbols": symbols, "window": 40, "robust": True}).encode()
+        url = f"http://127.0.0.1:{cluster.port}/v1/views/mine"
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        opener.open(urllib.request.Request(url, body, method="PUT"), timeout=30).close()
+        live = wait_for(lambda: cluster.latest("mine"))
+        assert live["edges"] > 0
+
+        span = ["--from", live["version"] - 20, "--to", live["version"], "--json"]
+        tried = ["--symbols", ",".join(symbols), "--window", 40, "--robust"]
+        for flags in (["--view", "mine"], ["--view", "mine", "--stored-returns"], tried):
+            results = json_lines(cluster.run("replay", *span, *flags).stdout)
+            assert len(results) == 21
+            assert (results[-1]["digest"], results[-1]["edges"]) == (live["digest"], live["edges"])
+        graph = cluster.run("export", "graph", "--view", "mine", "--version", live["version"])
+        assert f"c digest {live['digest']}\n" in graph.stdout
