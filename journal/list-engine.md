@@ -38,8 +38,26 @@ so two judges with the same last result propose the same groups.
 carries 13 small counters for each group (`events/spells`), beside the watched groups that results had already. The evidence itself is read from the tape as a view starts.
 That makes two sets of rules, which one test holds together on a planted group. The whole market's could move to the counters too, but old results would still need the outlines.
 
+## What it costs
+
+All runs were on a machine with more work than cores, so they vary by half. [The figures](../docs/performance/lists.md) miss the goal:
+2.4 s a version, where the prototype took 0.86 s beside it, and the goal is 1.5 s. I had guessed 1.6 s.
+
+Building a track's places in one pass, and not by sliding, and reading the evidence with the window and not after it, together took the start of the thousand views from 18 s to 8.5 s.
+Packing columns a cache line at a time took that function from 3.3% of the samples to 2.3%.
+
+The profile of a whole run is flat. Products are 15% of it, the exact search 9%, `malloc` and `free` 11%, and reading and rounding the series 6%. What to try next, none of it measured:
+
+- Results hold members as text, so each is allocated for the result, for its elders and again for packing, which then looks it up. Keep positions from the search to the log.
+- Skip the exact search of the lower ranks where the first is unproven, as the prototype does. A list of 2,000 takes 15 ms after the close, and 4 there.
+- Share the rounded series among one judge's views that have the same window and the market's hours. That also saves most of the 2.2 GB.
+
+The first estimate, made from the prototype's times, was half of what was measured. It is now fitted to 14 shapes.
+
 ## State
 
-The engine, its unit tests and `bench_lists` have been compiled and run. One run on an overloaded machine took 2.9 s a version for the thousand views, and 18 s to start them.
-Not yet compiled or run: `replay` and `export` of lists, `tests/e2e/test_list_replays.py`, `independent.py`, the emerging half of the test of moves, and the older tests of `view` and `events`.
-`estimate_cost` is a guess, about half of that run.
+- Compiled and passing: the engine, `list_engine_test` without `spells_test.cpp`, and `view_test`, `figures_test` and `events_test`. `bench_lists`, `odd_views.sh` and `independent.py` have run.
+- Never compiled: `spells_test.cpp`; the last change of the factors in `lists/cost.cpp`, which were checked in a copy of the formula; and `pack_ms` in `bench_lists`.
+- Not compiled or run by their author: the lists in `src/clients/replay` and `src/cli/past_flags.cpp`, and `tests/e2e/test_list_replays.py`.
+- Not run since `Track`, `Hindsight`, `KnownSeries`, `hash_graph` and `reaches_threshold` changed: the tests of `measure`, `arena`, `groups` and `replay`, the simulator, and clang-tidy.
+- Not measured: a crash, recorded markets, `stress`, several cores, AVX2, and the rates of events by chance under the counters' rules.

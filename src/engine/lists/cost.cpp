@@ -27,7 +27,7 @@ struct Sum {
 void add_window(Sum& sum, const wire::View& view, double names, double places, double threshold) {
   const double padded = 64 * std::ceil(names / 64);
   const double pairs = padded * (names + 64) / 2;
-  const double products = places * (0.9 * names + 0.008 * pairs) + 0.3 * pairs;
+  const double products = places * (1.1 * names + 0.011 * pairs) + 0.3 * pairs;
   sum.before += products + 25 * places;
   sum.after += 0.7 * pairs + 25 * places;
   sum.bytes += places * (600 + (view.horizon() > 1 ? 8 : 4) * names + 6 * padded) + 2 * pairs;
@@ -38,7 +38,7 @@ void add_window(Sum& sum, const wire::View& view, double names, double places, d
   const double crowding = 1.5 + std::sqrt(returns / (2 * std::numbers::pi)) *
                                     std::exp(-threshold * threshold * returns / 2);
   const double near = crowding * (1e-4 + 4e-5 * std::sqrt(places));
-  sum.after += names * names / 2 * near * (150 + 0.5 * places);
+  sum.after += names * names / 2 * near * (150 + 0.2 * places);
 
   // A series whose cap changes is read and multiplied again after the close.
   if (!view.robust()) return;
@@ -48,7 +48,7 @@ void add_window(Sum& sum, const wire::View& view, double names, double places, d
 
 }  // namespace
 
-/// The factors are fitted to bench/lists, on one core with AVX-512.
+/// The factors are fitted to bench/lists/odd_views.sh, on a busy machine with AVX-512.
 Cost estimate_cost(const wire::ListView& list, const wire::Settings& settings) {
   const wire::View view = resolve(list, settings);
   const auto names = static_cast<double>(list.symbols_size());
@@ -58,13 +58,15 @@ Cost estimate_cost(const wire::ListView& list, const wire::Settings& settings) {
   if (view.emerging()) {
     add_window(sum, view, names, settings.window(), wire::kEarlierThresholdE4 / 1e4);
   }
-  // The search, whose rows grow longer with the list.
-  sum.after += names * (700 + 0.25 * std::min(names, 2048.0));
+  // The search's rows grow longer with the list, and it uses up its budget among chance edges.
+  const double threshold = view.threshold_e4() / 1e4;
+  const double chance = std::exp(-threshold * threshold * places / view.horizon() / 4);
+  sum.after += names * (2000 + 2.2 * std::min(names, 2048.0)) * (1 + chance);
   // The groups' figures and trends, which read up to 32 members of each and all of the first.
   const double groups = std::min<double>(settings.groups(), names / 8);
   const double members = std::min(names, 20 * groups);
   const double traced = places + Window::kMostBefore;
-  sum.before += 10'000 + 200 * members;
+  sum.before += 30'000 + 1200 * names;
   sum.after += 20'000 + groups * (4000 + 25 * places) + (members + names / 8) * 0.5 * traced;
   sum.bytes += 60'000 + 400 * names + 4 * (Window::kMostBefore * names + 1.5 * members * traced);
   const auto micros = [](double ns) { return std::chrono::microseconds{std::llround(ns / 1000)}; };
