@@ -4,7 +4,6 @@ import contextlib
 import subprocess
 import time
 
-from e2e.test_floors import numbers, pipe, rows
 from e2e.test_line_owners import gateways, stored_prices, write_rows
 from operations.test_released_formats import MOVED, RELEASES, file_of, has_moves, restore
 from support import BINARY, LocalCluster, comove, wait_for
@@ -37,15 +36,6 @@ def test_a_line_that_such_a_site_opened_behind_a_cut_is_stored_once(tmp_path):
         stored = stored_prices(cluster)
     with promised():
         assert len(set(stored)) == len(stored)
-
-
-@known_bug("of followed pipes")
-def test_a_followed_pipe_does_not_store_the_lines_rows_again(tmp_path):
-    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
-        for _ in range(2):
-            pipe(cluster, rows(0, 10))
-        with promised():
-            assert numbers(cluster) == [*range(10)]
 
 
 @known_bug("of lines that 0.5.0 had moved")

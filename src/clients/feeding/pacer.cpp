@@ -210,6 +210,9 @@ std::span<const Quote> Pacer::sendable() {
   std::span<const Quote> quotes = peek();
   for (; !quotes.empty() && !is_wanted(quotes.front()); quotes = peek()) {
     quotes = {quotes.begin(), std::ranges::find_if(quotes, is_wanted)};
+    if (schedule_.pace == Pace::kArrival && ledger_.left_out() == 0) {
+      spdlog::warn("leaving out the quotes up to {}; --from-start sends all", to_text(after_));
+    }
     ledger_.add_left_out(quotes.size());
     take(quotes);
   }
