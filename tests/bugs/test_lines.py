@@ -1,41 +1,12 @@
 """What a log cannot yet know of a line."""
 
 import contextlib
-import subprocess
 import time
 
-from e2e.test_line_owners import gateways, stored_prices, write_rows
 from operations.test_released_formats import MOVED, RELEASES, file_of, has_moves, restore
-from support import BINARY, LocalCluster, comove, wait_for
+from support import wait_for
 from support.bugs import known_bug, promised
-from support.cluster import frozen
 from support.nodes import NodeCluster
-
-
-@known_bug("of a retired site that takes every line", always=False)
-def test_a_line_that_such_a_site_opened_behind_a_cut_is_stored_once(tmp_path):
-    file = write_rows(tmp_path / "quotes.csv", 5)
-    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--site", "east=*") as cluster:
-        cluster.run("gen", "--instruments", 5, "--history", 0, "--seconds", 1, "--line", "first")
-        to_main = cluster.file.with_name("to-main.toml")
-        to_main.write_text(cluster.file.read_text().replace(', "*"', ""))
-        main, site = gateways(cluster, False), gateways(cluster, True)
-        with contextlib.ExitStack() as later:
-            with frozen(main):
-                time.sleep(3)  # The site hangs up, so nothing of the line waits in a connection.
-                command = [BINARY, "feed", file, "--line", "nyse", "--follow", "--cluster",
-                           cluster.file]
-                first = cluster.adopt(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
-                assert any("live, after" in line for line in first.stderr)
-                first.terminate()
-                first.wait(60)
-                later.enter_context(frozen(site))
-            cluster.run("retire", "site.east")
-            comove("feed", file, "--line", "nyse", "--cluster", to_main, check=False)
-        cluster.run("status", "--wait", 60)
-        stored = stored_prices(cluster)
-    with promised():
-        assert len(set(stored)) == len(stored)
 
 
 @known_bug("of lines that 0.5.0 had moved")

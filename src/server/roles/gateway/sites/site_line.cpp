@@ -153,6 +153,7 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   const wire::SitePart& part = record.site();
   wire::SiteState& site = *line.mutable_site();
   site.set_retired(false);
+  line.clear_cursor();
   if (part.log() != 0) site.set_log(part.log());
   if (part.log() != 0 || part.listed()) site.set_expected(true);
   note_losses(line, part);
