@@ -35,6 +35,13 @@ answer or obeys the claim.
   sharers of an entry, so a file that has dropped one of three does not take over its turns.
 - `retire` opens a run, so it is refused like any producer. Otherwise retiring a declared line in the wrong log would bind it there.
 
+## A line that 0.5.0 had moved
+
+Its bookmark came with it, and stands for rows in a log that nobody asks any more. After that log was lost, `feed` called them "stored before".
+Refusing such a bookmark would stop every growing file at the upgrade, and asking the old log would bring back the protocol that was deleted. 0.5.0's own mark of a move was
+cleared at each `retire` of a site, so it cannot tell which lines moved. So in a cluster with sites, the rows of any bookmark from before 0.6.0 count as left out.
+They are neither sent again nor vouched for. Rows after it are vouched for as usual.
+
 ## Left out of one more version
 
 A site that had missed one close of a long step was sometimes left out of the next, on busy machines only. Its last part is a step old, so it counts as

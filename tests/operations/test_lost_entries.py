@@ -1,13 +1,14 @@
 """What the log has lost is not called stored, and does not hide the rest."""
 
+import contextlib
 import subprocess
 import time
 
 from faults.acts import flip_bit, segments
 from operations.test_procedures import await_gateways, send
-from operations.test_released_formats import restore
+from operations.test_released_formats import MOVED, RELEASES, SYMBOLS, file_of, has_moves, restore
 from operations.test_upgraded_site import RELEASE
-from support import BINARY, wait_for
+from support import BINARY, json_lines, wait_for
 from support.nodes import NodeCluster
 
 
@@ -84,3 +85,18 @@ def test_quotes_after_damage_that_nobody_can_repair_are_exported(tmp_path):
         exported = cluster.run("export", "quotes", check=False)
         assert ",LATER," in exported.stdout
         assert exported.returncode == 1 and "no gateway has a sound copy" in exported.stderr
+
+
+def test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from(tmp_path):
+    [release] = filter(has_moves, RELEASES)
+    cluster = restore(release, tmp_path, "east-gateway-?/*")
+    with contextlib.ExitStack() as ending:
+        ending.push(cluster)
+        cluster.spawn("up", "--host", "127.0.0.1", "--data", tmp_path)
+        assert "site east is founded" in cluster.found()
+        cluster.run("retire", "site.east")
+        file = file_of(cluster, [*MOVED["ose"], 40])
+        for expected in (SYMBOLS, 0, 2 * SYMBOLS), (0, SYMBOLS, 2 * SYMBOLS):
+            [totals] = json_lines(cluster.run("feed", file, "--line", "ose", "--json").stdout)
+            keys = "acked", "resumed_after", "left_out"
+            assert tuple(totals.get(key, 0) for key in keys) == expected

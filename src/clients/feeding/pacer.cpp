@@ -51,6 +51,7 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
       splits_(cluster.for_line(line), source),
       keeper_(schedule_.playing),
       refusals_(!schedule_.twin.empty()),
+      has_sites_(!cluster.sites.empty()),
       feed_(cluster,
             {.line = line,
              .history = true,
@@ -245,7 +246,7 @@ std::uint64_t Pacer::start() {
     set_limits(line_floor(), UnixNanos::min());
   }
   if (schedule_.bookmarks != Bookmarks::kResume) return 0;
-  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor());
+  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor(), has_sites_);
   // Another time than that of the last run is a new instruction.
   if (!stored || !keeper_.opens_as(*stored) ||
       schedule_.after.value_or(stored->after) != stored->after) {
