@@ -60,6 +60,9 @@ The age of a backlog's last quote was taken for the line's lag, so the idle line
 quoted twice at the pace of the clock. The age is therefore forgotten only after 4 s of idling, and only beside a timely line, whose windows would not
 have waited for a delayed feed anyway. Forgetting it at once would have left a delayed feed unnamed in all the versions that are sealed when its backlog ends.
 
+That left a delayed feed with bars every 8 s unnamed in five results. A longer wait, or one by the backlog's own gaps, only moves the border: one old bar and then
+silence is the same in both cases. So the result now claims only what is known. The line is not waited for and not missing, but it is overdue until it quotes in time, sends a heartbeat or falls silent.
+
 ## A seal inside the grace
 
 A fault run reported a seal 2.8 ms after its close, with a grace of 5 ms, that did not name the probe. The probe sends each stamp as a heartbeat, and its tick

@@ -1,13 +1,11 @@
-"""What a log cannot yet know of a line."""
+"""A delayed feed looks idle after its backlog, and is named all the same."""
 
 import time
 
 from support import wait_for
-from support.bugs import known_bug, promised
 from support.nodes import NodeCluster
 
 
-@known_bug("of sparse delayed feeds", always=False)
 def test_a_delayed_feed_is_named_before_its_first_bar_after_a_backlog(tmp_path):
     with NodeCluster(tmp_path, "window = 200\nmax_gap = 120") as cluster:
         delayed, reached = cluster.pipe("--line", "delayed"), int(time.time()) - 30
@@ -17,5 +15,4 @@ def test_a_delayed_feed_is_named_before_its_first_bar_after_a_backlog(tmp_path):
         cluster.spawn("gen", "--instruments", 5, "--history", 0)
         result = wait_for(lambda: (r := cluster.latest()) and r["version"] > reached + 40 and r)
     named = (result.get(f"{kind}_lines", ()) for kind in ("missing", "overdue", "silent"))
-    with promised():
-        assert any("delayed" in lines for lines in named)
+    assert any("delayed" in lines for lines in named)
