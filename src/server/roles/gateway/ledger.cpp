@@ -12,6 +12,20 @@
 #include "wire/settings.hpp"
 
 namespace comove {
+namespace {
+
+/// For a log that has lost entries. Any number may have been in them, so no copy is acknowledged.
+TwinBook without_numbers(const TwinBook& twins, const SymbolTable& symbols) {
+  wire::TwinBookState state;
+  twins.save(state);
+  for (wire::TwinRunState& run : *state.mutable_runs()) {
+    run.clear_stored();
+    run.mutable_stored()->set_tail_from(run.through() + 1);
+  }
+  return {state, symbols};
+}
+
+}  // namespace
 
 Ledger::Ledger(std::string_view checkpoint) {
   wire::LedgerState state;
@@ -100,6 +114,7 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       return;
     case wire::Record::kVoidCursors:
       void_cursors_ = record.void_cursors();
+      twins_ = without_numbers(twins_, book().symbols());
       return lines_.clear_cursors();
     case wire::Record::kCatalog: {
       wire::CatalogChange change;
