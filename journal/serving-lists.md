@@ -22,9 +22,16 @@ A new watch may take a moment to load. For its first second a stream says nothin
 
 ## State
 
-The publisher, history and HTTP compile, but nothing has been run. No figure has been measured, so the choices above rest on counting.
-To finish it, build `comove`, `publisher_test`, `http_test`, `history_test`, `crowd_test` and the simulator's programs, and run those,
-`tests/e2e/test_list_view_api.py`, `tests/operations/test_private_views.py` and `bench/end_to_end/firm.py`.
+`comove` compiles and links with all of this. **It has never been run.** No figure has been measured, so the choices above rest on counting.
+The C++ tests have not been compiled, and clang-tidy has not seen the sources. Of the Python, only the linters and the reference's clique search have run.
+
+To finish it:
+
+1. Build and run `publisher_test`, `http_test`, `history_test`, `crowd_test`, the simulator's programs and the fuzzer of requests. The stand-in log
+   has changed, and so have the order of screens, the stream's loop and the lookup of unknown views, which whole-market views use too.
+2. Run `tests/e2e/test_list_view_api.py`, `tests/operations/test_private_views.py`, and the older tests of streams and views.
+3. Run `bench/end_to_end/firm.py`, on a cluster whose `list_reach` is at least 320, as its emerging views need. See first what one result
+   costs the publisher's own thread, which encodes them all, and how long the 16 results of each new watch take to read.
 
 ## What is missing
 
