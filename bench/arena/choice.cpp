@@ -1,18 +1,21 @@
-// Sets a judge's two ways to a version's groups side by side, on one market and with no farm: from
-// an arena, and from the whole graph. It prints their times, and their sizes against a long search.
+// Times a judge's choice of groups before and after the close, on one market and with no farm. Each
+// answer is checked in the whole graph. Its sizes are set beside those of a judge that waits for
+// that graph, and of a search of it that is 100 times as long and starts from both answers.
 #include <fmt/ranges.h>
+#include <hwy/targets.h>
 
 #include <map>
 #include <ranges>
 
+#include "arena/chooser.hpp"
 #include "base/error.hpp"
 #include "correlation/market_steps.hpp"
 #include "farm/schedule.hpp"
 #include "files/quote_file.hpp"
-#include "groups/naming.hpp"
+#include "groups/crossover.hpp"
 #include "measure/stripe.hpp"
-#include "round/early_round.hpp"
-#include "round/round.hpp"
+#include "round/graph_copy.hpp"
+#include "search/cliques.hpp"
 #include "view/tape.hpp"
 
 namespace comove::bench {
@@ -28,39 +31,81 @@ struct Options {
   int sample_every = 10;
   unsigned threads = 4;
   double budget_ms = 3;
-  bool arenas_only = false;
+  bool rings_only = false;
+  bool unprepared = false;
+  bool avx2 = false;
   bool verbose = false;
 };
 
-std::vector<int> sizes_of(const wire::Result& result) {
-  std::vector<int> sizes;
-  for (const wire::Group& group : result.groups()) sizes.push_back(group.members_size());
+/// Versions before those that count, in which the searches find their feet.
+constexpr int kWarmUp = 5;
+
+std::vector<std::size_t> sizes_of(const Groups& groups) {
+  std::vector<std::size_t> sizes;
+  for (const Clique& group : groups) sizes.push_back(group.size());
   return sizes;
 }
 
-/// How one way's groups compare with the best that any search found.
-struct Quality {
-  int first_matched = 0;
+std::size_t first_of(const Groups& groups) { return groups.empty() ? 0 : groups.front().size(); }
+
+double total_of(const Groups& groups) {
+  const std::vector<std::size_t> sizes = sizes_of(groups);
+  return std::reduce(sizes.begin(), sizes.end(), 1e-9);
+}
+
+/// Of this thread, which other programs on its core do not add to.
+double thread_ms(const auto& work) {
+  const auto now = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return 1e3 * static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e6;
+  };
+  const double start = now();
+  work();
+  return now() - start;
+}
+
+void check(const Graph& graph, const Groups& groups) {
+  invariant(std::ranges::is_sorted(sizes_of(groups), std::greater{}), "the largest is first");
+  VertexSet left = VertexSet::all(graph);
+  for (const Clique& group : groups) {
+    invariant(std::ranges::all_of(group, [&](Vertex v) { return left.contains(v); }), "disjoint");
+    invariant(graph.is_clique(group), "a group is a clique");
+    invariant(extend_clique(graph, left, group) == group, "a group is maximal");
+    left.erase(group);
+  }
+}
+
+/// One way's groups, version after version.
+struct Record {
+  Groups groups;
+  /// For each version, how many members were not in the previous group that had most of theirs.
+  std::vector<double> newcomers;
+  /// For each sampled one, against the best that any search found.
+  std::vector<double> shortfalls;
   std::vector<double> shares;
 
-  void add(const wire::Result& result, std::span<const wire::Result* const> all) {
-    const auto first = [](const wire::Result* r) {
-      return r->groups().empty() ? 0 : sizes_of(*r)[0];
-    };
-    const auto total = [](const wire::Result* r) {
-      const std::vector<int> sizes = sizes_of(*r);
-      return std::reduce(sizes.begin(), sizes.end(), 1e-9);
-    };
-    first_matched += first(&result) == std::ranges::max(all | std::views::transform(first)) ? 1 : 0;
-    shares.push_back(total(&result) / std::ranges::max(all | std::views::transform(total)));
+  void take(Groups next, bool counts) {
+    double stayed = 0;
+    for (const Clique& group : next) {
+      std::size_t most = 0;
+      for (const Clique& old : groups) most = std::max(most, overlap(group, old));
+      stayed += static_cast<double>(most);
+    }
+    if (counts) newcomers.push_back(total_of(next) - stayed);
+    groups = std::move(next);
   }
 
   void print(std::string_view name) const {
     if (shares.empty()) return;
-    fmt::print("{}: first group {} of {}, total size {:.2f}% / least {:.2f}%\n", name,
-               first_matched, shares.size(),
-               100 * std::reduce(shares.begin(), shares.end()) / std::ssize(shares),
-               100 * std::ranges::min(shares));
+    const auto mean = [](const std::vector<double>& values) {
+      return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
+    };
+    fmt::print(
+        "{:12} first group {} of {}, short by {} at most; total size {:.2f}%, least {:.2f}%; "
+        "{:.1f} newcomers a version\n",
+        name, std::ranges::count(shortfalls, 0), shares.size(), std::ranges::max(shortfalls),
+        100 * mean(shares), 100 * std::ranges::min(shares), mean(newcomers));
   }
 };
 
@@ -69,109 +114,97 @@ class Comparison {
   explicit Comparison(const Options& options)
       : options_(options),
         tuning_{.search_budget = std::chrono::duration_cast<Duration>(options.budget_ms * 1ms)},
-        limits_(options.arenas_only ? ArenaLimits{.cheap_products = 0, .most_products = 0}
-                                    : ArenaLimits{}),
         crew_(options.threads),
         stripe_({}, crew_),
-        early_(1, early_statistics_, crew_, limits_),
-        rear_(1, 2, crew_),
-        awaited_(1, 3, crew_) {}
+        copy_(1, crew_),
+        chooser_(1, Crew::alone(),
+                 options.rings_only ? ArenaLimits{.most_products = 0} : ArenaLimits{}),
+        rear_(2, crew_),
+        waiting_(3, crew_) {}
 
-  void take(const WindowPtr& window, bool is_sampled);
+  void take(const WindowPtr& window, int version);
   void print() const;
 
  private:
-  wire::Result search_long(const WindowPtr& window);
+  void score(const Graph& graph, GroupRules rules);
 
   const Options& options_;
   Tuning tuning_;
-  ArenaLimits limits_;
   Crew crew_;
   Stripe stripe_;
-  MovingStatistics early_statistics_;
-  MovingStatistics awaited_statistics_;
-  EarlyRound early_;
-  Round rear_;
-  Round awaited_;
-  ResultPtr last_early_ = std::make_shared<wire::Result>();
-  wire::Result last_awaited_;
+  GraphCopy copy_;
+  Chooser chooser_;
+  Team rear_;
+  Team waiting_;
+  Record early_;
+  Record awaited_;
   std::map<std::string, std::vector<double>> series_;
-  std::map<Way, int> ways_;
-  Quality early_quality_;
-  Quality awaited_quality_;
 };
 
-void Comparison::take(const WindowPtr& window, bool is_sampled) {
-  const Vertex slots = window->instruments();
-  ++ways_[way_after(*last_early_, *window)];
-  wire::Result early;
-  flush_caches();
-  const std::clock_t before = std::clock();
-  const double early_ms = time_ms([&] {
-    early = early_.decide(window, last_early_, rear_.leads(), early_work(tuning_, slots));
-  });
-  const double early_cpu_ms = 1e3 * static_cast<double>(std::clock() - before) / CLOCKS_PER_SEC;
-  name_groups(early, *last_early_);
-  last_early_ = std::make_shared<wire::Result>(early);
+void Comparison::take(const WindowPtr& window, int version) {
+  const auto note = [&](const std::string& name, double value) {
+    if (version >= 0) series_[name].push_back(value);
+  };
+  const GroupRules rules = GroupRules::of(window->settings());
+  const Work work = early_work(tuning_, window->instruments());
+  const Work rear_work = judge_work({}, window->instruments());
+  Chooser::Hints hints{early_.groups, rear_.groups()};
+  Chooser::Choice choice;
+  const double after_ms = thread_ms([&] { choice = chooser_.choose(window, hints, work); });
+  if (version == -kWarmUp) series_["first version, ms"].push_back(after_ms);
+  note("after the close, ms", after_ms);
+  note("slots searched", static_cast<double>(choice.searched));
 
   wire::GraphUpdate update;
-  const double graph_ms = time_ms([&] { add_part(update, stripe_.advance(window)); });
+  add_part(update, stripe_.advance(window));
   while (stripe_.prepare()) {
   }
-  const double rear_ms = time_ms([&] {
-    rear_.move_to(window, update, early);
-    invariant(rear_.check(early).disputed().empty(), "early groups hold in the whole graph");
-    rear_.survey(judge_work(tuning_, slots));
-  });
-  const double prepare_ms = time_ms([&] { early_.prepare(window, last_early_, rear_.leads()); });
-  const double awaited_ms = time_ms([&] {
-    awaited_.move_to(window, update, last_awaited_);
-    last_awaited_ = awaited_.decide(judge_work({}, slots), awaited_statistics_);
-  });
-
+  copy_.apply(update);
+  const Graph& graph = copy_.graph();
+  check(graph, choice.groups);
+  early_.take(std::move(choice.groups), version >= 0);
+  rear_.search(graph, {rules.groups + kSpareGroups, rules.min_size}, early_.groups, rear_work);
+  waiting_.search(graph, rules, awaited_.groups,
+                  Team::allow_for_cold_start(rear_work, awaited_.groups));
+  awaited_.take(waiting_.groups(), version >= 0);
   if (options_.verbose) {
-    fmt::print("{:.1f} ms, {} slots: {}\n{:.1f} + {:.1f} ms, {} edges: {}\n", early_ms,
-               early_.searched(), sizes_of(early), graph_ms, awaited_ms, last_awaited_.edges(),
-               sizes_of(last_awaited_));
+    fmt::print("{:4} {:6.2f} ms {}\n        awaited {}\n", version, after_ms,
+               sizes_of(early_.groups), sizes_of(awaited_.groups));
   }
-  series_["early, ms"].push_back(early_ms);
-  series_["early, ms of processor time"].push_back(early_cpu_ms);
-  series_["early, slots searched"].push_back(static_cast<double>(early_.searched()));
-  series_["preparing, ms"].push_back(prepare_ms);
-  series_["check and survey, ms"].push_back(rear_ms);
-  series_["whole graph, ms"].push_back(graph_ms);
-  series_["choice from it, ms"].push_back(awaited_ms);
-  if (!is_sampled) return;
-  const wire::Result reference = search_long(window);
-  const wire::Result* const all[] = {&early, &last_awaited_, &reference};
-  early_quality_.add(early, all);
-  awaited_quality_.add(last_awaited_, all);
+  if (version >= 0 && (version + 1) % options_.sample_every == 0) score(graph, rules);
+
+  if (options_.unprepared) return;
+  hints = {early_.groups, rear_.groups()};
+  note("before the close, ms", thread_ms([&] { chooser_.prepare(window, hints, work); }));
 }
 
-/// From nothing, with 100 times a judge's work. A cold start does 8 times what it is given.
-wire::Result Comparison::search_long(const WindowPtr& window) {
-  Round round(1, 4, crew_);
-  wire::GraphUpdate snapshot;
-  add_part(snapshot, stripe_.snapshot());
-  round.move_to(window, snapshot, {});
-  MovingStatistics statistics;
-  return round.decide(judge_work({}, window->instruments()) * 100 / 8, statistics);
+void Comparison::score(const Graph& graph, GroupRules rules) {
+  Team longest(4, crew_);
+  longest.search(graph, rules, early_.groups, 100 * judge_work({}, graph.size()),
+                 {.leads = awaited_.groups});
+  const std::array all{longest.groups(), early_.groups, awaited_.groups};
+  const std::size_t first = std::ranges::max(all | std::views::transform(first_of));
+  const double total = std::ranges::max(all | std::views::transform(total_of));
+  for (Record* record : {&early_, &awaited_}) {
+    record->shortfalls.push_back(static_cast<double>(first - first_of(record->groups)));
+    record->shares.push_back(total_of(record->groups) / total);
+  }
+  series_["first group"].push_back(static_cast<double>(first));
+  if (options_.verbose) fmt::print("        longest {}\n", sizes_of(longest.groups()));
 }
 
 void Comparison::print() const {
   for (const auto& [name, values] : series_) {
-    fmt::print("{}: p50 {:.1f}, p90 {:.1f}, first {:.1f}, worst after it {:.1f}\n", name,
-               quantile(values, 0.5), quantile(values, 0.9), values.front(),
-               quantile({values.begin() + 1, values.end()}, 1));
+    fmt::print("{:22} p50 {:8.2f}  p90 {:8.2f}  p99 {:8.2f}  worst {:8.2f}\n", name,
+               quantile(values, 0.5), quantile(values, 0.9), quantile(values, 0.99),
+               quantile(values, 1));
   }
-  const auto times = [&](Way way) { return ways_.contains(way) ? ways_.at(way) : 0; };
-  fmt::print("a judge would take all pairs {} times, an arena {}, and the graph {}\n",
-             times(Way::kAllPairs), times(Way::kArena), times(Way::kAwaitGraph));
-  early_quality_.print("early");
-  awaited_quality_.print("awaited");
+  early_.print("early");
+  awaited_.print("whole graph");
 }
 
 void run(const Options& options) {
+  if (options.avx2) hwy::SetSupportedTargetsForTest(HWY_AVX2);
   wire::Settings settings = options.market.settings();
   settings.set_step_s(options.step_s);
   if (options.threshold)
@@ -190,12 +223,13 @@ void run(const Options& options) {
   Tape tape;
   Comparison comparison(options);
   const int filling = static_cast<int>(wire::reach(settings)) + options.skip;
-  for (int i = -filling; i < options.versions; ++i) {
+  for (int i = -filling - kWarmUp; i < options.versions; ++i) {
     std::optional<wire::Step> step = recorded ? recorded->next() : generated->next();
     if (!step) break;
     *step->mutable_settings() = settings;
+    if (i >= -kWarmUp) flush_caches();
     tape.push(*step);
-    if (i >= 0) comparison.take(tape.windows().front(), (i + 1) % options.sample_every == 0);
+    if (i >= -kWarmUp) comparison.take(tape.windows().front(), i);
   }
   comparison.print();
 }
@@ -205,7 +239,7 @@ void run(const Options& options) {
 
 int main(int argc, char** argv) try {
   comove::bench::Options options;
-  CLI::App app("Chooses the first view's groups from arenas and from whole graphs.");
+  CLI::App app("Chooses the first view's groups as a judge does, and from whole graphs.");
   options.market.add_to(app);
   app.add_option("--file", options.file, "Recorded quotes, in place of a profile");
   app.add_option("--step", options.step_s);
@@ -214,9 +248,11 @@ int main(int argc, char** argv) try {
   app.add_option("--sample-every", options.sample_every, "Versions between two long searches");
   app.add_flag("--crash", options.market.crashes, "As for comove gen");
   app.add_option("--skip", options.skip, "Versions to pass over at the start");
-  app.add_option("--threads", options.threads);
+  app.add_option("--threads", options.threads, "For the whole graph. The judge has one");
   app.add_option("--budget-ms", options.budget_ms, "As search_budget_ms, for the early groups");
-  app.add_flag("--arenas-only", options.arenas_only, "Even where a judge would take all pairs");
+  app.add_flag("--rings-only", options.rings_only, "Even where small groups call for all pairs");
+  app.add_flag("--unprepared", options.unprepared, "Do nothing before the close");
+  app.add_flag("--avx2", options.avx2, "Use nothing wider");
   app.add_flag("--verbose", options.verbose, "Print each version");
   CLI11_PARSE(app, argc, argv);
   comove::bench::run(options);

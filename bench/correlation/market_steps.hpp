@@ -35,7 +35,7 @@ struct MarketFlags {
     app.add_option("--views", views)
         ->delimiter(',')
         ->check(CLI::IsMember({"plain", "neutral", "robust", "robust-neutral", "emerging", "short",
-                               "horizon", "high"}));
+                               "long", "horizon", "high"}));
   }
 
   wire::Settings settings() const {
@@ -50,6 +50,7 @@ struct MarketFlags {
       view.set_market_neutral(kind.ends_with("neutral"));
       view.set_robust(kind.starts_with("robust"));
       if (kind == "short") view.set_window(60);
+      if (kind == "long") view.set_window(900);
       if (kind == "emerging") wire::make_emerging(view);
     }
     return settings;

@@ -3,12 +3,14 @@
     python3 bench/end_to_end --profile desk --seconds 600 --seed 7
 
 It starts a cluster on this machine, or uses the empty one that --cluster names; feeds it; plays the
-screens; and then checks the answers of that same run. It prints one line of JSON, then the p99.
+screens; and then checks the answers of that same run. It prints one line of JSON for each view, and
+then the slowest view's p99.
 """
 
 import argparse
 import contextlib
 import json
+import math
 import sys
 import tempfile
 from pathlib import Path
@@ -40,13 +42,35 @@ def parse_options() -> argparse.Namespace:
     add("--warm-up", type=int, default=10, help="seconds between the first result and measuring")
     add("--after", type=int, help="the market's first second to measure, in place of --warm-up")
     add("--screens", type=int, default=200)
+    add("--views", nargs="+", default=["default"], help="those to watch, of a running cluster")
     add("--links", type=int, default=1, help="publishers that each screen listens to at once")
     add("--screen-threads", type=int, default=0, help="0 leaves it to `comove screens`")
     add("--reference", type=int, default=3, help="results to recompute from the exported quotes")
+    add("--digests", type=int, default=86_400, help="the most windows to compare with a replay")
     add("--quality", type=int, default=20, help="results to compare with a far longer search")
     add("--keep", type=Path, help="a folder in which to leave the records")
     ranks.add_options(parser, count=0)
     return parser.parse_args()
+
+
+def check(comove: Comove, options: argparse.Namespace, folder: Path, view: str, run: Json) -> Json:
+    results = answers.read_results(load.record_of(folder, options, view), run["from"], run["to"])
+    is_first = view == options.views[0]
+    plants = planted.read_truth(folder / "truth.jsonl") if is_first else []
+    report: Json = {
+        "searchers_heard": answers.searchers_heard(results),
+        "digests": answers.hash_digests(results),
+        "turnover": answers.turnover(results),
+        "replay": answers.compare_with_replay(comove, view, results, options.digests),
+        "quality": answers.quality(comove, view, results, plants, options.quality),
+    }
+    if is_first:
+        report["recomputed"] = answers.check_with_reference(comove, results, options.reference)
+        if options.ranks:
+            report["ranks"] = ranks.check(comove, results, plants, options)
+        if waits := planted.buried_waits(folder):
+            report["buried"] = planted.summarise(waits)
+    return report
 
 
 def main() -> None:
@@ -59,25 +83,17 @@ def main() -> None:
             stack.enter_context(load.local_cluster(comove, options))
         comove.run("status", "--wait", 60)
 
-        report: Json = {"profile": options.profile, "seed": options.seed}
-        report |= load.measure(comove, options, folder)
-        (folder / "report.json").write_text(json.dumps(report))
-        results = answers.read_results(folder / "screens.jsonl", report["from"], report["to"])
-        report["searchers_heard"] = answers.searchers_heard(results)
-        report["digests"] = answers.hash_digests(results)
-        report["replay"] = answers.compare_with_replay(comove, results)
-        report["recomputed"] = answers.check_with_reference(comove, results, options.reference)
-        plants = planted.read_truth(folder / "truth.jsonl")
-        report["quality"] = answers.quality(comove, results, plants, options.quality)
-        if options.ranks:
-            report["ranks"] = ranks.check(comove, results, plants, options)
-        if waits := planted.buried_waits(folder):
-            report["buried"] = planted.summarise(waits)
-        (folder / "report.json").write_text(json.dumps(report))
+        reports = load.measure(comove, options, folder)
+        first = reports[options.views[0]]
+        (folder / "report.json").write_text(json.dumps(first))
+        for view, report in reports.items():
+            report |= {"view": view, "profile": options.profile, "seed": options.seed}
+            report |= check(comove, options, folder, view, report)
+            print(json.dumps(report))
+        (folder / "report.json").write_text(json.dumps(first))
 
-    print(json.dumps(report))
-    print(f"p99 {report['latency_ms']['p99']} ms")
-    if report["disagreements"] or report["replay"]["other_digests"]:
+    print("p99", max(report["latency_ms"]["p99"] or math.inf for report in reports.values()), "ms")
+    if any(r["disagreements"] or r["replay"]["other_digests"] for r in reports.values()):
         sys.exit("wrong answers")
 
 

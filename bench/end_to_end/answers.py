@@ -44,6 +44,13 @@ def hash_digests(results: Results) -> str:
     return hashlib.sha256(digests.encode()).hexdigest()[:8]
 
 
+def turnover(results: Results) -> float:
+    """The share of the listed instruments that were not listed in the version before."""
+    listed = [{m for g in results[v]["groups"] for m in g["members"]} for v in sorted(results)]
+    entered = sum(len(now - before) for before, now in zip(listed, listed[1:]))
+    return round(entered / max(1, sum(map(len, listed[1:]))), 4)
+
+
 def spread(results: Results, count: int) -> list[int]:
     """Up to `count` versions, evenly spaced and ending with the last."""
     return sorted(results, reverse=True)[:: max(1, len(results) // max(1, count))][:count]
@@ -53,10 +60,15 @@ def replay(comove: Comove, *flags: object) -> Results:
     return {m["version"]: m for m in comove.json("replay", *flags) if m["type"] == "result"}
 
 
-def compare_with_replay(comove: Comove, results: Results) -> Json:
+def compare_with_replay(comove: Comove, view: str, results: Results, count: int) -> Json:
+    """The digests of the last `count` windows."""
+    if count == 0:
+        return {"windows": 0, "other_digests": []}
     start = time.monotonic()
-    replayed = replay(comove, "--from", min(results), "--to", max(results), "--effort", 0.01)
-    digests = {v: result["digest"] for v, result in results.items() if "digest" in result}
+    versions = sorted(results)[-count:]
+    span = ["--view", view, "--from", versions[0], "--to", versions[-1]]
+    replayed = replay(comove, *span, "--effort", 0.01)
+    digests = {v: results[v]["digest"] for v in versions if "digest" in results[v]}
     other = [v for v, digest in digests.items() if replayed.get(v, {}).get("digest") != digest]
     seconds = round(time.monotonic() - start, 1)
     return {"windows": len(digests), "other_digests": other, "seconds": seconds}
@@ -81,11 +93,11 @@ def sizes(result: Json) -> list[int]:
     return [len(group["members"]) for group in result["groups"]] or [0]
 
 
-def quality(comove: Comove, results: Results, plants: list[Json], count: int) -> Json:
+def quality(comove: Comove, view: str, results: Results, plants: list[Json], count: int) -> Json:
     report = planted.count_shown(results, plants)
 
     def search_long(version: int) -> tuple[list[int], list[int]]:
-        span = ["--from", version, "--to", version, "--stored-returns"]
+        span = ["--view", view, "--from", version, "--to", version, "--stored-returns"]
         long = replay(comove, *span, "--effort", EFFORT, "--threads", 1)[version]
         return sizes(results[version]), sizes(long)
 

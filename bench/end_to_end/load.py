@@ -4,13 +4,12 @@ import argparse
 import contextlib
 import json
 import math
-import os
 import signal
 import time
-from collections import Counter
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import usage
 from commands import Comove, Json, running
 
 THRESHOLD = 0.4
@@ -26,41 +25,6 @@ def local_cluster(
     if options.searchers is not None:
         command += ["--searchers", options.searchers]
     return running([str(word) for word in command])
-
-
-def sample_usage(nodes: list[Json]) -> dict[str, Counter[str]]:
-    """CPU seconds, resident bytes, open files and stored bytes, by role."""
-    usage: dict[str, Counter[str]] = {}
-    for node in nodes:
-        process = Path("/proc", str(node["pid"]))
-        with contextlib.suppress(OSError):
-            if node["name"].encode() not in (process / "cmdline").read_bytes().split(b"\0"):
-                continue  # It runs on another machine.
-            stat = (process / "stat").read_text().rpartition(")")[2].split()
-            usage.setdefault(node["role"], Counter()).update(
-                nodes=1,
-                ticks=int(stat[11]) + int(stat[12]),
-                memory=int(stat[21]) * os.sysconf("SC_PAGESIZE"),
-                files=len(os.listdir(process / "fd")),
-                disk=sum(file.stat().st_size for file in Path(node["data"]).iterdir()),
-            )
-    return usage
-
-
-def summarise_usage(samples: list[dict[str, Counter[str]]], seconds: float) -> Json:
-    first, last = samples[0], samples[-1]
-    ticks = seconds * os.sysconf("SC_CLK_TCK")
-    return {
-        role: {
-            "nodes": last[role]["nodes"],
-            "cores": round((last[role]["ticks"] - first[role]["ticks"]) / ticks, 2),
-            "memory_mb": [sample[role]["memory"] >> 20 for sample in samples if role in sample],
-            "open_files": [sample[role]["files"] for sample in samples if role in sample],
-            "disk_bytes": last[role]["disk"],
-        }
-        for role in last
-        if role in first
-    }
 
 
 def latency_over_time(record: Path, first: int, last: int) -> Json:
@@ -81,7 +45,12 @@ def latency_over_time(record: Path, first: int, last: int) -> Json:
     }
 
 
-def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
+def record_of(folder: Path, options: argparse.Namespace, view: str) -> Path:
+    return folder / ("screens.jsonl" if view == options.views[0] else f"screens-{view}.jsonl")
+
+
+def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> dict[str, Json]:
+    """A report for each view. The views share the screens equally."""
     with contextlib.ExitStack() as stack:
         gen = ["gen", "--json", "--profile", options.profile, "--seed", options.seed]
         market_start = int(time.time()) + 1
@@ -103,27 +72,30 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> Json:
             options.warm_up = max(1, market_start + options.after - int(time.time()) - 1)
         if options.until:
             options.seconds = options.until - int(time.time()) - options.warm_up
-        screens = ["screens", "--screens", options.screens, "--links", options.links]
-        screens += ["--threads", options.screen_threads]
+        screens = ["screens", "--screens", options.screens // len(options.views)]
+        screens += ["--links", options.links, "--threads", options.screen_threads]
         screens += ["--seconds", options.seconds, "--warm-up", options.warm_up]
-        playing = stack.enter_context(ThreadPoolExecutor()).submit(
-            comove.json, *screens, "--record", folder / "screens.jsonl"
-        )
-        wait([playing], options.warm_up)
-        samples, start = [sample_usage(nodes)], time.monotonic()
-        for _ in range(SAMPLES):
-            wait([playing], options.seconds / SAMPLES)
-            samples.append(sample_usage(nodes))
-        usage = summarise_usage(samples, time.monotonic() - start)
-        (report,) = playing.result()
+        pool = stack.enter_context(ThreadPoolExecutor(len(options.views)))
+        playing = {
+            view: pool.submit(
+                comove.json, *screens, "--view", view, "--record", record_of(folder, options, view)
+            )
+            for view in options.views
+        }
+        time.sleep(options.warm_up)
+        used = usage.watch(nodes, options.seconds)
+        reports = {view: played.result()[0] for view, played in playing.items()}
 
         for feed in feeds:
             feed.send_signal(signal.SIGINT)
         totals = [json.loads(feed.communicate()[0].splitlines()[-1]) for feed in feeds]
-    report["market_start"] = market_start
-    report["quotes"] = sum(total["acked"] for total in totals)
-    report["ack_ms"] = {
-        name: max(total[f"ack_{name}_ms"] for total in totals) for name in ACK_QUANTILES
-    }
-    over_time = latency_over_time(folder / "screens.jsonl", report["from"], report["to"])
-    return report | {"latency_over_time_ms": over_time, "usage": usage}
+    for view, report in reports.items():
+        report["market_start"] = market_start
+        report["quotes"] = sum(total["acked"] for total in totals)
+        report["ack_ms"] = {
+            name: max(total[f"ack_{name}_ms"] for total in totals) for name in ACK_QUANTILES
+        }
+        record = record_of(folder, options, view)
+        report["latency_over_time_ms"] = latency_over_time(record, report["from"], report["to"])
+        report["usage"] = used
+    return reports

@@ -1,5 +1,5 @@
-// Times the last hop alone: a stand-in log decides a result as each second begins, and real
-// publishers, a thread each, send it over loopback to real screens.
+// Times the last hop alone: a stand-in log decides a result as each second begins and settles it a
+// little later, and real publishers send both over loopback to real screens.
 
 #include <spdlog/spdlog.h>
 
@@ -7,18 +7,24 @@
 #include <list>
 #include <thread>
 
+#include "base/random.hpp"
 #include "cluster/credentials.hpp"
 #include "crowd/crowd.hpp"
 #include "http/server.hpp"
 #include "unit/publisher/fake_log.hpp"
+#include "wire/members.hpp"
 
 namespace comove {
 namespace {
 
+constexpr Duration kGraphDelay = 30ms;
+
 struct Flags {
-  crowd::Options crowd{.threads = 8, .warm_up = 15s, .duration = 10s};
-  int publishers = 4;
-  int members = 5000;
+  crowd::Options crowd{.links = 2, .threads = 4};
+  int warm_up = 3;
+  int seconds = 10;
+  int publishers = 3;
+  int members = 3000;
   int port = 7600;
   bool tls = false;
 };
@@ -60,17 +66,41 @@ Cluster make_cluster(const Flags& flags) {
   return cluster;
 }
 
+/// Ten groups of falling sizes, from each of which one name in fifty is missing.
+wire::Result draw_result(int members, Random& random) {
+  wire::Result result;
+  result.set_graph_pending(true);
+  for (int id = 2, name = 0; id < 12; ++id, members /= 2) {
+    wire::Group& group = *result.add_groups();
+    group.set_id(id);
+    group.set_mean_correlation(static_cast<double>(random.below(10'000)) / 1e4);
+    std::vector<std::string> names;
+    for (const int end = name + members / 2; name < end; ++name) {
+      if (random.below(50) > 0) names.push_back(fmt::format("S{:05}", name));
+    }
+    wire::set_members(group, names);
+  }
+  return result;
+}
+
 void measure(const Flags& flags) {
   const Cluster cluster = make_cluster(flags);
   SystemEnv env{cluster.credentials};
   FakeLog log{env, cluster, cluster.nodes[0]};
-  Version decided;
-  const Handle feed = env.every(200us, [&] {
-    if (const auto now = std::chrono::floor<std::chrono::seconds>(env.wall_clock());
-        now > decided) {
-      log.decide(decided = now, "default", flags.members);
-    }
-  });
+  Random random{1};
+  Handle timer;
+  const std::function<void()> await_close = [&] {
+    const Version close = std::chrono::ceil<std::chrono::seconds>(env.wall_clock());
+    const wire::Result result = draw_result(flags.members, random);
+    timer = env.after(close - env.wall_clock(), [&, close, result] {
+      log.decide(close, "default", 0, result);
+      timer = env.after(kGraphDelay, [&, close] {
+        log.settle(close);
+        await_close();
+      });
+    });
+  };
+  await_close();
   const Running running{env};
   std::list<PublisherNode> nodes;
   for (const NodeSpec* spec : cluster.with_role(RoleKind::kPublisher)) {
@@ -88,11 +118,16 @@ int main(int argc, char** argv) try {
   CLI::App app{"Times the way from the log to the screens."};
   app.add_option("--screens", flags.crowd.screens);
   app.add_option("--threads", flags.crowd.threads, "For the screens");
+  app.add_option("--links", flags.crowd.links, "Of each screen");
+  app.add_option("--warm-up", flags.warm_up, "Seconds in which the screens connect");
+  app.add_option("--seconds", flags.seconds);
   app.add_option("--publishers", flags.publishers);
-  app.add_option("--members", flags.members, "Each adds 8 bytes to a result");
+  app.add_option("--members", flags.members, "Of all groups together");
   app.add_option("--port", flags.port, "The first of those to listen on");
   app.add_flag("--tls", flags.tls);
   CLI11_PARSE(app, argc, argv);
+  flags.crowd.warm_up = std::chrono::seconds{flags.warm_up};
+  flags.crowd.duration = std::chrono::seconds{flags.seconds};
   spdlog::set_level(spdlog::level::off);
   comove::measure(flags);
   return 0;

@@ -9,9 +9,8 @@
 #include "base/error.hpp"
 #include "cpu_time.hpp"
 #include "design.hpp"
-#include "groups/naming.hpp"
 #include "groups/team.hpp"
-#include "round/result.hpp"
+#include "round/drafter.hpp"
 #include "score.hpp"
 
 namespace comove::bench {
@@ -67,9 +66,9 @@ class Farm {
     }
     score_.mean("describe_ms", cpu_ms([&] {
                   const bool complete = judge_.finish();
-                  GroupStatistics statistics(market.window());
-                  now_.result = draft_result(statistics, judge_.groups(), complete);
-                  name_groups(now_.result, before_.result);
+                  now_.result = Drafter().draft(market.shared_window(),
+                                                std::make_shared<wire::Result>(before_.result),
+                                                {judge_.groups(), complete});
                 }));
     now_.groups = judge_.groups();
     if (!design_->is_awaited()) hear_farm({graph, rules, now_.groups, work_});

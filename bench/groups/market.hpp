@@ -27,7 +27,8 @@ class Market {
   /// Moves to the next version. The first call goes to the first full window.
   void advance();
 
-  const Window& window() const { return *tape_.windows().front(); }
+  const Window& window() const { return *shared_window(); }
+  const WindowPtr& shared_window() const { return tape_.windows().front(); }
   const Graph& graph() const { return graph_; }
   std::vector<Plant> plants() const;
 

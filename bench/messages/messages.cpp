@@ -9,6 +9,7 @@
 #include "roles/publisher/channel.hpp"
 #include "screen/encode.hpp"
 #include "screen/message.hpp"
+#include "wire/members.hpp"
 
 namespace comove {
 namespace {
@@ -18,9 +19,12 @@ wire::Result large_result(std::int64_t members = 2500) {
   wire::Result result;
   result.set_view("default");
   result.set_version(1'800'000'000);
-  for (int member = 0; member < members; ++member) {
-    if (member % (members / 10) == 0) result.add_groups()->set_mean_correlation(0.63);
-    result.mutable_groups()->rbegin()->add_members(fmt::format("S{:04}", member));
+  for (int member = 0; member < members;) {
+    std::vector<std::string> names(members / 10);
+    for (std::string& name : names) name = fmt::format("S{:04}", member++);
+    wire::Group& group = *result.add_groups();
+    group.set_mean_correlation(0.63);
+    wire::set_members(group, names);
   }
   return result;
 }
@@ -34,9 +38,7 @@ void head(benchmark::State& state) {
 }
 
 void body(benchmark::State& state) {
-  repeat(state, [result = large_result()] {
-    return documents::whole_fields(result) + documents::groups_text(result);
-  });
+  repeat(state, [result = large_result()] { return documents::result_body(result); });
 }
 
 /// What a publisher does between a result's arrival and its first write, but for events.

@@ -31,6 +31,7 @@ constexpr seconds kFileLength = 60s;
 struct GenFlags {
   std::string profile = "desk";
   bool crash = false;
+  std::optional<std::uint32_t> crash_at_s;
   std::uint64_t seed = 1;
   std::optional<std::uint32_t> instruments;
   std::optional<std::uint32_t> rate;
@@ -73,6 +74,9 @@ generator::Options to_options(const GenFlags& flags) {
   }
   options.profile.rate = flags.rate.value_or(options.profile.rate);
   options.profile.crashes |= flags.crash;
+  if (flags.crash_at_s) {
+    options.crash_at = seconds{*flags.crash_at_s};
+  }
   flags.roughness.apply_to(options.profile);
   if (options.profile.instruments > kMaxInstruments) {
     throw Error("a market has at most {} instruments; give fewer with --instruments",
@@ -185,6 +189,8 @@ void add_gen(CLI::App& app) {
       ->check(CLI::Range(0, 86'400))
       ->capture_default_str();
   command.add_flag("--crash", flags->crash, "Crash the market 20 s in, as the shock profile does");
+  command.add_option("--crash-at", flags->crash_at_s, "Crash it this many seconds in instead")
+      ->needs("--crash");
   command.add_option("--part", flags->part, "One of N lines that carry the market between them")
       ->delimiter('/')
       ->type_name("I/N");

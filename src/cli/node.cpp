@@ -1,9 +1,6 @@
-#include <linux/sched.h>
 #include <malloc.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -26,6 +23,7 @@
 #include "supervisor/hangup.hpp"
 #include "supervisor/host_share.hpp"
 #include "system/open_files.hpp"
+#include "system/scheduling.hpp"
 #include "system/system_env.hpp"
 #include "system/tcp_listener.hpp"
 
@@ -59,23 +57,6 @@ std::unique_ptr<Role> make_searcher(Env& env, const Cluster& cluster, const Node
   return std::async(std::launch::async, make).get();
 }
 
-/// A gateway that waits a few milliseconds for a core delays every acknowledgement, and looks dead
-/// to its peers. A short time slice lets it take a core as soon as it wakes, though no larger a
-/// share. That needs no privilege, and kernels before Linux 6.12 ignore it.
-void ask_to_run_promptly() {
-  struct {
-    std::uint32_t size = sizeof *this;
-    std::uint32_t policy = SCHED_OTHER;
-    std::uint64_t flags = SCHED_FLAG_KEEP_POLICY;
-    std::int32_t nice = ::getpriority(PRIO_PROCESS, 0);
-    std::uint32_t priority = 0;
-    std::uint64_t slice_ns = Duration{300us}.count();
-    std::uint64_t deadline_ns = 0;
-    std::uint64_t period_ns = 0;
-  } attributes;
-  if (::syscall(SYS_sched_setattr, 0, &attributes, 0) != 0) spdlog::info("cannot set a time slice");
-}
-
 /// A gateway frees and takes megabytes at every seal. Were they given back to the system in
 /// between, faulting them in again would take as long as the seal itself.
 void keep_freed_memory() {
@@ -100,6 +81,8 @@ Handle give_back_freed_memory(Env& env, RoleKind role) {
   // Left alone, these bounds grow with the largest block that was ever freed.
   ::mallopt(M_MMAP_THRESHOLD, 4 << 20);
   ::mallopt(M_TRIM_THRESHOLD, 16 << 20);
+  // A result's freed names would wait in the fast bins, and be coalesced just after the next close.
+  if (role == RoleKind::kJudge) ::mallopt(M_MXFAST, 0);
   // A publisher trims after its history queries, and not on the thread that feeds the screens.
   if (role == RoleKind::kPublisher) return {};
   return env.every(1min, [] { ::malloc_trim(0); });
@@ -139,8 +122,7 @@ void run(const Options& options, const Cluster& whole, bool& is_double) {
     keep_freed_memory();
     env.use_link_threads(options.busy_mb_s * 1e6);
   }
-  // History is read in bursts, whose parsing must not hold up the screens.
-  if (spec.role == RoleKind::kPublisher) env.use_link_threads(options.busy_mb_s * 1e6 / 8);
+  if (spec.role == RoleKind::kPublisher) ask_to_run_promptly();
   const auto role = make_own_role(env, cluster, spec, is_double);
   wire::NodeStatus identity;
   identity.set_pid(::getpid());

@@ -22,7 +22,8 @@ struct Site {
 
   SmallCluster target;
   const NodeSpec& spec = target.cluster.node("publisher-1");
-  http::Api api{target.world.machine(spec.name), target.cluster, spec, target.publisher()};
+  http::Api api{target.world.machine(spec.name), target.cluster, spec,
+                target.publisher().outlook()};
 };
 
 void check(http::Response response) {
@@ -38,7 +39,8 @@ void check(http::Response response) {
 void run(Input& input) {
   static Site& site = *new Site;
   const std::string bytes = input.ConsumeRemainingBytesAsString();
-  boost::beast::http::request_parser<boost::beast::http::empty_body> parser;
+  boost::beast::http::request_parser<http::Request::body_type> parser;
+  parser.eager(true);
   boost::system::error_code error;
   parser.put(boost::asio::buffer(bytes), error);
   if (error || !parser.is_done()) return;
@@ -48,8 +50,11 @@ void run(Input& input) {
     check(std::move(response));
     ++answers;
   };
-  const auto stream = [&](const http::StreamRequest& wanted) {
-    site.target.publisher().subscribe(wanted.view, wanted.after, [] {})->next();
+  const auto stream = [&](const publisher::Subscriptions& subscriptions) {
+    for (const auto& subscription : subscriptions) {
+      subscription->next(*site.target.publisher().outlook().board()->newest(),
+                         Instant{} + site.target.world.elapsed());
+    }
     ++answers;
   };
   must_succeed([&] { site.api.handle(parser.get(), {respond, stream}); });

@@ -1,1 +1,1 @@
-comove_library(crowd PUBLIC comove::screen PRIVATE PkgConfig::xxhash)
+comove_library(crowd PUBLIC comove::screen)

@@ -23,9 +23,6 @@ struct Span {
   std::int64_t versions() const { return last < first ? 0 : (last - first) / step + 1; }
 };
 
-/// A hash of the groups in a result's body, equal wherever they are equal.
-std::uint64_t hash_groups(std::string_view groups);
-
 /// What some screens received in a span. A version that a screen did not get as a result, for
 /// whatever reason, counts as infinitely late.
 class Tally {
@@ -48,7 +45,10 @@ class Tally {
   void add_disconnect() { ++disconnects_; }
   /// Counts how long a screen was without one of its links, at its start or after a disconnect.
   void add_link(Duration wait) { link_waits_.add(to_millis(wait)); }
+  /// `other` is of the same view.
   void merge(const Tally& other);
+  /// Adds all that the `screens` of another view have received.
+  void add_view(const std::string& name, Tally other, std::uint64_t screens);
 
   std::uint64_t results() const { return latency_.samples(); }
 
@@ -76,6 +76,11 @@ class Tally {
   std::map<Version, std::optional<double>> decided_ms_;
   std::array<Histogram, kStages.size()> stages_;
   std::map<Version, std::set<std::uint64_t>> hashes_;
+  /// Of the views that were added.
+  std::uint64_t views_ = 0;
+  std::uint64_t disagreements_ = 0;
+  std::string slowest_view_;
+  double slowest_p99_ms_ = 0;
   std::uint64_t messages_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t late_ = 0;

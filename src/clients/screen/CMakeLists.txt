@@ -1,1 +1,1 @@
-comove_library(screen PUBLIC comove::system Boost::json Boost::url)
+comove_library(screen PUBLIC comove::system Boost::json Boost::url PRIVATE PkgConfig::xxhash)

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <utility>
+
+#include <boost/asio/steady_timer.hpp>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -7,7 +10,6 @@
 #include <set>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "cluster/cluster.hpp"
@@ -31,18 +33,23 @@ class Client {
     /// Empty for the view that is the cluster's first when we first hear from it.
     std::string view;
     std::optional<Version> after;
-    /// Tried in turn, starting with number `first`.
+    /// Tried in turn, starting with number `first`. The links keep to different zones.
     std::vector<Address> publishers;
     std::size_t first = 0;
     /// How many publishers to listen to at once. With two, losing one costs no time at all.
     std::size_t links = 2;
     /// Whether to ask for the lean stream. The handlers get full lists of members either way.
     bool lean = true;
-    /// Whether to take each result as soon as its groups are known. It then lacks `edges` and
-    /// `digest`, which follow in a `graph` message.
+    /// Whether to take each result as soon as its groups are known. That is 30 ms sooner at 4,000
+    /// instruments, and 200 at 40,000. It is off because the result then lacks `edges` and
+    /// `digest`, which follow in a `graph` message. Turn it on to show groups
+    /// (journal/two-messages.md).
     bool groups_first = false;
     /// Clients on one thread may share it.
     std::shared_ptr<Expander> expander = std::make_shared<Expander>();
+    /// For a thread that plays many screens. What comes on a link that is behind the other is read
+    /// only once a wait for this timer is cancelled, so no screen waits for another's second copy.
+    boost::asio::steady_timer* copies = nullptr;
   };
 
   /// The arguments are valid only during the call. Any but the first may be empty.
@@ -85,6 +92,8 @@ class Client {
   const Cluster& cluster_;
   Options options_;
   Handlers handlers_;
+  /// Of each of the publishers.
+  std::vector<std::string> zones_;
   std::vector<Slot> slots_;
   /// The publishers that have failed since any last sent a message, and the last to refuse us.
   std::set<std::size_t> failed_;

@@ -1,19 +1,15 @@
 #include "screen/encode.hpp"
 
-#include <boost/json/serialize.hpp>
+#include <fmt/compile.h>
 
 #include "screen/json.hpp"
 
 namespace comove::screen {
 
 std::string result_head(Version version, Duration age) {
-  std::string head = boost::json::serialize(
-      boost::json::object{{"type", "result"},
-                          {"version", count(version)},
-                          {"late", age > kLateAfter},
-                          {"age_ms", std::chrono::ceil<std::chrono::milliseconds>(age).count()}});
-  head.back() = ',';  // The body closes the object.
-  return head;
+  return fmt::format(FMT_COMPILE(R"({{"type":"result","version":{},"late":{},"age_ms":{},)"),
+                     count(version), age > kLateAfter,
+                     std::chrono::ceil<std::chrono::milliseconds>(age).count());
 }
 
 std::string skipped_json(Version from, Version to, std::string_view reason) {

@@ -5,12 +5,19 @@
 #include <boost/json/value.hpp>
 #include <functional>
 #include <string>
+#include <string_view>
 
 namespace comove::screen {
 
 /// `value` on one line. It differs from boost::json::serialize only in its numbers: that writes
 /// 0.4 as 4E-1, and people read these messages.
 std::string compact(const boost::json::value& value);
+/// The same, at the end of `text`.
+void append(std::string& text, const boost::json::value& value);
+void append_quoted(std::string& text, std::string_view string);
+
+/// How many of its bytes would need an escape in a JSON string.
+std::size_t count_escapes(std::string_view text);
 
 /// `value` rounded to `decimals`. JSON has no NaN or infinity: they are null.
 boost::json::value rounded(double value, int decimals);

@@ -2,6 +2,7 @@
 
 #include <boost/json/object.hpp>
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -34,6 +35,8 @@ struct Message {
   /// A `graph` message is all head.
   std::string_view head;
   std::string_view groups;
+  /// Equal wherever the groups are. Set by a LeanReader.
+  std::uint64_t groups_hash = 0;
   /// The version that a lean result's groups were sent as edits of.
   std::optional<Version> base;
   /// The view that a result or a `settings` message names.

@@ -1,20 +1,22 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
+#include <optional>
+#include <stop_token>
 
-#include "arena/drawing.hpp"
+#include "arena/all_pairs.hpp"
+#include "arena/graph_ahead.hpp"
+#include "arena/large_groups.hpp"
 #include "arena/limits.hpp"
-#include "arena/links.hpp"
-#include "groups/team.hpp"
+#include "arena/ring_ranking.hpp"
 
 namespace comove {
 
 /// Chooses one view's groups from its windows alone, before the correlators have their graphs.
 ///
-/// It computes a part of the graph exactly, searches that as a judge would search the whole, and
-/// then shows that nothing outside can join a group. Whatever it is told, its groups are therefore
-/// cliques of the window's graph to which nothing can be added. Good hints only make them larger.
+/// It computes pairs exactly, most of them before the close: those of a ring around each group that
+/// it knows of, or all. Whatever it is told, its groups are cliques of the window's graph to which
+/// nothing can be added. Good hints only make them larger.
 /// It has no clock, so the same seed and calls give the same groups with a crew of any size.
 class Chooser {
  public:
@@ -26,48 +28,55 @@ class Chooser {
     Groups leads;
 
     Groups all() const;
+    bool operator==(const Hints&) const = default;
   };
 
-  struct Choice {
-    Groups groups;
-    /// Whether the list is full, or no further group is left in the whole graph.
-    bool complete = true;
-    /// How many slots that part had.
-    std::size_t searched = 0;
-  };
+  using Choice = AllPairs::Choice;
 
   /// The crew is borrowed.
   Chooser(std::uint64_t seed, Crew& crew, const ArenaLimits& limits = {})
-      : crew_(crew),
-        limits_(limits),
-        random_(seed),
-        drawing_(links_, limits, random_(), crew),
-        team_(random_(), crew) {}
-  /// The searches borrow the graph.
+      : limits_(limits),
+        all_pairs_(mix(seed), crew),
+        large_(limits.large, mix(seed + 1), crew),
+        series_(crew),
+        graph_(series_),
+        ranking_(series_, limits.large, mix(seed + 2), crew) {}
+  /// Its parts borrow the series.
   Chooser(Chooser&&) = delete;
 
-  /// Moves to any window. That is quickest if it follows the last one on the same Tape.
-  void move_to(const WindowPtr& window) { links_.move_to(window, crew_); }
+  /// Does what it can of choose() for the window after `last`. If it is asked to stop, it returns
+  /// within a few milliseconds and keeps what it has done.
+  void prepare(const WindowPtr& last, const Hints& hints, Work work,
+               const std::stop_token& stop = {});
+  Choice choose(const WindowPtr& window, const Hints& hints, Work work);
 
-  /// Does ahead what it can of the next window's in_arena(), if that is given the same hints.
-  void prepare(const Hints& hints);
-
-  /// The two ways to that window's groups. Each of the team's searches does about `work`.
-  Choice among_all(const Hints& hints, Work work);
-  Choice in_arena(const Hints& hints, Work work);
+  /// The returns of the last window or of the one before, if it holds any.
+  const SlotSeries* series() const { return returns_; }
 
  private:
-  GroupRules rules() const { return GroupRules::of(links_.series().window().settings()); }
+  void forget_products();
+  void take_hints(const Hints& hints);
+  float density_of(Clique group) const;
+  Hints standing(Hints hints);
+  Groups shocked(const Hints& hints) const;
+  Choice in_rings(const WindowPtr& window, const Hints& hints, Work work);
+  Choice among_all(const WindowPtr& window, const Hints& hints, Work work);
 
-  Crew& crew_;
   ArenaLimits limits_;
-  Random random_;
-  Links links_;
-  Drawing drawing_;
-  Graph graph_;
-  Team team_;
-  /// Whether the vertices that the team remembers are slots, and not places in an arena.
-  bool team_knows_slots_ = true;
+  AllPairs all_pairs_;
+  LargeGroups large_;
+  KnownSeries series_;
+  GraphAhead graph_;
+  RingRanking ranking_;
+  const SlotSeries* returns_ = nullptr;
+  /// What the ranking has been told.
+  std::optional<Hints> told_;
+  Groups runners_up_;
+  /// How many large groups the rings were prepared beside.
+  std::size_t large_ahead_ = 0;
+  /// Whether the market has been sampled for the groups that follow one which is about to go.
+  bool has_sampled_ = false;
+  bool was_short_ = false;
 };
 
 }  // namespace comove

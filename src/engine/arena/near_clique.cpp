@@ -3,17 +3,15 @@
 #include <algorithm>
 #include <numeric>
 #include <span>
+#include <utility>
 
-#include "groups/team.hpp"
+#include "base/random.hpp"
 
 namespace comove {
 namespace {
 
-/// An outsider is contested if it misses at most this many members, and so are those members.
-constexpr std::size_t kMostConflicts = 4;
-/// The search is given no more than about this many.
-constexpr std::size_t kMostContested = 3000;
-constexpr Vertex kUncontested = UINT32_MAX;
+/// An exchange takes about this long.
+constexpr Work kWorkPerExchange = 60;
 
 /// The missing edges by place, without those of the strays.
 class Misses {
@@ -85,82 +83,119 @@ std::vector<bool> take_least_missing(const Misses& misses) {
   return is_member;
 }
 
-/// The outsiders that miss fewest members, and those members. Every other member fits them all.
-std::vector<Vertex> list_contested(const Misses& misses, const std::vector<bool>& is_member) {
-  const auto member = [&](Vertex place) { return is_member[place]; };
-  std::vector<std::vector<Vertex>> by_conflicts(kMostConflicts + 1);
-  for (Vertex place = 0; place < misses.size(); ++place) {
-    const std::size_t conflicts = std::ranges::count_if(misses.of(place), member);
-    if (conflicts > 0 && conflicts <= kMostConflicts) by_conflicts[conflicts].push_back(place);
-  }
-  std::vector<Vertex> contested;
-  std::vector<bool> is_listed(misses.size());
-  for (const std::vector<Vertex>& outsiders : by_conflicts) {
-    for (const Vertex outsider : outsiders) {
-      if (contested.size() >= kMostContested) return contested;
-      contested.push_back(outsider);
-      for (const Vertex place : misses.of(outsider)) {
-        if (is_member[place] && !is_listed[place]) contested.push_back(place);
-        is_listed[place] = true;
-      }
+/// A clique that changes by exchanges, each of an outsider for the one member that it misses. That
+/// never makes it smaller, and now and then lets another outsider join.
+class Exchanges {
+ public:
+  Exchanges(const Misses& misses, const std::vector<bool>& is_member)
+      : misses_(misses), places_(misses.size()) {
+    for (Vertex place = 0; place < misses.size(); ++place) {
+      if (is_member[place]) add(place);
     }
+    for (Vertex place = 0; place < misses.size(); ++place) list(place);
   }
-  return contested;
-}
 
-void exchange(const Misses& misses, std::vector<bool>& is_member, Work work, std::uint64_t seed,
-              Crew& crew) {
-  const std::vector<Vertex> contested = list_contested(misses, is_member);
-  if (contested.empty()) return;
-  std::vector<Vertex> vertex_of(misses.size(), kUncontested);
-  Clique start;
-  for (Vertex v = 0; v < contested.size(); ++v) {
-    vertex_of[contested[v]] = v;
-    if (is_member[contested[v]]) start.push_back(v);
-  }
-  Graph graph(contested.size());
-  const auto fill_rows = [&](std::uint64_t* matrix) {
-    for (Vertex v = 0; v < contested.size(); ++v) {
-      std::uint64_t* const row = matrix + v * graph.row_words();
-      std::fill_n(row, v / 64 + 1, UINT64_MAX);
-      for (const Vertex place : misses.of(contested[v])) {
-        if (const Vertex u = vertex_of[place]; u < v) row[u / 64] &= ~(std::uint64_t{1} << u % 64);
+  bool is_member(Vertex place) const { return places_[place].is_member; }
+  bool misses_member(Vertex place) const { return places_[place].conflicts > 0; }
+
+  void wander(std::size_t exchanges, Random& random) {
+    while (exchanges > 0 && !listed_.empty()) {
+      Vertex& place = listed_[random.below(listed_.size())];
+      if (places_[place].conflicts == 1) {
+        exchange(place);
+        --exchanges;
+      } else {
+        places_[place].is_listed = false;
+        place = listed_.back();
+        listed_.pop_back();
       }
     }
+  }
+
+  /// Exchanges until no favoured outsider can take the place of a member that is not favoured.
+  void favour(const std::vector<bool>& is_favoured) {
+    for (bool has_changed = true; std::exchange(has_changed, false);) {
+      for (const Vertex place : std::vector(listed_)) {
+        const Place& outsider = places_[place];
+        if (outsider.conflicts != 1 || !is_favoured[place] || is_favoured[outsider.missed])
+          continue;
+        exchange(place);
+        has_changed = true;
+      }
+    }
+  }
+
+ private:
+  struct Place {
+    /// How many members it misses, and the exclusive or of their places.
+    std::uint32_t conflicts = 0;
+    Vertex missed = 0;
+    bool is_member = false;
+    bool is_listed = false;
   };
-  graph.rewrite(fill_rows, crew);
 
-  Random seeds(seed);
-  std::vector<Search> searches;
-  while (searches.size() < Team::kSearches)
-    searches.emplace_back(seeds(), Search::Terrain::kAroundOneGroup);
-  crew.for_each(searches.size(), [&](std::size_t i) {
-    searches[i].rebase(graph, VertexSet::all(graph));
-    searches[i].offer(start);
-    searches[i].run(work);
-  });
-  const auto size = [](const Search& search) { return search.best().size(); };
-  for (const Vertex v : start) is_member[contested[v]] = false;
-  for (const Vertex v : std::ranges::max_element(searches, {}, size)->best())
-    is_member[contested[v]] = true;
-}
+  void add(Vertex place) {
+    places_[place].is_member = true;
+    for (const Vertex other : misses_.of(place)) {
+      ++places_[other].conflicts;
+      places_[other].missed ^= place;
+    }
+  }
+
+  void list(Vertex place) {
+    if (places_[place].conflicts == 1 && !std::exchange(places_[place].is_listed, true))
+      listed_.push_back(place);
+  }
+
+  void exchange(Vertex outsider) {
+    const Vertex member = places_[outsider].missed;
+    places_[member].is_member = false;
+    add(outsider);
+    for (const Vertex other : misses_.of(member)) {
+      --places_[other].conflicts;
+      places_[other].missed ^= member;
+    }
+    list(member);
+    for (const Vertex other : misses_.of(member)) {
+      if (places_[other].conflicts == 0 && !places_[other].is_member) add(other);
+      list(other);
+    }
+  }
+
+  const Misses& misses_;
+  std::vector<Place> places_;
+  /// Every outsider that misses exactly one member, and some that did.
+  std::vector<Vertex> listed_;
+};
 
 }  // namespace
 
-Candidate clique_within(const NearClique& near, Work work, std::uint64_t seed, Crew& crew) {
+Candidate clique_within(const NearClique& near, const Clique& favoured, Work work,
+                        std::uint64_t seed) {
+  if (near.slots.empty()) return {};
   const Misses misses(near);
-  std::vector<bool> is_member = take_least_missing(misses);
-  if (work > 0) exchange(misses, is_member, work, seed, crew);
-  Candidate found;
-  for (Vertex place = 0; place < misses.size(); ++place) {
-    if (is_member[place]) {
-      found.members.push_back(near.slots[place]);
-    } else if (std::ranges::any_of(misses.of(place),
-                                   [&](Vertex other) { return is_member[other]; })) {
-      found.ruled_out.push_back(near.slots[place]);
-    }
+  Exchanges clique(misses, take_least_missing(misses));
+  Random random(seed);
+  clique.wander(work / kWorkPerExchange, random);
+
+  std::vector<bool> marks(std::ranges::max(near.slots) + 1);
+  for (const Vertex v : favoured) {
+    if (v < marks.size()) marks[v] = true;
   }
-  std::ranges::sort(found.members);
+  std::vector<bool> is_favoured(misses.size());
+  for (Vertex place = 0; place < misses.size(); ++place)
+    is_favoured[place] = marks[near.slots[place]];
+  clique.favour(is_favoured);
+
+  Candidate found;
+  marks.assign(marks.size(), false);
+  for (Vertex place = 0; place < misses.size(); ++place) {
+    marks[near.slots[place]] = clique.is_member(place);
+    if (clique.misses_member(place)) found.ruled_out.push_back(near.slots[place]);
+  }
+  for (Vertex v = 0; v < marks.size(); ++v) {
+    if (marks[v]) found.members.push_back(v);
+  }
   return found;
 }
 

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/crew.hpp"
 #include "graph/graph.hpp"
 #include "search/search.hpp"
 
@@ -24,8 +23,9 @@ struct Candidate {
   std::vector<Vertex> ruled_out;
 };
 
-/// A large clique of those slots. It keeps the ones that miss fewest. Then a team of searches, with
-/// `work` each, tries exchanges among the few that are contested.
-Candidate clique_within(const NearClique& near, Work work, std::uint64_t seed, Crew& crew);
+/// A large clique of those slots. It keeps the ones that miss fewest, and then spends `work` on
+/// exchanges. Ties go to the `favoured` slots.
+Candidate clique_within(const NearClique& near, const Clique& favoured, Work work,
+                        std::uint64_t seed);
 
 }  // namespace comove

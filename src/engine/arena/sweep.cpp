@@ -2,123 +2,206 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace comove {
 namespace {
 
-/// The sweep ends with the batch in which half the slots miss more edges than this.
-constexpr std::uint32_t kManyMisses = 6;
-/// A slot that misses more than this is dropped at once, which bounds the list of missing edges.
-constexpr std::uint32_t kMaxMisses = 24;
-/// A batch is this share of the slots before it, so a sweep overshoots by no more.
-constexpr std::size_t kBatchDivisor = 24;
+using Slots = std::vector<Vertex>;
+using Block = RoundedSeries::Block;
+using Find = RoundedSeries::Find;
+
+/// A sweep ends with the batch in which half the slots miss more edges than the first of these and
+/// the second share of the slots before them. Going further finds no member more.
+constexpr std::uint32_t kManyMisses = 16;
+constexpr std::uint32_t kManyMissesDivisor = 2500;
+/// A slot with this many times as many, or with more weak pairs than this, is dropped, which bounds
+/// the lists.
+constexpr std::uint32_t kMostMissesFactor = 4;
+constexpr std::uint32_t kMostWeakPairs = 2048;
 constexpr std::size_t kLeastBatch = 2 * kTile;
-constexpr std::size_t kTaskColumns = 2048;
+constexpr std::size_t kFetchAhead = 2;
 
-class Sweep {
+constexpr std::uint64_t bit(std::size_t i) { return std::uint64_t{1} << i; }
+
+/// A sweep overshoots by up to a batch, but the crew waits for its slowest thread after each. So a
+/// batch is a share of the slots before it, and a smaller one the more edges the last one missed.
+std::size_t next_batch(std::size_t done, double misses_per_slot) {
+  const std::size_t divisor = misses_per_slot < 0.001 ? 2
+                              : misses_per_slot < 0.1 ? 6
+                              : misses_per_slot < 2   ? 16
+                                                      : 32;
+  return std::max(kLeastBatch, done / divisor / kTile * kTile);
+}
+
+/// So that even a short sweep has tasks for a crew.
+std::size_t count_task_columns(std::size_t slots) {
+  return std::clamp<std::size_t>(std::bit_ceil(slots / 8), 128, 2048);
+}
+
+std::vector<Block> pack_all(const RoundedSeries& rounded, std::span<const Vertex> slots,
+                            Crew& crew) {
+  std::vector<Block> blocks(count_tiles(slots.size()));
+  crew.for_each(blocks.size(),
+                [&](std::size_t b) { blocks[b] = rounded.pack(piece(slots, b, kTile)); });
+  return blocks;
+}
+
+/// Lists the weak pairs of the last of `slots`, from place `first` on, with those before them.
+class Comparison {
  public:
-  Sweep(const Links& links, Crew& crew) : links_(links), crew_(crew) {}
-
-  /// Returns whether it is worth going on.
-  bool pass(std::span<const Contender> batch);
-  NearClique finish() && { return {std::move(passed_), std::move(missing_)}; }
-
- private:
-  /// What some rows miss among some columns.
-  struct Found {
-    std::vector<Edge> missing;
-    Line<std::uint32_t> counts{};
+  struct Count {
+    std::uint32_t pairs = 0;
+    std::uint32_t misses = 0;
   };
 
-  Found compare(const Links::Block& block, Vertex first_row, std::size_t piece_of_columns) const;
+  Comparison(const RoundedSeries& rounded, std::span<const Vertex> slots, Vertex first,
+             float margin, Count most, Crew& crew, const std::stop_token& stop)
+      : counts(slots.size() - first),
+        rounded_(rounded),
+        slots_(slots),
+        margin_(margin),
+        most_(most),
+        task_columns_(count_task_columns(slots.size())) {
+    const std::vector<Block> blocks = pack_all(rounded, slots.subspan(first), crew);
+    pairs.resize(blocks.size() * count_pieces(slots.size(), task_columns_));
+    std::vector<Line<Count>> own(pairs.size());
+    crew.for_each(pairs.size(), [&](std::size_t task) {
+      if (stop.stop_requested()) return;
+      const std::size_t b = task % blocks.size();
+      pairs[task] = compare(blocks[b], first + b * kTile, task / blocks.size(), own[task]);
+    });
+    for (std::size_t task = 0; task < own.size(); ++task) {
+      const std::size_t row = task % blocks.size() * kTile;
+      for (std::size_t i = row; i < std::min(row + kTile, counts.size()); ++i) {
+        counts[i].pairs += own[task][i - row].pairs;
+        counts[i].misses += own[task][i - row].misses;
+      }
+    }
+  }
 
-  const Links& links_;
-  Crew& crew_;
-  std::vector<Vertex> passed_;
-  /// By place.
-  std::vector<Edge> missing_;
+  /// Whether there were so many that some are not listed.
+  bool is_over(Count count) const {
+    return count.pairs > most_.pairs || count.misses > most_.misses;
+  }
+
+  std::vector<std::vector<WeakPair>> pairs;
+  /// For each of those slots.
+  std::vector<Count> counts;
+
+ private:
+  float measure(Vertex a, Vertex b) const {
+    const SlotSeries& series = rounded_.series();
+    if (!series.is_eligible(a) || !series.is_eligible(b)) return -1;
+    if (margin_ == 0) return series.are_linked(a, b) ? 1 : -1;
+    const double products = series.sum_of_products(a, b);
+    return std::copysign(series.excess(a, b, products),
+                         series.are_linked(a, b, products) ? 1.0F : -1.0F);
+  }
+
+  std::vector<WeakPair> compare(const Block& block, Vertex first, std::size_t part,
+                                Line<Count>& own) const {
+    const auto before = piece(slots_, 0, first + kTile);
+    if (part * task_columns_ >= before.size()) return {};
+    const auto columns = piece(before, part, task_columns_);
+    thread_local std::vector<Find> room;
+    const std::span<const Find> finds =
+        rounded_.scan(block, columns, RoundedSeries::Rare::kBelow, room, margin_);
+    std::vector<WeakPair> found;
+    std::uint64_t open = UINT64_MAX;
+    for (std::size_t f = 0; f < finds.size(); ++f) {
+      if (const std::size_t later = f + kFetchAhead;
+          later < finds.size() && (margin_ > 0 || (finds[later].doubtful & open) != 0))
+        rounded_.series().prefetch(columns[finds[later].column]);
+      const Vertex column = part * task_columns_ + finds[f].column;
+      const std::uint64_t after =
+          column < first ? UINT64_MAX : ~std::uint64_t{1} << (column - first);
+      for (auto rest = (finds[f].sure | finds[f].doubtful) & open & after; rest != 0;
+           rest &= rest - 1) {
+        const int i = std::countr_zero(rest);
+        WeakPair pair{.places = {first + i, column}};
+        if (margin_ > 0 || (finds[f].sure & bit(i)) == 0)
+          pair.excess = measure(slots_[first + i], slots_[column]);
+        if (pair.excess > margin_) continue;
+        found.push_back(pair);
+        own[i] = {own[i].pairs + 1, own[i].misses + (std::signbit(pair.excess) ? 1 : 0)};
+        if (is_over(own[i])) open &= ~bit(i);
+      }
+    }
+    return found;
+  }
+
+  const RoundedSeries& rounded_;
+  std::span<const Vertex> slots_;
+  float margin_;
+  Count most_;
+  std::size_t task_columns_;
 };
-
-Sweep::Found Sweep::compare(const Links::Block& block, Vertex first_row,
-                            std::size_t piece_of_columns) const {
-  Found found;
-  const auto before = std::span(passed_).first(first_row + std::popcount(block.rows));
-  const Vertex first_column = piece_of_columns * kTaskColumns;
-  if (first_column >= before.size()) return found;
-  const auto columns = piece(before, piece_of_columns, kTaskColumns);
-  std::vector<std::uint64_t> words(columns.size());
-  links_.link(block, columns, words.data());
-  std::uint64_t rows = block.rows;
-  for (Vertex column = first_column; column < first_column + columns.size(); ++column) {
-    // Within the block, only the rows that come after the column count.
-    if (column >= first_row) rows &= ~std::uint64_t{1} << (column - first_row);
-    for (auto rest = rows & ~words[column - first_column]; rest != 0; rest &= rest - 1) {
-      const int i = std::countr_zero(rest);
-      found.missing.push_back({first_row + i, column});
-      if (++found.counts[i] > kMaxMisses) rows &= ~(std::uint64_t{1} << i);
-    }
-  }
-  return found;
-}
-
-bool Sweep::pass(std::span<const Contender> batch) {
-  const Vertex first = passed_.size();
-  for (const Contender& contender : batch) passed_.push_back(contender.slot);
-  const std::span<const Vertex> added = std::span(passed_).subspan(first);
-  std::vector<Links::Block> blocks(count_pieces(added.size(), kTile));
-  crew_.for_each(blocks.size(),
-                 [&](std::size_t b) { blocks[b] = links_.pack(piece(added, b, kTile)); });
-  std::vector<Found> found(blocks.size() * count_pieces(passed_.size(), kTaskColumns));
-  crew_.for_each(found.size(), [&](std::size_t task) {
-    const std::size_t b = task % blocks.size();
-    found[task] = compare(blocks[b], first + b * kTile, task / blocks.size());
-  });
-
-  std::vector<std::uint32_t> misses(blocks.size() * kTile);
-  for (std::size_t task = 0; task < found.size(); ++task) {
-    for (std::size_t i = 0; i < kTile; ++i) {
-      misses[task % blocks.size() * kTile + i] += found[task].counts[i];
-    }
-  }
-  constexpr Vertex kDropped = UINT32_MAX;
-  std::vector<Vertex> moved_to(batch.size(), kDropped);
-  passed_.resize(first);
-  for (std::size_t i = 0; i < batch.size(); ++i) {
-    if (misses[i] > kMaxMisses) continue;
-    moved_to[i] = passed_.size();
-    passed_.push_back(batch[i].slot);
-  }
-  const auto move = [&](Vertex place) { return place < first ? place : moved_to[place - first]; };
-  for (const Found& some : found) {
-    for (const auto [a, b] : some.missing) {
-      if (move(a) != kDropped && move(b) != kDropped) missing_.push_back({move(a), move(b)});
-    }
-  }
-  const auto many = std::ranges::count_if(misses, [](auto count) { return count > kManyMisses; });
-  return 2 * many <= std::ssize(batch);
-}
 
 }  // namespace
 
-std::vector<Contender> rank_along(const Links& links, const std::vector<Vertex>& bearing,
-                                  std::span<const Vertex> slots, Crew& crew) {
-  const UnitSeries::Scores scores = links.series().closeness({&bearing, 1}, crew).front();
-  std::vector<Contender> contenders;
-  for (const Vertex v : slots) contenders.push_back({scores[v], v});
-  std::sort(contenders.begin(), contenders.end());
-  return contenders;
+NearClique Swept::near_clique() const {
+  NearClique near{.slots = slots};
+  for (const std::vector<WeakPair>& some : pairs) {
+    for (const WeakPair& pair : some) {
+      if (std::signbit(pair.excess)) near.missing.push_back(pair.places);
+    }
+  }
+  return near;
 }
 
-NearClique sweep(const Links& links, std::span<const Contender> contenders, Crew& crew) {
-  Sweep state(links, crew);
-  for (std::size_t done = 0; done < contenders.size();) {
-    const std::size_t wanted = std::max(kLeastBatch, done / kBatchDivisor / kTile * kTile);
-    const auto batch = contenders.subspan(done, std::min(wanted, contenders.size() - done));
+Slots rank_by_share(const RoundedSeries& rounded, std::span<const Vertex> slots) {
+  constexpr int kGrades = 8192;
+  const auto grade = [&](Vertex v) {
+    return std::clamp(static_cast<int>((1 - rounded.share(v)) / 2 * kGrades), 0, kGrades - 1);
+  };
+  std::vector<std::uint32_t> starts(kGrades + 1);
+  for (const Vertex v : slots) ++starts[grade(v) + 1];
+  std::inclusive_scan(starts.begin(), starts.end(), starts.begin());
+  Slots ranking(slots.size());
+  for (const Vertex v : slots) ranking[starts[grade(v)]++] = v;
+  return ranking;
+}
+
+Swept sweep_down(const RoundedSeries& rounded, std::span<const Vertex> ranking, float margin,
+                 Crew& crew, const std::stop_token& stop) {
+  constexpr Vertex kDropped = UINT32_MAX;
+  Swept swept;
+  std::size_t wanted = kLeastBatch;
+  for (std::size_t done = 0; done < ranking.size() && !stop.stop_requested();) {
+    const auto batch = ranking.subspan(done, std::min(wanted, ranking.size() - done));
     done += batch.size();
-    if (!state.pass(batch)) break;
+    const Vertex first = swept.slots.size();
+    swept.slots.insert(swept.slots.end(), batch.begin(), batch.end());
+    const std::uint32_t many_misses = kManyMisses + first / kManyMissesDivisor;
+    Comparison compared(rounded, swept.slots, first, margin,
+                        {kMostWeakPairs, kMostMissesFactor * many_misses}, crew, stop);
+
+    swept.slots.resize(first);
+    Slots places(batch.size());
+    std::size_t many = 0;
+    std::size_t misses = 0;
+    for (std::size_t i = 0; i < batch.size(); ++i) {
+      const bool is_over = compared.is_over(compared.counts[i]);
+      many += is_over || compared.counts[i].misses > many_misses ? 1 : 0;
+      misses += compared.counts[i].misses;
+      places[i] = is_over ? kDropped : swept.slots.size();
+      if (!is_over) swept.slots.push_back(batch[i]);
+    }
+    const auto move = [&](Vertex place) { return place < first ? place : places[place - first]; };
+    for (std::vector<WeakPair>& pairs : compared.pairs) {
+      for (WeakPair& pair : pairs) pair.places = {move(pair.places.a), move(pair.places.b)};
+      std::erase_if(pairs, [](const WeakPair& pair) {
+        return pair.places.a == kDropped || pair.places.b == kDropped;
+      });
+      if (!pairs.empty()) swept.pairs.push_back(std::move(pairs));
+    }
+    if (2 * many > batch.size()) break;
+    wanted = next_batch(done, static_cast<double>(misses) / static_cast<double>(batch.size()));
   }
-  return std::move(state).finish();
+  return swept;
 }
 
 }  // namespace comove

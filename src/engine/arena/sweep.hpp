@@ -2,30 +2,40 @@
 
 #include <cstdint>
 #include <span>
+#include <stop_token>
 #include <vector>
 
-#include "arena/links.hpp"
 #include "arena/near_clique.hpp"
+#include "measure/rounded_series.hpp"
 
+/// Finds the few missing edges among slots that are nearly a clique.
 namespace comove {
 
-/// A slot, and how well it is likely to fit some group.
-struct Contender {
-  std::int32_t score;
-  Vertex slot;
-
-  /// The better one comes first.
-  bool operator<(const Contender& other) const {
-    return score != other.score ? score > other.score : slot < other.slot;
-  }
+/// A pair that misses its edge, or is not far from that.
+struct WeakPair {
+  /// In a list of slots, the later first.
+  Edge places;
+  /// How far its correlation is above the threshold. Its sign says exactly whether the edge is
+  /// missing, and a sweep without a margin gives no more than that.
+  float excess = -1;
 };
 
-/// `slots` by their closeness to those of `bearing`, the closest first.
-std::vector<Contender> rank_along(const Links& links, const std::vector<Vertex>& bearing,
-                                  std::span<const Vertex> slots, Crew& crew);
+/// Some slots, with the pairs among them that are under the threshold plus a margin.
+struct Swept {
+  std::vector<Vertex> slots;
+  /// In lists of any length, each pair once.
+  std::vector<std::vector<WeakPair>> pairs;
 
-/// Goes down the contenders, which are in order, and notes the edges that each misses among those
-/// before it. It stops where most miss many. Its time is that of the pairs which it has passed.
-NearClique sweep(const Links& links, std::span<const Contender> contenders, Crew& crew);
+  NearClique near_clique() const;
+};
+
+/// `slots` by their share of the common series, the greatest first.
+std::vector<Vertex> rank_by_share(const RoundedSeries& rounded, std::span<const Vertex> slots);
+
+/// Goes down the ranking, and notes the weak pairs of each slot with those before it. It drops a
+/// slot that has very many, and ends where most miss many edges. Its time is that of the pairs
+/// which it has passed. If it is asked to stop, what it returns is of no use.
+Swept sweep_down(const RoundedSeries& rounded, std::span<const Vertex> ranking, float margin,
+                 Crew& crew, const std::stop_token& stop = {});
 
 }  // namespace comove

@@ -5,43 +5,27 @@ namespace {
 
 /// Storing a pair's bit costs about as much as this many products.
 constexpr std::uint64_t kPairOverhead = 32;
-/// The share of all members that may be in small groups, where an arena misses some.
+/// The share of all members that may be in small groups, where rings miss some.
 constexpr std::size_t kFickleDivisor = 3;
-/// An arena around more members than this takes longer than the correlators do.
-constexpr std::size_t kMostMembers = 12'000;
-/// A first group of this size, unless it is vast, has too many ways to change. An arena that holds
-/// most of them is no quicker than the correlators, and the group is still often a member short.
-constexpr std::size_t kTooLargeFirst = 800;
-
-bool suits_arena(const Window& window, std::span<const std::size_t> sizes,
-                 const ArenaLimits& limits) {
-  if (window.length() < limits.steady_places || window.view().emerging()) return false;
-  // Only the whole graph can show that there is no further group.
-  if (sizes.size() < window.settings().groups()) return false;
-  if (sizes.front() >= kTooLargeFirst && sizes.front() < limits.vast) return false;
-  std::size_t all = 0;
-  std::size_t fickle = 0;
-  std::size_t searched = 0;
-  for (const std::size_t size : sizes) {
-    all += size;
-    fickle += size < limits.steady_members ? size : 0;
-    searched += size < limits.vast ? size : 0;
-  }
-  return kFickleDivisor * fickle <= all && searched <= kMostMembers;
-}
+/// With no groups to go by, rings from a sample do better unless the market is small.
+constexpr std::uint64_t kColdDivisor = 8;
 
 }  // namespace
 
-std::uint64_t count_products(const Window& window) {
-  const std::uint64_t slots = window.instruments();
-  return slots * slots / 2 * (window.length() + kPairOverhead);
-}
-
-Way choose_way(const Window& window, std::span<const std::size_t> sizes,
+Way choose_way(const Window& window, const Groups& previous, bool was_short,
                const ArenaLimits& limits) {
-  if (count_products(window) <= limits.cheap_products) return Way::kAllPairs;
-  if (suits_arena(window, sizes, limits)) return Way::kArena;
-  return count_products(window) <= limits.most_products ? Way::kAllPairs : Way::kAwaitGraph;
+  // Only all pairs can show that there is no further group.
+  if (window.view().emerging() || was_short) return Way::kAllPairs;
+  std::size_t all = 0;
+  std::size_t fickle = 0;
+  for (const Clique& group : previous) {
+    all += group.size();
+    fickle += group.size() < limits.steady_members ? group.size() : 0;
+  }
+  const std::uint64_t slots = window.instruments();
+  const std::uint64_t most = limits.most_products / (previous.empty() ? kColdDivisor : 1);
+  const bool is_affordable = slots * slots / 2 * (window.length() + kPairOverhead) <= most;
+  return is_affordable && kFickleDivisor * fickle >= all ? Way::kAllPairs : Way::kRings;
 }
 
 }  // namespace comove

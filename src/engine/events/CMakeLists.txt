@@ -1,1 +1,1 @@
-comove_library(events PUBLIC comove::view comove::wire PRIVATE PkgConfig::xxhash)
+comove_library(events PUBLIC comove::figures comove::wire PRIVATE PkgConfig::xxhash)

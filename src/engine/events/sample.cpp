@@ -7,8 +7,6 @@
 namespace comove::events {
 namespace {
 
-constexpr std::ptrdiff_t kSampled = 32;
-
 std::uint32_t short_key(const Symbols& symbols, Vertex v) {
   return static_cast<std::uint32_t>(symbols.keys[v]);
 }
@@ -21,8 +19,8 @@ bool overlap(const auto& a, const auto& b) {
 
 }  // namespace
 
-Clique sample_of(Clique members, const Symbols& symbols) {
-  const auto end = members.begin() + std::min(std::ssize(members), kSampled);
+Clique sample_of(Clique members, const Symbols& symbols, std::ptrdiff_t size) {
+  const auto end = members.begin() + std::min(std::ssize(members), size);
   std::ranges::nth_element(members, end, {}, [&](Vertex v) { return symbols.keys[v]; });
   members.erase(end, members.end());
   std::ranges::sort(members);

@@ -10,8 +10,10 @@
 /// symbols' keys, since slots change hands and are numbered anew.
 namespace comove::events {
 
+inline constexpr std::ptrdiff_t kSampled = 32;
+
 /// The members with the smallest keys: a fair sample, which changes only as far as they do.
-Clique sample_of(Clique members, const Symbols& symbols);
+Clique sample_of(Clique members, const Symbols& symbols, std::ptrdiff_t size = kSampled);
 
 void write_sample(const Clique& sample, const Symbols& symbols, wire::Trend& trend);
 

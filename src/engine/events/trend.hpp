@@ -5,10 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "base/crew.hpp"
 #include "comove/result.pb.h"
 #include "comove/settings.pb.h"
-#include "view/statistics.hpp"
+#include "figures/hindsight.hpp"
 
 /// The evidence for events. A list of groups cannot tell whether one came because its names drew
 /// together or because a larger one went, and whoever finds events has no window. So a result
@@ -33,10 +32,10 @@ bool is_long_unlisted(const wire::WatchedGroup& group);
 /// in the log.
 void link_to_past(wire::Result& result, const wire::Result& previous);
 
-/// One of a result's groups, in the statistics' window.
+/// One of a result's groups, in the hindsight's window.
 struct Listing {
   Clique members;
-  /// As in GroupStatistics::Cohesion.
+  /// As in Cohesion.
   std::vector<double> together;
 };
 
@@ -46,7 +45,11 @@ struct Listing {
 ///
 /// An emerging view has no trends. Its crowds are marked if they rest on an opening bell.
 void add_trends(wire::Result& result, std::span<const Listing> listings, const Watched& watched,
-                GroupStatistics& statistics, Crew& crew = Crew::alone());
+                Hindsight& hindsight);
+
+/// Reads ahead what add_trends() needs at the next window, if its groups are much like these. They
+/// may be any numbers.
+void prepare_trends(std::vector<Clique> likely, const Watched& watched, Hindsight& hindsight);
 
 /// Whether the correlation is now above that of every stated window at least `age` places back, and
 /// clearly above one of them. `window` is the view's length.

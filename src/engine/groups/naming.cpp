@@ -1,89 +1,100 @@
 #include "groups/naming.hpp"
 
 #include <algorithm>
+#include <span>
 #include <string_view>
 #include <unordered_map>
-#include <vector>
+#include <utility>
+
+#include "wire/members.hpp"
 
 namespace comove {
 namespace {
 
-using Members = google::protobuf::RepeatedPtrField<std::string>;
-
-struct Elder {
-  std::uint64_t id;
-  std::int64_t since;
-  std::int64_t last_seen;
-  const Members* members;
-  bool succeeded = false;
-};
-
 struct Claim {
+  std::int64_t last_seen;
   /// Shared members over all members of the two.
   double likeness;
   int group;
-  Elder* elder;
+  std::size_t elder;
 };
 
-/// The groups whose identity can be taken over, most recent first.
-std::vector<Elder> elders_of(const wire::Result& previous, std::int64_t oldest) {
-  std::vector<Elder> elders;
-  for (const wire::Group& group : previous.groups()) {
-    elders.push_back({group.id(), group.since(), previous.version(), &group.members()});
-  }
-  for (const wire::LapsedGroup& group : previous.lapsed()) {
-    if (group.last_seen() < oldest) continue;
-    elders.push_back({group.id(), group.since(), group.last_seen(), &group.members()});
-  }
-  return elders;
-}
-
 /// Every pair that shares over a third of the smaller and a fifth of the larger, best first.
-std::vector<Claim> claims_on(std::vector<Elder>& elders, const wire::Result& result) {
-  std::unordered_map<std::string_view, int> group_of;
-  for (int g = 0; g < result.groups_size(); ++g) {
-    for (const std::string& member : result.groups(g).members()) group_of.emplace(member, g);
-  }
+std::vector<Claim> claims_on(std::span<const wire::LapsedGroup> elders, const Overlaps& overlaps) {
   std::vector<Claim> claims;
-  for (Elder& elder : elders) {
-    std::vector<int> shared(result.groups_size());
-    for (const std::string& member : *elder.members) {
-      if (const auto found = group_of.find(member); found != group_of.end())
-        ++shared[found->second];
-    }
-    for (int g = 0; g < result.groups_size(); ++g) {
-      const int now = result.groups(g).members_size();
-      const int then = elder.members->size();
-      if (3 * shared[g] <= std::min(now, then) || 5 * shared[g] < std::max(now, then)) continue;
-      claims.push_back({static_cast<double>(shared[g]) / (now + then - shared[g]), g, &elder});
+  for (std::size_t e = 0; e < elders.size(); ++e) {
+    for (int g = 0; g < std::ssize(overlaps.sizes); ++g) {
+      const int shared = overlaps.shared[e][g];
+      const int now = overlaps.sizes[g];
+      const int then = wire::size_of(elders[e]);
+      if (3 * shared <= std::min(now, then) || 5 * shared < std::max(now, then)) continue;
+      const double likeness = static_cast<double>(shared) / (now + then - shared);
+      claims.push_back({elders[e].last_seen(), likeness, g, e});
     }
   }
   // A group on the screen keeps its id even if a lapsed one has become the closer match.
   std::ranges::stable_sort(claims, std::greater{}, [](const Claim& claim) {
-    return std::pair{claim.elder->last_seen, claim.likeness};
+    return std::pair{claim.last_seen, claim.likeness};
   });
   return claims;
 }
 
-std::size_t bytes_of(const Members& members) {
+Overlaps count_overlaps(const Elders& elders, const wire::Result& result) {
+  Overlaps overlaps;
+  std::vector<wire::NameList> lists;
+  std::unordered_map<std::string_view, int> group_of;
+  for (int g = 0; g < result.groups_size(); ++g) {
+    overlaps.sizes.push_back(wire::size_of(result.groups(g)));
+    lists.push_back(wire::members_of(result.groups(g)));
+    for (const std::string_view member : lists.back()) group_of.emplace(member, g);
+  }
+  for (const wire::LapsedGroup& elder : elders) {
+    std::vector<int>& shared = overlaps.shared.emplace_back(result.groups_size());
+    for (const std::string_view member : wire::members_of(elder)) {
+      if (const auto found = group_of.find(member); found != group_of.end())
+        ++shared[found->second];
+    }
+  }
+  return overlaps;
+}
+
+std::size_t bytes_of(const auto& group) {
   std::size_t bytes = 0;
-  for (const std::string& member : members) bytes += member.size() + 2;
+  for (const std::string& member : group.members()) bytes += member.size() + 2;
   return bytes;
 }
 
 }  // namespace
 
-void name_groups(wire::Result& result, const wire::Result& previous) {
+Elders elders_of(const wire::Result& previous) {
+  Elders elders;
+  for (const wire::Group& group : previous.groups()) {
+    wire::LapsedGroup& elder = elders.emplace_back();
+    elder.set_id(group.id());
+    elder.set_since(group.since());
+    elder.set_last_seen(previous.version());
+    *elder.mutable_members() = group.members();
+  }
+  elders.insert(elders.end(), previous.lapsed().begin(), previous.lapsed().end());
+  return elders;
+}
+
+void pass_on_identities(wire::Result& result, const wire::Result& previous, Elders& elders,
+                        const Overlaps& overlaps) {
   result.set_follows(previous.version());
 
-  std::vector<Elder> elders = elders_of(previous, result.version() - kLapseSteps * result.step_s());
+  // Those that have been gone for too long, and then those that have a successor.
+  std::vector<bool> is_spent(elders.size());
+  for (std::size_t e = previous.groups_size(); e < elders.size(); ++e) {
+    is_spent[e] = elders[e].last_seen() < result.version() - kLapseSteps * result.step_s();
+  }
   for (wire::Group& group : *result.mutable_groups()) group.clear_id();
-  for (const Claim& claim : claims_on(elders, result)) {
+  for (const Claim& claim : claims_on(elders, overlaps)) {
     wire::Group& group = *result.mutable_groups(claim.group);
-    if (group.id() != 0 || claim.elder->succeeded) continue;
-    group.set_id(claim.elder->id);
-    group.set_since(claim.elder->since);
-    claim.elder->succeeded = true;
+    if (group.id() != 0 || is_spent[claim.elder]) continue;
+    group.set_id(elders[claim.elder].id());
+    group.set_since(elders[claim.elder].since());
+    is_spent[claim.elder] = true;
   }
 
   std::uint64_t next_id = std::max<std::uint64_t>(previous.next_group_id(), 1);
@@ -96,17 +107,18 @@ void name_groups(wire::Result& result, const wire::Result& previous) {
 
   result.clear_lapsed();
   std::size_t bytes = 0;
-  for (const wire::Group& group : result.groups()) bytes += bytes_of(group.members());
-  for (const Elder& elder : elders) {
-    if (elder.succeeded || result.lapsed_size() == kMaxLapsed) continue;
-    bytes += bytes_of(*elder.members);
+  for (const wire::Group& group : result.groups()) bytes += bytes_of(group);
+  for (std::size_t e = 0; e < elders.size() && result.lapsed_size() < kMaxLapsed; ++e) {
+    if (is_spent[e]) continue;
+    bytes += bytes_of(elders[e]);
     if (bytes > kMaxMembersBytes) break;
-    wire::LapsedGroup& lapsed = *result.add_lapsed();
-    lapsed.set_id(elder.id);
-    lapsed.set_since(elder.since);
-    lapsed.set_last_seen(elder.last_seen);
-    *lapsed.mutable_members() = *elder.members;
+    result.add_lapsed()->Swap(&elders[e]);
   }
+}
+
+void name_groups(wire::Result& result, const wire::Result& previous) {
+  Elders elders = elders_of(previous);
+  pass_on_identities(result, previous, elders, count_overlaps(elders, result));
 }
 
 }  // namespace comove

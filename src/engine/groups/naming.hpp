@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "comove/result.pb.h"
 
@@ -21,5 +22,23 @@ inline constexpr std::size_t kMaxMembersBytes = 7 << 20;
 /// It needs nothing but `previous`, so any judge can go on from any other's result, and it may be
 /// called again with a later `previous`.
 void name_groups(wire::Result& result, const wire::Result& previous);
+
+/// The groups whose identity can be taken over, as they would be if they lapsed.
+using Elders = std::vector<wire::LapsedGroup>;
+
+/// Most recent first.
+Elders elders_of(const wire::Result& previous);
+
+/// All that the identities of a result's groups need to know of their members.
+struct Overlaps {
+  std::vector<int> sizes;
+  /// By elder and then by group: how many members the two have in common.
+  std::vector<std::vector<int>> shared;
+};
+
+/// name_groups() for a caller that has counted the overlaps. The elders that lapse move into the
+/// result, and leave empty ones behind.
+void pass_on_identities(wire::Result& result, const wire::Result& previous, Elders& elders,
+                        const Overlaps& overlaps);
 
 }  // namespace comove

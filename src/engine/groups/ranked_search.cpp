@@ -98,17 +98,7 @@ void RankedSearch::run(Work work) {
   }
 }
 
-bool RankedSearch::finish() {
-  const Graph& graph = ranking_->graph();
-  while (!ranking_->full()) {
-    const std::size_t rank = groups().size();
-    const VertexSet left = ranking_->left_for(rank);
-    const ExactAnswer answer = find_clique(graph, left, ranking_->rules().min_size);
-    if (!answer.clique) return answer.complete;
-    record_gain(*answer.clique, rank);
-  }
-  return true;
-}
+bool RankedSearch::finish() { return ranking_->fill(); }
 
 const Groups& RankedSearch::groups() const {
   static const Groups none;

@@ -50,6 +50,16 @@ void Ranking::add(std::span<const Clique> cliques, std::size_t rank) {
   if (candidates_.size() > limit) candidates_.erase(candidates_.begin(), candidates_.end() - limit);
 }
 
+bool Ranking::fill() {
+  while (!full()) {
+    const std::size_t rank = groups_.size();
+    const ExactAnswer answer = find_clique(*graph_, left_for(rank), rules_.min_size);
+    if (!answer.clique) return answer.complete;
+    add({&*answer.clique, 1}, rank);
+  }
+  return true;
+}
+
 VertexSet Ranking::left_for(std::size_t rank) const {
   VertexSet left = VertexSet::all(*graph_);
   for (std::size_t i = 0; i < std::min(rank, groups_.size()); ++i) left.erase(groups_[i]);

@@ -8,6 +8,9 @@
 
 namespace comove {
 
+/// Groups that are followed beyond those that are shown, since they may be next to rank.
+inline constexpr std::uint32_t kSpareGroups = 4;
+
 /// The settings that decide which cliques are a version's groups.
 struct GroupRules {
   std::uint32_t groups = 0;

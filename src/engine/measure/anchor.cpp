@@ -5,16 +5,6 @@
 #include "measure/cell.hpp"
 
 namespace comove {
-namespace {
-
-/// A sum of n products in floats is off by at most n * 2^-24 times the sum of their sizes, in any
-/// order and whether or not they are fused. The spare steps cover the rounding of the factors, the
-/// far smaller errors of the doubles that they come from, and the rounding of the doubt itself.
-float rounding_of_sum(std::size_t products) {
-  return 0x1.1p-24F * static_cast<float>(products + 16);
-}
-
-}  // namespace
 
 Anchor::Anchor(const SlotSeries& series, std::uint64_t position)
     : position_(position),
@@ -111,8 +101,8 @@ std::vector<kernel::Term> Anchor::terms(const Anchor& now, const SlotSeries& ser
   // All are sums of products of a number for the row and one for the column. By the Cauchy-Schwarz
   // inequality they add up to no more than the product of the two doubts that the slacks give.
   const std::size_t age = now.position_ - position_;
-  const float in_fill = rounding_of_sum(series.window().length());
-  const float in_sum = rounding_of_sum(2 * age + 7);
+  const float in_fill = kernel::rounding_of_sum(series.window().length());
+  const float in_sum = kernel::rounding_of_sum(2 * age + 7);
   // This term's values are also multiplied by the cell, which is below 2.
   const float in_cell = cell::kAbsoluteError + in_fill + 3 * in_sum;
   std::vector<kernel::Term> terms = {{threshold_, &spread_, in_cell, in_cell},

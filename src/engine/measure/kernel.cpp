@@ -206,6 +206,17 @@ double sum_of_products(const float* a, const float* b, std::size_t places) {
   return total(hn::Add(even, odd));
 }
 
+float rough_sum_of_products(const float* a, const float* b, std::size_t places) {
+  Floats even = hn::Zero(kFloats), odd = even;
+  std::size_t t = 0;
+  for (; t + 2 * kLanes <= places; t += 2 * kLanes) {
+    even = hn::MulAdd(load(a[t]), load(b[t]), even);
+    odd = hn::MulAdd(load(a[t + kLanes]), load(b[t + kLanes]), odd);
+  }
+  if (t < places) even = hn::MulAdd(load(a[t]), load(b[t]), even);
+  return hn::GetLane(hn::SumOfLanes(kFloats, hn::Add(even, odd)));
+}
+
 /// Widening is what takes the time, so each widened vector is used for several pairs.
 template <std::size_t kFew>
 HWY_INLINE void multiply_series(const float* const* few, const Line<const float*>& many,
@@ -280,6 +291,7 @@ namespace comove::kernel {
 HWY_EXPORT(fill_cells);
 HWY_EXPORT(estimate);
 HWY_EXPORT(sum_of_products);
+HWY_EXPORT(rough_sum_of_products);
 HWY_EXPORT(sums_of_products);
 HWY_EXPORT(swap_for_changes);
 HWY_EXPORT(transpose);
@@ -296,6 +308,10 @@ void estimate(std::span<const Line<std::int8_t>> cells, const Line<Vertex>& rows
 
 double sum_of_products(const float* a, const float* b, std::size_t places) {
   return HWY_DYNAMIC_DISPATCH(sum_of_products)(a, b, places);
+}
+
+float rough_sum_of_products(const float* a, const float* b, std::size_t places) {
+  return HWY_DYNAMIC_DISPATCH(rough_sum_of_products)(a, b, places);
 }
 
 void sums_of_products(std::span<const float* const> few, const Line<const float*>& many,

@@ -41,7 +41,17 @@ inline constexpr std::size_t kPlacesAtOnce = 16;
 /// sizes of the products add up to less than 2^53.
 double sum_of_products(const float* a, const float* b, std::size_t places);
 
-/// The same for each of `few` with each of `many`: the sum for few[i] and many[j] goes to
+/// A sum of n products in floats is off by at most n * 2^-24 times the sum of their sizes, in any
+/// order and whether or not they are fused. The spare steps cover the rounding of the factors, the
+/// far smaller errors of the doubles that they come from, and the rounding of the doubt itself.
+constexpr float rounding_of_sum(std::size_t products) {
+  return 0x1.1p-24F * static_cast<float>(products + 16);
+}
+
+/// sum_of_products() in floats, which need no widening. See rounding_of_sum().
+float rough_sum_of_products(const float* a, const float* b, std::size_t places);
+
+/// sum_of_products() for each of `few` with each of `many`: the sum for few[i] and many[j] goes to
 /// sums[i][j]. This is several times quicker for each pair.
 void sums_of_products(std::span<const float* const> few, const Line<const float*>& many,
                       std::size_t places, Line<double>* sums);

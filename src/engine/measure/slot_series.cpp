@@ -3,8 +3,8 @@
 #include <hwy/cache_control.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
-#include <optional>
 #include <utility>
 
 #include "base/error.hpp"
@@ -22,16 +22,6 @@ std::size_t most_replaced(const Window& window) {
 /// The tiles of one task, so that it is worth handing to another thread.
 constexpr std::size_t kTaskTiles = 8;
 
-/// How many places `to` lies after `from`, if it is at most `most` and they share the others.
-std::optional<std::size_t> places_between(const Window& from, const Window& to, std::size_t most) {
-  const std::size_t shift = to.position() - from.position();
-  const bool slides =
-      from.length() == to.length() && shift <= std::min<std::size_t>(most, to.length() / 2) &&
-      std::ranges::equal(from.places().subspan(shift), to.places().first(to.length() - shift), {},
-                         &Place::returns, &Place::returns);
-  return slides ? std::optional(shift) : std::nullopt;
-}
-
 /// The slots whose series in `to` does not continue that in `from`. A vacant slot is not among
 /// them, since its pairs are not looked at until it is held again.
 std::vector<Vertex> replaced_series(const Window& from, const Window& to) {
@@ -47,6 +37,15 @@ std::vector<Vertex> replaced_series(const Window& from, const Window& to) {
 }
 
 }  // namespace
+
+std::optional<std::size_t> places_between(const Window& from, const Window& to, std::size_t most) {
+  const std::size_t shift = to.position() - from.position();
+  const bool slides =
+      from.length() == to.length() && shift <= std::min<std::size_t>(most, to.length() / 2) &&
+      std::ranges::equal(from.places().subspan(shift), to.places().first(to.length() - shift), {},
+                         &Place::returns, &Place::returns);
+  return slides ? std::optional(shift) : std::nullopt;
+}
 
 bool SlotSeries::move_to(WindowPtr window, std::size_t max_steps, Crew& crew) {
   const WindowPtr before = std::exchange(window_, std::move(window));
@@ -70,6 +69,8 @@ bool SlotSeries::move_to(WindowPtr window, std::size_t max_steps, Crew& crew) {
       }
       take_tile(tile, slides ? *shift : 0);
     }
+    take_replaced({std::ranges::lower_bound(replaced_, task * kTaskTiles * kTile),
+                   std::ranges::lower_bound(replaced_, end * kTile)});
   });
   return slides;
 }
@@ -86,7 +87,7 @@ void SlotSeries::grow() {
   }
 }
 
-/// Takes one tile's share of the window's last `steps` places, and of what else has changed.
+/// Takes one tile's share of the window's last `steps` places, and its loadings.
 void SlotSeries::take_tile(std::size_t tile, std::size_t steps) {
   const Window& window = *window_;
   const Vertex first = tile * kTile;
@@ -100,10 +101,6 @@ void SlotSeries::take_tile(std::size_t tile, std::size_t steps) {
       ring(v)[at] = step.entering[v] = static_cast<float>(window.at(place, v));
     }
   }
-  for (auto v = std::ranges::lower_bound(replaced_, first); v != replaced_.end() && *v < end; ++v) {
-    copy_places(*v, *v + 1);
-    for (Step& step : steps_) step.entering[*v] = step.leaving[*v] = 0;
-  }
   std::uint64_t eligible = 0;
   for (Vertex v = first; v < end; ++v) {
     loadings_[v] = comove::loading(window, v);
@@ -114,11 +111,26 @@ void SlotSeries::take_tile(std::size_t tile, std::size_t steps) {
   eligible_[tile] = eligible;
 }
 
+void SlotSeries::take_replaced(std::span<const Vertex> slots) {
+  // Every return is a cache miss. Taken a place at a time, many of those overlap.
+  for (std::size_t t = 0; t < window_->length() && !slots.empty(); ++t) {
+    const Place& place = window_->places()[t];
+    const std::size_t at = index(t);
+    for (const Vertex v : slots) ring(v)[at] = static_cast<float>(window_->at(place, v));
+  }
+  for (Step& step : steps_) {
+    for (const Vertex v : slots) step.entering[v] = step.leaving[v] = 0;
+  }
+}
+
+/// For one tile.
 void SlotSeries::copy_places(Vertex first, Vertex end) {
+  Line<std::int32_t> returns{};
   for (std::size_t t = 0; t < window_->length(); ++t) {
     const Place& place = window_->places()[t];
     const std::size_t at = index(t);
-    for (Vertex v = first; v < end; ++v) ring(v)[at] = static_cast<float>(window_->at(place, v));
+    window_->read(place, first, std::span(returns).first(end - first));
+    for (Vertex v = first; v < end; ++v) ring(v)[at] = static_cast<float>(returns[v - first]);
   }
 }
 
@@ -148,19 +160,53 @@ std::vector<Line<double>> SlotSeries::sums_of_products(std::span<const Vertex> f
   return sums;
 }
 
-bool SlotSeries::are_linked(Vertex a, Vertex b) const {
+double SlotSeries::sum_of_products(Vertex a, Vertex b) const {
+  return kernel::sum_of_products(of(a), of(b), stride_);
+}
+
+float SlotSeries::excess(Vertex a, Vertex b, double products) const {
   const Loading& x = loadings_[a];
   const Loading& y = loadings_[b];
-  const double products = kernel::sum_of_products(of(a), of(b), stride_);
+  const double shared = products - x.mean * y.mean - x.market * y.market;
+  return static_cast<float>(shared / (x.spread * y.spread) - window_->threshold_e4() * 1e-4);
+}
+
+bool SlotSeries::are_linked(Vertex a, Vertex b) const {
+  const float rough = kernel::rough_sum_of_products(of(a), of(b), stride_);
+  const std::optional<bool> linked =
+      link_unless_near(a, b, rough, kernel::rounding_of_sum(window_->length()));
+  return linked ? *linked : are_linked(a, b, sum_of_products(a, b));
+}
+
+bool SlotSeries::are_linked(Vertex a, Vertex b, double products) const {
+  // As in reaches_threshold(), but with the loadings at hand.
+  const std::optional<bool> linked = link_unless_near(a, b, products, 0x1p-40);
+  return linked ? *linked : reaches_threshold(*window_, a, b, std::llround(products));
+}
+
+/// Nothing if the pair is as near the threshold as `error` times sqrt(squares of a * squares of b).
+/// That root is no less than the sum of the sizes of its products.
+inline std::optional<bool> SlotSeries::link_unless_near(Vertex a, Vertex b, double products,
+                                                        double error) const {
+  const Loading& x = loadings_[a];
+  const Loading& y = loadings_[b];
   const double margin = products - x.mean * y.mean - x.market * y.market -
                         window_->threshold_e4() * 1e-4 * x.spread * y.spread;
-  // Each of those three products is within 2^-44 * sqrt(squares of a * squares of b) of the truth
-  // (see Loading), and rounding them adds less. So 2^-40 times that root covers it all.
   const auto squares = [](const Loading& z) {
     return z.mean * z.mean + z.market * z.market + z.spread * z.spread;
   };
-  if (margin * margin > 0x1p-80 * squares(x) * squares(y)) return margin > 0;
-  return reaches_threshold(*window_, a, b, std::llround(products));
+  if (margin * margin > error * error * squares(x) * squares(y)) return margin > 0;
+  return std::nullopt;
+}
+
+std::uint64_t SlotSeries::linked_among(std::span<const Vertex> rows, std::uint64_t chosen,
+                                       Vertex v) const {
+  std::uint64_t linked = 0;
+  for (; chosen != 0 && is_eligible(v); chosen &= chosen - 1) {
+    const int i = std::countr_zero(chosen);
+    linked |= std::uint64_t{is_eligible(rows[i]) && are_linked(rows[i], v)} << i;
+  }
+  return linked;
 }
 
 }  // namespace comove

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -11,6 +12,9 @@
 #include "view/window.hpp"
 
 namespace comove {
+
+/// How many places `to` lies after `from`, if it is at most `most` and they share the others.
+std::optional<std::size_t> places_between(const Window& from, const Window& to, std::size_t most);
 
 /// A window's returns with each slot's side by side, and the last few steps that led to them.
 ///
@@ -30,6 +34,7 @@ class SlotSeries {
   bool move_to(WindowPtr window, std::size_t max_steps, Crew& crew);
 
   const Window& window() const { return *window_; }
+  const WindowPtr& shared_window() const { return window_; }
   std::size_t tiles() const { return eligible_.size(); }
 
   /// Oldest first. The last leads to window().
@@ -51,6 +56,10 @@ class SlotSeries {
 
   /// A bit for each slot of the tile that can have edges: it has moved enough, and has variance.
   std::uint64_t eligible(std::size_t tile) const { return eligible_[tile]; }
+  bool is_eligible(Vertex v) const { return (eligible_[v / kTile] >> v % kTile & 1) != 0; }
+
+  /// Exact.
+  double sum_of_products(Vertex a, Vertex b) const;
 
   /// The exact sum of products of few[i] and many[j], at [i][j].
   std::vector<Line<double>> sums_of_products(std::span<const Vertex> few,
@@ -58,11 +67,20 @@ class SlotSeries {
 
   /// Whether two eligible slots' correlation reaches the window's threshold. Exact.
   bool are_linked(Vertex a, Vertex b) const;
+  bool are_linked(Vertex a, Vertex b, double products) const;
+  /// Their correlation less the threshold, in floating point.
+  float excess(Vertex a, Vertex b, double products) const;
+
+  /// The bits of those of the `chosen` among `rows` that are linked with `v`. Any may be
+  /// ineligible.
+  std::uint64_t linked_among(std::span<const Vertex> rows, std::uint64_t chosen, Vertex v) const;
 
  private:
+  std::optional<bool> link_unless_near(Vertex a, Vertex b, double products, double error) const;
   float* ring(Vertex v) { return returns_.as<float>() + v * stride_; }
   void grow();
   void take_tile(std::size_t tile, std::size_t steps);
+  void take_replaced(std::span<const Vertex> slots);
   void copy_places(Vertex first, Vertex end);
 
   WindowPtr window_;

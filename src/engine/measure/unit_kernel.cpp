@@ -13,6 +13,7 @@
 #include <hwy/highway.h>
 
 #include "measure/bits-inl.hpp"
+#include "measure/kernel.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace comove::kernel::HWY_NAMESPACE {
@@ -22,7 +23,8 @@ constexpr hn::CappedTag<std::int32_t, kFewRows> kSums;
 using Sums = hn::Vec<decltype(kSums)>;
 constexpr std::size_t kSumLanes = hn::MaxLanes(kSums);
 
-float round_residual(const float* series, const Fit& fit, std::size_t places, std::int16_t* out) {
+float round_residual(const float* series, const Removal& fit, std::size_t places,
+                     std::int16_t* out) {
   const hn::Rebind<float, decltype(kSums)> floats;
   const hn::Rebind<std::int16_t, decltype(kSums)> halves;
   const auto mean = hn::Set(floats, fit.mean);
@@ -110,43 +112,115 @@ HWY_INLINE void multiply(std::span<const Packed> rows, Shelf shelf, std::span<co
   }
 }
 
-void compare_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
-                      std::span<const Vertex> columns, std::int32_t low, std::int32_t high,
-                      std::uint64_t* above, std::uint64_t* between) {
+template <typename Packed, typename Out>
+HWY_INLINE void store_any(std::span<const Packed> rows, Shelf shelf,
+                          std::span<const Vertex> columns, Out* out) {
+  const hn::Rebind<std::int16_t, decltype(kSums)> halves;
   multiply(rows, shelf, columns, [=](std::size_t c, std::size_t row, Sums sums) HWY_ATTR {
-    const auto is_above = hn::Gt(sums, hn::Set(kSums, high));
-    store_bits(kSums, is_above, above[c], row);
-    store_bits(kSums, hn::AndNot(is_above, hn::Gt(sums, hn::Set(kSums, low))), between[c], row);
+    hn::StoreU(hn::DemoteTo(halves, hn::ShiftRight<kProductShift>(sums)), halves, &out[c][row]);
   });
 }
 
-void list_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
-                   std::span<const Vertex> columns, std::int32_t bar, Line<std::int32_t>* products,
-                   std::uint64_t* below) {
-  multiply(rows, shelf, columns, [=](std::size_t c, std::size_t row, Sums sums) HWY_ATTR {
-    hn::Store(sums, kSums, &products[c][row]);
-    store_bits(kSums, hn::Lt(sums, hn::Set(kSums, bar)), below[c], row);
-  });
+void store_few(std::span<const Few> rows, Shelf shelf, std::span<const Vertex> columns,
+               Products<kFewRows>* out) {
+  store_any(rows, shelf, columns, out);
 }
 
-float squared_distance(const std::int16_t* a, const std::int16_t* b, std::size_t places) {
+void store_tile(std::span<const Line<std::int32_t>> rows, Shelf shelf,
+                std::span<const Vertex> columns, Products<kTile>* out) {
+  store_any(rows, shelf, columns, out);
+}
+
+void store_pairs(std::span<const Edge> pairs, Shelf shelf, std::int16_t* out) {
+  constexpr std::size_t kAhead = 6;
+  constexpr std::size_t kCacheLinePlaces = 32;
+  const hn::CappedTag<std::int32_t, kPlacesAtOnce / 2> ints;
+  const hn::CappedTag<std::int16_t, kPlacesAtOnce> halves;
+  for (std::size_t i = 0; i < pairs.size(); ++i) {
+    const Edge later = pairs[std::min(i + kAhead, pairs.size() - 1)];
+    for (std::size_t t = 0; t < shelf.stride; t += kCacheLinePlaces) {
+      hwy::Prefetch(shelf.first + later.a * shelf.stride + t);
+      hwy::Prefetch(shelf.first + later.b * shelf.stride + t);
+    }
+    const std::int16_t* const a = shelf.first + pairs[i].a * shelf.stride;
+    const std::int16_t* const b = shelf.first + pairs[i].b * shelf.stride;
+    auto even = hn::Zero(ints);
+    auto odd = hn::Zero(ints);
+    for (std::size_t t = 0; t < shelf.stride; t += hn::Lanes(halves)) {
+      even = hn::ReorderWidenMulAccumulate(ints, hn::LoadU(halves, a + t), hn::LoadU(halves, b + t),
+                                           even, odd);
+    }
+    const std::int32_t sum = hn::GetLane(hn::SumOfLanes(ints, hn::Add(even, odd)));
+    out[i] = static_cast<std::int16_t>(sum >> kProductShift);
+  }
+}
+
+std::uint64_t angles_of_tile(const Fits& fits, const Line<std::int32_t>& returns, float market,
+                             float scale, Line<float>& cosines, Line<float>& sines) {
+  const hn::Rebind<float, decltype(kSums)> floats;
+  std::uint64_t faint = 0;
+  for (std::size_t i = 0; i < kTile; i += kSumLanes) {
+    const auto centred = hn::Sub(hn::ConvertTo(floats, hn::Load(kSums, &returns[i])),
+                                 hn::Load(floats, &fits.means[i]));
+    const auto surprise =
+        hn::Mul(hn::NegMulAdd(hn::Load(floats, &fits.betas[i]), hn::Set(floats, market), centred),
+                hn::Set(floats, scale));
+    const auto spread = hn::Load(floats, &fits.spreads[i]);
+    const auto length = hn::Sqrt(hn::MulAdd(spread, spread, hn::Mul(surprise, surprise)));
+    const auto is_zero = hn::Eq(length, hn::Zero(floats));
+    hn::Store(hn::IfThenZeroElse(is_zero, hn::Div(spread, length)), floats, &cosines[i]);
+    hn::Store(hn::IfThenZeroElse(is_zero, hn::Div(surprise, length)), floats, &sines[i]);
+    store_bits(floats, hn::IsNaN(spread), faint, i);
+  }
+  return faint;
+}
+
+std::uint64_t over_in_tile(const Line<float>& values, float sign, float bar) {
+  const hn::Rebind<float, decltype(kSums)> floats;
+  std::uint64_t word = 0;
+  for (std::size_t i = 0; i < kTile; i += kSumLanes) {
+    const auto value = hn::Mul(hn::Load(floats, &values[i]), hn::Set(floats, sign));
+    store_bits(floats, hn::Gt(value, hn::Set(floats, bar)), word, i);
+  }
+  return word;
+}
+
+template <std::size_t kWidth>
+HWY_INLINE void misses_of_any(const ColumnAngles& columns, StoredRows<kWidth> rows, Angles angles,
+                              Misses* HWY_RESTRICT out) {
+  constexpr std::size_t kAhead = 16;
   const hn::Rebind<float, decltype(kSums)> floats;
   const hn::Rebind<std::int16_t, decltype(kSums)> halves;
-  auto squares = hn::Zero(floats);
-  for (std::size_t t = 0; t < places; t += kSumLanes) {
-    const auto difference =
-        hn::ConvertTo(floats, hn::Sub(hn::PromoteTo(kSums, hn::LoadU(halves, a + t)),
-                                      hn::PromoteTo(kSums, hn::LoadU(halves, b + t))));
-    squares = hn::MulAdd(difference, difference, squares);
+  const auto low = hn::Set(floats, columns.low);
+  const auto high = hn::Set(floats, columns.high);
+  for (std::size_t i = 0; i < rows.places.size(); ++i) {
+    const auto& later = rows.products[rows.places[std::min(i + kAhead, rows.places.size() - 1)]];
+    hwy::Prefetch(&later.front());
+    hwy::Prefetch(&later.back());
+    const std::int16_t* const products = rows.products[rows.places[i]].data();
+    const Vertex slot = rows.slots[rows.places[i]];
+    const auto cosine = hn::Set(floats, angles.cosines[slot]);
+    const auto sine = hn::Set(floats, angles.sines[slot]);
+    out[i] = {};
+#pragma GCC unroll 8
+    for (std::size_t c = 0; c < kWidth; c += kSumLanes) {
+      const auto old = hn::ConvertTo(floats, hn::PromoteTo(kSums, hn::LoadU(halves, products + c)));
+      const auto value = hn::MulAdd(hn::Mul(old, hn::Load(floats, &columns.cosines[c])), cosine,
+                                    hn::Mul(hn::Load(floats, &columns.sines[c]), sine));
+      store_bits(floats, hn::Lt(value, low), out[i].sure, c);
+      store_bits(floats, hn::Not(hn::Gt(value, high)), out[i].possible, c);
+    }
   }
-  return hn::GetLane(hn::SumOfLanes(floats, squares));
 }
 
-void few_products(std::span<const Few> rows, Shelf shelf, std::span<const Vertex> columns,
-                  Few* out) {
-  multiply(rows, shelf, columns, [=](std::size_t c, std::size_t row, Sums sums) HWY_ATTR {
-    hn::Store(sums, kSums, &out[c][row]);
-  });
+void misses_of_few(const ColumnAngles& columns, StoredRows<kFewRows> rows, Angles angles,
+                   Misses* out) {
+  misses_of_any(columns, rows, angles, out);
+}
+
+void misses_of_tile(const ColumnAngles& columns, StoredRows<kTile> rows, Angles angles,
+                    Misses* out) {
+  misses_of_any(columns, rows, angles, out);
 }
 
 }  // namespace comove::kernel::HWY_NAMESPACE
@@ -156,34 +230,49 @@ HWY_AFTER_NAMESPACE();
 namespace comove::kernel {
 
 HWY_EXPORT(round_residual);
-HWY_EXPORT(compare_products);
-HWY_EXPORT(list_products);
-HWY_EXPORT(squared_distance);
-HWY_EXPORT(few_products);
+HWY_EXPORT(store_few);
+HWY_EXPORT(store_tile);
+HWY_EXPORT(store_pairs);
+HWY_EXPORT(misses_of_few);
+HWY_EXPORT(misses_of_tile);
+HWY_EXPORT(angles_of_tile);
+HWY_EXPORT(over_in_tile);
 
-void list_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
-                   std::span<const Vertex> columns, std::int32_t bar, Line<std::int32_t>* products,
-                   std::uint64_t* below) {
-  HWY_DYNAMIC_DISPATCH(list_products)(rows, shelf, columns, bar, products, below);
+std::uint64_t find_angles(const Fits& fits, const Line<std::int32_t>& returns, float market,
+                          float scale, Line<float>& cosines, Line<float>& sines) {
+  return HWY_DYNAMIC_DISPATCH(angles_of_tile)(fits, returns, market, scale, cosines, sines);
 }
 
-float squared_distance(const std::int16_t* a, const std::int16_t* b, std::size_t places) {
-  return HWY_DYNAMIC_DISPATCH(squared_distance)(a, b, places);
+std::uint64_t find_over(const Line<float>& values, float sign, float bar) {
+  return HWY_DYNAMIC_DISPATCH(over_in_tile)(values, sign, bar);
 }
 
-float round_residual(const float* series, const Fit& fit, std::size_t places, std::int16_t* out) {
+void store_products(std::span<const Few> rows, Shelf shelf, std::span<const Vertex> columns,
+                    Products<kFewRows>* out) {
+  HWY_DYNAMIC_DISPATCH(store_few)(rows, shelf, columns, out);
+}
+
+void store_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
+                    std::span<const Vertex> columns, Products<kTile>* out) {
+  HWY_DYNAMIC_DISPATCH(store_tile)(rows, shelf, columns, out);
+}
+
+void store_products(std::span<const Edge> pairs, Shelf shelf, std::int16_t* out) {
+  HWY_DYNAMIC_DISPATCH(store_pairs)(pairs, shelf, out);
+}
+
+void find_misses(const ColumnAngles& columns, StoredRows<kFewRows> rows, Angles angles,
+                 Misses* out) {
+  HWY_DYNAMIC_DISPATCH(misses_of_few)(columns, rows, angles, out);
+}
+
+void find_misses(const ColumnAngles& columns, StoredRows<kTile> rows, Angles angles, Misses* out) {
+  HWY_DYNAMIC_DISPATCH(misses_of_tile)(columns, rows, angles, out);
+}
+
+float round_residual(const float* series, const Removal& fit, std::size_t places,
+                     std::int16_t* out) {
   return HWY_DYNAMIC_DISPATCH(round_residual)(series, fit, places, out);
-}
-
-void compare_products(std::span<const Line<std::int32_t>> rows, Shelf shelf,
-                      std::span<const Vertex> columns, std::int32_t low, std::int32_t high,
-                      std::uint64_t* above, std::uint64_t* between) {
-  HWY_DYNAMIC_DISPATCH(compare_products)(rows, shelf, columns, low, high, above, between);
-}
-
-void few_products(std::span<const Few> rows, Shelf shelf, std::span<const Vertex> columns,
-                  Few* out) {
-  HWY_DYNAMIC_DISPATCH(few_products)(rows, shelf, columns, out);
 }
 
 }  // namespace comove::kernel

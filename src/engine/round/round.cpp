@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "arena/drawing.hpp"
 #include "base/error.hpp"
 #include "groups/pool.hpp"
 #include "search/cliques.hpp"
@@ -29,7 +28,6 @@ void Round::move_to(WindowPtr window, const wire::GraphUpdate& update,
   crew_.for_each(2, [&](std::size_t task) {
     if (task == 0) return copy_.apply(update, &window_->symbols());
     previous_ = groups_of(previous, window_->symbols());
-    watched_ = events::still_watched(previous);
   });
   stage_ = Stage::kMoved;
 }
@@ -41,16 +39,16 @@ void Round::search(GroupRules rules, Work work) {
   team_.search(copy_.graph(), rules, previous_, Team::allow_for_cold_start(work, previous_));
 }
 
-wire::Result Round::decide(Work work, MovingStatistics& statistics) {
+wire::Result Round::decide(Work work, const ResultPtr& previous, Drafter& drafter) {
   crew_.for_each(2, [&](std::size_t task) {
-    task == 0 ? search(copy_.rules(), work) : statistics.move_to(window_, crew_);
+    task == 0 ? search(copy_.rules(), work) : drafter.prepare(window_, previous);
   });
   const bool complete = team_.finish();
   const Groups& groups = team_.groups();
   wire::Result result;
   crew_.for_each(groups.size() + 1, [&](std::size_t task) {
     if (task == 0) {
-      result = draft_result(*statistics, groups, complete, watched_, crew_);
+      result = drafter.draft(window_, previous, {groups, complete}, crew_);
     } else {
       invariant(copy_.graph().is_clique(groups[task - 1]), "a chosen group is a clique");
     }

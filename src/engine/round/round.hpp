@@ -7,11 +7,10 @@
 #include "base/crew.hpp"
 #include "comove/farm.pb.h"
 #include "comove/result.pb.h"
-#include "events/trend.hpp"
 #include "groups/team.hpp"
+#include "round/drafter.hpp"
 #include "round/graph_copy.hpp"
 #include "round/leads.hpp"
-#include "round/result.hpp"
 
 namespace comove {
 
@@ -41,9 +40,8 @@ class Round {
   void move_to(WindowPtr window, const wire::GraphUpdate& update, const wire::Result& previous);
 
   /// The version's result, after each search has done about `work`, or several times that if there
-  /// were no groups to start from. The caller adds `searchers` and the times after the seal, and
-  /// calls name_groups() once it knows which result this one follows.
-  wire::Result decide(Work work, MovingStatistics& statistics);
+  /// were no groups to start from. It is as Drafter::draft() leaves it, with `edges` and `digest`.
+  wire::Result decide(Work work, const ResultPtr& previous, Drafter& drafter);
 
   /// What the graph adds to `early`, a result of its version, and which groups it disagrees with.
   /// The caller adds the time.
@@ -77,7 +75,6 @@ class Round {
   /// The window of the team's groups.
   WindowPtr searched_;
   Groups previous_;
-  events::Watched watched_;
   std::uint64_t seed_;
   Team team_;
 };

@@ -21,6 +21,15 @@ class Columns {
   void hold(Column column) { ++holds_[index(column)]; }
   void release(Column column);
 
+  /// The same for the column of each return that is not 0.
+  void hold(const Slice& slice);
+  void release(const Slice& slice);
+
+  /// kNoColumn if nothing holds the symbol.
+  Column find(const std::string& symbol) const;
+  /// How often a symbol has gained or lost its column.
+  std::uint64_t changes() const { return changes_; }
+
   /// Each column's symbol. A column that nothing holds may still name its last.
   std::span<const std::string> symbols() const { return symbols_; }
   bool is_held(Column column) const { return holds_[index(column)] > 0; }
@@ -29,6 +38,8 @@ class Columns {
   std::span<const std::uint64_t> keys() const { return keys_; }
 
  private:
+  void vacate(Column column);
+
   std::unordered_map<std::string, Column> by_symbol_;
   // By column. The first is kNoColumn.
   std::vector<std::string> symbols_{1};
@@ -36,6 +47,7 @@ class Columns {
   std::vector<std::uint32_t> holds_{0};
   /// The lowest is used first, which keeps slices dense.
   std::priority_queue<Column, std::vector<Column>, std::greater<>> free_;
+  std::uint64_t changes_ = 0;
 };
 
 }  // namespace comove

@@ -46,16 +46,12 @@ Direction standardised(const Window& window, Direction series) {
 }  // namespace
 
 Direction direction_of(const Window& window, Column column) {
-  Direction series;
-  series.reserve(window.length());
-  SizeCounts sizes;
-  for (const Place& place : window.places()) {
-    const std::int32_t x = (*place.returns)[column];
-    series.push_back(x);
-    sizes.add(x, 1);
-  }
+  std::vector<std::int32_t> returns;
+  returns.reserve(window.length());
+  for (const Place& place : window.places()) returns.push_back((*place.returns)[column]);
+  Direction series(returns.begin(), returns.end());
   if (window.view().robust()) {
-    const double cap = robust_cap(sizes, kWholeReturnLimit);
+    const double cap = robust_cap(median_size(returns), kWholeReturnLimit);
     for (double& x : series) x = std::clamp(x, -cap, cap);
   }
   return standardised(window, std::move(series));

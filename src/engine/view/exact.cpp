@@ -10,26 +10,32 @@ namespace {
 /// A residual is below 2^175, so the two sides of the comparison are below 2^377.
 using Wide = boost::multiprecision::int512_t;
 
-/// The covariance of two series, times the square of the window's length.
-__int128_t scatter(const Window& window, __int128_t products, __int128_t sum_a, __int128_t sum_b) {
-  return window.length() * products - sum_a * sum_b;
+/// The covariance of two series, times the square of their length. `over` is a Window or a Frame.
+__int128_t scatter(const auto& over, __int128_t products, __int128_t sum_a, __int128_t sum_b) {
+  return over.length() * products - sum_a * sum_b;
 }
 
-__int128_t market_scatter(const Window& window) {
-  const MarketMoments& market = window.market();
-  return scatter(window, market.squares, market.sum, market.sum);
+/// Rounds as a cast does, which for 128 bits is a slow call.
+double to_double(__int128_t x) {
+  const auto narrow = static_cast<std::int64_t>(x);
+  return narrow == x ? static_cast<double>(narrow) : static_cast<double>(x);
 }
 
-__int128_t scatter_with_market(const Window& window, const Moments& x) {
-  return scatter(window, x.with_market, x.sum, window.market().sum);
+__int128_t market_scatter(const auto& over) {
+  const MarketMoments& market = over.market();
+  return scatter(over, market.squares, market.sum, market.sum);
+}
+
+__int128_t scatter_with_market(const auto& over, const Moments& x) {
+  return scatter(over, x.with_market, x.sum, over.market().sum);
 }
 
 /// The scatter that the market leaves unexplained, times the market's own if it has any.
-Wide residual(const Window& window, const Moments& a, const Moments& b, std::int64_t products) {
-  Wide plain = scatter(window, products, a.sum, b.sum);
-  const __int128_t market = market_scatter(window);
+Wide residual(const auto& over, const Moments& a, const Moments& b, std::int64_t products) {
+  Wide plain = scatter(over, products, a.sum, b.sum);
+  const __int128_t market = market_scatter(over);
   if (market == 0) return plain;
-  return plain * market - Wide{scatter_with_market(window, a)} * scatter_with_market(window, b);
+  return plain * market - Wide{scatter_with_market(over, a)} * scatter_with_market(over, b);
 }
 
 }  // namespace
@@ -45,6 +51,16 @@ std::int64_t sum_of_products(const Window& window, Vertex a, Vertex b) {
 bool reaches_threshold(const Window& window, Vertex a, Vertex b, std::int64_t products) {
   const Moments& x = window.moments(a);
   const Moments& y = window.moments(b);
+  // Each of the margin's three products is within 2^-44 of the root below of the truth (see
+  // Loading), and rounding them adds less. So wide integers are needed only very near a tie.
+  const Frame frame(window);
+  const Loading p = frame.loading(x);
+  const Loading q = frame.loading(y);
+  const double margin = static_cast<double>(products) - p.mean * q.mean - p.market * q.market -
+                        window.threshold_e4() * 1e-4 * p.spread * q.spread;
+  const double root = std::sqrt(static_cast<double>(x.squares) * static_cast<double>(y.squares));
+  if (std::abs(margin) > 0x1p-40 * root) return margin > 0;
+
   const Wide shared = residual(window, x, y, products) * 10'000;
   const std::uint32_t threshold = window.threshold_e4();
   return shared > 0 && shared * shared >= residual(window, x, x, x.squares) *
@@ -52,31 +68,47 @@ bool reaches_threshold(const Window& window, Vertex a, Vertex b, std::int64_t pr
                                               (threshold * threshold);
 }
 
-Loading loading(const Window& window, Vertex v) {
-  const Moments& x = window.moments(v);
-  const double length = window.length();
-  const auto total = static_cast<double>(scatter(window, x.squares, x.sum, x.sum)) / length;
-  Loading result{.mean = static_cast<double>(x.sum) / std::sqrt(length)};
+Frame::Frame(const Window& window, std::span<const Place> left_out)
+    : length_(window.length() - std::ssize(left_out)),
+      market_(window.market()),
+      root_of_length_(std::sqrt(static_cast<double>(length_))) {
+  for (const Place& place : left_out) {
+    market_.sum -= place.market;
+    market_.squares -= static_cast<__int128_t>(place.market) * place.market;
+  }
+  market_squares_ = to_double(market_scatter(*this)) * static_cast<double>(length_);
+  market_size_ = std::sqrt(market_squares_);
+}
+
+Loading Frame::loading(const Moments& x) const {
+  const double total =
+      to_double(scatter(*this, x.squares, x.sum, x.sum)) / static_cast<double>(length_);
+  Loading result{.mean = static_cast<double>(x.sum) / root_of_length_};
   double unexplained = total;
-  if (const auto market = static_cast<double>(market_scatter(window)) * length; market != 0) {
-    result.market = static_cast<double>(scatter_with_market(window, x)) / std::sqrt(market);
+  if (market_squares_ != 0) {
+    result.market = to_double(scatter_with_market(*this, x)) / market_size_;
     unexplained -= result.market * result.market;
     // Where the market explains nearly everything, that difference has lost too many digits.
     if (unexplained < total / 256) {
-      unexplained = residual(window, x, x, x.squares).convert_to<double>() / market;
+      unexplained = residual(*this, x, x, x.squares).convert_to<double>() / market_squares_;
     }
   }
   result.spread = std::sqrt(unexplained);
   return result;
 }
 
+double Frame::market_direction(const Place& place) const {
+  if (market_size_ == 0) return 0;
+  return to_double(length_ * __int128_t{place.market} - market_.sum) / market_size_;
+}
+
+Loading loading(const Window& window, Vertex v) { return Frame(window).loading(window.moments(v)); }
+
 std::vector<double> market_direction(const Window& window) {
-  std::vector<double> direction(window.length());
-  const double size = std::sqrt(static_cast<double>(market_scatter(window)) * window.length());
-  for (std::size_t t = 0; t < direction.size() && size > 0; ++t) {
-    const __int128_t market = window.places()[t].market;
-    direction[t] = static_cast<double>(window.length() * market - window.market().sum) / size;
-  }
+  const Frame frame(window);
+  std::vector<double> direction;
+  direction.reserve(window.length());
+  for (const Place& place : window.places()) direction.push_back(frame.market_direction(place));
   return direction;
 }
 

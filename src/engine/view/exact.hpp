@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "view/window.hpp"
@@ -25,6 +26,31 @@ struct Loading {
   double spread = 0;
 };
 
+/// The places over which series are correlated: how many they are, and what the market did.
+class Frame {
+ public:
+  /// The window's places but those `left_out`.
+  explicit Frame(const Window& window, std::span<const Place> left_out = {});
+
+  /// Of a series with these sums over them.
+  Loading loading(const Moments& x) const;
+
+  /// At one of them: see the function of the same name.
+  double market_direction(const Place& place) const;
+
+  std::int64_t length() const { return length_; }
+  const MarketMoments& market() const { return market_; }
+
+ private:
+  std::int64_t length_;
+  MarketMoments market_;
+  double root_of_length_;
+  /// The market's scatter times the length, and the root of that.
+  double market_squares_;
+  double market_size_;
+};
+
+/// For many slots, one Frame is quicker.
 Loading loading(const Window& window, Vertex v);
 
 /// The market's series less its mean, scaled to a length of 1, which Loading::market multiplies.

@@ -1,12 +1,37 @@
 #include "view/fit.hpp"
 
 #include <cmath>
+#include <cstring>
 #include <numeric>
 
+#include "view/vectorised.hpp"
+
 namespace comove {
+namespace {
+
+/// It adds up in the same order with any vectors.
+double dot_in_lanes(std::span<const double> a, std::span<const double> b) {
+  constexpr std::size_t kLanes = 8;
+  using Lanes [[gnu::vector_size(kLanes * sizeof(double))]] = double;
+  Lanes lanes{};
+  std::size_t at = 0;
+  for (; at + kLanes <= a.size(); at += kLanes) {
+    Lanes x;
+    Lanes y;
+    std::memcpy(&x, &a[at], sizeof x);
+    std::memcpy(&y, &b[at], sizeof y);
+    lanes += x * y;
+  }
+  double sum = ((lanes[0] + lanes[4]) + (lanes[2] + lanes[6])) +
+               ((lanes[1] + lanes[5]) + (lanes[3] + lanes[7]));
+  for (; at < a.size(); ++at) sum += a[at] * b[at];
+  return sum;
+}
+
+}  // namespace
 
 double dot(std::span<const double> a, std::span<const double> b) {
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0);
+  return vectorised([=] { return dot_in_lanes(a, b); });
 }
 
 Fit::Fit(std::span<const double> market)
@@ -15,20 +40,34 @@ Fit::Fit(std::span<const double> market)
       std::reduce(market.begin(), market.end()) / static_cast<double>(market.size());
   for (double& value : market_) value -= mean;
   const double length = std::sqrt(dot(market_, market_));
-  for (double& value : market_) value = length > 0 ? value / length : 0;
+  if (length == 0) market_.clear();
+  for (double& value : market_) value /= length;
 }
 
 const std::vector<double>& Fit::add(std::span<const std::int32_t> returns) {
-  const std::size_t length = last_.size();
-  const std::int64_t total = std::reduce(returns.begin(), returns.end(), std::int64_t{0});
-  const double mean = static_cast<double>(total) / static_cast<double>(length);
-  for (std::size_t t = 0; t < length; ++t) last_[t] = returns[t] - mean;
-  const double share = dot(last_, market_);
-  for (std::size_t t = 0; t < length; ++t) last_[t] -= share * market_[t];
-  // Returns are whole numbers, so less than this is rounding.
-  const double squares = dot(last_, last_);
-  const double scale = squares > 1e-3 ? 1 / std::sqrt(squares) : 0;
-  for (std::size_t t = 0; t < length; ++t) sum_[t] += last_[t] *= scale;
+  const double scale = vectorised([returns, market = std::span<const double>(market_),
+                                   last = std::span(last_), sum = sum_.data()] {
+    const auto length = std::ssize(last);
+    std::int64_t total = 0;
+    std::int64_t squares = 0;
+    for (const std::int32_t x : returns) {
+      total += x;
+      squares += std::int64_t{x} * x;
+    }
+    const double mean = static_cast<double>(total) / static_cast<double>(length);
+    for (std::ptrdiff_t t = 0; t < length; ++t) last[t] = returns[t] - mean;
+    double left =
+        static_cast<double>(length * squares - total * total) / static_cast<double>(length);
+    if (!market.empty()) {
+      const double share = dot_in_lanes(market, last);
+      for (std::ptrdiff_t t = 0; t < length; ++t) last[t] -= share * market[t];
+      left = dot_in_lanes(last, last);
+    }
+    // Returns are whole numbers, so less than this is rounding.
+    const double factor = left > 1e-3 ? 1 / std::sqrt(left) : 0;
+    for (std::ptrdiff_t t = 0; t < length; ++t) sum[t] += last[t] *= factor;
+    return factor;
+  });
   ++members_;
   varying_ += scale > 0 ? 1 : 0;
   return last_;

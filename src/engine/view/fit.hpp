@@ -27,7 +27,7 @@ class Fit {
   double mean_correlation() const;
 
  private:
-  /// Less its mean, and scaled to a length of 1 if anything is left.
+  /// Less its mean, and scaled to a length of 1. Empty if nothing is left.
   std::vector<double> market_;
   std::vector<double> last_;
   std::vector<double> sum_;

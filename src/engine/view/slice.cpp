@@ -1,8 +1,12 @@
 #include "view/slice.hpp"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
+#include <tuple>
 
 #include "base/random.hpp"
+#include "view/vectorised.hpp"
 
 namespace comove {
 namespace {
@@ -12,14 +16,18 @@ constexpr std::int64_t kSparseCost = 16;
 
 /// How many of the lower columns to keep as an array.
 std::size_t dense_length(std::span<const std::int32_t> returns) {
+  constexpr std::size_t kAtOnce = 128;
   std::size_t best = 0;
   std::int64_t saving = 0;
   std::int64_t best_saving = 0;
-  for (std::size_t i = 0; i < returns.size(); ++i) {
-    saving += (returns[i] != 0 ? kSparseCost : 0) - 1;
+  for (std::size_t first = 0; first < returns.size(); first += kAtOnce) {
+    const auto some = returns.subspan(first, std::min(kAtOnce, returns.size() - first));
+    int moves = 0;
+    for (const std::int32_t value : some) moves += value != 0 ? 1 : 0;
+    saving += moves * kSparseCost - std::ssize(some);
     if (saving > best_saving) {
       best_saving = saving;
-      best = i + 1;
+      best = first + some.size();
     }
   }
   return best;
@@ -27,31 +35,90 @@ std::size_t dense_length(std::span<const std::int32_t> returns) {
 
 }  // namespace
 
+std::int32_t largest_size(std::span<const std::int32_t> returns) {
+  return vectorised([=] {
+    std::int32_t largest = 0;
+    for (const std::int32_t value : returns) largest = std::max(largest, std::abs(value));
+    return largest;
+  });
+}
+
 const SlicePtr& Slice::zero() {
   static const SlicePtr zero = std::make_shared<Slice>();
   return zero;
 }
 
-SlicePtr Slice::make(std::span<const std::int32_t> returns, std::span<const std::uint64_t> keys) {
+SlicePtr Slice::make(std::vector<std::int32_t> returns, std::span<const std::uint64_t> keys) {
+  const std::span<const std::int32_t> all = returns;
+  const std::int32_t largest = largest_size(all);
+  if (largest == 0) return zero();
   auto slice = std::make_shared<Slice>();
-  const std::size_t dense = dense_length(returns);
-  slice->dense_.assign(returns.begin(), returns.begin() + dense);
-  for (std::uint32_t i = dense; i < returns.size(); ++i) {
-    if (returns[i] != 0) slice->sparse_.emplace_back(Column{i}, returns[i]);
+  slice->largest_ = largest;
+  std::tie(slice->market_, slice->hash_) = vectorised([=] {
+    std::int64_t market = 0;
+    std::uint64_t hash = 0;
+    for (std::size_t i = 0; i < all.size(); ++i) {
+      market += all[i];
+      hash ^= mix(keys[i] + all[i]) & -static_cast<std::uint64_t>(all[i] != 0);
+    }
+    return std::pair{market, hash};
+  });
+  const std::size_t dense = vectorised([=] { return dense_length(all); });
+  for (std::uint32_t i = dense; i < all.size(); ++i) {
+    if (all[i] != 0) slice->sparse_.emplace_back(Column{i}, all[i]);
   }
-  if (slice->is_zero()) return zero();
-  for (std::size_t i = 0; i < returns.size(); ++i) {
-    slice->market_ += returns[i];
-    slice->largest_ = std::max(slice->largest_, std::abs(returns[i]));
-    slice->hash_ ^= mix(keys[i] + returns[i]) * static_cast<std::uint64_t>(returns[i] != 0);
-  }
+  returns.resize(dense);
+  returns.shrink_to_fit();
+  slice->dense_ = std::move(returns);
   return slice;
+}
+
+void Slice::read(std::span<const Column> columns, std::int32_t* out) const {
+  const std::span<const std::int32_t> dense = dense_;
+  const std::uint32_t highest = vectorised([=] {
+    std::uint32_t most = 0;
+    for (const Column column : columns) most = std::max(most, index(column));
+    return most;
+  });
+  if (highest >= dense.size()) {
+    for (const Column column : columns) *out++ = (*this)[column];
+    return;
+  }
+#pragma GCC unroll 8
+  for (const Column column : columns) *out++ = dense[index(column)];
 }
 
 std::int32_t Slice::find_sparse(Column column) const {
   const auto found =
       std::ranges::lower_bound(sparse_, column, {}, &std::pair<Column, std::int32_t>::first);
   return found != sparse_.end() && found->first == column ? found->second : 0;
+}
+
+void read_series(std::span<const Slice* const> slices, std::span<const Column> columns,
+                 absl::FunctionRef<void(std::size_t, std::span<std::int32_t>)> visit) {
+  // Every return is a cache miss, so those of several columns and slices are fetched at once.
+  constexpr std::size_t kAtOnce = 16;
+  constexpr std::size_t kFetched = 64;
+  const std::size_t length = slices.size();
+  std::vector<std::span<const std::int32_t>> dense(length);
+  std::ranges::transform(slices, dense.begin(), &Slice::dense);
+  std::vector<std::int32_t> series(std::min(kAtOnce, columns.size()) * length);
+  for (std::size_t first = 0; first < columns.size(); first += kAtOnce) {
+    const auto some = columns.subspan(first, std::min(kAtOnce, columns.size() - first));
+    const std::size_t ahead = kFetched / some.size();
+    for (std::size_t t = 0; t < length; ++t) {
+      const std::span<const std::int32_t> now = dense[t];
+      const std::span<const std::int32_t> later = dense[std::min(t + ahead, length - 1)];
+      for (std::size_t i = 0; i < some.size(); ++i) {
+        const std::size_t column = index(some[i]);
+        hwy::Prefetch(later.data() + std::min(column, later.size()));
+        series[i * length + t] = column < now.size() ? now[column] : (*slices[t])[some[i]];
+      }
+    }
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      visit(first + i, std::span(series).subspan(i * length, length));
+    }
+  }
 }
 
 }  // namespace comove

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -23,6 +25,9 @@ constexpr std::uint32_t index(Column column) { return static_cast<std::uint32_t>
 /// The column of a vacant slot. Its returns are always 0.
 inline constexpr Column kNoColumn{0};
 
+/// The greatest size of these returns, or 0.
+std::int32_t largest_size(std::span<const std::int32_t> returns);
+
 class Slice;
 using SlicePtr = std::shared_ptr<const Slice>;
 
@@ -36,13 +41,16 @@ class Slice {
   static const SlicePtr& zero();
 
   /// `returns` and the symbols' `keys` are by column. Gives zero() if every return is 0.
-  static SlicePtr make(std::span<const std::int32_t> returns, std::span<const std::uint64_t> keys);
+  static SlicePtr make(std::vector<std::int32_t> returns, std::span<const std::uint64_t> keys);
 
   bool is_zero() const { return dense_.empty() && sparse_.empty(); }
 
   std::int32_t operator[](Column column) const {
     return index(column) < dense_.size() ? dense_[index(column)] : find_sparse(column);
   }
+
+  /// Writes the returns of these columns to `out`.
+  void read(std::span<const Column> columns, std::int32_t* out) const;
 
   /// The returns of the lower columns, and those of the others that are not 0, in rising order.
   std::span<const std::int32_t> dense() const { return dense_; }
@@ -68,11 +76,15 @@ class Slice {
  private:
   std::int32_t find_sparse(Column column) const;
 
+  std::uint64_t hash_ = 0;
   std::vector<std::int32_t> dense_;
   std::vector<std::pair<Column, std::int32_t>> sparse_;
   std::int64_t market_ = 0;
   std::int32_t largest_ = 0;
-  std::uint64_t hash_ = 0;
 };
+
+/// Gives `visit` the index of each column in turn, with a copy of its returns in those slices.
+void read_series(std::span<const Slice* const> slices, std::span<const Column> columns,
+                 absl::FunctionRef<void(std::size_t, std::span<std::int32_t>)> visit);
 
 }  // namespace comove

@@ -10,6 +10,7 @@
 #include "base/random.hpp"
 #include "view/digest.hpp"
 #include "view/moves.hpp"
+#include "view/vectorised.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -22,13 +23,6 @@ constexpr std::size_t kMaxArrivals = 16;
 
 /// Far beyond any date, and small enough that no difference of versions overflows.
 constexpr std::int64_t kMaxVersion = std::int64_t{1} << 40;
-
-/// Within an hour, a move of over 10% is more often a bad price than a real one, and would outweigh
-/// the rest of a window. Over longer steps such moves are ordinary.
-std::int32_t clamp_of(const wire::Settings& settings) {
-  return settings.whole_returns() && wire::step_of(settings) > 1h ? kWholeReturnLimit
-                                                                  : kReturnLimit;
-}
 
 std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   auto head = std::make_shared<wire::Step>();
@@ -54,6 +48,18 @@ bool is_all_quiet(const wire::Step& step) {
   int quiet = 0;
   for (const unsigned char byte : step.quiet()) quiet += std::popcount(byte);
   return quiet >= step.returns_size();
+}
+
+bool is_within(const google::protobuf::RepeatedField<std::int32_t>& returns, std::int32_t limit) {
+  return vectorised([limit, all = std::span(returns.data(), returns.size())] {
+    std::int32_t lowest = 0;
+    std::int32_t highest = 0;
+    for (const std::int32_t x : all) {
+      lowest = std::min(lowest, x);
+      highest = std::max(highest, x);
+    }
+    return -limit <= lowest && highest <= limit;
+  });
 }
 
 std::vector<Jump> gaps_of(const wire::Step& step) {
@@ -92,6 +98,14 @@ void Tape::absorb(const wire::Step& step) {
   windows_.clear();
 }
 
+void Tape::prepare() {
+  if (!spare_symbols_) spare_symbols_ = *symbols_;
+  for (auto& [name, view] : views_) {
+    view.recent.prepare();
+    if (view.earlier) view.earlier->prepare();
+  }
+}
+
 WindowPtr Tape::open(std::string_view view) {
   for (int i = 0; step_ && i < step_->settings().views_size(); ++i) {
     if (step_->settings().views(i).name() == view) return open(i);
@@ -105,18 +119,22 @@ WindowPtr Tape::open(int view_index) {
     views_.emplace(definition.name(), fit_view(definition, {}));
   }
   View& view = views_.at(definition.name());
-  Window window = make_window(view.recent, view_index);
+  Window window = view.recent.window(step_, view_index, position_);
   if (view.earlier) {
-    window.earlier_ = std::make_shared<Window>(make_window(*view.earlier, view_index));
+    window.earlier_ = std::make_shared<Window>(view.earlier->window(step_, view_index, position_));
   }
+  describe_feed(window, reach(definition, step_->settings()));
+  window.id_ = identify(window);
+  return std::make_shared<Window>(std::move(window));
+}
+
+/// Tells the window how the data of that many of the newest places came.
+void Tape::describe_feed(Window& window, std::size_t places) const {
   window.spacing_ = spacing();
-  const std::size_t places = reach(definition, step_->settings());
   window.lines_ = lines_over(places);
   for (const TapeEntry& entry : entries_ | std::views::reverse | std::views::take(places)) {
     window.gaps_left_out_ += entry.gaps_left_out;
   }
-  window.id_ = identify(window);
-  return std::make_shared<Window>(std::move(window));
 }
 
 WindowPtr Tape::window(std::string_view view) const {
@@ -145,9 +163,7 @@ void Tape::check(const wire::Step& step) const {
     throw Error("step {} has {} returns, which do not fit its symbols", version, slots);
   }
   const std::int32_t limit = step.settings().whole_returns() ? kWholeReturnLimit : kReturnLimit;
-  const auto in_range = [limit](std::int32_t x) { return -limit <= x && x <= limit; };
-  if (!std::ranges::all_of(step.returns(), in_range) ||
-      !std::ranges::all_of(step.unslotted_returns(), in_range)) {
+  if (!is_within(step.returns(), limit) || !is_within(step.unslotted_returns(), limit)) {
     throw Error("step {} has a return beyond the limit", version);
   }
 }
@@ -162,18 +178,22 @@ void Tape::assign_slots(const wire::Step& step) {
   if (slots == symbols_->names.size() && step.new_symbols().empty() && step.reassigned().empty()) {
     return;
   }
-  auto symbols = std::make_shared<Symbols>(*symbols_);
+  if (!spare_symbols_) spare_symbols_ = *symbols_;
+  auto symbols = std::make_shared<Symbols>(*std::exchange(spare_symbols_, std::nullopt));
   // Columns are let go only at the end, so that none changes hands within one step.
   std::vector<Column> vacated;
   const auto assign = [&](Vertex slot, const std::string& name) {
     if (symbols->names[slot] == name) return;
     const auto slot_hash = [&] { return mix(symbols->keys[slot] * (2 * slot + 1)); };
     if (symbols->columns[slot] != kNoColumn) vacated.push_back(symbols->columns[slot]);
+    if (slot_of(symbols->columns[slot]) == slot) slots_[index(symbols->columns[slot])] = kHasNoSlot;
     symbols->hash ^= slot_hash();
     symbols->names[slot] = name;
     symbols->keys[slot] = symbol_key(name);
     symbols->columns[slot] = name.empty() ? kNoColumn : columns_.hold(name);
     symbols->hash ^= slot_hash();
+    slots_.resize(columns_.keys().size(), kHasNoSlot);
+    if (!name.empty()) slots_[index(symbols->columns[slot])] = slot;
   };
   for (Vertex slot = slots; slot < symbols->names.size(); ++slot) assign(slot, {});
   symbols->names.resize(slots);
@@ -196,15 +216,15 @@ SlicePtr Tape::make_slice(const wire::Step& step) {
   std::vector<Column> unslotted;
   for (const std::string& name : step.unslotted_symbols()) unslotted.push_back(columns_.hold(name));
   std::vector<std::int32_t> returns(columns_.keys().size());
-  for (int v = 0; v < step.returns_size(); ++v) {
-    returns[index(symbols_->columns[v])] = step.returns(v);
+  for (const std::int32_t* value = step.returns().data(); const Column column : symbols_->columns) {
+    returns[index(column)] = *value++;
   }
   for (int i = 0; i < step.unslotted_returns_size(); ++i) {
     returns[index(unslotted[i])] = step.unslotted_returns(i);
   }
   returns[index(kNoColumn)] = 0;
-  SlicePtr slice = Slice::make(returns, columns_.keys());
-  slice->for_each_move([&](Column column, std::int32_t) { columns_.hold(column); });
+  SlicePtr slice = Slice::make(std::move(returns), columns_.keys());
+  columns_.hold(*slice);
   for (const Column column : unslotted) columns_.release(column);
   return slice;
 }
@@ -229,7 +249,9 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
   entries_.back().gaps_left_out += step.gaps_left_out();
   // Late quotes in a step that takes no place belong to an earlier one, so they go with the last.
   for (const wire::LineReport& line : step.lines()) {
-    if (line.late_quotes() > 0) entries_.back().late_quotes[line.name()] += line.late_quotes();
+    if (line.late_quotes() == 0) continue;
+    entries_.back().late_quotes[line.name()] += line.late_quotes();
+    late_at_ = position_;
   }
   for (const wire::LineReport& line : step.lingering()) {
     std::uint64_t& quotes = entries_.back().lingering[line.name()];
@@ -260,14 +282,14 @@ void Tape::append(TapeEntry entry) {
 }
 
 void Tape::drop_oldest() {
-  entries_.front().returns->for_each_move(
-      [&](Column column, std::int32_t) { columns_.release(column); });
+  columns_.release(*entries_.front().returns);
   entries_.pop_front();
   if (unseen_ > 0) --unseen_;
 }
 
 void Tape::fit_reach(const wire::Settings& settings) {
   const std::size_t places = reach(settings);
+  if (entries_.size() != places) ++epoch_;
   while (entries_.size() > places) drop_oldest();
   while (entries_.size() < places) {
     const Version oldest = entries_.front().version;
@@ -291,21 +313,15 @@ void Tape::apply_settings() {
 /// A view's state under the newest settings, with as much of `kept` as still fits.
 Tape::View Tape::fit_view(const wire::View& definition, std::optional<View> kept) const {
   const wire::Settings& settings = step_->settings();
-  const Track::Shape shape{.length = window_of(definition, settings),
-                           .horizon = definition.horizon(),
-                           .market_neutral = definition.market_neutral(),
-                           .robust = definition.robust(),
-                           .limit = clamp_of(settings)};
+  const Track::Shape shape = Track::Shape::of(definition, settings);
   View view = kept ? std::move(*kept) : View{.recent = make_track(shape)};
   if (view.recent.shape() != shape) view.recent = make_track(shape);
 
-  Track::Shape earlier = shape;
-  earlier.length = settings.window();
-  earlier.lag = shape.length;
-  if (!definition.emerging()) {
+  const std::optional<Track::Shape> earlier = Track::Shape::earlier(definition, settings);
+  if (!earlier) {
     view.earlier.reset();
-  } else if (!view.earlier || view.earlier->shape() != earlier) {
-    view.earlier = make_track(earlier);
+  } else if (!view.earlier || view.earlier->shape() != *earlier) {
+    view.earlier = make_track(*earlier);
   }
   return view;
 }
@@ -317,25 +333,13 @@ Track Tape::make_track(const Track::Shape& shape) const {
   return track;
 }
 
-Window Tape::make_window(Track& track, int view_index) const {
-  const wire::Settings& settings = step_->settings();
-  const wire::View& definition = settings.views(view_index);
-  const bool is_earlier = track.shape().lag > 0;
-  Window window = track.window();
-  window.step_ = step_;
-  window.view_index_ = view_index;
-  window.position_ = position_;
-  window.moves_needed_ = is_earlier ? settings.min_moves() : moves_needed(definition, settings);
-  window.threshold_e4_ = is_earlier ? wire::kEarlierThresholdE4 : definition.threshold_e4();
-  return window;
-}
-
 std::vector<wire::LineReport> Tape::lines_over(std::size_t places) const {
   std::map<std::string, wire::LineReport> by_name;
   for (const wire::LineReport& line : step_->lines()) {
     (by_name[line.name()] = line).clear_late_quotes();
   }
-  for (auto entry = entries_.end() - places; entry != entries_.end(); ++entry) {
+  const std::size_t without = std::min<std::uint64_t>(places, position_ - late_at_);
+  for (auto entry = entries_.end() - places; entry != entries_.end() - without; ++entry) {
     for (const auto& [name, late] : entry->late_quotes) {
       wire::LineReport& line = by_name[name];
       line.set_name(name);

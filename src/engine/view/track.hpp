@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,6 +28,8 @@ struct TapeEntry {
   /// The same for earlier ones that may have changed this version.
   std::map<std::string, std::uint64_t> lingering;
   std::uint32_t gaps_left_out = 0;
+  /// Place::market, if `returns` are of only a part of the market.
+  std::optional<std::int64_t> market;
 };
 
 /// Keeps one window's series and sums up to date as its Tape moves on.
@@ -43,6 +46,10 @@ class Track {
     /// Where returns are clamped.
     std::int32_t limit = kReturnLimit;
     bool operator==(const Shape&) const = default;
+
+    /// Of the view's own window, and of the one before it if the view is emerging.
+    static Shape of(const wire::View& view, const wire::Settings& settings);
+    static std::optional<Shape> earlier(const wire::View& view, const wire::Settings& settings);
   };
 
   /// Starts with a window of zeros and no slots.
@@ -50,7 +57,7 @@ class Track {
 
   const Shape& shape() const { return shape_; }
 
-  /// Takes new holders of the slots, and works out the sums of those that have changed.
+  /// Takes new holders of the slots.
   void set_symbols(std::shared_ptr<const Symbols> symbols);
 
   /// Moves on by one place, for a tape whose newest entry is now `entries[newest]`. `keys` are the
@@ -61,30 +68,48 @@ class Track {
   /// Replaces Place::passed_over of the newest place.
   void set_passed_over(Jumps jumps);
 
-  /// The series and sums as they stand. The Tape fills in the rest.
-  Window window();
+  /// Does ahead what it can of one slide() and the window() after it. It may be left out.
+  void prepare();
+
+  const Place& newest() const { return window_.places_.back(); }
+
+  /// The series and sums as they stand, as a window of one of the step's views. The Tape fills in
+  /// the rest.
+  Window window(std::shared_ptr<const wire::Step> step, int view_index, std::uint64_t position);
 
  private:
+  /// All but the newest place of the window that follows.
+  struct Ahead {
+    std::vector<Place> places;
+    /// The slots whose caps may change, in rising order, and their series with room for one more.
+    std::vector<Vertex> contested;
+    std::vector<std::int32_t> series;
+    /// Whether the track has slid to that window.
+    bool has_come = false;
+  };
+
   Place make_place(const std::deque<TapeEntry>& entries, std::size_t at,
                    std::span<const std::uint64_t> keys);
   void clamp_returns(Place& place, std::span<const std::uint64_t> keys);
-  std::int32_t wanted_cap(Vertex v) const;
-  void accumulate(const Place& place, int sign);
-  void accumulate(const Place& place, Vertex v, int sign);
+  void add_to_totals(const Slice& slice, int sign);
+  SlotSums slid_sums(const Place& entering, const Place& leaving);
+  SlotSums& own_sums();
   void accumulate(const Jumps& jumps, int sign);
-  void add_moments(const Place& place, Vertex v, int sign);
-  void recount(Vertex v);
+  void count_moves(std::span<const Vertex> slots);
+  void count_moments(std::vector<Vertex> slots);
 
   Shape shape_;
   Window window_;
+  /// Empty while the sums are those of the last window(), which shares them with `window_`.
+  std::optional<SlotSums> sums_;
+  /// In rising order: the slots with new holders, whose sums mean nothing until the next window().
+  std::vector<Vertex> uncounted_;
   /// The slot of each holder, by its key.
   absl::flat_hash_map<std::uint64_t, Vertex> slots_;
   /// By column: the returns over the horizon, before the clamp.
   std::vector<std::int64_t> totals_;
-  /// By slot, in a robust view: the sizes of the returns before their cap.
-  std::vector<SizeCounts> sizes_;
-  /// By slot, if the limit lets there be any: how many returns are beyond kReturnLimit.
-  std::vector<std::uint32_t> large_;
+  CapWatch cap_watch_;
+  std::optional<Ahead> ahead_;
 };
 
 }  // namespace comove

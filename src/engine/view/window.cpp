@@ -4,7 +4,9 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 
+#include "view/vectorised.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -14,9 +16,38 @@ bool has_move(const Place& place) { return !place.step_returns->is_zero(); }
 
 }  // namespace
 
-bool Window::quiet(Vertex v) const {
-  const std::string& bits = step_->quiet();
-  return v / 8 < bits.size() && ((bits[v / 8] >> (v % 8)) & 1) != 0;
+void Window::read(const Place& place, Vertex first, std::span<std::int32_t> out) const {
+  place.returns->read(std::span(symbols_->columns).subspan(first, out.size()), out.data());
+  if (!caps_.empty()) apply_caps(first, out);
+}
+
+void Window::apply_caps(Vertex first, std::span<std::int32_t> returns) const {
+  vectorised([returns, caps = caps_.data() + first] {
+    for (std::size_t i = 0; i < returns.size(); ++i) returns[i] = within_cap(returns[i], caps[i]);
+  });
+}
+
+std::optional<std::size_t> Window::places_since(const Window& other) const {
+  const std::uint64_t shift = position_ - other.position_;
+  if (length() != other.length() || shift >= length()) return std::nullopt;
+  const auto same = [](const Place& a, const Place& b) {
+    return a.returns == b.returns && a.step_returns == b.step_returns;
+  };
+  const auto kept = other.places().subspan(shift);
+  if (!std::ranges::equal(kept, places().first(kept.size()), same)) return std::nullopt;
+  return shift;
+}
+
+void Window::for_each_series(SlicePtr Place::*slices, std::span<const Vertex> slots,
+                             absl::FunctionRef<void(Vertex, std::span<std::int32_t>)> visit) const {
+  if (slots.empty()) return;
+  std::vector<const Slice*> all;
+  all.reserve(length());
+  for (const Place& place : places_) all.push_back((place.*slices).get());
+  std::vector<Column> columns;
+  columns.reserve(slots.size());
+  for (const Vertex v : slots) columns.push_back(symbols_->columns[v]);
+  read_series(all, columns, [&](std::size_t i, auto series) { visit(slots[i], series); });
 }
 
 bool Window::warming_up() const {
@@ -27,19 +58,30 @@ bool Window::warming_up() const {
 }
 
 bool Window::warming_up(std::span<const Vertex> members) const {
-  const std::size_t stretches = std::max<std::size_t>(length() / 10, std::min(length(), 10U));
+  if (earlier_ && earlier_->warming_up(members)) return true;
+  // Lively members trade in every stretch, so only the others' returns need be read.
+  std::size_t lively = 0;
+  std::vector<Vertex> others;
+  for (const Vertex v : members) {
+    if (!sums_->is_lively(v)) {
+      others.push_back(v);
+    } else if (3 * ++lively > members.size()) {
+      return false;
+    }
+  }
+  const std::size_t stretches = count_stretches(length());
   std::size_t idle_places = 0;
   for (std::size_t i = 0; i < stretches; ++i) {
     const std::size_t first = i * length() / stretches;
     const auto stretch = places().subspan(first, (i + 1) * length() / stretches - first);
-    std::size_t trading = 0;
-    for (auto v = members.begin(); v != members.end() && 3 * trading <= members.size(); ++v) {
+    std::size_t trading = lively;
+    for (auto v = others.begin(); v != others.end() && 3 * trading <= members.size(); ++v) {
       const auto moved = [&](const Place& place) { return step_at(place, *v) != 0; };
       trading += std::ranges::any_of(stretch, moved) ? 1 : 0;
     }
     if (3 * trading <= members.size()) idle_places += stretch.size();
   }
-  return 10 * idle_places > length() || (earlier_ && earlier_->warming_up(members));
+  return 10 * idle_places > length();
 }
 
 std::uint32_t Window::unmoved_places() const {

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -12,6 +15,7 @@
 #include "graph/graph.hpp"
 #include "view/jumps.hpp"
 #include "view/slice.hpp"
+#include "view/slot_sums.hpp"
 
 namespace comove {
 
@@ -26,15 +30,7 @@ struct Symbols {
   std::uint64_t hash = 0;
 };
 
-/// Exact sums over the window of one series x.
-struct Moments {
-  std::int64_t sum = 0;
-  std::int64_t squares = 0;
-  /// Of x times the market.
-  __int128_t with_market = 0;
-};
-
-/// The same for the market. All 0 unless the view is market-neutral.
+/// Exact sums over the window of the market. All 0 unless the view is market-neutral.
 struct MarketMoments {
   __int128_t sum = 0;
   __int128_t squares = 0;
@@ -74,7 +70,7 @@ class Window {
   std::uint64_t id() const { return id_; }
 
   /// The number of slots, vacant ones included.
-  Vertex instruments() const { return series_.size(); }
+  Vertex instruments() const { return sums_->size(); }
   const Symbols& symbols() const { return *symbols_; }
 
   /// Oldest first.
@@ -84,34 +80,46 @@ class Window {
   /// How many places its tape had been given when it made this window.
   std::uint64_t position() const { return position_; }
 
-  /// The instrument's return in this view at one of this window's places. A series that would pass
-  /// kReturnLimit is given in a coarser unit, to which no correlation is sensitive.
+  /// By how many places it has moved on from `other`, if all its others are the very same slices.
+  std::optional<std::size_t> places_since(const Window& other) const;
+
+  /// The instrument's return in this view at one of this window's places: see within_cap().
   std::int32_t at(const Place& place, Vertex v) const {
-    const std::int32_t cap = series_[v].cap;
-    const std::int32_t x = std::clamp((*place.returns)[symbols_->columns[v]], -cap, cap);
-    constexpr std::int32_t kCoarser = kWholeReturnLimit / kReturnLimit;
-    return cap <= kReturnLimit ? x : (x + (x < 0 ? -kCoarser : kCoarser) / 2) / kCoarser;
+    return within_cap((*place.returns)[symbols_->columns[v]], cap(v));
   }
+
+  /// The same for as many slots from `first` on as `out` has room for.
+  void read(const Place& place, Vertex first, std::span<std::int32_t> out) const;
 
   /// Its one-step return there, never capped or clamped.
   std::int32_t step_at(const Place& place, Vertex v) const {
     return (*place.step_returns)[symbols_->columns[v]];
   }
 
+  /// Gives `visit` each slot in turn, with a copy of its values in those slices of the places.
+  /// Slots in rising order are read quickest.
+  void for_each_series(SlicePtr Place::*slices, std::span<const Vertex> slots,
+                       absl::FunctionRef<void(Vertex, std::span<std::int32_t>)> visit) const;
+
   /// The bound on the size of its returns. Below kReturnLimit only in a robust view, and above it
   /// only if at() gives the coarser unit.
-  std::int32_t cap(Vertex v) const { return series_[v].cap; }
-  const Moments& moments(Vertex v) const { return series_[v].moments; }
+  std::int32_t cap(Vertex v) const { return caps_.empty() ? kReturnLimit : caps_[v]; }
+  /// By slot. Empty in a view whose caps are always kReturnLimit.
+  std::span<const std::int32_t> caps() const { return caps_; }
+  Moments moments(Vertex v) const { return sums_->moments(v); }
   const MarketMoments& market() const { return market_; }
 
   /// How many of the instrument's one-step returns are not 0.
-  std::uint32_t moves(Vertex v) const { return series_[v].moves; }
+  std::uint32_t moves(Vertex v) const { return sums_->moves(v); }
 
   /// The Growth of its price since the step before the first place, gaps included.
-  std::int64_t price_change(Vertex v) const { return series_[v].price_change; }
+  std::int64_t price_change(Vertex v) const { return sums_->price_change(v); }
 
   /// Whether it has moved often enough in this window to have edges.
   bool moves_enough(Vertex v) const { return moves(v) >= moves_needed_; }
+
+  /// How many slots have moved, and often enough.
+  Vertex count_moving() const { return sums_->count_moving(std::max(moves_needed_, 1U)); }
 
   /// The least correlation that links a pair in this window.
   std::uint32_t threshold_e4() const { return threshold_e4_; }
@@ -127,7 +135,10 @@ class Window {
   const WindowPtr& earlier() const { return earlier_; }
 
   /// Whether `v` had no usable quote in the last max_gap steps.
-  bool quiet(Vertex v) const;
+  bool quiet(Vertex v) const {
+    const std::string& bits = step_->quiet();
+    return v / 8 < bits.size() && ((bits[v / 8] >> (v % 8)) & 1) != 0;
+  }
 
   /// Whether under 90% of the places, here or in earlier(), hold a price move.
   bool warming_up() const;
@@ -152,19 +163,20 @@ class Window {
   /// The step's lines, each with the late quotes that affect this window.
   std::span<const wire::LineReport> lines() const { return lines_; }
 
+  /// Whether a ListTape made it.
+  bool is_of_list() const { return is_of_list_; }
+  /// Of a list: the slots of the symbols that hold none in the market, and have not moved within
+  /// its reach.
+  std::span<const Vertex> unknown() const { return unknown_; }
+
  private:
+  friend class ListTape;
   friend class Tape;
   friend class Track;
 
   std::string standstill_notice() const;
   std::string spacing_advice() const;
-
-  struct Series {
-    Moments moments;
-    std::uint32_t moves = 0;
-    std::int32_t cap = kReturnLimit;
-    std::int64_t price_change = 0;
-  };
+  void apply_caps(Vertex first, std::span<std::int32_t> returns) const;
 
   std::shared_ptr<const wire::Step> step_;
   int view_index_ = 0;
@@ -172,7 +184,8 @@ class Window {
   std::shared_ptr<const Symbols> symbols_;
   std::vector<Place> places_;
   std::uint64_t position_ = 0;
-  std::vector<Series> series_;
+  std::shared_ptr<const SlotSums> sums_;
+  std::vector<std::int32_t> caps_;
   MarketMoments market_;
   std::uint32_t moves_needed_ = 1;
   std::uint32_t threshold_e4_ = 0;
@@ -181,6 +194,8 @@ class Window {
   std::chrono::seconds spacing_{};
   std::vector<wire::LineReport> lines_;
   std::uint64_t gaps_left_out_ = 0;
+  bool is_of_list_ = false;
+  std::vector<Vertex> unknown_;
 };
 
 }  // namespace comove

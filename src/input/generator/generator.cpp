@@ -27,7 +27,7 @@ std::unique_ptr<Model> make_model(const Options& options, std::span<const Listin
   }
   std::optional<std::int64_t> first_crash;
   if (options.profile.crashes) {
-    first_crash = (options.history + 20s).count();
+    first_crash = (options.history + options.crash_at).count();
   }
   return std::make_unique<FactorMarket>(options.profile, listings, first_crash, random);
 }

@@ -37,6 +37,8 @@ struct Options {
   /// Where history ends and the full rate begins. It shifts the times and changes nothing else.
   Version start;
   std::chrono::seconds history{kWindow};
+  /// How long after `start` a profile that crashes first does.
+  std::chrono::seconds crash_at{20};
   /// How long to go on after `start`. Without it, for ever.
   std::optional<std::chrono::seconds> length;
   /// Hands out only every `parts`th instrument, from number `part`. The parts together are the

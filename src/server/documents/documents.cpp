@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/list_view.hpp"
 #include "events/trend.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
-#include "screen/lean.hpp"
+#include "wire/members.hpp"
+#include "wire/result.hpp"
 #include "wire/view.hpp"
 
 namespace comove::documents {
@@ -20,15 +22,11 @@ using events::Gap;
 using screen::array_of;
 using screen::rounded;
 
-/// With edits in place of members, if `base` has a group of the same id.
-json::object group(const wire::Group& group, const wire::Result& base) {
-  json::object fields{{"id", group.id()}, {"since", group.since()}};
-  const auto old = std::ranges::find(base.groups(), group.id(), &wire::Group::id);
-  if (old != base.groups().end()) {
-    fields["edits"] = screen::edits(old->members(), group.members());
-  } else {
-    fields["members"] = array_of(group.members());
-  }
+json::object group_with(const wire::Group& group, json::array members) {
+  json::object fields;
+  fields["id"] = group.id();
+  fields["since"] = group.since();
+  fields["members"] = std::move(members);
   fields["mean_correlation"] = rounded(group.mean_correlation(), 4);
   fields["return_bp"] = rounded(group.return_bp(), 2);
   fields["quiet"] = array_of(group.quiet());
@@ -54,6 +52,26 @@ void add_lines(const wire::Result& result, json::object& fields) {
   fields["silent_lines"] = std::move(silent);
   if (!overdue.empty()) fields["overdue_lines"] = std::move(overdue);
   if (result.no_quotes()) fields["no_quotes"] = true;
+}
+
+void add_list(const wire::Result& result, json::object& fields) {
+  fields["view_id"] = result.view();
+  fields["definition"] = result.definition();
+  fields["proven"] = result.proven();
+  if (result.unknown_count() == 0) return;
+  fields["unknown_symbols"] = array_of(result.unknown_symbols());
+  fields["unknown_count"] = result.unknown_count();
+}
+
+json::object view_fields(const wire::View& view, const wire::Settings& settings) {
+  return {{"name", name_of(view.name())},
+          {"threshold", rounded(view.threshold_e4() / 1e4, 4)},
+          {"market_neutral", view.market_neutral()},
+          {"horizon", view.horizon()},
+          {"window", wire::window_of(view, settings)},
+          {"robust", view.robust()},
+          {"emerging", view.emerging()},
+          {"break_ups", events::tells_break_ups(view, settings)}};
 }
 
 /// What is told of a result's graph.
@@ -91,7 +109,8 @@ void add_graph(const wire::Result& result, Graph graph, json::object& fields) {
 /// `fields`, followed by all that every screen is told of the result alike, up to its groups.
 json::object with_result(json::object fields, const wire::Result& result, Graph graph,
                          const KnownEvents& events) {
-  fields["view"] = result.view();
+  fields["view"] = name_of(result.view());
+  if (result.definition() != 0) add_list(result, fields);
   fields["step"] = result.step_s();
   fields["threshold"] = rounded(result.threshold_e4() / 1e4, 4);
   fields["warming_up"] = result.warming_up();
@@ -112,18 +131,14 @@ json::object with_result(json::object fields, const wire::Result& result, Graph 
   return fields;
 }
 
-json::object with_groups(json::object fields, const wire::Result& result,
-                         const wire::Result& base) {
-  if (base.version() != 0) fields["base"] = base.version();
-  fields["groups"] =
-      array_of(result.groups(), [&](const wire::Group& each) { return group(each, base); });
-  return fields;
-}
-
 /// The fields as they stand in the middle of an object.
 std::string middle(const json::object& fields) {
-  std::string text = screen::compact(fields).erase(0, 1);
-  text.back() = ',';
+  std::string text;
+  for (const auto& field : fields) {
+    screen::append_quoted(text, field.key());
+    screen::append(text += ':', field.value());
+    text += ',';
+  }
   return text;
 }
 
@@ -141,35 +156,71 @@ std::string_view to_string(Event::Kind kind) {
 
 }  // namespace
 
-std::string whole_fields(const wire::Result& result, const KnownEvents& events) {
-  return middle(with_result({}, result, Graph::kKnown, events));
+Fields::Fields(const wire::Result& result, const KnownEvents& events)
+    : early_(with_result({}, result, Graph::kPending, events)) {
+  times_.set_version(result.version());
+  times_.set_sealed_at_ns(result.sealed_at_ns());
+  times_.set_chosen_at_ns(result.chosen_at_ns());
+  times_.set_decided_at_ns(result.decided_at_ns());
 }
 
-std::string early_fields(const wire::Result& result, const KnownEvents& events) {
-  return middle(with_result({}, result, Graph::kPending, events));
+std::string Fields::early() const { return middle(early_); }
+
+std::string Fields::whole(const wire::GraphReport& report) const {
+  wire::Result result = times_;
+  wire::settle(result, report);
+  json::object fields;
+  for (const auto& field : early_) {
+    if (field.key() == "graph_pending") {
+      add_graph(result, Graph::kKnown, fields);
+    } else {
+      fields[field.key()] =
+          field.key() == "stages_ms" ? stages(result, Graph::kKnown) : field.value();
+    }
+  }
+  return middle(fields);
 }
 
-std::string groups_text(const wire::Result& result, const wire::Result& base) {
-  // The head has opened the object.
-  return screen::compact(with_groups({}, result, base)).erase(0, 1);
-}
-
-std::string graph_json(const wire::Result& result) {
+std::string Fields::graph(const wire::GraphReport& report) const {
+  wire::Result result = times_;
+  wire::settle(result, report);
   json::object fields{{"type", "graph"}, {"version", result.version()}};
   add_graph(result, graph_of(result), fields);
   fields["stages_ms"] = stages(result, graph_of(result));
   return screen::compact(fields);
 }
 
+std::string whole_fields(const wire::Result& result, const KnownEvents& events) {
+  return middle(with_result({}, result, Graph::kKnown, events));
+}
+
+std::string groups_key(Version base) {
+  return base == Version{} ? R"("groups":)" : fmt::format(R"("base":{},"groups":)", count(base));
+}
+
+screen::Listing listing_of(const wire::Result& result) {
+  screen::Listing listing;
+  for (const wire::Group& group : result.groups()) {
+    listing.add_group(group_with(group, {}), [&] { listing.add_members(wire::members_of(group)); });
+  }
+  return listing;
+}
+
+std::string result_body(const wire::Result& result, const KnownEvents& events) {
+  return whole_fields(result, events) + groups_key() + listing_of(result).text();
+}
+
 std::string result_json(const wire::Result& result, const KnownEvents& events) {
-  return screen::result_head(to_version(result.version()), 0s) + whole_fields(result, events) +
-         groups_text(result);
+  return screen::result_head(to_version(result.version()), 0s) + result_body(result, events);
 }
 
 json::object past_result(const wire::Result& result) {
   json::object head{{"type", "result"}, {"version", result.version()}, {"history", true}};
-  return with_groups(with_result(std::move(head), result, graph_of(result), {}), result,
-                     wire::Result::default_instance());
+  json::object fields = with_result(std::move(head), result, graph_of(result), {});
+  fields["groups"] = array_of(result.groups(), [](const wire::Group& group) {
+    return group_with(group, array_of(wire::members_of(group)));
+  });
+  return fields;
 }
 
 json::object event(const Event& event) {
@@ -200,16 +251,16 @@ json::object with_settings(json::object fields, const wire::Settings& settings) 
   fields["window"] = settings.window();
   fields["groups"] = settings.groups();
   fields["min_size"] = settings.min_size();
-  fields["views"] = array_of(settings.views(), [&](const wire::View& view) {
-    return json::object{{"name", view.name()},
-                        {"threshold", rounded(view.threshold_e4() / 1e4, 4)},
-                        {"market_neutral", view.market_neutral()},
-                        {"horizon", view.horizon()},
-                        {"window", wire::window_of(view, settings)},
-                        {"robust", view.robust()},
-                        {"emerging", view.emerging()},
-                        {"break_ups", events::tells_break_ups(view, settings)}};
-  });
+  fields["views"] = array_of(settings.views(),
+                             [&](const wire::View& view) { return view_fields(view, settings); });
+  return fields;
+}
+
+json::object list_view(const wire::ListView& list, const wire::Settings& settings) {
+  json::object fields = view_fields(lists::resolve(list, settings), settings);
+  fields["id"] = list.view().name();
+  fields["definition"] = list.definition();
+  fields["size"] = list.symbols_size();
   return fields;
 }
 

@@ -6,9 +6,11 @@
 #include <string_view>
 #include <vector>
 
+#include "comove/list_view.pb.h"
 #include "comove/result.pb.h"
 #include "comove/settings.pb.h"
 #include "events/outline.hpp"
+#include "screen/listing.hpp"
 
 /// Results, events and settings as the API gives them. See docs/api.md.
 namespace comove::documents {
@@ -16,17 +18,41 @@ namespace comove::documents {
 /// Empty if they are not known.
 using KnownEvents = std::optional<std::vector<events::Event>>;
 
-/// A live result is screen::result_head, then one of these two, then groups_text(). The first is
-/// for a whole result. The second leaves out all that the graph adds, which graph_json() has.
-std::string whole_fields(const wire::Result& result, const KnownEvents& events = {});
-std::string early_fields(const wire::Result& result, const KnownEvents& events = {});
+/// A live result is screen::result_head, then its fields, then groups_key(), and then its listing.
+/// This keeps what the fields and the `graph` message are made from, without the groups.
+class Fields {
+ public:
+  Fields(const wire::Result& result, const KnownEvents& events);
 
-/// The end of a live result. With a `base`, it is for a lean stream whose previous result that was.
-std::string groups_text(const wire::Result& result,
-                        const wire::Result& base = wire::Result::default_instance());
+  /// They leave out all that the graph adds.
+  std::string early() const;
+  /// `report` is not `missing`.
+  std::string whole(const wire::GraphReport& report) const;
+  /// The message that follows the early ones.
+  std::string graph(const wire::GraphReport& report) const;
 
-/// The message that follows a version's groups, given its result in its final form.
-std::string graph_json(const wire::Result& result);
+  UnixNanos decided_at() const { return to_time(times_.decided_at_ns()); }
+
+ private:
+  boost::json::object early_;
+  wire::Result times_;
+};
+
+/// What Fields::whole() would give, for a result that never had another form.
+std::string whole_fields(const wire::Result& result, const KnownEvents& events);
+
+/// The cluster knows a user's list view by its id, which is its name, this mark and its owner.
+inline constexpr char kOwnerMark = '@';
+inline std::string_view name_of(std::string_view view) {
+  return view.substr(0, view.find(kOwnerMark));
+}
+
+/// With a `base`, it is for a lean stream whose previous result had that version.
+std::string groups_key(Version base = {});
+screen::Listing listing_of(const wire::Result& result);
+
+/// All that follows the head of a whole result.
+std::string result_body(const wire::Result& result, const KnownEvents& events = {});
 
 /// A whole result message with an age of 0, as a replay prints it.
 std::string result_json(const wire::Result& result, const KnownEvents& events = {});
@@ -41,6 +67,9 @@ boost::json::object sizes(const events::Outline& outline);
 
 /// `fields`, followed by the settings that screens show.
 boost::json::object with_settings(boost::json::object fields, const wire::Settings& settings);
+
+/// As a whole-market view is among those, with its id, definition and size.
+boost::json::object list_view(const wire::ListView& list, const wire::Settings& settings);
 
 /// What a gap's cause is called in history, and in a `skipped` message.
 std::string_view history_cause(events::Gap::Cause cause);

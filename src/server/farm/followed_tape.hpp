@@ -21,6 +21,8 @@ class FollowedTape {
     return filled_ ? tape_.windows() : std::span<const WindowPtr>{};
   }
 
+  void prepare() { tape_.prepare(); }
+
   const Tape& tape() const { return tape_; }
   bool is_filled() const { return filled_; }
 

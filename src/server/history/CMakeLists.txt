@@ -1,1 +1,1 @@
-comove_library(history PUBLIC comove::view comove::publisher PRIVATE comove::files PkgConfig::isal)
+comove_library(history PUBLIC comove::view comove::publisher PRIVATE comove::files)

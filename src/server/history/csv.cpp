@@ -7,6 +7,8 @@
 #include <regex>
 
 #include "base/csv.hpp"
+#include "documents/documents.hpp"
+#include "wire/members.hpp"
 
 namespace comove::history {
 namespace {
@@ -39,12 +41,12 @@ void add_rows(const wire::Result& result, const Names& names, std::string& out) 
     const std::string shared =
         fmt::format("{},{:%FT%T}Z,{},{},{},{},{},{:.4f},{:.2f}", result.version(),
                     fmt::gmtime(static_cast<std::time_t>(result.version())),
-                    text_cell(result.view()), ++rank, group.id(), group.since(),
-                    group.members_size(), group.mean_correlation(), group.return_bp());
+                    text_cell(documents::name_of(result.view())), ++rank, group.id(), group.since(),
+                    wire::size_of(group), group.mean_correlation(), group.return_bp());
     const std::string rests_on = group.rests_on() != 0 ? std::to_string(group.rests_on()) : "";
     // A result of release 0.3.0 or earlier says it only of all its groups together.
     const bool warming_up = result.states_trends() ? group.warming_up() : result.warming_up();
-    for (const std::string& member : group.members()) {
+    for (const std::string_view member : wire::members_of(group)) {
       const auto found = names.find(member);
       const Instrument& instrument = found != names.end() ? found->second : unnamed;
       fmt::format_to(std::back_inserter(out), "{},{},{},{},{},{},{}\r\n", shared, text_cell(member),

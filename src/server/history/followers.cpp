@@ -6,7 +6,7 @@
 
 #include "events/outline.hpp"
 #include "screen/json.hpp"
-#include "screen/lean.hpp"
+#include "screen/listing.hpp"
 
 namespace comove::history {
 

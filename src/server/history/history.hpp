@@ -30,8 +30,8 @@ enum class Format { kJson, kCsv };
 enum class Fallback { kNone, kEarlier, kLater };
 
 /// Answers questions about the past from the log. Documents are built on lanes, so that they do
-/// not delay the screens. Sizes and events of the recent past come from the publisher's outlines.
-/// It may be asked only while the publisher knows the settings.
+/// not delay other requests. Sizes and events of the recent past come from the publisher's
+/// outlines. It may be asked only while the publisher knows the settings.
 class History {
  public:
   /// What a live screen asks has places of its own, so that no study of the past can take them.
@@ -57,7 +57,8 @@ class History {
   static constexpr int kMaxOutlineSteps = Publisher::kOutlineSteps;
 
   /// Throws Error if the cluster's names are malformed.
-  History(Env& env, const Cluster& cluster, std::string_view name, Publisher& publisher);
+  History(Env& env, const Cluster& cluster, std::string_view name,
+          const publisher::Outlook& publisher);
 
   const Names& names() const { return names_; }
 
@@ -97,6 +98,8 @@ class History {
     Handle turn;  ///< At the turnstile.
     Handle reading;
     Extent extent;
+    /// Of a list view, as it was at the version that the query is about.
+    lists::Definition list;
     std::vector<wire::Result> results;
     std::vector<events::OutlinePtr> outlines;
     std::vector<events::Gap> gaps;
@@ -159,6 +162,8 @@ class History {
   void read_result(QueryRef query, const Subject& subject, Version version, Fallback fallback,
                    Instant patient_until, const std::function<void()>& next);
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
+  /// Finds the definition that the first of the query's results has used, if it is a list view's.
+  void read_definition(QueryRef query, const Subject& subject, const std::function<void()>& next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
   void read_recalled(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
@@ -182,7 +187,7 @@ class History {
   }
 
   Env& env_;
-  Publisher& publisher_;
+  const publisher::Outlook& publisher_;
   /// The publisher's count when the windows and extents were read.
   std::uint64_t rewinds_ = 0;
   Names names_;

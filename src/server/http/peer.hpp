@@ -1,36 +1,62 @@
 #pragma once
 
+#include <poll.h>
+
+#include <memory>
+#include <mutex>
 #include <utility>
 
 #include <boost/asio/steady_timer.hpp>
-#include <memory>
-#include <unordered_set>
 
 #include "base/time.hpp"
+#include "runtime/env.hpp"
 #include "screen/transport.hpp"
 
 namespace comove::http {
 
+/// Tells any thread whether a connection's other end is still there. Nothing reads a connection
+/// while its request is being answered, so the kernel is asked.
+class Presence {
+ public:
+  explicit Presence(int descriptor) : descriptor_(descriptor) {}
+
+  bool is_there() const {
+    const std::lock_guard lock{mutex_};
+    pollfd ended{.fd = descriptor_, .events = POLLRDHUP};
+    return descriptor_ >= 0 && ::poll(&ended, 1, 0) <= 0;
+  }
+  /// Before the descriptor is closed.
+  void end() {
+    const std::lock_guard lock{mutex_};
+    descriptor_ = -1;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  int descriptor_;
+};
+
 /// One accepted connection, which speaks HTTP and may go on to be a WebSocket.
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
-  /// Every Peer that exists. They can outlive the server, inside the loop's unfinished handlers.
-  using Registry = std::unordered_set<Peer*>;
+  /// `place` is dropped as it closes.
+  Peer(screen::Transport::Socket socket, boost::asio::ssl::context* tls, Handle place)
+      : presence_(std::make_shared<Presence>(socket.native_handle())),
+        timer_(socket.get_executor()),
+        stream_(std::move(socket), tls),
+        place_(std::move(place)) {}
+  Peer(Peer&&) = delete;
+  ~Peer() { presence_->end(); }
 
-  Peer(screen::Transport transport, std::shared_ptr<Registry> registry)
-      : timer_(transport.get_executor()),
-        stream_(std::move(transport)),
-        registry_(std::move(registry)) {
-    registry_->insert(this);
-  }
-  Peer(const Peer&) = delete;
-  Peer& operator=(const Peer&) = delete;
-  ~Peer() { registry_->erase(this); }
-
+  std::shared_ptr<const Presence> presence() const { return presence_; }
   screen::WebSocket& websocket() { return stream_; }
   screen::Transport& transport() { return stream_.next_layer(); }
   bool is_open() { return transport().socket().is_open(); }
-  void close() { transport().close(); }
+  void close() {
+    presence_->end();
+    place_.reset();
+    transport().close();
+  }
 
   /// Closes the connection then, unless the deadline is set anew or cleared first.
   void set_deadline(Duration from_now) {
@@ -43,6 +69,12 @@ class Peer : public std::enable_shared_from_this<Peer> {
   }
   void clear_deadline() { timer_.cancel(); }
 
+  /// In place of a deadline, keeps `owner` alive until one is set or cleared.
+  void hold(std::shared_ptr<void> owner) {
+    timer_.expires_at(Instant::max());
+    timer_.async_wait([owner = std::move(owner)](boost::system::error_code) {});
+  }
+
   /// A completion handler that keeps `owner`, which keeps this, alive. It runs `step` on success,
   /// closes the connection on failure, and does nothing once that is closed.
   auto then(auto owner, auto step) {
@@ -52,9 +84,10 @@ class Peer : public std::enable_shared_from_this<Peer> {
   }
 
  private:
+  std::shared_ptr<Presence> presence_;
   boost::asio::steady_timer timer_;
   screen::WebSocket stream_;
-  std::shared_ptr<Registry> registry_;
+  Handle place_;
 };
 
 }  // namespace comove::http

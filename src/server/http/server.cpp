@@ -1,168 +1,171 @@
 #include "http/server.hpp"
 
 #include <poll.h>
+#include <pthread.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
+#include <deque>
+#include <numbers>
+#include <thread>
 
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/read.hpp>
-#include <boost/beast/http/write.hpp>
-
-#include "http/api.hpp"
-#include "http/handshakes.hpp"
-#include "http/peer.hpp"
-#include "http/stream.hpp"
+#include "http/exchange.hpp"
 #include "system/open_files.hpp"
+#include "system/scheduling.hpp"
 #include "system/tcp_listener.hpp"
 
 namespace comove::http {
 namespace {
 
-namespace beast = boost::beast;
-using boost::system::error_code;
-using screen::Transport;
+using Socket = screen::Transport::Socket;
 
-/// An answer this short is never refused, and the kernel usually takes all of it at once.
-constexpr std::size_t kShortAnswerBytes = 64 << 10;
+/// A write with TLS takes 10 to 20 us, so this many threads write as fast as a network carries.
+constexpr unsigned kMaxThreads = 4;
 
-/// Reads a connection's requests and answers them in turn.
-class Exchange : public std::enable_shared_from_this<Exchange> {
-  auto then(auto step) { return peer_->then(shared_from_this(), step); }
+/// How soon a history query that is under way learns of a change. A request always begins afresh.
+constexpr Duration kRefreshPeriod = 100ms;
 
+/// A connection that has been accepted, and that belongs to no thread yet.
+class Caller {
  public:
-  Exchange(std::shared_ptr<Peer> peer, Api& api, Publisher& publisher, Limits limits,
-           std::shared_ptr<std::size_t> unread_bytes)
-      : peer_(std::move(peer)),
-        api_(api),
-        publisher_(publisher),
-        limits_(limits),
-        unread_bytes_(std::move(unread_bytes)) {}
-  Exchange(const Exchange&) = delete;
-  Exchange& operator=(const Exchange&) = delete;
-  ~Exchange() { *unread_bytes_ -= response_.body().size(); }
+  Caller(Socket accepted, const boost::asio::ip::tcp& protocol, std::atomic<std::size_t>& count)
+      : protocol_(protocol),
+        descriptor_(accepted.release()),
+        place_(nullptr, [&count](void*) { --count; }) {
+    ++count;
+  }
+  Caller(Caller&&) = delete;
+  ~Caller() {
+    place_.reset();
+    if (descriptor_ >= 0) ::close(descriptor_);
+  }
 
-  void read() {
-    parser_.emplace().header_limit(Server::kMaxHeaderBytes);
-    peer_->set_deadline(limits_.patience);
-    beast::http::async_read(peer_->transport(), buffer_, *parser_,
-                            [this, self = shared_from_this()](error_code error, std::size_t) {
-                              if (peer_->is_open()) {
-                                error ? reject(error) : handle();
-                              }
-                            });
+  /// Null if it cannot be served.
+  std::shared_ptr<Peer> seat(boost::asio::io_context& io, boost::asio::ssl::context* tls) {
+    // It may have waited for long, and a handshake is dear.
+    pollfd watched{.fd = descriptor_, .events = POLLRDHUP};
+    if (tls != nullptr && ::poll(&watched, 1, 0) > 0) return nullptr;
+    Socket socket{io};
+    boost::system::error_code error;
+    if (socket.assign(protocol_, descriptor_, error)) return nullptr;
+    descriptor_ = -1;
+    // NOLINTNEXTLINE(bugprone-unused-return-value): if it has closed, the first read will say so.
+    socket.set_option(boost::asio::ip::tcp::no_delay{true}, error);
+    return std::make_shared<Peer>(std::move(socket), tls, std::move(place_));
   }
 
  private:
-  void reject(error_code error) {
-    const error_code ended = beast::http::error::end_of_stream;
-    if (error == ended || error.category() != ended.category()) {
-      return peer_->close();
-    }
-    const Status status = error == beast::http::error::header_limit
-                              ? Status::request_header_fields_too_large
-                              : Status::bad_request;
-    write(error_response(status, "malformed request: " + error.message()), false);
-  }
-
-  void handle() {
-    const auto self = shared_from_this();
-    const Request& request = parser_->get();
-    peer_->set_deadline(limits_.patience);
-    api_.handle(
-        request,
-        {.respond = [self, keep_alive = request.keep_alive()](
-                        Response response) { self->write(std::move(response), keep_alive); },
-         .stream =
-             [self](const StreamRequest& wanted) {
-               start_stream(self->peer_, self->parser_->get(), self->publisher_, wanted);
-             },
-         .has_room =
-             [self](std::size_t bytes) {
-               return bytes <= kShortAnswerBytes ||
-                      *self->unread_bytes_ <= self->limits_.unread_bytes;
-             },
-         .is_waiting = [self] { return self->is_waiting(); }});
-  }
-
-  /// Nothing reads the connection while a request is being answered, so the kernel is asked.
-  bool is_waiting() {
-    pollfd ended{.fd = peer_->transport().socket().native_handle(), .events = POLLRDHUP};
-    return peer_->is_open() && ::poll(&ended, 1, 0) <= 0;
-  }
-
-  void write(Response response, bool keep_alive) {
-    response_ = std::move(response);
-    response_.version(parser_->get().version());
-    response_.keep_alive(keep_alive);
-    if (response_.result() != Status::no_content) {
-      response_.prepare_payload();
-    }
-    if (parser_->get().method() == Verb::head) {
-      response_.body().clear();
-    }
-    *unread_bytes_ += response_.body().size();
-    peer_->set_deadline(limits_.patience);
-    beast::http::async_write(peer_->transport(), response_, then([this, keep_alive] {
-                               // An idle connection keeps no large body.
-                               *unread_bytes_ -= std::exchange(response_, {}).body().size();
-                               keep_alive ? read() : peer_->close();
-                             }));
-  }
-
-  std::shared_ptr<Peer> peer_;
-  Api& api_;
-  Publisher& publisher_;
-  Limits limits_;
-  /// In the `response_` of every exchange together.
-  std::shared_ptr<std::size_t> unread_bytes_;
-  beast::flat_buffer buffer_{2 * Server::kMaxHeaderBytes};
-  std::optional<beast::http::request_parser<beast::http::empty_body>> parser_;
-  Response response_;
+  boost::asio::ip::tcp protocol_;
+  int descriptor_;
+  Handle place_;
 };
 
 }  // namespace
 
-struct Server::Parts {
-  Api api;
-  std::shared_ptr<Peer::Registry> peers = std::make_shared<Peer::Registry>();
-  std::shared_ptr<std::size_t> unread_bytes = std::make_shared<std::size_t>();
-  std::optional<Handshakes> handshakes;
-  Handle listener;
+class Server::Parts {
+ public:
+  Parts(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
+        Limits limits)
+      : node_env_(env),
+        env_(cluster.credentials),
+        max_connections_(reserve_sockets(limits.connections)),
+        service_{.patience = limits.patience, .max_unread_bytes = limits.unread_bytes},
+        outlook_(env_, publisher.outlook().board()) {
+    service_.ask = [this](Request request, Api::Caller caller) {
+      env_.post([this, request = std::move(request), caller = std::move(caller)]() mutable {
+        outlook_.refresh();
+        api_->handle(request, std::move(caller));
+      });
+    };
+    const unsigned threads = std::min(env.cores(), kMaxThreads);
+    for (unsigned number = 0; number < threads; ++number) {
+      threads_.emplace_back(outlook_.board(), CoreShare{number, threads});
+    }
+    api_.emplace(env_, cluster, spec, outlook_);
+    refreshing_ = env_.every(kRefreshPeriod, [this] { outlook_.refresh(); });
+    listener_ = listen_tcp(env_.io(), {spec.address.host, spec.http_port},
+                           [this](Socket socket) { admit(std::move(socket)); });
+    following_ = publisher.follow([this] { wake_all(); });
+    watchlist_->set_bell([&env, &publisher, alive = std::weak_ptr(following_)] {
+      env.post([&publisher, alive] {
+        if (!alive.expired()) publisher.take_watches();
+      });
+    });
+    thread_ = std::jthread{[this] {
+      pthread_setname_np(pthread_self(), "requests");
+      wait_for_turns();
+      env_.run();
+    }};
+  }
+  Parts(Parts&&) = delete;
+  ~Parts() {
+    watchlist_->set_bell({});
+    env_.stop();
+  }
+
+ private:
+  void wake_all() {
+    // One of them may take our core, so that one is woken last.
+    ScreenThread* neighbour = nullptr;
+    for (ScreenThread& thread : threads_) {
+      if (neighbour == nullptr && thread.cores().has_calling_thread()) {
+        neighbour = &thread;
+      } else {
+        thread.wake();
+      }
+    }
+    if (neighbour != nullptr) neighbour->wake();
+  }
+
+  /// Steps of the golden ratio spread any pattern of callers evenly. Taking the threads in turn
+  /// could give some of them only the spare connections of a crowd.
+  ScreenThread& next_thread() {
+    turn_ = std::fmod(turn_ + std::numbers::phi, 1.0);
+    return threads_[static_cast<std::size_t>(turn_ * threads_.size())];
+  }
+
+  void admit(Socket socket) {
+    if (connections_ >= max_connections_) {
+      return node_env_.post([&env = node_env_] { env.metrics().add("refused_connections", 1); });
+    }
+    boost::system::error_code error;
+    const auto protocol = socket.local_endpoint(error).protocol();
+    if (error) return;
+    ScreenThread& thread = next_thread();
+    thread.admit([this, &thread, tls = env_.server_tls(),
+                  caller = std::make_shared<Caller>(std::move(socket), protocol, connections_)] {
+      if (auto peer = caller->seat(thread.io(), tls)) {
+        start_exchange(std::move(peer), thread, service_);
+      }
+    });
+  }
+
+  SystemEnv& node_env_;
+  /// The loop of `thread_`, which accepts connections and runs the Api.
+  SystemEnv env_;
+  std::size_t max_connections_;
+  std::atomic<std::size_t> connections_ = 0;
+  Service service_;
+  publisher::Outlook outlook_;
+  std::shared_ptr<publisher::Watchlist> watchlist_ = outlook_.board()->newest()->watchlist;
+  std::deque<ScreenThread> threads_;
+  double turn_ = 0;
+  /// After the threads, to which it answers.
+  std::optional<Api> api_;
+  Handle refreshing_;
+  Handle listener_;
+  Handle following_;
+  std::jthread thread_;
 };
 
 Server::Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
-               Limits limits)
-    : parts_(new Parts{{env, cluster, spec, publisher}}) {
+               Limits limits) {
   invariant(!cluster.credentials.secured() || env.server_tls() != nullptr,
             "a secured publisher has the cluster's key");
-  const auto serve = [this, &publisher, limits](Transport transport) {
-    auto peer = std::make_shared<Peer>(std::move(transport), parts_->peers);
-    std::make_shared<Exchange>(std::move(peer), parts_->api, publisher, limits,
-                               parts_->unread_bytes)
-        ->read();
-  };
-  if (env.server_tls() != nullptr) {
-    parts_->handshakes.emplace(limits.patience, serve);
-  }
-  const std::size_t most = reserve_sockets(limits.connections);
-  const auto admit = [this, &env, serve, most](Transport::Socket socket) {
-    std::optional<Handshakes>& handshakes = parts_->handshakes;
-    if (parts_->peers->size() + (handshakes ? handshakes->pending() : 0) >= most) {
-      return env.metrics().add("refused_connections", 1);
-    }
-    error_code ignored;  // If it has closed already, the first read will say so.
-    // NOLINTNEXTLINE(bugprone-unused-return-value)
-    socket.set_option(boost::asio::ip::tcp::no_delay{true}, ignored);
-    Transport transport{std::move(socket), env.server_tls()};
-    handshakes ? handshakes->add(std::move(transport)) : serve(std::move(transport));
-  };
-  parts_->listener = listen_tcp(env.io(), {spec.address.host, spec.http_port}, admit);
+  parts_ = std::make_unique<Parts>(env, cluster, spec, publisher, limits);
 }
 
-Server::~Server() {
-  for (Peer* peer : *parts_->peers) {
-    peer->close();
-  }
-}
+Server::~Server() = default;
 
 }  // namespace comove::http

@@ -18,20 +18,18 @@ struct Limits {
   Duration patience = 30s;
 };
 
-/// Serves a publisher's screens on its HTTP port, on the node's own loop, with TLS if the cluster
-/// has credentials. What it is given by reference outlives it.
+/// Serves a publisher's screens on its HTTP port, with TLS if the cluster has credentials. A few
+/// threads own the connections, and another decides what each request means. What it is
+/// given by reference outlives it.
 class Server {
  public:
-  /// A longer request head is answered with 431. A request may have no body.
-  static constexpr std::size_t kMaxHeaderBytes = 16 << 10;
-
   /// Throws Error if the port cannot be had or the cluster's names are malformed.
   Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
          Limits limits = {});
   ~Server();
 
  private:
-  struct Parts;
+  class Parts;
   std::unique_ptr<Parts> parts_;
 };
 

@@ -106,7 +106,8 @@ void SmallCluster::check_progress() {
   const UnixNanos start = world.true_time();
   const auto has_news = [&] {
     check_alive();
-    return publisher().newest("default") > start && publisher().is_current("default");
+    return publisher().outlook().newest("default") > start &&
+           publisher().outlook().is_current("default");
   };
   invariant(world.run_until(has_news, 15s), "results keep coming");
 }

@@ -11,8 +11,8 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-/// Makes a judge wait for every graph, as in a large view that arenas do not suit.
-constexpr ArenaLimits kAwaiting{.cheap_products = 0, .most_products = 0, .steady_places = 1000};
+/// Makes a judge compute all pairs, as in a view whose groups are chance.
+constexpr ArenaLimits kAllPairs{.steady_members = 1000};
 
 void inject_on_all(Scenario& scenario, RoleKind role, Fault fault, Duration duration) {
   for (const NodeSpec* spec : scenario.deployment.cluster().with_role(role)) {
@@ -135,7 +135,7 @@ TEST_P(GroupsFirst, AreWholeAndOnTimeIfTheirGraphsComeBeforeTheirSteps) {
 
 TEST_P(GroupsFirst, GoOnWithoutAnyCorrelatorAndSayThatTheFarmDidNotHelp) {
   Scenario scenario(GetParam());
-  restart_judges_with(scenario, {GetParam() % 2 == 0 ? kTinyArenas : kAwaiting});
+  restart_judges_with(scenario, {GetParam() % 2 == 0 ? kTinyArenas : kAllPairs});
   // Halfway through a second, when the last graph has come.
   scenario.world.run_for(scenario.now() + 1500ms - scenario.world.true_time());
   const Version from = scenario.now() + 1s;
@@ -154,9 +154,9 @@ TEST_P(GroupsFirst, GoOnWithoutAnyCorrelatorAndSayThatTheFarmDidNotHelp) {
   EXPECT_FALSE(scenario.history.logs.back().results.back().unaided());
 }
 
-TEST_P(GroupsFirst, BreakNoPromiseUnderFaultsWhileSomeJudgesWaitForTheirGraphs) {
+TEST_P(GroupsFirst, BreakNoPromiseUnderFaultsWhileJudgesChooseInDifferentWays) {
   Scenario scenario(GetParam());
-  restart_judges_with(scenario, {kAwaiting, kTinyArenas});
+  restart_judges_with(scenario, {kAllPairs, kTinyArenas});
   for (int i = 0; i < 15; ++i) {
     scenario.world.run_for(scenario.world.between(0s, 3s));
     scenario.faults.inject_any();

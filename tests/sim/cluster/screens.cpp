@@ -5,7 +5,10 @@
 namespace comove::sim {
 
 ScreenPort::ScreenPort(World& world, History& history, const NodeSpec& spec, Publisher& publisher)
-    : world_(world), history_(history), publisher_(publisher) {
+    : world_(world),
+      history_(history),
+      publisher_(publisher),
+      gallery_(world.machine(spec.name), publisher) {
   Env& env = world.machine(spec.name);
   listener_ = env.listen({spec.address.host, spec.http_port}, [this](std::unique_ptr<Link> link) {
     const auto connection =
@@ -15,8 +18,8 @@ ScreenPort::ScreenPort(World& world, History& history, const NodeSpec& spec, Pub
          [this, connection](std::string_view) { connections_.erase(connection); }});
   });
   poller_ = env.every(world.between(200ms, 300ms), [this] {
-    history_.polled.push_back({world_.true_time(), publisher_.latest("default").json,
-                               publisher_.newest_whole("default")});
+    history_.polled.push_back({world_.true_time(), publisher_.outlook().latest("default").json,
+                               publisher_.outlook().newest_whole("default")});
   });
 }
 
@@ -28,27 +31,31 @@ void ScreenPort::receive(Connection& connection, const wire::NodeStatus& request
         request.version() == 0 ? std::nullopt : std::optional{to_version(request.version())};
     connection.record = &history_.written[history_.written.size()];
     connection.record->view = request.name();
-    connection.subscription =
-        publisher_.subscribe(request.name(), after, [this, &connection] { write(connection); });
-    connection.subscription->make_lean();
-    if (connection.record->groups_first = request.ready(); request.ready()) {
-      connection.subscription->take_groups_first(
-          request.data().empty() ? std::nullopt
-                                 : std::optional{to_version(std::stoll(request.data()))});
-    }
+    connection.record->groups_first = request.ready();
+    connection.subscription = publisher_.outlook().subscribe(
+        {.view = request.name(),
+         .after = after,
+         .lean = true,
+         .form = request.ready() ? publisher::Form::kGroupsFirst : publisher::Form::kWhole,
+         .graphs_after = request.data().empty()
+                             ? std::nullopt
+                             : std::optional{to_version(std::stoll(request.data()))}});
+    connection.seat = gallery_.audience().seat(*connection.subscription,
+                                               [this, &connection](bool) { write(connection); });
   }
   write(connection);
 }
 
 void ScreenPort::write(Connection& connection) {
-  while (const auto next = connection.subscription->next()) {
+  while (const auto next = gallery_.next(*connection.subscription)) {
     const std::string text = next->text();
     const screen::Message read = connection.reader.read(text);
     const std::string whole = read.base ? screen::encode(read) : text;
     Stream& record = *connection.record;
     record.messages.push_back({world_.true_time(), whole,
-                               record.groups_first ? publisher_.newest(record.view)
-                                                   : publisher_.newest_whole(record.view)});
+                               record.groups_first
+                                   ? publisher_.outlook().newest(record.view)
+                                   : publisher_.outlook().newest_whole(record.view)});
     wire::Message message;
     message.mutable_status()->set_detail(text);
     connection.link->send(message);

@@ -7,6 +7,7 @@
 #include "roles/publisher/publisher.hpp"
 #include "screen/lean.hpp"
 #include "screen/merger.hpp"
+#include "sim/cluster/gallery.hpp"
 #include "sim/cluster/history.hpp"
 #include "sim/world/world.hpp"
 
@@ -25,7 +26,8 @@ class ScreenPort {
     std::unique_ptr<Link> link;
     /// So that the record holds whole results.
     screen::LeanReader reader;
-    std::shared_ptr<Publisher::Subscription> subscription;
+    std::shared_ptr<publisher::Subscription> subscription;
+    Handle seat;
     Stream* record = nullptr;
   };
 
@@ -35,6 +37,7 @@ class ScreenPort {
   World& world_;
   History& history_;
   Publisher& publisher_;
+  Gallery gallery_;
   screen::Expander expander_;
   std::list<Connection> connections_;
   Handle listener_;

@@ -1,7 +1,8 @@
 // Groups that are chosen without the whole graph, against that graph.
 #include "arena/chooser.hpp"
 
-#include "arena/closing.hpp"
+#include <set>
+
 #include "arena/way.hpp"
 #include "groups/naming.hpp"
 #include "round/early_round.hpp"
@@ -17,29 +18,37 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr Work kWork = 1'000'000;
-constexpr ArenaLimits kSmall{.cheap_products = 0, .margin = 8, .loud = 32, .vast = 300};
+constexpr ArenaLimits kSmall{.most_products = 0, .large = 300};
 
 /// A market of 1,500 with three groups, whose chooser is told only its own last groups.
 class Choosing : public testing::Test {
  protected:
-  void SetUp() override {
-    market.groups = {range(0, 60), range(700, 45), range(1400, 30)};
+  void SetUp() override { begin({range(0, 60), range(700, 45), range(1400, 30)}); }
+
+  void begin(Groups groups) {
+    market.groups = std::move(groups);
     market.run(100);
     hints.previous = market.groups;
     choose();
   }
 
   const Groups& choose() {
-    chooser.move_to(market.window());
-    const Chooser::Choice choice = chooser.in_arena(hints, kWork);
+    const Chooser::Choice choice = chooser.choose(market.window(), hints, kWork);
     market.expect_sound(choice.groups);
     searched = choice.searched;
     hints.previous = choice.groups;
-    chooser.prepare(hints);
+    chooser.prepare(market.window(), hints, kWork);
     return hints.previous;
   }
 
-  Market market{1, 1500, settings_for({}, 100, 5500)};
+  /// The list is always full, so nothing calls for all pairs.
+  static wire::Settings settings() {
+    wire::Settings settings = settings_for({}, 100, 5500);
+    settings.set_groups(3);
+    return settings;
+  }
+
+  Market market{1, 1500, settings()};
   Crew crew{3};
   Chooser chooser{1, crew, kSmall};
   Chooser::Hints hints;
@@ -55,7 +64,21 @@ TEST_F(Choosing, FollowsItsGroupsInASmallPartOfTheMarket) {
 }
 
 TEST_F(Choosing, ShowsAGroupInTheVersionOfTheStepThatMakesIt) {
-  // One that fits among the loudest, one that is larger, and one that is vast.
+  // One that fits among the loudest, one that is larger, and one that is swept.
+  for (const auto& [slots, size] :
+       {std::pair{range(100, 40), 30}, {range(150, 140), -30}, {range(800, 500), 30}}) {
+    market.jump(slots, size);
+    EXPECT_THAT(choose(), Contains(slots));
+  }
+}
+
+/// The last of its groups is so small that a dozen members can take its place.
+class ChoosingSmallGroups : public Choosing {
+ protected:
+  void SetUp() override { begin({range(0, 60), range(700, 45), range(1400, 8)}); }
+};
+
+TEST_F(ChoosingSmallGroups, ShowsAGroupInTheVersionOfTheStepThatMakesIt) {
   for (const auto& [slots, size] :
        {std::pair{range(100, 12), 30}, {range(150, 200), -30}, {range(800, 500), 30}}) {
     market.jump(slots, size);
@@ -63,16 +86,14 @@ TEST_F(Choosing, ShowsAGroupInTheVersionOfTheStepThatMakesIt) {
   }
 }
 
-TEST_F(Choosing, ShowsAGroupInTheVersionAtWhichTheStepThatHidItLeaves) {
+TEST_F(ChoosingSmallGroups, ShowsAGroupInTheVersionAtWhichTheStepThatHidItLeaves) {
   const Clique hidden = range(200, 20);
   Returns returns = market.draw();
   for (const Vertex v : hidden) returns[v] = v % 2 == 0 ? 60'000 : -60'000;
   market.step(returns);
   market.groups.push_back(hidden);
   market.run(99);
-  hints.previous = {range(0, 60)};
   EXPECT_THAT(choose(), testing::Not(Contains(hidden)));
-  hints.previous = {range(0, 60)};
   market.run(1);
   EXPECT_THAT(choose(), Contains(hidden));
 }
@@ -88,10 +109,40 @@ TEST_F(Choosing, FindsItsGroupsAgainInTheVersionAtWhichACrashLeaves) {
   EXPECT_EQ(choose(), market.groups);
 }
 
-TEST_F(Choosing, TakesUpALeadFromTheFarm) {
+TEST_F(Choosing, KeepsWhatItPreparedForACrashsLeavingThoughLaterPreparingIsStopped) {
+  market.jump(range(0, 1500), -30);
+  choose();
+  market.run(99);
+  const Groups crashed = choose();
+  std::stop_source stop;
+  stop.request_stop();
+  hints.leads = crashed;
+  chooser.prepare(market.window(), hints, kWork, stop.get_token());
+
+  // The leads of the crash's last graph come after it has gone, and get no ring either.
+  for (int i = 0; i < 2; ++i) {
+    market.run(1);
+    EXPECT_EQ(choose(), market.groups);
+    EXPECT_LT(searched, 300);
+  }
+}
+
+TEST_F(Choosing, KeepsTheGroupOfASecondCrashWhenTheFirstLeaves) {
+  market.jump(range(0, 1500), -30);
+  market.run(50);
+  market.jump(range(0, 1200), -30);
+  market.run(48);
+  choose();
+  EXPECT_GT(choose().front().size(), 1200);
+  market.run(1);
+  EXPECT_EQ(choose().front(), range(0, 1200));
+}
+
+TEST_F(ChoosingSmallGroups, TakesUpALeadFromTheFarm) {
   market.groups.insert(market.groups.begin(), range(900, 70));
   market.run(100);
   hints.leads = {range(900, 20)};
+  market.groups.pop_back();
   EXPECT_EQ(choose(), market.groups);
 }
 
@@ -110,54 +161,92 @@ TEST(Chooser, GivesSoundGroupsWhateverItIsToldAndTheSameWithAnyCrew) {
   Chooser alone(1, Crew::alone(), kSmall);
   Chooser helped(1, crew, kSmall);
   for (int i = 0; i < 30; ++i) {
-    market.run(1);
     Chooser::Hints hints;
     for (Groups* sets : {&hints.previous, &hints.leads}) {
       sets->resize(random.below(6));
       for (Clique& set : *sets) set = range(random.below(520), random.below(350));
     }
+    const WindowPtr last = market.window();
+    market.run(1);
     for (Chooser* chooser : {&alone, &helped}) {
-      if (i % 2 == 1) chooser->prepare(hints);
-      chooser->move_to(market.window());
+      if (i % 2 == 1) chooser->prepare(last, hints, kWork / 10);
     }
-    const auto way = i % 4 == 0 ? &Chooser::among_all : &Chooser::in_arena;
-    const Groups groups = (alone.*way)(hints, kWork / 10).groups;
+    const Groups groups = alone.choose(market.window(), hints, kWork / 10).groups;
     market.expect_sound(groups);
-    EXPECT_EQ((helped.*way)(hints, kWork / 10).groups, groups);
+    EXPECT_EQ(helped.choose(market.window(), hints, kWork / 10).groups, groups);
   }
 }
 
-TEST(Closing, GrowsEachGroupTakingFromLaterOnesAndRanksThemAgain) {
-  Market market(3, 600, settings_for({}, 100, 5500));
-  market.groups = {range(0, 200), range(300, 50)};
-  market.run(100);
-  Links links;
-  links.move_to(market.window(), Crew::alone());
-  const Groups closed = close_groups(links, {{range(300, 40)}, {range(0, 5)}, {range(10, 4)}},
-                                     {.groups = 10, .min_size = 3}, Crew::alone());
-  EXPECT_EQ(closed, market.groups);
+TEST(Chooser, GivesSoundGroupsInEveryKindOfViewThroughLoudSteps) {
+  for (const Kind kind : kKinds) {
+    Random random(9);
+    wire::Settings settings = settings_for(kind, 40, 4000);
+    settings.set_groups(4);
+    Market market(3, 700, settings);
+    market.groups = {range(0, 200), range(150, 150), range(280, 90), range(500, 40), range(600, 9)};
+    market.run(50);
+    Chooser chooser(1, Crew::alone(), {.most_products = 0});
+    Chooser::Hints hints;
+    for (int i = 0; i < 40; ++i) {
+      market.jump(range(random.below(400), random.below(300)),
+                  static_cast<int>(random.below(21)) - 10);
+      hints.previous = chooser.choose(market.window(), hints, kWork / 10).groups;
+      market.expect_sound(hints.previous);
+      chooser.prepare(market.window(), hints, kWork / 10);
+    }
+  }
 }
 
-TEST(Way, IsAnArenaOnlyForALargeMarketWithSteadyGroups) {
-  const auto way = [](Vertex slots, std::uint32_t length, std::vector<std::size_t> sizes,
+TEST(Chooser, GivesSoundGroupsAsItsListGrowsShortAndFullAgain) {
+  wire::Settings settings = settings_for({}, 40, 7000);
+  settings.set_groups(3);
+  Market market(5, 600, settings);
+  Chooser chooser(1, Crew::alone());
+  Chooser::Hints hints;
+  std::set<std::size_t> counts;
+  for (int i = 0; i < 200; ++i) {
+    market.groups = {range(0, 80), range(200, 60)};
+    if (i / 40 % 2 == 1) market.groups.push_back(range(400, 50));
+    market.run(1);
+    if (i < 40) continue;
+    hints.previous = chooser.choose(market.window(), hints, kWork / 10).groups;
+    market.expect_sound(hints.previous);
+    counts.insert(hints.previous.size());
+    if (i % 7 != 0) chooser.prepare(market.window(), hints, kWork / 10);
+  }
+  EXPECT_THAT(counts, ElementsAre(2, 3));
+}
+
+TEST_F(Choosing, DoesAtTheCloseWhatItWasStoppedFromPreparing) {
+  market.run(1);
+  chooser.choose(market.window(), hints, kWork);
+  std::stop_source stop;
+  stop.request_stop();
+  chooser.prepare(market.window(), hints, kWork, stop.get_token());
+  market.run(1);
+  EXPECT_EQ(choose(), market.groups);
+}
+
+TEST(Way, IsAllPairsOnlyWhereAGroupMayTurnUpAnywhere) {
+  const auto way = [](Vertex slots, const std::vector<Vertex>& sizes, bool was_short = false,
                       bool emerging = false) {
-    wire::Settings settings = settings_for({}, length, 4000);
-    settings.set_groups(2);
+    wire::Settings settings = settings_for({}, 300, 4000);
     if (emerging) wire::make_emerging(*settings.mutable_views(0));
     Tape tape;
     tape.push(Steps{settings}.next(Returns(slots, 1)));
-    return choose_way(*tape.windows().front(), sizes, {});
+    Groups previous;
+    for (const Vertex size : sizes) previous.push_back(range(0, size));
+    return choose_way(*tape.windows().front(), previous, was_short, {});
   };
-  EXPECT_EQ(way(1000, 300, {200, 100}), Way::kAllPairs);
-  EXPECT_EQ(way(4000, 300, {200, 5}), Way::kArena);
-  EXPECT_EQ(way(40'000, 300, {18'000, 800}), Way::kArena);
-  EXPECT_EQ(way(4000, 300, {28, 25}), Way::kAllPairs);
-  EXPECT_EQ(way(8000, 300, {200, 100}, true), Way::kAllPairs);
-  EXPECT_EQ(way(12'000, 300, {1000, 100}), Way::kAwaitGraph);
-  EXPECT_EQ(way(40'000, 300, {200, 100}, true), Way::kAwaitGraph);
-  EXPECT_EQ(way(40'000, 30, {200, 100}), Way::kAwaitGraph);
-  EXPECT_EQ(way(40'000, 300, {200}), Way::kAwaitGraph);
-  EXPECT_EQ(way(40'000, 300, {}), Way::kAwaitGraph);
+  EXPECT_EQ(way(1000, {200, 100}), Way::kRings);
+  EXPECT_EQ(way(4000, {200, 5}), Way::kRings);
+  EXPECT_EQ(way(12'000, {1000, 100}), Way::kRings);
+  EXPECT_EQ(way(40'000, {}), Way::kRings);
+  EXPECT_EQ(way(12'000, {}), Way::kRings);
+  EXPECT_EQ(way(4000, {}), Way::kAllPairs);
+  EXPECT_EQ(way(12'000, {28, 25}), Way::kAllPairs);
+  EXPECT_EQ(way(40'000, {200}, true), Way::kAllPairs);
+  EXPECT_EQ(way(40'000, {200, 100}, false, true), Way::kAllPairs);
 }
 
 /// An early result, and the Round that checks it.
@@ -166,7 +255,7 @@ class Checking : public testing::Test {
   void SetUp() override {
     market.groups = {range(0, 30), range(100, 20)};
     market.run(100);
-    early = EarlyRound(1, statistics, Crew::alone())
+    early = EarlyRound(1, drafter, Crew::alone())
                 .decide(market.window(), std::make_shared<wire::Result>(), {}, kWork);
     name_groups(early, {});
     wire::GraphUpdate update;
@@ -175,14 +264,14 @@ class Checking : public testing::Test {
   }
 
   Market market{1, 300, settings_for({}, 100, 5500)};
-  MovingStatistics statistics;
+  Drafter drafter;
   wire::Result early;
   Round round{1, 1, Crew::alone()};
 };
 
 TEST_F(Checking, GivesTheEdgesAndDigestOfAWholeResult) {
   const wire::GraphReport report = round.check(early);
-  const wire::Result whole = round.decide(kWork, statistics);
+  const wire::Result whole = round.decide(kWork, std::make_shared<wire::Result>(), drafter);
   EXPECT_TRUE(early.graph_pending());
   EXPECT_THAT(report.disputed(), IsEmpty());
   EXPECT_EQ(report.edges(), 30 * 29 / 2 + 20 * 19 / 2);
@@ -199,8 +288,8 @@ TEST(Drafting, DoesNotCountThoseThatAreLeftOutAsHavingTooFewMoves) {
     step.set_left_out(5);
     tape.push(step);
   }
-  GroupStatistics statistics(*tape.windows().front());
-  EXPECT_EQ(draft_result(statistics, {}, true).too_few_moves(), 2);
+  const ResultPtr none = std::make_shared<wire::Result>();
+  EXPECT_EQ(Drafter().draft(tape.windows().front(), none, {}).too_few_moves(), 2);
 }
 
 TEST_F(Checking, DisputesAFalsePair) {

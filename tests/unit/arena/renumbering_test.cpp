@@ -29,7 +29,7 @@ class Renumbering : public testing::Test {
       wire::Result next = round.decide(window(), result, leads, 100'000);
       name_groups(next, *result);
       result = std::make_shared<wire::Result>(std::move(next));
-      round.prepare(window(), result, leads);
+      round.prepare(window(), result, leads, 100'000);
     }
   }
 
@@ -40,8 +40,8 @@ class Renumbering : public testing::Test {
   Vertex tape_slots = 0;
   Steps steps{settings_for({}, 60, 6500)};
   Tape tape;
-  MovingStatistics statistics;
-  EarlyRound round{1, statistics, Crew::alone()};
+  Drafter drafter;
+  EarlyRound round{1, drafter, Crew::alone()};
   ResultPtr result = std::make_shared<wire::Result>();
   Leads leads;
 };

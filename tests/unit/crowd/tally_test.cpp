@@ -4,6 +4,8 @@
 
 #include <boost/json.hpp>
 
+#include "screen/lean.hpp"
+
 namespace comove::crowd {
 namespace {
 
@@ -43,12 +45,13 @@ TEST(Tally, CountsVersionsWhoseGroupsDifferBetweenThreads) {
   const auto hash_of = [](const std::string& rest) {
     const std::string text =
         R"({"type":"result","version":1,"late":false,"age_ms":0,"view":"a",)" + rest;
-    return hash_groups(screen::decode(text).groups);
+    screen::Expander expander;
+    return screen::LeanReader{expander}.read(text).groups_hash;
   };
-  first.add_groups(to_version(100), hash_of(R"("edges":1,"groups":["A"]})"));
-  second.add_groups(to_version(100), hash_of(R"("edges":2,"groups":["A"]})"));
-  first.add_groups(to_version(101), hash_of(R"("edges":1,"groups":["A"]})"));
-  second.add_groups(to_version(101), hash_of(R"("edges":1,"groups":["B"]})"));
+  first.add_groups(to_version(100), hash_of(R"("edges":1,"groups":[{"members":["A"]}]})"));
+  second.add_groups(to_version(100), hash_of(R"("edges":2,"groups":[{"members":["A"]}]})"));
+  first.add_groups(to_version(101), hash_of(R"("edges":1,"groups":[{"members":["A"]}]})"));
+  second.add_groups(to_version(101), hash_of(R"("edges":1,"groups":[{"members":["B"]}]})"));
   first.merge(second);
   EXPECT_EQ(boost::json::parse(first.to_json(2, 0s)).at("disagreements"), 1);
 }

@@ -190,6 +190,17 @@ TEST(Generator, ACrashMakesTheGraphDenseInOneSecondAndComesAgain) {
   }
 }
 
+TEST(Generator, ACrashComesWhenItIsAskedFor) {
+  Options options = options_for("shock", 200, 40s);
+  options.profile.rate = 0;
+  options.crash_at = 33s;
+  const Closes closes = closes_of(options);
+  std::vector<std::string> all;
+  std::ranges::copy(std::views::keys(closes), std::back_inserter(all));
+  EXPECT_LT(density(closes, all, kStart + 33s), 0.2);
+  EXPECT_GT(density(closes, all, kStart + 34s), 0.5);
+}
+
 TEST(Traffic, BurstsReachTheirRatesAndOneStraddlesAClose) {
   Traffic traffic{find_profile("busy"), 0, 1};
   std::vector<std::uint32_t> due(14'000);

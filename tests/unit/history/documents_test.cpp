@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "history/csv.hpp"
 #include "history/detail.hpp"
+#include "unit/groups/members.hpp"
 #include "view/tape.hpp"
 #include "wire/settings.hpp"
 
@@ -21,7 +22,7 @@ TEST(Csv, TextThatASpreadsheetWouldRunIsDefused) {
   wire::Group& group = *result.add_groups();
   group.set_id(7);
   group.set_return_bp(-1.5);
-  for (const char* member : {"=1+1", "A,\"B\"", "XOM"}) group.add_members(member);
+  for (const char* member : {"=1+1", "A,\"B\"", "XOM"}) add_member(group, member);
   group.add_quiet("XOM");
   const std::string csv =
       results_csv({&result, 1}, parse_names("Ticker;Name;GICS Sector\nXOM;-Exxon, Inc.;Energy\n"));
@@ -67,7 +68,7 @@ Tape zigzag(int instruments, int steps, wire::Group& everyone) {
       step.add_returns((version + index) % 2 == 0 ? 2000 : 0);
       if (version == 1) {
         step.add_new_symbols(fmt::format("S{:03}", index));
-        everyone.add_members(step.new_symbols(index));
+        add_member(everyone, step.new_symbols(index));
       }
     }
     tape.push(step);
@@ -110,7 +111,7 @@ TEST(Detail, TheSampleHasTheMemberThatIsAskedFor) {
   result.set_view("default");
   *result.add_groups() = group;
   const Scene scene{tape, result};
-  for (const std::string& member : group.members()) {
+  for (const std::string& member : names_of(group)) {
     const auto detail = boost::json::parse(detail_json(scene, group.id(), 1, member));
     EXPECT_EQ(detail.at("shown"), boost::json::array{member});
   }
@@ -137,10 +138,10 @@ TEST(Detail, TheSampleStaysWhenOtherMembersLeave) {
   const auto shown = [&] { return describe(tape, group, 10).at("shown"); };
   const boost::json::array before = shown().as_array();
   wire::Group everyone = std::exchange(group, {});
-  for (int index = 0; index < everyone.members_size(); ++index) {
-    const boost::json::value member = everyone.members(index).c_str();
+  for (int index = 0; index < wire::size_of(everyone); ++index) {
+    const boost::json::value member(names_of(everyone)[index]);
     if (index % 2 == 0 || std::ranges::count(before, member) > 0) {
-      group.add_members(everyone.members(index));
+      add_member(group, names_of(everyone)[index]);
     }
   }
   EXPECT_EQ(shown(), before);

@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "http/exchange.hpp"
 #include "unit/http/site.hpp"
 
 namespace comove::http {
@@ -78,7 +79,7 @@ TEST_F(ApiTest, AnswersHaveTheHeadersThatHttpRequires) {
     return site.send(fmt::format("{}\r\nHost: 127.0.0.1\r\n{}\r\n", line, headers));
   };
   EXPECT_EQ(ask("PUT /v1/latest HTTP/1.1")[Field::allow], "GET, HEAD");
-  EXPECT_EQ(ask("GET /v1/session HTTP/1.1")[Field::allow], "POST, DELETE");
+  EXPECT_EQ(ask("PUT /v1/session HTTP/1.1")[Field::allow], "GET, HEAD, POST, DELETE");
   EXPECT_EQ(ask("GET /v1/stream HTTP/1.1")[Field::upgrade], "websocket");
   EXPECT_FALSE(ask("POST /v1/session HTTP/1.1").has_content_length());
   // Without this, an HTTP/1.0 client waits for the connection to close.
@@ -88,7 +89,7 @@ TEST_F(ApiTest, AnswersHaveTheHeadersThatHttpRequires) {
 TEST_F(ApiTest, MalformedAndOversizedRequestsHarmNothing) {
   EXPECT_EQ(site.send("\x16\x03\x01 nonsense\r\n\r\n").result(), Status::bad_request);
   EXPECT_EQ(site.get("/", "Content-Length: 5\r\n\r\nabc").result(), Status::bad_request);
-  EXPECT_EQ(site.get("/", "X: " + std::string(Server::kMaxHeaderBytes, 'x') + "\r\n").result(),
+  EXPECT_EQ(site.get("/", "X: " + std::string(kMaxHeaderBytes, 'x') + "\r\n").result(),
             Status::request_header_fields_too_large);
   EXPECT_EQ(site.get("/").result(), Status::ok);
 }

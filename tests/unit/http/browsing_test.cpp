@@ -103,7 +103,7 @@ TEST_F(BrowsingTest, TheVersionsBeforeAViewWasRemovedAreNotItsAbsence) {
   ending.add_gaps()->set_after(1002);
   ending.mutable_gaps(0)->set_until(1004);
   site.log.set_views({"other"});
-  site.run_until([&] { return site.publisher().ending("default") != nullptr; });
+  site.run_until([&] { return site.publisher().outlook().ending("default") != nullptr; });
   for (const std::string path : {"/v1/results", "/v1/sizes", "/v1/events"}) {
     EXPECT_EQ(gaps(path + "?view=default&from=1000&to=1009"),
               "1001-1002 never computed; 1003-1004 no quotes; 1005-1006 never computed; "

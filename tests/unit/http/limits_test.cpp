@@ -11,8 +11,6 @@
 namespace comove::http {
 namespace {
 
-using screen::Transport;
-
 /// Whether the server has hung up. What it sent first is discarded.
 bool has_ended(Transport::Socket& socket) {
   std::array<char, 4096> bytes{};
@@ -215,7 +213,7 @@ TEST(Limits, LongRangesAreReadAFewAtATime) {
   site.publish(to_version(1000));
   site.log.mute = true;
   site.log.asked.clear();
-  std::vector<screen::Transport> askers;
+  std::vector<Transport> askers;
   for (int number = 0; number < 16; ++number) {
     const std::string request =
         fmt::format("GET /v1/{}?from={}&to=1000 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n",
@@ -227,7 +225,7 @@ TEST(Limits, LongRangesAreReadAFewAtATime) {
   site.run_until([&] { return site.log.queries >= before + 6; });
   EXPECT_LE(site.log.asked.size(), history::History::kMaxBulkReads);
   site.log.mute = false;
-  for (screen::Transport& asker : askers) {
+  for (Transport& asker : askers) {
     EXPECT_EQ(site.meanwhile([&] {
       Response response;
       boost::beast::flat_buffer buffer;

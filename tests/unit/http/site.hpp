@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
@@ -12,7 +13,6 @@
 #include "cluster/credentials.hpp"
 #include "http/message.hpp"
 #include "http/server.hpp"
-#include "screen/transport.hpp"
 #include "unit/publisher/fake_log.hpp"
 #include "unit/system/held_port.hpp"
 
@@ -23,6 +23,26 @@ struct Figures : Metrics {
   void add(std::string_view name, double amount) override { values[std::string{name}] += amount; }
   void set(std::string_view name, double value) override { values[std::string{name}] = value; }
   std::map<std::string, double> values;
+};
+
+/// A client's end of a connection, which blocks.
+class Transport {
+ public:
+  using Socket = boost::asio::ip::tcp::socket;
+  using Tls = boost::asio::ssl::stream<Socket&>;
+
+  Transport(Socket socket, boost::asio::ssl::context* context)
+      : socket_(std::make_unique<Socket>(std::move(socket))),
+        tls_(context != nullptr ? std::make_unique<Tls>(*socket_, *context) : nullptr) {}
+
+  Socket& socket() { return *socket_; }
+  /// Null on a plain stream.
+  Tls* tls() { return tls_.get(); }
+  void close() { socket_->close(); }
+
+ private:
+  std::unique_ptr<Socket> socket_;
+  std::unique_ptr<Tls> tls_;
 };
 
 /// A stand-in log and two real publishers on loopback. They run while the test waits.
@@ -45,7 +65,8 @@ class Site {
   Publisher& publisher() { return nodes_[0]->publisher; }
 
   bool has_heard(std::size_t number) const {
-    return nodes_[number]->publisher.settings() && nodes_[number]->publisher.has_quorum();
+    return nodes_[number]->publisher.outlook().settings() &&
+           nodes_[number]->publisher.outlook().has_quorum();
   }
 
   Version now() const { return std::chrono::floor<std::chrono::seconds>(env.wall_clock()); }
@@ -62,10 +83,11 @@ class Site {
   /// Decides a result, and waits until the running publishers can serve it.
   void publish(Version version, int members = 3, const wire::Result& extras = {}) {
     // A result that waited behind a backlog would be stale as it came.
-    await_publishers([&](Publisher& each) { return each.newest("default") >= log.newest(); });
+    await_publishers(
+        [&](Publisher& each) { return each.outlook().newest("default") >= log.newest(); });
     log.decide(version, "default", members, extras);
     await_publishers([&](Publisher& each) {
-      return each.newest("default") == version && each.is_current("default");
+      return each.outlook().newest("default") == version && each.outlook().is_current("default");
     });
   }
 
@@ -76,21 +98,21 @@ class Site {
     return outcome.get();
   }
 
-  screen::Transport::Socket dial(std::size_t number = 0) {
-    screen::Transport::Socket socket{client_io_};
+  Transport::Socket dial(std::size_t number = 0) {
+    Transport::Socket socket{client_io_};
     socket.connect({boost::asio::ip::address_v4::loopback(), port(number)});
     return socket;
   }
 
-  screen::Transport connect(std::size_t number = 0) {
-    screen::Transport transport{dial(number), env.client_tls()};
-    if (transport.tls() != nullptr) transport.tls()->handshake(screen::Transport::Tls::client);
+  Transport connect(std::size_t number = 0) {
+    Transport transport{dial(number), env.client_tls()};
+    if (transport.tls() != nullptr) transport.tls()->handshake(Transport::Tls::client);
     return transport;
   }
 
   Response send(const std::string& bytes, std::size_t number = 0) {
     return meanwhile([&] {
-      screen::Transport transport = connect(number);
+      Transport transport = connect(number);
       Response response;
       const auto exchange = [&](auto& stream) {
         boost::asio::write(stream, boost::asio::buffer(bytes));

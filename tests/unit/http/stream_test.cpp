@@ -1,9 +1,12 @@
 #include <gmock/gmock.h>
 
+#include <boost/beast/websocket.hpp>
+#include <boost/beast/websocket/ssl.hpp>
 #include <boost/json.hpp>
 #include <thread>
 
 #include "crowd/crowd.hpp"
+#include "http/frame.hpp"
 #include "screen/client.hpp"
 #include "screen/text.hpp"
 #include "unit/http/site.hpp"
@@ -58,9 +61,9 @@ INSTANTIATE_TEST_SUITE_P(, StreamTest, testing::Values(std::tuple{false, 1}, std
 
 TEST(Stream, AScreenThatStopsReadingIsToldWhatItMissedAndHoldsUpNobody) {
   Site site{false};
-  screen::Transport transport = site.connect();
+  Transport transport = site.connect();
   transport.socket().set_option(boost::asio::socket_base::receive_buffer_size{64 << 10});
-  boost::beast::websocket::stream<screen::Transport::Socket&> stalled{transport.socket()};
+  boost::beast::websocket::stream<Transport::Socket&> stalled{transport.socket()};
   site.meanwhile([&] { stalled.handshake("127.0.0.1", "/v1/stream?after=999"); });
   for (int version = 1000; version <= 1050; ++version) site.publish(to_version(version), 5000);
 
@@ -82,10 +85,88 @@ TEST(Stream, AScreenThatStopsReadingIsToldWhatItMissedAndHoldsUpNobody) {
   EXPECT_EQ(reasons, "slow reader");
 }
 
+TEST(Stream, PongsDoNotBreakIntoLongResultsThatASlowScreenTakesInPieces) {
+  Site site{true};
+  Transport transport = site.connect();
+  transport.socket().set_option(boost::asio::socket_base::receive_buffer_size{64 << 10});
+  namespace websocket = boost::beast::websocket;
+  websocket::stream<Transport::Tls&> slow{*transport.tls()};
+  slow.set_option(websocket::stream_base::decorator([&](websocket::request_type& request) {
+    request.set(Field::authorization, "Bearer " + site.cluster.credentials.view_token);
+  }));
+  int pongs = 0;
+  slow.control_callback([&](websocket::frame_type, std::string_view) { ++pongs; });
+  site.meanwhile([&] { slow.handshake("127.0.0.1", "/v1/stream?after=999"); });
+  // The lengths need frame headers of both long kinds.
+  const std::array members{100'000, 7000, 100'000, 9000};
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    site.publish(to_version(1000) + index * 1s, members[index]);
+    slow.ping({});
+  }
+
+  std::vector<std::size_t> sizes;
+  site.meanwhile([&] {
+    while (sizes.size() < members.size() || pongs < std::ssize(members)) {
+      std::string text;
+      auto buffer = boost::asio::dynamic_buffer(text);
+      slow.read(buffer);
+      const boost::json::value message = boost::json::parse(text);
+      if (message.at("type") != "result") continue;
+      sizes.push_back(message.at("groups").at(0).at("members").as_array().size());
+    }
+  });
+  EXPECT_THAT(sizes, testing::ElementsAreArray(members));
+}
+
+/// Reads long results as a screen that makes this offer. Returns whether they were to be
+/// compressed.
+bool reads_long_results(const boost::beast::websocket::permessage_deflate& offer) {
+  constexpr std::size_t kMembers = 7000;
+  Site site{false};
+  Transport transport = site.connect();
+  boost::beast::websocket::stream<Transport::Socket&> screen{transport.socket()};
+  screen.set_option(offer);
+  boost::beast::websocket::response_type answer;
+  site.meanwhile([&] { screen.handshake(answer, "127.0.0.1", "/v1/stream?after=999"); });
+  for (int version = 1000; version < 1003; ++version) site.publish(to_version(version), kMembers);
+  site.meanwhile([&] {
+    screen.write(boost::asio::buffer(std::string(100, '?')));
+    for (int results = 0, answers = 0; results < 3 || answers == 0;) {
+      std::string text;
+      auto buffer = boost::asio::dynamic_buffer(text);
+      screen.read(buffer);
+      const boost::json::object message = boost::json::parse(text).as_object();
+      answers += static_cast<int>(message.contains("time_ms"));
+      if (message.at("type") != "result") continue;
+      EXPECT_EQ(message.at("version"), 1000 + results++);
+      EXPECT_EQ(message.at("groups").at(0).at("members").as_array().size(), kMembers);
+    }
+  });
+  return agrees_to_deflate(answer);
+}
+
+TEST(Stream, LongResultsAreCompressedForAScreenThatOffersTheLargestWindow) {
+  boost::beast::websocket::permessage_deflate offer;
+  EXPECT_FALSE(reads_long_results(offer));
+  offer.client_enable = true;
+  EXPECT_TRUE(reads_long_results(offer));
+  offer.server_max_window_bits = 10;
+  EXPECT_FALSE(reads_long_results(offer));
+}
+
+TEST(Frame, ALongBodyIsCompressedOnceAndAShortOneNever) {
+  const auto body = std::make_shared<const std::string>(50'000, 'x');
+  EXPECT_EQ(frame_of({"a", body}, false).back, body);
+  EXPECT_LT(frame_of({"a", body}, true).back->size(), 5000);
+  EXPECT_EQ(frame_of({"a", body}, true).back, frame_of({"b", body}, true).back);
+  const auto brief = std::make_shared<const std::string>(30'000, 'x');
+  EXPECT_EQ(frame_of({"a", brief}, true).back, brief);
+}
+
 TEST(Stream, TheLongestProbeIsAnsweredWhenItComesInFragmentsAroundAPing) {
   Site site{false};
-  screen::Transport transport = site.connect();
-  boost::beast::websocket::stream<screen::Transport::Socket&> screen{transport.socket()};
+  Transport transport = site.connect();
+  boost::beast::websocket::stream<Transport::Socket&> screen{transport.socket()};
   EXPECT_NO_THROW(site.meanwhile([&] {
     screen.handshake("127.0.0.1", "/v1/stream");
     screen.write_some(false, boost::asio::buffer(std::string(128, '?')));

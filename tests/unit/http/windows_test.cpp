@@ -31,7 +31,7 @@ class WindowsTest : public testing::Test {
 
   /// Sends them all before the publisher can read any, and gives the bodies of the answers.
   std::vector<std::string> ask_at_once(const std::vector<std::string>& targets) {
-    std::vector<screen::Transport::Socket> sockets;
+    std::vector<Transport::Socket> sockets;
     for (const std::string& target : targets) {
       const std::string request = fmt::format("GET {} HTTP/1.1\r\nHost: localhost\r\n\r\n", target);
       boost::asio::write(sockets.emplace_back(site.dial()), boost::asio::buffer(request));

@@ -25,7 +25,9 @@ class ProposalsTest : public ::testing::Test {
     return made;
   }
   void draft(std::int64_t version) { proposals.add(result(version), to_version(version - 1)); }
-  void commit(std::int64_t version) { proposals.note_committed(result(version)); }
+  void commit(std::int64_t version) {
+    proposals.note_committed(std::make_shared<wire::Result>(result(version)));
+  }
 
   sim::World world{1};
   sim::Machine& machine = world.machine("judge");

@@ -48,7 +48,7 @@ TEST(Clamp, IsCountedUpToAnHourAndLeavesTheReportedMoveWhole) {
     const WindowPtr window = crash(step_s);
     EXPECT_EQ(window->clamped(), 2);
     EXPECT_NEAR(*correlation(*window, 0, 1), pearson({9, -10, 9, 8}, {4, -10, 8, 3}), 1e-9);
-    EXPECT_NEAR(GroupStatistics(*window).return_bp({0}), kFirstMoveBp, 0.01);
+    EXPECT_NEAR(return_bp(*window, Clique{0}), kFirstMoveBp, 0.01);
   }
   // The fall, and the sum of the first instrument's last two rises, and of the second's.
   EXPECT_EQ(crash(60, 2)->clamped(), 4);
@@ -58,7 +58,7 @@ TEST(Clamp, IsAbsentFromLongerSteps) {
   const WindowPtr window = crash(86'400);
   EXPECT_EQ(window->clamped(), 0);
   EXPECT_NEAR(*correlation(*window, 0, 1), pearson({9, -35, 9, 8}, {4, -54, 8, 3}), 1e-9);
-  EXPECT_NEAR(GroupStatistics(*window).return_bp({0}), kFirstMoveBp, 0.01);
+  EXPECT_NEAR(return_bp(*window, Clique{0}), kFirstMoveBp, 0.01);
 }
 
 TEST(Clamp, SumsStayExactAsSeriesChangeTheirUnit) {

@@ -9,15 +9,14 @@
 #include "measure/stripe.hpp"
 #include "round/graph_copy.hpp"
 #include "unit/measure/brute_force.hpp"
+#include "unit/view/shuffler.hpp"
 #include "unit/view/steps.hpp"
 #include "view/digest.hpp"
-#include "view/statistics.hpp"
 #include "view/tape.hpp"
 
 namespace comove::test {
 namespace {
 
-using Moves = std::map<std::string, int>;
 using Links = std::set<std::pair<std::string, std::string>>;
 
 /// The median size of the numbers that are not 0, rounded up to a power of two.
@@ -109,65 +108,6 @@ struct Model {
   }
 };
 
-/// Makes the steps of a market whose slots are given out and taken back at random.
-struct Shuffler {
-  Random random;
-  std::vector<std::string> slots;
-  std::int64_t version = 100;
-  std::int64_t previous = 0;
-
-  wire::Step step(const wire::Settings& settings, const Moves& moves, int empty) {
-    wire::Step step;
-    step.set_version(version += 1 + empty);
-    step.set_previous(std::exchange(previous, version));
-    *step.mutable_settings() = settings;
-    if (random.chance(0.03)) slots.resize(slots.size() * 3 / 4);
-    const std::vector<std::string> before = slots;
-    if (!slots.empty() && random.chance(0.4)) slots[random.below(slots.size())].clear();
-    for (const auto& [name, value] : moves) {
-      if (std::ranges::count(slots, name) > 0 || !random.chance(slots.size() < 32 ? 1 : 0.05))
-        continue;
-      const auto vacant = std::ranges::find(slots, "");
-      (vacant == slots.end() ? slots.emplace_back() : *vacant) = name;
-    }
-    for (std::size_t slot = 0; slot < slots.size(); ++slot) {
-      step.add_returns(moves.contains(slots[slot]) ? moves.at(slots[slot]) : 0);
-      if (slot >= before.size()) {
-        step.add_new_symbols(slots[slot]);
-      } else if (slots[slot] != before[slot]) {
-        step.add_reassigned()->set_slot(slot);
-        step.mutable_reassigned()->rbegin()->set_symbol(slots[slot]);
-      }
-    }
-    for (const auto& [name, value] : moves) {
-      if (std::ranges::count(slots, name) > 0) continue;
-      step.add_unslotted_symbols(name);
-      step.add_unslotted_returns(value);
-    }
-    return step;
-  }
-};
-
-/// Statistics that follow a tape from window to window.
-class CarriedStatistics {
- public:
-  void expect_as_if_fresh(const WindowPtr& window) {
-    if (!carried_) carried_.emplace(*window);
-    carried_->move_to(*window);
-    held_ = window;
-    GroupStatistics fresh(*window);
-    for (Vertex v = 0; v + 1 < window->instruments(); v += 2) {
-      const Clique pair{v, v + 1};
-      EXPECT_EQ(carried_->cohesion(pair).mean_correlation, fresh.cohesion(pair).mean_correlation);
-      EXPECT_EQ(carried_->return_bp(pair), fresh.return_bp(pair));
-    }
-  }
-
- private:
-  WindowPtr held_;
-  std::optional<GroupStatistics> carried_;
-};
-
 TEST(Views, MatchTheirDefinitionsWhileSlotsChangeHands) {
   std::map<std::uint64_t, std::size_t> edges_by_kind;
   for (std::uint64_t seed = 0; seed < 32; ++seed) {
@@ -185,7 +125,6 @@ TEST(Views, MatchTheirDefinitionsWhileSlotsChangeHands) {
     Stripe stripes[] = {Stripe({0, 2}), Stripe({1, 2})};
     GraphCopy copy(2);
     std::set<std::string> all;
-    CarriedStatistics statistics;
     for (int t = 0; t < 60; ++t) {
       // Names come and go, and now and then one has a return far beyond its usual size.
       Moves moves;
@@ -200,7 +139,6 @@ TEST(Views, MatchTheirDefinitionsWhileSlotsChangeHands) {
       if (!model.settings.trading_time() || !moves.empty()) model.places.push_back(moves);
       tape.push(shuffler.step(model.settings, moves, empty));
       if (random.chance(0.4)) continue;
-      statistics.expect_as_if_fresh(tape.windows().front());
 
       const WindowPtr window = tape.windows().front();
       const Symbols& symbols = window->symbols();

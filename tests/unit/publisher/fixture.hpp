@@ -6,6 +6,7 @@
 
 #include "roles/publisher/publisher.hpp"
 #include "screen/message.hpp"
+#include "sim/cluster/gallery.hpp"
 #include "sim/world/world.hpp"
 #include "unit/publisher/fake_log.hpp"
 
@@ -15,12 +16,13 @@ namespace comove {
 struct Screen {
   using Type = screen::Message::Type;
 
-  void pull() {
+  void pull(bool is_urgent = false) {
     while (!blocked) {
-      const auto next = subscription->next();
+      const auto next = gallery->next(*subscription);
       if (!next) return;
       screen::Message message = screen::decode(texts.emplace_back(next->text()));
       (message.type == Type::kHeartbeat ? heartbeats : messages).push_back(message);
+      if (is_urgent && next->newest) return;
     }
   }
 
@@ -40,7 +42,9 @@ struct Screen {
     return out;
   }
 
-  std::shared_ptr<Publisher::Subscription> subscription;
+  std::shared_ptr<sim::Gallery> gallery;
+  std::shared_ptr<publisher::Subscription> subscription;
+  Handle seat;
   std::deque<std::string> texts;
   std::vector<screen::Message> messages;
   std::vector<screen::Message> heartbeats;
@@ -67,6 +71,7 @@ class PublisherTest : public testing::Test {
     host.boot([this](Env& env) {
       const auto made = std::make_shared<Publisher>(env, cluster, cluster.nodes[1]);
       publisher = made.get();
+      gallery = std::make_shared<sim::Gallery>(env, *made);
       return made;
     });
   }
@@ -78,9 +83,17 @@ class PublisherTest : public testing::Test {
 
   void run_to(Duration time) { world.run_for(time - world.elapsed()); }
 
+  void attach(Screen& one, const publisher::Wish& wish) const {
+    one.seat.reset();
+    one.gallery = gallery;
+    one.subscription = publisher->outlook().subscribe(wish);
+    one.seat = gallery->audience().seat(*one.subscription,
+                                        [&one](bool is_urgent) { one.pull(is_urgent); });
+    one.pull();
+  }
+
   void attach(std::optional<Version> after = {}, const char* view = "default") {
-    screen.subscription = publisher->subscribe(view, after, [this] { screen.pull(); });
-    screen.pull();
+    attach(screen, {.view = view, .after = after});
   }
 
   Cluster cluster{.id = "test"};
@@ -88,6 +101,7 @@ class PublisherTest : public testing::Test {
   sim::Machine& host = world.machine("p");
   std::shared_ptr<FakeLog> log;
   Publisher* publisher = nullptr;
+  std::shared_ptr<sim::Gallery> gallery;
   bool feeding = true;
   Screen screen;
 };

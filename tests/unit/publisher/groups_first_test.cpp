@@ -25,10 +25,11 @@ class GroupsFirstTest : public PublisherTest {
   }
 
   void attach_early(std::optional<Version> after = {}, std::optional<Version> graphs_after = {}) {
-    early.subscription = publisher->subscribe("default", after, [this] { early.pull(); });
-    early.subscription->take_groups_first(graphs_after);
-    early.subscription->make_lean();
-    early.pull();
+    attach(early, {.view = "default",
+                   .after = after,
+                   .lean = true,
+                   .form = publisher::Form::kGroupsFirst,
+                   .graphs_after = graphs_after});
   }
 
   void choose(int version, bool unaided = false) {
@@ -70,8 +71,10 @@ TEST_F(GroupsFirstTest, GroupsGoAtOnceAndWholeResultsWithTheGraph) {
                                                  Not(HasSubstr("digest")), HasSubstr("edits")));
   EXPECT_EQ(early.take(), "2; ");
   EXPECT_EQ(screen.take(), "");
-  EXPECT_THAT(publisher->latest("default").json, HasSubstr(std::to_string(count(second(1)))));
-  EXPECT_THAT(publisher->latest("default", Form::kGroupsFirst).json, HasSubstr("graph_pending"));
+  EXPECT_THAT(publisher->outlook().latest("default").json,
+              HasSubstr(std::to_string(count(second(1)))));
+  EXPECT_THAT(publisher->outlook().latest("default", Form::kGroupsFirst).json,
+              HasSubstr("graph_pending"));
   settle(2);
   EXPECT_EQ(early.take(), "graph of 2; ");
   EXPECT_EQ(screen.take(), "2; ");
@@ -101,7 +104,7 @@ TEST_F(GroupsFirstTest, WithoutGraphsGroupsGoOnAndWholeStreamsSayWhyTheyDoNot) {
                              HasSubstr("no graph of 68; "), Not(HasSubstr("late"))));
   EXPECT_THAT(early.texts.back(), HasSubstr(R"("unaided":true)"));
   EXPECT_EQ(state(), "groups only");
-  EXPECT_TRUE(publisher->latest("default").stale);
+  EXPECT_TRUE(publisher->outlook().latest("default").stale);
 
   for (int version = 69; version < 100; ++version) log->settle(second(version), true);
   settle(100);
@@ -123,7 +126,7 @@ TEST_F(GroupsFirstTest, AWholeResultThatIsNoLongerKeptIsNotCurrent) {
   extras.set_graph_missing(true);
   for (int version = 2; version < 70; ++version) log->decide(second(version), "default", 3, extras);
   world.run_for(20ms);
-  EXPECT_TRUE(publisher->latest("default").stale);
+  EXPECT_TRUE(publisher->outlook().latest("default").stale);
 }
 
 TEST_F(GroupsFirstTest, AfterAnOutageTheWaitForTheFirstGraphIsNoNewReason) {
@@ -185,19 +188,6 @@ TEST_F(GroupsFirstTest, AViewThatIsRemovedInASilenceSkipsThatForItsReason) {
   remove_view(9, 9);
   EXPECT_EQ(screen.messages.rbegin()[1].to, second(9));
   EXPECT_THAT(screen.take(), testing::MatchesRegex("(no quotes; )+view not in force; "));
-}
-
-TEST_F(GroupsFirstTest, ACrowdsGraphsWaitUntilTheNetworkHasCarriedItsGroups) {
-  std::deque<Screen> crowd(2000);
-  for (Screen& one : crowd) {
-    one.subscription = publisher->subscribe("default", second(1), [&one] { one.pull(); });
-    one.subscription->take_groups_first();
-  }
-  choose(2);
-  settle(2);
-  for (Screen& one : crowd) ASSERT_EQ(one.take(), "2; ");
-  world.run_for(300ms);
-  for (Screen& one : crowd) ASSERT_EQ(one.take(), "graph of 2; ");
 }
 
 }  // namespace

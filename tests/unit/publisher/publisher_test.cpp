@@ -19,48 +19,14 @@ TEST_F(PublisherTest, StreamsResultsWithTheirTrueAgeWhateverItsOwnClockSays) {
     EXPECT_LE(screen.messages.back().age, 45ms);
   }
   EXPECT_EQ(screen.take(), "1; 2; 3; ");
-  EXPECT_THAT(publisher->latest("default").json, HasSubstr(R"("late":false,"age_ms":50)"));
-}
-
-TEST_F(PublisherTest, SparesGetEveryResultAfterAllOthersAndNotAllAtOnce) {
-  run_to(1500ms);
-  std::deque<Screen> crowd(4000);
-  for (std::size_t index = 0; index < crowd.size(); ++index) {
-    Screen& one = crowd[index];
-    one.subscription = publisher->subscribe("default", {}, [&one] { one.pull(); });
-    if (index < 2000) one.subscription->make_spare();
-  }
-  run_to(2500ms);
-  const auto age = [&](std::size_t index) { return crowd[index].messages.back().age; };
-  EXPECT_LE(age(3999), 45ms);
-  EXPECT_GE(age(0), age(3999) + 40ms);
-  EXPECT_GE(age(1999), age(0) + 40ms);
-  EXPECT_LE(age(1999), age(3999) + 110ms);
-  for (Screen& one : crowd) EXPECT_EQ(one.take(), "1; 2; ");
-}
-
-TEST_F(PublisherTest, SparesAreNotStarvedWhenEachTurnOfTheLoopIsSlow) {
-  run_to(1500ms);
-  std::deque<Screen> crowd(2000);
-  for (Screen& one : crowd) {
-    one.subscription = publisher->subscribe("default", {}, [&one] { one.pull(); });
-    one.subscription->make_spare();
-  }
-  run_to(2041ms);
-  for (int turn = 0; turn < 12; ++turn) {
-    host.pause(50ms);
-    world.run_for(50ms + 10us);
-  }
-  for (Screen& one : crowd) ASSERT_EQ(one.take(), "1; 2; ");
+  EXPECT_THAT(publisher->outlook().latest("default").json,
+              HasSubstr(R"("late":false,"age_ms":50)"));
 }
 
 TEST_F(PublisherTest, AWholeCrowdIsToldThatItIsStale) {
   run_to(1500ms);
   std::deque<Screen> crowd(3001);
-  for (Screen& one : crowd) {
-    one.subscription = publisher->subscribe("default", {}, [&one] { one.pull(); });
-    one.pull();
-  }
+  for (Screen& one : crowd) attach(one, {});
   feeding = false;
   run_to(3200ms);
   for (Screen& one : crowd) ASSERT_EQ(one.take(), "1; no new version; ");
@@ -71,9 +37,9 @@ TEST_F(PublisherTest, GoesStaleAStepAndASecondAfterTheLastVersionAndRecovers) {
   attach();
   feeding = false;
   run_to(3s);
-  EXPECT_FALSE(publisher->latest("default").stale);
+  EXPECT_FALSE(publisher->outlook().latest("default").stale);
   run_to(3200ms);
-  EXPECT_TRUE(publisher->latest("default").stale);
+  EXPECT_TRUE(publisher->outlook().latest("default").stale);
   EXPECT_EQ(screen.take(), "1; no new version; ");
   screen.heartbeats.clear();
   run_to(6500ms);
@@ -89,7 +55,7 @@ TEST_F(PublisherTest, CutOffItRefusesOldAndNewScreens) {
   run_to(9s);
   attach(sim::World::kStart);
   EXPECT_EQ(screen.take(), "no quorum; ");
-  EXPECT_TRUE(publisher->latest("default").stale);
+  EXPECT_TRUE(publisher->outlook().latest("default").stale);
 }
 
 TEST_F(PublisherTest, AfterAPauseOldResultsAreLateAndNotServedAsCurrent) {
@@ -111,8 +77,8 @@ TEST_F(PublisherTest, StartedAfterTheFeedStoppedItDoesNotServeTheLastResult) {
   run_to(5s);
   boot();
   run_to(5100ms);
-  EXPECT_EQ(publisher->newest("default"), sim::World::kStart + 2s);
-  EXPECT_TRUE(publisher->latest("default").stale);
+  EXPECT_EQ(publisher->outlook().newest("default"), sim::World::kStart + 2s);
+  EXPECT_TRUE(publisher->outlook().latest("default").stale);
 }
 
 TEST_F(PublisherTest, AfterARestartAScreenResumesWithNothingSkipped) {
@@ -193,12 +159,11 @@ TEST_F(PublisherTest, AnUnnamedViewIsTheLogsFirstAndNotTheClusterFiles) {
 
 TEST_F(PublisherTest, AViewsAbsenceIsAnnouncedAndItsStateIsDropped) {
   run_to(1500ms);
-  attach();
-  screen.subscription->tell_settings();
+  attach(screen, {.settings = true});
   feeding = false;
   log->set_views({"other"});
   run_to(5500ms);
-  EXPECT_EQ(publisher->recent("default"), nullptr);
+  EXPECT_EQ(publisher->outlook().outlines("default"), nullptr);
   EXPECT_THAT(
       screen.texts,
       testing::Contains(testing::ContainsRegex(R"("view":"default".*"views":\[\{"name":"other")")));
@@ -214,22 +179,27 @@ TEST_F(PublisherTest, AViewsAbsenceIsAnnouncedAndItsStateIsDropped) {
 
 TEST_F(PublisherTest, WhatTheLogHasLostIsDroppedAndNoVersionIsShownTwice) {
   run_to(1500ms);
-  attach();
-  screen.subscription->tell_settings();
+  attach(screen, {.settings = true});
   run_to(3500ms);
   feeding = false;
   log.reset();
   world.machine("g").boot(
       [this](Env& env) { return log = std::make_shared<FakeLog>(env, cluster, cluster.nodes[0]); });
   run_to(6500ms);
-  EXPECT_EQ(publisher->rewinds(), 1);
-  EXPECT_EQ(publisher->newest("default"), Version{});
+  EXPECT_EQ(publisher->outlook().rewinds(), 1);
+  EXPECT_EQ(publisher->outlook().newest("default"), Version{});
   EXPECT_THAT(screen.texts, testing::Contains(R"({"type":"rewound"})"));
   screen.take();
   for (const int second : {3, 4}) log->decide(sim::World::kStart + second * 1s, "default", 7);
   run_to(6600ms);
   EXPECT_EQ(screen.take(), "4 late; ");
-  EXPECT_EQ(publisher->recent("default")->outlines().front()->groups.at(0).size, 7);
+  EXPECT_EQ(publisher->outlook()
+                .outlines("default")
+                ->between({}, sim::World::kStart + 4s)
+                .outlines.front()
+                ->groups.at(0)
+                .size,
+            7);
 }
 
 TEST_F(PublisherTest, AFeedWithoutQuotesIsStaleAndADelayedOneIsLate) {
@@ -241,7 +211,7 @@ TEST_F(PublisherTest, AFeedWithoutQuotesIsStaleAndADelayedOneIsLate) {
     extras.set_no_quotes(second == 3 || second == 4);
     log->decide(sim::World::kStart - 15min + second * 1s, "default", 3, extras);
     world.run_for(1s);
-    EXPECT_EQ(publisher->latest("default").stale, extras.no_quotes());
+    EXPECT_EQ(publisher->outlook().latest("default").stale, extras.no_quotes());
   }
   EXPECT_EQ(screen.take(),
             "no result yet; -899 late; -898 late; no quotes; no quotes; -895 late; ");

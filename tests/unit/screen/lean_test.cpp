@@ -11,6 +11,8 @@
 #include "documents/documents.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
+#include "unit/groups/members.hpp"
+#include "wire/result.hpp"
 
 namespace comove::screen {
 namespace {
@@ -47,7 +49,7 @@ wire::Result random_result(std::int64_t version, Random& random) {
     group.set_mean_correlation(static_cast<double>(random.below(10'000)) / 1e4);
     // Beyond ten, these names are not in sorted order.
     for (std::uint64_t name = 0, names = random.below(20); name < names; ++name) {
-      if (random.below(4) > 0) group.add_members(fmt::format("\"é{}", name));
+      if (random.below(4) > 0) add_member(group, fmt::format("\"é{}", name));
     }
   }
   return result;
@@ -61,7 +63,9 @@ TEST(Lean, AnyChangeOfGroupsGivesTheVeryTextOfTheWholeResult) {
   for (std::int64_t version = 1; version < 500; ++version) {
     const wire::Result result = random_result(version, random);
     const std::string sent = result_head(to_version(version), 0s) +
-                             documents::whole_fields(result) + documents::groups_text(result, base);
+                             documents::Fields{result, {}}.whole(wire::report_of(result)) +
+                             documents::groups_key(to_version(base.version())) +
+                             documents::listing_of(result).as_edits_of(documents::listing_of(base));
     ASSERT_EQ(encode(reader.read(sent)), documents::result_json(result)) << sent;
     base = result;
   }

@@ -10,6 +10,7 @@
 #include "documents/documents.hpp"
 #include "screen/encode.hpp"
 #include "screen/text.hpp"
+#include "unit/groups/members.hpp"
 
 namespace comove::screen {
 namespace {
@@ -18,9 +19,7 @@ using documents::result_json;
 using testing::HasSubstr;
 using testing::Not;
 
-std::string result_body(const wire::Result& result) {
-  return documents::whole_fields(result) + documents::groups_text(result);
-}
+using documents::result_body;
 
 wire::Result example() {
   wire::Result result;
@@ -35,7 +34,7 @@ wire::Result example() {
   wire::Group& group = *result.add_groups();
   group.set_id(17);
   group.set_since(1773153120);
-  for (const char* member : {"APA", "COP", "CVX"}) group.add_members(member);
+  for (const char* member : {"APA", "COP", "CVX"}) add_member(group, member);
   group.set_mean_correlation(0.630004);
   group.set_return_bp(-41.2);
   return result;
@@ -81,7 +80,7 @@ TEST(Encode, LateBeginsJustAfterTwoSeconds) {
 TEST(Encode, AnySymbolAndAnyNumberGiveValidJson) {
   const std::string symbol = "\",\"groups\":\\\x1b[2J\n</script>é";
   wire::Result result = example();
-  result.mutable_groups(0)->set_members(0, symbol);
+  wire::set_members(*result.mutable_groups(0), std::vector<std::string>{symbol, "COP", "CVX"});
   result.mutable_groups(0)->set_mean_correlation(NAN);
   const std::string text = result_json(result);
   const auto group = boost::json::parse(text).at("groups").at(0);

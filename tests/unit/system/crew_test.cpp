@@ -4,7 +4,7 @@
 
 #include <atomic>
 #include <latch>
-#include <optional>
+#include <thread>
 
 #include "base/error.hpp"
 
@@ -22,13 +22,11 @@ TEST(Crew, RunsTasksSideBySide) {
   EXPECT_EQ(met, 3);
 }
 
-TEST(Crew, WorksAlikeAsAlertsComeAndGo) {
+TEST(Crew, ServesSeveralThreadsAtOnce) {
   Crew crew(4);
   std::atomic<int> calls = 0;
   const auto use = [&] {
     for (int round = 0; round < 100; ++round) {
-      std::optional<Crew::Alert> alert;
-      if (round % 3 != 0) alert.emplace(crew);
       crew.for_each(5, [&](std::size_t) { crew.for_each(3, [&](std::size_t) { ++calls; }); });
     }
   };

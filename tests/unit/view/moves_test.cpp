@@ -27,7 +27,7 @@ double move_of(const std::vector<double>& ratios) {
   Steps steps{settings_for({}, 4, 5000)};
   Tape tape;
   tape.push(steps.next(returns));
-  return GroupStatistics(*tape.windows().front()).return_bp(members);
+  return return_bp(*tape.windows().front(), members);
 }
 
 TEST(Move, IsTheChangeOfPrice) {
@@ -47,7 +47,7 @@ TEST(Move, CompoundsReturnsAndGapsAndForgetsThoseThatLeave) {
     Steps steps{settings_for({}, 4, 5000)};
     steps.settings.set_trading_time(trading_time);
     Tape tape;
-    const auto move = [&] { return GroupStatistics(*tape.windows().front()).return_bp({0}); };
+    const auto move = [&] { return return_bp(*tape.windows().front(), Clique{0}); };
     tape.push(steps.next({return_of(0.5)}));
     wire::Step gap = steps.next({0});
     gap.add_gap_symbols("S0");

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "unit/view/steps.hpp"
-#include "view/statistics.hpp"
 #include "view/tape.hpp"
 
 namespace comove::test {
@@ -33,28 +32,6 @@ TEST(Notice, HasEachThatApplies) {
   tape.push(step);
   EXPECT_THAT(tape.windows().front()->notice("more"),
               testing::MatchesRegex("400 .*closed.*; more"));
-}
-
-/// The version that twelve unrelated names rest on, if they all move by these from version 50 on.
-std::int64_t rests_on(std::int32_t first, std::int32_t second) {
-  Random random(1);
-  Steps steps{settings_for({}, 100, 5000)};
-  Tape tape;
-  Clique members;
-  for (int version = 1; version <= 100; ++version) {
-    Returns returns(12, version == 50 ? first : version == 51 ? second : 0);
-    for (std::int32_t& x : returns) x += static_cast<int>(random.below(2001)) - 1000;
-    tape.push(steps.next(returns));
-  }
-  for (Vertex v = 0; v < 12; ++v) members.push_back(v);
-  return count(GroupStatistics(*tape.windows().front()).cohesion(members).rests_on.value());
-}
-
-TEST(RestsOn, IsTheLoudestStepOrTheMisprintThatItUndoes) {
-  EXPECT_EQ(rests_on(60'000, 100'000), 51);
-  EXPECT_EQ(rests_on(90'000, 100'000), 51);
-  EXPECT_EQ(rests_on(100'000, 60'000), 50);
-  EXPECT_EQ(rests_on(-98'000, 100'000), 50);
 }
 
 }  // namespace

@@ -155,45 +155,7 @@ TEST(Statistics, MatchKnownFigures) {
   const Window& window = *tape.windows().front();
   EXPECT_NEAR(correlation(window, 0, 1).value(), 0.5, 1e-12);
   EXPECT_EQ(correlation(window, 0, 2), std::nullopt);
-  EXPECT_NEAR(GroupStatistics(window).return_bp(Clique{0, 1, 2}), 6.0018, 1e-4);
-}
-
-TEST(Statistics, MeanCorrelationIsTheMeanOverPairs) {
-  for (const Kind kind : kKinds) {
-    Random random(6);
-    Steps steps{settings_for(kind, 40, 5000)};
-    Tape tape;
-    for (int i = 0; i < 50; ++i) tape.push(steps.next(random_returns(random, 20, 4000)));
-    const Window& window = *tape.windows().front();
-    const Clique members = {0, 3, 4, 9, 12};
-    double sum = 0;
-    for (const Vertex a : members) {
-      for (const Vertex b : members) sum += a < b ? correlation(window, a, b).value() : 0;
-    }
-    EXPECT_NEAR(GroupStatistics(window).cohesion(members).mean_correlation, sum / 10, 1e-12);
-  }
-}
-
-TEST(Statistics, NameTheSingleStepThatAGroupRestsOn) {
-  for (const Kind kind : kKinds) {
-    Random random(7);
-    Steps steps{settings_for(kind, 200, 3000)};
-    Tape tape;
-    for (int version = 1; version <= 220; ++version) {
-      // The first three share one jump and nothing else. The next three are a sector, and share a
-      // smaller one.
-      Returns returns = random_returns(random, 300, 1000);
-      for (const int v : {0, 1, 2})
-        returns[v] = random.below(1000) - 500 + (version == 90 ? 20'000 : 0);
-      for (const int v : {3, 6, 9}) returns[v] += version == 150 ? 3000 : 0;
-      tape.push(steps.next(returns));
-    }
-    GroupStatistics statistics(*tape.windows().front());
-    EXPECT_GT(statistics.cohesion({0, 1, 2}).mean_correlation, 0.8);
-    EXPECT_EQ(statistics.cohesion({0, 1, 2}).rests_on, to_version(90));
-    EXPECT_GT(statistics.cohesion({3, 6, 9}).mean_correlation, 0.3);
-    EXPECT_EQ(statistics.cohesion({3, 6, 9}).rests_on, std::nullopt);
-  }
+  EXPECT_NEAR(return_bp(window, Clique{0, 1, 2}), 6.0018, 1e-4);
 }
 
 }  // namespace

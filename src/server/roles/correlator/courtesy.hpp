@@ -19,8 +19,8 @@ namespace comove {
 /// A view whose last result came from its whole graph is never held back, and not waited for.
 class Courtesy {
  public:
-  /// About how long publishers take to write a result to thousands of screens.
-  static constexpr Duration kPublishingTime = 60ms;
+  /// About how long publishers take to write a result to some hundreds of screens.
+  static constexpr Duration kPublishingTime = 10ms;
   /// The longest hold, for when no judge answers.
   static constexpr Duration kMaxHold = 250ms;
 

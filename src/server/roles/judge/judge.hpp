@@ -11,6 +11,7 @@
 #include "farm/followed_tape.hpp"
 #include "farm/stripe_feed.hpp"
 #include "roles/judge/judged_view.hpp"
+#include "roles/judge/lists/list_host.hpp"
 #include "runtime/role.hpp"
 #include "view/view_table.hpp"
 
@@ -22,7 +23,7 @@ namespace comove {
 /// It waits for no searcher and, as a rule, for no correlator. It keeps its own windows and checks
 /// every clique against them, so the others can make a result better but never wrong or late.
 ///
-/// It chooses for one view at a time, and each judge of a cluster starts with a different one.
+/// It chooses for one view on each core, and each judge of a cluster starts with a different one.
 /// So the judges share the views while all are well, and each does them all if it must.
 class Judge : public Role {
  public:
@@ -33,6 +34,7 @@ class Judge : public Role {
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
   void describe(wire::NodeStatus& status) const override;
+  void leave(const std::function<void()>& done) override { lists_.leave(done); }
 
  private:
   void take_step(const wire::Step& step, bool more);
@@ -52,6 +54,7 @@ class Judge : public Role {
   Crew front_crew_;
   Crew rear_crew_;
   FollowedTape steps_;
+  Handle tape_timer_;
   /// The last result under each name. A view that comes back goes on from its own.
   std::map<std::string, wire::Result> committed_;
   ViewTable<JudgedView> views_;
@@ -60,6 +63,7 @@ class Judge : public Role {
   Callers relays_;
   StripeFeed feed_;
   LogFollower log_;
+  ListHost lists_;
 };
 
 }  // namespace comove

@@ -5,10 +5,12 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
+#include "farm/respite.hpp"
 #include "farm/stripe_feed.hpp"
 #include "roles/judge/proposals.hpp"
 #include "roles/judge/reports.hpp"
@@ -25,9 +27,8 @@ namespace comove {
 /// to give the front leads for the next version. Each has its own lane and crew, so nothing that
 /// the rear does holds up a result.
 ///
-/// Some versions wait for their graphs, and the rear chooses their groups: history, and the views
-/// that arenas do not suit. If such a graph fails to come, the front goes on without it, but not
-/// ahead of a judge that does get graphs.
+/// History waits for its graphs, and the rear chooses its groups. If such a graph fails to come,
+/// the front goes on without it, but not ahead of a judge that does get graphs.
 ///
 /// The front is idle whenever the rear is kDeciding, so versions are drafted in rising order.
 class JudgedView {
@@ -55,6 +56,7 @@ class JudgedView {
 
   /// `committed` is the view's last result in the log, if it has one.
   JudgedView(const Court& court, std::string name, const wire::Result& committed);
+  ~JudgedView() { stop_preparing_.request_stop(); }
 
   /// Of the newest draft or result.
   Version version() const { return to_version(proposals_.newest()->version()); }
@@ -101,7 +103,8 @@ class JudgedView {
   void hear(Tally report);
   void post_to_rear(std::function<void()> work, std::function<void()> done);
 
-  void add_draft(wire::Result draft, const Window& window, std::uint32_t searchers);
+  void add_draft(wire::Result draft, const ResultPtr& followed, const Window& window,
+                 std::uint32_t searchers);
 
   Court court_;
   Env& env_;
@@ -122,15 +125,18 @@ class JudgedView {
   Leads leads_;
 
   /// The front's unless that is idle, and the rear's while that is kDeciding.
-  MovingStatistics statistics_;
+  Drafter drafter_;
 
   Front front_ = Front::kIdle;
   /// The front's lane has it unless the front is idle, and likewise for the rear's round.
   EarlyRound early_round_;
   /// The result that it has prepared to follow, with the present leads.
   ResultPtr prepared_for_;
+  /// A new step does not wait for the preparation to end.
+  std::stop_source stop_preparing_;
   /// Calls advance() when the front has waited long enough.
   Handle front_timer_;
+  Respite respite_;
 
   Rear rear_ = Rear::kIdle;
   Round round_;

@@ -7,17 +7,18 @@
 
 namespace comove {
 
-void Proposals::add(wire::Result draft, Version previous) {
+void Proposals::add(wire::Result draft, Version previous, const ResultPtr& followed) {
   if (draft.version() <= committed_->version()) return;
-  drafts_.push_back({std::make_shared<wire::Result>(std::move(draft)), previous, env_.now()});
+  drafts_.push_back(
+      {std::make_shared<wire::Result>(std::move(draft)), previous, followed, env_.now()});
   const bool overflows = drafts_.size() > kMaxDrafts;
   if (overflows) drafts_.pop_front();
   if (overflows || drafts_.size() == 1) propose_first();
 }
 
-void Proposals::note_committed(const wire::Result& result) {
-  committed_ = std::make_shared<wire::Result>(result);
-  while (!drafts_.empty() && drafts_.front().result->version() <= result.version()) {
+void Proposals::note_committed(const ResultPtr& result) {
+  committed_ = result;
+  while (!drafts_.empty() && drafts_.front().result->version() <= result->version()) {
     drafts_.pop_front();
   }
   propose_first();
@@ -39,6 +40,7 @@ void Proposals::propose_first() {
     timer_ = env_.after(kSkipDelay - waited, [this] { propose_first(); });
     return;
   }
+  if (draft.followed.lock() == committed_) return propose_(*draft.result);
   wire::Result named = *draft.result;
   name_groups(named, *committed_);
   events::link_to_past(named, *committed_);

@@ -23,10 +23,11 @@ class Proposals {
   Proposals(Env& env, std::function<void(const wire::Result&)> propose)
       : env_(env), propose_(std::move(propose)) {}
 
-  /// `draft` is later than newest(). `previous` is the version of the step before it, or 0.
-  void add(wire::Result draft, Version previous);
+  /// `draft` is later than newest(). `previous` is the version of the step before it, or 0. Its
+  /// groups have been named after `followed`, and are named again unless that is still committed.
+  void add(wire::Result draft, Version previous, const ResultPtr& followed = nullptr);
 
-  void note_committed(const wire::Result& result);
+  void note_committed(const ResultPtr& result);
 
   /// Drops the drafts up to `version`, which the log will never take.
   void drop_until(Version version);
@@ -44,6 +45,7 @@ class Proposals {
   struct Draft {
     ResultPtr result;
     Version previous;
+    std::weak_ptr<const wire::Result> followed;
     Instant made_at;
   };
 

@@ -1,7 +1,10 @@
 #include "roles/publisher/channel.hpp"
 
+#include <fmt/compile.h>
+
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
@@ -12,12 +15,22 @@
 namespace comove::publisher {
 namespace {
 
+using Cause = events::Gap::Cause;
+
 constexpr std::string_view kSlowReader = "slow reader";
 /// A graph usually follows its groups within a tenth of this.
 constexpr Duration kUsualGraphWait = 500ms;
 
 std::shared_ptr<const std::string> share(std::string text) {
   return std::make_shared<const std::string>(std::move(text));
+}
+
+/// Replaces what copies may share with a copy that can be changed.
+template <typename Shared>
+Shared& renew(std::shared_ptr<const Shared>& shared) {
+  const auto copy = std::make_shared<Shared>(*shared);
+  shared = copy;
+  return *copy;
 }
 
 }  // namespace
@@ -40,30 +53,33 @@ void Channel::add(const wire::Result& result, const Moment& moment,
     silent_ = std::move(lineage);
     return;
   }
-  Entry& entry = entries_.emplace_back(Entry{std::move(lineage), moment.now});
-  entry.groups = share(documents::groups_text(result));
+  const auto entry = std::make_shared<Entry>(Entry{std::move(lineage), moment.now});
+  auto listing = std::make_shared<const screen::Listing>(documents::listing_of(result));
+  entry->groups = listing->share();
   if (shown_) {
-    entry.lean_groups = share(documents::groups_text(result, *shown_));
-    entry.base = early_.shown;
+    entry->lean_groups = share(listing->as_edits_of(*shown_));
+    entry->base = early_.shown;
   }
-  entry.early = {documents::early_fields(result, events),
-                 count_in(Form::kGroupsFirst, newest_, to_time(result.decided_at_ns()), moment)};
-  entry.pending = shown_ = std::make_shared<const wire::Result>(result);
-  entry.events = events;
-  if (!result.graph_pending()) settle(entry, result, moment);
-  if (entries_.size() > kKeptResults) {
-    entries_.pop_front();
+  shown_ = std::move(listing);
+  const UnixNanos decided_at = to_time(result.decided_at_ns());
+  entry->early.number = count_in(Form::kGroupsFirst, newest_, decided_at, moment);
+  if (result.definition() != 0) {
+    entry->whole = {documents::whole_fields(result, events),
+                    count_in(Form::kWhole, newest_, decided_at, moment)};
+  } else {
+    entry->pending = std::make_shared<const documents::Fields>(result, events);
+    entry->early.fields = entry->pending->early();
+    if (!result.graph_pending()) settle(*entry, wire::report_of(result), moment);
   }
+  entries_.push_back(entry);
+  if (entries_.size() > kKeptResults) entries_.erase(entries_.begin());
 }
 
 void Channel::add(const wire::GraphReport& report, const Moment& moment) {
   const Version version = to_version(report.version());
   give_up_before(version);
   const auto entry = std::ranges::find(entries_, version, &Entry::version);
-  if (entry == entries_.end() || !entry->pending) return;
-  wire::Result result = *entry->pending;
-  wire::settle(result, report);
-  settle(*entry, result, moment);
+  if (entry != entries_.end() && (*entry)->pending) settle(renew(*entry), report, moment);
 }
 
 std::uint64_t Channel::count_in(Form form, Version version, UnixNanos decided_at,
@@ -73,11 +89,11 @@ std::uint64_t Channel::count_in(Form form, Version version, UnixNanos decided_at
   return own.timely += is_current(moment, form) ? 1 : 0;
 }
 
-void Channel::settle(Entry& entry, const wire::Result& result, const Moment& moment) {
-  entry.graph = documents::graph_json(result);
-  if (wire::is_whole(result)) {
-    const UnixNanos whole_at = to_time(std::max(result.decided_at_ns(), result.whole_at_ns()));
-    entry.whole = {documents::whole_fields(result, entry.events),
+void Channel::settle(Entry& entry, const wire::GraphReport& report, const Moment& moment) {
+  entry.graph = entry.pending->graph(report);
+  if (!report.missing()) {
+    const UnixNanos whole_at = std::max(entry.pending->decided_at(), to_time(report.whole_at_ns()));
+    entry.whole = {entry.pending->whole(report),
                    count_in(Form::kWhole, entry.version, whole_at, moment)};
   } else if (!graphless_.empty() && graphless_.back().until + step_ == entry.version) {
     graphless_.back().until = entry.version;
@@ -86,12 +102,14 @@ void Channel::settle(Entry& entry, const wire::Result& result, const Moment& mom
     graphless_.push_back({entry.version - step_, entry.version});
   }
   entry.pending.reset();
-  entry.events.reset();
 }
 
 void Channel::give_up_before(Version version) {
-  for (Entry& entry : entries_) {
-    if (entry.version < version) entry.pending.reset();
+  // One that is pending is among the newest, and the others need not be fetched from memory.
+  for (auto& entry : std::views::reverse(entries_)) {
+    if (entry->version >= version) continue;
+    if (!entry->pending) break;
+    renew(entry).pending.reset();
   }
 }
 
@@ -99,14 +117,15 @@ bool Channel::is_flowing(const Moment& moment, Form form) const {
   const Duration limit = step_ + screen::kStaleMargin;
   const Flow& own = flow(form);
   // A fast feed can push the newest whole result out before it is old.
-  if (!entries_.empty() && own.shown < entries_.front().version) return false;
+  if (!entries_.empty() && own.shown < entries_.front()->version) return false;
   return own.arrived && moment.latest && moment.now - *own.arrived <= limit &&
          *moment.latest - own.decided_at <= limit;
 }
 
 bool Channel::lacks_graph(const Moment& moment) const {
-  const auto next = std::ranges::upper_bound(entries_, whole_.shown, {}, &Entry::version);
-  return next != entries_.end() && (!next->pending || moment.now - next->arrived > kUsualGraphWait);
+  const auto next = after(whole_.shown);
+  return next != entries_.end() &&
+         (!(*next)->pending || moment.now - (*next)->arrived > kUsualGraphWait);
 }
 
 void Channel::join(Cursor& cursor) const {
@@ -122,18 +141,23 @@ std::optional<Outgoing> Channel::next(Cursor& cursor, UnixNanos latest, bool lea
     cursor.covered = newest_shown(cursor.form) - step_;
   }
   const bool wants_whole = cursor.form == Form::kWhole;
-  const auto entry = std::ranges::upper_bound(entries_, *cursor.covered, {}, &Entry::version);
-  if (entry == entries_.end() || (wants_whole && entry->pending)) {
+  const auto place = after(*cursor.covered);
+  if (place == entries_.end() || (wants_whole && (*place)->pending)) {
     return {};
   }
-  if (auto skipped = approach(cursor, entry)) return skipped;
-  const bool as_edits = lean && entry->lean_groups && cursor.holds == entry->base;
+  if (auto skipped = approach(cursor, place)) return skipped;
+  const Entry& entry = **place;
+  const bool as_edits = lean && entry.lean_groups && cursor.holds == entry.base;
   if (!cursor.graphs_covered) cursor.graphs_covered = cursor.covered;
-  cursor.covered = cursor.holds = entry->version;
-  const Duration age = std::max(Duration::zero(), latest - entry->version);
-  return Outgoing{screen::result_head(entry->version, age) +
-                      (wants_whole ? *entry->whole : entry->early).fields,
-                  as_edits ? entry->lean_groups : entry->groups, age > screen::kLateAfter};
+  cursor.covered = cursor.holds = entry.version;
+  const Duration age = std::max(Duration::zero(), latest - entry.version);
+  return Outgoing{
+      .head = fmt::format(FMT_COMPILE("{}{}{}"), screen::result_head(entry.version, age),
+                          (wants_whole ? *entry.whole : entry.early).fields,
+                          documents::groups_key(as_edits ? entry.base : Version{})),
+      .body = as_edits ? entry.lean_groups : entry.groups,
+      .late = age > screen::kLateAfter,
+      .newest = entry.version == newest_shown(cursor.form)};
 }
 
 std::optional<Outgoing> Channel::skip_rest(Cursor& cursor) const {
@@ -144,20 +168,20 @@ std::optional<Outgoing> Channel::skip_rest(Cursor& cursor) const {
                                            : events::Gap{from, from, events::Gap::Cause::kNoQuotes};
     return skip(cursor, gap.to, documents::skip_reason(gap.cause));
   }
-  const auto entry = std::ranges::upper_bound(entries_, *cursor.covered, {}, &Entry::version);
+  const auto entry = after(*cursor.covered);
   if (auto skipped = approach(cursor, entry)) return skipped;
-  const auto last = std::adjacent_find(entry, entries_.end(), [&](const Entry& a, const Entry& b) {
-    return b.version != a.version + step_;
+  const auto last = std::adjacent_find(entry, entries_.end(), [&](const auto& a, const auto& b) {
+    return b->version != a->version + step_;
   });
-  return skip(cursor, last == entries_.end() ? early_.shown : last->version,
+  return skip(cursor, last == entries_.end() ? early_.shown : (*last)->version,
               documents::skip_reason(events::Gap::Cause::kNotKept));
 }
 
 std::optional<Outgoing> Channel::next_graph(Cursor& cursor) const {
   if (cursor.form == Form::kWhole || !cursor.graphs_covered || !cursor.covered) return {};
-  const auto entry =
-      std::ranges::upper_bound(entries_, *cursor.graphs_covered, {}, &Entry::version);
-  if (entry == entries_.end()) return {};
+  const auto place = after(*cursor.graphs_covered);
+  if (place == entries_.end()) return {};
+  const Entry* const entry = place->get();
   if (auto lost = give_up_graphs(cursor, entry->follows)) return lost;
   if (entry->version > cursor.covered || entry->pending) return {};
   if (entry->graph.empty()) return give_up_graphs(cursor, entry->version);
@@ -165,9 +189,15 @@ std::optional<Outgoing> Channel::next_graph(Cursor& cursor) const {
   return Outgoing{entry->graph};
 }
 
+Channel::Entries::const_iterator Channel::after(Version version) const {
+  // Nearly every screen is up to date, or one result behind.
+  const auto is_covered = [version](const auto& entry) { return entry->version <= version; };
+  return std::find_if(entries_.rbegin(), entries_.rend(), is_covered).base();
+}
+
 std::optional<Outgoing> Channel::approach(Cursor& cursor,
-                                          const Entries::const_iterator& entry) const {
-  using Cause = events::Gap::Cause;
+                                          const Entries::const_iterator& place) const {
+  const Entry* const entry = place->get();
   const Version covered = *cursor.covered;
   if (const auto* run = next_graphless(cursor); run != nullptr && run->after <= covered) {
     return skip_to(cursor, run->until, step_, documents::skip_reason(Cause::kNoGraph));
@@ -191,17 +221,17 @@ std::optional<Outgoing> Channel::approach(Cursor& cursor,
       return skip(cursor, gap.to, kSlowReader);
     }
   }
-  if (jumps) return jump(cursor, entry);
+  if (jumps) return jump(cursor, place);
   if (!is_there) return skip(cursor, entry->version, documents::skip_reason(Cause::kNotKept));
   return {};
 }
 
 Outgoing Channel::jump(Cursor& cursor, const Entries::const_iterator& entry) const {
-  const auto last = std::adjacent_find(entry, entries_.end(), [&](const Entry& a, const Entry& b) {
-    return b.version >= cursor.jumps_to || b.version != a.version + step_;
+  const auto last = std::adjacent_find(entry, entries_.end(), [&](const auto& a, const auto& b) {
+    return b->version >= cursor.jumps_to || b->version != a->version + step_;
   });
   invariant(last != entries_.end(), "a screen jumps to a result that is kept");
-  return skip(cursor, last->version, kSlowReader);
+  return skip(cursor, (*last)->version, kSlowReader);
 }
 
 Outgoing Channel::skip(Cursor& cursor, Version to, std::string_view reason) const {

@@ -3,7 +3,6 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -23,6 +22,8 @@ struct Outgoing {
   std::shared_ptr<const std::string> body;
   bool late = false;
   bool skip = false;
+  /// It is the newest result, so nothing urgent follows.
+  bool newest = false;
 
   std::string text() const { return body ? head + *body : head; }
 };
@@ -43,7 +44,8 @@ enum class Form {
 };
 
 /// The newest results of one view, whose groups are each encoded once in full and once lean.
-/// Screens share it, and each keeps only a Cursor, so a slow screen costs no memory.
+/// Screens share it, and each keeps only a Cursor, so a slow screen costs no memory. A copy shares
+/// the results too, so it is cheap, and one thread may read it while another changes the original.
 ///
 /// A result that says `no_quotes` is never shown. It makes the channel stale, and becomes part of
 /// the gap before the next result that is shown.
@@ -72,7 +74,7 @@ class Channel {
 
   explicit Channel(std::chrono::seconds step) : step_(step) {}
 
-  /// Ignores a result that is not the newest.
+  /// Ignores a result that is not the newest. That of a list view can be read only whole.
   void add(const wire::Result& result, const Moment& moment,
            const documents::KnownEvents& events = {});
 
@@ -101,18 +103,18 @@ class Channel {
   /// else at the newest result.
   void join(Cursor& cursor) const;
 
-  /// The results so far are not ones that the screen has left unread.
-  void excuse(Cursor& cursor) const { cursor.joined = flow(cursor.form).timely; }
-
   /// The next result or skip for a screen, if it is not up to date. Needs is_current().
   /// With `lean`, a result is given as edits whenever the screen holds the one before it.
   std::optional<Outgoing> next(Cursor& cursor, UnixNanos latest, bool lean = false) const;
 
-  /// For a channel that will not be current again: the next skip over what it has been given.
-  std::optional<Outgoing> skip_rest(Cursor& cursor) const;
-
   /// The next `graph` message that a screen is owed, if that is known.
   std::optional<Outgoing> next_graph(Cursor& cursor) const;
+
+  /// The results so far are not ones that the screen has left unread.
+  void excuse(Cursor& cursor) const { cursor.joined = flow(cursor.form).timely; }
+
+  /// For a channel that will not be current again: the next skip over what it has been given.
+  std::optional<Outgoing> skip_rest(Cursor& cursor) const;
 
  private:
   /// How the results of one form have been coming.
@@ -140,22 +142,23 @@ class Channel {
     /// The groups for a screen that holds `base`, which is the entry before. Null for the first.
     std::shared_ptr<const std::string> lean_groups;
     Version base;
-    /// These two are kept for as long as the graph is pending. Then there is a `graph` message.
-    std::shared_ptr<const wire::Result> pending;
-    documents::KnownEvents events;
+    /// Kept for as long as the graph is pending. Then there is a `graph` message.
+    std::shared_ptr<const documents::Fields> pending;
     std::string graph;
   };
-  using Entries = std::deque<Entry>;
+  using Entries = std::vector<std::shared_ptr<const Entry>>;
 
   const Flow& flow(Form form) const { return form == Form::kWhole ? whole_ : early_; }
   /// Notes a result of that form, and returns its number.
   std::uint64_t count_in(Form form, Version version, UnixNanos decided_at, const Moment& moment);
-  void settle(Entry& entry, const wire::Result& result, const Moment& moment);
+  void settle(Entry& entry, const wire::GraphReport& report, const Moment& moment);
   /// Stops waiting for earlier graphs. The follower leaves one out only if it could not read it.
   void give_up_before(Version version);
 
-  /// The skip that a screen needs before it can be given `entry`, if any.
-  std::optional<Outgoing> approach(Cursor& cursor, const Entries::const_iterator& entry) const;
+  /// The first entry of a later version.
+  Entries::const_iterator after(Version version) const;
+  /// The skip that a screen needs before it can be given the entry at `place`, if any.
+  std::optional<Outgoing> approach(Cursor& cursor, const Entries::const_iterator& place) const;
   /// Skips `entry` and the results that follow it with no gap, as far as the cursor jumps.
   Outgoing jump(Cursor& cursor, const Entries::const_iterator& entry) const;
   /// Skips up to `to`, or for a stream of whole results, up to the next that lacks its graph.
@@ -165,8 +168,8 @@ class Channel {
 
   std::chrono::seconds step_;
   Entries entries_;
-  /// The result of the newest entry.
-  std::shared_ptr<const wire::Result> shown_;
+  /// The groups of the newest entry.
+  std::shared_ptr<const screen::Listing> shown_;
   Version newest_;
   Flow early_;
   Flow whole_;

@@ -1,128 +1,166 @@
+#include "roles/publisher/subscription.hpp"
+
 #include <utility>
 
-#include "roles/publisher/publisher.hpp"
-#include "screen/encode.hpp"
 #include "screen/json.hpp"
 #include "wire/settings.hpp"
 #include "wire/versions.hpp"
 
-namespace comove {
+namespace comove::publisher {
 
-using publisher::Form;
-using publisher::Moment;
-using publisher::Outgoing;
-
-Publisher::Subscription::Subscription(Publisher& publisher, std::string view,
-                                      std::optional<Version> after, std::function<void()> wake)
-    : Screen(std::move(wake)),
-      publisher_(publisher),
-      view_(std::move(view)),
-      cursor_{.covered = after},
-      last_sent_(publisher.env_.now()),
-      rewinds_told_(publisher.rewinds_) {
-  attach();
+Subscription::Subscription(Wish wish, const Bulletin& bulletin, Instant now)
+    : wish_(std::move(wish)),
+      counts_(bulletin.counts),
+      cursor_{.form = wish_.form, .covered = wish_.after},
+      loaded_by_(now + Watch::kLoadingTime),
+      last_sent_(now),
+      rewinds_told_(bulletin.rewinds),
+      awaits_first_settings_(!bulletin.settings && !wish_.watch) {
+  if (wish_.form == Form::kGroupsFirst) cursor_.graphs_covered = wish_.graphs_after;
+  ++counts_->screens;
+  attach(bulletin);
 }
 
-void Publisher::Subscription::take_groups_first(std::optional<Version> graphs_after) {
-  cursor_.form = Form::kGroupsFirst;
-  cursor_.graphs_covered = graphs_after;
-  if (topic_) topic_->channel.join(cursor_);
+const Topic* Subscription::topic_in(const Bulletin& bulletin) const {
+  if (!wish_.watch) return bulletin.find(wish_.view);
+  const ListTopic* topic = bulletin.find(*wish_.watch);
+  return topic != nullptr && topic->revision >= wish_.revision ? topic : nullptr;
 }
 
-void Publisher::Subscription::excuse() {
-  if (topic_) topic_->channel.excuse(cursor_);
-}
-
-void Publisher::Subscription::attach() {
-  if (view_.empty() && publisher_.settings_) {
-    view_ = publisher_.settings_->views(0).name();
-  }
-  if (const auto topic = publisher_.find(view_); topic && topic != topic_) {
-    topic_ = topic;
-    topic->channel.join(cursor_);
+void Subscription::attach(const Bulletin& bulletin) {
+  if (!bulletin.settings) return;
+  if (wish_.view.empty()) wish_.view = bulletin.settings->views(0).name();
+  const Topic* topic = topic_in(bulletin);
+  if (std::exchange(awaits_first_settings_, false)) unfounded_ = topic == nullptr;
+  if (topic != nullptr && std::exchange(topic_, topic->serial) != topic->serial) {
+    topic->channel->join(cursor_);
   }
 }
 
-std::optional<Outgoing> Publisher::Subscription::next() {
-  const Moment moment = publisher_.moment();
-  std::optional<Outgoing> message = notice();
-  if (!message) {
-    message = news(moment);
-    if (message && message->late) ++publisher_.late_results_;
-    if (message && message->skip) ++publisher_.skip_notices_;
+void Subscription::excuse(const Bulletin& bulletin) {
+  const RemovedView* removed = bulletin.find_removed(wish_.view);
+  const Topic* topic = topic_in(bulletin);
+  if (topic == nullptr && removed != nullptr && !wish_.watch) topic = &removed->topic;
+  if (topic != nullptr && topic_ != 0 && topic->serial == topic_) topic->channel->excuse(cursor_);
+}
+
+std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now) {
+  // The catalog of a restored log may never reach the revision.
+  if (now >= loaded_by_) wish_.revision = 1;
+  attach(bulletin);
+  const Moment moment = bulletin.moment(now);
+  std::optional<Outgoing> message = wish_.watch ? list_news(bulletin, moment) : notice(bulletin);
+  if (!message && !wish_.watch) message = news(bulletin, moment);
+  if (message && message->late) ++counts_->late_results;
+  if (message && message->skip) ++counts_->skip_notices;
+  if (message && wish_.is_tagged) {
+    std::string tag = R"("for":)";
+    screen::append_quoted(tag, wish_.view);
+    message->head.insert(1, tag += ',');
   }
   if (!message && probed_ && moment.latest) {
     probed_ = false;
     message = Outgoing{screen::probe_answer_json(*moment.latest)};
   }
-  if (!message && moment.now - last_sent_ >= screen::kHeartbeatPeriod) {
+  if (!message && now >= quiet_until()) {
     message = Outgoing{std::string{screen::kHeartbeatJson}};
   }
-  if (message) {
-    last_sent_ = moment.now;
-  }
+  if (message) last_sent_ = now;
   return message;
 }
 
-std::optional<Outgoing> Publisher::Subscription::notice() {
-  if (!tells_settings_ || !publisher_.settings_) {
-    return {};
-  }
-  if (std::exchange(rewinds_told_, publisher_.rewinds_) != publisher_.rewinds_) {
+std::optional<Outgoing> Subscription::notice(const Bulletin& bulletin, const wire::ListView* list) {
+  if (!wish_.settings || !bulletin.settings) return {};
+  if (std::exchange(rewinds_told_, bulletin.rewinds) != bulletin.rewinds) {
     return Outgoing{screen::compact(boost::json::object{{"type", "rewound"}})};
   }
-  if (std::exchange(settings_told_, publisher_.settings_changes_) == publisher_.settings_changes_) {
-    return {};
+  const std::uint64_t definition = list != nullptr ? list->definition() : 0;
+  if (settings_told_ == bulletin.settings_changes && definition_told_ == definition) return {};
+  settings_told_ = bulletin.settings_changes;
+  definition_told_ = definition;
+  boost::json::object fields = documents::with_settings({{"type", "settings"},
+                                                         {"cluster", bulletin.cluster_id},
+                                                         {"log", bulletin.log},
+                                                         {"view", wish_.view}},
+                                                        *bulletin.settings);
+  if (list != nullptr) {
+    boost::json::object own = documents::list_view(*list, *bulletin.settings);
+    own["name"] = wish_.view;
+    fields["views"].as_array().push_back(std::move(own));
   }
-  return Outgoing{screen::compact(documents::with_settings({{"type", "settings"},
-                                                            {"cluster", publisher_.cluster_id_},
-                                                            {"log", publisher_.follower_.history()},
-                                                            {"view", view_}},
-                                                           *publisher_.settings_))};
+  return Outgoing{screen::compact(fields)};
 }
 
-std::optional<Outgoing> Publisher::Subscription::news(const Moment& moment) {
-  if (topic_) {
-    const publisher::Channel& channel = topic_->channel;
-    if (auto graph = channel.next_graph(cursor_)) return graph;
-    const bool is_owed = topic_->in_force || cursor_.covered;
-    if (is_owed && channel.is_current(moment, cursor_.form)) {
+std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const Moment& moment) {
+  const bool may_be_loading = moment.now < loaded_by_ && bulletin.has_quorum;
+  const ListTopic* topic = topic_in(bulletin) != nullptr ? bulletin.find(*wish_.watch) : nullptr;
+  if (topic == nullptr || !bulletin.settings) {
+    const Channel nothing{1s};
+    return may_be_loading ? std::nullopt : stale(bulletin, &nothing, moment);
+  }
+  if (auto message = notice(bulletin, topic->definition.get())) return message;
+  const Channel& channel = *topic->channel;
+  if (may_be_loading && channel.newest() == Version{}) return {};
+  if (!topic->definition) {
+    auto message = last_news(channel, moment);
+    return message ? message : stale(bulletin, nullptr, moment);
+  }
+  if (!channel.is_current(moment)) return stale(bulletin, &channel, moment);
+  told_stale_.reset();
+  return channel.next(cursor_, *moment.latest, wish_.lean);
+}
+
+std::optional<Outgoing> Subscription::last_news(const Channel& channel, const Moment& moment) {
+  if (auto graph = channel.next_graph(cursor_)) return graph;
+  if (cursor_.covered && channel.is_current(moment, cursor_.form)) {
+    if (auto message = channel.next(cursor_, *moment.latest, wish_.lean)) {
       told_stale_.reset();
-      auto message = channel.next(cursor_, *moment.latest, lean_);
-      if (message || topic_->in_force) return message;
-    }
-    if (!topic_->in_force) {
-      if (auto skipped = channel.skip_rest(cursor_)) return skipped;
-      topic_.reset();
+      return message;
     }
   }
-  if (auto skipped = skip_to_end()) return skipped;
-  return stale(moment);
+  return channel.skip_rest(cursor_);
 }
 
-std::optional<Outgoing> Publisher::Subscription::skip_to_end() {
-  const events::Lineage* ending = topic_ ? nullptr : publisher_.ending(view_);
-  if (ending == nullptr || !cursor_.covered) return {};
-  if (auto lost = publisher::give_up_graphs(cursor_, ending->follows)) return lost;
-  const std::chrono::seconds step = wire::step_of(*publisher_.settings_);
+std::optional<Outgoing> Subscription::news(const Bulletin& bulletin, const Moment& moment) {
+  if (const Topic* topic = bulletin.find(wish_.view)) {
+    const Channel& channel = *topic->channel;
+    if (auto graph = channel.next_graph(cursor_)) return graph;
+    if (!channel.is_current(moment, cursor_.form)) return stale(bulletin, &channel, moment);
+    told_stale_.reset();
+    return channel.next(cursor_, *moment.latest, wish_.lean);
+  }
+  const RemovedView* removed = bulletin.find_removed(wish_.view);
+  if (removed == nullptr) return stale(bulletin, nullptr, moment);
+  if (topic_ != 0 && topic_ == removed->topic.serial) {
+    if (auto message = last_news(*removed->topic.channel, moment)) return message;
+    topic_ = 0;
+  }
+  const std::chrono::seconds step = wire::step_of(*bulletin.settings);
+  if (auto skipped = skip_to_end(removed->ending, step)) return skipped;
+  return stale(bulletin, nullptr, moment);
+}
+
+std::optional<Outgoing> Subscription::skip_to_end(const events::Lineage& ending,
+                                                  std::chrono::seconds step) {
+  if (!cursor_.covered) return {};
+  if (auto lost = give_up_graphs(cursor_, ending.follows)) return lost;
   cursor_.covered = wire::floor_version(*cursor_.covered, step);
-  if (*cursor_.covered + step >= ending->version) return {};
-  const events::Gap gap = ending->gap_from(*cursor_.covered + step, step);
-  return publisher::skip_to(cursor_, gap.to, step, documents::skip_reason(gap.cause));
+  if (*cursor_.covered + step >= ending.version) return {};
+  const events::Gap gap = ending.gap_from(*cursor_.covered + step, step);
+  return skip_to(cursor_, gap.to, step, documents::skip_reason(gap.cause));
 }
 
-std::optional<Outgoing> Publisher::Subscription::stale(const Moment& moment) {
+std::optional<Outgoing> Subscription::stale(const Bulletin& bulletin, const Channel* channel,
+                                            const Moment& moment) {
   // After an outage the first whole result is a moment behind its groups, which is no new reason.
-  if (told_stale_ && topic_ && topic_->channel.is_current(moment, Form::kGroupsFirst) &&
-      !topic_->channel.lacks_graph(moment)) {
+  if (told_stale_ && channel != nullptr && channel->is_current(moment, Form::kGroupsFirst) &&
+      !channel->lacks_graph(moment)) {
     return {};
   }
-  const std::string_view reason = publisher_.stale_reason(topic_.get(), cursor_.form);
-  if (std::exchange(told_stale_, reason) == reason) {
-    return {};
-  }
-  const Version last = topic_ ? topic_->channel.newest_shown(cursor_.form) : Version{};
+  const std::string_view reason = bulletin.stale_reason(channel, cursor_.form, moment);
+  if (std::exchange(told_stale_, reason) == reason) return {};
+  const Version last = channel != nullptr ? channel->newest_shown(cursor_.form) : Version{};
   return Outgoing{screen::stale_json(last, reason)};
 }
 
-}  // namespace comove
+}  // namespace comove::publisher

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "arena/near_pairs.hpp"
+#include "arena/pair_scan.hpp"
+
+namespace comove {
+
+/// Works out a window's whole graph, and a sparse one mostly before the close.
+///
+/// It stores the products of the NearPairs, in an emerging view for both windows. After the close
+/// it multiplies only the pairs that those say nothing of. If they are many, it scans all pairs.
+class GraphAhead {
+ public:
+  /// The series is borrowed.
+  explicit GraphAhead(KnownSeries& series) : series_(series) {}
+
+  /// To be called whenever the series says that stored products no longer hold.
+  void forget_products() { products_.clear(); }
+
+  /// For a series that has been prepared. It keeps what it has done if it is stopped.
+  void prepare(const std::stop_token& stop);
+
+  /// For a series that has closed: the exact graph.
+  Bundles edges();
+  /// Whether that was found without a scan of all pairs.
+  bool was_foreseen() const { return was_foreseen_; }
+
+ private:
+  using Standing = NearPairs::Standing;
+
+  /// Of one tile's near pairs.
+  struct Products {
+    std::vector<std::int16_t> recent;
+    std::vector<std::int16_t> earlier;
+  };
+
+  /// Pairs that are linked in the view's own window.
+  struct Links {
+    std::vector<Edge> pairs;
+    /// Their products in the earlier window, if there is one.
+    std::vector<std::int16_t> earlier;
+  };
+
+  /// Returns the series' earlier window, and keeps a series for it if there is one.
+  const WindowPtr& fit_earlier();
+  std::optional<Bundles> foreseen_edges(bool has_products) const;
+  Links near_links(std::size_t tile, std::span<const Standing> standings, bool has_products) const;
+  Links fresh_links(std::span<const Vertex> columns, std::span<const Vertex> rows,
+                    std::span<const Standing> standings) const;
+  void keep_new(Links& links) const;
+
+  KnownSeries& series_;
+  /// For an emerging view.
+  std::optional<KnownSeries> earlier_;
+  NearPairs near_;
+  /// By tile, as far as it got.
+  std::vector<Products> products_;
+  bool was_foreseen_ = false;
+};
+
+}  // namespace comove

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/crew.hpp"
+#include "measure/slot_series.hpp"
+
+namespace comove {
+
+/// The edges between one slot and the lesser slots of one tile, as a bit for each of those.
+struct Bundle {
+  Vertex slot;
+  std::uint64_t rows;
+};
+
+/// A graph's edges, by tile.
+using Bundles = std::vector<std::vector<Bundle>>;
+
+/// Works out a window's whole graph from its returns, with nothing prepared. It is exact, in every
+/// kind of view. An emerging view has `earlier` returns too.
+Bundles scan_pairs(const SlotSeries& recent, const SlotSeries* earlier, Crew& crew);
+
+}  // namespace comove

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/crew.hpp"
+#include "measure/slot_series.hpp"
+
+namespace comove {
+
+/// The returns of some groups' members over one window, each member's side by side.
+///
+/// A window is stored a version at a time, so reading one member misses the cache at every step.
+/// This borrows what a SlotSeries of an earlier window has of them, and copies only the rest. Its
+/// sums are the same to the bit either way.
+class MemberSeries {
+ public:
+  /// The window and `held` are borrowed. That may be null, or at any window.
+  MemberSeries(const Window& window, std::span<const Clique> groups,
+               const SlotSeries* held = nullptr, Crew& crew = Crew::alone());
+
+  const Window& window() const { return window_; }
+
+  /// By place: the sum of the members' returns, each times its weight.
+  std::vector<double> weighted_sum(std::span<const Vertex> members,
+                                   std::span<const double> weights) const;
+
+ private:
+  bool is_held(Vertex v) const;
+  void copy(Crew& crew);
+  const float* ring_of(Vertex v) const;
+
+  const Window& window_;
+  const SlotSeries* held_ = nullptr;
+  /// The rings have this many of the window's first places, and its oldest at `oldest_`.
+  std::size_t known_;
+  std::size_t oldest_ = 0;
+  /// The members that are not held, in rising order, and their rings.
+  std::vector<Vertex> copied_;
+  std::vector<float> copies_;
+};
+
+}  // namespace comove

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <span>
+
+#include "events/trend.hpp"
+#include "figures/hindsight.hpp"
+#include "figures/name_order.hpp"
+#include "groups/naming.hpp"
+#include "measure/slot_series.hpp"
+#include "round/result.hpp"
+
+namespace comove {
+
+/// Turns one view's chosen groups into its results.
+///
+/// All that needs no new step is done ahead, so that a draft compares no name and finds the room
+/// for its members made. It remembers more than a window, so all of a view's results are to be
+/// drafted with the same one.
+class Drafter {
+ public:
+  /// Gets ready for the result that follows `previous`, whose window follows `last`. The `leads`
+  /// may be any numbers that could be its groups. It may be left out, or called again.
+  void prepare(const WindowPtr& last, const ResultPtr& previous,
+               std::span<const Clique> leads = {});
+
+  /// As Hindsight::start_at(), so that the first results have the evidence for events too.
+  void start_at(const WindowPtr& window, std::span<const Place> before) {
+    hindsight_.start_at(window, before);
+  }
+
+  /// A window's groups, and what the search said of them.
+  struct Chosen {
+    std::span<const Clique> groups;
+    /// Whether the list is full, or no further group is left.
+    bool complete = true;
+    /// If not null, returns are read here, which is quickest at this window or the one before.
+    const SlotSeries* series = nullptr;
+  };
+
+  /// The result that follows `previous`, as name_groups() and link_to_past() would leave it. The
+  /// caller adds what comes from the whole graph, `searchers` and the times after the seal.
+  wire::Result draft(const WindowPtr& window, const ResultPtr& previous, const Chosen& chosen,
+                     Crew& crew = Crew::alone());
+
+ private:
+  void follow(const WindowPtr& window, const ResultPtr& previous);
+  void name(wire::Result& result, const Window& window, std::span<const Clique> groups);
+
+  Hindsight hindsight_;
+  NameOrder order_;
+  /// The rest is from this result, with the holders that `order_` knows. Null once it is used up.
+  ResultPtr previous_;
+  events::Watched watched_;
+  Elders elders_;
+  /// Each elder's members that hold a slot.
+  Groups elder_slots_;
+};
+
+}  // namespace comove

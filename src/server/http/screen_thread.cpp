@@ -1,0 +1,67 @@
+#include "http/screen_thread.hpp"
+
+#include <pthread.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+
+namespace comove::http {
+namespace {
+
+namespace asio = boost::asio;
+
+/// If screens have been due for this long without a break, they take turns with the sockets.
+constexpr Duration kMaxNeglect = publisher::Audience::kPatience;
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+ScreenThread::ScreenThread(std::shared_ptr<const publisher::BulletinBoard> board,
+                           const CoreShare& cores)
+    : board_(std::move(board)),
+      cores_(cores),
+      audience_(board_->newest()),
+      thread_([this] { run(); }) {}
+
+ScreenThread::~ScreenThread() {
+  io_.stop();
+  thread_.join();
+}
+
+void ScreenThread::wake() {
+  asio::post(io_, [] {});
+}
+
+void ScreenThread::post(std::function<void()> job) { asio::post(io_, std::move(job)); }
+
+void ScreenThread::admit(std::function<void()> start) {
+  asio::post(io_, [this, start = std::move(start)]() mutable {
+    waiting_.push_back(std::move(start));
+    if (waiting_.size() == 1) post([this] { start_next(); });
+  });
+}
+
+void ScreenThread::start_next() {
+  waiting_.front()();
+  waiting_.pop_front();
+  if (!waiting_.empty()) post([this] { start_next(); });
+}
+
+void ScreenThread::catch_up() {
+  if (!board_->is_newest(audience_.bulletin())) audience_.take(board_->newest(), now());
+}
+
+void ScreenThread::run() {
+  pthread_setname_np(pthread_self(), "screens");
+  cores_.enter();
+  const auto busy = asio::make_work_guard(io_);
+  while (io_.run_one() > 0) {
+    const Instant began = now();
+    for (catch_up(); audience_.serve_next(); catch_up()) {
+      if (now() - began > kMaxNeglect) io_.poll_one();
+    }
+  }
+}
+
+}  // namespace comove::http
