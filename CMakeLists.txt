@@ -7,11 +7,12 @@ include(cmake/Precompiled.cmake)
 include(cmake/Targets.cmake)
 
 # A library may link only those before it.
-comove_layer(foundation base wire runtime cluster system)
-comove_layer(engine universe market graph view measure figures search groups arena events round)
+comove_layer(foundation base wire catalog runtime cluster system)
+comove_layer(engine universe market graph view measure figures search groups arena events round
+  lists)
 comove_layer(input files generator)
 comove_layer(clients client feeding screen crowd replay)
-comove_layer(server log farm documents
+comove_layer(server users admission log farm documents
   roles/gateway roles/correlator roles/relay roles/searcher roles/judge roles/publisher
   roles/factory history http node monitoring supervisor)
 add_subdirectory(src/cli)

@@ -14,6 +14,12 @@ paths:
       parameters:
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
+        - name: views
+          in: query
+          description: >-
+            In place of view, up to 256 separated by commas. Each message but a heartbeat then has `for`, and
+            after and graphs_after may list a version for each.
+          schema: { type: string }
         - name: settings
           in: query
           description: Also send settings and rewound messages.
@@ -326,18 +332,115 @@ paths:
                 properties:
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/views:
+    get:
+      operationId: views
+      summary: The list views that the caller may read
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - { name: search, in: query, description: Part of an id or a whole symbol., schema: { type: string } }
+        - { name: mine, in: query, schema: { type: boolean, default: false } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 4096, default: 4096 } }
+      responses:
+        "200":
+          description: In the order of their ids, and without their symbols.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [views, total]
+                properties:
+                  views: { type: array, items: { $ref: "#/components/schemas/ListView" } }
+                  total: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/views/{name}:
+    parameters:
+      - { name: name, in: path, required: true, description: A name or an id., schema: { type: string } }
+      - $ref: "#/components/parameters/cluster"
+    get:
+      operationId: view
+      summary: One list view
+      responses:
+        "200": { $ref: "#/components/responses/ListView" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putView
+      summary: Create or change a list view
+      parameters:
+        - $ref: "#/components/parameters/if_match"
+        - { name: If-None-Match, in: header, description: Only create., schema: { const: "*" } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [symbols]
+              additionalProperties: false
+              properties:
+                symbols: { $ref: "#/components/schemas/Names" }
+                threshold: { type: number }
+                window: { type: integer }
+                horizon: { type: integer }
+                market_neutral: { type: boolean }
+                robust: { type: boolean }
+                emerging: { type: boolean }
+                shares: { $ref: "#/components/schemas/Names" }
+      responses:
+        "200": { $ref: "#/components/responses/ListView" }
+        "201": { $ref: "#/components/responses/ListView" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: dropView
+      summary: Drop a list view
+      parameters:
+        - $ref: "#/components/parameters/if_match"
+      responses:
+        "204": { description: There is no such view now. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/sign-on:
+    get:
+      operationId: signOn
+      summary: Send a browser to the identity provider, which sends it back to v1/signed-on
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - { name: page, in: query, required: true, description: The screen's address., schema: { type: string } }
+      responses:
+        "303": { description: To the provider. }
+        "502": { description: The provider does not answer. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/session:
     parameters:
       - $ref: "#/components/parameters/cluster"
+    get:
+      operationId: getSession
+      summary: Who is asking
+      security: [{}, { token: [] }]
+      responses:
+        "200":
+          description: The caller, whose name is null if it has shown no valid credential.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, sign_on, ended]
+                properties:
+                  name: { type: [string, "null"] }
+                  teams: { type: array, items: { type: string } }
+                  rights: { type: array, items: { type: string } }
+                  sign_on: { type: boolean, description: The cluster has single sign-on. }
+                  ended: { type: boolean, description: The session was signed out or revoked. }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: signIn
-      summary: Trade the view token for a cookie
+      summary: Trade a token for a cookie
       responses:
         "204": { description: Signed in. }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: signOut
-      summary: Clear the cookie
+      summary: End the session at every publisher
       responses:
         "204": { description: Signed out. }
         default: { $ref: "#/components/responses/Error" }
@@ -346,7 +449,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: The view token or a ticket. Needed only if the cluster has credentials.
+      description: The view token, a named token or a ticket. Needed only if the cluster has credentials.
   parameters:
     cluster:
       name: cluster
@@ -372,7 +475,13 @@ components:
       description: Take results whose graph is pending or missing too.
       schema: { type: boolean, default: false }
     format: { name: format, in: query, schema: { enum: [json, csv], default: json } }
+    if_match: { name: If-Match, in: header, description: The revision that is to be changed., schema: { type: string } }
   responses:
+    ListView:
+      description: The view as it is now. The ETag is its revision.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/ListView", required: [symbols] }
     Error:
       description: >-
         400 for a bad parameter, 401 without the token, 403 from a foreign page or host, 404 for an
@@ -385,9 +494,10 @@ components:
             properties:
               type: { const: error }
               reason: { type: string }
+              limit: { type: string, description: The one that was passed. }
               cause:
                 anyOf:
-                  - enum: [other cluster, no such view, starting, no moves]
+                  - enum: [other cluster, no such view, starting, no moves, name taken, changed, limit]
                   - $ref: "#/components/schemas/GapCause"
   schemas:
     GapCause:
@@ -402,6 +512,29 @@ components:
       type: array
       description: How many of the base's names to keep (above 0) or drop (below 0), or a name to add.
       items: { type: [integer, string] }
+    ListView:
+      type: object
+      required: [name, id, owner, revision, definition, first_version, size, threshold, window, horizon,
+        market_neutral, robust, emerging, break_ups, inherited, may_manage, shares]
+      properties:
+        name: { type: string }
+        id: { type: string }
+        owner: { type: string }
+        revision: { type: integer }
+        definition: { type: integer }
+        first_version: { $ref: "#/components/schemas/Version" }
+        size: { type: integer }
+        threshold: { type: number }
+        window: { type: integer }
+        horizon: { type: integer }
+        market_neutral: { type: boolean }
+        robust: { type: boolean }
+        emerging: { type: boolean }
+        break_ups: { type: boolean }
+        inherited: { $ref: "#/components/schemas/Names" }
+        may_manage: { type: boolean }
+        shares: { $ref: "#/components/schemas/Names" }
+        symbols: { $ref: "#/components/schemas/Names" }
     Group:
       type: object
       required: [id, since, mean_correlation, return_bp, quiet]
@@ -442,6 +575,11 @@ components:
         graph_missing: { const: true }
         disputed: { type: array, items: { type: integer } }
         unaided: { const: true }
+        view_id: { type: string }
+        definition: { type: integer }
+        proven: { type: boolean }
+        unknown_symbols: { $ref: "#/components/schemas/Names" }
+        unknown_count: { type: integer }
         searchers: { type: integer }
         missing_lines: { $ref: "#/components/schemas/Names" }
         window: { type: integer, description: Steps. }
@@ -529,7 +667,9 @@ components:
         id: { type: string }
         publisher: { type: string, description: The one that answered. }
         publishers: { type: array, items: { type: string, format: uri } }
+        zones: { type: array, items: { type: string }, description: Of each of the publishers. Empty text for none. }
         ticket: { type: [string, "null"] }
+        user: { type: string, description: Whose ticket that is. }
         pass: { type: string, description: Stands in for a ticket in a cluster without credentials. }
     Settings:
       $ref: "#/components/schemas/SettingsInForce"

@@ -79,6 +79,7 @@ options that lost.
 | [vast-groups](vast-groups.md) | Finding a crash's group of 18,000 from its missing edges |
 | [rings-before-the-close](rings-before-the-close.md) | Searching before the close, so that one thread mends the groups after it |
 | [all-pairs](all-pairs.md) | A window's whole graph in bytes, and a search of its core |
+| [list-engine](list-engine.md) | A small tape for each list, proving its groups, and events from the last result alone |
 | [crash-sweep](crash-sweep.md) | A crash swept by the judge, against a list from the correlators |
 | [step-to-proposal](step-to-proposal.md) | Making a window from a step, and a proposal from the groups, in few passes |
 | [stripes-behind](stripes-behind.md) | Arenas against staggered stripes, and whether a stripe still needs its twin |
@@ -103,6 +104,8 @@ options that lost.
 | [lead-in-circles](lead-in-circles.md) | The brake on hand-overs between overloaded gateways |
 | [one-log-rate](one-log-rate.md) | Taking work off the leader's loop: links on threads, lanes, and why it still has two ledgers |
 | [membership](membership.md) | Replacing and adding gateways |
+| [excused-gateways](excused-gateways.md) | Restarting beside a lost zone: a model, a proposal that loses entries, and a rule that does not |
+| [zones](zones.md) | Placing roles over data centres; designs for redundancy that returns, and for rolling upgrades |
 | [founding](founding.md) | Why a cluster file must never say who votes, and how the first roster is agreed |
 | [busy-leader](busy-leader.md) | Telling a leader that is busy from one that is slow |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |
@@ -116,6 +119,7 @@ options that lost.
 | [subscriptions](subscriptions.md) | Keeping a subscriber to one cluster and one view |
 | [gaps](gaps.md) | Giving the true reason why a version has no result |
 | [lean-stream](lean-stream.md) | Reaching ten thousand screens by sending only what changed |
+| [serving-lists](serving-lists.md) | A thousand list views at a publisher: names, following only what is watched, and bodies |
 | [screen-threads](screen-threads.md) | Threads that own the screens' sockets, and the order in which they write |
 | [result-bytes](result-bytes.md) | A result's names: packed in the log, and compressed once for all screens |
 | [two-messages](two-messages.md) | Storing and sending a result whose graph comes later, or never |
@@ -129,12 +133,14 @@ options that lost.
 | [tabs](tabs.md) | What several tabs may store, and ending them all at a sign-out |
 | [following-a-crowd](following-a-crowd.md) | Keeping a crowd, a row, a label and an alert where the user looks for them |
 | [book](book.md) | Counting the names that follow or oppose a group |
+| [list-view-clients](list-view-clients.md) | How the screen, the command line and Python change a list view, and read a pasted list |
 
 ## Running a cluster
 
 | Entry | About |
 |---|---|
 | [layout-and-security](layout-and-security.md) | The cluster file, the placing of roles, and credentials |
+| [users](users.md) | Sessions that can be revoked within 2 s, one table of rights, and a trail that strangers cannot fill |
 | [joining-and-expiry](joining-and-expiry.md) | Letting a machine join without a new certificate |
 | [network-edge](network-edge.md) | What one client can cost a node |
 | [scaling](scaling.md) | Following the bottleneck on real machines |
@@ -156,6 +162,7 @@ options that lost.
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for release 0.6.0, and what became of the tests that were expected to fail |
 | [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |
+| [last-known-issues](last-known-issues.md) | Seven fixes that were written and not run, and what to check first |
 
 ## Not in the product
 

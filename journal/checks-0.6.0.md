@@ -32,7 +32,7 @@ A line that is silent for over 30 days across a split still counts it again.
 | A sparse delayed feed after its backlog | True, and 0.5.0 named it throughout. With bars every 8 s, 30 s late, five results did not name it at all, and four more only in `late_quotes`. With the default `max_gap` those were all in `silent_lines`. |
 | Fifty queries for an old hour's events | **Not checked.** The script could not store its hour of history within its 500 s on this machine, nor a copy with 400 instruments in 420 s: the log kept losing its leader. |
 
-The four that are true are in the known issues, each with a test in `tests/bugs`.
+The four that are true have fixes, [none of which has been run](last-known-issues.md).
 
 ## Where features meet
 

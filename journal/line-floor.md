@@ -29,5 +29,6 @@ The cost is a flag for overlapping files, for a file that is cut within one time
 - *The upgrade.* Converting a checkpoint as it is loaded would give replicas different floors, by where each had saved.
   The leader writes the floor into each new run's record instead, and estimates it the first time.
 
-**Left as it was.** A followed pipe does not heed the floor. A live source that is started again begins with stragglers or a
-snapshot, and a refusal would stop the line each time.
+**A followed pipe** at first did not heed the floor, and so stored 20 quotes for 10 rows. A live source that is started again begins
+with stragglers or a snapshot, so a refusal would stop the line each time, and drop what had been read. Leaving the rows out with exit 0 would hide the
+loss of those that only share the floor's timestamp. So they are treated as refused quotes are: a warning at once, the line goes on, and the exit is 1.

@@ -29,9 +29,18 @@ answer or obeys the claim.
 - A site lists only its 64 lines to the main log. So it must itself name those that it has had and would no longer take, from its shelf of cursors too.
 - Two sites that list `*` each need the other's answer. So the main log always passes on the entries, and withholds only its consent.
 - Consent is never withdrawn, or adding a site would stop new lines at every other until the newcomer had answered.
-- A retired site may return, so it keeps its names. It cannot keep `*`, or the main log could never open a line again. A line that it opened
-  under `*` behind its last cut is therefore unknown, and another log can take that name.
+- A retired site may return, so it keeps its entries. At first it lost `*`, or the main log could never have opened a line again, and other sites stopped waiting for it.
+  A line that it had opened behind its cut was then stored twice. "Not waited for" and "never back" are two statements, so the second is now `retire --gone`.
+  Inferring it from a cluster file that lacks the site would not do: after `sites add`, the main log's file lacks it too. A site also counts the
+  sharers of an entry, so a file that has dropped one of three does not take over its turns.
 - `retire` opens a run, so it is refused like any producer. Otherwise retiring a declared line in the wrong log would bind it there.
+
+## A line that 0.5.0 had moved
+
+Its bookmark came with it, and stands for rows in a log that nobody asks any more. After that log was lost, `feed` called them "stored before".
+Refusing such a bookmark would stop every growing file at the upgrade, and asking the old log would bring back the protocol that was deleted. 0.5.0's own mark of a move was
+cleared at each `retire` of a site, so it cannot tell which lines moved. So in a cluster with sites, the rows of any bookmark from before 0.6.0 count as left out.
+They are neither sent again nor vouched for. Rows after it are vouched for as usual.
 
 ## Left out of one more version
 
@@ -50,6 +59,9 @@ bears the time at which it asked. That adds one round trip within the site.
 The age of a backlog's last quote was taken for the line's lag, so the idle line never passed the present. A delayed feed looks the same until it has
 quoted twice at the pace of the clock. The age is therefore forgotten only after 4 s of idling, and only beside a timely line, whose windows would not
 have waited for a delayed feed anyway. Forgetting it at once would have left a delayed feed unnamed in all the versions that are sealed when its backlog ends.
+
+That left a delayed feed with bars every 8 s unnamed in five results. A longer wait, or one by the backlog's own gaps, only moves the border: one old bar and then
+silence is the same in both cases. So the result now claims only what is known. The line is not waited for and not missing, but it is overdue until it quotes in time, sends a heartbeat or falls silent.
 
 ## A seal inside the grace
 

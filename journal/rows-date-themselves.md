@@ -17,5 +17,18 @@ headings, the path and the flags. The sample only decides what is asked. `tests/
 **Cost.** Eastern midnights in UTC now need `--zone` even in a whole week, and so do closes stamped 21:00Z. A folder of ticks under a dated folder needs `--date-pattern`.
 
 **Left.** These still depend on other rows, because asking would refuse ordinary files: the order of equal times in a file that
-proves to be newest first, the length of bars where a thin symbol comes first or a file has a single time, and what an empty side means.
+proves to be newest first, and what an empty side means.
 A path whose only date is an expiry cannot be told from one that is named for its day. The report says that the date was the path's.
+
+## The length of bars
+
+Rows bound a bar's length only from above: hourly bars are also minute bars of a thin symbol. So any answer that moves them rests on evidence, and not on proof.
+
+| Option | Outcome |
+|---|---|
+| Never move bars without the flag | Exact, and the least code. It refuses hourly bars from 09:30 and minute bars at the default step, which are ordinary. |
+| Ask about every file with a single time | It refuses a program that sends each minute's closes as they come. |
+| **At a step of a minute or more, ask about bars that are longer than it** | Chosen. Rows on the step's grid then have one answer, however few or thin they are. It costs a flag for hourly bars at a step of a minute. |
+| **Move bars only by a gap that has come four times more than any shorter one** | Chosen. Two equal gaps were enough before, which a thin symbol often has. Irregular rows were taken as written, and are now a question if their shortest gap would move them. |
+
+A symbol that skips bars with perfect regularity, and a wide table of one row, cannot be told from other files. They are in the assumptions.

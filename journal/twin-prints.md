@@ -41,3 +41,9 @@ A pipe cannot know, and stays named. The shortcut for a fixed stride stays, sinc
 A client kept the log's place only from receipts that acknowledged something. But the first receipt gives the cursor and the
 stored number, on which the caller relies as much. Now every producer keeps that place too, and the log alone judges it. Stopping at any
 new identity would be simpler still, but would stop producers that have lost nothing.
+
+## After a loss
+
+A restore with damage voided the cursors, and left the twins' numbers. So a twin was told to go on after rows that were lost, and its copies of them were acknowledged.
+Forgetting the runs would have stored the surviving rows twice, and nothing says which numbers a damaged entry held. So each run keeps only its greatest number, as one of format 3 does.
+Earlier numbers are refused as "may or may not be stored", and `stored_number` is 0 until a new one is stored, as a void cursor is empty.

@@ -10,4 +10,7 @@
 on the path of every quote. Holding the seal until the last part would make the other lines' results late for a site that is already behind, and would need a bound that the same load passes.
 The manual now states the rule.
 
+**Later.** The 1 at each further step was no quote, and made the sum too large. Such a step now names the line as missing for as long as a window holds it, as after other
+prices that differ from their quotes. Counting at the last part was weighed too, but leaves the first parts unnamed if the site is then lost. `late_quotes` is now the number of quotes in the site's versions that were not whole in time.
+
 **Test.** `tests/sim/sites/parts_test.cpp` shows the counts, and that both steps name the line.

@@ -112,3 +112,23 @@ def test_the_step_is_the_streams():
 @pytest.mark.parametrize("form", [result, graph])
 def test_disputed_groups_are_named(form):
     assert parse_message(form(VERSION, disputed=[7])).disputed == [7]
+
+
+def test_views_on_one_connection_resume_and_go_stale_each_by_itself():
+    def tagged(view, message):
+        return {"for": view} | message
+
+    outgoing = queue.Queue()
+    shared = "b@user:ann"
+    outgoing.put(tagged("a", result(VERSION + 1, step=600)))
+    outgoing.put(tagged(shared, result(VERSION, step=600, view="b")))
+    outgoing.put(tagged("a", {"type": "stale", "last_version": 0, "reason": "view not in force"}))
+    with publisher(outgoing) as (cluster, connections):
+        messages = comove.subscribe_many(cluster, ["a", shared], after={"a": VERSION})
+        with contextlib.closing(messages):
+            told = (each for each in messages if getattr(each[1], "reason", "") in
+                    ("", "view not in force"))
+            shown = [next(told) for _ in range(3)]
+    assert [(view, type(message)) for view, message in shown] == [
+        ("a", comove.Result), (shared, comove.Result), ("a", comove.Stale)]
+    assert f"views=a,b%40user%3Aann&after={VERSION}," in connections[0].path

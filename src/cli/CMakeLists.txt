@@ -26,4 +26,5 @@ target_link_libraries(comove PRIVATE
   comove::screen
   comove::search
   comove::supervisor
+  comove::users
 )

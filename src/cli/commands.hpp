@@ -6,6 +6,7 @@
 /// CLI::RuntimeError to choose the exit code.
 namespace comove::cli {
 
+void add_audit(CLI::App& app);
 void add_calibrate(CLI::App& app);
 void add_export(CLI::App& app);
 void add_feed(CLI::App& app);
@@ -22,7 +23,9 @@ void add_solve(CLI::App& app);
 void add_split(CLI::App& app);
 void add_replay(CLI::App& app);
 void add_status(CLI::App& app);
+void add_tokens(CLI::App& app);
 void add_up(CLI::App& app);
+void add_views(CLI::App& app);
 void add_watch(CLI::App& app);
 
 /// Adds `graph` and `correlations` to the export command.

@@ -24,6 +24,7 @@ CLI::App& add_kind(CLI::App& parent, const std::string& name, const std::string&
       ->transform(second_or_time())
       ->required();
   options->past.add_to(command);
+  options->past.add_list_to(command);
   command.callback([options, write] {
     const Version version = to_version(options->version);
     options->past.read(version, version, LogReturns::kStored, write);

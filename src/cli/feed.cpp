@@ -42,7 +42,7 @@ std::chrono::seconds shift_to_now(Version moment, std::chrono::seconds step) {
   return ahead - (ahead % step + step) % step;
 }
 
-/// Such a source does not repeat itself when it is started again, and may begin with stragglers.
+/// Such a source cannot be read again, so it has no bookmark, and is not stopped for a question.
 bool is_live_pipe(const FeedFlags& flags) {
   const std::string path = flags.file == "-" ? "/dev/stdin" : flags.file;
   return flags.follow && !std::filesystem::is_regular_file(path);
@@ -93,7 +93,7 @@ feeding::Schedule schedule_for(const FeedFlags& flags, const wire::Head& head) {
   const Duration lead =
       head.clock_ns() == 0 ? 0s : to_time(head.clock_ns()) - std::chrono::system_clock::now();
   return {.bookmarks = bookmarks_for(flags),
-          .heeds_floor = !flags.from_start && !is_live_pipe(flags),
+          .heeds_floor = !flags.from_start,
           .after = flags.after,
           .after_stored = flags.after_stored,
           .step = flags.read.step,
@@ -109,11 +109,21 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
                              flags.numbered};
   schedule.pace = feeding::Pace::kArrival;
   schedule.on_send = warn_if_behind(head);
+  const bool asks_at_end =
+      is_live_pipe(flags) && !flags.from_start && !flags.after && !flags.after_stored;
+  schedule.after_stored |= asks_at_end;
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
   pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
   const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
   run_senders({&sender, 1}, flags.send.json);
   fmt::print(stderr, "{}", to_string(file.report()));
+  // A twin that comes back after another run finds its own rows below the floor.
+  if (asks_at_end && flags.send.twin.empty() && ledger.left_out() != 0) {
+    throw Error(
+        "{} quotes were left out, since the line has had their times from other input. --after "
+        "stored accepts that, and --from-start sends all",
+        fmt::group_digits(ledger.left_out()));
+  }
 }
 
 void feed(FeedFlags& flags) {

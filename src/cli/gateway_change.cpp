@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "cli/catalog_session.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/gateway_tables.hpp"
 #include "monitoring/survey.hpp"
@@ -245,6 +246,9 @@ void GatewayChange::found(bool forced) {
   if (!is_new && lineage.damaged_through() >= reports.front().last_index()) {
     say("Some of its entries are lost, so it has forgotten how far each line was fed. "
         "`comove export quotes` shows what is left.");
+  }
+  if (!is_new && cluster_.site.empty() && cluster_.credentials.secured()) {
+    say(describe_undone_revocations(env_, cluster_));
   }
 }
 

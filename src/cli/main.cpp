@@ -27,6 +27,7 @@ int main(int argc, char** argv) try {
                ? "comove: name one of the subcommands below\n\n" + root->help()
                : "comove: " + CLI::FailureMessage::simple(root, error);
   });
+  comove::cli::add_audit(app);
   comove::cli::add_calibrate(app);
   comove::cli::add_export(app);
   comove::cli::add_feed(app);
@@ -43,7 +44,9 @@ int main(int argc, char** argv) try {
   comove::cli::add_solve(app);
   comove::cli::add_split(app);
   comove::cli::add_status(app);
+  comove::cli::add_tokens(app);
   comove::cli::add_up(app);
+  comove::cli::add_views(app);
   comove::cli::add_watch(app);
 
   int status = 0;

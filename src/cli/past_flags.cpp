@@ -1,7 +1,12 @@
 #include "cli/past_flags.hpp"
 
+#include <algorithm>
+#include <set>
+
 #include "base/error.hpp"
+#include "catalog/list_view.hpp"
 #include "cli/read_flags.hpp"
+#include "cli/symbol_list.hpp"
 #include "cluster/cluster_file.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
@@ -10,6 +15,9 @@ namespace comove::cli {
 namespace {
 
 constexpr const char* kSettingsGroup = "Settings (a log has its own)";
+
+/// A list that trades for four hours in a market that never closes still fills its window.
+constexpr std::uint32_t kReachOverNights = 6;
 
 }  // namespace
 
@@ -58,16 +66,40 @@ void PastFlags::add_to(CLI::App& command) {
   add_read_flags(command, read_options_);
 }
 
+void PastFlags::add_list_to(CLI::App& command) {
+  command.add_option("--symbols", symbols_, "Look at these alone, as a list view does")
+      ->type_name("A,B,...")
+      ->allow_extra_args(false);
+  command.add_option("--symbols-file", symbols_file_, "The same for the list in a file")
+      ->check(CLI::ExistingFile);
+}
+
+std::vector<std::string> PastFlags::list() const {
+  if (symbols_.empty() && symbols_file_.empty()) return {};
+  std::set<std::string> symbols;
+  if (!symbols_file_.empty()) symbols = read_symbol_list(symbols_file_);
+  for (const std::string& list : symbols_) symbols.merge(parse_symbol_list(list));
+  if (symbols.empty() || symbols.size() > lists::kMaxSymbols) {
+    throw Error("a list has 1 to {} symbols, and this one has {}", lists::kMaxSymbols,
+                symbols.size());
+  }
+  return {symbols.begin(), symbols.end()};
+}
+
 void PastFlags::read(Version from, Version to, LogReturns returns, const EachWindow& each) const {
   if (file_.empty() && cluster_.empty()) throw Error("name a file of quotes, or give --cluster");
   if (from > to) throw Error("--from {} is after --to {}", count(from), count(to));
   Selection selection = selection_;
   selection.from = from;
   selection.to = to;
+  selection.symbols = list();
   if (threshold_) selection.threshold_e4 = wire::parse_fraction("--threshold", *threshold_);
   if (!cluster_.empty()) return read_windows(load_cluster(cluster_), returns, selection, each);
 
-  const wire::Settings settings = selection.applied_to(file_settings());
+  wire::Settings settings = selection.applied_to(file_settings());
+  if (!selection.symbols.empty() && settings.trading_time()) {
+    settings.set_list_reach(std::min(kReachOverNights * wire::reach(settings), wire::kMaxReach));
+  }
   ReadOptions options = read_options_;
   options.takes_splits = true;
   fit_to(options, settings);

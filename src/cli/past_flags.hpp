@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "files/read_options.hpp"
 #include "replay/windows.hpp"
@@ -15,6 +16,9 @@ class PastFlags {
  public:
   /// This must outlive `command`.
   void add_to(CLI::App& command);
+
+  /// Adds the flags that make the view one over a list.
+  void add_list_to(CLI::App& command);
 
   /// Puts every instrument that has moved at all in the windows, whatever its edges would need.
   void include_every_mover() { selection_.min_moves = 1; }
@@ -32,9 +36,12 @@ class PastFlags {
 
  private:
   wire::Settings file_settings() const;
+  std::vector<std::string> list() const;
 
   std::string file_;
   std::string cluster_;
+  std::vector<std::string> symbols_;
+  std::string symbols_file_;
   ReadOptions read_options_;
   Selection selection_;
   std::optional<std::string> threshold_;

@@ -15,6 +15,7 @@
 #include "cluster/footprint.hpp"
 #include "cluster/hosts_file.hpp"
 #include "cluster/site_layout.hpp"
+#include "cluster/survival.hpp"
 
 namespace comove::cli {
 namespace {
@@ -116,6 +117,7 @@ void run(const Options& options) {
         "with fewer than three machines for the main log, the loss of one can stop the cluster");
   }
   print_roles(cluster);
+  fmt::print("\n{}", to_text(assess_survival(cluster, [](const NodeSpec&) { return true; })));
   print_sites(cluster);
   print_unused(cluster, machines);
   print_memory(cluster, machines, options.demand);
@@ -130,7 +132,7 @@ void add_plan(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("plan", "Lay a cluster out over many machines");
   command
       .add_option("--hosts", options->hosts,
-                  "A file with a host, its cores, GB and @place on each line")
+                  "A file with a host, its cores, GB, zone=NAME and @place on each line")
       ->required();
   command.add_option("--out", options->out, "The cluster file to write [cluster.toml]");
   command.add_option("--cores", options->cores, "Cores of a host whose line gives none [4]")
@@ -149,7 +151,8 @@ void add_plan(CLI::App& app) {
       ->check(CLI::Range(0, 1'000'000));
   size.add_option("--searchers", demand.searchers, "[one for each spare core]")
       ->check(CLI::Range(std::size_t{0}, kMaxNodes));
-  size.add_option("--gateways", demand.gateways, "[5 from eight machines up, else 3]")
+  size.add_option("--gateways", demand.gateways,
+                  "[5 from eight machines up, or five in three zones; else 3]")
       ->check(CLI::IsMember({1, 3, 5}));
   size.add_option("--stripes", demand.stripes, "[by instruments, views and machines]")
       ->check(CLI::Range(1U, kMaxStripes));

@@ -86,6 +86,7 @@ void add_replay(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("replay", "Find the groups in a file or a cluster's log, at full speed");
   options->past.add_to(command);
+  options->past.add_list_to(command);
   command.add_option("--from", options->from, "The first version")->transform(second_or_time());
   command.add_option("--to", options->to, "The last version")->transform(second_or_time());
   command.add_flag("--json", options->json, "One JSON object a version");

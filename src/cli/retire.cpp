@@ -11,6 +11,7 @@
 #include "client/feed.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/site.hpp"
+#include "roles/gateway/sites/line_owners.hpp"
 
 namespace comove::cli {
 namespace {
@@ -20,14 +21,17 @@ constexpr Duration kPatience = 10s;
 struct Options {
   std::string cluster;
   std::string line;
+  bool gone = false;
 };
 
 /// Ends the line in that log, and returns the time that its quotes had reached.
-UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& name) {
+UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& name,
+                   std::string_view cursor = {}) {
   for (Site& each : cluster.sites) each.lines.assign(each.name == site ? 1 : 0, name);
   // As history, the new run sends no heartbeat, so it passes no version.
   Feed feed(std::move(cluster), {.line = name, .history = true, .existing = true}, {}, kPatience);
   const UnixNanos reached = feed.stored_time();
+  feed.send(std::span<const Quote>{}, cursor);
   feed.finish();
   return reached;
 }
@@ -53,11 +57,12 @@ UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name) {
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   if (options.line.starts_with(line_of_site(""))) {
-    end_line(cluster, {}, options.line);
+    end_line(cluster, {}, options.line, options.gone ? kGoneCursor : "");
     fmt::print("Line {} is not waited for until the site is back, with its old log or a new one.\n",
                options.line);
     return;
   }
+  if (options.gone) throw Error("--gone is for a site: name it as site.NAME");
   const UnixNanos reached = end_line_anywhere(cluster, options.line);
   fmt::print("Line {} is not waited for until a producer opens it again.\n", options.line);
   if (reached == UnixNanos{}) return;
@@ -74,6 +79,8 @@ void add_retire(CLI::App& app) {
   command.add_option("line", options->line, "The line; a producer that still has it is fenced")
       ->required();
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
+  command.add_flag("--gone", options->gone,
+                   "The site will never be back, so other logs may take the names that it lists");
   command.callback([options] { run(*options); });
 }
 

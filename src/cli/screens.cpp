@@ -50,7 +50,10 @@ void add_screens(CLI::App& app) {
   add_number("--warm-up", flags->warm_up, "Seconds to connect before measuring", 0, 3600);
   add_number("--links", options.links, "Publishers that each screen listens to at once", 1, 2);
   add_number("--threads", options.threads, "Threads; 0 takes one for 100 connections", 0, 256);
-  command->add_option("--view", options.view, "The view to watch (default: the first)");
+  command
+      ->add_option("--view", options.views,
+                   "The view to watch (default: the first). The screens take several in turn")
+      ->delimiter(',');
   command->add_option("--publisher", options.publisher, "Use only the publisher of this name");
   command->add_option("--record", options.record, "Write a line of JSON for each message here");
   command->add_flag("--local-clock", options.local_clock,

@@ -6,6 +6,7 @@
 
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
+#include "monitoring/outlook.hpp"
 #include "monitoring/status_text.hpp"
 #include "runtime/dialer.hpp"
 #include "system/system_env.hpp"
@@ -23,10 +24,11 @@ struct Options {
   std::string expect = "results";
 };
 
-bool is_as_expected(const std::vector<NodeReport>& reports, std::string_view expect) {
+bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& reports,
+                    std::string_view expect) {
   if (!can_take_quotes(reports)) return false;
   if (expect == "quotes") return true;
-  return stalled_views(reports).empty() &&
+  return stalled_views(reports).empty() && lacking_roles(cluster, reports).empty() &&
          std::ranges::all_of(reports, [&](const NodeReport& report) {
            return expect == "results" || (expect == "up" ? report.answered : report.status.ready());
          });
@@ -88,10 +90,11 @@ void run(const Options& options) {
         return !report.status.leader() && report.spec != &cluster.node(report.spec->name);
       });
     }
-  } while (!is_as_expected(reports, options.expect) && may_retry());
+  } while (!is_as_expected(cluster, reports, options.expect) && may_retry());
 
   fmt::print("{}", options.json ? status_json(reports) : status_table(reports, options.all));
-  if (!is_as_expected(reports, options.expect)) throw CLI::RuntimeError(1);
+  if (!options.json) fmt::print("{}", outlook_text(cluster, reports, options.cluster));
+  if (!is_as_expected(cluster, reports, options.expect)) throw CLI::RuntimeError(1);
 }
 
 }  // namespace

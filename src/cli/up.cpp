@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -43,11 +44,30 @@ struct Options {
   ClusterFlags flags;
 };
 
+generator::Generator demo_market() {
+  return generator::Generator(
+      {.profile = generator::find_profile(kDemoProfile), .seed = kDemoSeed});
+}
+
+/// Tasks that make a list view of each of a few sectors.
+void add_demo_lists(std::vector<Supervisor::Program>& programs, const fs::path& file) {
+  const generator::Generator market = demo_market();
+  for (const std::string sector : {"Energy", "Financials", "Technology"}) {
+    std::string symbols;
+    for (const generator::Listing& listing : market.listings()) {
+      if (listing.sector_name() == sector) symbols += listing.symbol + ',';
+    }
+    const std::string name = absl::AsciiStrToLower(sector);
+    programs.push_back({.name = "list view " + name,
+                        .command = own_command({"views", "create", name, "--symbols", symbols,
+                                                "--cluster", fs::absolute(file)}),
+                        .on_success = [] {}});
+  }
+}
+
 void make_demo(Cluster& cluster) {
   cluster.id.insert(0, kDemoIdPrefix);
-  const generator::Generator market(
-      {.profile = generator::find_profile(kDemoProfile), .seed = kDemoSeed});
-  cluster.names_csv = names_csv(market.listings());
+  cluster.names_csv = names_csv(demo_market().listings());
   cluster.tuning.retention_quote_bytes = kDemoQuoteBytes;
   cluster.settings.mutable_views(0)->set_threshold_e4(kDemoThresholdE4);
   wire::View& neutral = *cluster.settings.add_views();
@@ -165,6 +185,7 @@ void run(const Options& options) {
         {.name = "founder",
          .command = own_command({"gateways", "found", "--cluster", fs::absolute(file)}),
          .on_success = [mark] { fs::remove(mark); }});
+    if (options.demo) add_demo_lists(programs, file);
   }
   if (options.demo) {
     programs.push_back(

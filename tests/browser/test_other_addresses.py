@@ -1,21 +1,14 @@
 """The screen at an address that is not in the cluster file: behind nginx, or under an alias."""
 
-import contextlib
-import socket
-import subprocess
-from pathlib import Path
-
 import pytest
 from selenium.webdriver.common.keys import Keys
 
 from support import wait_for
-from support.cluster import frozen, reserve_ports
+from support.cluster import frozen
 from support.page import Page
 from support.planned import PlannedCluster
+from support.proxy import nginx
 from support.small_market import start_feed
-
-NGINX = Path.home() / ".cache/comove/nginx/usr/sbin/nginx"
-TEMPORARY = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
 
 
 @pytest.fixture(scope="module")
@@ -23,37 +16,6 @@ def secured(tmp_path_factory):
     with PlannedCluster(tmp_path_factory.mktemp("secured"), "--alias", "desk.test") as cluster:
         start_feed(cluster)
         yield cluster
-
-
-@contextlib.contextmanager
-def nginx(folder, target, prefix="/", host="$proxy_host", credentials=None):
-    """Gives the address of a proxy for `target`, which speaks TLS if it has credentials."""
-    assert NGINX.exists(), "scripts/test unpacks nginx"
-    port, reservation = reserve_ports()
-    listen = f"listen 127.0.0.1:{port};"
-    if credentials:
-        listen = f"""listen 127.0.0.1:{port} ssl; ssl_certificate {credentials}/node.pem;
-          ssl_certificate_key {credentials}/node.key;"""
-    (folder / "nginx.conf").write_text(f"""
-        daemon off; master_process off; pid nginx.pid; events {{}}
-        http {{ access_log off; {" ".join(f"{kind}_temp_path temp;" for kind in TEMPORARY)}
-          server {{ {listen} location {prefix} {{
-            proxy_pass {target}; proxy_http_version 1.1; proxy_ssl_protocols TLSv1.3;
-            proxy_set_header Host {host};
-            proxy_set_header Upgrade $http_upgrade; proxy_set_header Connection upgrade;
-        }} }} }}""")
-
-    def is_listening():
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) == 0
-
-    command = [NGINX, "-p", folder, "-e", "stderr", "-c", "nginx.conf"]
-    with reservation, subprocess.Popen(command) as process:
-        try:
-            wait_for(is_listening)
-            yield f"{'https' if credentials else 'http'}://127.0.0.1:{port}{prefix}"
-        finally:
-            process.kill()
 
 
 def sign_in(page, cluster):

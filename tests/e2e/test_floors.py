@@ -44,9 +44,10 @@ def question(cluster, *arguments):
     return done.stderr
 
 
-def pipe(cluster, lines, *flags):
-    subprocess.run([BINARY, "feed", "-", "--follow", "--cluster", cluster.file, *flags],
-                   input=text(HEADER, lines), text=True, check=True, timeout=120)
+def pipe(cluster, lines, *flags, check=True):
+    return subprocess.run([BINARY, "feed", "-", "--follow", "--cluster", cluster.file, *flags],
+                          input=text(HEADER, lines), text=True, stderr=subprocess.PIPE,
+                          check=check, timeout=120)
 
 
 def follow(cluster, file, expected, *flags):
@@ -88,6 +89,17 @@ def test_a_followed_file_is_not_stored_again_after_a_pipe(cluster, tmp_path):
     pipe(cluster, rows(0, 10))
     question(cluster, file := write(tmp_path, rows(0, 11)), "--follow")
     follow(cluster, file, [*range(11)], *AFTER_STORED)
+
+
+def test_a_followed_pipe_goes_on_past_the_lines_rows_and_asks_at_its_end(cluster):
+    pipe(cluster, rows(0, 10))
+    done = pipe(cluster, rows(5, 12) + rows(9, 10) + rows(12, 15), check=False)
+    assert done.returncode == 1 and "leaving out the quotes up to" in done.stderr
+    assert "6 quotes were left out" in done.stderr
+    pipe(cluster, rows(15, 20))
+    pipe(cluster, rows(0, 25), *AFTER_STORED)
+    pipe(cluster, rows(24, 25), "--from-start")
+    assert numbers(cluster) == [*range(25), 24]
 
 
 def test_a_bookmark_does_not_stand_for_what_a_pipe_has_added(cluster, tmp_path):

@@ -1,9 +1,10 @@
 """A line belongs to one log for life, so no cluster file makes `feed` store its rows again."""
 
 import contextlib
+import subprocess
 import time
 
-from support import LocalCluster, comove, wait_for
+from support import BINARY, LocalCluster, comove, wait_for
 from support.cluster import frozen
 
 START = 1_700_000_000
@@ -91,3 +92,30 @@ def test_a_site_that_is_retired_and_returns_has_its_rows_stored_once(tmp_path):
         cluster.run("status", "--wait", 60)
         cluster.run("feed", file, "--line", "tokyo")
         assert stored_prices(cluster) == list(range(1, 11))
+
+
+def test_a_retired_site_that_takes_every_line_keeps_them_until_it_is_called_gone(tmp_path):
+    file = write_rows(tmp_path / "quotes.csv", 5)
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--site", "east=*") as cluster:
+        cluster.run("gen", "--instruments", 5, "--history", 0, "--seconds", 1, "--line", "first")
+        to_main = cluster.file.with_name("to-main.toml")
+        to_main.write_text(cluster.file.read_text().replace(', "*"', ""))
+        main, site = gateways(cluster, False), gateways(cluster, True)
+        with contextlib.ExitStack() as later:
+            with frozen(main):
+                time.sleep(3)  # The site hangs up, so nothing of the line waits in a connection.
+                command = [BINARY, "feed", file, "--line", "nyse", "--follow", "--cluster",
+                           cluster.file]
+                first = cluster.adopt(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+                assert any("live, after" in line for line in first.stderr)
+                first.terminate()
+                first.wait(60)
+                later.enter_context(frozen(site))
+            cluster.run("retire", "site.east")
+            refused = comove("feed", file, "--line", "nyse", "--cluster", to_main, check=False)
+            assert refused.returncode == 1 and "belongs to site east" in refused.stderr
+            cluster.run("retire", "site.east", "--gone")
+            comove("gen", "--instruments", 5, "--history", 0, "--seconds", 1, "--line", "new",
+                   "--cluster", to_main)
+        cluster.run("status", "--wait", 60)
+        assert stored_prices(cluster) == list(range(1, 6))

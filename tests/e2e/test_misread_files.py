@@ -584,7 +584,7 @@ def cluster(tmp_path_factory):
 
 
 def follow(cluster, path, *flags):
-    command = [BINARY, "feed", "-", "--follow", "--cluster", cluster.file, *flags]
+    command = [BINARY, "feed", "-", "--follow", "--cluster", cluster.file, "--from-start", *flags]
     return subprocess.run(command, input=path.read_text(), capture_output=True, text=True)
 
 

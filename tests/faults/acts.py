@@ -237,7 +237,7 @@ def copy_of(rig, node):
     return shutil.copytree(rig.data(node), copy)
 
 
-def _old_copy_for(damage, rig, node):
+def old_copy_for(damage, rig, node):
     if damage is not put_back:
         return None
     units = units_of(rig, [node])
@@ -252,7 +252,7 @@ def _old_copy_for(damage, rig, node):
 def return_damaged(pick, damage):
     def act(rig, _):
         [node] = pick(rig)
-        copy, units = _old_copy_for(damage, rig, node), units_of(rig, [node])
+        copy, units = old_copy_for(damage, rig, node), units_of(rig, [node])
         stop(units)
         damage(rig.data(node), copy)
         start(units)
@@ -264,7 +264,7 @@ def return_damaged_while_the_other_holder_is_down(damage):
     """Leaves a majority that lacks acknowledged quotes, and that must therefore wait."""
     def act(rig, recorder):
         damaged = follower(rig)[0]
-        copy = _old_copy_for(damage, rig, damaged)
+        copy = old_copy_for(damage, rig, damaged)
         others = [node for node in rig.gateways() if node["name"] != damaged["name"]]
         holder, behind = others
         with rig.machines[behind["host"]].dropping(**EVERYTHING):

@@ -60,9 +60,10 @@ def _prepare(campaign, folder):
     if campaign.light_load:
         load = campaign.light_load()
         declared = [word for line in load.lines for word in ("--line", line)]
-        rig = Rig(folder, campaign.machines, campaign.supervised, [*campaign.flags, *declared])
+        rig = Rig(folder, campaign.machines, campaign.supervised, [*campaign.flags, *declared],
+                  campaign.zones)
         return rig, Recorder(rig.target, folder, load, SMALL_CROWD, uses_python_client=True)
-    rig = Rig(folder, campaign.machines, campaign.supervised, campaign.flags)
+    rig = Rig(folder, campaign.machines, campaign.supervised, campaign.flags, campaign.zones)
     if FULL_LOAD:
         return rig, Recorder(rig.target, folder, Generated())
     return rig, Recorder(rig.target, folder, Generated("small"), SMALL_CROWD)

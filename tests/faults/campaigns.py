@@ -3,7 +3,9 @@
 from dataclasses import dataclass, field
 from typing import Callable
 
-from faults import acts, change_acts, feed_acts, settings_acts, site_acts, tail_acts, twins
+from faults import (
+    acts, change_acts, feed_acts, settings_acts, site_acts, tail_acts, twins, zone_acts,
+)
 from faults.acts import (
     AT_RESULT_S, cut, fill_disks, follower, kill, leader, machine_of, pause, return_damaged, shim,
     slow_tenfold, some, with_line,
@@ -34,6 +36,7 @@ class Campaign:
     supervised: bool = False
     light_load: Callable = None  # Makes a load to use in place of the `busy` market.
     flags: tuple = ()  # For `comove plan`.
+    zones: tuple = ()  # They are 3 ms apart, there and back.
 
 
 def outage(name, act, **options):
@@ -331,6 +334,32 @@ SITES = [
 ]
 SITE_FLAGS = "--site", "east=piped,probe", "--site", "west", "--gateways", 3
 
+ZONE_NAMES = "a", "b", "c"
+ZONE_PAIRS = ("a", "b"), ("b", "c"), ("c", "a")
+
+
+def in_zones(name, act):
+    return Scenario(name, act, holds_messages=True)
+
+
+ZONES = [
+    *(in_zones(f"zone {zone} is lost", zone_acts.lose(zone_acts.named(zone)))
+      for zone in ZONE_NAMES),
+    *(in_zones(f"zones {one} and {other} are cut apart", zone_acts.cut_apart(one, other, True))
+      for one, other in ZONE_PAIRS),
+    *(in_zones(f"zone {other} does not hear zone {one}", zone_acts.cut_apart(one, other, False))
+      for one, other in ZONE_PAIRS),
+    in_zones("a gateway restarts while the zone of one is lost",
+             zone_acts.restart_a_survivor(zone_acts.with_gateways(1))),
+    Scenario("a gateway restarts while a zone of two is lost",
+             zone_acts.restart_a_survivor(zone_acts.with_gateways(2)), single=False,
+             holds_messages=True),
+    *(in_zones(f"a zone of two gateways returns, each with {name}",
+               zone_acts.return_damaged(zone_acts.with_gateways(2), DAMAGES[name]))
+      for name in ("an empty disk", "an old copy of its disk")),
+    Scenario("the leader's zone is 70 ms away", zone_acts.move_the_leaders_far_away),
+]
+
 # Short enough for late quotes and old symbols to leave it within a campaign.
 SHORT_WINDOW = "--window", 30, "--min-moves", 8
 
@@ -357,6 +386,7 @@ CAMPAIGNS = {
     "twins": light(TWINS, twins.Twinned),
     "sites": light(SITES, lambda: Exchange(["piped"], home=5, east=20, piped=60, west=150),
                    *SITE_FLAGS, machines=9),
+    "zones": light(ZONES, prompt_exchange, machines=9, zones=ZONE_NAMES),
     "views": light(VIEWS, prompt_exchange),
     "changes": Campaign(CHANGES, machines=8, light_load=prompt_exchange, flags=SHORT_WINDOW),
     "lone": light(LONE_GATEWAY, prompt_exchange, "--gateways", 1),

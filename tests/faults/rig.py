@@ -13,6 +13,7 @@ import subprocess
 from pathlib import Path
 
 from faults.target import Target
+from faults.wan import Wan
 from support import BINARY, comove, wait_for
 
 SUBNET = "192.0.2"
@@ -33,14 +34,15 @@ class Controls(ctypes.Structure):
 
 
 class Machine:
-    def __init__(self, number, folder, shim):
+    def __init__(self, number, folder, shim, zone):
+        self.zone = zone
         self.host, self.disk = f"{SUBNET}.{number}", folder / f"disk-{number}"
-        self._space, self._log = f"comove-{number}", folder / f"machine-{number}.log"
+        self.space, self._log = f"comove-{number}", folder / f"machine-{number}.log"
         port = f"port{number}"
-        run("ip", "netns", "add", self._space)
+        run("ip", "netns", "add", self.space)
         run("ip", "link", "add", "name", port, "mtu", 9000, "master", "switch", "up",
-            "type", "veth", "peer", "name", "eth0", "mtu", 9000, "netns", self._space)
-        run("ip", "-n", self._space, "-batch", "-",
+            "type", "veth", "peer", "name", "eth0", "mtu", 9000, "netns", self.space)
+        run("ip", "-n", self.space, "-batch", "-",
             input=f"addr add {self.host}/24 dev eth0\nlink set eth0 up\nlink set lo up\n")
         # In memory, because machines that shared a real disk would stall together.
         self.disk.mkdir()
@@ -52,7 +54,7 @@ class Machine:
         self._shim = [f"LD_PRELOAD={shim}", f"FAULT_CONTROLS={controls}"]
 
     def launch(self, *arguments):
-        command = ["nsenter", f"--net=/run/netns/{self._space}", "env", *self._shim, BINARY]
+        command = ["nsenter", f"--net=/run/netns/{self.space}", "env", *self._shim, BINARY]
         with self._log.open("a") as log:
             return subprocess.Popen(list(map(str, [*command, *arguments])), stdout=log, stderr=log)
 
@@ -63,7 +65,7 @@ class Machine:
             f"chain {hook} {{ type filter hook {hook} priority 0; {match} drop; }}\n"
             for hook, match in (("input", inward), ("postrouting", outward)) if match
         )
-        nft = ["nsenter", f"--net=/run/netns/{self._space}", "nft"]
+        nft = ["nsenter", f"--net=/run/netns/{self.space}", "nft"]
         run(*nft, "-f", "-", input=f"table ip faults {{\n{chains}}}\n")
         try:
             yield
@@ -121,9 +123,9 @@ def start(units):
 
 
 class Rig:
-    """`units` are by node name or, if `supervised`, by host."""
+    """`units` are by node name or, if `supervised`, by host. Machines take the `zones` in turn."""
 
-    def __init__(self, folder, machines, supervised, plan_flags):
+    def __init__(self, folder, machines, supervised, plan_flags, zones=()):
         self.folder = Path(folder)
         run("mount", "-t", "tmpfs", "run", "/run")
         run("ip", "-batch", "-", input=(
@@ -132,11 +134,15 @@ class Rig:
         ))
         shim = self.folder / "shim.so"
         run("cc", "-O2", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("shim.c"))
-        built = [Machine(number + 1, self.folder, shim) for number in range(machines)]
+        built = [Machine(number + 1, self.folder, shim, zones and zones[number % len(zones)])
+                 for number in range(machines)]
+        self.wan = Wan(built) if zones else None
         self.machines = {machine.host: machine for machine in built}
 
         hosts, file = self.folder / "hosts", self.folder / "cluster.toml"
-        hosts.write_text("".join(f"{host} 4\n" for host in self.machines))
+        hosts.write_text("".join(
+            f"{at.host} 4 zone={at.zone}\n" if zones else f"{at.host} 4\n" for at in built
+        ))
         comove("plan", "--hosts", hosts, "--out", file, "--searchers", 4, *VIEWS, *plan_flags)
         self.target = Target(file)
         self.units = self._machine_units() if supervised else self._node_units()

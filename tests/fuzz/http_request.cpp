@@ -39,7 +39,8 @@ void check(http::Response response) {
 void run(Input& input) {
   static Site& site = *new Site;
   const std::string bytes = input.ConsumeRemainingBytesAsString();
-  boost::beast::http::request_parser<boost::beast::http::empty_body> parser;
+  boost::beast::http::request_parser<http::Request::body_type> parser;
+  parser.eager(true);
   boost::system::error_code error;
   parser.put(boost::asio::buffer(bytes), error);
   if (error || !parser.is_done()) return;
@@ -49,9 +50,11 @@ void run(Input& input) {
     check(std::move(response));
     ++answers;
   };
-  const auto stream = [&](const std::shared_ptr<publisher::Subscription>& subscription) {
-    subscription->next(*site.target.publisher().outlook().board()->newest(),
-                       Instant{} + site.target.world.elapsed());
+  const auto stream = [&](const publisher::Subscriptions& subscriptions) {
+    for (const auto& subscription : subscriptions) {
+      subscription->next(*site.target.publisher().outlook().board()->newest(),
+                         Instant{} + site.target.world.elapsed());
+    }
     ++answers;
   };
   must_succeed([&] { site.api.handle(parser.get(), {respond, stream}); });

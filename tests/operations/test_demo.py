@@ -39,6 +39,7 @@ def test_the_demo_shows_groups_and_leaves_nothing_however_often_it_is_interrupte
 
     [result] = wait_for(live_results)
     assert result["groups"]
+    wait_for(lambda: comove("views", "list", "--cluster", file, "--json").stdout.count("\n") == 3)
 
     nodes = json_lines(comove("status", "--cluster", file, "--json").stdout)
 

@@ -1,13 +1,14 @@
 """What the log has lost is not called stored, and does not hide the rest."""
 
+import contextlib
 import subprocess
 import time
 
 from faults.acts import flip_bit, segments
 from operations.test_procedures import await_gateways, send
-from operations.test_released_formats import restore
+from operations.test_released_formats import MOVED, RELEASES, SYMBOLS, file_of, has_moves, restore
 from operations.test_upgraded_site import RELEASE
-from support import BINARY, wait_for
+from support import BINARY, json_lines, wait_for
 from support.nodes import NodeCluster
 
 
@@ -18,6 +19,19 @@ def found_after_the_loss(cluster):
     cluster.wait_for_gateways()
 
 
+def damage_the_precious_entry(cluster):
+    folder, fed_at = cluster.folder / "gateway-1", time.time()
+    # The checkpoint must cover the file, and one is saved only after a new entry.
+    cluster.spawn("gen", "--instruments", 5, "--history", 0, "--seconds", 8)
+    checkpoint = folder / "checkpoint"
+    wait_for(lambda: checkpoint.exists() and checkpoint.stat().st_mtime > fed_at + 3)
+    cluster.stop_nodes("gateway-1")
+    [segment] = segments(folder)
+    flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
+    cluster.start_nodes("gateway-1")
+    found_after_the_loss(cluster)
+
+
 def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path):
     start = int(time.time()) - 600
     file = tmp_path / "quotes.csv"
@@ -25,16 +39,7 @@ def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path)
         f"{start + n},PRECIOUS,{100 + n % 7}.00,{100 + n % 7}.01\n" for n in range(20)))
     with NodeCluster(tmp_path / "cluster", "window = 2\nmin_moves = 1", gateway=1) as cluster:
         cluster.run("feed", file)
-        folder, fed_at = cluster.folder / "gateway-1", time.time()
-        # The checkpoint must cover the file, and one is saved only after a new entry.
-        cluster.spawn("gen", "--instruments", 5, "--history", 0, "--seconds", 8)
-        checkpoint = folder / "checkpoint"
-        wait_for(lambda: checkpoint.exists() and checkpoint.stat().st_mtime > fed_at + 3)
-        cluster.stop_nodes("gateway-1")
-        [segment] = segments(folder)
-        flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
-        cluster.start_nodes("gateway-1")
-        found_after_the_loss(cluster)
+        damage_the_precious_entry(cluster)
 
         again = cluster.run("feed", file, check=False)
         assert again.returncode == 1 and "--from-start" in again.stderr
@@ -43,6 +48,22 @@ def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path)
         cluster.run("feed", file, "--from-start", check=False)  # They are late by now.
         cluster.run("feed", file)
         assert cluster.run("export", "quotes", check=False).stdout.count(",PRECIOUS,") == 20
+
+
+def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):
+    start = int(time.time()) - 600
+
+    def send(rows):
+        twin = cluster.pipe("--numbered", "--twin", "day", "--line", "twins")
+        text = "".join(f"{n},{start + n},PRECIOUS,100\n" for n in range(1, rows + 1))
+        out, said = twin.communicate("seq,ts,symbol,price\n" + text, timeout=120)
+        return json_lines(out)[0]["acked"], said
+
+    with NodeCluster(tmp_path, "window = 2\nmin_moves = 1", gateway=1) as cluster:
+        assert send(20)[0] == 20
+        damage_the_precious_entry(cluster)
+        acked, said = send(25)
+        assert acked == 5 and "may or may not be stored" in said
 
 
 def test_feed_does_not_vouch_for_the_oldest_segment_of_a_lone_gateway_that_lacks_it(tmp_path):
@@ -84,3 +105,18 @@ def test_quotes_after_damage_that_nobody_can_repair_are_exported(tmp_path):
         exported = cluster.run("export", "quotes", check=False)
         assert ",LATER," in exported.stdout
         assert exported.returncode == 1 and "no gateway has a sound copy" in exported.stderr
+
+
+def test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from(tmp_path):
+    [release] = filter(has_moves, RELEASES)
+    cluster = restore(release, tmp_path, "east-gateway-?/*")
+    with contextlib.ExitStack() as ending:
+        ending.push(cluster)
+        cluster.spawn("up", "--host", "127.0.0.1", "--data", tmp_path)
+        assert "site east is founded" in cluster.found()
+        cluster.run("retire", "site.east")
+        file = file_of(cluster, [*MOVED["ose"], 40])
+        for expected in (SYMBOLS, 0, 2 * SYMBOLS), (0, SYMBOLS, 2 * SYMBOLS):
+            [totals] = json_lines(cluster.run("feed", file, "--line", "ose", "--json").stdout)
+            keys = "acked", "resumed_after", "left_out"
+            assert tuple(totals.get(key, 0) for key in keys) == expected

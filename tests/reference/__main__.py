@@ -1,6 +1,7 @@
 """Usage: comove export quotes ... | python3 -m reference RESULTS.json
 
-Checks a list of results of a plain view, with the default settings, against the quotes.
+Checks a list of results, with the default settings, against the quotes. Each is of a plain view,
+or has the definition of its list view under "list".
 """
 
 import json
@@ -8,8 +9,12 @@ import sys
 from pathlib import Path
 
 from reference import Rules, View, Window, read_returns
+from reference.lists import ListWindow, view_of
 
 results = json.loads(Path(sys.argv[1]).read_text())
 returns = read_returns(sys.stdin.buffer, Rules(step=results[0]["step"]))
 for result in results:
-    Window(returns, result["version"], View(result["threshold"])).check(result)
+    if own := result.get("list"):
+        ListWindow(returns, result["version"], view_of(own), own["symbols"]).check(result)
+    else:
+        Window(returns, result["version"], View(result["threshold"])).check(result)

@@ -1,7 +1,8 @@
 // Signs in if need be, starts the screen, and keeps its ticket current. If another cluster takes
 // this one's address, it starts the screen again on that one.
 
-import { Api, OTHER_CLUSTER, SIGNED_OUT, originsOf, reasonOf, signIn } from "./data/api.js";
+import { Api, OTHER_CLUSTER, SIGNED_OUT, askSession } from "./data/api.js";
+import { originsOf, reasonOf, signIn } from "./data/api.js";
 import { Paced } from "./data/paced.js";
 import { Session } from "./data/session.js";
 import { Directory } from "./model/members.js";
@@ -30,18 +31,25 @@ const session = new Session(
 
 async function refresh() {
   try {
-    if (running && !isReplaced) running.cluster.ticket = (await running.api.cluster()).ticket;
+    if (running && !isReplaced) await renew(running);
     else await start();
     // The user may have signed in in another tab.
     signInDialog.close();
     running?.screen.setSignedOut(false);
-    session.check(running?.cluster);
   } catch (error) {
     if (!running && !signInDialog.open) {
       setText(byId("facts"), `Cannot start: ${reasonOf(error)}. Trying again.`);
     }
     refreshing.soon();
   }
+}
+
+/** @param {{api: Api, cluster: Cluster}} held */
+async function renew({ api, cluster }) {
+  const now = await api.cluster();
+  // What the screen holds may be private to the user before.
+  if (now.user !== cluster.user) location.reload();
+  cluster.ticket = now.ticket;
 }
 
 /** Starts on whichever cluster answers at the page's own address. */
@@ -70,25 +78,31 @@ byId("sign-out").onclick = async () => {
     if (others.some((other) => new URL(other).hostname === location.hostname)) forgetOnHost();
     location.reload();
   } catch {
-    running?.screen.toast("You are still signed in: this page's publisher does not answer.");
+    running?.screen.toast("You are still signed in: the cluster does not answer.");
   }
 };
 
 function askForToken() {
   if (signInDialog.open) return;
   const again =
-    "The cluster no longer accepts this sign-in: its token has changed, or a week is up.";
+    "The cluster no longer accepts this sign-in: its token has changed, or its time is up.";
   setText(byId("sign-in-error"), running ? again : "");
   signInDialog.showModal();
   running?.screen.setSignedOut(true);
+  session.check(running?.cluster);
+  askSession().then((answer) => (byId("sign-on").hidden = !answer?.sign_on));
 }
+
+byId("sign-on").onclick = () =>
+  location.assign(`v1/sign-on?page=${encodeURIComponent(location.href)}`);
 
 byId("sign-in").onsubmit = async (event) => {
   event.preventDefault();
   const token = /** @type {HTMLInputElement} */ (byId("token"));
   const problem = await signIn(token.value).then(
     (given) => {
-      if (given === null) return "That is not this cluster's view token.";
+      if (given === null)
+        return "That is not this cluster's view token, nor a named token that may read.";
       ticket = given;
       if (running) running.api.ticket = given;
       return "";

@@ -17,6 +17,7 @@ import { showFooter } from "./ui/footer.js";
 import { GroupPanel } from "./ui/group-panel.js";
 import { GroupTable } from "./ui/group-table.js";
 import { bindKeys } from "./ui/keys.js";
+import { ListEditor } from "./ui/list-editor.js";
 import { Memory, recall } from "./ui/memory.js";
 import { PositionsPanel } from "./ui/positions-panel.js";
 import { RelatedPanel } from "./ui/related-panel.js";
@@ -24,10 +25,11 @@ import { SearchBox } from "./ui/search-box.js";
 import { showStatus } from "./ui/status-bar.js";
 import { toggleTheme } from "./ui/theme.js";
 import { TimeControls } from "./ui/time-controls.js";
+import { ViewFinder } from "./ui/view-finder.js";
 import { WatchList } from "./ui/watch-list.js";
 
 /** @import { Api } from "./data/api.js" */
-/** @import { Cluster, GroupEvent, Result } from "./data/types.js" */
+/** @import { Cluster, GroupEvent, Result, View } from "./data/types.js" */
 /** @import { Alert } from "./model/alerts.js" */
 /** @import { Directory } from "./model/members.js" */
 /** @import { Place } from "./model/place.js" */
@@ -131,6 +133,7 @@ export class Screen {
     // Back leads to a place that the user chose, which no crowd may take over.
     addEventListener("popstate", () => (this.#crowd = null), { capture: true });
     this.#bindButtons();
+    this.#bindLists();
     this.#bindKeys();
     this.draw();
   }
@@ -254,6 +257,30 @@ export class Screen {
     byId("show-help").onclick = () => /** @type {HTMLDialogElement} */ (byId("help")).showModal();
   }
 
+  #bindLists() {
+    const editor = new ListEditor({
+      source: () => ({ ...this.#source, context: this.#context, books: this.#positions.books }),
+      saved: (id) => this.#showView(id),
+      dropped: (id) => {
+        const { cluster } = this.#source;
+        const isDropped = (/** @type {View} */ view) => view.id === id;
+        if (cluster.views.find(isDropped)?.name === this.#navigation.place.view) {
+          this.#showView(cluster.views[0].name);
+        }
+        cluster.views = cluster.views.filter((view) => !isDropped(view));
+        this.toast("Dropped the view. Links to its history go on working.");
+        this.draw();
+      },
+      tell: (text) => this.toast(text),
+    });
+    new ViewFinder(
+      () => this.#source,
+      (id) => this.#showView(id),
+      (id) => editor.open(id),
+    );
+    byId("edit-list").onclick = () => editor.open(this.#navigation.place.view);
+  }
+
   #bindKeys() {
     const press = (/** @type {string} */ id) => () => byId(id).click();
     bindKeys({
@@ -267,6 +294,7 @@ export class Screen {
       a: press("show-preferences"),
       c: press("copy-link"),
       d: press("download"),
+      f: press("show-lists"),
       g: () => this.#time.focus(),
       l: press("go-live"),
       p: press("load-positions"),
@@ -409,7 +437,9 @@ export class Screen {
     const at = scene.pending ?? scene.result?.version;
     if (at === undefined) return this.toast("There is no version to link to.");
     const cluster = this.#source.cluster.id.slice(0, LINKED_ID_LENGTH);
-    const link = formatPlace({ ...place, at, cluster });
+    // To another user, a list view's name would mean their own view.
+    const view = this.#source.cluster.views.find(({ name }) => name === place.view)?.id;
+    const link = formatPlace({ ...place, view: view ?? place.view, at, cluster });
     const url = new URL(link, location.href).href;
     try {
       await navigator.clipboard.writeText(url);

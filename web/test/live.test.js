@@ -99,3 +99,30 @@ test("pieces of a crowd get one button once they have merged", async (context) =
   };
   assert.deepEqual([await buttonsAt(91), await buttonsAt(99)], [2, 1]);
 });
+
+test("a list view is known by its id, keeps its button, and misses no searchers", (context) => {
+  const page = openPage(context);
+  const list = { name: "oil@user:ann", id: "oil@user:ann", definition: 7 };
+  const settings = (...lists) => page.send({ type: "settings", views: [...VIEWS, ...lists] });
+  context.after(() => (CLUSTER.views = VIEWS));
+  page.navigation.go({ view: list.id });
+  page.socket.onopen();
+  page.send({ type: "heartbeat", time_ms: 1 });
+  settings(list);
+  const fields = { view: "oil", definition: 7, searchers: 0 };
+  const labels = [1, 2, 3, 4, 5].flatMap((version) => page.result(version, fields));
+  assert.deepEqual(
+    labels.filter((label) => label !== "Late"),
+    [],
+  );
+  assert.equal(page.navigation.scene.result.view, list.id);
+  settings({ ...list, definition: 8 });
+  const unknown = { ...fields, unknown_symbols: ["NONE"], unknown_count: 1 };
+  assert.deepEqual(page.result(6, unknown).slice(-2), ["Unknown symbols", "Settings"]);
+  page.navigation.go({ view: "a" });
+  settings();
+  assert.deepEqual(
+    CLUSTER.views.map(({ name }) => name),
+    ["a", "b", list.id],
+  );
+});

@@ -1,14 +1,15 @@
 """Publish quotes to a comove cluster with `Feed`, and receive its groups with `subscribe`."""
 
 from comove.cluster import Address, Cluster
-from comove.error import Error
+from comove.error import Error, Refused
 from comove.feed import Feed
 from comove.messages import Event, Graph, Group, Groups, LineLag, Message, Result, Skipped, Stale
 from comove.outbox import Totals
 from comove.quote_frames import FrameError, feed_frames, replay, send_frame
 from comove.result_frames import fetch_events, fetch_groups
-from comove.subscriber import subscribe, subscribe_async
+from comove.subscriber import subscribe, subscribe_async, subscribe_many, subscribe_many_async
 from comove.values import Price
+from comove.views import ListView, Views
 
 __all__ = [
     "Address",
@@ -21,12 +22,15 @@ __all__ = [
     "Group",
     "Groups",
     "LineLag",
+    "ListView",
     "Message",
     "Price",
+    "Refused",
     "Result",
     "Skipped",
     "Stale",
     "Totals",
+    "Views",
     "feed_frames",
     "fetch_events",
     "fetch_groups",
@@ -34,4 +38,6 @@ __all__ = [
     "send_frame",
     "subscribe",
     "subscribe_async",
+    "subscribe_many",
+    "subscribe_many_async",
 ]

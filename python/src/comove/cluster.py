@@ -4,7 +4,7 @@ import os
 import ssl
 import stat
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -53,6 +53,8 @@ class Cluster:
     feed_token: str = field(default="", repr=False)
     view_token: str = field(default="", repr=False)
     sites: tuple[Site, ...] = ()
+    zones: Mapping[str, str] = field(default_factory=dict, hash=False)
+    """By host. The hosts of a zone may fail together."""
 
     @staticmethod
     def load(path: str | os.PathLike[str]) -> "Cluster":
@@ -72,6 +74,8 @@ class Cluster:
                 feed_token=_read_token(files.get("feed_token")),
                 view_token=_read_token(files.get("view_token")),
                 sites=tuple(_read_site(document, table) for table in document.get("sites", ())),
+                zones={host: table["name"]
+                       for table in document.get("zones", ()) for host in table["hosts"]},
             )
         except KeyError as key:
             raise Error(f"{file}: the key {key} is missing") from None

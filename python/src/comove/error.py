@@ -1,5 +1,14 @@
-"""The package's exception."""
+"""The package's exceptions."""
 
 
 class Error(Exception):
     """Something that trying again will not cure: a bad cluster file, a refusal, a fenced run."""
+
+
+class Refused(Error):
+    """A publisher has turned a request down. docs/api.md lists the causes."""
+
+    def __init__(self, reason: str, status: int = 0, cause: str = "") -> None:
+        super().__init__(reason)
+        self.status = status
+        self.cause = cause

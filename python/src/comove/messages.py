@@ -63,6 +63,12 @@ class Groups:
     disputed: list[int] = field(default_factory=list)
     unmoved_steps: int = 0
     overdue_lines: list[str] = field(default_factory=list)
+    view_id: str = ""
+    """This and the rest are a list view's."""
+    definition: int | None = None
+    proven: bool | None = None
+    unknown_symbols: list[str] = field(default_factory=list)
+    unknown_count: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -123,7 +129,7 @@ def parse_message(document: dict[str, Any]) -> GroupsFirstMessage | Heartbeat:
         case "result" if "graph_pending" in document:
             return Groups(**_result_fields(Groups, document))
         case "graph":
-            return Graph(**_known(Graph, document))
+            return Graph(**known_fields(Graph, document))
         case "result":
             return parse_result(document)
         case "skipped":
@@ -140,12 +146,12 @@ def parse_result(document: dict[str, Any]) -> Result:
 
 
 def _result_fields(form: type[Groups], document: dict[str, Any]) -> dict[str, Any]:
-    values = _known(form, document)
+    values = known_fields(form, document)
     for name, kind in (("groups", Group), ("lines", LineLag), ("events", Event)):
-        values[name] = [kind(**_known(kind, item)) for item in document.get(name, [])]
+        values[name] = [kind(**known_fields(kind, item)) for item in document.get(name, [])]
     return values
 
 
-def _known(kind: type, document: dict[str, Any]) -> dict[str, Any]:
+def known_fields(kind: type, document: dict[str, Any]) -> dict[str, Any]:
     """Leaves out the fields that a newer cluster has added."""
     return {each.name: document[each.name] for each in fields(kind) if each.name in document}

@@ -10,7 +10,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from comove.cluster import Cluster
-from comove.error import Error
+from comove.error import Error, Refused
 from comove.head import ask_for_head
 
 Document = dict[str, Any]
@@ -39,21 +39,37 @@ class Publishers:
         self._connection = next(self._turns)
 
     def get(self, path: str, query: Document) -> Document:
+        return self._ask("GET", path, query, None, {})
+
+    def change(
+        self, method: str, path: str, body: Document | None, headers: dict[str, str]
+    ) -> Document:
+        """The change must be safe to repeat."""
+        # A number may be one of NumPy's.
+        text = None if body is None else json.dumps(body, default=lambda number: number.item())
+        return self._ask(method, path, {}, text, headers)
+
+    def _ask(
+        self, method: str, path: str, query: Document, body: str | None, headers: dict[str, str]
+    ) -> Document:
         target = f"/v1/{path}?{urlencode(self._pin | query)}"
         deadline = time.monotonic() + PATIENCE_S
         while True:
             place = f"{self._connection.host}:{self._connection.port}"
             try:
-                self._connection.request("GET", target, headers=self._headers)
+                self._connection.request(method, target, body, self._headers | headers)
                 response = self._connection.getresponse()
-                answer: Document = json.load(response)
-                if response.status == 200:
+                answer: Document = json.loads(response.read() or "{}")
+                if response.status < 300:
                     return answer
-                trouble, is_final = answer["reason"], response.status < 500
+                trouble: Error = Refused(f"{place}: {answer.get('reason', response.reason)}",
+                                         response.status, answer.get("cause", ""))
+                is_final = response.status < 500 and "Retry-After" not in response.headers
             except (OSError, ValueError, http.client.HTTPException) as error:
-                trouble, is_final = str(error), isinstance(error, ssl.SSLCertVerificationError)
+                trouble = Error(f"{place}: {error}")
+                is_final = isinstance(error, ssl.SSLCertVerificationError)
             if is_final or time.monotonic() > deadline:
-                raise Error(f"{place}: {trouble}")
+                raise trouble
             self._connection.close()
             self._connection = next(self._turns)
             time.sleep(0.2)

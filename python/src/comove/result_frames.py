@@ -21,6 +21,8 @@ GROUP_COLUMNS = [
     "version", "view", "rank", "id", "since", "size", "members", "mean_correlation", "return_bp",
     "quiet", "warming_up", "digest", "late_quotes", "missing_lines", "silent_lines", "rests_on",
 ]
+LIST_COLUMNS = ["definition", "proven"]
+"""Only a list view has these."""
 EVENT_COLUMNS = ["version", "kind", "id", "listed_at", "size_before", "size", "sample"]
 PAGE_STEPS = {"results": 120, "events": 3600}
 """The longest range that a publisher gives in one answer."""
@@ -61,7 +63,7 @@ def fetch_events(
 def groups_frame(results: Iterable[Document], zone: str = "UTC") -> "DataFrame":
     def rows() -> Iterator[Document]:
         for result in results:
-            shared = {key: result[key] for key in GROUP_COLUMNS if key in result}
+            shared = {key: result[key] for key in GROUP_COLUMNS + LIST_COLUMNS if key in result}
             # Parquet has no type for a column of empty dicts.
             shared["late_quotes"] = result.get("late_quotes") or None
             if overdue := result.get("overdue_lines"):

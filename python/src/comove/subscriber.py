@@ -1,17 +1,17 @@
-"""Receives one view's results from whichever of two publishers is first."""
+"""Receives views' results from whichever of two publishers is first."""
 
 import asyncio
+import contextlib
 import json
 import logging
 import os
 import random
 import ssl
 import time
-from collections import deque
-from collections.abc import AsyncGenerator, Callable, Generator
+from collections.abc import AsyncGenerator, Callable, Generator, Iterable, Mapping
 from functools import partial
 from typing import Literal, overload
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 from websockets.exceptions import WebSocketException
 
@@ -20,7 +20,9 @@ from comove.error import Error
 from comove.lean import LeanReader
 from comove.loop import iterate
 from comove.messages import Groups, GroupsFirstMessage, Heartbeat, Message, Stale, parse_message
-from comove.tracker import MAX_SILENCE_S, Incoming, Shown, Tracker
+from comove.publishers import Publishers
+from comove.rotation import Rotation
+from comove.tracker import MAX_SILENCE_S, Incoming, Tracker
 from comove.websocket import Declined, Socket, open_socket
 
 LINKS = 2
@@ -34,14 +36,20 @@ PROBE_PERIOD_S = 5.0
 STALE_PATIENCE_S = 2.0
 """How long a new connection stays with a publisher that is stale."""
 MAX_MESSAGE_BYTES = 16 << 20
+MAX_VIEWS = 256
+MAX_QUERY_BYTES = 12_000
+"""A publisher takes no more views on one connection, and 16 KiB of headers."""
 
 REMEDIES = {
     401: "this needs the cluster's view token",
-    404: "there is no such view; /v1/cluster lists them",
+    404: "there is no such view; /v1/cluster and /v1/views list them",
     409: "it belongs to another cluster than the one in the cluster file",
 }
 
 ClusterLike = Cluster | str | os.PathLike[str]
+After = int | Mapping[str, int] | None
+Tagged = tuple[str, GroupsFirstMessage]
+News = asyncio.Queue[Callable[[], list[Tagged] | None]]
 
 log = logging.getLogger("comove")
 
@@ -96,13 +104,71 @@ async def subscribe_async(
     cluster: ClusterLike, view: str = "", after: int | None = None, *, groups_first: bool = False
 ) -> AsyncGenerator[GroupsFirstMessage, None]:
     """As `subscribe`, for `async for`."""
+    async with contextlib.aclosing(_listen(cluster, [view], after, groups_first)) as messages:
+        async for _, message in messages:
+            yield message
+
+
+def subscribe_many(
+    cluster: ClusterLike, views: Iterable[str], after: After = None, *, groups_first: bool = False
+) -> Generator[Tagged, None, None]:
+    """Yields (view, message), where each view has the messages that `subscribe` would give.
+
+    The views share connections. `after` is one version for all, or one for each view that it names.
+    """
+    return iterate(subscribe_many_async(cluster, views, after, groups_first=groups_first))
+
+
+def subscribe_many_async(
+    cluster: ClusterLike, views: Iterable[str], after: After = None, *, groups_first: bool = False
+) -> AsyncGenerator[Tagged, None]:
+    """As `subscribe_many`, for `async for`."""
+    names = [views] if isinstance(views, str) else list(dict.fromkeys(views))
+    if not names or not all(names):
+        raise ValueError("name at least one view, and none by an empty name")
+    return _listen(cluster, names, after, groups_first)
+
+
+def _batches(views: list[str]) -> list[list[str]]:
+    """The views of each connection. One whose id has a comma cannot be listed with others."""
+    batches: list[list[str]] = [[]]
+    size = 0
+    for view in (view for view in views if "," not in view):
+        cost = len(quote(view, safe="")) + len(",,4102444800,4102444800")
+        if len(batches[-1]) == MAX_VIEWS or size + cost > MAX_QUERY_BYTES:
+            batches.append([])
+            size = 0
+        batches[-1].append(view)
+        size += cost
+    return [batch for batch in batches if batch] + [[view] for view in views if "," in view]
+
+
+async def _listen(
+    cluster: ClusterLike, views: list[str], after: After, groups_first: bool
+) -> AsyncGenerator[Tagged, None]:
+    """Readers queue what publishers send, and it is judged only when the caller asks for it, so
+    that the caller's own delay counts towards a result's age."""
     cluster = as_cluster(cluster)
-    reader = _Reader(cluster, view, after, groups_first)
-    links = [asyncio.create_task(reader.run(n)) for n in range(min(LINKS, len(cluster.publishers)))]
+    if not cluster.publishers:
+        raise Error("the cluster has no publisher")
+    # While this is full the socket backs up, and the publisher skips versions and says so.
+    news: News = asyncio.Queue(maxsize=1)
+    readers = [_Reader(cluster, batch, after, groups_first, news) for batch in _batches(views)]
+    links = [asyncio.create_task(reader.run(link))
+             for reader in readers for link in range(min(LINKS, len(cluster.publishers)))]
     try:
         while not (ended := [link for link in links if link.done()]):
-            for message in await reader.receive():
-                yield message
+            try:
+                async with asyncio.timeout(CHECK_PERIOD_S):
+                    tell_trackers = await news.get()
+            except TimeoutError:
+                shown = [each for reader in readers for each in reader.check()]
+            else:
+                # Links that fail again and again can keep the queue from ever being idle.
+                unserved = (reader for reader in readers if not reader.serving)
+                shown = tell_trackers() or [each for reader in unserved for each in reader.check()]
+            for each in shown:
+                yield each
         ended[0].result()
     finally:
         # A socket that is being closed may swallow a cancellation.
@@ -127,59 +193,71 @@ async def _hear(socket: Socket) -> str | bytes:
 
 
 class _Reader:
-    """Each run() queues what one publisher sends, and receive() judges it only when the caller asks
-    for it, so that the caller's own delay counts towards a result's age."""
+    """The views that share connections, and their trackers."""
 
-    def __init__(self, cluster: Cluster, view: str, after: int | None, groups_first: bool) -> None:
-        if not cluster.publishers:
-            raise Error("the cluster has no publisher")
+    def __init__(
+        self, cluster: Cluster, views: list[str], after: After, groups_first: bool, news: News
+    ) -> None:
+        self.serving: set[int] = set()
         self._cluster = cluster
         self._groups_first = groups_first
         self._dial_s = MAX_SILENCE_S
         self._tls = cluster.tls()
-        self._tracker = Tracker(cluster.step_s, time.monotonic(), after, view)
-        self._spares = deque(random.sample(cluster.publishers, len(cluster.publishers)))
-        self._serving: set[int] = set()
+        starts = after if isinstance(after, Mapping) else dict.fromkeys(views, after)
+        self._trackers = {view: Tracker(cluster.step_s, time.monotonic(), starts.get(view), view)
+                          for view in views}
+        self._rotation = Rotation(cluster)
         self._refusers: set[Address] = set()
-        # While this is full the socket backs up, and the publisher skips versions and says so.
-        self._news: asyncio.Queue[Callable[[], Shown | None]] = asyncio.Queue(maxsize=1)
+        self._news = news
 
-    async def receive(self) -> Shown:
-        try:
-            async with asyncio.timeout(CHECK_PERIOD_S):
-                tell_tracker = await self._news.get()
-        except TimeoutError:
-            return self._tracker.check(time.monotonic())
-        # Links that fail again and again can keep the queue from ever being idle.
-        return tell_tracker() or ([] if self._serving else self._tracker.check(time.monotonic()))
+    def check(self) -> list[Tagged]:
+        now = time.monotonic()
+        return [(view, each) for view, one in self._trackers.items() for each in one.check(now)]
 
     async def run(self, link: int) -> None:
         """Keeps one link, to a publisher that no other link has."""
         while True:
-            publisher = self._spares.popleft()
-            await self._news.put(partial(self._tracker.dialing, link, time.monotonic()))
+            publisher = self._rotation.take(link)
+            await self._tell_all(Tracker.dialing, link, time.monotonic())
             trouble = await self._visit(link, publisher)
             log.info("leaving publisher %s: %s", publisher, trouble)
             if self._refusers.issuperset(self._cluster.publishers):
+                if len(self._trackers) > 1:
+                    await asyncio.to_thread(self._require_views)
                 raise Error(trouble)
-            self._spares.append(publisher)
-            await self._news.put(partial(self._tracker.closed, link))
+            self._rotation.give_back(link)
+            await self._tell_all(Tracker.closed, link)
             await asyncio.sleep(RETRY_PAUSE_S * random.uniform(1, 2))
 
+    async def _tell_all(self, call: Callable[..., object], *arguments: object) -> None:
+        def tell() -> None:
+            for tracker in self._trackers.values():
+                call(tracker, *arguments)
+
+        await self._news.put(tell)
+
+    def _require_views(self) -> None:
+        """A WebSocket's refusal does not say which view it is about."""
+        with contextlib.closing(Publishers(self._cluster)) as publishers:
+            for view in self._trackers:
+                publishers.get("range", {"view": view})
+
     def _url(self, link: int, publisher: Address) -> str:
+        trackers = self._trackers.values()
         query = {"cluster": self._cluster.id, "lean": "true"}
         if link > 0:
             query["spare"] = "true"
         query["settings"] = "true"
-        if self._tracker.view:
-            query["view"] = self._tracker.view
-        if self._tracker.covered is not None:
-            query["after"] = str(self._tracker.covered)
+        if views := ",".join(tracker.view for tracker in trackers):
+            query["views" if len(trackers) > 1 else "view"] = views
         if self._groups_first:
             query["groups_first"] = "true"
-        if self._tracker.graphs_covered is not None:
-            query["graphs_after"] = str(self._tracker.graphs_covered)
-        return f"{'wss' if self._tls else 'ws'}://{publisher}/v1/stream?{urlencode(query)}"
+        for name, versions in (("after", [tracker.covered for tracker in trackers]),
+                               ("graphs_after", [tracker.graphs_covered for tracker in trackers])):
+            if any(version is not None for version in versions):
+                query[name] = ",".join("" if each is None else str(each) for each in versions)
+        scheme = "wss" if self._tls else "ws"
+        return f"{scheme}://{publisher}/v1/stream?{urlencode(query, safe=',', quote_via=quote)}"
 
     async def _visit(self, link: int, publisher: Address) -> str:
         """Follows a publisher for as long as it serves, and returns why it no longer does."""
@@ -197,7 +275,8 @@ class _Reader:
                 max_queue=1,
             ) as socket:
                 self._refusers.discard(publisher)
-                self._serving.add(link)
+                self.serving.add(link)
+                self._rotation.note_success(link)
                 self._dial_s = MAX_SILENCE_S
                 return await self._follow(link, socket)
         except Declined as error:
@@ -206,10 +285,10 @@ class _Reader:
         except (OSError, WebSocketException, ValueError, LookupError, TypeError) as error:
             refused = isinstance(error, ssl.SSLCertVerificationError)
             trouble = str(error) or "no answer"
-            if isinstance(error, TimeoutError) and link not in self._serving:
+            if isinstance(error, TimeoutError) and link not in self.serving:
                 self._dial_s = min(2 * self._dial_s, MAX_DIAL_S)
         finally:
-            self._serving.discard(link)
+            self.serving.discard(link)
         if refused:
             self._refusers.add(publisher)
         else:
@@ -222,27 +301,44 @@ class _Reader:
         patient_until = time.monotonic() + STALE_PATIENCE_S
         asked = -PROBE_PERIOD_S
         probing = False
-        stale = ""
-        lean = LeanReader()
-        while not (stale and has_spare and time.monotonic() >= patient_until):
+        stale: dict[str, str] = {}
+        leans = {view: LeanReader() for view in self._trackers}
+        first, shared_at = next(iter(leans)), time.monotonic()
+        while not (len(stale) == len(leans) and has_spare and time.monotonic() >= patient_until):
             if not probing and time.monotonic() >= asked + PROBE_PERIOD_S:
                 asked, probing = time.monotonic(), True
                 await socket.send("time")
-                await self._news.put(partial(self._tracker.probing, link, asked))
-            message = parse_message(lean.read(json.loads(await _hear(socket))))
-            if not self._tracker.admits(message):
+                await self._tell_all(Tracker.probing, link, asked)
+            document = json.loads(await _hear(socket))
+            view = document.get("for", first)
+            message = parse_message(leans[view].read(document))
+            if not self._trackers[view].admits(message):
                 return "another view is its first"
             match message:
                 case Groups():
-                    stale = ""
+                    stale.pop(view, None)
                 case Stale():
-                    stale = message.reason or "stale"
+                    stale[view] = message.reason or "stale"
                 case Heartbeat() if message.time_ms is not None:
                     probing = False
-            await self._news.put(partial(self._deliver, link, message))
-        return stale
+            if len(leans) > 1 and time.monotonic() > shared_at + CHECK_PERIOD_S:
+                # Any view's message shows all of them that the publisher is there.
+                shared_at = time.monotonic()
+                await self._tell_all(_take_heartbeat, link, Heartbeat())
+            if isinstance(message, Heartbeat) and "for" not in document:
+                await self._tell_all(_take_heartbeat, link, message)
+            else:
+                await self._news.put(partial(self._deliver, link, view, message))
+        return stale[first]
 
-    def _deliver(self, link: int, message: Incoming) -> Shown:
-        shown = self._tracker.receive(link, message, time.monotonic())
-        # The link may close next, and the publisher's reason would go with it.
-        return self._tracker.check(time.monotonic()) if isinstance(message, Stale) else shown
+    def _deliver(self, link: int, view: str, message: Incoming) -> list[Tagged]:
+        tracker = self._trackers[view]
+        shown = tracker.receive(link, message, time.monotonic())
+        if isinstance(message, Stale):
+            # The link may close next, and the publisher's reason would go with it.
+            shown = tracker.check(time.monotonic())
+        return [(view, each) for each in shown]
+
+
+def _take_heartbeat(tracker: Tracker, link: int, heartbeat: Heartbeat) -> None:
+    tracker.receive(link, heartbeat, time.monotonic())

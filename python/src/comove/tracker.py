@@ -72,7 +72,8 @@ class Tracker:
         """False if the message names another view than ours."""
         named = message.view if isinstance(message, Groups | Heartbeat) else ""
         self.view = self.view or named
-        return named in ("", self.view)
+        # A result has a list view's name, also where its id was asked for.
+        return named in ("", self.view, self.view.partition("@")[0])
 
     def receive(self, link: int, message: Incoming, now: float) -> Shown:
         """The results, skips and graphs to show now."""

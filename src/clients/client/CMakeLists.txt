@@ -1,1 +1,1 @@
-comove_library(client PUBLIC comove::cluster comove::market comove::system)
+comove_library(client PUBLIC comove::catalog comove::cluster comove::market comove::system)

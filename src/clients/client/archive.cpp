@@ -88,6 +88,7 @@ Archive::Archive(Env& env, const Cluster& cluster, std::string_view name, Durati
     : env_(env),
       patience_(patience),
       results_(results),
+      is_node_(!cluster.credentials.secured() || !cluster.credentials.node_token.empty()),
       gateways_(env, cluster.addresses(RoleKind::kGateway), cluster.hello(name, wire::Hello::READ),
                 [this](std::size_t rank) { return handlers_for(rank); }),
       preferred_(env.entropy() % gateways_.size()) {}
@@ -149,6 +150,17 @@ Handle Archive::newest_result(std::string_view view, Version version, Each<wire:
                        std::move(done));
 }
 
+Handle Archive::definition(std::string_view view, std::uint64_t id, Each<std::string> each,
+                           Done done) {
+  wire::Query query = make_query(wire::Query::DEFINITION, {}, {}, view);
+  query.set_from(static_cast<std::int64_t>(id));
+  query.set_to(query.from());
+  const auto unpack = [each = std::move(each)](wire::Page& page, Request&) {
+    if (!page.definition().empty()) each(*page.mutable_definition());
+  };
+  return start(std::move(query), unpack, std::move(done));
+}
+
 Handle Archive::start_results(wire::Query query, Each<wire::Result> each, Done done) {
   query.set_groups_first(results_ == Results::kGroupsFirst);
   const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
@@ -193,10 +205,23 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
   return start(std::move(query), unpack, std::move(done), std::move(on_overtaken));
 }
 
+Handle Archive::catalog_changes(Each<wire::Record> each, Done done) {
+  const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
+    wire::Record record;
+    request.give(page.records(), [&](const std::string& bytes) {
+      if (!record.ParseFromString(bytes)) throw Error("a gateway sent a malformed record");
+      each(record);
+    });
+  };
+  return start(make_query(wire::Query::CATALOG_CHANGES, to_version(1), Version::max(), {}), unpack,
+               std::move(done));
+}
+
 Handle Archive::start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack,
                       Done done, Done on_overtaken) {
   const auto request = std::make_shared<Request>();
   if (kept_to_.index() > query.seen().index()) *query.mutable_seen() = kept_to_;
+  query.set_with_private(is_node_);
   request->names_slots = query.kind() == wire::Query::STEPS && query.all_symbols();
   request->query = std::move(query);
   request->unpack = std::move(unpack);

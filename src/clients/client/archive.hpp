@@ -66,6 +66,10 @@ class Archive {
   [[nodiscard]] Handle newest_result(std::string_view view, Version version,
                                      Each<wire::Result> each, Done done);
 
+  /// The serialized ListView that a result of the list view `view` names, if the log still has it.
+  [[nodiscard]] Handle definition(std::string_view view, std::uint64_t id, Each<std::string> each,
+                                  Done done);
+
   /// Where the records of a query start. It comes with their first page, so it is true of them even
   /// if retention is moving the start of the log.
   struct RecordsStart {
@@ -95,6 +99,9 @@ class Archive {
                                Each<RecordsStart> on_start = nullptr, bool with_symbols = false,
                                Done on_overtaken = nullptr);
 
+  /// The changes to the catalog that history still has, cut down to their part of the audit trail.
+  [[nodiscard]] Handle catalog_changes(Each<wire::Record> each, Done done);
+
  private:
   struct Request;
 
@@ -114,6 +121,7 @@ class Archive {
   Env& env_;
   Duration patience_;
   Results results_;
+  bool is_node_;
   GatewayDialers gateways_;
   std::size_t preferred_;
   wire::LogPlace kept_to_;

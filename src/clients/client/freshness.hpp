@@ -23,6 +23,9 @@ class Freshness {
   /// For a result that is about to be delivered: sets `late`, and begins to wait for the next.
   wire::Result mark(wire::Result result, std::chrono::seconds step);
 
+  /// Ends that wait.
+  void forget(const std::string& view) { waits_.erase(view); }
+
  private:
   Env& env_;
   OnStale on_stale_;

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "cluster/cluster.hpp"
 #include "crowd/tally.hpp"
@@ -19,7 +20,8 @@ struct Options {
   /// The versions that close during the warm-up, while screens connect, are not measured.
   std::chrono::seconds warm_up{2};
   std::chrono::seconds duration{30};
-  std::string view;
+  /// The screens take these in turn. An empty one is the cluster's first.
+  std::vector<std::string> views{""};
   /// The name of the only publisher to use. Empty spreads the screens over all.
   std::string publisher;
   /// Where to write a line for each message received. Empty for nowhere.

@@ -92,8 +92,20 @@ void Tally::merge(const Tally& other) {
   disconnects_ += other.disconnects_;
 }
 
+void Tally::add_view(const std::string& name, Tally other, std::uint64_t screens) {
+  const double p99_ms = other.latency_.quantile(0.99, screens * span_.versions());
+  if (++views_ == 1 || p99_ms > slowest_p99_ms_) {
+    slowest_view_ = name;
+    slowest_p99_ms_ = p99_ms;
+  }
+  disagreements_ += other.disagreements();
+  other.hashes_.clear();
+  merge(other);
+}
+
 std::uint64_t Tally::disagreements() const {
-  return std::ranges::count_if(hashes_, [](const auto& entry) { return entry.second.size() > 1; });
+  return disagreements_ +
+         std::ranges::count_if(hashes_, [](const auto& entry) { return entry.second.size() > 1; });
 }
 
 std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
@@ -134,6 +146,9 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
                           {"disagreements", disagreements()},
                           {"result_bytes", bytes_ / std::max<std::uint64_t>(messages_, 1)},
                           {"latency_ms", latency(latency_)},
+                          {"views", views_},
+                          {"slowest_view", slowest_view_},
+                          {"slowest_view_p99_ms", screen::rounded(slowest_p99_ms_, 1)},
                           {"whole_latency_ms", latency(whole_latency_)},
                           {"delivery_ms", summary(delivery_)},
                           {"spread_ms", summary(spread_)},
@@ -158,6 +173,10 @@ std::string Tally::to_text(std::uint64_t screens, Duration clock_error) const {
     out += fmt::format(
         "close to {}, ms: p50 {:.1f}  p90 {:.1f}  p99 {:.1f}  p99.9 {:.1f}  worst {:.1f}\n", name,
         at(0.5), at(0.9), at(0.99), at(0.999), at(1));
+  }
+  if (views_ > 1) {
+    out += fmt::format("the slowest of {} views is {}, with a p99 of {:.1f} ms\n", views_,
+                       slowest_view_, slowest_p99_ms_);
   }
   out += "ms from close     p50      p99\n";
   const auto add_row = [&](std::string_view name, const Histogram& times) {

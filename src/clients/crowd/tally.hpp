@@ -45,7 +45,10 @@ class Tally {
   void add_disconnect() { ++disconnects_; }
   /// Counts how long a screen was without one of its links, at its start or after a disconnect.
   void add_link(Duration wait) { link_waits_.add(to_millis(wait)); }
+  /// `other` is of the same view.
   void merge(const Tally& other);
+  /// Adds all that the `screens` of another view have received.
+  void add_view(const std::string& name, Tally other, std::uint64_t screens);
 
   std::uint64_t results() const { return latency_.samples(); }
 
@@ -73,6 +76,11 @@ class Tally {
   std::map<Version, std::optional<double>> decided_ms_;
   std::array<Histogram, kStages.size()> stages_;
   std::map<Version, std::set<std::uint64_t>> hashes_;
+  /// Of the views that were added.
+  std::uint64_t views_ = 0;
+  std::uint64_t disagreements_ = 0;
+  std::string slowest_view_;
+  double slowest_p99_ms_ = 0;
   std::uint64_t messages_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t late_ = 0;

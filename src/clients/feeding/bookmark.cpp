@@ -70,7 +70,7 @@ std::string to_cursor(const Bookmark& bookmark) {
                      stretches);
 }
 
-std::optional<Bookmark> parse_bookmark(std::string_view cursor) {
+std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) {
   std::istringstream words{std::string{cursor.substr(0, cursor.find('\n'))}};
   const auto number = [&] {
     std::int64_t value = 0;
@@ -97,6 +97,9 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor) {
   words >> bookmark.unstored.untraced;
   for (std::uint64_t first = 0, size = 0; words >> first >> size;) {
     bookmark.unstored.add(first, first + size);
+  }
+  if (has_sites && format == kFirstFormat) {
+    bookmark.left_out = bookmark.quotes - std::min(bookmark.quotes, bookmark.unstored.size());
   }
   return bookmark;
 }

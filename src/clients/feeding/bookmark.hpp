@@ -56,8 +56,10 @@ struct Bookmark {
 
 std::string to_cursor(const Bookmark& bookmark);
 
-/// Nothing if the cursor is another program's, or covers no quote.
-std::optional<Bookmark> parse_bookmark(std::string_view cursor);
+/// Nothing if the cursor is another program's, or covers no quote. Until release 0.5.0 a cursor
+/// could come from another log, which may since have lost its quotes. So if the cluster
+/// `has_sites`, those of such an old one count as left out.
+std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites = false);
 
 /// Moves a bookmark through a source. `symbols` is always the source's whole table.
 class BookmarkKeeper {

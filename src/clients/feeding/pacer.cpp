@@ -51,6 +51,7 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
       splits_(cluster.for_line(line), source),
       keeper_(schedule_.playing),
       refusals_(!schedule_.twin.empty()),
+      has_sites_(!cluster.sites.empty()),
       feed_(cluster,
             {.line = line,
              .history = true,
@@ -210,6 +211,9 @@ std::span<const Quote> Pacer::sendable() {
   std::span<const Quote> quotes = peek();
   for (; !quotes.empty() && !is_wanted(quotes.front()); quotes = peek()) {
     quotes = {quotes.begin(), std::ranges::find_if(quotes, is_wanted)};
+    if (schedule_.pace == Pace::kArrival && ledger_.left_out() == 0) {
+      spdlog::warn("leaving out the quotes up to {}; --from-start sends all", to_text(after_));
+    }
     ledger_.add_left_out(quotes.size());
     take(quotes);
   }
@@ -242,7 +246,7 @@ std::uint64_t Pacer::start() {
     set_limits(line_floor(), UnixNanos::min());
   }
   if (schedule_.bookmarks != Bookmarks::kResume) return 0;
-  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor());
+  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor(), has_sites_);
   // Another time than that of the last run is a new instruction.
   if (!stored || !keeper_.opens_as(*stored) ||
       schedule_.after.value_or(stored->after) != stored->after) {

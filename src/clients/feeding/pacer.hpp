@@ -154,6 +154,7 @@ class Pacer {
   UnixNanos first_close_;
   std::uint64_t before_first_close_ = 0;
   bool is_resumed_ = false;
+  bool has_sites_;
   UnixNanos not_before_ = UnixNanos::min();
   std::vector<Quote> block_;
   std::vector<std::uint64_t> numbers_;  ///< A twin has one for each quote of the block.

@@ -1,3 +1,3 @@
 comove_library(replay
-  PUBLIC comove::client comove::measure comove::round comove::market comove::system
+  PUBLIC comove::client comove::measure comove::list_engine comove::market comove::system
          Boost::headers)

@@ -19,12 +19,17 @@ Pipeline::Pipeline(const Options& options, std::function<void(const wire::Result
     : on_result_(std::move(on_result)),
       budget_(options.budget),
       crew_(std::min<unsigned>(options.threads, Team::kSearches)),
+      seed_(options.seed),
       round_(1, options.seed, crew_),
       stripe_crew_(options.threads),
       stripe_({}, stripe_crew_) {}
 
 void Pipeline::push(const WindowPtr& window) {
   if (results_.size() >= kMaxUnderWay) deliver_oldest();
+  if (window->is_of_list()) {
+    results_.push_back(start(search_thread_, [this, window] { return choose_in_list(window); }));
+    return;
+  }
   auto flips = start(stripe_thread_, [this, window] { return stripe_.advance(window); });
   results_.push_back(start(search_thread_, [this, window, flips = std::move(flips)]() mutable {
     wire::GraphUpdate update;
@@ -35,7 +40,20 @@ void Pipeline::push(const WindowPtr& window) {
 
 wire::Result Pipeline::choose(const WindowPtr& window, const wire::GraphUpdate& update) {
   round_.move_to(window, update, *previous_);
-  wire::Result result = round_.decide(Round::work_alone(*window, budget_), previous_, drafter_);
+  return keep(round_.decide(Round::work_alone(*window, budget_), previous_, drafter_));
+}
+
+wire::Result Pipeline::choose_in_list(const WindowPtr& window) {
+  if (!list_round_) {
+    Effort effort;
+    effort.steps = static_cast<std::int64_t>(effort.steps * budget_ / Round::kBudgetAlone);
+    effort.work = effort.work * budget_ / Round::kBudgetAlone;
+    list_round_.emplace(window->instruments(), crew_, effort, seed_);
+  }
+  return keep(list_round_->decide(window, previous_));
+}
+
+wire::Result Pipeline::keep(wire::Result result) {
   result.set_searchers(1);
   previous_ = std::make_shared<wire::Result>(result);
   return result;

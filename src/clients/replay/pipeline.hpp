@@ -5,8 +5,10 @@
 #include <deque>
 #include <functional>
 #include <future>
+#include <optional>
 
 #include "comove/result.pb.h"
+#include "lists/list_round.hpp"
 #include "measure/stripe.hpp"
 #include "round/round.hpp"
 
@@ -38,14 +40,18 @@ class Pipeline {
 
  private:
   wire::Result choose(const WindowPtr& window, const wire::GraphUpdate& update);
+  wire::Result choose_in_list(const WindowPtr& window);
+  wire::Result keep(wire::Result result);
   void deliver_oldest();
 
   std::function<void(const wire::Result&)> on_result_;
   std::deque<std::future<wire::Result>> results_;
   Work budget_;
   Crew crew_;
-  /// This and the next two are the search thread's.
+  std::uint64_t seed_;
+  /// This and the next three are the search thread's.
   Round round_;
+  std::optional<lists::ListRound> list_round_;
   Drafter drafter_;
   ResultPtr previous_ = std::make_shared<wire::Result>();
   Crew stripe_crew_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.hpp"
 #include "comove/settings.pb.h"
@@ -16,6 +17,10 @@ struct Selection {
   Version to = Version::max();
   /// Empty for the first.
   std::string view;
+  /// If there are any, the view is over these alone, as a list view is. Sorted, each once.
+  std::vector<std::string> symbols;
+  /// A cluster's list view, which stands in for the recorded views.
+  std::optional<wire::View> list_view;
 
   /// Gives a slot to every instrument that has moved, even if it has too few moves for an edge.
   bool has_every_mover = false;
@@ -36,7 +41,9 @@ struct Selection {
   std::optional<std::uint32_t> min_size;
 
   /// Whether a recorded step's slots, and how far back it reaches, may not suit these settings.
-  bool changes_reach() const { return horizon || emerging || window || trading_time || min_moves; }
+  bool changes_reach() const {
+    return horizon || emerging || window || trading_time || min_moves || list_view;
+  }
 
   /// Throws Error if the result is invalid.
   wire::Settings applied_to(wire::Settings settings) const;

@@ -8,10 +8,11 @@
 
 #include "base/error.hpp"
 #include "client/blocking.hpp"
+#include "comove/list_view.pb.h"
 #include "market/reslotter.hpp"
 #include "market/stepper.hpp"
 #include "system/system_env.hpp"
-#include "view/tape.hpp"
+#include "view/list_tape.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -23,6 +24,7 @@ class Selector {
   Selector(const Selection& selection, const EachWindow& each)
       : selection_(selection), each_(each) {
     if (selection.has_every_mover) reslot();
+    if (!selection.symbols.empty()) list_.emplace(selection.symbols);
   }
 
   /// For recorded steps, whose slots were given out under the recorded settings.
@@ -57,9 +59,8 @@ class Selector {
                    count(version));
     }
     in_range_ |= is_selected;
-    const std::string& view = selection_.view;
-    const WindowPtr window = view.empty() ? tape_.windows().front() : tape_.window(view);
-    if (window && (is_selected || selection_.lead_in != 0)) {
+    if (!is_selected && selection_.lead_in == 0) return true;
+    if (const WindowPtr window = open()) {
       found_ |= is_selected;
       each_(window);
     }
@@ -87,13 +88,29 @@ class Selector {
       step = reslotter_->apply(step, for_slots, book);
     }
     *step.mutable_settings() = settings;
-    tape_.push(step);
+    list_ ? tape_.absorb(step) : tape_.push(step);
+  }
+
+  /// Null if the step has no such view.
+  WindowPtr open() {
+    const wire::Settings& settings = tape_.settings();
+    const bool is_first = selection_.view.empty() || selection_.list_view;
+    const wire::View* found = is_first ? &settings.views(0) : find_view(settings, selection_.view);
+    if (found == nullptr) return nullptr;
+    if (!list_) return tape_.window(found->name());
+    wire::View view = *found;
+    if (selection_.list_view) view.set_name(selection_.view);
+    const Track::Shape kind = MarketReturns::kind_of(view, settings);
+    if (!market_ || market_->kind() != kind) market_.emplace(kind);
+    return list_->follow(tape_, view, view.market_neutral() ? &*market_ : nullptr);
   }
 
   const Selection& selection_;
   const EachWindow& each_;
   std::optional<Reslotter> reslotter_;
   Tape tape_;
+  std::optional<ListTape> list_;
+  std::optional<MarketReturns> market_;
   /// Whether the selected windows so far depend on steps that were not given.
   bool is_cut_ = false;
   /// Whether the log starts after all the selected versions, and once had some of them.
@@ -128,6 +145,38 @@ class LogReader {
         archive_(env_, cluster, "replay"),
         summary_(read_summary(env_, archive_)) {
     archive_.keep_to(summary_);
+  }
+
+  /// If the selection names a list view, gives it the definition of that view's last result up to
+  /// its end. So a replay shows what one definition makes of the past, even from before it was
+  /// made.
+  void find_list_view(Selection& selection) {
+    if (selection.view.empty() || find_view(summary_.head().settings(), selection.view)) return;
+    std::uint64_t id = 0;
+    const auto take = [&](const wire::Result& result) { id = result.definition(); };
+    const Version to = std::min(selection.to, to_version(summary_.head().version()));
+    await_query(env_, [&](Archive::Done done) {
+      return archive_.newest_result(selection.view, to, take, std::move(done));
+    });
+    if (id == 0) {
+      await_query(env_, [&](Archive::Done done) {
+        return archive_.first_result(selection.view, to, take, std::move(done));
+      });
+    }
+    if (id == 0) return;
+    wire::ListView list;
+    await_query(env_, [&](Archive::Done done) {
+      return archive_.definition(
+          selection.view, id, [&](const std::string& bytes) { list.ParseFromString(bytes); },
+          std::move(done));
+    });
+    if (list.symbols().empty()) {
+      throw Error("the log no longer has the definition of view \"{}\"; give it with --symbols",
+                  selection.view);
+    }
+    selection.list_view = list.view();
+    if (selection.symbols.empty())
+      selection.symbols = {list.symbols().begin(), list.symbols().end()};
   }
 
   /// Recomputes the steps from the quotes. If retention has dropped the oldest of those, or
@@ -217,11 +266,12 @@ void read_windows(QuoteSource& source, const wire::Settings& settings, const Sel
   selector.require_found();
 }
 
-void read_windows(const Cluster& cluster, LogReturns returns, const Selection& selection,
+void read_windows(const Cluster& cluster, LogReturns returns, Selection selection,
                   const EachWindow& each) {
+  LogReader log(cluster);
+  log.find_list_view(selection);
   Selector selector(selection, each);
   if (selection.changes_reach()) selector.reslot();
-  LogReader log(cluster);
   if (returns == LogReturns::kRecomputed) {
     log.read_recomputed(selection, selector);
   } else {

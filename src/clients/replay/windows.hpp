@@ -25,8 +25,9 @@ enum class LogReturns {
   kStored,
 };
 
-/// From the log of a running cluster, as far as it reaches at the time of the call.
-void read_windows(const Cluster& cluster, LogReturns returns, const Selection& selection,
+/// From the log of a running cluster, as far as it reaches at the time of the call. The view may
+/// be a list view.
+void read_windows(const Cluster& cluster, LogReturns returns, Selection selection,
                   const EachWindow& each);
 
 }  // namespace comove

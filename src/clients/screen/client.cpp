@@ -8,6 +8,7 @@
 #include <boost/url/url.hpp>
 
 #include "base/error.hpp"
+#include "screen/rotation.hpp"
 #include "screen/transport.hpp"
 #include "system/resolve.hpp"
 #include "wire/settings.hpp"
@@ -32,11 +33,21 @@ Client::Options checked(Client::Options options) {
   if (options.publishers.empty()) {
     throw Error("the cluster file lists no publisher");
   }
-  if (!options.view.empty() && !wire::is_name(options.view)) {
+  if (!options.view.empty() && !wire::is_name(options.view.substr(0, options.view.find('@')))) {
     throw Error("\"{}\" is not the name of a view", options.view);
   }
   options.links = std::clamp<std::size_t>(options.links, 1, options.publishers.size());
   return options;
+}
+
+std::vector<std::string> zones_of(const Cluster& cluster, const std::vector<Address>& publishers) {
+  std::vector<std::string> zones(publishers.size());
+  for (const NodeSpec* node : cluster.with_role(RoleKind::kPublisher)) {
+    for (std::size_t i = 0; i < zones.size(); ++i) {
+      if (publishers[i].host == node->address.host) zones[i] = node->zone;
+    }
+  }
+  return zones;
 }
 
 }  // namespace
@@ -167,12 +178,16 @@ Client::Client(SystemEnv& env, const Cluster& cluster, Options options, Handlers
       cluster_(cluster),
       options_(checked(std::move(options))),
       handlers_(std::move(handlers)),
+      zones_(zones_of(cluster, options_.publishers)),
       slots_(options_.links),
       merger_(wire::step_of(cluster.settings), options_.links, env.now(), options_.after,
               options_.view),
       timer_(env.every(kCheckPeriod, [this] { check(); })) {
+  std::vector<std::size_t> taken;
   for (std::size_t link = 0; link < slots_.size(); ++link) {
-    slots_[link].publisher = (options_.first + link) % options_.publishers.size();
+    slots_[link].publisher =
+        link == 0 ? options_.first % zones_.size() : next_publisher(zones_, taken.back(), taken, 0);
+    taken.push_back(slots_[link].publisher);
     dial(link);
   }
 }
@@ -242,13 +257,12 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
   if (refused) {
     refusal_ = {failed, std::string{reason}};
   }
-  const auto shares_publisher = [&](const Slot& other) {
-    return &other != &slot && other.publisher == slot.publisher;
-  };
-  do {
-    slot.publisher = (slot.publisher + 1) % publishers;
-  } while (std::ranges::any_of(slots_, shares_publisher));
-  const bool all_tried = ++slot.failures > publishers - slots_.size();
+  std::vector<std::size_t> taken;
+  for (const Slot& other : slots_) {
+    if (&other != &slot) taken.push_back(other.publisher);
+  }
+  slot.publisher = next_publisher(zones_, slot.publisher, taken, ++slot.failures);
+  const bool all_tried = slot.failures > publishers - slots_.size();
   const Duration pause = kRetryPause + Duration(env_.entropy() % kRetryPause.count());
   slot.retry = env_.after(all_tried ? pause : 0s, [this, link] { dial(link); });
   if (!handlers_.on_close) {

@@ -33,7 +33,7 @@ class Client {
     /// Empty for the view that is the cluster's first when we first hear from it.
     std::string view;
     std::optional<Version> after;
-    /// Tried in turn, starting with number `first`.
+    /// Tried in turn, starting with number `first`. The links keep to different zones.
     std::vector<Address> publishers;
     std::size_t first = 0;
     /// How many publishers to listen to at once. With two, losing one costs no time at all.
@@ -92,6 +92,8 @@ class Client {
   const Cluster& cluster_;
   Options options_;
   Handlers handlers_;
+  /// Of each of the publishers.
+  std::vector<std::string> zones_;
   std::vector<Slot> slots_;
   /// The publishers that have failed since any last sent a message, and the last to refuse us.
   std::set<std::size_t> failed_;

@@ -47,7 +47,10 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
   if (view_.empty()) {
     view_ = message.view;
   }
-  state.astray = state.astray || (!message.view.empty() && message.view != view_);
+  // A result has only the name of a view that was asked for as NAME@OWNER.
+  const std::string_view name = std::string_view{view_}.substr(0, view_.find('@'));
+  state.astray =
+      state.astray || (!message.view.empty() && message.view != view_ && message.view != name);
   if (state.astray) {
     state.open = false;
     return {};

@@ -53,8 +53,12 @@ std::string warnings(const Message& message, const json::object& result) {
   }
   if (result.contains("unaided")) {
     out += "  NO HELP FROM THE FARM";
-  } else if (number(result.at("searchers")) == 0) {
+  } else if (number(result.at("searchers")) == 0 && !result.contains("definition")) {
     out += "  NO SEARCHERS";
+  }
+  if (const json::value* unknown = result.if_contains("unknown_symbols")) {
+    out += fmt::format("  {} UNKNOWN:{}", number(result.at("unknown_count")),
+                       list_names(unknown->as_array()));
   }
   if (const json::array& missing = result.at("missing_lines").as_array(); !missing.empty()) {
     out += "  MISSING LINES:" + list_names(missing);
@@ -80,15 +84,24 @@ std::string warnings(const Message& message, const json::object& result) {
   return out;
 }
 
+/// The farm does not search a list view.
+std::string search_text(const json::object& result) {
+  if (!result.contains("definition")) {
+    return fmt::format("{} searchers", result.at("searchers").as_int64());
+  }
+  return fmt::format("definition {}  {}", result.at("definition").as_int64(),
+                     result.at("proven").as_bool() ? "proven" : "not proven");
+}
+
 std::string result_text(const Message& message) {
   const json::value parsed = json::parse(encode(message));
   const json::object& result = parsed.as_object();
   std::string out = fmt::format(
-      "{}  version {}  {}  age {:.0f} ms  {} instruments{}  {} searchers{}\n",
-      clock_time(message.to), count(message.to), printable(result.at("view").as_string()),
-      to_millis(message.age), result.at("instruments").as_int64(),
+      "{}  version {}  {}  age {:.0f} ms  {} instruments{}  {}{}\n", clock_time(message.to),
+      count(message.to), printable(result.at("view").as_string()), to_millis(message.age),
+      result.at("instruments").as_int64(),
       result.contains("edges") ? fmt::format("  {} edges", result.at("edges").as_int64()) : "",
-      result.at("searchers").as_int64(), warnings(message, result));
+      search_text(result), warnings(message, result));
   if (const json::value* events = result.if_contains("events")) {
     for (const json::value& event : events->as_array()) out += "  " + event_text(event.as_object());
   }

@@ -34,6 +34,25 @@ GroupOutline group_outline(const wire::Group& group) {
           .firm = group.has_trend()};
 }
 
+Event event_of(const wire::StoredEvent& stored, Version version) {
+  const wire::GroupLabel& label = stored.group();
+  const GroupOutline::Members members{
+      .sample = {label.first_members().begin(), label.first_members().end()}};
+  using Kind = Event::Kind;
+  return {.kind = stored.kind() == wire::StoredEvent::FORMED ? Kind::kFormed
+                  : stored.kind() == wire::StoredEvent::GREW ? Kind::kGrew
+                                                             : Kind::kBrokeUp,
+          .version = version,
+          .listed_at = to_version(label.listed_at()),
+          .group = {.id = label.id(),
+                    .size = label.size(),
+                    .mean_correlation = stored.mean_correlation(),
+                    .return_bp = stored.return_bp(),
+                    .members = std::make_shared<const GroupOutline::Members>(members)},
+          .size_before = stored.size_before(),
+          .size = stored.size()};
+}
+
 /// A result that states no trends does not say which groups are firm. Those are that stand well
 /// above the size that a group needed to be listed.
 void mark_firm_by_size(const wire::Result& result, const wire::Settings& settings,
@@ -72,6 +91,13 @@ OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings
   outline.trading_time = result.trading_time();
   std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);
   if (!result.states_trends()) mark_firm_by_size(result, settings, outline.groups);
+  if (result.states_events()) {
+    outline.events.emplace();
+    outline.recalls = {};
+    for (const wire::StoredEvent& event : result.events()) {
+      outline.events->push_back(event_of(event, outline.version));
+    }
+  }
   return std::make_shared<const Outline>(std::move(outline));
 }
 

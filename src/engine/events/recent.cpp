@@ -30,7 +30,7 @@ const Outline& Recent::add(const wire::Result& result, const wire::Settings& set
     recalled_.clear();
     unrecalled_ = outline->recalls;
   }
-  if (!outline->mere_repeat) recalled_.push_back(outline);
+  if (!outline->mere_repeat && !outline->events) recalled_.push_back(outline);
   if (recalled_.size() > kMostRecalled) {
     unrecalled_ = recalled_.front()->version;
     recalled_.pop_front();
@@ -38,8 +38,8 @@ const Outline& Recent::add(const wire::Result& result, const wire::Settings& set
 
   // Whoever finds the events that we could not needs the members of all outlines until then.
   const std::chrono::seconds step = wire::step_of(settings);
-  if (outline->night) {
-    outline = settled(*outline, {});
+  if (outline->night || outline->events) {
+    outline = settled(*outline, outline->events.value_or(std::vector<Event>{}));
   } else if (recalls_enough(step)) {
     const std::vector past(recalled_.begin(), recalled_.end());
     outline = settled(*outline, find_events(past, outline->version, step));

@@ -58,6 +58,7 @@ void Hindsight::move_to(const WindowPtr& window) {
   if (!shift) *this = {};
   window_ = window;
   if (shift) return move_on(*last, *shift);
+  places_.assign(window->before().begin(), window->before().end());
   foreign_.resize(window->instruments());
 }
 
@@ -139,6 +140,7 @@ void Hindsight::follow_market() {
   const Window& window = *window_;
   const std::size_t length = this->length();
   const std::uint64_t shift = window.position() - position_;
+  if (shift == 0 && market_.size() == length) return;
   const std::size_t kept = !market_.empty() && shift < length ? length - shift : 0;
   for (std::vector<double>* series : {&market_, &loudness_}) {
     series->erase(series->begin(), series->end() - static_cast<std::ptrdiff_t>(kept));

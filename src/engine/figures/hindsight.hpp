@@ -16,7 +16,7 @@ namespace comove {
 /// instruments moved together in earlier windows, whether or not they were a group then.
 class Hindsight {
  public:
-  static constexpr std::size_t kMostPlaces = 120;
+  static constexpr std::size_t kMostPlaces = Window::kMostBefore;
 
   /// Moves to any window. It forgets all unless that shares places with the last.
   void move_to(const WindowPtr& window);

@@ -17,11 +17,8 @@ namespace comove::bit_matrix::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-/// Eight squares of 64 by 64 bits, side by side.
-using Strip = std::array<std::array<std::uint64_t, kTileWords>, 64>;
-
-/// Transposes each square, by swapping its off-diagonal quarters and then theirs.
-void transpose(Strip& strip) {
+/// Swaps each square's off-diagonal quarters, and then theirs.
+void transpose_strip(Strip& strip) {
   const hn::CappedTag<std::uint64_t, kTileWords> tag;
   std::uint64_t low_halves = 0xffff'ffff;
   for (int half = 32; half > 0; half /= 2, low_halves ^= low_halves << half) {
@@ -46,7 +43,7 @@ void mirror_tile(const std::uint64_t* from, std::uint64_t* to, std::size_t row_w
     hwy::Prefetch(to + row * row_words);
     std::copy_n(from + row * row_words, kTileWords, strips[row / 64][row % 64].begin());
   }
-  for (Strip& strip : strips) transpose(strip);
+  for (Strip& strip : strips) transpose_strip(strip);
   const std::uint64_t kept = from == to ? ~std::uint64_t{0} : 0;
   for (std::size_t row = 0; row < kTileBits; ++row, to += row_words) {
     for (std::size_t w = 0; w < kTileWords; ++w) {
@@ -69,6 +66,9 @@ namespace comove::bit_matrix {
 
 HWY_EXPORT(mirror_tile);
 HWY_EXPORT(count_words);
+HWY_EXPORT(transpose_strip);
+
+void transpose(Strip& strip) { HWY_DYNAMIC_DISPATCH(transpose_strip)(strip); }
 
 Words allocate(std::size_t row_words) {
   constexpr std::size_t kHugePageBytes = 2 << 20;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstdlib>
@@ -26,6 +27,12 @@ Words allocate(std::size_t row_words);
 
 /// Makes the square symmetric by copying what is below its diagonal over what is above.
 void mirror(std::uint64_t* bits, std::size_t row_words, Crew& crew);
+
+/// Eight squares of 64 by 64 bits, side by side.
+using Strip = std::array<std::array<std::uint64_t, kTileWords>, 64>;
+
+/// Transposes each square.
+void transpose(Strip& strip);
 
 std::uint32_t count_bits(std::span<const std::uint64_t> words);
 

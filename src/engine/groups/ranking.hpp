@@ -27,6 +27,13 @@ class Ranking {
   /// earlier group changes only if a later one outgrows it.
   void add(std::span<const Clique> cliques, std::size_t rank = 0);
 
+  /// Raises the rules' number of groups by one. A caller that settles the ranks one at a time so
+  /// spares add() the lower ones.
+  void open_rank() {
+    ++rules_.groups;
+    rank_from(groups_.size());
+  }
+
   /// Fills any vacant rank by exhaustive search. Returns whether the list is full or no clique of
   /// min_size is left; false only if that proof is too long, which takes a far larger min_size than
   /// the default.

@@ -286,10 +286,17 @@ void KnownSeries::multiply(std::span<const Vertex> columns, std::span<const Vert
   using Packed = std::conditional_t<kWidth == kFew, kernel::Few, Line<std::int32_t>>;
   const kernel::Shelf shelf{units_.as<std::int16_t>(), returns_.stride()};
   std::vector<Packed> packed((window_->length() + 1) / 2);
-  for (std::size_t c = 0; c < columns.size(); ++c) {
-    const std::int16_t* const series = shelf.first + columns[c] * shelf.stride;
-    for (std::size_t t = 0; t < packed.size(); ++t) {
-      std::memcpy(&packed[t][c], series + 2 * t, sizeof packed[t][c]);
+  // A cache line of each series at a time, so that what is written stays in the nearest cache.
+  constexpr std::size_t kAtOnce = 16;
+  Packed* const entries = packed.data();
+  for (std::size_t first = 0, count = packed.size(); first < count; first += kAtOnce) {
+    const std::size_t end = std::min(count, first + kAtOnce);
+    for (std::size_t c = 0; c < columns.size(); ++c) {
+      const std::int16_t* const series = shelf.first + columns[c] * shelf.stride;
+#pragma GCC unroll 16
+      for (std::size_t t = first; t < end; ++t) {
+        std::memcpy(&entries[t][c], series + 2 * t, sizeof entries[t][c]);
+      }
     }
   }
   crew_.for_each(count_pieces(rows.size(), kTaskSlots), [&](std::size_t task) {

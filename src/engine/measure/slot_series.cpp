@@ -179,8 +179,7 @@ bool SlotSeries::are_linked(Vertex a, Vertex b) const {
 }
 
 bool SlotSeries::are_linked(Vertex a, Vertex b, double products) const {
-  // Each of the margin's three products is within 2^-44 of that root of the truth (see Loading),
-  // and rounding them adds less. So 2^-40 covers it all.
+  // As in reaches_threshold(), but with the loadings at hand.
   const std::optional<bool> linked = link_unless_near(a, b, products, 0x1p-40);
   return linked ? *linked : reaches_threshold(*window_, a, b, std::llround(products));
 }

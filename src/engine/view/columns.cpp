@@ -9,6 +9,7 @@ namespace comove {
 Column Columns::hold(const std::string& symbol) {
   const auto [entry, is_new] = by_symbol_.try_emplace(symbol);
   if (is_new) {
+    ++changes_;
     if (free_.empty()) {
       free_.push(static_cast<Column>(keys_.size()));
       symbols_.emplace_back();
@@ -55,7 +56,13 @@ void Columns::release(const Slice& slice) {
   for (const auto& [column, value] : slice.sparse()) release(column);
 }
 
+Column Columns::find(const std::string& symbol) const {
+  const auto found = by_symbol_.find(symbol);
+  return found == by_symbol_.end() ? kNoColumn : found->second;
+}
+
 void Columns::vacate(Column column) {
+  ++changes_;
   by_symbol_.erase(symbols_[index(column)]);
   free_.push(column);
 }

@@ -25,6 +25,11 @@ class Columns {
   void hold(const Slice& slice);
   void release(const Slice& slice);
 
+  /// kNoColumn if nothing holds the symbol.
+  Column find(const std::string& symbol) const;
+  /// How often a symbol has gained or lost its column.
+  std::uint64_t changes() const { return changes_; }
+
   /// Each column's symbol. A column that nothing holds may still name its last.
   std::span<const std::string> symbols() const { return symbols_; }
   bool is_held(Column column) const { return holds_[index(column)] > 0; }
@@ -42,6 +47,7 @@ class Columns {
   std::vector<std::uint32_t> holds_{0};
   /// The lowest is used first, which keeps slices dense.
   std::priority_queue<Column, std::vector<Column>, std::greater<>> free_;
+  std::uint64_t changes_ = 0;
 };
 
 }  // namespace comove

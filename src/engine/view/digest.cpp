@@ -86,7 +86,23 @@ std::uint64_t hash_edge_set(std::string_view bytes, const Symbols& symbols) {
 }
 
 std::uint64_t hash_graph(const Graph& graph, const Symbols& symbols) {
-  return hash_edge_set(encode_edges(graph), symbols);
+  const std::uint64_t* const keys = symbols.keys.data();
+  std::uint64_t hash = 0;
+  for (Vertex v = 0; v < graph.size(); ++v) {
+    const std::uint64_t* const row = graph.row(v).data();
+    // A word is hashed whole in the time of about this many single edges.
+    constexpr std::size_t kEdgesInAWord = 8;
+    const bool is_dense = 64 * std::size_t{graph.degree(v)} > kEdgesInAWord * graph.size();
+    const std::size_t whole = is_dense ? v / 64 : 0;
+    if (whole > 0) hash ^= HWY_DYNAMIC_DISPATCH(hash_words)(keys[v], keys, row, whole);
+    for (std::size_t w = whole; w <= v / 64; ++w) {
+      const std::uint64_t lesser = w < v / 64 ? UINT64_MAX : (std::uint64_t{1} << v % 64) - 1;
+      for (std::uint64_t word = row[w] & lesser; word != 0; word &= word - 1) {
+        hash ^= mix(keys[v] + keys[64 * w + std::countr_zero(word)]);
+      }
+    }
+  }
+  return hash;
 }
 
 std::uint64_t hash_renaming(const Graph& graph, const Symbols& before, const Symbols& after) {

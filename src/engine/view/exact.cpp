@@ -51,6 +51,16 @@ std::int64_t sum_of_products(const Window& window, Vertex a, Vertex b) {
 bool reaches_threshold(const Window& window, Vertex a, Vertex b, std::int64_t products) {
   const Moments& x = window.moments(a);
   const Moments& y = window.moments(b);
+  // Each of the margin's three products is within 2^-44 of the root below of the truth (see
+  // Loading), and rounding them adds less. So wide integers are needed only very near a tie.
+  const Frame frame(window);
+  const Loading p = frame.loading(x);
+  const Loading q = frame.loading(y);
+  const double margin = static_cast<double>(products) - p.mean * q.mean - p.market * q.market -
+                        window.threshold_e4() * 1e-4 * p.spread * q.spread;
+  const double root = std::sqrt(static_cast<double>(x.squares) * static_cast<double>(y.squares));
+  if (std::abs(margin) > 0x1p-40 * root) return margin > 0;
+
   const Wide shared = residual(window, x, y, products) * 10'000;
   const std::uint32_t threshold = window.threshold_e4();
   return shared > 0 && shared * shared >= residual(window, x, x, x.squares) *

@@ -24,13 +24,6 @@ constexpr std::size_t kMaxArrivals = 16;
 /// Far beyond any date, and small enough that no difference of versions overflows.
 constexpr std::int64_t kMaxVersion = std::int64_t{1} << 40;
 
-/// Within an hour, a move of over 10% is more often a bad price than a real one, and would outweigh
-/// the rest of a window. Over longer steps such moves are ordinary.
-std::int32_t clamp_of(const wire::Settings& settings) {
-  return settings.whole_returns() && wire::step_of(settings) > 1h ? kWholeReturnLimit
-                                                                  : kReturnLimit;
-}
-
 std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   auto head = std::make_shared<wire::Step>();
   head->set_version(step.version());
@@ -126,18 +119,22 @@ WindowPtr Tape::open(int view_index) {
     views_.emplace(definition.name(), fit_view(definition, {}));
   }
   View& view = views_.at(definition.name());
-  Window window = make_window(view.recent, view_index);
+  Window window = view.recent.window(step_, view_index, position_);
   if (view.earlier) {
-    window.earlier_ = std::make_shared<Window>(make_window(*view.earlier, view_index));
+    window.earlier_ = std::make_shared<Window>(view.earlier->window(step_, view_index, position_));
   }
+  describe_feed(window, reach(definition, step_->settings()));
+  window.id_ = identify(window);
+  return std::make_shared<Window>(std::move(window));
+}
+
+/// Tells the window how the data of that many of the newest places came.
+void Tape::describe_feed(Window& window, std::size_t places) const {
   window.spacing_ = spacing();
-  const std::size_t places = reach(definition, step_->settings());
   window.lines_ = lines_over(places);
   for (const TapeEntry& entry : entries_ | std::views::reverse | std::views::take(places)) {
     window.gaps_left_out_ += entry.gaps_left_out;
   }
-  window.id_ = identify(window);
-  return std::make_shared<Window>(std::move(window));
 }
 
 WindowPtr Tape::window(std::string_view view) const {
@@ -189,11 +186,14 @@ void Tape::assign_slots(const wire::Step& step) {
     if (symbols->names[slot] == name) return;
     const auto slot_hash = [&] { return mix(symbols->keys[slot] * (2 * slot + 1)); };
     if (symbols->columns[slot] != kNoColumn) vacated.push_back(symbols->columns[slot]);
+    if (slot_of(symbols->columns[slot]) == slot) slots_[index(symbols->columns[slot])] = kHasNoSlot;
     symbols->hash ^= slot_hash();
     symbols->names[slot] = name;
     symbols->keys[slot] = symbol_key(name);
     symbols->columns[slot] = name.empty() ? kNoColumn : columns_.hold(name);
     symbols->hash ^= slot_hash();
+    slots_.resize(columns_.keys().size(), kHasNoSlot);
+    if (!name.empty()) slots_[index(symbols->columns[slot])] = slot;
   };
   for (Vertex slot = slots; slot < symbols->names.size(); ++slot) assign(slot, {});
   symbols->names.resize(slots);
@@ -289,6 +289,7 @@ void Tape::drop_oldest() {
 
 void Tape::fit_reach(const wire::Settings& settings) {
   const std::size_t places = reach(settings);
+  if (entries_.size() != places) ++epoch_;
   while (entries_.size() > places) drop_oldest();
   while (entries_.size() < places) {
     const Version oldest = entries_.front().version;
@@ -312,43 +313,23 @@ void Tape::apply_settings() {
 /// A view's state under the newest settings, with as much of `kept` as still fits.
 Tape::View Tape::fit_view(const wire::View& definition, std::optional<View> kept) const {
   const wire::Settings& settings = step_->settings();
-  const Track::Shape shape{.length = window_of(definition, settings),
-                           .horizon = definition.horizon(),
-                           .market_neutral = definition.market_neutral(),
-                           .robust = definition.robust(),
-                           .limit = clamp_of(settings)};
+  const Track::Shape shape = Track::Shape::of(definition, settings);
   View view = kept ? std::move(*kept) : View{.recent = make_track(shape)};
   if (view.recent.shape() != shape) view.recent = make_track(shape);
 
-  Track::Shape earlier = shape;
-  earlier.length = settings.window();
-  earlier.lag = shape.length;
-  if (!definition.emerging()) {
+  const std::optional<Track::Shape> earlier = Track::Shape::earlier(definition, settings);
+  if (!earlier) {
     view.earlier.reset();
-  } else if (!view.earlier || view.earlier->shape() != earlier) {
-    view.earlier = make_track(earlier);
+  } else if (!view.earlier || view.earlier->shape() != *earlier) {
+    view.earlier = make_track(*earlier);
   }
   return view;
 }
 
 Track Tape::make_track(const Track::Shape& shape) const {
-  Track track(shape);
+  Track track(shape, entries_, columns_.keys());
   track.set_symbols(symbols_);
-  for (std::size_t at = 0; at < entries_.size(); ++at) track.slide(entries_, at, columns_.keys());
   return track;
-}
-
-Window Tape::make_window(Track& track, int view_index) const {
-  const wire::Settings& settings = step_->settings();
-  const wire::View& definition = settings.views(view_index);
-  const bool is_earlier = track.shape().lag > 0;
-  Window window = track.window();
-  window.step_ = step_;
-  window.view_index_ = view_index;
-  window.position_ = position_;
-  window.moves_needed_ = is_earlier ? settings.min_moves() : moves_needed(definition, settings);
-  window.threshold_e4_ = is_earlier ? wire::kEarlierThresholdE4 : definition.threshold_e4();
-  return window;
 }
 
 std::vector<wire::LineReport> Tape::lines_over(std::size_t places) const {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "view/columns.hpp"
+#include "view/renumbering.hpp"
 #include "view/track.hpp"
 #include "view/window.hpp"
 
@@ -44,6 +45,9 @@ class Tape {
   /// The version of the last step, or 0 before the first.
   Version version() const { return step_ ? to_version(step_->version()) : Version{}; }
 
+  /// The last step's. Not before the first.
+  const wire::Settings& settings() const { return step_->settings(); }
+
   const Columns& columns() const { return columns_; }
 
   /// The windows that the last step's push() made, in the order of its views.
@@ -56,11 +60,19 @@ class Tape {
   bool is_whole() const { return step_ && unseen_ == 0; }
 
  private:
+  friend class ListTape;
+  friend class MarketReturns;
+
   /// The state of one view, which lives as long as the view is in force.
   struct View {
     Track recent;
     std::optional<Track> earlier;
   };
+
+  /// kHasNoSlot if the column's instrument holds none.
+  Vertex slot_of(Column column) const {
+    return index(column) < slots_.size() ? slots_[index(column)] : kHasNoSlot;
+  }
 
   void check(const wire::Step& step) const;
   void forget();
@@ -75,7 +87,7 @@ class Tape {
   View fit_view(const wire::View& definition, std::optional<View> kept) const;
   WindowPtr open(int view_index);
   Track make_track(const Track::Shape& shape) const;
-  Window make_window(Track& track, int view_index) const;
+  void describe_feed(Window& window, std::size_t places) const;
   std::vector<wire::LineReport> lines_over(std::size_t places) const;
   void note_arrival(const wire::Step& step, bool moved);
   std::chrono::seconds spacing() const;
@@ -83,11 +95,15 @@ class Tape {
   std::shared_ptr<const wire::Step> step_;
   Columns columns_;
   std::shared_ptr<const Symbols> symbols_ = std::make_shared<Symbols>();
-  /// A copy of them, for the next step that changes a holder.
+  /// By column.
+  std::vector<Vertex> slots_;
+  /// A copy of the symbols, for the next step that changes a holder.
   std::optional<Symbols> spare_symbols_;
   /// Oldest first: wire::reach() of them.
   std::deque<TapeEntry> entries_;
   std::uint64_t position_ = 0;
+  /// Counts the times that the entries have changed otherwise than by moving on.
+  std::uint64_t epoch_ = 0;
   /// The position of the newest entry with late quotes.
   std::uint64_t late_at_ = 0;
   /// How many of the oldest entries stand in for versions before the first step that it was given.

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "view/vectorised.hpp"
+#include "wire/settings.hpp"
+#include "wire/view.hpp"
 
 namespace comove {
 namespace {
@@ -27,14 +29,46 @@ std::vector<Vertex> united(std::span<const Vertex> a, std::span<const Vertex> b)
   return both;
 }
 
+/// Within an hour, a move of over 10% is more often a bad price than a real one, and would outweigh
+/// the rest of a window. Over longer steps such moves are ordinary.
+std::int32_t clamp_of(const wire::Settings& settings) {
+  return settings.whole_returns() && wire::step_of(settings) > 1h ? kWholeReturnLimit
+                                                                  : kReturnLimit;
+}
+
 }  // namespace
 
-Track::Track(const Shape& shape)
+Track::Shape Track::Shape::of(const wire::View& view, const wire::Settings& settings) {
+  return {.length = window_of(view, settings),
+          .horizon = view.horizon(),
+          .market_neutral = view.market_neutral(),
+          .robust = view.robust(),
+          .limit = clamp_of(settings)};
+}
+
+std::optional<Track::Shape> Track::Shape::earlier(const wire::View& view,
+                                                  const wire::Settings& settings) {
+  if (!view.emerging()) return std::nullopt;
+  Shape shape = of(view, settings);
+  shape.lag = std::exchange(shape.length, settings.window());
+  return shape;
+}
+
+Track::Track(const Shape& shape, const std::deque<TapeEntry>& entries,
+             std::span<const std::uint64_t> keys)
     : shape_(shape),
       sums_(std::in_place, shape.length, shape.market_neutral),
       cap_watch_(shape.robust, shape.limit) {
   window_.places_.resize(shape.length);
   window_.symbols_ = std::make_shared<Symbols>();
+  const std::size_t end = entries.size() - std::min<std::size_t>(entries.size(), shape.lag);
+  for (std::size_t at = 0; at < end; ++at) {
+    Place place = make_place(entries, at, keys);
+    if (end - at > shape.length) continue;
+    window_.market_.sum += place.market;
+    window_.market_.squares += static_cast<__int128_t>(place.market) * place.market;
+    window_.places_[shape.length - (end - at)] = std::move(place);
+  }
 }
 
 SlotSums& Track::own_sums() {
@@ -129,7 +163,17 @@ void Track::prepare() {
   });
 }
 
-Window Track::window() {
+Window Track::window(std::shared_ptr<const wire::Step> step, int view_index,
+                     std::uint64_t position) {
+  window_.step_ = std::move(step);
+  window_.view_index_ = view_index;
+  window_.position_ = position;
+  const bool is_earlier = shape_.lag > 0;
+  const wire::Settings& settings = window_.settings();
+  window_.moves_needed_ =
+      is_earlier ? settings.min_moves() : moves_needed(window_.view(), settings);
+  window_.threshold_e4_ = is_earlier ? wire::kEarlierThresholdE4 : window_.view().threshold_e4();
+
   if (ahead_ && !ahead_->has_come) ahead_.reset();
   count_moves(uncounted_);
   count_moments(united(uncounted_, cap_watch_.outdated(window_.caps_)));
@@ -147,14 +191,19 @@ Window Track::window() {
 }
 
 void Track::count_moves(std::span<const Vertex> slots) {
+  if (slots.empty()) return;
+  std::vector<const Jumps*> jumps;
+  for (const Place& place : window_.places_) {
+    for (const Jumps* some : {&place.gaps, &place.passed_over}) {
+      if (*some) jumps.push_back(some);
+    }
+  }
   window_.for_each_series(&Place::step_returns, slots, [&](Vertex v, auto series) {
     SlotSums& sums = own_sums();
     sums.count_moves(v, series);
     if (window_.symbols_->columns[v] == kNoColumn) return;
     const std::uint64_t key = window_.symbols_->keys[v];
-    for (const Place& place : window_.places_) {
-      sums.add_price_change(v, jump_of(place.gaps, key) + jump_of(place.passed_over, key));
-    }
+    for (const Jumps* some : jumps) sums.add_price_change(v, jump_of(*some, key));
   });
 }
 
@@ -195,7 +244,9 @@ Place Track::make_place(const std::deque<TapeEntry>& entries, std::size_t at,
     }
     clamp_returns(place, keys);
   }
-  if (shape_.market_neutral) {
+  if (entry.market) {
+    place.market = *entry.market;
+  } else if (shape_.market_neutral) {
     place.market = shape_.robust ? robust_market(*place.returns) : place.returns->market();
   }
   return place;

@@ -28,6 +28,8 @@ struct TapeEntry {
   /// The same for earlier ones that may have changed this version.
   std::map<std::string, std::uint64_t> lingering;
   std::uint32_t gaps_left_out = 0;
+  /// Place::market, if `returns` are of only a part of the market.
+  std::optional<std::int64_t> market;
 };
 
 /// Keeps one window's series and sums up to date as its Tape moves on.
@@ -44,10 +46,15 @@ class Track {
     /// Where returns are clamped.
     std::int32_t limit = kReturnLimit;
     bool operator==(const Shape&) const = default;
+
+    /// Of the view's own window, and of the one before it if the view is emerging.
+    static Shape of(const wire::View& view, const wire::Settings& settings);
+    static std::optional<Shape> earlier(const wire::View& view, const wire::Settings& settings);
   };
 
-  /// Starts with a window of zeros and no slots.
-  explicit Track(const Shape& shape);
+  /// Starts with no slots, as if it had slid over all these entries from a window of zeros.
+  explicit Track(const Shape& shape, const std::deque<TapeEntry>& entries = {},
+                 std::span<const std::uint64_t> keys = {});
 
   const Shape& shape() const { return shape_; }
 
@@ -65,8 +72,12 @@ class Track {
   /// Does ahead what it can of one slide() and the window() after it. It may be left out.
   void prepare();
 
-  /// The series and sums as they stand. The Tape fills in the rest.
-  Window window();
+  /// Oldest first.
+  std::span<const Place> places() const { return window_.places_; }
+
+  /// The series and sums as they stand, as a window of one of the step's views. The Tape fills in
+  /// the rest.
+  Window window(std::shared_ptr<const wire::Step> step, int view_index, std::uint64_t position);
 
  private:
   /// All but the newest place of the window that follows.

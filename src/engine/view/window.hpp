@@ -163,7 +163,18 @@ class Window {
   /// The step's lines, each with the late quotes that affect this window.
   std::span<const wire::LineReport> lines() const { return lines_; }
 
+  /// Whether a ListTape made it.
+  bool is_of_list() const { return is_of_list_; }
+  /// Of a list's window that follows no other: the places before it that the tape has, oldest
+  /// first.
+  std::span<const Place> before() const { return before_; }
+  static constexpr std::size_t kMostBefore = 120;
+  /// Of a list: the slots of the symbols that hold none in the market, and have not moved within
+  /// its reach.
+  std::span<const Vertex> unknown() const { return unknown_; }
+
  private:
+  friend class ListTape;
   friend class Tape;
   friend class Track;
 
@@ -187,6 +198,9 @@ class Window {
   std::chrono::seconds spacing_{};
   std::vector<wire::LineReport> lines_;
   std::uint64_t gaps_left_out_ = 0;
+  bool is_of_list_ = false;
+  std::vector<Place> before_;
+  std::vector<Vertex> unknown_;
 };
 
 }  // namespace comove

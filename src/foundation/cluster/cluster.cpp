@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "base/quote.hpp"
 #include "cluster/footprint.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -53,6 +54,12 @@ void require_host(const std::string& host) {
   if (!(is_name || is_ipv6) || host.size() > kMaxHostBytes || host == "0.0.0.0" || host == "::") {
     throw Error("host \"{}\" must be one machine's name or IP address, without a port", host);
   }
+}
+
+void require_zone_name(const std::string& name) {
+  if (wire::is_name(name)) return;
+  throw Error("zone \"{}\" must be named by 1 to 64 letters, digits, dots, dashes or underscores",
+              name);
 }
 
 bool is_loopback(const std::string& host) {
@@ -144,7 +151,8 @@ void Cluster::require_room(std::uint32_t instruments, const wire::Settings& view
 
 wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) const {
   wire::Hello greeting;
-  const bool writes = purpose == wire::Hello::REPLICA || purpose == wire::Hello::PROPOSE;
+  const bool writes = purpose == wire::Hello::REPLICA || purpose == wire::Hello::PROPOSE ||
+                      purpose == wire::Hello::CATALOG || purpose == wire::Hello::LISTS;
   greeting.set_protocol(writes ? wire::kWritersProtocol : wire::kProtocol);
   greeting.set_cluster_id(log_id());
   greeting.set_name(std::string(name));

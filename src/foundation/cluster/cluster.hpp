@@ -33,6 +33,9 @@ std::string node_name(RoleKind role, std::size_t rank, std::string_view site = {
 /// Throws Error unless `host` is written as a DNS name or an IP address that others can dial.
 void require_host(const std::string& host);
 
+/// Throws Error unless a zone can have this name.
+void require_zone_name(const std::string& name);
+
 /// Whether `host` is localhost, ::1 or in 127.0.0.0/8. It resolves nothing.
 bool is_loopback(const std::string& host);
 
@@ -51,6 +54,8 @@ struct NodeSpec {
   std::uint32_t searchers = 1;
   /// For a gateway, the site whose log it keeps. Empty for the main log.
   std::string site;
+  /// The machines of a zone, such as a data centre, may fail together. Empty if none was given.
+  std::string zone;
 
   bool operator==(const NodeSpec&) const = default;
 };
@@ -95,6 +100,8 @@ struct Credentials {
   std::string node_token;
   std::string feed_token;
   std::string view_token;
+  /// The path of the file that describes single sign-on, if there is one. Only publishers read it.
+  std::string sign_on_file;
 
   bool secured() const { return !authority.empty(); }
 };

@@ -109,6 +109,7 @@ void read_credentials(TomlSection section, const fs::path& folder, Credentials& 
     credentials.*credential.text = section.checking(
         credential.key, [&] { return read_credential(credential, folder / *file); });
   }
+  if (const auto file = section.text("sign_on")) credentials.sign_on_file = folder / *file;
   section.refuse_unknown_keys();
   if (!credentials.secured()) throw section.error("authority", "authority is missing");
 }
@@ -134,6 +135,24 @@ void read_machines(std::vector<TomlSection> sections, Machines& machines) {
       throw section.error("hosts", fmt::format("the memory of {} is given twice", host));
     }
   }
+}
+
+/// A host may be listed before it has a node, so that a gateway can move there.
+void read_zones(std::vector<TomlSection> sections, std::vector<NodeSpec>& nodes) {
+  std::map<std::string, std::string> zone_of;
+  for (TomlSection& section : sections) {
+    const std::string name = section.text("name").value_or("");
+    const std::vector<std::string> hosts = section.texts("hosts");
+    section.refuse_unknown_keys();
+    section.checking("name", [&] { require_zone_name(name); });
+    if (hosts.empty()) throw section.error("hosts", "hosts must name at least one host");
+    for (const std::string& host : hosts) {
+      section.checking("hosts", [&] { require_host(host); });
+      if (zone_of.emplace(host, name).second) continue;
+      throw section.error("hosts", fmt::format("{} is in zone {} already", host, zone_of[host]));
+    }
+  }
+  for (NodeSpec& node : nodes) node.zone = zone_of[node.address.host];
 }
 
 /// Expands [[nodes]] tables into named nodes, and sees that no two share a port.
@@ -273,6 +292,7 @@ Cluster parse_cluster(const std::string& text, const fs::path& path) {
   const auto tuning = root.section("tuning");
   const auto credentials = root.section("credentials");
   const auto sites = root.sections("sites");
+  const auto zones = root.sections("zones");
   auto nodes = root.sections("nodes");
   root.refuse_unknown_keys();
   if (!sites.empty() && format != kClusterFormatWithSites) {
@@ -287,6 +307,7 @@ Cluster parse_cluster(const std::string& text, const fs::path& path) {
   read_sites(sites, cluster.sites);
   NodeReader reader(cluster);
   for (TomlSection& section : nodes) reader.read(section);
+  read_zones(zones, cluster.nodes);
   root.checking("nodes", [&] { check_roles(cluster); });
   return cluster;
 }

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include <map>
+#include <set>
 #include <tuple>
 #include <type_traits>
 
@@ -89,6 +90,18 @@ std::string format_machines(const Machines& machines) {
   return text;
 }
 
+std::string format_zones(const std::vector<NodeSpec>& nodes) {
+  std::map<std::string, std::set<std::string>> hosts_in;
+  for (const NodeSpec& node : nodes) {
+    if (!node.zone.empty()) hosts_in[node.zone].insert(node.address.host);
+  }
+  std::string text = hosts_in.empty() ? "" : "\n# The hosts of a zone may fail together.";
+  for (const auto& [zone, hosts] : hosts_in) {
+    text += fmt::format("\n[[zones]]\nname = \"{}\"\nhosts = {}\n", zone, format_list(hosts));
+  }
+  return text;
+}
+
 bool holds(const std::filesystem::path& file, const std::string& text) {
   return std::filesystem::exists(file) && read_small_file(file) == text;
 }
@@ -98,6 +111,7 @@ bool holds(const std::filesystem::path& file, const std::string& text) {
 std::string format_settings(const wire::Settings& settings) {
   std::string text = "[settings]\n";
   for (const file_keys::Setting& setting : file_keys::kSettings) {
+    if (setting.key == "list_reach" && settings.list_reach() == 0) continue;
     text += fmt::format("{} = {}\n", setting.key, (settings.*setting.get)());
   }
   text += fmt::format("max_spread = {}\nlines = {}\n", settings.max_spread_e4() / 1e4,
@@ -149,7 +163,7 @@ std::string format_cluster(const Cluster& cluster) {
   text +=
       "\n# A new log starts with these settings and views. `comove settings` changes them later.\n";
   text += format_settings(cluster.settings) + format_tuning(cluster.tuning) +
-          format_machines(cluster.machines);
+          format_machines(cluster.machines) + format_zones(cluster.nodes);
   if (cluster.credentials.secured()) {
     text += "\n# A client needs only the authority and its own token.\n[credentials]\n";
     for (const file_keys::Credential& credential : file_keys::kCredentials) {

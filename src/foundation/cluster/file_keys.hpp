@@ -26,6 +26,7 @@ inline constexpr std::array kSettings{
     Setting{"min_size", &wire::Settings::min_size, &wire::Settings::set_min_size},
     Setting{"grace_ms", &wire::Settings::grace_ms, &wire::Settings::set_grace_ms},
     Setting{"max_wait_ms", &wire::Settings::max_wait_ms, &wire::Settings::set_max_wait_ms},
+    Setting{"list_reach", &wire::Settings::list_reach, &wire::Settings::set_list_reach},
 };
 
 /// Calls visit(key, field, low, high) for each field of Tuning. Durations are in milliseconds.

@@ -49,6 +49,18 @@ std::uint64_t arena_bytes(const wire::Settings& settings, std::uint64_t instrume
   return bytes;
 }
 
+/// They take over the screens of a publisher that is lost, or of all those in its zone.
+std::uint64_t publishers_left(const Cluster& cluster) {
+  const auto publishers = cluster.with_role(RoleKind::kPublisher);
+  std::map<std::string, std::uint64_t> in_zone;
+  for (const NodeSpec* node : publishers) ++in_zone[node->zone];
+  std::uint64_t lost = 1;
+  for (const auto& [zone, count] : in_zone) {
+    if (in_zone.size() > 1) lost = std::max(lost, count);
+  }
+  return publishers.size() - lost;
+}
+
 std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
                          const NodeSpec& node, const Demand& demand) {
   const std::uint64_t instruments = demand.instruments;
@@ -74,8 +86,7 @@ std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
              views * std::min(instruments, kMembersOfAGroup * settings.groups()) * kReturnBytes *
                  settings.window();
     case RoleKind::kPublisher:
-      // The others take over the screens of one that is lost.
-      const std::uint64_t left = cluster.with_role(RoleKind::kPublisher).size() - 1;
+      const std::uint64_t left = publishers_left(cluster);
       return kProcessBytes + windows + kHistoryBytesPerInstrument * instruments +
              kScreenBytes * demand.screens / std::max<std::uint64_t>(left, 1);
   }

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <set>
 #include <sstream>
+#include <utility>
 
 #include "base/error.hpp"
 #include "cluster/small_file.hpp"
@@ -38,6 +39,23 @@ std::string take_place(std::string& line) {
   return place;
 }
 
+/// Removes the word "zone=NAME" from a line.
+std::string take_zone(std::string& line) {
+  constexpr std::string_view kKey = "zone=";
+  std::istringstream words(std::exchange(line, {}));
+  std::string zone;
+  for (std::string word; words >> word;) {
+    if (!word.starts_with(kKey)) {
+      line += word + ' ';
+      continue;
+    }
+    if (!zone.empty()) throw Error("a host is in one zone");
+    zone = word.substr(kKey.size());
+    require_zone_name(zone);
+  }
+  return zone;
+}
+
 }  // namespace
 
 std::vector<Machine> read_hosts(const std::filesystem::path& path, unsigned default_cores) {
@@ -52,15 +70,16 @@ std::vector<Machine> read_hosts(const std::filesystem::path& path, unsigned defa
       std::string memory;
       std::string rest;
       line = line.substr(0, line.find('#'));
+      const std::string zone = take_zone(line);
       const std::string place = take_place(line);
       std::istringstream(line) >> host >> cores >> memory >> rest;
-      if (host.empty() && place.empty()) continue;
+      if (host.empty() && place.empty() && zone.empty()) continue;
       require_host(host);
       if (!rest.empty()) throw Error("a line has a host, its cores and its gigabytes, and no more");
       if (!seen.insert(host).second) throw Error("{} is listed twice", host);
       if (seen.size() > kMaxMachines) throw Error("a plan has at most {} hosts", kMaxMachines);
       machines.push_back({host, parse_count(cores, "cores", kMaxCores).value_or(default_cores),
-                          parse_count(memory, "gigabytes of memory", kMaxMemoryGb), place});
+                          parse_count(memory, "gigabytes of memory", kMaxMemoryGb), place, zone});
     } catch (const Error& error) {
       throw Error("{}:{}: {}", path.string(), number, error.what());
     }

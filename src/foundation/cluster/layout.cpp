@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <ranges>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
@@ -17,6 +20,8 @@ constexpr std::size_t kPlentyOfMachines = 8;
 constexpr std::uint64_t kQuickPairsPerCore = 10'000'000;
 constexpr std::size_t kMachinesPerQuickStripe = 4;
 constexpr std::size_t kCopies = 2;
+/// With fewer zones, one of them has a majority of the gateways.
+constexpr std::size_t kEnoughZones = 3;
 /// A second publisher on a machine shares its network and keeps the same windows again, so it is
 /// added only beyond the second figure.
 constexpr std::size_t kScreensPerPublisher = 2000;
@@ -38,9 +43,37 @@ struct Counts {
   std::size_t stripes;
   std::size_t judges;
   std::size_t publishers;
+  /// Of each stripe, and of the relays at the root.
+  std::size_t copies = kCopies;
 
-  std::size_t nodes() const { return gateways + kCopies * stripes + judges + publishers; }
+  std::size_t nodes() const { return gateways + copies * stripes + judges + publishers; }
 };
+
+/// 0 if none is given.
+std::size_t count_zones(std::span<const Machine> machines) {
+  std::set<std::string> zones;
+  for (const Machine& machine : machines) zones.insert(machine.zone);
+  if (zones.erase("") == 0 || zones.empty()) return zones.size();
+  throw Error("{} has no zone, though other hosts have one; add zone=NAME to its line",
+              std::ranges::find(machines, "", &Machine::zone)->host);
+}
+
+/// Adds what it takes to lose a zone and, with five gateways, any two machines.
+void provide_for_zones(Counts& counts, std::span<const Machine> machines, const Demand& demand) {
+  const std::size_t zones = count_zones(machines);
+  if (zones < 2) return;
+  if (zones >= kEnoughZones && machines.size() >= 5) counts.gateways = demand.gateways.value_or(5);
+  if (counts.gateways == 5) {
+    counts.judges = 3;
+    counts.publishers = std::max<std::size_t>(counts.publishers, 3);
+    // A third copy that shared a machine with another correlator would slow both.
+    if (3 * counts.stripes <= machines.size()) counts.copies = 3;
+  }
+  const std::size_t needed = std::max(divide_up(demand.screens, kMaxScreensPerPublisher),
+                                      std::min(machines.size() - divide_up(machines.size(), zones),
+                                               divide_up(demand.screens, kScreensPerPublisher)));
+  while (counts.publishers - divide_up(counts.publishers, zones) < needed) ++counts.publishers;
+}
 
 Counts count_roles(Cluster cluster, std::span<const Machine> machines, const Demand& demand) {
   const bool plenty = machines.size() >= kPlentyOfMachines;
@@ -73,17 +106,21 @@ struct Slot {
   unsigned load = 0;
 };
 
-/// Places `count` nodes that stand in for each other: on different machines while there are any,
-/// and otherwise where there is most room.
-std::vector<std::string> place(std::span<Slot> slots, std::size_t count, unsigned weight = 1) {
+/// Places `count` nodes that stand in for each other: `per_zone` in each zone before any has more,
+/// on different machines while there are any, and otherwise where there is most room.
+std::vector<std::string> place(std::span<Slot> slots, std::size_t count, unsigned weight = 1,
+                               std::size_t per_zone = 1) {
   std::vector<std::string> hosts;
   std::vector<std::size_t> placed(slots.size());
+  std::map<std::string, std::size_t> in_zone;
   const auto crowding = [&](const Slot& slot) {
-    return std::pair(placed[&slot - slots.data()], 1.0 * slot.load / slot.machine.cores);
+    return std::tuple(in_zone[slot.machine.zone] / per_zone, placed[&slot - slots.data()],
+                      1.0 * slot.load / slot.machine.cores);
   };
   while (hosts.size() < count) {
     const auto best = std::ranges::min_element(slots, {}, crowding);
     ++placed[best - slots.begin()];
+    ++in_zone[best->machine.zone];
     best->load += weight;
     hosts.push_back(best->machine.host);
   }
@@ -94,8 +131,8 @@ std::vector<std::string> place(std::span<Slot> slots, std::size_t count, unsigne
 /// each while that leaves a third to the searchers, and in any case a core each and a machine for
 /// each copy of a stripe. If that leaves the searchers under a quarter, all are shared.
 std::size_t count_reserved(std::span<const Slot> slots, const Counts& counts) {
-  const std::size_t least = std::max(
-      {counts.gateways, kCopies * counts.stripes, std::min(counts.nodes(), 2 * slots.size() / 3)});
+  const std::size_t least = std::max({counts.gateways, counts.copies * counts.stripes,
+                                      std::min(counts.nodes(), 2 * slots.size() / 3)});
   std::size_t reserved = 0;
   std::size_t cores = 0;
   while (reserved < slots.size() && (reserved < least || cores < counts.nodes())) {
@@ -176,12 +213,25 @@ std::vector<NodeSpec> assign_ports(const std::map<RoleKind, std::vector<std::str
 
 }  // namespace
 
+std::vector<Machine> in_turns_by_zone(std::vector<Machine> machines) {
+  std::map<std::string, std::size_t> earlier;
+  std::multimap<std::size_t, Machine> by_turn;
+  for (const Machine& machine : machines) by_turn.emplace(earlier[machine.zone]++, machine);
+  std::ranges::copy(std::views::values(by_turn), machines.begin());
+  return machines;
+}
+
 void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
-  const Counts counts = count_roles(cluster, machines, demand);
+  Counts counts = count_roles(cluster, machines, demand);
+  provide_for_zones(counts, machines, demand);
+  std::vector<Machine> largest_first(machines.begin(), machines.end());
+  std::ranges::stable_sort(largest_first, std::greater{}, &Machine::cores);
   std::vector<Slot> slots;
-  for (const Machine& machine : machines) slots.push_back({machine});
-  std::ranges::stable_sort(slots, std::greater{},
-                           [](const Slot& slot) { return slot.machine.cores; });
+  std::map<std::string, std::string> zone_of;
+  for (const Machine& machine : in_turns_by_zone(largest_first)) {
+    slots.push_back({machine});
+    zone_of[machine.host] = machine.zone;
+  }
   const std::span reserved = std::span(slots).first(count_reserved(slots, counts));
   const bool shared = reserved.size() == slots.size();
   const std::span farm = std::span(slots).subspan(shared ? 0 : reserved.size());
@@ -189,10 +239,11 @@ void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& 
   std::map<RoleKind, std::vector<std::string>> hosts;
   // A whole result waits for the busiest machine, so the correlators are placed first, and level.
   std::vector<std::string>& correlators = hosts[RoleKind::kCorrelator];
-  correlators.resize(kCopies * counts.stripes);
+  correlators.resize(counts.copies * counts.stripes);
   for (std::size_t stripe = 0; stripe < counts.stripes; ++stripe) {
-    const std::vector<std::string> copies = place(reserved, kCopies);
-    for (std::size_t i = 0; i < kCopies; ++i) correlators[i * counts.stripes + stripe] = copies[i];
+    const std::vector<std::string> copies = place(reserved, counts.copies, 1, counts.copies - 1);
+    for (std::size_t i = 0; i < counts.copies; ++i)
+      correlators[i * counts.stripes + stripe] = copies[i];
   }
   hosts[RoleKind::kGateway] = place(reserved, counts.gateways, 2);
   hosts[RoleKind::kJudge] = place(reserved, counts.judges);
@@ -206,7 +257,11 @@ void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& 
   }
 
   // No result waits for a relay, so they keep away from the roles that it does wait for.
-  hosts[RoleKind::kRelay] = place(farm.size() >= kCopies ? farm : reserved, kCopies);
+  const auto is_elsewhere = [&](const Slot& slot) {
+    return slot.machine.zone.empty() || slot.machine.zone != farm.front().machine.zone;
+  };
+  const bool is_wide = farm.size() >= counts.copies && std::ranges::any_of(farm, is_elsewhere);
+  hosts[RoleKind::kRelay] = place(is_wide ? farm : reserved, counts.copies);
   std::ranges::copy(place_farm_relays(searchers, cluster.tuning.fan_out),
                     std::back_inserter(hosts[RoleKind::kRelay]));
 
@@ -214,6 +269,7 @@ void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& 
   if (!shared) cluster.tuning.search_duty = 1;
   cluster.nodes = assign_ports(hosts, demand.port);
   for (NodeSpec& node : cluster.nodes) {
+    node.zone = zone_of.at(node.address.host);
     if (node.role == RoleKind::kSearcher && !threads.empty()) {
       node.searchers = threads.at(node.address.host);
     }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "cluster/cluster.hpp"
 
@@ -21,6 +22,8 @@ struct Machine {
   std::optional<unsigned> memory_gb;
   /// Where it stands, if that was given. Each place but that of the main log becomes a site.
   std::string place;
+  /// As in NodeSpec.
+  std::string zone;
 };
 
 /// What a cluster must carry.
@@ -29,7 +32,7 @@ struct Demand {
   std::uint32_t screens = 200;
   /// By default, one for each core of the machines that are left to searchers.
   std::optional<std::uint32_t> searchers;
-  /// 1, 3 or 5. By default five from eight machines up, else three.
+  /// 1, 3 or 5. By default five from eight machines up, or from five in three zones, else three.
   std::optional<std::uint32_t> gateways;
   /// By default, by instruments, views and machines.
   std::optional<std::uint32_t> stripes;
@@ -39,11 +42,15 @@ struct Demand {
   std::uint64_t rate = 0;
 };
 
+/// Puts the first machine of each zone first, then the second of each, and so on.
+std::vector<Machine> in_turns_by_zone(std::vector<Machine> machines);
+
 /// Sets the cluster's nodes and stripes. Its settings and fan-out are taken as given. If the
 /// searchers get machines of their own, it also lets them search without rest.
 ///
 /// With three machines or more, losing any one leaves a quorum of gateways, a copy of every stripe,
-/// a root relay, a judge and a publisher. Throws Error if the nodes or their ports do not fit.
+/// a root relay, a judge and a publisher. With three zones, so does losing any one zone.
+/// Throws Error if the nodes or their ports do not fit, or if only some machines have a zone.
 void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& demand);
 
 }  // namespace comove

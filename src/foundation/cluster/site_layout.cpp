@@ -48,6 +48,7 @@ void lay_out_with_sites(Cluster& cluster, std::span<const Machine> machines, con
     if (machine.place != home) add_if_new(cluster.sites, make_site(machine.place));
     (machine.place == home ? main : placed[machine.place]).push_back(machine);
   }
+  main = in_turns_by_zone(main);
   const std::size_t named = cluster.sites.size();
   add_sites_for_rate(cluster, demand.rate);
   validate(cluster.sites);
@@ -70,11 +71,13 @@ void lay_out_with_sites(Cluster& cluster, std::span<const Machine> machines, con
       spare += kUsualGateways;
     }
     std::ranges::stable_sort(own, std::greater{}, &Machine::cores);
+    own = in_turns_by_zone(own);
     const std::size_t wanted = demand.gateways.value_or(kUsualGateways);
     std::vector<std::string> hosts(own.size() >= wanted ? wanted
                                                         : std::min(wanted, kUsualGateways));
     for (std::size_t i = 0; i < hosts.size(); ++i) hosts[i] = own[i % own.size()].host;
-    const std::vector<NodeSpec> gateways = make_site_gateways(cluster, site.name, hosts);
+    std::vector<NodeSpec> gateways = make_site_gateways(cluster, site.name, hosts);
+    for (std::size_t i = 0; i < hosts.size(); ++i) gateways[i].zone = own[i % own.size()].zone;
     cluster.nodes.insert(cluster.nodes.end(), gateways.begin(), gateways.end());
   }
 }

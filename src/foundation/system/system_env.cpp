@@ -62,8 +62,9 @@ SystemEnv::SystemEnv(const Credentials& credentials, const std::filesystem::path
 SystemEnv::~SystemEnv() = default;
 
 void SystemEnv::run() {
-  const auto busy = asio::make_work_guard(io());
+  auto busy = asio::make_work_guard(io());
   io().run();
+  busy.reset();  // If that was the last work it stops the loop, so it comes before the restart.
   io().restart();
 }
 

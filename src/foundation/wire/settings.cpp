@@ -52,6 +52,7 @@ Settings default_settings() {
 void validate(const Settings& settings) {
   require_range("step", settings.step_s(), 1, kDailyStepS);
   require_range("window", settings.window(), 2, kMaxWindow);
+  require_range("list_reach", settings.list_reach(), 0, kMaxReach);
   require_range("min_moves", settings.min_moves(), 0, settings.window());
   require_range("max_gap", settings.max_gap(), 2, kMaxGap);
   require_range("max_spread, in ten-thousandths,", settings.max_spread_e4(), 1, 9999);
@@ -67,10 +68,14 @@ void validate(const Settings& settings) {
     if (find_view(settings, view.name()) != &view) {
       throw Error("two views are named \"{}\"", view.name());
     }
-    require_range("threshold, in ten-thousandths,", view.threshold_e4(), 1, 9999);
-    require_range("horizon", view.horizon(), 1, kMaxHorizon);
-    if (view.window() != 0) require_range("a view's window", view.window(), 2, kMaxWindow);
+    validate_shape(view);
   }
+}
+
+void validate_shape(const View& view) {
+  require_range("threshold, in ten-thousandths,", view.threshold_e4(), 1, 9999);
+  require_range("horizon", view.horizon(), 1, kMaxHorizon);
+  if (view.window() != 0) require_range("a view's window", view.window(), 2, kMaxWindow);
 }
 
 bool is_name(std::string_view name) {
@@ -98,7 +103,7 @@ const View* find_view(const Settings& settings, std::string_view name) {
 }
 
 std::uint32_t reach(const Settings& settings) {
-  std::uint32_t versions = settings.window();
+  std::uint32_t versions = std::max(settings.window(), settings.list_reach());
   for (const View& view : settings.views()) versions = std::max(versions, reach(view, settings));
   return versions;
 }

@@ -15,6 +15,7 @@ namespace comove::wire {
 inline constexpr std::uint32_t kDailyStepS = 86'400;
 inline constexpr std::uint32_t kMaxWindow = 3000;
 inline constexpr std::uint32_t kMaxHorizon = 300;
+inline constexpr std::uint32_t kMaxReach = 2 * kMaxWindow + kMaxHorizon - 1;
 inline constexpr std::uint32_t kMaxGap = 10'000;
 inline constexpr std::uint32_t kMaxGroups = 100;
 inline constexpr int kMaxViews = 8;
@@ -30,6 +31,8 @@ std::uint32_t default_max_gap(std::uint32_t step_s);
 
 /// Throws Error, naming the setting and its range, unless every setting is valid.
 void validate(const Settings& settings);
+/// The same for one view, but for its name.
+void validate_shape(const View& view);
 
 /// Whether `name` can name a view, a feed line or a node: 1 to 64 of A-Z a-z 0-9 . _ -
 bool is_name(std::string_view name);
@@ -45,7 +48,7 @@ inline std::chrono::seconds step_of(const Settings& settings) {
 }
 
 /// How many versions, ending with its own, decide a version's windows: the longest reach of any
-/// view, and at least the cluster's window.
+/// view, and at least the cluster's window and its `list_reach`.
 std::uint32_t reach(const Settings& settings);
 
 /// The oldest of those versions.

@@ -12,6 +12,10 @@ namespace {
 
 using std::chrono::days;
 
+/// A thinly traded symbol skips bars at random. So a gap shows their length only if it has come
+/// this many times more than any shorter one.
+constexpr std::uint64_t kLeadOfUsualGap = 4;
+
 Duration clock_of(UnixNanos time) { return time - std::chrono::floor<days>(time); }
 
 Duration offset_at(const absl::TimeZone& zone, UnixNanos time) {
@@ -93,15 +97,27 @@ Duration BarLength::delay(const ReadOptions& options) const {
   return length - 1ns;
 }
 
-bool BarLength::are_too_few(const ReadOptions& options) const {
-  if (bars_ == 0 || all_gaps_ > 2 || options.bar_seconds || usual_gap() != 0s) return false;
-  const auto is_moved = [&](Duration length) { return !lines_up(length, options.step); };
-  if (all_gaps_ != 0) {
-    return std::ranges::any_of(gaps_, [&](const auto& gap) { return is_moved(gap.first); });
+bool BarLength::is_open(const ReadOptions& options) const {
+  if (bars_ == 0 || options.bar_seconds) return false;
+  // A lone bar on the grid of such a step is taken as written, so more rows must not move it.
+  const Duration longest = options.step >= 1min ? options.step : Duration::max();
+  if (const Duration usual = usual_gap(); usual != 0s) {
+    const auto is_rival = [&](const auto& gap) {
+      return gap.first < usual && gap.second + kLeadOfUsualGap > gaps_.at(usual);
+    };
+    return !lines_up(usual, options.step) &&
+           (usual > longest || gaps_.at(usual) < kLeadOfUsualGap ||
+            std::ranges::any_of(gaps_, is_rival));
   }
-  // A midnight is a date, and bars that start within a minute are ticks.
-  return grid_ns_ % Duration{24h}.count() != 0 && grid_ns_ % Duration{1min}.count() == 0 &&
-         is_moved(std::max<Duration>(options.step, 1min));
+  if (all_gaps_ == 0) {
+    // A midnight is a date, and bars that start within a minute are ticks.
+    return grid_ns_ % Duration{24h}.count() != 0 && grid_ns_ % Duration{1min}.count() == 0 &&
+           !lines_up(std::max<Duration>(options.step, 1min), options.step);
+  }
+  const bool are_irregular = all_gaps_ > 2;
+  if (gaps_.empty() || (are_irregular && Duration{grid_ns_} <= 1s)) return false;
+  return !lines_up(std::min(gaps_.begin()->first, are_irregular ? longest : Duration::max()),
+                   options.step);
 }
 
 }  // namespace comove

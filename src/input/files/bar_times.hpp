@@ -65,8 +65,8 @@ class BarLength {
   /// steps line up, or if the rows are too irregular to be bars.
   Duration delay(const ReadOptions& options) const;
 
-  /// Whether there are too few bars to show their length, and that may move their times.
-  bool are_too_few(const ReadOptions& options) const;
+  /// Whether further rows might give another delay(), so that the length must be asked for.
+  bool is_open(const ReadOptions& options) const;
 
  private:
   bool lines_up(Duration length, Duration step) const {

@@ -275,10 +275,10 @@ Duration Census::bar_delay() const {
         ended_file_, started_file_,
         (bars.usual_gap() != 0s ? bars.usual_gap() : options_.step) / 1s);
   }
-  if (bars.are_too_few(options_) && bars_.bars() == report_.quotes) {
+  if (bars.is_open(options_) && bars.bars() == report_.quotes) {
     throw Error(
-        "{}: the bars count when they end, and are too few to show their length; give "
-        "--bar-seconds with it, or --bar-seconds 0 to take the times as they are written",
+        "{}: the bars count when they end, and their rows leave open how long they are; give "
+        "--bar-seconds with their length, or --bar-seconds 0 to take the times as they are written",
         input_);
   }
   const Duration delay = bars.delay(options_);

@@ -1,1 +1,1 @@
-comove_library(documents PUBLIC comove::events comove::screen PRIVATE PkgConfig::isal)
+comove_library(documents PUBLIC comove::catalog comove::events comove::screen PRIVATE PkgConfig::isal)

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/list_view.hpp"
 #include "events/trend.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
@@ -53,6 +54,26 @@ void add_lines(const wire::Result& result, json::object& fields) {
   if (result.no_quotes()) fields["no_quotes"] = true;
 }
 
+void add_list(const wire::Result& result, json::object& fields) {
+  fields["view_id"] = result.view();
+  fields["definition"] = result.definition();
+  fields["proven"] = result.proven();
+  if (result.unknown_count() == 0) return;
+  fields["unknown_symbols"] = array_of(result.unknown_symbols());
+  fields["unknown_count"] = result.unknown_count();
+}
+
+json::object view_fields(const wire::View& view, const wire::Settings& settings) {
+  return {{"name", name_of(view.name())},
+          {"threshold", rounded(view.threshold_e4() / 1e4, 4)},
+          {"market_neutral", view.market_neutral()},
+          {"horizon", view.horizon()},
+          {"window", wire::window_of(view, settings)},
+          {"robust", view.robust()},
+          {"emerging", view.emerging()},
+          {"break_ups", events::tells_break_ups(view, settings)}};
+}
+
 /// What is told of a result's graph.
 enum class Graph { kKnown, kPending, kMissing };
 
@@ -88,7 +109,8 @@ void add_graph(const wire::Result& result, Graph graph, json::object& fields) {
 /// `fields`, followed by all that every screen is told of the result alike, up to its groups.
 json::object with_result(json::object fields, const wire::Result& result, Graph graph,
                          const KnownEvents& events) {
-  fields["view"] = result.view();
+  fields["view"] = name_of(result.view());
+  if (result.definition() != 0) add_list(result, fields);
   fields["step"] = result.step_s();
   fields["threshold"] = rounded(result.threshold_e4() / 1e4, 4);
   fields["warming_up"] = result.warming_up();
@@ -168,6 +190,10 @@ std::string Fields::graph(const wire::GraphReport& report) const {
   return screen::compact(fields);
 }
 
+std::string whole_fields(const wire::Result& result, const KnownEvents& events) {
+  return middle(with_result({}, result, Graph::kKnown, events));
+}
+
 std::string groups_key(Version base) {
   return base == Version{} ? R"("groups":)" : fmt::format(R"("base":{},"groups":)", count(base));
 }
@@ -181,8 +207,7 @@ screen::Listing listing_of(const wire::Result& result) {
 }
 
 std::string result_body(const wire::Result& result, const KnownEvents& events) {
-  return middle(with_result({}, result, Graph::kKnown, events)) + groups_key() +
-         listing_of(result).text();
+  return whole_fields(result, events) + groups_key() + listing_of(result).text();
 }
 
 std::string result_json(const wire::Result& result, const KnownEvents& events) {
@@ -226,16 +251,16 @@ json::object with_settings(json::object fields, const wire::Settings& settings) 
   fields["window"] = settings.window();
   fields["groups"] = settings.groups();
   fields["min_size"] = settings.min_size();
-  fields["views"] = array_of(settings.views(), [&](const wire::View& view) {
-    return json::object{{"name", view.name()},
-                        {"threshold", rounded(view.threshold_e4() / 1e4, 4)},
-                        {"market_neutral", view.market_neutral()},
-                        {"horizon", view.horizon()},
-                        {"window", wire::window_of(view, settings)},
-                        {"robust", view.robust()},
-                        {"emerging", view.emerging()},
-                        {"break_ups", events::tells_break_ups(view, settings)}};
-  });
+  fields["views"] = array_of(settings.views(),
+                             [&](const wire::View& view) { return view_fields(view, settings); });
+  return fields;
+}
+
+json::object list_view(const wire::ListView& list, const wire::Settings& settings) {
+  json::object fields = view_fields(lists::resolve(list, settings), settings);
+  fields["id"] = list.view().name();
+  fields["definition"] = list.definition();
+  fields["size"] = list.symbols_size();
   return fields;
 }
 

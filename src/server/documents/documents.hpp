@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "comove/list_view.pb.h"
 #include "comove/result.pb.h"
 #include "comove/settings.pb.h"
 #include "events/outline.hpp"
@@ -37,6 +38,15 @@ class Fields {
   wire::Result times_;
 };
 
+/// What Fields::whole() would give, for a result that never had another form.
+std::string whole_fields(const wire::Result& result, const KnownEvents& events);
+
+/// The cluster knows a user's list view by its id, which is its name, this mark and its owner.
+inline constexpr char kOwnerMark = '@';
+inline std::string_view name_of(std::string_view view) {
+  return view.substr(0, view.find(kOwnerMark));
+}
+
 /// With a `base`, it is for a lean stream whose previous result had that version.
 std::string groups_key(Version base = {});
 screen::Listing listing_of(const wire::Result& result);
@@ -57,6 +67,9 @@ boost::json::object sizes(const events::Outline& outline);
 
 /// `fields`, followed by the settings that screens show.
 boost::json::object with_settings(boost::json::object fields, const wire::Settings& settings);
+
+/// As a whole-market view is among those, with its id, definition and size.
+boost::json::object list_view(const wire::ListView& list, const wire::Settings& settings);
 
 /// What a gap's cause is called in history, and in a `skipped` message.
 std::string_view history_cause(events::Gap::Cause cause);

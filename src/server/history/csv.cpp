@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "base/csv.hpp"
+#include "documents/documents.hpp"
 #include "wire/members.hpp"
 
 namespace comove::history {
@@ -40,7 +41,7 @@ void add_rows(const wire::Result& result, const Names& names, std::string& out) 
     const std::string shared =
         fmt::format("{},{:%FT%T}Z,{},{},{},{},{},{:.4f},{:.2f}", result.version(),
                     fmt::gmtime(static_cast<std::time_t>(result.version())),
-                    text_cell(result.view()), ++rank, group.id(), group.since(),
+                    text_cell(documents::name_of(result.view())), ++rank, group.id(), group.since(),
                     wire::size_of(group), group.mean_correlation(), group.return_bp());
     const std::string rests_on = group.rests_on() != 0 ? std::to_string(group.rests_on()) : "";
     // A result of release 0.3.0 or earlier says it only of all its groups together.

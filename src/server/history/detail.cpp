@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "documents/documents.hpp"
 #include "screen/json.hpp"
 #include "view/direction.hpp"
 #include "view/moves.hpp"
@@ -118,7 +119,7 @@ std::string detail_json(const Scene& scene, std::uint64_t id, std::size_t limit,
   const std::vector<Version> times = point_times(window);
   const auto time = [&](std::size_t point) { return count(times[point]); };
   const auto path = [&](Vertex member) { return group_path(window, {&member, 1}, points); };
-  json::object detail{{"view", window.view().name()},
+  json::object detail{{"view", documents::name_of(scene.result().view())},
                       {"version", count(window.version())},
                       {"id", group.id()},
                       {"since", group.since()}};

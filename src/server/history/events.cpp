@@ -23,7 +23,7 @@ Version spoiled_until(const Range& range, std::span<const events::OutlinePtr> ou
                       std::span<const Event> found, const Extent& extent) {
   if (!extent.first || !extent.whole_from) return range.last;
   Version until = *extent.whole_from > *extent.first ? *extent.whole_from - range.step : Version{};
-  if (extent.deleted_before) {
+  if (extent.deleted_before && !range.is_list) {
     until = std::max(until, *extent.first + (events::kEventLookbackSteps - 1) * range.step);
     for (std::size_t count = 1;
          count <= outlines.size() && outlines[0]->version == *extent.first &&

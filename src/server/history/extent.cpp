@@ -12,7 +12,10 @@ class Extents::Reading {
  public:
   Reading(Archive& archive, std::string view, Archive::Each<Extent> each, Archive::Done done)
       : archive_(archive), view_(std::move(view)), each_(std::move(each)), done_(std::move(done)) {
-    const auto take = [this](wire::Result& last) { extent_.last = to_version(last.version()); };
+    const auto take = [this](wire::Result& last) {
+      extent_.last = to_version(last.version());
+      extent_.is_list = last.definition() != 0;
+    };
     query_ = archive_.newest_result(view_, Version::max(), take, then([this] { read_first(); }));
   }
 

@@ -23,6 +23,8 @@ struct Extent {
   /// The oldest version for which every step of the window is kept. 0 if no step has been deleted,
   /// and empty if there is no such version.
   std::optional<Version> whole_from;
+  /// Whether the newest result is that of a list view.
+  bool is_list = false;
 };
 
 /// Finds extents. Every screen asks, and retention moves slowly, so each is remembered for a

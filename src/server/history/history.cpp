@@ -115,7 +115,7 @@ void History::range(const Subject& subject, const Reply& reply) {
       }
     }
     const bool live = publisher_.is_live(subject.view);
-    json::object fields{{"view", subject.view},
+    json::object fields{{"view", documents::name_of(subject.view)},
                         {"first", version_or_null(extent.first)},
                         {"first_detail", version_or_null(first_detail)},
                         {"last", version_or_null(last)},
@@ -142,8 +142,10 @@ void History::tell_if_computing(Version last, json::object fields, Reply reply) 
 }
 
 void History::symbols(const Subject& subject, Version version, Reply reply) {
-  const auto begun = begin_shared(fmt::format("symbols {}", count(version)), std::move(reply),
-                                  {.live = is_live(subject, version), .heavy = true});
+  const std::string key =
+      fmt::format("symbols {} {}", count(version), subject.is_list ? subject.view : "");
+  const auto begun =
+      begin_shared(key, std::move(reply), {.live = is_live(subject, version), .heavy = true});
   if (!begun) {
     return;
   }
@@ -162,6 +164,11 @@ void History::symbols(const Subject& subject, Version version, Reply reply) {
     std::ranges::move(*summary.mutable_symbols(), std::back_inserter(lists->known));
   };
   const auto make = [=] {
+    if (const lists::Definition& list = query->list) {
+      std::erase_if(lists->active, [&](const std::string& name) {
+        return !std::binary_search(list->symbols().begin(), list->symbols().end(), name);
+      });
+    }
     json::object answer;
     answer["version"] = count(version);
     answer["symbols"] = sorted_names(std::move(lists->known));
@@ -172,7 +179,14 @@ void History::symbols(const Subject& subject, Version version, Reply reply) {
     query->reading =
         archive_.summary(take_summary, then(query, [=, this] { compute(query, make); }));
   };
-  query->reading = archive_.steps(version, version, take_step, then(query, read_summary));
+  const auto read_step = [=, this] {
+    query->reading = archive_.steps(version, version, take_step, then(query, read_summary));
+  };
+  if (!subject.is_list) return read_step();
+  const auto take = [=](wire::Result& result) { query->results.push_back(std::move(result)); };
+  query->reading = archive_.newest_result(subject.view, version, take, then(query, [=, this] {
+                                            read_definition(query, subject, read_step);
+                                          }));
 }
 
 void History::result(const Subject& subject, Version version, Fallback fallback, Format format,
@@ -264,7 +278,9 @@ void History::events(const Range& range, Reply reply) {
   }
   const auto query = *begun;
   Range longer = range;
-  longer.from = std::max(Version{}, range.from - events::kEventLookbackSteps * range.step);
+  // A list view's results state their events.
+  const int lookback = range.is_list ? 0 : events::kEventLookbackSteps;
+  longer.from = std::max(Version{}, range.from - lookback * range.step);
   const auto make = [=] { return events_json(range, query->outlines, query->gaps, query->extent); };
   const auto answer = [=, this] {
     read_gaps(query, range,
@@ -278,7 +294,7 @@ void History::events(const Range& range, Reply reply) {
 void History::read_recalled(QueryRef query, const Range& range, const std::function<void()>& next) {
   std::vector<OutlinePtr>& outlines = query->outlines;
   const auto first = std::ranges::lower_bound(outlines, range.from, {}, &events::Outline::version);
-  if (first == outlines.end()) return next();
+  if (first == outlines.end() || range.is_list) return next();
   Range earlier = range;
   earlier.to = outlines.front()->recalls;
   earlier.from = std::max(Version{}, earlier.to - events::kEventLookbackSteps * range.step);
@@ -389,6 +405,27 @@ void History::read_results(QueryRef query, const Range& range, std::function<voi
       range.view, range.from, range.to,
       [query](wire::Result& result) { query->results.push_back(std::move(result)); },
       then(query, std::move(next)));
+}
+
+void History::read_definition(QueryRef query, const Subject& subject,
+                              const std::function<void()>& next) {
+  query->list = subject.list;
+  if (query->results.empty()) return next();
+  const std::uint64_t id = query->results.front().definition();
+  if (id == 0) query->list = nullptr;
+  if (id == 0 || (subject.list && subject.list->definition() == id)) return next();
+  query->list = nullptr;
+  const auto take = [query](std::string& bytes) {
+    auto list = std::make_shared<wire::ListView>();
+    if (list->ParseFromString(bytes)) query->list = std::move(list);
+  };
+  query->reading = archive_.definition(
+      subject.view, id, take, then(query, [=, this] {
+        if (query->list) return next();
+        finish(query,
+               {Answer::Status::kNotFound, "retention has deleted that definition of the view",
+                std::string{documents::history_cause(events::Gap::Cause::kNotKept)}});
+      }));
 }
 
 void History::read_outlines(QueryRef query, const Range& range, const std::function<void()>& next) {

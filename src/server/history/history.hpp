@@ -98,6 +98,8 @@ class History {
     Handle turn;  ///< At the turnstile.
     Handle reading;
     Extent extent;
+    /// Of a list view, as it was at the version that the query is about.
+    lists::Definition list;
     std::vector<wire::Result> results;
     std::vector<events::OutlinePtr> outlines;
     std::vector<events::Gap> gaps;
@@ -160,6 +162,8 @@ class History {
   void read_result(QueryRef query, const Subject& subject, Version version, Fallback fallback,
                    Instant patient_until, const std::function<void()>& next);
   void read_results(QueryRef query, const Range& range, std::function<void()> next);
+  /// Finds the definition that the first of the query's results has used, if it is a list view's.
+  void read_definition(QueryRef query, const Subject& subject, const std::function<void()>& next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
   void read_recalled(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.

@@ -68,7 +68,7 @@ void History::ask(const Subject& subject, Version version, Question question) {
 void History::prepare(const Subject& subject, const std::shared_ptr<Stage>& stage) {
   const auto release = [this, stage](const Answer& outcome) {
     if (stage->scene) {
-      make_room(kScenesPerTape * room_for(stage->scene->window()));
+      make_room(kScenesPerTape * room_for(stage->scene->window(), stage->scene->market_size()));
     } else {
       stages_.remove(stage);
     }
@@ -96,9 +96,11 @@ void History::prepare(const Subject& subject, const std::shared_ptr<Stage>& stag
       stage->scene = std::move(scene);
       finish(query, failure);
     };
-    query->is_lent = true;
-    builder_.build(std::move(query->results.front()), subject.step,
-                   {done, is_wanted, query->kind.live});
+    read_definition(query, subject, [=, this] {
+      query->is_lent = true;
+      builder_.build(std::move(query->results.front()), query->list, subject.step,
+                     {done, is_wanted, query->kind.live});
+    });
   });
 }
 

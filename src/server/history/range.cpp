@@ -89,8 +89,9 @@ std::string describe_gap(const Gap& gap, const std::string& view) {
 
 std::string range_json(const Range& range, std::span<const Gap> gaps, const char* key,
                        boost::json::array items) {
-  boost::json::object answer{
-      {"view", range.view}, {"from", count(range.from)}, {"to", count(range.to)}};
+  boost::json::object answer{{"view", documents::name_of(range.view)},
+                             {"from", count(range.from)},
+                             {"to", count(range.to)}};
   answer["gaps"] = screen::array_of(gaps, [](const Gap& gap) {
     return boost::json::object{{"from", count(gap.from)},
                                {"to", count(gap.to)},

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/list_view.hpp"
 #include "comove/step.pb.h"
 #include "events/lineage.hpp"
 #include "wire/versions.hpp"
@@ -26,6 +27,9 @@ struct Subject {
   Version newest = last;
   /// If it has been removed, this explains the versions from its last result until then.
   std::optional<events::Lineage> ending;
+  bool is_list = false;
+  /// The definition of a list view that is in force.
+  lists::Definition list;
 
   /// The newest version at or before a time.
   Version floor(Version time) const { return wire::floor_version(time, step); }

@@ -11,6 +11,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "catalog/list_view.hpp"
 #include "comove/result.pb.h"
 #include "history/answer.hpp"
 #include "view/direction.hpp"
@@ -29,13 +30,16 @@ class Scene {
   static constexpr std::size_t kMaxRememberedBytes = 4 << 20;
 
   /// `tape` has reached the result's version. Throws Error if it lacks the view or a member.
-  Scene(Tape& tape, wire::Result result);
+  /// The result of a list view comes with the definition that it used.
+  Scene(Tape& tape, wire::Result result, const wire::ListView* list = nullptr);
   Scene(const Scene&) = delete;
   Scene& operator=(const Scene&) = delete;
   ~Scene() = default;
 
   const wire::Result& result() const { return result_; }
   const Window& window() const { return *window_; }
+  /// Those of the whole market, also in a list view.
+  std::size_t market_size() const { return market_size_; }
   const Scanner& scanner() const { return scanner_; }
 
   double threshold() const { return window_->threshold_e4() / 1e4; }
@@ -56,8 +60,11 @@ class Scene {
   Answer remember(const std::string& key, const std::function<Answer()>& make);
 
  private:
+  void find_unslotted(const Tape& tape);
+
   wire::Result result_;
   WindowPtr window_;
+  std::size_t market_size_;
   Scanner scanner_;
   /// Its keys point into the window.
   std::unordered_map<std::string_view, Vertex> slots_;

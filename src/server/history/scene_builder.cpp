@@ -33,10 +33,11 @@ SceneBuilder::SceneBuilder(Env& env, Archive& archive)
   for (auto& lane : rebuild_lanes_) lane = env.make_lane("rebuild");
 }
 
-void SceneBuilder::build(wire::Result result, std::chrono::seconds step, Asker asker) {
+void SceneBuilder::build(wire::Result result, lists::Definition list, std::chrono::seconds step,
+                         Asker asker) {
   const auto place = std::ranges::find_if(
       jobs_, [&](const Job& job) { return asker.is_urgent && !job.asker.is_urgent; });
-  jobs_.insert(place, {std::move(result), step, std::move(asker)});
+  jobs_.insert(place, {std::move(result), std::move(list), step, std::move(asker)});
   start_waiting_jobs();
 }
 
@@ -114,7 +115,7 @@ void SceneBuilder::read_steps(JobRef job, const TapePtr& base, Version from) {
     if (std::exchange(first, false) && base && to_version(step.previous()) != base->version()) {
       // Retention has deleted the steps in between.
       tapes_.drop(base);
-      *job = {std::move(job->result), job->step, std::move(job->asker)};
+      *job = {std::move(job->result), std::move(job->list), job->step, std::move(job->asker)};
       return start_waiting_jobs();
     }
     const bool passes_run_up = rebuilds && to_version(step.previous()) <= job->run_up() &&
@@ -133,10 +134,11 @@ void SceneBuilder::read_steps(JobRef job, const TapePtr& base, Version from) {
 }
 
 void SceneBuilder::make_scene(JobRef job, const std::shared_ptr<Work>& work) {
-  const auto make = [work, version = job->version(), result = job->result]() mutable {
+  const auto make = [work, version = job->version(), result = job->result,
+                     list = job->list]() mutable {
     work->attempt([&] {
       if (work->tape->version() != version || !work->tape->is_whole()) return;
-      work->scene = std::make_shared<Scene>(*work->tape, std::move(result));
+      work->scene = std::make_shared<Scene>(*work->tape, std::move(result), list.get());
     });
   };
   job->lane->post(make, [=, this] {
@@ -149,7 +151,7 @@ void SceneBuilder::make_scene(JobRef job, const std::shared_ptr<Work>& work) {
                                  job->result.version()),
                      std::string{documents::history_cause(events::Gap::Cause::kNotKept)}});
     }
-    const std::size_t room = room_for(work->scene->window());
+    const std::size_t room = room_for(work->scene->window(), work->scene->market_size());
     for (const TapePtr& tape : {work->earlier, TapePtr{work->tape}}) {
       if (tape && !job->forgotten) tapes_.keep(tape, job->step, room);
     }

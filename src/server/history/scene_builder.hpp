@@ -37,8 +37,8 @@ class SceneBuilder {
 
   SceneBuilder(Env& env, Archive& archive);
 
-  /// The caller bounds how many are under way.
-  void build(wire::Result result, std::chrono::seconds step, Asker asker);
+  /// The caller bounds how many are under way. `list` is as for a Scene.
+  void build(wire::Result result, lists::Definition list, std::chrono::seconds step, Asker asker);
 
   /// Fails the jobs that have not started, and that nobody waits for.
   void drop_unwanted();
@@ -52,6 +52,7 @@ class SceneBuilder {
 
   struct Job {
     wire::Result result;
+    lists::Definition list;
     std::chrono::seconds step;
     Asker asker;
     State state = State::kWaiting;

@@ -6,14 +6,14 @@
 
 namespace comove::history {
 
-std::size_t room_for(const Window& window) {
+std::size_t room_for(const Window& window, std::size_t instruments) {
   constexpr std::size_t kBudgetBytes = 256 << 20;
   constexpr std::size_t kFewest = 4;
   constexpr std::size_t kMost = 16;
   // A view with a horizon has returns of its own.
   const std::size_t copies = window.view().horizon() > 1 ? 2 : 1;
   const std::size_t bytes =
-      copies * wire::reach(window.settings()) * (window.instruments() + 1) * sizeof(std::int32_t);
+      copies * wire::reach(window.settings()) * (instruments + 1) * sizeof(std::int32_t);
   return std::clamp(kBudgetBytes / bytes, kFewest, kMost);
 }
 

@@ -11,9 +11,9 @@ namespace comove::history {
 
 using TapePtr = std::shared_ptr<const Tape>;
 
-/// How many tapes like this window's may be kept. It assumes that they share nothing, as is so when
-/// they lie far apart.
-std::size_t room_for(const Window& window);
+/// How many tapes like this window's, of that many instruments, may be kept. It assumes that they
+/// share nothing, as is so when they lie far apart.
+std::size_t room_for(const Window& window, std::size_t instruments);
 
 /// The whole tapes that were used last. Screens ask for one version after another, and a copy of an
 /// earlier tape lacks only the steps since. Copies share their returns.

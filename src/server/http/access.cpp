@@ -1,12 +1,6 @@
 #include "http/access.hpp"
 
-#include <fmt/ranges.h>
-#include <openssl/crypto.h>
-#include <openssl/hmac.h>
-
 #include <algorithm>
-#include <array>
-#include <charconv>
 
 #include "screen/client.hpp"
 #include "system/own_host.hpp"
@@ -15,11 +9,7 @@ namespace comove::http {
 namespace {
 
 using boost::beast::iequals;
-using std::chrono::sys_seconds;
-
-bool is_same_secret(std::string_view a, std::string_view b) {
-  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
-}
+using users::Verdict;
 
 void collect(const Request& request, Field field, char separator, std::string_view prefix,
              std::vector<std::string_view>& found) {
@@ -38,11 +28,13 @@ std::vector<std::string_view> shown_secrets(const Request& request) {
 
 }  // namespace
 
-Access::Access(const Cluster& cluster)
+Access::Access(Env& env, const Cluster& cluster, const std::string& node)
     : cluster_(cluster),
+      registry_(env, cluster, node),
       scheme_(cluster.credentials.secured() ? "https://" : "http://"),
       // Cookies ignore ports, so two clusters on one host need two names.
-      cookie_name_("__Host-comove-" + sign("cookie").substr(0, 8)) {
+      cookie_name_("__Host-comove-" + registry_.keys().sign("cookie").substr(0, 8)) {
+  registry_.follow();
   std::string peers;
   for (const Address& address : screen::publisher_addresses(cluster)) {
     publishers_.push_back(scheme_ + screen::url_authority(address));
@@ -71,67 +63,93 @@ void Access::check_host(const Request& request) const {
   }
 }
 
-void Access::check_origin(const Request& request, UnixNanos now) const {
-  const auto origin = request.find(Field::origin);
-  if (origin == request.end() || is_own_origin(origin->value(), request[Field::host])) return;
-  if (!expiry_of(shown_secrets(request), now)) {
+void Access::check_origin(const Request& request) const {
+  if (!is_from_foreign_page(request)) return;
+  // The page of a ticket that has ended has to learn that.
+  const auto is_ours = [this](std::string_view secret) {
+    if (!cluster_.credentials.secured()) return users::is_same_secret(secret, pass());
+    const Verdict verdict = identify(secret).verdict;
+    return verdict != Verdict::kUnknown;
+  };
+  if (std::ranges::none_of(shown_secrets(request), is_ours)) {
     throw Refusal(Status::forbidden, "only pages from this cluster's publishers may read from it");
   }
 }
 
-bool Access::is_own_origin(std::string_view origin, std::string_view authority) const {
-  return iequals(origin, scheme_ + std::string{authority}) ||
-         std::ranges::any_of(origins_,
-                             [&](const std::string& own) { return iequals(origin, own); });
+bool Access::is_from_foreign_page(const Request& request) const {
+  const auto origin = request.find(Field::origin);
+  const auto is_origin = [&](const std::string& own) { return iequals(origin->value(), own); };
+  return origin != request.end() && !is_origin(scheme_ + std::string{request[Field::host]}) &&
+         std::ranges::none_of(origins_, is_origin);
 }
 
-std::optional<sys_seconds> Access::expiry_of(const std::vector<std::string_view>& secrets,
-                                             UnixNanos now) const {
-  const Credentials& credentials = cluster_.credentials;
-  const auto second = std::chrono::floor<std::chrono::seconds>(now);
-  for (const std::string_view secret : secrets) {
-    if (is_same_secret(secret, credentials.secured() ? credentials.view_token : pass())) {
-      return second + kSessionLength;
-    }
-    std::int64_t expiry = 0;
-    std::from_chars(secret.data(), secret.data() + secret.size(), expiry);
-    if (to_version(expiry) > second && is_same_secret(secret, ticket(to_version(expiry)))) {
-      return to_version(expiry);
-    }
-  }
-  return std::nullopt;
+users::Finding Access::identify(std::string_view secret) const {
+  users::Finding found = registry_.identify(secret);
+  const bool is_for_gateways =
+      found.caller.name == users::kNodeFile || found.caller.name == users::kFeedFile;
+  return is_for_gateways ? users::Finding{} : found;
 }
 
-sys_seconds Access::authenticate(const Request& request, UnixNanos now) const {
-  if (!cluster_.credentials.secured()) {
-    return std::chrono::floor<std::chrono::seconds>(now) + kSessionLength;
+std::vector<users::Finding> Access::findings(const Request& request) const {
+  if (!cluster_.credentials.secured()) return {identify({})};
+  std::vector<users::Finding> found;
+  for (const std::string_view secret : shown_secrets(request)) found.push_back(identify(secret));
+  // Otherwise a leaver's page could borrow the cookie of whoever opens it.
+  if (!is_from_foreign_page(request) ||
+      std::ranges::count(found, Verdict::kValid, &users::Finding::verdict) > 0) {
+    for (const auto secret : cookies(request, cookie_name_)) found.push_back(identify(secret));
   }
-  std::vector<std::string_view> secrets = shown_secrets(request);
-  collect(request, Field::cookie, ';', cookie_name_ + "=", secrets);
-  if (const auto expiry = expiry_of(secrets, now)) return *expiry;
+  return found;
+}
+
+users::Caller Access::authenticate(const Request& request) {
+  const std::vector<users::Finding> found = findings(request);
+  const auto first = std::ranges::find(found, Verdict::kValid, &users::Finding::verdict);
+  if (first != found.end()) {
+    // A token goes on with the session of its own cookie, so that one sign-out ends every tab's.
+    const users::Caller& last = found.back().caller;
+    users::Caller caller = first->caller;
+    if (caller.session.empty() && !last.session.empty() && last.name == caller.name &&
+        last.token_key == caller.token_key) {
+      caller.session = last.session;
+      return registry_.with_session(caller);
+    }
+    return caller;
+  }
+  if (std::ranges::count(found, Verdict::kUndecided, &users::Finding::verdict) > 0) {
+    throw Refusal(Status::service_unavailable,
+                  "this publisher cannot check named tokens until it reaches the log; try again");
+  }
+  if (!found.empty()) registry_.audit({}, users::Event::kRefusal, describe(request));
   throw Refusal(Status::unauthorized,
-                "sign in, or send the cluster's view token as Authorization: Bearer");
+                "sign in, or send the cluster's view token or a named token as Authorization: "
+                "Bearer");
 }
 
-std::string Access::ticket(sys_seconds expiry) const {
-  return fmt::format("{}.{}", count(expiry), sign(fmt::format("ticket {}", count(expiry))));
+void require(const users::Caller& caller, users::Action action) {
+  if (may(caller, action)) return;
+  users::Caller confirmed = caller;
+  confirmed.is_in_doubt = false;
+  if (may(confirmed, action)) {
+    throw Refusal(Status::service_unavailable,
+                  "this publisher is cut off from the log, so it serves nothing private");
+  }
+  throw Refusal(Status::forbidden, "{}", refusal_of(action));
 }
 
-std::string Access::cookie(std::optional<sys_seconds> expiry, UnixNanos now) const {
-  const auto left = expiry ? std::chrono::floor<std::chrono::seconds>(*expiry - now) : 0s;
-  return fmt::format("{}={}; Max-Age={}; Path=/; Secure; HttpOnly; SameSite=Strict", cookie_name_,
-                     expiry ? ticket(*expiry) : "", left.count());
+std::string Access::ticket(const users::Caller& caller) const {
+  return registry_.keys().ticket(caller.session.empty() ? registry_.with_session(caller) : caller);
 }
 
-std::string Access::sign(std::string_view text) const {
-  const Credentials& credentials = cluster_.credentials;
-  const std::string& key = credentials.secured() ? credentials.view_token : cluster_.id;
-  std::array<unsigned char, 32> digest{};
-  const unsigned char* done = HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                                   reinterpret_cast<const unsigned char*>(text.data()), text.size(),
-                                   digest.data(), nullptr);
-  invariant(done != nullptr, "HMAC-SHA256 is available");
-  return fmt::format("{:02x}", fmt::join(digest, ""));
+std::vector<std::string_view> cookies(const Request& request, const std::string& name) {
+  std::vector<std::string_view> found;
+  collect(request, Field::cookie, ';', name + "=", found);
+  return found;
+}
+
+std::string describe(const Request& request) {
+  return fmt::format("{} {}", std::string_view(request.method_string()),
+                     std::string_view(request.target()));
 }
 
 }  // namespace comove::http

@@ -21,6 +21,7 @@ using history::Format;
 using history::History;
 using history::Subject;
 using screen::kMaxVersion;
+using StatusClass = boost::beast::http::status_class;
 
 constexpr std::int64_t kMaxGroupId = std::numeric_limits<std::int64_t>::max();
 
@@ -39,11 +40,13 @@ Response asset(std::string_view path) {
   return make_response(Status::ok, content_type(found->path), std::string{found->content});
 }
 
-/// Lets a page from another of our publishers send its ticket.
+/// Lets a page from another of our publishers send its ticket, and change a view.
 Response preflight() {
   Response response;
   response.result(Status::no_content);
-  response.set(Field::access_control_allow_headers, "Authorization");
+  response.set(Field::access_control_allow_headers,
+               "Authorization, Content-Type, If-Match, If-None-Match");
+  response.set(Field::access_control_allow_methods, "GET, HEAD, PUT, DELETE");
   response.set(Field::access_control_max_age, "3600");
   return response;
 }
@@ -53,6 +56,10 @@ Response wrong_method(std::string_view path, std::string_view allowed) {
       error_response(Status::method_not_allowed, fmt::format("{} takes only {}", path, allowed));
   response.set(Field::allow, allowed);
   return response;
+}
+
+bool only_reads(const Request& request) {
+  return request.method() == Verb::get || request.method() == Verb::head;
 }
 
 std::optional<Version> version_parameter(const Target& target, std::string_view name) {
@@ -110,18 +117,6 @@ void refuse_errors(const Api::Caller& caller, const auto& work) {
   }
 }
 
-Response starting() {
-  return error_response(Status::service_unavailable,
-                        "this publisher has yet to read the settings from the log; try again",
-                        "starting");
-}
-
-Response no_such_view(std::string_view view) {
-  return error_response(Status::not_found,
-                        fmt::format("there is no view {}; /v1/cluster lists the views", view),
-                        "no such view");
-}
-
 bool is_live(const Target& target) {
   const Route route = route_of(target);
   return route == Route::kStream || route == Route::kLatest;
@@ -171,9 +166,12 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
       cluster_(cluster),
       spec_(spec),
       publisher_(publisher),
-      access_(cluster),
+      access_(env, cluster, spec.name),
+      sessions_(env, cluster, access_),
       history_(env, cluster, spec.name, publisher),
-      names_(history::compressed({.text = history::names_json(history_.names())})) {}
+      names_(history::compressed({.text = history::names_json(history_.names())})),
+      views_(env, cluster, spec.name, publisher),
+      finder_(env, views_, history_, publisher) {}
 
 void Api::handle(const Request& request, Caller caller) {
   const auto respond_to = [this, to = caller](std::string_view origin) {
@@ -193,22 +191,22 @@ void Api::handle(const Request& request, Caller caller) {
     access_.check_host(request);
     // The screen's files are public, and a preflight cannot show a secret.
     if (request.method() != Verb::options && Target{request.target()}.path().starts_with("/v1/")) {
-      access_.check_origin(request, env_.wall_clock());
+      access_.check_origin(request);
     }
     caller.respond = respond_to(request[Field::origin]);
-    route(request, caller);
+    admit(request, caller);
   });
 }
 
-void Api::route(const Request& request, const Caller& caller) {
+void Api::admit(const Request& request, Caller& caller) {
   const Target target{request.target()};
   const std::string_view path = target.path();
   if (request.method() == Verb::options) {
     return caller.respond(preflight());
   }
-  const bool is_session = path == "/v1/session";
-  if (!is_session && request.method() != Verb::get && request.method() != Verb::head) {
-    return caller.respond(wrong_method(path, "GET, HEAD"));
+  const std::string_view methods = methods_of(target);
+  if (std::ranges::count(split(methods, ','), std::string_view{request.method_string()}) == 0) {
+    return caller.respond(wrong_method(path, methods));
   }
   if (!path.starts_with("/v1/")) {
     return caller.respond(asset(path));
@@ -220,65 +218,105 @@ void Api::route(const Request& request, const Caller& caller) {
         Status::conflict, fmt::format("this publisher belongs to another cluster than {}", meant),
         "other cluster"));
   }
-  const auto expiry =
-      is_session ? std::chrono::sys_seconds{} : access_.authenticate(request, env_.wall_clock());
-  const Route route = route_of(target);
-  if (route == Route::kSession) {
-    return caller.respond(session(request));
+  if (const auto need = need_of(target)) {
+    caller.who = access_.authenticate(request);
+    audit_answer(request, caller);
+    require(caller.who, *need);
+    return route(request, target, caller);
   }
+  const Route route = route_of(target);
+  if (route == Route::kSignOn) return sessions_.begin(target, caller.respond);
+  if (route == Route::kSignedOn) return sessions_.finish(request, target, caller.respond);
+  sessions_.handle(request, caller.respond);
+}
+
+void Api::audit_answer(const Request& request, Caller& caller) {
+  if (caller.who.is_unlimited) return;
+  caller.respond = [this, respond = caller.respond, who = caller.who, what = describe(request),
+                    is_change = !only_reads(request)](Response response) {
+    users::Registry& registry = access_.registry();
+    if (is_change && to_status_class(response.result()) == StatusClass::successful) {
+      return registry.audit(who, users::Event::kChange, what, [=](bool) { respond(response); });
+    }
+    if (response.result() == Status::forbidden) {
+      registry.audit(who, users::Event::kRefusal, what);
+    } else if (response.count(Field::content_disposition) > 0) {
+      registry.audit(who, users::Event::kExport, what);
+    }
+    respond(std::move(response));
+  };
+}
+
+void Api::route(const Request& request, const Target& target, const Caller& caller) {
+  const Route route = route_of(target);
   if (route == Route::kInstruments) {
     return reply_to(caller)(names_);
+  }
+  if (route == Route::kViews) return views_.list(target, caller.who, caller.respond);
+  if (route == Route::kView) {
+    if (!only_reads(request)) require(caller.who, users::Action::kCreate);
+    return views_.handle(request, view_in(target), caller.who, caller.respond);
   }
   if (route == Route::kStream && !boost::beast::websocket::is_upgrade(request)) {
     throw Refusal(Status::upgrade_required, "/v1/stream is a WebSocket; for GET see /v1/latest");
   }
-  std::string view{target.text("view")};
-  if (!view.empty() && !wire::is_name(view)) {
-    return caller.respond(no_such_view(view));
+  std::vector<std::string> names = view_names(target);
+  const auto is_malformed = [](std::string_view name) {
+    return !name.empty() && !wire::is_name(documents::name_of(name));
+  };
+  if (const auto bad = std::ranges::find_if(names, is_malformed); bad != names.end()) {
+    return caller.respond(no_such_view(*bad));
   }
   const wire::Settings* settings = publisher_.settings();
   if (settings == nullptr) {
-    return is_live(target) ? route_live(target, view, caller) : caller.respond(starting());
+    return is_live(target) && target.text("views").empty()
+               ? route_live(target, {{names[0]}}, caller)
+               : caller.respond(starting());
   }
   if (route == Route::kCluster) {
-    return caller.respond(describe_cluster(expiry));
+    return caller.respond(describe_cluster(caller.who));
   }
-  if (view.empty()) {
-    view = settings->views(0).name();
+  if (names[0].empty()) names[0] = settings->views(0).name();
+  if (names.size() == 1 && publisher_.knows(names[0])) {
+    return route_chosen(target, {{names[0]}}, caller);
   }
-  if (is_live(target) && wire::find_view(*settings, view) != nullptr) {
-    return route_live(target, view, caller);
-  }
-  if (const Version last = publisher_.newest(view); last != Version{}) {
-    return route_history(target, subject_of(target, view, last), caller);
-  }
-  route_after_lookup(target, view, caller);
+  const auto go_on = [=, this](const std::vector<Choice>& choices) {
+    refuse_errors(caller, [&] { route_chosen(target, choices, caller); });
+  };
+  finder_.find({caller.who, std::move(names), route != Route::kStream, go_on, caller.respond});
 }
 
-void Api::route_after_lookup(const Target& target, const std::string& view, const Caller& caller) {
-  // Our settings may be out of date, so we cannot deny the view.
-  if (!publisher_.has_quorum() && publisher_.outlines(view) == nullptr) {
-    return caller.respond(starting());
+void Api::route_chosen(const Target& target, const std::vector<Choice>& choices,
+                       const Caller& caller) {
+  const Choice& first = choices.front();
+  const bool is_removed = !first.watch && publisher_.ending(first.view) != nullptr;
+  // Our settings may be out of date, so we cannot say that the view is gone.
+  if (is_removed && !publisher_.has_quorum()) return caller.respond(starting());
+  if (is_live(target)) return route_live(target, choices, caller);
+  if (const Version last = std::max(first.last, publisher_.newest(first.view)); last != Version{}) {
+    return route_history(target, subject_of(target, first, last), caller);
   }
+  route_after_lookup(target, first, caller);
+}
+
+void Api::route_after_lookup(const Target& target, const Choice& choice, const Caller& caller) {
   const auto go_on = [=, this](const history::Extent& extent) {
     if (publisher_.settings() == nullptr) {
       return caller.respond(starting());
     }
-    refuse_errors(caller, [&] {
-      const Subject subject = subject_of(target, view, extent.last);
-      if (!subject.in_force && subject.last == Version{} && !subject.ending) {
-        return caller.respond(no_such_view(view));
-      }
-      is_live(target) ? route_live(target, view, caller) : route_history(target, subject, caller);
-    });
+    refuse_errors(caller,
+                  [&] { route_history(target, subject_of(target, choice, extent.last), caller); });
   };
-  history_.extent(view, go_on, reply_to(caller));
+  history_.extent(choice.view, go_on, reply_to(caller));
 }
 
-Subject Api::subject_of(const Target& target, const std::string& view, Version last) const {
+Subject Api::subject_of(const Target& target, const Choice& choice, Version last) const {
   const wire::Settings& settings = *publisher_.settings();
-  Subject subject{view, wire::step_of(settings), wire::find_view(settings, view) != nullptr, last,
-                  takes_groups_first(target)};
+  const std::string& view = choice.view;
+  const bool in_force = choice.list || wire::find_view(settings, view) != nullptr;
+  Subject subject{view, wire::step_of(settings), in_force, last, takes_groups_first(target)};
+  subject.is_list = choice.watch != nullptr;
+  subject.list = choice.list;
   if (const Version whole = publisher_.newest_whole(view);
       !subject.groups_first && whole != Version{}) {
     subject.newest = whole;
@@ -293,22 +331,50 @@ Subject Api::subject_of(const Target& target, const std::string& view, Version l
   return subject;
 }
 
-void Api::route_live(const Target& target, const std::string& view, const Caller& caller) {
-  if (route_of(target) == Route::kStream) {
-    if (!target.text("graphs_after").empty() && !takes_groups_first(target)) {
-      throw Error("graphs_after needs groups_first=true");
-    }
-    return caller.stream(
-        publisher_.subscribe({.view = view,
-                              .after = version_parameter(target, "after"),
+void Api::route_live(const Target& target, const std::vector<Choice>& choices,
+                     const Caller& caller) {
+  if (route_of(target) == Route::kStream) return open_stream(target, choices, caller);
+  const Choice& choice = choices.front();
+  auto [stale, json] = publisher_.latest(choice.view, form_of(target));
+  // We may have heard of a drop before the publisher has.
+  if (choice.watch && !choice.list) {
+    stale = true;
+    json = screen::stale_json(choice.last, "view not in force");
+  }
+  caller.respond(json_response(std::move(json), stale ? Status::service_unavailable : Status::ok));
+}
+
+void Api::open_stream(const Target& target, const std::vector<Choice>& choices,
+                      const Caller& caller) {
+  if (!target.text("graphs_after").empty() && !takes_groups_first(target)) {
+    throw Error("graphs_after needs groups_first=true");
+  }
+  const auto after = versions_for(target, "after", choices.size());
+  const auto graphs_after = versions_for(target, "graphs_after", choices.size());
+  publisher::Subscriptions subscriptions;
+  std::vector<std::string> lists;
+  for (const Choice& choice : choices) {
+    const std::size_t place = subscriptions.size();
+    subscriptions.push_back(
+        publisher_.subscribe({.view = choice.asked,
+                              .after = after[place],
                               .settings = target.choice("settings", "false", "true"),
                               .lean = target.choice("lean", "false", "true"),
                               .spare = target.choice("spare", "false", "true"),
                               .form = form_of(target),
-                              .graphs_after = version_parameter(target, "graphs_after")}));
+                              .graphs_after = graphs_after[place],
+                              .watch = choice.watch,
+                              .revision = choice.revision,
+                              .is_tagged = !target.text("views").empty(),
+                              .heartbeats = place == 0}));
+    if (choice.watch) lists.push_back(choice.view);
   }
-  auto [stale, json] = publisher_.latest(view, form_of(target));
-  caller.respond(json_response(std::move(json), stale ? Status::service_unavailable : Status::ok));
+  const auto allows = [this, lists](const users::Caller& who) {
+    return std::ranges::all_of(lists,
+                               [&](const auto& id) { return views_.find(who, id).has_value(); });
+  };
+  access_.registry().watch(subscriptions.front(), caller.who, allows, caller.hang_up);
+  caller.stream(subscriptions);
 }
 
 void Api::route_history(const Target& target, const Subject& subject, const Caller& caller) {
@@ -333,8 +399,8 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
   const Format format = target.choice("format", "json", "csv") ? Format::kCsv : Format::kJson;
   if (route == Route::kResults) {
     const auto range = range_of(target, subject, kUsualResultSteps, History::kMaxResultSteps);
-    const auto name =
-        fmt::format("comove-{}-{}-{}", subject.view, count(range.from), count(range.to));
+    const auto name = fmt::format("comove-{}-{}-{}", documents::name_of(subject.view),
+                                  count(range.from), count(range.to));
     return history_.results(range, format, reply_to(caller, format, name));
   }
 
@@ -346,7 +412,7 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
                               reply_to(caller));
   }
   if (route == Route::kResult) {
-    const auto name = fmt::format("comove-{}-{}", subject.view, count(version));
+    const auto name = fmt::format("comove-{}-{}", documents::name_of(subject.view), count(version));
     return history_.result(subject, version, fallback_of(target), format,
                            reply_to(caller, format, name));
   }
@@ -369,28 +435,18 @@ void Api::route_related(const Target& target, const Subject& subject, const Call
      : history_.related(subject, version, symbol, limit, reply_to(caller));
 }
 
-Response Api::session(const Request& request) const {
-  if (request.method() != Verb::post && request.method() != Verb::delete_) {
-    return wrong_method("/v1/session", "POST, DELETE");
-  }
-  const UnixNanos now = env_.wall_clock();
-  Response response;
-  response.result(Status::no_content);
-  if (cluster_.credentials.secured()) {
-    response.set(Field::set_cookie, request.method() == Verb::post
-                                        ? access_.cookie(access_.authenticate(request, now), now)
-                                        : access_.cookie({}, now));
-  }
-  return response;
-}
-
-Response Api::describe_cluster(std::chrono::sys_seconds expiry) const {
+Response Api::describe_cluster(const users::Caller& who) const {
   boost::json::object fields{{"id", cluster_.id},
                              {"publisher", access_.publishers()[cluster_.rank(spec_)]},
                              {"publishers", screen::array_of(access_.publishers())},
                              {"ticket", nullptr}};
+  boost::json::array& zones = fields["zones"].emplace_array();
+  for (const NodeSpec* node : cluster_.with_role(RoleKind::kPublisher)) {
+    zones.emplace_back(node->zone);
+  }
   if (cluster_.credentials.secured()) {
-    fields["ticket"] = access_.ticket(expiry);
+    fields["ticket"] = access_.ticket(who);
+    fields["user"] = who.name;
   } else {
     fields["pass"] = access_.pass();
   }
@@ -406,6 +462,7 @@ void Api::add_headers(Response& response, std::string_view origin) const {
   response.set("X-Content-Type-Options", "nosniff");
   if (!origin.empty()) {
     response.set(Field::access_control_allow_origin, origin);
+    response.set(Field::access_control_expose_headers, "ETag, Retry-After");
   }
 }
 

@@ -3,10 +3,14 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "history/history.hpp"
 #include "http/access.hpp"
 #include "http/message.hpp"
+#include "http/sessions.hpp"
+#include "http/view_finder.hpp"
+#include "http/views.hpp"
 #include "roles/publisher/outlook.hpp"
 
 namespace comove::http {
@@ -18,13 +22,16 @@ class Api {
   struct Caller {
     std::function<void(Response)> respond;
     /// Turns the connection into a WebSocket.
-    std::function<void(std::shared_ptr<publisher::Subscription>)> stream;
+    std::function<void(const publisher::Subscriptions&)> stream;
     /// Whether there is room to hold an answer of this size until it is read. Empty means always.
     std::function<bool(std::size_t bytes)> has_room;
     /// Whether it still waits for the answer.
     std::function<bool()> is_waiting = [] { return true; };
+    /// Closes the connection, also once it is a WebSocket.
+    std::function<void()> hang_up = [] {};
     /// Set by handle().
     bool takes_gzip = false;
+    users::Caller who;
   };
 
   Api(Env& env, const Cluster& cluster, const NodeSpec& spec, const publisher::Outlook& publisher);
@@ -35,16 +42,24 @@ class Api {
   void handle(const Request& request, Caller caller);
 
  private:
-  void route(const Request& request, const Caller& caller);
+  /// Answers what strangers may ask. For the rest it finds out who asks, and checks the route's
+  /// rule.
+  void admit(const Request& request, Caller& caller);
+  /// Has the answer go into the audit trail if it is a refusal, or that of a change or an export.
+  void audit_answer(const Request& request, Caller& caller);
+  /// It is cut when the caller's credential ends, or it may no longer read one of the views.
+  void open_stream(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
+  void route(const Request& request, const Target& target, const Caller& caller);
+  /// Routes a request once it is known which views it means.
+  void route_chosen(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   /// Asks the log about a view that the publisher has no result of, and routes the request then.
-  void route_after_lookup(const Target& target, const std::string& view, const Caller& caller);
+  void route_after_lookup(const Target& target, const Choice& choice, const Caller& caller);
   /// `last` is the view's newest result in any form.
-  history::Subject subject_of(const Target& target, const std::string& view, Version last) const;
-  void route_live(const Target& target, const std::string& view, const Caller& caller);
+  history::Subject subject_of(const Target& target, const Choice& choice, Version last) const;
+  void route_live(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
   void route_related(const Target& target, const history::Subject& subject, const Caller& caller);
-  Response session(const Request& request) const;
-  Response describe_cluster(std::chrono::sys_seconds expiry) const;
+  Response describe_cluster(const users::Caller& who) const;
   void add_headers(Response& response, std::string_view origin) const;
 
   Env& env_;
@@ -52,8 +67,11 @@ class Api {
   const NodeSpec& spec_;
   const publisher::Outlook& publisher_;
   Access access_;
+  Sessions sessions_;
   history::History history_;
   history::Answer names_;
+  Views views_;
+  ViewFinder finder_;
 };
 
 }  // namespace comove::http

@@ -14,6 +14,8 @@ using boost::system::error_code;
 
 /// An answer this short is never refused, and the kernel usually takes all of it at once.
 constexpr std::size_t kShortAnswerBytes = 64 << 10;
+/// How long a client may go on sending a body that has been refused.
+constexpr Duration kMaxDiscarding = 2s;
 
 /// A response, which counts as unread for as long as it exists.
 class Unread {
@@ -34,6 +36,12 @@ class Unread {
 
 class Exchange : public std::enable_shared_from_this<Exchange> {
   auto then(auto step) { return peer_->then(shared_from_this(), step); }
+
+  auto unless_malformed(auto step) {
+    return [this, self = shared_from_this(), step](error_code error, std::size_t) {
+      if (peer_->is_open()) error ? reject(error) : step();
+    };
+  }
 
   /// A function for the Api's thread, which has `step` run on ours. It does not own the exchange,
   /// so that thread never destroys one.
@@ -57,19 +65,57 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
  private:
   void read() {
     parser_.emplace().header_limit(kMaxHeaderBytes);
+    parser_->body_limit(kMaxBodyBytes);
     peer_->set_deadline(service_.patience);
+    beast::http::async_read_header(peer_->transport(), buffer_, *parser_,
+                                   unless_malformed([this] { read_body(); }));
+  }
+
+  void read_body() {
+    if (parser_->is_done()) return ask();
+    const Request& request = parser_->get();
+    if (request.method() != Verb::put) {
+      return refuse_body(error_response(Status::bad_request, "only a PUT may have a body"));
+    }
+    const std::size_t bytes = parser_->content_length().value_or(kMaxBodyBytes);
+    if (bytes > kMaxHeaderBytes) {
+      body_room_ = Handle(nullptr, [&held = service_.body_bytes, bytes](void*) { held -= bytes; });
+      if ((service_.body_bytes += bytes) > kMaxBodiesBytes) {
+        Response response = limit_response(Status::too_many_requests, "bodies",
+                                           "too many long requests are on their way; try again");
+        response.set(Field::retry_after, "1");
+        return refuse_body(std::move(response));
+      }
+    }
+    if (beast::iequals(request[Field::expect], "100-continue") &&
+        peer_->transport().write("HTTP/1.1 100 Continue\r\n\r\n")) {
+      return peer_->close();
+    }
     beast::http::async_read(peer_->transport(), buffer_, *parser_,
-                            [this, self = shared_from_this()](error_code error, std::size_t) {
-                              if (peer_->is_open()) {
-                                error ? reject(error) : ask();
-                              }
-                            });
+                            unless_malformed([this] { ask(); }));
+  }
+
+  void refuse_body(Response response) {
+    has_unread_body_ = true;
+    write(std::make_shared<Unread>(std::move(response), service_), false);
+  }
+
+  /// Closing on unread bytes would reset the connection, and a client that is still sending would
+  /// never see the answer.
+  void discard() {
+    buffer_.clear();
+    peer_->transport().async_read_some(buffer_.prepare(kMaxHeaderBytes),
+                                       then([this] { discard(); }));
   }
 
   void reject(error_code error) {
     const error_code ended = beast::http::error::end_of_stream;
     if (error == ended || error.category() != ended.category()) {
       return peer_->close();
+    }
+    if (error == beast::http::error::body_limit) {
+      return refuse_body(limit_response(Status::payload_too_large, "body",
+                                        fmt::format("a body has at most {} bytes", kMaxBodyBytes)));
     }
     const Status status = error == beast::http::error::header_limit
                               ? Status::request_header_fields_too_large
@@ -90,20 +136,27 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
                      [respond, &service](Response response) {
                        respond(std::make_shared<Unread>(std::move(response), service));
                      },
-                 .stream = relay([this](const auto& subscription) {
+                 .stream = relay([this](const auto& subscriptions) {
                    thread_.catch_up();
-                   start_stream(peer_, parser_->get(), thread_.audience(), subscription);
+                   start_stream(peer_, parser_->get(), thread_.audience(), subscriptions);
                  }),
                  .has_room =
                      [&service](std::size_t bytes) {
                        return bytes <= kShortAnswerBytes ||
                               service.unread_bytes <= service.max_unread_bytes;
                      },
-                 .is_waiting = [presence = peer_->presence()] { return presence->is_there(); }});
+                 .is_waiting = [presence = peer_->presence()] { return presence->is_there(); },
+                 .hang_up =
+                     [&thread = thread_, peer = std::weak_ptr(peer_)] {
+                       thread.post([peer] {
+                         if (const auto open = peer.lock()) open->close();
+                       });
+                     }});
   }
 
   void write(const std::shared_ptr<Unread>& answer, bool keep_alive) {
     answer_ = answer;
+    body_room_.reset();
     Response& response = answer->response;
     response.version(parser_->get().version());
     response.keep_alive(keep_alive);
@@ -117,7 +170,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     beast::http::async_write(peer_->transport(), response, then([this, keep_alive] {
                                // An idle connection keeps no large body.
                                answer_.reset();
-                               keep_alive ? read() : peer_->close();
+                               if (!has_unread_body_) return keep_alive ? read() : peer_->close();
+                               peer_->set_deadline(kMaxDiscarding);
+                               discard();
                              }));
   }
 
@@ -125,7 +180,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   ScreenThread& thread_;
   Service& service_;
   beast::flat_buffer buffer_{2 * kMaxHeaderBytes};
-  std::optional<beast::http::request_parser<beast::http::empty_body>> parser_;
+  std::optional<beast::http::request_parser<Request::body_type>> parser_;
+  /// Its share of Service::body_bytes.
+  Handle body_room_;
+  bool has_unread_body_ = false;
   std::shared_ptr<Unread> answer_;
 };
 

@@ -19,10 +19,16 @@ struct Service {
   /// While answers that are still being written hold more than the first, long ones are refused.
   std::size_t max_unread_bytes = 0;
   std::atomic<std::size_t> unread_bytes = 0;
+  /// What is set aside for long bodies of requests that have yet to be answered.
+  std::atomic<std::size_t> body_bytes = 0;
 };
 
-/// A longer request head is answered with 431. A request may have no body.
+/// A longer request head is answered with 431.
 inline constexpr std::size_t kMaxHeaderBytes = 16 << 10;
+/// A longer body is answered with 413.
+inline constexpr std::size_t kMaxBodyBytes = 1 << 20;
+/// Of all that are held at once. Beyond it, one that is longer than a head may be gets 429.
+inline constexpr std::size_t kMaxBodiesBytes = 128 << 20;
 
 /// Shakes hands, and then reads the connection's requests and answers them in turn. Call it on the
 /// thread that owns the connection.

@@ -37,6 +37,12 @@ Response error_response(Status status, std::string_view reason, std::string_view
   return response;
 }
 
+Response limit_response(Status status, std::string_view limit, std::string_view reason) {
+  const boost::json::object error{
+      {"type", "error"}, {"reason", reason}, {"cause", "limit"}, {"limit", limit}};
+  return json_response(screen::compact(error), status);
+}
+
 std::vector<std::string_view> split(std::string_view text, char separator) {
   std::vector<std::string_view> parts;
   while (!text.empty()) {

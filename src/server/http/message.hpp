@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/message.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <cstdint>
@@ -19,7 +18,7 @@ namespace comove::http {
 using Field = boost::beast::http::field;
 using Status = boost::beast::http::status;
 using Verb = boost::beast::http::verb;
-using Request = boost::beast::http::request<boost::beast::http::empty_body>;
+using Request = boost::beast::http::request<boost::beast::http::string_body>;
 using Response = boost::beast::http::response<boost::beast::http::string_body>;
 
 /// A request that is answered with an error status. A plain Error is answered with 400.
@@ -39,6 +38,8 @@ Response make_response(Status status, std::string_view content_type, std::string
 Response json_response(std::string body, Status status = Status::ok);
 /// `cause` is for programs to act on, and may be empty.
 Response error_response(Status status, std::string_view reason, std::string_view cause = {});
+/// For a request that passes the limit of that name.
+Response limit_response(Status status, std::string_view limit, std::string_view reason);
 
 /// The parts of `text` between separators, without the spaces around them and without empty ones.
 std::vector<std::string_view> split(std::string_view text, char separator);

@@ -4,36 +4,40 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
+
+#include "screen/encode.hpp"
 
 namespace comove::http {
 namespace {
 
-struct Entry {
-  Route route;
-  /// A star stands for any one part.
-  std::string_view path;
-  /// Besides `cluster`, which every route takes.
-  std::string_view parameters;
-};
+constexpr auto kRead = users::Action::kRead;
+constexpr auto kNothing = std::nullopt;
 
-constexpr auto kRoutes = std::to_array<Entry>({
-    {Route::kSession, "/v1/session", ""},
-    {Route::kCluster, "/v1/cluster", ""},
-    {Route::kInstruments, "/v1/instruments", ""},
-    {Route::kStream, "/v1/stream", "view groups_first after graphs_after settings lean spare"},
-    {Route::kLatest, "/v1/latest", "view groups_first"},
-    {Route::kRange, "/v1/range", "view groups_first"},
-    {Route::kSymbols, "/v1/symbols", "view groups_first version"},
-    {Route::kSizes, "/v1/sizes", "view groups_first from to"},
-    {Route::kEvents, "/v1/events", "view groups_first from to"},
-    {Route::kRelated, "/v1/related", "view groups_first version symbol group limit"},
-    {Route::kResults, "/v1/results", "view groups_first from to format"},
-    {Route::kResult, "/v1/results/*", "view groups_first format or_earlier or_later"},
-    {Route::kFollowers, "/v1/results/*/followers", "view groups_first base"},
-    {Route::kGroup, "/v1/results/*/groups/*", "view groups_first limit include keep"},
+constexpr auto kRoutes = std::to_array<RouteEntry>({
+    {Route::kSession, kNothing, "/v1/session", ""},
+    {Route::kSignOn, kNothing, "/v1/sign-on", "page"},
+    {Route::kSignedOn, kNothing, "/v1/signed-on", "*"},
+    {Route::kCluster, kRead, "/v1/cluster", ""},
+    {Route::kInstruments, kRead, "/v1/instruments", ""},
+    {Route::kViews, kRead, "/v1/views", "search mine limit"},
+    {Route::kView, kRead, "/v1/views/*", ""},
+    {Route::kStream, kRead, "/v1/stream",
+     "view views groups_first after graphs_after settings lean spare"},
+    {Route::kLatest, kRead, "/v1/latest", "view groups_first"},
+    {Route::kRange, kRead, "/v1/range", "view groups_first"},
+    {Route::kSymbols, kRead, "/v1/symbols", "view groups_first version"},
+    {Route::kSizes, kRead, "/v1/sizes", "view groups_first from to"},
+    {Route::kEvents, kRead, "/v1/events", "view groups_first from to"},
+    {Route::kRelated, kRead, "/v1/related", "view groups_first version symbol group limit"},
+    {Route::kResults, kRead, "/v1/results", "view groups_first from to format"},
+    {Route::kResult, kRead, "/v1/results/*", "view groups_first format or_earlier or_later"},
+    {Route::kFollowers, kRead, "/v1/results/*/followers", "view groups_first base"},
+    {Route::kGroup, kRead, "/v1/results/*/groups/*", "view groups_first limit include keep"},
 });
 
-void check_parameters(const Target& target, const Entry& entry) {
+void check_parameters(const Target& target, const RouteEntry& entry) {
+  if (entry.parameters == "*") return;
   std::vector<std::string_view> taken = split(entry.parameters, ' ');
   taken.emplace_back("cluster");
   for (const auto& [name, value] : target.parameters()) {
@@ -49,19 +53,72 @@ void check_parameters(const Target& target, const Entry& entry) {
   }
 }
 
-}  // namespace
-
-Route route_of(const Target& target) {
+const RouteEntry* entry_of(const Target& target) {
   const std::vector<std::string_view> parts = split(target.path(), '/');
   const auto fits = [](std::string_view wanted, std::string_view part) {
     return wanted == "*" || wanted == part;
   };
-  for (const Entry& entry : kRoutes) {
-    if (!std::ranges::equal(split(entry.path, '/'), parts, fits)) continue;
-    check_parameters(target, entry);
-    return entry.route;
+  for (const RouteEntry& entry : kRoutes) {
+    // The owner in a view's id may have a slash.
+    if (entry.route == Route::kView && !view_in(target).empty()) return &entry;
+    if (std::ranges::equal(split(entry.path, '/'), parts, fits)) return &entry;
   }
-  throw Refusal(Status::not_found, "there is nothing at {}", target.path());
+  return nullptr;
+}
+
+}  // namespace
+
+std::string_view methods_of(const Target& target) {
+  if (target.path() == "/v1/session") return "GET, HEAD, POST, DELETE";
+  return view_in(target).empty() ? "GET, HEAD" : "GET, HEAD, PUT, DELETE";
+}
+
+std::vector<std::string> view_names(const Target& target) {
+  if (target.text("views").empty()) return {std::string{target.text("view")}};
+  if (!target.text("view").empty()) throw Error("give view or views, not both");
+  const std::vector<std::string_view> names = split(target.text("views"), ',');
+  if (names.empty() || names.size() > kMaxStreamViews) {
+    throw Error("views lists 1 to {} views; follow more on further connections", kMaxStreamViews);
+  }
+  for (const std::string_view name : names) {
+    if (std::ranges::count(names, name) > 1) throw Error("views lists {} twice", name);
+  }
+  return {names.begin(), names.end()};
+}
+
+std::vector<std::optional<Version>> versions_for(const Target& target, std::string_view name,
+                                                 std::size_t views) {
+  std::vector<std::optional<Version>> versions;
+  for (const auto part : std::views::split(target.text(name), ',')) {
+    const std::string_view text(part.begin(), part.end());
+    versions.emplace_back();
+    if (!text.empty())
+      versions.back() = to_version(parse_number(name, text, 0, screen::kMaxVersion));
+  }
+  if (versions.size() > 1 && versions.size() != views) {
+    throw Error("{} gives one version, or one for each view", name);
+  }
+  versions.resize(views, versions.empty() ? std::nullopt : std::optional{versions.front()});
+  return versions;
+}
+
+std::string_view view_in(const Target& target) {
+  constexpr std::string_view kStart = "/v1/views/";
+  return target.path().starts_with(kStart) ? target.path().substr(kStart.size()) : "";
+}
+
+std::span<const RouteEntry> routes() { return kRoutes; }
+
+std::optional<users::Action> need_of(const Target& target) {
+  const RouteEntry* entry = entry_of(target);
+  return entry != nullptr ? entry->needs : kRead;
+}
+
+Route route_of(const Target& target) {
+  const RouteEntry* entry = entry_of(target);
+  if (entry == nullptr) throw Refusal(Status::not_found, "there is nothing at {}", target.path());
+  check_parameters(target, *entry);
+  return entry->route;
 }
 
 }  // namespace comove::http

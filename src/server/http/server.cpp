@@ -87,6 +87,11 @@ class Server::Parts {
     listener_ = listen_tcp(env_.io(), {spec.address.host, spec.http_port},
                            [this](Socket socket) { admit(std::move(socket)); });
     following_ = publisher.follow([this] { wake_all(); });
+    watchlist_->set_bell([&env, &publisher, alive = std::weak_ptr(following_)] {
+      env.post([&publisher, alive] {
+        if (!alive.expired()) publisher.take_watches();
+      });
+    });
     thread_ = std::jthread{[this] {
       pthread_setname_np(pthread_self(), "requests");
       wait_for_turns();
@@ -94,7 +99,10 @@ class Server::Parts {
     }};
   }
   Parts(Parts&&) = delete;
-  ~Parts() { env_.stop(); }
+  ~Parts() {
+    watchlist_->set_bell({});
+    env_.stop();
+  }
 
  private:
   void wake_all() {
@@ -140,6 +148,7 @@ class Server::Parts {
   std::atomic<std::size_t> connections_ = 0;
   Service service_;
   publisher::Outlook outlook_;
+  std::shared_ptr<publisher::Watchlist> watchlist_ = outlook_.board()->newest()->watchlist;
   std::deque<ScreenThread> threads_;
   double turn_ = 0;
   /// After the threads, to which it answers.

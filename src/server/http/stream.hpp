@@ -10,6 +10,6 @@ namespace comove::http {
 
 /// Accepts the WebSocket that `request` asks for, and feeds it until it closes.
 void start_stream(std::shared_ptr<Peer> peer, const Request& request, publisher::Audience& audience,
-                  std::shared_ptr<publisher::Subscription> subscription);
+                  const publisher::Subscriptions& subscriptions);
 
 }  // namespace comove::http

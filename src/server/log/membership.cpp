@@ -18,7 +18,7 @@ SharedRoster share(wire::Roster roster) {
 /// Whether a log that was never changed is being started with none of its replicas where they were,
 /// as on other ports. No change makes such a file, and the two lists have no process in common.
 bool has_moved(const wire::Roster& stored, const wire::Roster& listed) {
-  return !wire::was_changed(stored) &&
+  return !wire::was_changed(stored) && stored.serial() == 0 &&
          std::ranges::equal(stored.seats(), listed.seats(), std::not_fn(wire::is_same_holder));
 }
 
@@ -49,6 +49,14 @@ Voters voters_of(const wire::Roster& roster) {
   Voters voters;
   std::size_t rank = 0;
   for (const wire::Seat& seat : roster.seats()) voters[rank++] = seat.votes();
+  return voters;
+}
+
+Voters present_voters_of(const wire::Roster& roster) {
+  Voters voters;
+  for (std::size_t rank = 0; const wire::Seat& seat : roster.seats()) {
+    voters[rank++] = seat.votes() && seat.presence() == wire::Seat::PRESENT;
+  }
   return voters;
 }
 

@@ -17,6 +17,8 @@ namespace comove::log {
 using Voters = std::bitset<wire::kMaxSeats>;
 
 Voters voters_of(const wire::Roster& roster);
+/// Those of the voters whose votes and acknowledgements count.
+Voters present_voters_of(const wire::Roster& roster);
 
 /// What a replica's disk says of the membership.
 struct MembersRecord {
@@ -101,8 +103,11 @@ class Membership {
   Index change_index() const { return change_->index(); }
 
   /// Those whose majority elects and commits.
-  Voters voters() const { return voters_of(is_changing() ? change_->roster() : roster()); }
-  bool votes(std::size_t rank) const { return rank < wire::kMaxSeats && voters()[rank]; }
+  Voters voters() const { return voters_of(newest()); }
+  /// Those who may be part of that majority. The other voters are away.
+  Voters present_voters() const { return present_voters_of(newest()); }
+  bool votes(std::size_t rank) const { return rank < wire::kMaxSeats && present_voters()[rank]; }
+  bool is_away(std::size_t rank) const { return !votes(rank) && voters()[rank]; }
 
   /// As ReplicatedLog::found(). `is_blank` says that the disk has no entry and no checkpoint.
   void found(const wire::Roster& roster, bool is_blank);
@@ -129,6 +134,7 @@ class Membership {
   void reset() { change_.reset(); }
 
  private:
+  const wire::Roster& newest() const { return is_changing() ? change_->roster() : roster(); }
   wire::Lineage lineage_of(const wire::Roster& stored) const;
   bool is_ours(const wire::Roster& roster) const {
     return lineage_of(roster).identity() == lineage().identity();

@@ -88,6 +88,11 @@ struct Config {
   /// A leader takes entries for this long before that, to learn how steadily it is heard. So
   /// leaders are not replaced in haste more often than this.
   Duration trial = 2s;
+  /// If two of five replicas are silent and stay so this long, the rest excuse them, and can then
+  /// restart in turn. The price is that the two cannot stand in for one of the three until all
+  /// three have recalled them. So it is set only where two fail together, as those of a zone do
+  /// (journal/excused-gateways.md).
+  std::optional<Duration> excuse_after;
   Retention retention;
   /// The cluster's time, if it is known, by which files age. Without this the machine's is used.
   std::function<std::optional<UnixNanos>()> cluster_time;
@@ -114,7 +119,7 @@ struct Status {
   std::string no_log;
   /// False if this process has been replaced, or has yet to be given its seat.
   bool seated = true;
-  /// False while it is new in its seat, and copies the log.
+  /// False while it is new in its seat or has been excused, and copies the log.
   bool votes = true;
   /// This replica has yet to make sure that its disk lacks nothing that it once held.
   bool gated = true;

@@ -76,6 +76,8 @@ constexpr auto kGauges = std::to_array<Series>({
     {"log_patience_seconds", "After how long a silence this gateway was to be replaced as leader"},
     {"threaded_links", "A gateway's links that are busy enough to be served by other threads"},
     {"slots", "Rows of the pair matrix, for the instruments that can have an edge"},
+    {"list_views", "List views in force"},
+    {"list_views_placed", "List views that this judge computes"},
     {"missing_lines", "Lines that the newest version was sealed without"},
     {"no_quotes", "1 if no line has had a usable quote for max_gap steps"},
     {"line_lag_seconds", "How far a line's own time is behind the cluster's clock"},
@@ -86,6 +88,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"searchers_heard", "Searchers whose reports went into the newest version"},
     {"arena_slots", "Instruments among which the newest groups were searched for"},
     {"screens", "Screens connected to this publisher"},
+    {"watched_views", "List views that this publisher follows"},
     {"stale", "1 if the publisher has no current result"},
     {"unaided", "1 while groups are published with the whole graph out of reach"},
 });

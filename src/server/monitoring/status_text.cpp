@@ -128,6 +128,7 @@ std::string status_json(const Reports& reports) {
         {"name", report.spec->name},
         {"role", to_string(report.spec->role)},
         {"site", known(!report.spec->site.empty(), report.spec->site)},
+        {"zone", known(!report.spec->zone.empty(), report.spec->zone)},
         {"host", report.spec->address.host},
         {"port", report.spec->address.port},
         {"http_port", known(report.spec->http_port != 0, report.spec->http_port)},

@@ -1,1 +1,1 @@
-comove_library(node PUBLIC comove::cluster PRIVATE OpenSSL::Crypto)
+comove_library(node PUBLIC comove::cluster comove::users)

@@ -1,6 +1,5 @@
 #include "node/reception.hpp"
 
-#include <openssl/crypto.h>
 #include <spdlog/spdlog.h>
 
 #include <utility>
@@ -9,48 +8,20 @@
 #include "cluster/credentials.hpp"
 #include "node/admitted_link.hpp"
 #include "node/expiry.hpp"
+#include "node/guarded_link.hpp"
+#include "node/wire_rules.hpp"
+#include "users/entries.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
-namespace {
-
-bool matches(const std::string& offered, const std::string& secret) {
-  return !secret.empty() && offered.size() == secret.size() &&
-         CRYPTO_memcmp(offered.data(), secret.data(), secret.size()) == 0;
-}
-
-void check_token(const wire::Hello& hello, const Credentials& credentials) {
-  if (!credentials.secured() || matches(hello.token(), credentials.node_token)) return;
-  const bool feeds = matches(hello.token(), credentials.feed_token);
-  const bool views = matches(hello.token(), credentials.view_token);
-  switch (hello.purpose()) {
-    case wire::Hello::STATUS:
-    case wire::Hello::CLOCK:
-      if (!feeds && !views) throw Error("this needs one of the cluster's tokens");
-      break;
-    case wire::Hello::FEED:
-      if (!feeds) throw Error("sending quotes needs the cluster's feed token");
-      break;
-    case wire::Hello::READ:
-      if (!views) throw Error("reading needs the cluster's view token");
-      break;
-    default:
-      throw Error("this needs the cluster's node token");
-  }
-}
-
-bool is_client(wire::Hello::Purpose purpose) {
-  return purpose == wire::Hello::FEED || purpose == wire::Hello::READ ||
-         purpose == wire::Hello::STATUS || purpose == wire::Hello::CLOCK;
-}
-
-}  // namespace
 
 Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Role& role,
                      wire::NodeStatus identity)
     : env_(env),
       cluster_(cluster),
       role_(role),
+      is_gateway_(spec.role == RoleKind::kGateway),
+      registry_(env, cluster, spec.name),
       identity_(std::move(identity)),
       expiry_(find_expiry(cluster.credentials)) {
   identity_.set_name(spec.name);
@@ -85,13 +56,20 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
   std::unique_ptr<Link> link = std::move(strangers_.extract(ticket).mapped().link);
   link->set_handlers({});
   try {
-    check(first);
+    const std::optional<users::Caller> caller = check(first, link->peer());
+    if (!caller) return;  // It calls again, whereas a refusal could end it.
     const wire::Hello& hello = first.hello();
-    Handle seat = take_seat(hello);
+    Handle seat = take_seat(*caller);
     const bool is_visitor =
         hello.purpose() == wire::Hello::STATUS || hello.purpose() == wire::Hello::CLOCK;
     link = make_admitted_link(env_, role_, std::move(link), std::move(seat), !is_visitor);
-    if (is_client(hello.purpose())) link->expect_client();
+    const bool is_client = need_of(hello.purpose()) != users::Action::kActAsNode &&
+                           (hello.purpose() != wire::Hello::PROPOSE || !caller->is_unlimited);
+    if (is_client) link->expect_client();
+    // Between nodes, only the calls that an operator's command could make are worth auditing.
+    if (cluster_.credentials.secured() && need_of(hello.purpose()) != users::Action::kActAsNode) {
+      link = make_guarded_link(registry_, role_, std::move(link), *caller);
+    }
     if (hello.purpose() == wire::Hello::STATUS) {
       wire::Message answer;
       *answer.mutable_status() = status();
@@ -100,8 +78,7 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
     } else if (hello.purpose() == wire::Hello::CLOCK) {
       keep_visitor(ticket, std::move(link));
     } else {
-      link->set_max_frame_bytes(is_client(hello.purpose()) ? wire::kMaxClientFrameBytes
-                                                           : wire::kMaxFrameBytes);
+      link->set_max_frame_bytes(is_client ? wire::kMaxClientFrameBytes : wire::kMaxFrameBytes);
       role_.accept(std::move(link), hello);
     }
   } catch (const Error& error) {
@@ -112,7 +89,7 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
   }
 }
 
-void Reception::check(const wire::Message& first) const {
+std::optional<users::Caller> Reception::check(const wire::Message& first, const std::string& peer) {
   if (!first.has_hello()) throw Error("the first message must be a Hello");
   const wire::Hello& hello = first.hello();
   // An older caller may be understood, but an older replica could not read what it would be sent.
@@ -121,7 +98,26 @@ void Reception::check(const wire::Message& first) const {
   if (hello.protocol() < oldest || hello.protocol() > wire::kWritersProtocol) {
     throw Error("{} speaks protocol {}, not {}", identity_.name(), oldest, hello.protocol());
   }
-  check_token(hello, cluster_.credentials);
+  users::Finding found = registry_.identify(hello.token());
+  if (found.verdict == users::Verdict::kUndecided || found.caller.is_revocable()) {
+    if (!is_gateway_) throw Error("only gateways and publishers' HTTP ports take named tokens");
+    registry_.follow();
+    if (found.verdict == users::Verdict::kUndecided || !registry_.has_copy()) return std::nullopt;
+  }
+  // Nothing private is served here, and a token file cannot be revoked. What a named token may do
+  // while it is in doubt is decided for each message.
+  found.caller.is_in_doubt = false;
+  if (const users::Action need = need_of(hello.purpose()); !may(found.caller, need)) {
+    const bool is_lapsed =
+        found.caller.name.empty() && hello.token().starts_with(users::kTokenMark);
+    const std::string_view reason =
+        is_lapsed ? "the token is wrong, has been revoked, or has expired" : refusal_of(need);
+    if (is_gateway_) {
+      registry_.audit(found.caller, users::Event::kRefusal,
+                      fmt::format("{} (from {})", reason, peer));
+    }
+    throw Error("{}", reason);
+  }
   if (hello.cluster_id() != cluster_.log_id()) {
     throw Error("{} belongs to another cluster, {}; check the cluster file", identity_.name(),
                 cluster_.log_id());
@@ -129,12 +125,12 @@ void Reception::check(const wire::Message& first) const {
   if (!wire::is_name(hello.name())) {
     throw Error("a caller's name is 1 to 64 letters, digits, dots, dashes or underscores");
   }
+  return found.caller;
 }
 
-Handle Reception::take_seat(const wire::Hello& hello) const {
-  const Credentials& credentials = cluster_.credentials;
-  if (!credentials.secured() || matches(hello.token(), credentials.node_token)) return nullptr;
-  const Handle& seats = matches(hello.token(), credentials.feed_token) ? feed_seats_ : view_seats_;
+Handle Reception::take_seat(const users::Caller& caller) const {
+  if (caller.is_unlimited) return nullptr;
+  const Handle& seats = may(caller, users::Action::kFeed) ? feed_seats_ : view_seats_;
   if (seats.use_count() > kMaxClients) {
     throw Error("{} already has {} callers with this token", identity_.name(), kMaxClients);
   }

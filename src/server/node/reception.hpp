@@ -9,18 +9,20 @@
 #include "cluster/cluster.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
+#include "users/registry.hpp"
 
 namespace comove {
 
 /// A node's port. It checks each caller's Hello, answers status and clock callers itself, and
-/// hands the others to the role on links that send keepalives and answer clock probes.
+/// hands the others to the role on links that send keepalives, answer clock probes, and let through
+/// only what the caller may send. Only gateways know named tokens.
 class Reception {
  public:
   /// Callers that have yet to say Hello. One more pushes out the oldest.
   static constexpr std::size_t kMaxStrangers = 1024;
   /// Status and clock callers. One more is refused.
   static constexpr std::size_t kMaxVisitors = 3 * 4096;
-  /// Callers with the feed token, and as many with the view token. One more is refused, so neither
+  /// Clients that may feed, and as many that may not. One more is refused, so neither
   /// can take the places that the other or the nodes need.
   static constexpr long kMaxClients = 4096;
   static constexpr Duration kHelloTimeout = 5s;
@@ -40,13 +42,16 @@ class Reception {
   void warn_of_expiry() const;
   void greet(std::unique_ptr<Link> link);
   void admit(std::uint64_t ticket, const wire::Message& first);
-  void check(const wire::Message& first) const;
-  Handle take_seat(const wire::Hello& hello) const;
+  /// Nothing if the caller's token cannot be checked yet.
+  std::optional<users::Caller> check(const wire::Message& first, const std::string& peer);
+  Handle take_seat(const users::Caller& caller) const;
   void keep_visitor(std::uint64_t ticket, std::unique_ptr<Link>&& link);
 
   Env& env_;
   const Cluster& cluster_;
   Role& role_;
+  bool is_gateway_;
+  users::Registry registry_;
   wire::NodeStatus identity_;
   /// Of the certificate, if there is one.
   std::optional<UnixNanos> expiry_;

@@ -12,7 +12,7 @@
 namespace comove::sim {
 namespace {
 
-Cluster make_cluster(int gateways, const wire::Settings& settings) {
+Cluster make_cluster(int gateways, const wire::Settings& settings, bool has_zones = false) {
   Cluster cluster{.id = "simulated", .settings = settings};
   cluster.tuning.stripes = 2;
   cluster.tuning.fan_out = 4;
@@ -27,6 +27,7 @@ Cluster make_cluster(int gateways, const wire::Settings& settings) {
     for (int i = 1; i <= count; ++i) {
       const std::string name = fmt::format("{}-{}", to_string(role), i);
       cluster.nodes.push_back({.name = name, .role = role, .address = {name, 1}, .http_port = 2});
+      if (has_zones) cluster.nodes.back().zone = kZones.at((i - 1) % kZones.size());
     }
   }
   return cluster;
@@ -67,10 +68,10 @@ struct Deployment::Node {
 };
 
 Deployment::Deployment(World& world, History& history, int gateways, const wire::Settings& settings,
-                       bool grows, std::size_t weight)
+                       bool grows, std::size_t weight, bool has_zones)
     : has_lone_file([grows] { return grows; }),
       world_(world),
-      cluster_(make_cluster(gateways, settings)),
+      cluster_(make_cluster(gateways, settings, has_zones)),
       lone_cluster_(make_cluster(1, settings)) {
   for (const NodeSpec& spec : cluster_.nodes) {
     Machine& machine = world.machine(spec.name);

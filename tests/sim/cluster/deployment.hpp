@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <string>
@@ -18,13 +19,15 @@ inline constexpr ArenaLimits kTinyArenas{.steady_members = 0, .most_products = 0
 /// A plain view and a market-neutral one with a horizon, over a short window.
 wire::Settings usual_settings();
 
+inline constexpr std::array kZones{"a", "b", "c"};
+
 /// Every role, each node on a machine of its own name.
 class Deployment {
  public:
   /// With `grows`, the first gateway starts with lone_cluster(), and keeps the log alone.
-  /// `weight` is as a Gateway's.
+  /// `weight` is as a Gateway's. With `has_zones`, a role's nodes take the zones in turn.
   Deployment(World& world, History& history, int gateways, const wire::Settings& settings,
-             bool grows = false, std::size_t weight = 1);
+             bool grows = false, std::size_t weight = 1, bool has_zones = false);
   ~Deployment();
 
   const Cluster& cluster() const { return cluster_; }

@@ -24,6 +24,7 @@ struct Plan {
   bool grows = false;
   /// Each byte of unsealed prices takes this many of the gateways' budget.
   std::size_t weight = 1;
+  bool has_zones = false;
 };
 
 /// A whole cluster with its producers and screens, and a record of what they saw.

@@ -224,7 +224,7 @@ class Rig {
   std::map<std::string, std::weak_ptr<GatewayNode>> gateways;
   sim::World world;
 
- private:
+  /// Boots a program on a machine of its own, which is killed with this.
   template <typename Program>
   Program& start(const std::string& host, auto&&... arguments) {
     Program* started = nullptr;
@@ -237,6 +237,7 @@ class Rig {
     return *started;
   }
 
+ private:
   Archive* archive_ = nullptr;
   std::vector<std::string> hosts_;
   std::int64_t first_bid_ = 0;

@@ -233,6 +233,8 @@ struct Variant {
   /// cluster's.
   bool clocks_jump = false;
   Duration trial = Config{}.trial;
+  /// Two machines at a time are also cut off for long enough to be excused.
+  bool excuses = false;
 };
 
 void jump_clocks(LogCluster& cluster) {
@@ -244,11 +246,26 @@ void jump_clocks(LogCluster& cluster) {
   });
 }
 
+void lose_pairs(LogCluster& cluster, Duration until) {
+  sim::World& world = cluster.world();
+  const Duration length = world.between(1s, 4s);
+  if (world.elapsed() + length > until) return;
+  const std::vector<std::size_t> members = cluster.members();
+  const std::size_t first = world.random().below(members.size());
+  for (const std::size_t seat : {first, first + 1}) {
+    const std::string host = LogCluster::host(members[seat % members.size()]);
+    cluster.network().isolate(host);
+    world.after(length, [&cluster, host] { cluster.network().rejoin(host); });
+  }
+  world.after(length + world.between(0s, 2s), [&cluster, until] { lose_pairs(cluster, until); });
+}
+
 void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   const bool thins = variant.thins;
   SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}", seed));
   LogCluster cluster(seed, replicas, draw_config(seed), [&](Config& config) {
     config.trial = variant.trial;
+    if (variant.excuses) config.excuse_after = 0s;
     if (thins) draw_thinning(seed, config);
     // The replica with the loosest limit could not be replaced.
     if (thins && variant.changes_members) config.retention.unmarked.max_bytes = 10 << 10;
@@ -259,6 +276,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
     if (variant.has_keeper && config.rank == 0) config.retention = {};
   });
   if (variant.clocks_jump) jump_clocks(cluster);
+  if (variant.excuses) lose_pairs(cluster, 15s);
   cluster.audit_share = 0.05;
   cluster.load_period = one_of<Duration>(cluster.world().random(), {3ms, 10ms, 100ms});
   Steward steward(cluster);
@@ -281,6 +299,9 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
     for (; tries < 100 && !is_sound(); ++tries) cluster.world().run_for(200ms);
     ASSERT_LT(tries, 100) << "r" << rank << " is never repaired" << describe(cluster);
   }
+  ASSERT_TRUE(cluster.world().run_until(
+      [&] { return present_voters_of(cluster.roster()) == voters_of(cluster.roster()); }, 5s));
+  if (variant.excuses) testing::Test::RecordProperty("changes", cluster.roster().serial());
   for (std::size_t down = 0; down < cluster.members().size() / 2; ++down) {
     cluster.machine(cluster.settle()).lose_power();
     ASSERT_TRUE(cluster.commits(10, 10s)) << describe(cluster);
@@ -305,6 +326,12 @@ TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run({.thins = true}); }
 /// Few leaders outlast their trial under these faults. Without one, most elections are hurried, and
 /// many suspicions are false.
 TEST_P(RandomFaults, LoseNothingInHurriedElections) { run({.trial = 0s}); }
+
+TEST_P(RandomFaults, LoseNothingWhileSomeAreExcused) {
+  const auto [replicas, seed] = GetParam();
+  // Three excuse nobody until they have grown to five.
+  run({.changes_members = replicas == 3 || seed % 2 == 0, .excuses = true});
+}
 
 /// The steward lingers over some changes, so it takes more seeds to see about 500 of them.
 TEST_P(RandomChanges, LoseNothingWhileMembersChange) { run({.changes_members = true}); }

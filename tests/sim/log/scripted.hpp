@@ -13,7 +13,8 @@ using Message = wire::LogMessage;
 /// Starts from a quiet cluster whose replicas all hold the same log, and ends by healing it.
 class Scripted : public testing::TestWithParam<int> {
  protected:
-  explicit Scripted(std::size_t replicas) : cluster(GetParam(), replicas, Config{}) {
+  explicit Scripted(std::size_t replicas, Config config = {})
+      : cluster(GetParam(), replicas, std::move(config)) {
     cluster.settle();
     EXPECT_TRUE(cluster.commits(20, 5s));
     cluster.load_period.reset();

@@ -1,6 +1,7 @@
 // A line belongs to one log for life, whatever the cluster files of producers and gateways say.
 #include <set>
 
+#include "roles/gateway/sites/line_owners.hpp"
 #include "sim/sites/expectations.hpp"
 #include "sim/world/seeds.hpp"
 #include "wire/settings.hpp"
@@ -41,6 +42,18 @@ class LineOwners : public testing::Test {
   void give_lines(const std::string& site, const std::vector<std::string>& lines) {
     sites.give_lines(site, lines);
     sites.world.run_for(4s);
+  }
+
+  /// As `comove retire site.east --gone`.
+  void call_east_gone() {
+    SiteProducer& command =
+        sites.run({.options = {.line = "site.east", .history = true, .existing = true},
+                   .stays_past = true,
+                   .log = "",
+                   .machine = "remover"});
+    command.client().send({}, kGoneCursor);
+    command.end();
+    sites.world.run_for(2s);
   }
 
   /// Nothing but its cursor is left of an earlier line of that log.
@@ -121,25 +134,39 @@ TEST_F(LineOwners, ASiteWaitsForOneThatIsCutOffAndCouldHaveItsNames) {
   EXPECT_EQ(other.acked(), 1U);
 }
 
-TEST_F(LineOwners, ThatWaitEndsWhenTheOtherIsRetired) {
+TEST_F(LineOwners, ThatWaitEndsOnlyWhenTheOtherIsCalledGone) {
   sites.cut_off("east");
   give_lines("west", {"east-1*"});
-  EXPECT_FALSE(takes("east-10", "west"));
   sites.retire("site.east", "");
+  EXPECT_FALSE(takes("east-10", "west"));
+  call_east_gone();
   EXPECT_TRUE(takes("east-10", "west"));
 }
 
-TEST_F(LineOwners, ASiteThatIsRetiredKeepsItsLinesButNotAllNames) {
+TEST_F(LineOwners, ARetiredSiteKeepsItsShareOfAllNames) {
+  give_lines("east", {"*"});
+  sites.cut_off("east");
+  ASSERT_TRUE(takes("nyse", "east"));
+  sites.retire("site.east", "");
+  expect_refused("nyse", "", "site east");
+  give_lines("west", {"*"});
+  EXPECT_FALSE(takes("nyse", "west"));
+}
+
+TEST_F(LineOwners, ASiteThatIsCalledGoneKeepsOnlyItsKnownLines) {
   give_lines("east", {"*"});
   ASSERT_TRUE(takes("nyse", "east"));
   sites.cut_off("east");
-  sites.retire("site.east", "");
+  call_east_gone();
   expect_refused("nyse", "", "site east");
   EXPECT_TRUE(takes("arca", ""));
   sites.world.network().heal();
   sites.world.run_for(5s);
   expect_refused("arca", "east", "another log");
   EXPECT_EQ(offer("nyse", "east").stored_cursor(), "1");
+  sites.cut_off("east");
+  sites.retire("site.east", "");
+  expect_refused("bats", "", "site east");
 }
 
 TEST_F(LineOwners, ARestoredMainLogLearnsThemAgain) {

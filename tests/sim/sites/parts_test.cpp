@@ -37,7 +37,8 @@ TEST(SiteParts, EachStepThatTakesInALatePartNamesItsLines) {
   for (const auto& [version, step] : sites.steps()) {
     if (const auto late = report_of(step, "east").late_quotes()) counts.push_back(late);
   }
-  EXPECT_THAT(counts, testing::ElementsAre(kQuotes, 1));
+  EXPECT_THAT(counts, testing::ElementsAre(kQuotes));
+  EXPECT_THAT(missing(sites.steps().rbegin()->second), testing::Contains("east"));
   expect_promises(sites);
 }
 

@@ -101,7 +101,24 @@ TEST_P(AfterABacklog, AnIdleLineIsNotMissingBesideATimelyOne) {
   expect_timely(sites, from, from + 8s, 400ms);
 }
 
-TEST_P(AfterABacklog, ItIsOnceItsQuotesShowThatItIsDelayed) {
+TEST_P(AfterABacklog, ItIsOverdueUntilItHasShownThatItIsTimely) {
+  SiteWorld patient{1, [](wire::Settings& settings) { settings.set_max_gap(20); }};
+  SiteProducer& thin =
+      patient.run({.options = {.line = GetParam().first, .history = true}, .stays_past = true});
+  thin.send(patient.world.true_time() - 3s, "THIN");
+  thin.client().go_live();
+  patient.produce(GetParam().second);
+  const auto newest_report = [&] {
+    return report_of(patient.steps().rbegin()->second, GetParam().first);
+  };
+  patient.world.run_for(9s);
+  EXPECT_TRUE(newest_report().overdue());
+  thin.send(patient.world.true_time(), "THIN");
+  patient.world.run_for(4s);
+  EXPECT_FALSE(newest_report().overdue());
+}
+
+TEST_P(AfterABacklog, ItIsMissingOnceItsQuotesShowThatItIsDelayed) {
   SiteProducer& delayed = send_backlog();
   sites.produce(GetParam().second);
   for (int bar = 0; bar < 4; ++bar) {

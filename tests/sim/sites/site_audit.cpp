@@ -157,13 +157,26 @@ class Audit {
 
   void check_names() {
     std::map<Version, std::set<std::string>> late_lines;
+    std::map<std::pair<std::string, Version>, std::set<Version>> takers;
     for (const auto& [quote, counted] : quotes_) {
       if (!counted.version) continue;
       require(steps_.contains(*counted.version), "faithful: version {} has quotes and no step",
               count(*counted.version));
       if (*counted.version == first_version(quote.time, {}, 1s)) continue;
       late_lines[*counted.version].insert(counted.line);
+      takers[{counted.line, first_version(quote.time, {}, 1s)}].insert(*counted.version);
       ++verdict.late[counted.line];
+    }
+    // The first step to take in late quotes of a version counts them. Further ones may name the
+    // line.
+    std::map<Version, std::set<std::string>> to_count;
+    for (const auto& [key, versions] : takers) {
+      for (const Version version : versions) {
+        const auto& missing = steps_.at(version).step.missing_lines();
+        if (version == *versions.begin() || std::ranges::count(missing, key.first) == 0) {
+          to_count[version].insert(key.first);
+        }
+      }
     }
     for (const auto& [version, sealed] : steps_) {
       std::set<std::string> named;
@@ -171,8 +184,8 @@ class Audit {
         if (line.late_quotes() > 0) named.insert(line.name());
       }
       const std::set<std::string>& late = late_lines[version];
-      require(std::ranges::includes(named, late), "faithful: version {} hides late quotes",
-              count(version));
+      require(std::ranges::includes(named, to_count[version]),
+              "faithful: version {} hides late quotes", count(version));
       require(may_repeat_ || std::ranges::includes(late, named),
               "faithful: version {} blames a line that was not late", count(version));
     }

@@ -234,7 +234,7 @@ Duration Network::draw_delay(const std::string& from, const std::string& to) {
   for (const auto& [host, extra] : conditions.extra_delay) {
     if (host == from || host == to) delay += extra;
   }
-  return delay;
+  return conditions.distance ? delay + conditions.distance(from, to) : delay;
 }
 
 std::shared_ptr<Network::End> Network::make_end(Machine& machine, std::size_t max_frame_bytes) {

@@ -28,6 +28,8 @@ class Network {
     double loss = 0;
     /// Added to all that a host sends or receives.
     std::map<std::string, Duration> extra_delay;
+    /// If set, what is added on the way from one host to another, as between zones.
+    std::function<Duration(const std::string& from, const std::string& to)> distance;
   };
 
   explicit Network(World& world) : world_(world) {}

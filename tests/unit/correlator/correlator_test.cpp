@@ -34,6 +34,12 @@ class FakeGateway : public Role {
   }
   void describe(wire::NodeStatus& /*status*/) const override {}
 
+  /// From now on it seals at this pace, and says that each step is so late.
+  void hurry(Env& env, Duration pace, Duration late) {
+    late_ = late;
+    timer_ = env.every(pace, [this] { seal(); });
+  }
+
   /// Of the step with this many before it.
   std::function<Returns(std::size_t)> returns = [this](std::size_t step) {
     return random_returns(random_, 30 + step / 5, 1000);
@@ -43,6 +49,8 @@ class FakeGateway : public Role {
   void seal() {
     wire::Message message;
     *message.mutable_archive()->mutable_step() = steps_.next(returns(steps_.made.size()));
+    message.mutable_archive()->mutable_step()->set_sealed_at_ns(
+        (steps_.version * 1s + late_).count());
     for (Link* link : followers_) link->send(message);
   }
 
@@ -71,6 +79,7 @@ class FakeGateway : public Role {
   }
 
   Steps& steps_;
+  Duration late_{};
   Random random_{1};
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<Link*> followers_;
@@ -207,6 +216,23 @@ TEST_F(CorrelatorTest, LongComputationDoesNotSilenceTheNode) {
   EXPECT_EQ(caller.closes, 0);
   EXPECT_TRUE(caller.versions["default"].contains(44));
   EXPECT_LT(caller.versions["default"].size(), 15);
+}
+
+TEST_F(CorrelatorTest, ComputesFewVersionsOfABacklogButAlwaysTheLast) {
+  Caller caller = call(0);
+  const std::set<std::int64_t>& versions = caller.versions["default"];
+  world.machine("a").conditions.lane_delay = 300ms;
+  const auto count_computed = [&](Duration late) {
+    const std::size_t before = versions.size();
+    gateway->hurry(world.machine("gateway"), 200ms, late);
+    world.run_for(30s);
+    return versions.size() - before;
+  };
+  const std::size_t unhindered = count_computed(0s);
+  EXPECT_LT(3 * count_computed(1min), 2 * unhindered);
+  gateway->hurry(world.machine("gateway"), 1h, 0s);
+  world.run_for(10s);
+  EXPECT_EQ(*versions.rbegin(), steps.version);
 }
 
 TEST_F(CorrelatorTest, NewViewIsBuiltAfterTheRunningOnesHaveBeenSent) {

@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 
+#include "http/routes.hpp"
 #include "unit/http/site.hpp"
 
 namespace comove::http {
@@ -13,6 +14,11 @@ using testing::HasSubstr;
 
 std::string header(std::string_view name, std::string_view value) {
   return fmt::format("{}: {}\r\n", name, value);
+}
+
+std::string ticket_for(const Cluster& cluster, UnixNanos until) {
+  return users::Keyring{cluster}.ticket(
+      {.name = "user:ann", .rights = {users::Right::kRead}, .session = "1", .until = until});
 }
 
 TEST(Access, EvenOnLoopbackOnlyOurOwnPagesMayRead) {
@@ -36,8 +42,9 @@ TEST(Access, APageAtAnotherAddressMustItselfShowASecret) {
   const std::string origin = header("Origin", "https://desk.test");
   for (const bool secured : {false, true}) {
     Site site{secured};
-    const Access access{site.cluster};
-    const std::string secret = secured ? access.ticket(site.now() + 1h) : access.pass();
+    const Access access{site.env, site.cluster, "test"};
+    const std::string ticket = ticket_for(site.cluster, site.now() + 1h);
+    const std::string secret = secured ? ticket : access.pass();
     const auto open_with = [&](const std::string& headers) {
       return site.get("/v1/stream", std::string(kUpgrade).append(origin).append(headers), 1)
           .result();
@@ -45,11 +52,10 @@ TEST(Access, APageAtAnotherAddressMustItselfShowASecret) {
     const auto offer = [](const std::string& text) {
       return header("Sec-WebSocket-Protocol", "comove, ticket." + text);
     };
-    const std::string cookie = access.cookie(site.now() + 1h, site.now());
     EXPECT_EQ(site.get("/main.js", origin).result(), Status::ok);
     EXPECT_EQ(open_with(offer(secret)), Status::switching_protocols);
     EXPECT_EQ(open_with(offer(secured ? access.pass() : site.cluster.id)), Status::forbidden);
-    EXPECT_EQ(open_with(header("Cookie", cookie.substr(0, cookie.find(';')))), Status::forbidden);
+    EXPECT_EQ(open_with(header("Cookie", access.cookie_name() + "=" + ticket)), Status::forbidden);
   }
 }
 
@@ -80,6 +86,49 @@ TEST(Access, WithCredentialsOnlyTheViewTokenOpensTheData) {
   EXPECT_EQ(with(credentials.view_token.substr(1)), Status::unauthorized);
 }
 
+TEST(Access, EveryRouteButThoseOfSigningInHasARuleThatHolds) {
+  Site site{true};
+  const Credentials& credentials = site.cluster.credentials;
+  const users::Keyring keys{site.cluster};
+  Cluster foreign = site.cluster;
+  foreign.credentials.node_token = "another";
+  const std::map<std::string, Status> refused{
+      {"", Status::unauthorized},
+      {"wrong", Status::unauthorized},
+      {credentials.feed_token, Status::unauthorized},
+      {credentials.node_token, Status::unauthorized},
+      {ticket_for(site.cluster, site.now()), Status::unauthorized},
+      {ticket_for(foreign, site.now() + 1h), Status::unauthorized},
+      {keys.ticket({.name = "user:carl", .session = "1"}), Status::forbidden}};
+  std::vector<std::string_view> open;
+  for (const RouteEntry& entry : routes()) {
+    if (!entry.needs) {
+      open.push_back(entry.path);
+      continue;
+    }
+    std::string path{entry.path};
+    std::ranges::replace(path, '*', '1');
+    const auto status = [&](std::string_view method, const std::string& secret) {
+      return site
+          .send(fmt::format("{} {} HTTP/1.1\r\nHost: 127.0.0.1\r\n{}\r\n", method, path,
+                            header("Authorization", "Bearer " + secret)))
+          .result();
+    };
+    for (const auto& [secret, refusal] : refused) {
+      EXPECT_EQ(status("GET", secret), refusal) << path;
+      for (const char* method : {"PUT", "DELETE"}) {
+        EXPECT_THAT(status(method, secret), testing::AnyOf(refusal, Status::method_not_allowed))
+            << path;
+      }
+    }
+    for (const auto& secret : {credentials.view_token, ticket_for(site.cluster, site.now() + 1h)}) {
+      EXPECT_NE(status("GET", secret), Status::unauthorized) << path;
+      EXPECT_NE(status("GET", secret), Status::forbidden) << path;
+    }
+  }
+  EXPECT_THAT(open, testing::ElementsAre("/v1/session", "/v1/sign-on", "/v1/signed-on"));
+}
+
 TEST(Access, ABrowserSignsInOnceAndCanReachEveryPublisher) {
   Site site{true};
   const Response signed_in =
@@ -103,7 +152,7 @@ TEST(Access, ABrowserSignsInOnceAndCanReachEveryPublisher) {
 
 TEST(Access, SubprotocolsMayComeInSeveralHeaders) {
   Site site{true};
-  const std::string ticket = "ticket." + Access{site.cluster}.ticket(site.now() + 1h);
+  const std::string ticket = "ticket." + ticket_for(site.cluster, site.now() + 1h);
   for (const auto& offers : {std::array<std::string, 2>{"comove", ticket},
                              std::array<std::string, 2>{ticket, "chat,\tcomove"}}) {
     const Response opened =
@@ -116,16 +165,16 @@ TEST(Access, SubprotocolsMayComeInSeveralHeaders) {
 
 TEST(Access, ATicketExpiresAndCannotBeExtended) {
   const Cluster cluster{.credentials = {.authority = "set", .view_token = "secret"}};
-  const Access access{cluster};
   const auto check = [&](const std::string& ticket, std::int64_t now) {
-    Request request;
-    request.set(Field::authorization, "Bearer " + ticket);
-    return access.authenticate(request, to_version(now));
+    return users::Keyring{cluster}.identify(ticket, nullptr, to_version(now));
   };
-  const std::string ticket = access.ticket(to_version(2000));
-  EXPECT_EQ(check(ticket, 1999), to_version(2000));
-  EXPECT_THROW(check(ticket, 2000), Refusal);
-  EXPECT_THROW(check("9" + ticket, 1999), Refusal);
+  const std::string ticket = ticket_for(cluster, to_version(2000));
+  const std::string longer = ticket_for(cluster, to_version(9000));
+  EXPECT_EQ(check(ticket, 1999).caller.until, to_version(2000));
+  EXPECT_EQ(check(ticket, 2000).verdict, users::Verdict::kUnknown);
+  EXPECT_EQ(
+      check(longer.substr(0, longer.find('.')) + ticket.substr(ticket.find('.')), 1999).verdict,
+      users::Verdict::kUnknown);
 }
 
 }  // namespace

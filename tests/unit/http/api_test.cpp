@@ -79,7 +79,7 @@ TEST_F(ApiTest, AnswersHaveTheHeadersThatHttpRequires) {
     return site.send(fmt::format("{}\r\nHost: 127.0.0.1\r\n{}\r\n", line, headers));
   };
   EXPECT_EQ(ask("PUT /v1/latest HTTP/1.1")[Field::allow], "GET, HEAD");
-  EXPECT_EQ(ask("GET /v1/session HTTP/1.1")[Field::allow], "POST, DELETE");
+  EXPECT_EQ(ask("PUT /v1/session HTTP/1.1")[Field::allow], "GET, HEAD, POST, DELETE");
   EXPECT_EQ(ask("GET /v1/stream HTTP/1.1")[Field::upgrade], "websocket");
   EXPECT_FALSE(ask("POST /v1/session HTTP/1.1").has_content_length());
   // Without this, an HTTP/1.0 client waits for the connection to close.

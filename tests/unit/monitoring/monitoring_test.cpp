@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/layout.hpp"
+#include "monitoring/outlook.hpp"
 #include "monitoring/prometheus_metrics.hpp"
 #include "monitoring/status_text.hpp"
 #include "node/reception.hpp"
@@ -93,6 +94,27 @@ TEST_F(Status, WithoutALeaderNoQuotesCanBeTaken) {
   world.machine("gateway-1").lose_power();
   EXPECT_FALSE(can_take_quotes(survey(cluster)));
   EXPECT_THAT(status_json(reports), HasSubstr(R"("pid":null)"));
+}
+
+TEST_F(Status, WithoutAJudgeThereAreNoResults) {
+  world.machine("judge-1").lose_power();
+  world.machine("judge-2").lose_power();
+  EXPECT_THAT(lacking_roles(cluster, survey(cluster)), testing::ElementsAre("a judge"));
+  EXPECT_THAT(outlook_text(cluster, reports, "F"), HasSubstr("NO RESULTS: it lacks a judge"));
+}
+
+TEST_F(Status, EachWaitOfTheLogHasItsRemedy) {
+  world.machine("gateway-3").lose_power();
+  EXPECT_THAT(outlook_text(cluster, survey(cluster), "F"),
+              HasSubstr("Without gateway-3, a restart of any of gateway-1, gateway-2 would stop"));
+  reports[0].status.set_ready(false);
+  reports[0].status.set_state("no quorum");
+  EXPECT_THAT(outlook_text(cluster, reports, "F"),
+              HasSubstr("comove gateways replace gateway-3 NEW_HOST --gone --cluster F"));
+  reports[1].answered = false;
+  EXPECT_THAT(outlook_text(cluster, reports, "F"),
+              testing::AllOf(HasSubstr("start gateway-2, gateway-3"), Not(HasSubstr("--gone")),
+                             HasSubstr("comove gateways found --cluster F")));
 }
 
 TEST_F(Status, AnotherClustersFileIsRefused) {

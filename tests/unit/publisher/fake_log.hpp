@@ -5,6 +5,8 @@
 #include <set>
 #include <vector>
 
+#include "catalog/list_view.hpp"
+#include "catalog/messages.hpp"
 #include "node/reception.hpp"
 #include "wire/result.hpp"
 #include "wire/settings.hpp"
@@ -37,6 +39,41 @@ class FakeLog final : public Role {
     const wire::Frame frame = wire::encode(message);
     for (Link* follower : followers_) follower->send(frame);
     results_.push_back(std::move(message));
+  }
+
+  /// Makes a list view of the symbols S0 to S2, or with `is_dropped` drops it.
+  void define(const std::string& view, bool is_dropped = false) {
+    wire::ListView list;
+    list.mutable_view()->set_name(view);
+    for (const char* symbol : {"S0", "S1", "S2"}) list.add_symbols(symbol);
+    wire::CatalogChange change;
+    change.set_id(env_.entropy());
+    change.set_seen(catalog_.revision());
+    wire::CatalogEntry& entry = *change.add_writes();
+    entry.set_key(lists::kViewPrefix + view);
+    is_dropped ? entry.set_removed(true) : entry.set_value(list.SerializeAsString());
+    apply(change);
+  }
+
+  /// Decides, now, a result of a list view with one group of all its symbols.
+  void decide_list(Version version, const std::string& view) {
+    const lists::Definition list = lists::find_view(catalog_, view);
+    wire::Message& message = results_.emplace_back();
+    wire::Result& result = *message.mutable_archive()->mutable_result();
+    result.set_view(view);
+    result.set_definition(list->definition());
+    result.set_step_s(1);
+    result.set_states_events(true);
+    result.set_version(count(version));
+    result.set_follows(std::exchange(newest_[view], count(version)));
+    result.set_decided_at_ns(count(env_.wall_clock()));
+    *result.add_groups()->mutable_members() = list->symbols();
+    wire::ListMessage batch;
+    *batch.mutable_committed()->add_definitions() = *list;
+    *batch.mutable_committed()->add_results() = lists::pack(result, *list);
+    batch.mutable_committed()->set_decided_at_ns(result.decided_at_ns());
+    last_of_list_[view] = batch.SerializeAsString();
+    for (Link* follower : followed_lists[view]) send_last(*follower, view);
   }
 
   Version newest() { return to_version(newest_["default"]); }
@@ -86,6 +123,10 @@ class FakeLog final : public Role {
     Link& caller = *links_.emplace_back(std::move(link));
     caller.set_handlers({.on_message =
                              [this, &caller](wire::Message& message) {
+                               if (message.has_catalog()) {
+                                 return serve_catalog(caller, wire::catalog_message(message));
+                               }
+                               if (message.has_lists()) return follow_lists(caller, message);
                                message.archive().has_follow()
                                    ? follow(caller, message.archive().follow())
                                    : answer(caller, message.archive().query());
@@ -97,6 +138,7 @@ class FakeLog final : public Role {
 
   std::vector<wire::Step> steps;
   std::vector<wire::Result> endings;
+  std::map<std::string, std::set<Link*>> followed_lists;
   int queries = 0;
   /// The ids of those, which a repeated query shares.
   std::set<std::uint64_t> asked;
@@ -125,6 +167,39 @@ class FakeLog final : public Role {
         std::min<std::size_t>({request.results(), results_.size(), remembered});
     for (const wire::Message& result : std::span{results_}.last(recent)) caller.send(result);
     followers_.push_back(&caller);
+  }
+
+  void follow_lists(Link& caller, const wire::Message& message) {
+    wire::ListMessage request;
+    request.ParseFromString(message.lists());
+    for (const std::string& view : request.follow().remove()) followed_lists[view].erase(&caller);
+    for (const std::string& view : request.follow().add()) {
+      followed_lists[view].insert(&caller);
+      if (last_of_list_.contains(view)) send_last(caller, view);
+    }
+  }
+
+  void send_last(Link& follower, const std::string& view) {
+    wire::Message message;
+    message.set_lists(last_of_list_[view]);
+    follower.send(message);
+  }
+
+  void serve_catalog(Link& caller, wire::CatalogMessage message) {
+    if (message.has_change()) return apply(message.change());
+    if (message.has_follow()) {
+      catalog_followers_.push_back(&caller);
+      *message.mutable_update() = catalog_.whole(std::vector<std::string>{""});
+      message.mutable_update()->set_log(1);
+    }
+    caller.send(wire::encode(message));
+  }
+
+  void apply(const wire::CatalogChange& change) {
+    wire::CatalogMessage message;
+    *message.mutable_update() = catalog_.apply(change, {});
+    message.mutable_update()->set_log(1);
+    for (Link* follower : catalog_followers_) follower->send(wire::encode(message));
   }
 
   void answer(Link& caller, const wire::Query& query) {
@@ -168,6 +243,9 @@ class FakeLog final : public Role {
   std::vector<wire::Message> results_;
   std::list<std::unique_ptr<Link>> links_;
   std::vector<Link*> followers_;
+  Catalog catalog_;
+  std::vector<Link*> catalog_followers_;
+  std::map<std::string, std::string> last_of_list_;
   Reception reception_;
 };
 

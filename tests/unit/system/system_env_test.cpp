@@ -104,6 +104,19 @@ class TlsLink : public SystemEnvTest {
   TlsLink() : SystemEnvTest(create_credentials({"127.0.0.1"}, 1)) {}
 };
 
+TEST(SystemEnvLoop, RunsAgainAfterItRanOutOfWork) {
+  SystemEnv env;
+  int fired = 0;
+  for (int run = 1; run <= 2; ++run) {
+    const Handle timer = env.after(1ms, [&] {
+      ++fired;
+      env.stop();
+    });
+    env.run();
+    EXPECT_EQ(fired, run);
+  }
+}
+
 TEST_F(TlsLink, ACallerWithoutTlsIsDropped) {
   tcp::socket socket(env.io());
   socket.connect(endpoint);

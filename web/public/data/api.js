@@ -3,15 +3,18 @@
 import { expandFollowers } from "./lean.js";
 
 /** @import { Cluster, Followers, Gap, GroupDetail, GroupEvent, Instrument } from "./types.js" */
+/** @import { ListView } from "./types.js" */
+/** @import { Definition } from "../model/list-views.js" */
 /** @import { Range, Related, Result, SizesAt, Subject } from "./types.js" */
 
 /** @typedef {Record<string, string | number>} Query */
+/** @typedef {{method: string, headers?: Record<string, string>, body?: string}} Change */
 
 const PATIENCE_MS = 10_000;
 /** A publisher that takes this long may be paused, so the next is asked too. It doubles each time. */
 const HEDGE_MS = 500;
 
-export const [SIGNED_OUT, NOT_FOUND, OTHER_CLUSTER] = [401, 404, 409];
+export const [SIGNED_OUT, NOT_FOUND, OTHER_CLUSTER, CHANGED] = [401, 404, 409, 412];
 
 /** A publisher's answer that is not the one wanted. */
 export class Refusal extends Error {
@@ -56,7 +59,7 @@ const home = () => new URL(".", location.href).href.slice(0, -1);
 export const secretOf = (cluster) => cluster.ticket ?? cluster.pass ?? null;
 
 /**
- * Trades the view token for a cookie.
+ * Trades a token for a cookie.
  * @param {string} token
  * @returns {Promise<string | null>} A ticket, for a browser that refuses the cookie. Null if the
  *   token is wrong.
@@ -72,16 +75,14 @@ export async function signIn(token) {
 }
 
 /**
- * @param {string} cluster Its id.
- * @param {string} [ticket] Without one, only the cookie is shown.
- * @returns {Promise<number>} The status with which the page's own publisher answers, or 0.
+ * @param {string} [ticket]
+ * @returns {Promise<{sign_on: boolean, ended: boolean} | null>} Null if the page's own publisher
+ *   does not answer.
  */
-export function statusAtHome(cluster, ticket) {
-  const options = { headers: bearing(ticket), signal: AbortSignal.timeout(PATIENCE_MS) };
-  return fetch(`v1/cluster?cluster=${cluster}`, { method: "HEAD", ...options }).then(
-    ({ status }) => status,
-    () => 0,
-  );
+export function askSession(ticket) {
+  return fetch("v1/session", { headers: bearing(ticket), signal: AbortSignal.timeout(PATIENCE_MS) })
+    .then((response) => response.json())
+    .catch(() => null);
 }
 
 /**
@@ -157,7 +158,7 @@ export class Api {
   async result(view, version, side) {
     const query = { view, groups_first: "true", ...(side && { [`or_${side}`]: "true" }) };
     try {
-      return { result: await this.#json(`/v1/results/${version}`, query) };
+      return { result: { ...(await this.#json(`/v1/results/${version}`, query)), view } };
     } catch (error) {
       if (isRefusal(error, NOT_FOUND)) return { cause: error.code };
       throw error;
@@ -169,7 +170,7 @@ export class Api {
    * @param {number} version
    */
   csv(view, version) {
-    return this.#get(`/v1/results/${version}`, { view, format: "csv", groups_first: "true" });
+    return this.#request(`/v1/results/${version}`, { view, format: "csv", groups_first: "true" });
   }
 
   /**
@@ -233,19 +234,58 @@ export class Api {
   }
 
   /**
-   * @param {string} path
-   * @param {Query} query
+   * @param {string} search
+   * @param {boolean} mine
+   * @param {number} limit
+   * @returns {Promise<{views: ListView[], total: number}>}
    */
-  async #json(path, query = {}) {
-    return JSON.parse(await (await this.#get(path, query)).text());
+  views(search, mine, limit) {
+    return this.#json("/v1/views", { ...(search && { search }), mine: String(mine), limit });
+  }
+
+  /**
+   * @param {string} id
+   * @returns {Promise<ListView>}
+   */
+  view(id) {
+    return this.#json(pathOfView(id));
+  }
+
+  /**
+   * @param {string} name
+   * @param {Definition} definition
+   * @param {number} [revision] The one to replace. Without it, the view must be new.
+   * @returns {Promise<ListView>}
+   */
+  putView(name, definition, revision) {
+    /** @type {Record<string, string>} */
+    const headers = revision ? { "If-Match": `"${revision}"` } : { "If-None-Match": "*" };
+    const change = { method: "PUT", headers, body: JSON.stringify(definition) };
+    return this.#json(pathOfView(name), {}, change);
+  }
+
+  /** @param {ListView} view It is dropped only if it is still like this. */
+  async dropView({ id, revision }) {
+    const headers = { "If-Match": `"${revision}"` };
+    await this.#request(pathOfView(id), {}, { method: "DELETE", headers });
   }
 
   /**
    * @param {string} path
    * @param {Query} query
+   * @param {Change} [change]
+   */
+  async #json(path, query = {}, change = undefined) {
+    return JSON.parse(await (await this.#request(path, query, change)).text());
+  }
+
+  /**
+   * @param {string} path
+   * @param {Query} query
+   * @param {Change} [change] It goes to one publisher at a time, and is safe to repeat.
    * @returns {Promise<Blob>}
    */
-  #get(path, query) {
+  #request(path, query, change) {
     const waiting = [...new Set([this.#current, ...this.#origins])];
     const done = new AbortController();
     let [asking, hedgeMs] = [0, HEDGE_MS];
@@ -259,9 +299,9 @@ export class Api {
         clearTimeout(timer);
         const origin = waiting.shift();
         if (!origin) return;
-        timer = setTimeout(askNext, hedgeMs);
+        if (!change) timer = setTimeout(askNext, hedgeMs);
         [asking, hedgeMs] = [asking + 1, 2 * hedgeMs];
-        const outcome = await this.#ask(new URL(origin + path), query, done.signal);
+        const outcome = await this.#ask(new URL(origin + path), query, done.signal, change);
         asking -= 1;
         if (done.signal.aborted) return;
         if (outcome instanceof Blob) {
@@ -288,15 +328,17 @@ export class Api {
    * @param {URL} url
    * @param {Query} query
    * @param {AbortSignal} done
+   * @param {Change} [change]
    * @returns {Promise<Blob | Refusal | null>} Null if there is no answer.
    */
-  async #ask(url, query, done) {
+  async #ask(url, query, done, change) {
     const id = this.#cluster?.id;
     for (const [name, value] of Object.entries(query)) url.searchParams.set(name, String(value));
     if (id) url.searchParams.set("cluster", id);
     try {
       const response = await fetch(url, {
-        headers: bearing(this.ticket),
+        ...change,
+        headers: { ...bearing(this.ticket), ...change?.headers },
         signal: AbortSignal.any([done, AbortSignal.timeout(PATIENCE_MS)]),
       });
       if (response.ok) return await response.blob();
@@ -309,5 +351,10 @@ export class Api {
 
 /** @param {Error} error */
 function shutsOut(error) {
-  return error instanceof Refusal && [SIGNED_OUT, OTHER_CLUSTER].includes(error.status);
+  return (
+    isRefusal(error, SIGNED_OUT) || (error instanceof Refusal && error.code === "other cluster")
+  );
 }
+
+/** @param {string} id */
+const pathOfView = (id) => `/v1/views/${encodeURIComponent(id)}`;

@@ -85,7 +85,9 @@ export class Inquiries {
       this.#shared = this.#live;
     this.#liveFollowers.follow(this.#shared, false, null);
     this.#pastFollowers.follow(history && pending === undefined ? result : undefined, true, null);
-    const emerging = this.#cluster.views.filter((view) => view.emerging).map(({ name }) => name);
+    const emerging = this.#cluster.views
+      .filter(({ emerging, id, name }) => emerging && (!id || name === this.#live?.view))
+      .map(({ name }) => name);
     const looksForCrowds = emerging.length > 0 && !live.stale && !document.hidden;
     this.#crowds.follow(looksForCrowds ? this.#live : undefined, false, emerging);
   }

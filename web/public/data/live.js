@@ -5,12 +5,15 @@ import { Stream } from "./stream.js";
 
 /** @import { Api } from "./api.js" */
 /** @import { Cluster, Range, Result, Settings, Skipped, StreamMessage } from "./types.js" */
+/** @import { View } from "./types.js" */
 /** @import { Scene } from "../model/status.js" */
 
 /** A notice outlasts its cause by this long, so that it can be read and does not blink. */
 const NOTICE_MS = 30_000;
 /** Searchers work on earlier graphs, so after any break this many results lack their help. */
 const UNHELPED_STEPS = 3;
+/** How many of the list views that were on show before keep their buttons. */
+const EARLIER_LISTS = 3;
 const BACKFILL_PAUSE_MS = 5000;
 const RANGE_PAUSE_MS = 3000;
 
@@ -77,7 +80,7 @@ export class Live {
     if (message.type === "result") {
       scene.joined = !scene.result;
       this.#noteHelp(message, now);
-      scene.result = message;
+      scene.result = { ...message, view: this.view };
       this.#reach(message.version);
       scene.stale = undefined;
       scene.sizes.advance(message);
@@ -149,13 +152,19 @@ export class Live {
     // A publisher that has started again cannot know what this page has seen.
     if (log && this.#log && log !== this.#log) this.#rewind();
     this.#log = log || this.#log;
-    const own = () => {
-      const view = this.#cluster.views.find(({ name }) => name === this.view);
-      return JSON.stringify([this.#cluster.window, view]);
-    };
-    const before = own();
-    Object.assign(this.#cluster, { window, views });
-    if (own() !== before) this.#resettledAt = now;
+    const isOwn = (/** @type {View} */ { name }) => name === this.view;
+    const [before, own] = [this.#cluster.views.find(isOwn), views.find(isOwn)];
+    // Of the list views, a stream tells only of its own.
+    const lists = this.#cluster.views.filter(
+      (view) => view.id && (view === before || view.id !== own?.id),
+    );
+    const isNewList = own?.id && !before;
+    const shown = isNewList
+      ? [...lists.slice(-EARLIER_LISTS), own]
+      : lists.flatMap((view) => (view !== before ? [view] : own?.id ? [own] : []));
+    const isSame = JSON.stringify([this.#cluster.window, before]) === JSON.stringify([window, own]);
+    if (!isSame && !isNewList) this.#resettledAt = now;
+    Object.assign(this.#cluster, { window, views: [...views.filter(({ id }) => !id), ...shown] });
   }
 
   async #loadSizes() {

@@ -1,7 +1,7 @@
-// Ends a tab's session when the user signs out in another. A tab holds a ticket and open streams,
-// which would outlive the cookie that signing out removes.
+// Ends a tab's session when the user signs out in another, or the operator revokes it. The tab
+// would get nothing new, but would go on showing what it has.
 
-import { SIGNED_OUT, signOut, statusAtHome } from "./api.js";
+import { askSession, signOut } from "./api.js";
 
 /** @import { Cluster } from "./types.js" */
 
@@ -10,9 +10,6 @@ const CHECK_MS = 4000;
 export class Session {
   /** It reaches the tabs of this address at once. */
   #tabs = openChannel();
-  /** Whether the browser has been seen to hold the cookie. It never does if site data is blocked. */
-  #hadCookie = false;
-  #wasMissing = false;
   #cluster;
   #ended;
 
@@ -33,20 +30,9 @@ export class Session {
     this.#tabs?.postMessage("signed out");
   }
 
-  /**
-   * Publishers on one host share the cookie but not the channel, so their tabs watch the cookie. If
-   * it is refused while the ticket is not, it was removed. At the end of the week it goes a moment
-   * before the ticket, so it must be missed twice.
-   * @param {Cluster | undefined} cluster
-   */
+  /** @param {Cluster | undefined} cluster */
   async check(cluster) {
-    if (!cluster?.ticket) return;
-    const status = await statusAtHome(cluster.id);
-    this.#hadCookie ||= status === 200;
-    const isRefused = this.#hadCookie && status === SIGNED_OUT;
-    const isMissing = isRefused && (await statusAtHome(cluster.id, cluster.ticket)) === 200;
-    if (isMissing && this.#wasMissing) this.#ended();
-    this.#wasMissing = isMissing;
+    if (cluster?.ticket && (await askSession(cluster.ticket))?.ended) this.#ended();
   }
 }
 

@@ -3,18 +3,19 @@
 import { originsOf, secretOf } from "./api.js";
 import { expand } from "./lean.js";
 import { Merger } from "./merger.js";
+import { nextPublisher, zonesOf } from "./rotation.js";
 
 /** @import { Cluster, Heartbeat, Range, Result, StreamMessage } from "./types.js" */
 
 /**
  * @typedef {object} Connection
  * @property {number} publisher
+ * @property {number} failures The attempts in a row that have brought nothing, with this one.
  * @property {WebSocket | null} socket
  * @property {number} redialAt The soonest that the link is dialled again.
  * @property {Result} [last] The last result that it brought, which the next may be an edit of.
  */
 
-const LINKS = 2;
 /** The real time is up to half as long again, so that a crowd does not come back in waves. */
 const MIN_REDIAL_MS = 1000;
 const CHECK_PERIOD_MS = 200;
@@ -42,7 +43,10 @@ export class Stream {
     this.#origins = originsOf(cluster);
     this.#merger = new Merger(cluster.step, performance.now());
     this.#merger.covered = after;
-    this.#connections = this.#origins.slice(0, LINKS).map((_, link) => this.#dial(link, link));
+    this.#connections = [this.#dial(0, 0, 1)];
+    if (this.#origins.length > 1) {
+      this.#connections.push(this.#dial(1, nextPublisher(zonesOf(cluster), 0, [0], 0), 1));
+    }
   }
 
   close() {
@@ -65,9 +69,10 @@ export class Stream {
   /**
    * @param {number} link
    * @param {number} publisher
+   * @param {number} failures
    * @returns {Connection}
    */
-  #dial(link, publisher) {
+  #dial(link, publisher, failures) {
     const [id, ticket] = [this.#cluster.id, secretOf(this.#cluster)];
     const url = new URL(`${this.#origins[publisher].replace(/^http/, "ws")}/v1/stream`);
     const query = { view: this.#view, cluster: id, settings: "true", lean: "true" };
@@ -83,7 +88,8 @@ export class Stream {
     socket.onopen = () => this.#probe(link);
     socket.onmessage = (event) => this.#receive(link, JSON.parse(event.data));
     socket.onclose = () => this.#hangUp(link);
-    return { publisher, socket, redialAt: dialed + MIN_REDIAL_MS * (1 + Math.random() / 2) };
+    const redialAt = dialed + MIN_REDIAL_MS * (1 + Math.random() / 2);
+    return { publisher, failures, socket, redialAt };
   }
 
   /**
@@ -91,6 +97,7 @@ export class Stream {
    * @param {StreamMessage | Heartbeat} message
    */
   #receive(link, message) {
+    this.#connections[link].failures = 0;
     if (message.type === "settings" || message.type === "rewound") return this.#show(message);
     if (message.type === "result") {
       const connection = this.#connections[link];
@@ -109,19 +116,18 @@ export class Stream {
       if (socket && !moves && !this.#merger.isSilent(link, now)) return this.#probe(link);
       this.#hangUp(link);
       if (now < redialAt) return;
-      this.#connections[link] = this.#dial(link, this.#nextPublisher(link));
+      this.#redial(link);
     });
     this.#merger.check(now).forEach(this.#show);
   }
 
   /** @param {number} link */
-  #nextPublisher(link) {
-    const taken = this.#connections.filter((_, other) => other !== link);
-    let next = this.#connections[link].publisher;
-    do {
-      next = (next + 1) % this.#origins.length;
-    } while (taken.some(({ publisher }) => publisher === next));
-    return next;
+  #redial(link) {
+    const { publisher, failures } = this.#connections[link];
+    const others = this.#connections.filter((_, other) => other !== link);
+    const taken = others.map((other) => other.publisher);
+    const next = nextPublisher(zonesOf(this.#cluster), publisher, taken, failures);
+    this.#connections[link] = this.#dial(link, next, failures + 1);
   }
 
   /** @param {number} link */

@@ -5,7 +5,9 @@
  * @property {string} id
  * @property {string} publisher The one that answered.
  * @property {string[]} publishers
+ * @property {string[]} [zones] Of each of the publishers.
  * @property {string | null} ticket What to show to the other publishers, if they ask for one.
+ * @property {string} [user] Whose ticket that is.
  * @property {string} [pass] What stands in for a ticket if they do not.
  * @property {number} step
  * @property {number} window
@@ -22,7 +24,23 @@
  * @property {boolean} robust
  * @property {boolean} emerging
  * @property {boolean} [break_ups] False if it raises no `broke_up`.
+ * @property {string} [id] Only a list view has this, `definition` and `size`.
+ * @property {number} [definition]
+ * @property {number} [size]
  */
+
+/**
+ * @typedef {object} ListViewFields
+ * @property {string} id
+ * @property {number} size
+ * @property {number} revision
+ * @property {string[]} inherited
+ * @property {boolean} may_manage
+ * @property {string[]} shares
+ * @property {string[]} [symbols] Absent in a list of views.
+ */
+
+/** @typedef {View & ListViewFields} ListView */
 
 /** @typedef {{symbol: string, name: string, sector: string}} Instrument */
 
@@ -41,7 +59,11 @@
 /**
  * @typedef {object} Result
  * @property {"result"} type
- * @property {string} view
+ * @property {string} view As the page asked for it: a list view's id is not its name.
+ * @property {number} [definition] Only a list view's result has this and the next three.
+ * @property {boolean} [proven]
+ * @property {string[]} [unknown_symbols]
+ * @property {number} [unknown_count]
  * @property {number} version
  * @property {number} step
  * @property {boolean} late Absent in history, as is the age.

@@ -1,5 +1,6 @@
 // Names, sectors, and questions about who is in a group.
 
+import { groupBy } from "./group-by.js";
 import { anyCase } from "./spelling.js";
 
 /** @import { Group, Instrument } from "../data/types.js" */
@@ -28,6 +29,12 @@ export class Directory {
    */
   get(symbol) {
     return this.#instruments.get(symbol) ?? { symbol, name: "", sector: "" };
+  }
+
+  /** @returns {Map<string, string[]>} The symbols of each sector, in the order of their names. */
+  bySector() {
+    const members = groupBy([...this.#instruments.keys()], (symbol) => this.get(symbol).sector);
+    return new Map([...this.#colours.keys()].map((sector) => [sector, members.get(sector) ?? []]));
   }
 
   /** @param {string} sector */

@@ -35,7 +35,7 @@ const STALE_CAUSES = new Map([
   ["held up", "Results are held up on their way to this screen"],
   ["no result yet", "No result yet: is a feed running?"],
   ["no quotes", "No quotes: the producers run, but their sources send nothing usable"],
-  ["view not in force", "This view has been removed from the settings"],
+  ["view not in force", "This view has been removed"],
   ["signed out", "The view token is no longer accepted"],
   ["old quotes", "No live feed"],
 ]);
@@ -91,7 +91,9 @@ export function noticesOf(scene) {
   const lateQuotes = Object.entries(result.late_quotes).map(
     ([line, n]) => `${whole(n)} on ${line}`,
   );
-  const unsearched = scene.history ? result.searchers === 0 : scene.unsearched;
+  // The farm does not search a list view.
+  const unsearched =
+    !result.definition && (scene.history ? result.searchers === 0 : scene.unsearched);
   const still = (result.unmoved_steps ?? 0) * result.step;
   return Object.entries({
     History: scene.history && historyText(result, scene),
@@ -104,6 +106,7 @@ export function noticesOf(scene) {
     "Graph missing": lacksGraph(scene) && "These groups are true, but new ones may be missed.",
     "No searchers": unsearched && !lacksGraph(scene) && "New groups may have been missed.",
     "Warming up": result.warming_up && "Much of the window has no price moves.",
+    "Unknown symbols": unknownText(result),
     Settings: scene.resettled && "This view's settings have just changed.",
     Skipped: skippedText(skips, result),
     Note: result.notice,
@@ -143,6 +146,15 @@ const staleText = (reason) => STALE_CAUSES.get(reason) ?? reason;
  * @param {string[]} items
  */
 const sentence = (start, items) => items.length > 0 && `${start} ${items.join(", ")}.`;
+
+/** @param {Result} result */
+function unknownText({ unknown_symbols = [], unknown_count = 0 }) {
+  const more = unknown_count - unknown_symbols.length;
+  return sentence("The market lacks", [
+    ...unknown_symbols,
+    ...(more ? [`${whole(more)} more`] : []),
+  ]);
+}
 
 /**
  * @param {Result} result

@@ -1,6 +1,6 @@
 // What a view shows, in words that need no manual.
 
-import { period } from "./format.js";
+import { period, whole } from "./format.js";
 
 /** @import { Cluster, View } from "../data/types.js" */
 
@@ -13,6 +13,7 @@ export function describeView(view, cluster, window = view.window) {
   const span = (/** @type {number} */ steps) => period(steps * cluster.step);
   return [
     view.emerging ? "New crowds: names that moved together" : "Names that moved together",
+    view.size !== undefined && ` among ${whole(view.size)} listed`,
     ` over ${span(window)}`,
     view.emerging && `, and not in the ${span(cluster.window)} before`,
     view.market_neutral && ", with the market's move taken out",

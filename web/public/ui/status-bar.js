@@ -1,6 +1,7 @@
 // The header's state, clock and views, and the strip of notices below it.
 
 import { clock, counted, period, whole, zone } from "../model/format.js";
+import { labelOf } from "../model/list-views.js";
 import { lacksGraph, noticesOf, stateOf } from "../model/status.js";
 import { describeView } from "../model/views.js";
 import { byId, reconcile, setAttributes, setText, setTexts } from "./dom.js";
@@ -18,7 +19,7 @@ export function showStatus(scene, cluster, view) {
   const state = stateOf(scene);
   setAttributes(document.body, { "data-state": state, "data-version": result?.version ?? "" });
   setText(byId("state"), state.toUpperCase());
-  const title = `${state === "live" ? "" : `${state.toUpperCase()} · `}${view} · comove`;
+  const title = `${state === "live" ? "" : `${state.toUpperCase()} · `}${labelOf(view, cluster)} · comove`;
   if (document.title !== title) document.title = title;
   setTexts(byId("clock"), {
     time: result ? clock(result.version) : "--:--:--",
@@ -29,15 +30,20 @@ export function showStatus(scene, cluster, view) {
   showNotices(scene);
   const settings = cluster.views.find(({ name }) => name === view);
   const about = result ? facts(result, settings, cluster, edgesText(scene)) : "";
+  byId("edit-list").hidden = !settings?.id;
   setText(byId("facts"), about);
   setAttributes(byId("facts"), { title: about });
   byId("sign-out").hidden = !cluster.ticket;
+  setAttributes(byId("sign-out"), { title: `Signed in as ${cluster.user}` });
   reconcile(
     byId("views"),
     cluster.views,
     ({ name }) => name,
     (button, one) => {
-      setText(button, one.name);
+      setText(button, labelOf(one.name, cluster));
+      if (one.name === view && button.ariaPressed !== "true") {
+        queueMicrotask(() => button.scrollIntoView({ block: "nearest" }));
+      }
       setAttributes(button, {
         "aria-pressed": one.name === view,
         title: describeView(one, cluster),
@@ -79,11 +85,15 @@ function edgesText(scene) {
  * @param {string} edges
  */
 function facts(result, view, cluster, edges) {
+  const isDefinedSo = view && view.definition === result.definition;
+  const other = view ? "Another definition of this list" : "A view that has been removed";
+  const proof = `first group ${result.proven ? "proven" : "not proven"} largest`;
   return [
-    view ? describeView(view, cluster, result.window) : "A view that has been removed",
+    isDefinedSo ? describeView(view, cluster, result.window) : other,
     `correlation ≥ ${result.threshold}`,
-    view && `${period(view.horizon * result.step)} returns`,
-    counted(result.searchers, "searcher"),
+    isDefinedSo && `${period(view.horizon * result.step)} returns`,
+    result.definition ? result.groups.length > 0 && proof : counted(result.searchers, "searcher"),
+    result.definition && `definition ${result.definition}`,
     `version ${result.version}`,
     edges,
   ]

@@ -14,7 +14,20 @@ constexpr std::uint64_t kEraLots = 1 << 24;
 }  // namespace
 
 bool Gate::is_everyone(const auto& has) const {
-  return std::cmp_equal(std::ranges::count_if(peers_, has) + 1, peers_.size());
+  Voters covered = can_spare_excused() ? excused_ : Voters{};
+  for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
+    if (rank == rank_ || has(peers_[rank])) covered.set(rank);
+  }
+  return covered.count() == peers_.size();
+}
+
+/// Only a replica that has stayed up can tell us that our disk is of an abandoned history.
+bool Gate::can_spare_excused() const {
+  Voters running;
+  for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
+    running[rank] = peers_[rank].heard && !peers_[rank].is_gated;
+  }
+  return excused_.any() && (running & voters_ & ~excused_).count() >= voters_.count() / 2;
 }
 
 Gate::Gate(const Membership& members, std::size_t rank) : members_(members), rank_(rank) {
@@ -24,6 +37,10 @@ Gate::Gate(const Membership& members, std::size_t rank) : members_(members), ran
 void Gate::follow(const wire::Roster& roster) {
   peers_.assign(roster.seats_size(), {});
   voters_ = voters_of(roster);
+  excused_.reset();
+  for (std::size_t rank = 0; const wire::Seat& seat : roster.seats()) {
+    excused_[rank++] = seat.presence() == wire::Seat::EXCUSED;
+  }
   second_round_.reset();
 }
 
@@ -74,7 +91,7 @@ Term Gate::first_term(Term stored, std::uint64_t lot) const {
   Voters running;
   for (std::size_t rank = 0; rank < peers_.size(); ++rank) running[rank] = !peers_[rank].is_gated;
   const bool goes_on = (running & voters_).count() > voters_.count() / 2 ||
-                       std::ranges::any_of(peers_, &Peer::leads);
+                       std::ranges::any_of(peers_, &Peer::leads) || can_spare_excused();
   return goes_on ? heard : wire::first_term_of(wire::era_of(heard) + 1 + lot % kEraLots);
 }
 

@@ -27,6 +27,8 @@ namespace comove::log {
 ///
 /// Both go by the newest committed roster that any of those peers knows. The majority is of its
 /// voters. "Every peer" includes one without a vote, since it may have been given one meanwhile.
+/// It leaves out those that are excused, if enough peers are past the gate to be a majority with
+/// us.
 class Gate {
  public:
   /// `members` outlives this, and `rank` is this replica's.
@@ -71,6 +73,7 @@ class Gate {
     bool is_voteless = false;
   };
 
+  bool can_spare_excused() const;
   bool is_everyone(const auto& has) const;
   Position furthest() const;
   bool is_current(Term leader_term) const;
@@ -80,6 +83,7 @@ class Gate {
   std::size_t rank_;
   std::vector<Peer> peers_;
   Voters voters_;
+  Voters excused_;
   Term term_ = 0;
   std::optional<std::uint64_t> second_round_;
   std::optional<Position> floor_;

@@ -190,6 +190,7 @@ class Member {
   /// The roster and the voters that the parts below have been told of.
   SharedRoster followed_roster_;
   Voters followed_voters_;
+  Voters followed_present_;
 
   std::uint64_t boot_;
   std::uint64_t next_round_ = 1;

@@ -127,6 +127,7 @@ void Correlator::take_step(const wire::Step& step, bool more) {
   views_ = std::move(views);
   idle_ = nullptr;
   unprepared_.clear();
+  respite_.note_step(step, env_.now());
   if (!more && !step.in_turn()) courtesy_.note_step(step);
   work();
 }
@@ -165,6 +166,10 @@ void Correlator::work() {
     const std::optional<Version> from = std::exchange(view->again_from, std::nullopt);
     if (from && view->backlog.rewind(*from)) view->stripe = Stripe(id_, crew_);
     send_snapshots(*view);
+  }
+  if (const Instant now = env_.now(); now < respite_.until()) {
+    rested_ = env_.after(respite_.until() - now, [this] { work(); });
+    return;
   }
   if (const auto view = most_urgent()) return compute(view);
   if (!unprepared_.empty()) prepare(unprepared_.back());
@@ -217,6 +222,7 @@ void Correlator::compute(const std::shared_ptr<View>& view) {
           if (view->again_from == computed_) view->again_from.reset();
           send_flips(*view, *frame);
         }
+        respite_.note_work(started, env_.now());
         env_.metrics().time("correlate", env_.now() - started);
         env_.metrics().add("correlator_flip_bytes", (*frame)->size());
         idle_ = env_.after(kPrepareDelay, [this] {

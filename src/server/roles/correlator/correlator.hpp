@@ -13,6 +13,7 @@
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
 #include "farm/followed_tape.hpp"
+#include "farm/respite.hpp"
 #include "measure/stripe.hpp"
 #include "roles/correlator/backlog.hpp"
 #include "roles/correlator/courtesy.hpp"
@@ -112,6 +113,8 @@ class Correlator : public Role {
   /// Of the last step.
   int slots_ = 0;
   Handle release_;
+  Respite respite_;
+  Handle rested_;
   Courtesy courtesy_;
   LogFollower follower_;
   std::unique_ptr<Lane> lane_;

@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "catalog/catalog.hpp"
 #include "cluster/site.hpp"
 #include "log/replicated_log.hpp"
 #include "market/price_book.hpp"
 #include "market/quote_codec.hpp"
 #include "market/trail.hpp"
+#include "roles/gateway/lists/list_book.hpp"
 #include "wire/result.hpp"
 #include "wire/settings.hpp"
 
@@ -65,6 +67,7 @@ inline constexpr std::size_t kBacklogBytes =
     kOpenBytes + kBatchBytes + kRemovedViewsBytes +
     wire::kMaxViews * (kResultBytes + std::max(kResultBytes, kEarlyBytesPerView));
 
-static_assert(kTablesBytes + kBacklogBytes < log::kMaxCheckpointBytes);
+static_assert(kTablesBytes + kBacklogBytes + Catalog::kMaxBytes + ListBook::kMaxBytes <
+              log::kMaxCheckpointBytes);
 
 }  // namespace comove::budget

@@ -281,7 +281,9 @@ void FeedService::acknowledge_twin(Producer& producer, const wire::LineState& li
   for (bool has_more = run != nullptr && !twin.is_recalled(); has_more;) {
     wire::Receipt receipt;
     has_more = twin.settle(*run, receipt);
-    if (!producer.receipt) receipt.set_stored_number(run->through());
+    // A run that has forgotten all its numbers is like a line that has lost its cursor.
+    const bool is_void = run->records() > 0 && run->stored().known_from() > run->through();
+    if (!producer.receipt && !is_void) receipt.set_stored_number(run->through());
     send_receipt(producer, line, std::move(receipt));
   }
 }

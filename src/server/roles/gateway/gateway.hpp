@@ -8,10 +8,12 @@
 
 #include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
+#include "roles/gateway/catalog_service.hpp"
 #include "roles/gateway/checkpointer.hpp"
 #include "roles/gateway/feed_service.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
+#include "roles/gateway/lists/list_service.hpp"
 #include "roles/gateway/proposal_box.hpp"
 #include "roles/gateway/read_service.hpp"
 #include "roles/gateway/seat_service.hpp"
@@ -52,6 +54,8 @@ class Gateway : public Role, private log::Listener {
 
   void propose(wire::ArchiveMessage& proposal);
   std::unique_ptr<Dialer> dial_leader(const wire::Hello& hello, Dialer::Handlers handlers);
+  CatalogService::Handlers catalog_handlers(const wire::Hello& hello);
+  bool is_current() const;
   void after_commits();
   void tick();
   void report_later();
@@ -74,6 +78,8 @@ class Gateway : public Role, private log::Listener {
   std::optional<Leader> leader_;
   ProposalBox proposals_;
   StallWatch stalls_;
+  CatalogService catalog_;
+  ListService lists_;
   SeatService seats_;
   SiteService sites_;
   std::unique_ptr<SiteUplink> uplink_;  ///< Only at a site.

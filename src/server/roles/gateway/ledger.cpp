@@ -3,6 +3,7 @@
 #include <google/protobuf/arena.h>
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 
 #include "base/error.hpp"
@@ -11,6 +12,20 @@
 #include "wire/settings.hpp"
 
 namespace comove {
+namespace {
+
+/// For a log that has lost entries. Any number may have been in them, so no copy is acknowledged.
+TwinBook without_numbers(const TwinBook& twins, const SymbolTable& symbols) {
+  wire::TwinBookState state;
+  twins.save(state);
+  for (wire::TwinRunState& run : *state.mutable_runs()) {
+    run.clear_stored();
+    run.mutable_stored()->set_tail_from(run.through() + 1);
+  }
+  return {state, symbols};
+}
+
+}  // namespace
 
 Ledger::Ledger(std::string_view checkpoint) {
   wire::LedgerState state;
@@ -29,6 +44,10 @@ Ledger::Ledger(std::string_view checkpoint) {
   gaps_ = GapBook{state.gaps()};
   site_ = SiteBook{state.site()};
   for (const wire::LineClaims& each : state.line_claims()) claims_[each.site()] = each;
+  wire::CatalogUpdate catalog;
+  invariant(catalog.ParseFromString(state.catalog()), "a checkpoint's catalog parses");
+  catalog_.take(catalog);
+  lists_ = ListBook(state.lists(), catalog_);
   in_turn_reaches_.assign(state.in_turn_reaches().begin(), state.in_turn_reaches().end());
 }
 
@@ -47,6 +66,8 @@ std::string Ledger::checkpoint() const {
   *state.mutable_gaps() = gaps_.state();
   site_.save(*state.mutable_site());
   for (const auto& [site, each] : claims_) *state.add_line_claims() = each;
+  state.set_catalog(catalog_.whole(std::array{std::string()}).SerializeAsString());
+  state.set_lists(lists_.save());
   state.mutable_in_turn_reaches()->Add(in_turn_reaches_.begin(), in_turn_reaches_.end());
   return state.SerializeAsString();
 }
@@ -93,7 +114,18 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       return;
     case wire::Record::kVoidCursors:
       void_cursors_ = record.void_cursors();
+      twins_ = without_numbers(twins_, book().symbols());
       return lines_.clear_cursors();
+    case wire::Record::kCatalog: {
+      wire::CatalogChange change;
+      invariant(change.ParseFromString(record.catalog()), "a change to the catalog parses");
+      catalog_update_ = catalog_.apply(change, sealed_);
+      return lists_.add(catalog_update_);
+    }
+    case wire::Record::kLists:
+      return lists_.add_batch(record.lists());
+    case wire::Record::kPastDefinition:
+      return lists_.add_past_definition();
     case wire::Record::KIND_NOT_SET:
       invariant(false, "a record has a kind");
   }
@@ -138,6 +170,7 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
   note_gaps(step);
   step.mutable_missed()->Add(missing_lines.begin(), missing_lines.end());
   step.set_sealed_at_ns(count(sealed_at));
+  lists_.add(step);
   note_misses(step);
   name_holes(step);
   late_.mark(step, few);
@@ -194,6 +227,7 @@ void Ledger::note_seal(wire::Step step, std::uint32_t format) {
   }
   turns_.add(step);
   note_gaps(step);
+  lists_.add(step);
   if (format < 4) return lines_.seal(step);
   late_.add(step);
   note_misses(step);

@@ -9,12 +9,14 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/catalog.hpp"
 #include "comove/archive.pb.h"
 #include "comove/record.pb.h"
 #include "roles/gateway/bookkeeper.hpp"
 #include "roles/gateway/gap_book.hpp"
 #include "roles/gateway/late_book.hpp"
 #include "roles/gateway/lines.hpp"
+#include "roles/gateway/lists/list_book.hpp"
 #include "roles/gateway/result_book.hpp"
 #include "roles/gateway/sites/site_book.hpp"
 #include "roles/gateway/turn_book.hpp"
@@ -26,6 +28,8 @@ namespace comove {
 inline const std::string kStepStream = "step";
 /// A site's prices are keyed by their numbers instead.
 inline const std::string kPriceStream = "prices";
+/// Changes to the catalog are keyed by their revisions, and so are kept as long as history is.
+inline const std::string kCatalogStream = "catalog";
 inline std::string result_stream(const std::string& view) { return "result/" + view; }
 
 /// All that the log's records add up to. It depends on nothing else, so every replica has the same.
@@ -81,6 +85,11 @@ class Ledger {
   /// The earliest time of a quote that could change the newest version's windows.
   UnixNanos affected_since() const;
 
+  const Catalog& catalog() const { return catalog_; }
+  /// The effect of the last change to it that was applied.
+  const wire::CatalogUpdate& catalog_update() const { return catalog_update_; }
+
+  const ListBook& lists() const { return lists_; }
   const ResultBook& results() const { return results_; }
   const TurnBook& turns() const { return turns_; }
   const GapBook& gaps() const { return gaps_; }
@@ -113,6 +122,9 @@ class Ledger {
   LateBook late_;
   SiteBook site_;
   std::map<std::string, wire::LineClaims> claims_;
+  Catalog catalog_;
+  wire::CatalogUpdate catalog_update_;
+  ListBook lists_;
   std::size_t weight_ = 1;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
   std::deque<std::int64_t> in_turn_reaches_;

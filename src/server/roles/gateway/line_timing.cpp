@@ -64,6 +64,13 @@ bool was_held_up(const wire::LineState& line) {
          last_arrival(line) <= to_time(timing.fell_behind_ns()) + kMaxLag;
 }
 
+/// Whether the run has sent only old quotes, and not at the pace of the clock. Its source may have
+/// been quiet since, or may be delayed.
+bool has_only_backlog(const wire::LineState& line) {
+  return !line.has_site() && is_backfilling(line) && line.moves() > 0 &&
+         !line.timing().keeps_pace();
+}
+
 /// A line that flows will soon confirm a leap that is real, so it can afford to be strict. History
 /// leaps all the time, and two quotes that agree are enough. Bars that have been coming at the pace
 /// of the clock need a later batch, which would refute the leap if it were wrong.
@@ -284,9 +291,7 @@ Version passed_version(const wire::LineState& line, const wire::Settings& settin
 }
 
 bool has_outlived_its_lag(const wire::LineState& line, UnixNanos clock, bool is_beside_timely) {
-  const bool is_backlog =
-      !line.has_site() && is_backfilling(line) && line.moves() > 0 && !line.timing().keeps_pace();
-  return (was_held_up(line) || (is_backlog && is_beside_timely)) &&
+  return (was_held_up(line) || (has_only_backlog(line) && is_beside_timely)) &&
          clock >= last_arrival(line) + kStallPatience;
 }
 
@@ -310,6 +315,10 @@ std::optional<UnixNanos> overdue_since(const wire::LineState& line, Version vers
   // A new run may have come back with later quotes, which are yet to be believed.
   if (line.timing().batches() < kBatchesToKnow && to_time(line.reached_ns()) >= version) {
     return std::nullopt;
+  }
+  if (has_only_backlog(line) && line.timing().newest_ns() != 0) {
+    const UnixNanos reached = std::max(reached_time(line), to_time(line.reached_ns()));
+    if (reached < version) return reached;
   }
   const std::optional<Duration> gap = steady_gap(line.timing());
   if (!gap) return std::nullopt;

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "catalog/audit.hpp"
+#include "roles/gateway/lists/list_queries.hpp"
 #include "roles/gateway/past_names.hpp"
 #include "wire/result.hpp"
 
@@ -251,15 +253,40 @@ struct RecordsStart {
         is_whole(query.all_symbols() ? status.keeps_oldest : status.whole) {}
 };
 
+bool is_private(const log::Record& stored) {
+  const wire::Record record = parse(stored);
+  return record.has_catalog() || record.has_lists() || record.has_past_definition();
+}
+
+/// Only the audit trail is wanted of them, and the rest may be private.
+Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
+  const auto add = [](log::Record& stored, wire::Page& page) {
+    page.set_next(stored.key + 1);
+    wire::CatalogChange change;
+    wire::CatalogChange audited;
+    invariant(change.ParseFromString(parse(stored).catalog()), "a change to the catalog parses");
+    for (const wire::CatalogEntry& entry : change.writes()) {
+      if (entry.key().starts_with(kAuditPrefix)) *audited.add_writes() = entry;
+    }
+    wire::Record record;
+    record.set_catalog(audited.SerializeAsString());
+    if (!audited.writes().empty()) page.add_records(record.SerializeAsString());
+  };
+  return log.read_marked(kCatalogStream, query.from(), query.to(), page_bytes(query),
+                         paged(add, reply));
+}
+
 /// Reads one page of records. One whose quotes are to be named ends where entries are lost.
 Handle read_records(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
-  const auto done = [reply](log::ReadResult result) {
+  const auto done = [reply, with_private = query.with_private()](log::ReadResult result) {
     wire::Page page;
     note_failure(page, result.error, result.damage_ends);
     for (log::Record& stored : result.records) {
       if (page.ends_in_loss() && !stored.is_lost) break;
       page.set_ends_in_loss(stored.is_lost);
-      if (!stored.is_lost) page.add_records(std::move(stored.payload));
+      if (!stored.is_lost && (with_private || !is_private(stored))) {
+        page.add_records(std::move(stored.payload));
+      }
       page.set_next(stored.index + 1);
     }
     if (!result.more && !page.ends_in_loss()) page.clear_next();
@@ -302,6 +329,7 @@ Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& 
 /// The last `to` for which a replica knows the whole answer without asking the others.
 std::int64_t known_until(const wire::Query& query, const log::Status& status,
                          const Ledger& ledger) {
+  if (list_queries::concerns(query, ledger)) return list_queries::known_until(query, ledger);
   switch (query.kind()) {
     case wire::Query::SUMMARY:
       return -1;
@@ -313,6 +341,8 @@ std::int64_t known_until(const wire::Query& query, const log::Status& status,
       return count(ledger.results().last_final(query.view()));
     case wire::Query::RECORDS:
       return status.applied;
+    case wire::Query::CATALOG_CHANGES:
+      return static_cast<std::int64_t>(ledger.catalog().revision());
     default:
       throw Error("a query has the unknown kind {}", static_cast<int>(query.kind()));
   }
@@ -326,13 +356,17 @@ std::int64_t late_start(const wire::Query& query, const log::ReplicatedLog& log,
   const bool needs_quotes = query.kind() == wire::Query::RECORDS;
   const RecordsStart records(query, status);
   if ((needs_quotes ? records.is_whole : status.all_marks) || known <= 0) return 0;
-  const std::string stream =
-      query.kind() == wire::Query::STEPS ? kStepStream : result_stream(query.view());
+  const std::string stream = query.kind() == wire::Query::STEPS ? kStepStream
+                             : query.kind() == wire::Query::CATALOG_CHANGES
+                                 ? kCatalogStream
+                                 : result_stream(query.view());
   const auto lacks = [&](std::int64_t key) {
     return key < log.first_key(stream).value_or(known + 1);
   };
   bool is_late = false;
-  if (needs_quotes) {
+  if (list_queries::concerns(query, ledger)) {
+    is_late = list_queries::starts_late(query, log, ledger);
+  } else if (needs_quotes) {
     is_late = std::cmp_less(query.from(), records.first);
   } else if (query.kind() == wire::Query::NEWEST_RESULT) {
     is_late = query.to() < known && lacks(query.to());
@@ -373,6 +407,7 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
     }
     send(page);
   };
+  if (list_queries::concerns(query, ledger)) return list_queries::read(query, log, ledger, reply);
   switch (query.kind()) {
     case wire::Query::STEPS:
       return steps(query, log, ledger, reply);
@@ -382,6 +417,8 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
       return newest_result(query, log, ledger, reply);
     case wire::Query::RECORDS:
       return records(query, log, ledger, reply);
+    case wire::Query::CATALOG_CHANGES:
+      return catalog_changes(query, log, reply);
     default:
       return summary(query, log.status(), ledger, reply);
   }
@@ -419,7 +456,7 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
     send(page);
   };
   if (query.from() < 0 || query.to() < 0) throw Error("a query's range must not be negative");
-  if (query.view().size() > 64) throw Error("a view's name has at most 64 characters");
+  if (query.view().size() > lists::kMaxNameBytes) throw Error("a view's name is too long");
   const log::Status status = log.status();
   if (status.gated || !committed.is_started()) return decline("the gateway is catching up", reply);
   if (const auto fate = log.fate_of(query.seen()); fate != log::ReplicatedLog::Fate::kKept) {

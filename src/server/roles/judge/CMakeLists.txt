@@ -1,1 +1,1 @@
-comove_library(judge PUBLIC comove::client comove::farm)
+comove_library(judge PUBLIC comove::client comove::farm PRIVATE comove::list_engine)

@@ -11,6 +11,7 @@
 #include "farm/followed_tape.hpp"
 #include "farm/stripe_feed.hpp"
 #include "roles/judge/judged_view.hpp"
+#include "roles/judge/lists/list_host.hpp"
 #include "runtime/role.hpp"
 #include "view/view_table.hpp"
 
@@ -33,6 +34,7 @@ class Judge : public Role {
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
   void describe(wire::NodeStatus& status) const override;
+  void leave(const std::function<void()>& done) override { lists_.leave(done); }
 
  private:
   void take_step(const wire::Step& step, bool more);
@@ -61,6 +63,7 @@ class Judge : public Role {
   Callers relays_;
   StripeFeed feed_;
   LogFollower log_;
+  ListHost lists_;
 };
 
 }  // namespace comove

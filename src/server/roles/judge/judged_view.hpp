@@ -10,6 +10,7 @@
 
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
+#include "farm/respite.hpp"
 #include "farm/stripe_feed.hpp"
 #include "roles/judge/proposals.hpp"
 #include "roles/judge/reports.hpp"
@@ -135,6 +136,7 @@ class JudgedView {
   std::stop_source stop_preparing_;
   /// Calls advance() when the front has waited long enough.
   Handle front_timer_;
+  Respite respite_;
 
   Rear rear_ = Rear::kIdle;
   Round round_;

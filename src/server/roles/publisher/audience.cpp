@@ -38,40 +38,52 @@ class Audience::Seat {
   Wake wake_;
 };
 
-void Audience::Round::begin(Instant by) {
-  if (!deadline) {
-    deadline = by;
-  } else if (at > 0 && !again) {
-    again = by;
+void Audience::begin(Row& row, Round& round, Instant by) {
+  if (!round.deadline) {
+    round.deadline = by;
+    due_.emplace(by, std::pair{&row, &round});
+  } else if (round.at > 0 && !round.again) {
+    round.again = by;
   }
 }
 
 Handle Audience::seat(const Subscription& subscription, Wake wake) {
   const Wish& wish = subscription.wish();
+  const std::string view = wish.watch ? std::string{} : wish.view;
   auto row = std::ranges::find_if(rows_, [&](const Row& each) {
-    return each.view == wish.view && each.form == wish.form && each.spare == wish.spare;
+    return each.watch == wish.watch && each.view == view && each.form == wish.form &&
+           each.spare == wish.spare;
   });
-  if (row == rows_.end()) row = rows_.insert(row, {wish.view, wish.form, wish.spare});
+  if (row == rows_.end()) row = rows_.insert(row, {view, wish.form, wish.spare, wish.watch});
   return std::make_shared<Seat>(*row, subscription, std::move(wake));
 }
 
 void Audience::take(BulletinPtr bulletin, Instant now) {
-  round_ = nullptr;
-  rows_.remove_if([](const Row& row) { return row.free.size() == row.seats.size(); });
+  const bool has_ticked = bulletin->ticks != bulletin_->ticks;
+  if (has_ticked) {
+    rows_.remove_if([](const Row& row) {
+      return row.free.size() == row.seats.size() && !row.result.deadline && !row.rest.deadline;
+    });
+  }
   for (Row& row : rows_) {
+    // Results of list views come in many bulletins, each of which is news to few rows.
+    const bool is_redone = row.watch && bulletin->find(*row.watch) != bulletin_->find(*row.watch);
+    if (row.watch && !is_redone && !has_ticked) continue;
     const Instant deadline = now + (row.spare ? kPatience : 0s);
     const Channel* before = channel_of(row, *bulletin_);
     const Channel* channel = channel_of(row, *bulletin);
     if (channel != nullptr &&
         (before == nullptr || channel->newest_shown(row.form) != before->newest_shown(row.form))) {
-      row.result.begin(deadline);
+      begin(row, row.result, deadline);
     }
     // A visit to a crowd misses the cache at every step, so it is not made without a reason.
     const bool is_current =
         channel != nullptr && channel->is_current(bulletin->moment(now), row.form);
+    const bool is_resettled = std::exchange(row.settings_changes, bulletin->settings_changes) !=
+                              bulletin->settings_changes;
     if (!std::exchange(row.was_current, is_current) || !is_current || channel != before ||
-        bulletin->settings != bulletin_->settings || now >= row.quiet_until) {
-      row.rest.begin(deadline + 2 * kPatience);
+        is_redone || is_resettled || now >= row.quiet_until) {
+      begin(row, row.rest, deadline + 2 * kPatience);
     }
   }
   bulletin_ = std::move(bulletin);
@@ -79,30 +91,21 @@ void Audience::take(BulletinPtr bulletin, Instant now) {
 
 const Channel* Audience::channel_of(const Row& row, const Bulletin& bulletin) {
   if (!bulletin.settings) return nullptr;
+  const std::string& first = bulletin.settings->views(0).name();
   const Topic* topic =
-      bulletin.find(row.view.empty() ? bulletin.settings->views(0).name() : row.view);
+      row.watch ? bulletin.find(*row.watch) : bulletin.find(row.view.empty() ? first : row.view);
   return topic != nullptr ? topic->channel.get() : nullptr;
 }
 
-bool Audience::choose() {
-  for (Row& row : rows_) {
-    for (Round* round : {&row.result, &row.rest}) {
-      if (!round->deadline || (round_ != nullptr && round_->deadline <= round->deadline)) continue;
-      row_ = &row;
-      round_ = round;
-    }
-  }
-  return round_ != nullptr;
-}
-
 bool Audience::serve_next() {
-  if (round_ == nullptr && !choose()) return false;
-  const bool is_urgent = round_ == &row_->result;
-  if (!is_urgent && round_->at == 0) row_->quiet_until = Instant::max();
-  const Seat* seat = row_->seats[round_->at++];
-  if (round_->at == row_->seats.size()) {
-    *round_ = {.deadline = round_->again};
-    round_ = nullptr;
+  if (due_.empty()) return false;
+  const auto [row, round] = due_.begin()->second;
+  const bool is_urgent = round == &row->result;
+  if (!is_urgent && round->at == 0) row->quiet_until = Instant::max();
+  const Seat* seat = row->seats[round->at++];
+  if (round->at == row->seats.size()) {
+    due_.erase(due_.begin());
+    if (const auto again = std::exchange(*round, {}).again) begin(*row, *round, *again);
   }
   if (seat != nullptr) seat->wake(is_urgent);
   return true;

@@ -3,8 +3,10 @@
 #include <cstddef>
 #include <functional>
 #include <list>
+#include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "roles/publisher/bulletin.hpp"
@@ -53,8 +55,6 @@ class Audience {
     /// That of another, which became due before this had ended.
     std::optional<Instant> again;
     std::size_t at = 0;
-
-    void begin(Instant by);
   };
 
   /// The screens that have news at the same time, and are equally urgent.
@@ -62,6 +62,8 @@ class Audience {
     std::string view;
     Form form = Form::kWhole;
     bool spare = false;
+    /// For a list view, in place of `view`.
+    WatchPtr watch;
     /// Null where they are free.
     std::vector<const Seat*> seats;
     std::vector<std::size_t> free;
@@ -72,18 +74,17 @@ class Audience {
     Instant quiet_until;
     /// Whether its results were current at the last bulletin.
     bool was_current = false;
+    std::uint64_t settings_changes = 0;
   };
 
-  /// Null unless the row's view is in force.
+  /// Null unless the row's view is in force, or watched.
   static const Channel* channel_of(const Row& row, const Bulletin& bulletin);
-  /// Finds the most urgent round. False if there is none.
-  bool choose();
+  void begin(Row& row, Round& round, Instant by);
 
   BulletinPtr bulletin_;
   std::list<Row> rows_;
-  /// Null when the next round has yet to be chosen.
-  Row* row_ = nullptr;
-  Round* round_ = nullptr;
+  /// The rounds that are due, by their deadlines.
+  std::multimap<Instant, std::pair<Row*, Round*>> due_;
 };
 
 }  // namespace comove::publisher

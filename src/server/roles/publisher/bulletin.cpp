@@ -12,6 +12,11 @@ const Topic* Bulletin::find(std::string_view view) const {
   return found == topics.end() ? nullptr : &found->second;
 }
 
+const ListTopic* Bulletin::find(const Watch& watch) const {
+  const ListTopic* topic = watch.slot < lists.size() ? lists[watch.slot].get() : nullptr;
+  return topic != nullptr && topic->watch == watch.serial ? topic : nullptr;
+}
+
 const RemovedView* Bulletin::find_removed(std::string_view view) const {
   const auto found = removed.find(view);
   return found == removed.end() ? nullptr : &found->second;

@@ -8,11 +8,14 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "catalog/list_view.hpp"
 #include "comove/settings.pb.h"
 #include "events/lineage.hpp"
 #include "roles/publisher/channel.hpp"
 #include "roles/publisher/outlines.hpp"
+#include "roles/publisher/watchlist.hpp"
 
 namespace comove::publisher {
 
@@ -32,6 +35,16 @@ struct Topic {
   std::shared_ptr<Outlines> outlines;
 };
 
+/// That of a list view, for as long as it is watched. Its results are always whole.
+struct ListTopic : Topic {
+  /// The serial of its Watch.
+  std::uint64_t watch = 0;
+  /// Null unless it is in force.
+  lists::Definition definition;
+  /// The catalog's revision when that was read, or 0 before then.
+  std::uint64_t revision = 0;
+};
+
 /// Its topic takes no more results. It is empty if the view was removed before we knew it.
 struct RemovedView {
   events::Lineage ending;
@@ -45,6 +58,9 @@ struct Bulletin {
   /// As LogFollower::history().
   std::string log;
   std::shared_ptr<Counts> counts = std::make_shared<Counts>();
+  std::shared_ptr<Watchlist> watchlist = std::make_shared<Watchlist>();
+  /// It rises ten times a second.
+  std::uint64_t ticks = 0;
   /// Null until the log has been heard.
   std::shared_ptr<const wire::Settings> settings;
   std::uint64_t settings_changes = 0;
@@ -57,11 +73,15 @@ struct Bulletin {
   /// One for each view in force.
   std::map<std::string, Topic, std::less<>> topics;
   std::map<std::string, RemovedView, std::less<>> removed;
+  /// By the slots of their watches. A topic is replaced whenever it changes.
+  std::vector<std::shared_ptr<const ListTopic>> lists;
 
   Moment moment(Instant now) const;
 
   /// Null unless the view is in force.
   const Topic* find(std::string_view view) const;
+  /// Null until the publisher has taken the watch up.
+  const ListTopic* find(const Watch& watch) const;
   /// Null unless it has been removed, and the gateways remember that.
   const RemovedView* find_removed(std::string_view view) const;
 

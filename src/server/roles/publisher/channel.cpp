@@ -61,10 +61,16 @@ void Channel::add(const wire::Result& result, const Moment& moment,
     entry->base = early_.shown;
   }
   shown_ = std::move(listing);
-  entry->pending = std::make_shared<const documents::Fields>(result, events);
-  entry->early = {entry->pending->early(),
-                  count_in(Form::kGroupsFirst, newest_, entry->pending->decided_at(), moment)};
-  if (!result.graph_pending()) settle(*entry, wire::report_of(result), moment);
+  const UnixNanos decided_at = to_time(result.decided_at_ns());
+  entry->early.number = count_in(Form::kGroupsFirst, newest_, decided_at, moment);
+  if (result.definition() != 0) {
+    entry->whole = {documents::whole_fields(result, events),
+                    count_in(Form::kWhole, newest_, decided_at, moment)};
+  } else {
+    entry->pending = std::make_shared<const documents::Fields>(result, events);
+    entry->early.fields = entry->pending->early();
+    if (!result.graph_pending()) settle(*entry, wire::report_of(result), moment);
+  }
   entries_.push_back(entry);
   if (entries_.size() > kKeptResults) entries_.erase(entries_.begin());
 }

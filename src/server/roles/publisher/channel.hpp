@@ -74,7 +74,7 @@ class Channel {
 
   explicit Channel(std::chrono::seconds step) : step_(step) {}
 
-  /// Ignores a result that is not the newest.
+  /// Ignores a result that is not the newest. That of a list view can be read only whole.
   void add(const wire::Result& result, const Moment& moment,
            const documents::KnownEvents& events = {});
 

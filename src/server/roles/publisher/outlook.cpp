@@ -12,9 +12,23 @@ constexpr Duration kMaxAfterLead = 1h;
 
 }  // namespace
 
+const Topic* Outlook::topic(std::string_view view) const {
+  if (const Topic* market = bulletin_->find(view)) return market;
+  const WatchPtr watch = bulletin_->watchlist->find(view);
+  const ListTopic* list = watch && settings() != nullptr ? bulletin_->find(*watch) : nullptr;
+  return list != nullptr && (list->definition || list->revision == 0) ? list : nullptr;
+}
+
 const Channel* Outlook::channel(std::string_view view) const {
-  const Topic* topic = bulletin_->find(view);
-  return topic != nullptr ? topic->channel.get() : nullptr;
+  const Topic* found = topic(view);
+  return found != nullptr ? found->channel.get() : nullptr;
+}
+
+bool Outlook::is_loading(const Watch& watch, std::uint64_t revision) const {
+  const ListTopic* list = bulletin_->find(watch);
+  return has_quorum() &&
+         (list == nullptr || list->revision < revision ||
+          (list->channel->newest() == Version{} && env_.now() < watch.since + Watch::kLoadingTime));
 }
 
 std::shared_ptr<Subscription> Outlook::subscribe(Wish wish) const {
@@ -24,11 +38,13 @@ std::shared_ptr<Subscription> Outlook::subscribe(Wish wish) const {
     throw Error("after={} is in the future; a version is a Unix time in seconds",
                 count(*wish.after));
   }
+  if (wish.watch) wish.form = Form::kWhole;
   return std::make_shared<Subscription>(std::move(wish), *bulletin_, now);
 }
 
 Outlook::Latest Outlook::latest(std::string_view view, Form form) const {
   const Channel* results = channel(view);
+  if (bulletin_->find(view) == nullptr) form = Form::kWhole;
   const Moment now = moment();
   if (results == nullptr || !results->is_current(now, form)) {
     const Version last = results != nullptr ? results->newest_shown(form) : Version{};
@@ -69,8 +85,8 @@ const events::Lineage* Outlook::ending(std::string_view view) const {
 }
 
 Outlines* Outlook::outlines(std::string_view view) const {
-  const Topic* topic = bulletin_->find(view);
-  return topic != nullptr ? topic->outlines.get() : nullptr;
+  const Topic* found = topic(view);
+  return found != nullptr ? found->outlines.get() : nullptr;
 }
 
 }  // namespace comove::publisher

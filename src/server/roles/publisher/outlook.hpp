@@ -27,7 +27,7 @@ class Outlook {
   const std::shared_ptr<const BulletinBoard>& board() const { return board_; }
 
   /// Takes the newest bulletin. Pointers that it gave from the last are valid until then.
-  void refresh() { bulletin_ = board_->newest(); }
+  void refresh() const { bulletin_ = board_->newest(); }
 
   /// The settings in force. Null until the log has been heard.
   const wire::Settings* settings() const { return bulletin_->settings.get(); }
@@ -40,6 +40,19 @@ class Outlook {
 
   /// Throws Error if `after` lies in the future, where the screen would wait in vain.
   std::shared_ptr<Subscription> subscribe(Wish wish) const;
+
+  /// Whether a whole-market view has that name, or had it lately.
+  bool knows(std::string_view view) const {
+    return bulletin_->find(view) != nullptr || ending(view) != nullptr;
+  }
+
+  /// Has the list view followed, for as long as this is held. The questions below then cover it.
+  WatchPtr watch(std::string_view view) const {
+    return bulletin_->watchlist->watch(view, env_.now());
+  }
+  /// Whether the watch is new, and its view's definition or last result may still be on their way.
+  /// `revision` is as in a Wish.
+  bool is_loading(const Watch& watch, std::uint64_t revision) const;
 
   Latest latest(std::string_view view, Form form = Form::kWhole) const;
 
@@ -61,12 +74,13 @@ class Outlook {
 
  private:
   /// Null unless the view is in force.
+  const Topic* topic(std::string_view view) const;
   const Channel* channel(std::string_view view) const;
   Moment moment() const { return bulletin_->moment(env_.now()); }
 
   const Env& env_;
   std::shared_ptr<const BulletinBoard> board_;
-  BulletinPtr bulletin_;
+  mutable BulletinPtr bulletin_;
 };
 
 }  // namespace comove::publisher

@@ -10,6 +10,7 @@
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
 #include "roles/publisher/bulletin.hpp"
+#include "roles/publisher/list_topics.hpp"
 #include "roles/publisher/outlook.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
@@ -35,10 +36,13 @@ class Publisher final : public Role {
   /// `on_bulletin` is called after each new one, which is at least ten times a second.
   [[nodiscard]] Handle follow(std::function<void()> on_bulletin);
 
+  /// Takes up new watches at once, and not at the next tick.
+  void take_watches() { lists_.take_watches(); }
+
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
 
-  /// It is ready only while every view in force has a current whole result. So a new cluster's
-  /// publishers are not ready until quotes come.
+  /// It is ready only while every whole-market view has a current whole result. So a new
+  /// cluster's publishers are not ready until quotes come.
   void describe(wire::NodeStatus& status) const override;
 
  private:
@@ -66,6 +70,7 @@ class Publisher final : public Role {
   std::set<std::string> unaided_;
   std::string logged_trouble_;
   ClusterClock clock_;
+  publisher::ListTopics lists_;
   LogFollower follower_;
   Handle timer_;
 };

@@ -12,18 +12,25 @@ Subscription::Subscription(Wish wish, const Bulletin& bulletin, Instant now)
     : wish_(std::move(wish)),
       counts_(bulletin.counts),
       cursor_{.form = wish_.form, .covered = wish_.after},
+      loaded_by_(now + Watch::kLoadingTime),
       last_sent_(now),
       rewinds_told_(bulletin.rewinds),
-      awaits_first_settings_(bulletin.settings_changes == 0) {
+      awaits_first_settings_(!bulletin.settings && !wish_.watch) {
   if (wish_.form == Form::kGroupsFirst) cursor_.graphs_covered = wish_.graphs_after;
   ++counts_->screens;
   attach(bulletin);
 }
 
+const Topic* Subscription::topic_in(const Bulletin& bulletin) const {
+  if (!wish_.watch) return bulletin.find(wish_.view);
+  const ListTopic* topic = bulletin.find(*wish_.watch);
+  return topic != nullptr && topic->revision >= wish_.revision ? topic : nullptr;
+}
+
 void Subscription::attach(const Bulletin& bulletin) {
   if (!bulletin.settings) return;
   if (wish_.view.empty()) wish_.view = bulletin.settings->views(0).name();
-  const Topic* topic = bulletin.find(wish_.view);
+  const Topic* topic = topic_in(bulletin);
   if (std::exchange(awaits_first_settings_, false)) unfounded_ = topic == nullptr;
   if (topic != nullptr && std::exchange(topic_, topic->serial) != topic->serial) {
     topic->channel->join(cursor_);
@@ -32,19 +39,24 @@ void Subscription::attach(const Bulletin& bulletin) {
 
 void Subscription::excuse(const Bulletin& bulletin) {
   const RemovedView* removed = bulletin.find_removed(wish_.view);
-  const Topic* topic = bulletin.find(wish_.view);
-  if (topic == nullptr && removed != nullptr) topic = &removed->topic;
+  const Topic* topic = topic_in(bulletin);
+  if (topic == nullptr && removed != nullptr && !wish_.watch) topic = &removed->topic;
   if (topic != nullptr && topic_ != 0 && topic->serial == topic_) topic->channel->excuse(cursor_);
 }
 
 std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now) {
+  // The catalog of a restored log may never reach the revision.
+  if (now >= loaded_by_) wish_.revision = 1;
   attach(bulletin);
   const Moment moment = bulletin.moment(now);
-  std::optional<Outgoing> message = notice(bulletin);
-  if (!message) {
-    message = news(bulletin, moment);
-    if (message && message->late) ++counts_->late_results;
-    if (message && message->skip) ++counts_->skip_notices;
+  std::optional<Outgoing> message = wish_.watch ? list_news(bulletin, moment) : notice(bulletin);
+  if (!message && !wish_.watch) message = news(bulletin, moment);
+  if (message && message->late) ++counts_->late_results;
+  if (message && message->skip) ++counts_->skip_notices;
+  if (message && wish_.is_tagged) {
+    std::string tag = R"("for":)";
+    screen::append_quoted(tag, wish_.view);
+    message->head.insert(1, tag += ',');
   }
   if (!message && probed_ && moment.latest) {
     probed_ = false;
@@ -57,19 +69,56 @@ std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now
   return message;
 }
 
-std::optional<Outgoing> Subscription::notice(const Bulletin& bulletin) {
+std::optional<Outgoing> Subscription::notice(const Bulletin& bulletin, const wire::ListView* list) {
   if (!wish_.settings || !bulletin.settings) return {};
   if (std::exchange(rewinds_told_, bulletin.rewinds) != bulletin.rewinds) {
     return Outgoing{screen::compact(boost::json::object{{"type", "rewound"}})};
   }
-  if (std::exchange(settings_told_, bulletin.settings_changes) == bulletin.settings_changes) {
-    return {};
+  const std::uint64_t definition = list != nullptr ? list->definition() : 0;
+  if (settings_told_ == bulletin.settings_changes && definition_told_ == definition) return {};
+  settings_told_ = bulletin.settings_changes;
+  definition_told_ = definition;
+  boost::json::object fields = documents::with_settings({{"type", "settings"},
+                                                         {"cluster", bulletin.cluster_id},
+                                                         {"log", bulletin.log},
+                                                         {"view", wish_.view}},
+                                                        *bulletin.settings);
+  if (list != nullptr) {
+    boost::json::object own = documents::list_view(*list, *bulletin.settings);
+    own["name"] = wish_.view;
+    fields["views"].as_array().push_back(std::move(own));
   }
-  return Outgoing{screen::compact(documents::with_settings({{"type", "settings"},
-                                                            {"cluster", bulletin.cluster_id},
-                                                            {"log", bulletin.log},
-                                                            {"view", wish_.view}},
-                                                           *bulletin.settings))};
+  return Outgoing{screen::compact(fields)};
+}
+
+std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const Moment& moment) {
+  const bool may_be_loading = moment.now < loaded_by_ && bulletin.has_quorum;
+  const ListTopic* topic = topic_in(bulletin) != nullptr ? bulletin.find(*wish_.watch) : nullptr;
+  if (topic == nullptr || !bulletin.settings) {
+    const Channel nothing{1s};
+    return may_be_loading ? std::nullopt : stale(bulletin, &nothing, moment);
+  }
+  if (auto message = notice(bulletin, topic->definition.get())) return message;
+  const Channel& channel = *topic->channel;
+  if (may_be_loading && channel.newest() == Version{}) return {};
+  if (!topic->definition) {
+    auto message = last_news(channel, moment);
+    return message ? message : stale(bulletin, nullptr, moment);
+  }
+  if (!channel.is_current(moment)) return stale(bulletin, &channel, moment);
+  told_stale_.reset();
+  return channel.next(cursor_, *moment.latest, wish_.lean);
+}
+
+std::optional<Outgoing> Subscription::last_news(const Channel& channel, const Moment& moment) {
+  if (auto graph = channel.next_graph(cursor_)) return graph;
+  if (cursor_.covered && channel.is_current(moment, cursor_.form)) {
+    if (auto message = channel.next(cursor_, *moment.latest, wish_.lean)) {
+      told_stale_.reset();
+      return message;
+    }
+  }
+  return channel.skip_rest(cursor_);
 }
 
 std::optional<Outgoing> Subscription::news(const Bulletin& bulletin, const Moment& moment) {
@@ -83,13 +132,7 @@ std::optional<Outgoing> Subscription::news(const Bulletin& bulletin, const Momen
   const RemovedView* removed = bulletin.find_removed(wish_.view);
   if (removed == nullptr) return stale(bulletin, nullptr, moment);
   if (topic_ != 0 && topic_ == removed->topic.serial) {
-    const Channel& channel = *removed->topic.channel;
-    if (auto graph = channel.next_graph(cursor_)) return graph;
-    if (cursor_.covered && channel.is_current(moment, cursor_.form)) {
-      told_stale_.reset();
-      if (auto message = channel.next(cursor_, *moment.latest, wish_.lean)) return message;
-    }
-    if (auto skipped = channel.skip_rest(cursor_)) return skipped;
+    if (auto message = last_news(*removed->topic.channel, moment)) return message;
     topic_ = 0;
   }
   const std::chrono::seconds step = wire::step_of(*bulletin.settings);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "roles/publisher/bulletin.hpp"
 #include "screen/encode.hpp"
@@ -31,6 +32,14 @@ struct Wish {
   Form form = Form::kWhole;
   /// With groups first: the graphs after this version are sent even if the stream starts later.
   std::optional<Version> graphs_after;
+  /// For a list view, which `view` then names as the screen does. Its definition is known once a
+  /// topic has that revision of the catalog.
+  WatchPtr watch;
+  std::uint64_t revision = 1;
+  /// Where views share a connection, each message says which it is for, and only the first view
+  /// sends heartbeats.
+  bool is_tagged = false;
+  bool heartbeats = true;
 };
 
 /// One screen's place in its stream. Nothing is queued for it: its next message is made when it can
@@ -54,7 +63,9 @@ class Subscription {
   void excuse(const Bulletin& bulletin);
 
   /// Unless there is news, next() has nothing before this.
-  Instant quiet_until() const { return last_sent_ + screen::kHeartbeatPeriod; }
+  Instant quiet_until() const {
+    return wish_.heartbeats ? last_sent_ + screen::kHeartbeatPeriod : Instant::max();
+  }
 
   /// The screen has asked for the time. A later next() answers.
   void probe() { probed_ = true; }
@@ -67,7 +78,13 @@ class Subscription {
  private:
   /// Follows the view's topic as it is created and destroyed.
   void attach(const Bulletin& bulletin);
-  std::optional<Outgoing> notice(const Bulletin& bulletin);
+  /// Null unless the view is in force, or is a list view whose definition is known.
+  const Topic* topic_in(const Bulletin& bulletin) const;
+  /// `list` is the definition of the stream's list view, if it has one.
+  std::optional<Outgoing> notice(const Bulletin& bulletin, const wire::ListView* list = nullptr);
+  std::optional<Outgoing> list_news(const Bulletin& bulletin, const Moment& moment);
+  /// The next result or skip of a channel whose view is no longer in force.
+  std::optional<Outgoing> last_news(const Channel& channel, const Moment& moment);
   std::optional<Outgoing> news(const Bulletin& bulletin, const Moment& moment);
   std::optional<Outgoing> skip_to_end(const events::Lineage& ending, std::chrono::seconds step);
   std::optional<Outgoing> stale(const Bulletin& bulletin, const Channel* channel,
@@ -78,15 +95,21 @@ class Subscription {
   /// The serial of its topic, or 0. That of a removed view is kept until we have had its results.
   std::uint64_t topic_ = 0;
   Channel::Cursor cursor_;
+  /// Until then a list view may be loading, which is no reason to call it stale.
+  Instant loaded_by_;
   Instant last_sent_;
   /// The reason that the screen was given, for as long as we are stale.
   std::optional<std::string_view> told_stale_;
   /// The bulletin's counts of these, as far as the screen has been told.
   std::uint64_t settings_told_ = 0;
+  std::uint64_t definition_told_ = 0;
   std::uint64_t rewinds_told_;
   bool awaits_first_settings_;
   bool probed_ = false;
   bool unfounded_ = false;
 };
+
+/// Those of one connection.
+using Subscriptions = std::vector<std::shared_ptr<Subscription>>;
 
 }  // namespace comove::publisher

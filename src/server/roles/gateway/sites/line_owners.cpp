@@ -42,13 +42,6 @@ bool has_left(const Lines& lines, const std::string& name) {
   return line != nullptr && line->moved_ns() != 0;
 }
 
-/// A site that is retired may come back, so it keeps its names, but not the claim to all others.
-std::vector<std::string> entries_of(const Ledger& ledger, const wire::LineClaims& site) {
-  std::vector<std::string> entries(site.entries().begin(), site.entries().end());
-  if (is_retired(ledger, site.site())) std::erase(entries, "*");
-  return entries;
-}
-
 Ownership foreign(const std::string& line, std::string_view log) {
   return {
       Ownership::kForeign,
@@ -58,25 +51,34 @@ Ownership foreign(const std::string& line, std::string_view log) {
                   line, log)};
 }
 
+Ownership claimed(const std::string& line, std::string_view log) {
+  return {Ownership::kForeign,
+          fmt::format("line \"{}\" belongs to {}, which lists it and may have it. Use a cluster "
+                      "file that sends it there. If that site will never be back, run `comove "
+                      "retire site.NAME --gone`",
+                      line, log)};
+}
+
 Ownership ownership_in_main(const std::string& line, const Ledger& ledger) {
-  const auto at_site = [&](const std::string& site_line) {
-    return foreign(line, "site " + site_line.substr(line_of_site("").size()));
+  const auto named = [](const std::string& site_line) {
+    return "site " + site_line.substr(line_of_site("").size());
   };
   const wire::LineState* here = ledger.find_line(line);
   if (here != nullptr && here->run() != 0) return {};
   for (const auto& [site, state] : ledger.lines()) {
-    if (line_at_site(state, line) != nullptr) return at_site(site);
+    if (line_at_site(state, line) != nullptr) return foreign(line, named(site));
   }
   for (const auto& [site, claims] : ledger.claims()) {
-    if (std::ranges::binary_search(claims.names(), line)) return at_site(site);
+    if (std::ranges::binary_search(claims.names(), line)) return foreign(line, named(site));
   }
   if (has_had(ledger.lines(), line)) return {};
   const auto closeness_of = [&](const auto& each) {
-    return closest(entries_of(ledger, each.second), line);
+    return is_gone(ledger, each.first) ? 0 : closest(each.second.entries(), line);
   };
   const auto site = std::ranges::max_element(ledger.claims(), {}, closeness_of);
-  return site != ledger.claims().end() && closeness_of(*site) > 0 ? at_site(site->first)
-                                                                  : Ownership{};
+  return site != ledger.claims().end() && closeness_of(*site) > 0
+             ? claimed(line, named(site->first))
+             : Ownership{};
 }
 
 const std::vector<std::string>& own_entries(const Cluster& cluster) {
@@ -93,14 +95,13 @@ Ownership ownership_at_site(const std::string& line, const Ledger& ledger, const
   const wire::LineClaims& told = told_to_site(ledger);
   const std::size_t own = closest(own_entries(cluster), line);
   // Sites share an entry only if each knows that it does, and so leaves the other its turns.
-  const auto shares = [&](const Site& site) {
-    return site.name != cluster.site && closest(site.lines, line) == own;
-  };
-  const std::size_t others = closest(told.entries(), line);
-  const bool is_contested = others == own && own > 0 && std::ranges::none_of(cluster.sites, shares);
-  if (std::ranges::binary_search(told.names(), line) || others > own || is_contested) {
-    return foreign(line, "another log");
+  const auto is_shared = [&](const std::string& entry) { return closeness(entry, line) == own; };
+  std::ptrdiff_t unknown = own == 0 ? 0 : std::ranges::count_if(told.entries(), is_shared);
+  for (const Site& site : cluster.sites) {
+    if (site.name != cluster.site) unknown -= std::ranges::count_if(site.lines, is_shared);
   }
+  if (std::ranges::binary_search(told.names(), line)) return foreign(line, "another log");
+  if (closest(told.entries(), line) > own || unknown > 0) return claimed(line, "another log");
   if (site_of(cluster.sites, line) != cluster.site) {
     return {Ownership::kForeign,
             fmt::format("the cluster file of site {} does not give it the line \"{}\". Use that "
@@ -110,7 +111,8 @@ Ownership ownership_at_site(const std::string& line, const Ledger& ledger, const
   if (closest(told.heeded(), line) >= own) return {};
   return {Ownership::kUnknown,
           fmt::format("site {} takes new lines once it has heard from the main log, and from each "
-                      "site that could have had their names. Retire such a site if it is lost",
+                      "site that could have had their names. If that will never be back, run "
+                      "`comove retire site.NAME --gone`",
                       cluster.site)};
 }
 
@@ -151,9 +153,10 @@ wire::LineClaims claims_beside(const std::string& site_line, const Ledger& ledge
   std::set<std::string> names = names_in(ledger.lines());
   for (const auto& [site, claims] : ledger.claims()) {
     if (site == site_line) continue;
-    for (const std::string& entry : entries_of(ledger, claims)) others.add_entries(entry);
     names.insert(claims.names().begin(), claims.names().end());
-    if (!is_retired(ledger, site) && is_unaware_of(claims, own)) others.clear_heeded();
+    if (is_gone(ledger, site)) continue;
+    others.mutable_entries()->MergeFrom(claims.entries());
+    if (is_unaware_of(claims, own)) others.clear_heeded();
   }
   // A site that is retired, or has not run since an upgrade, answers no more.
   for (const auto& [site, state] : ledger.lines()) {
@@ -166,9 +169,9 @@ wire::LineClaims claims_beside(const std::string& site_line, const Ledger& ledge
   return others;
 }
 
-bool is_retired(const Ledger& ledger, const std::string& site_line) {
+bool is_gone(const Ledger& ledger, const std::string& site_line) {
   const wire::LineState* line = ledger.find_line(site_line);
-  return line != nullptr && line->site().retired();
+  return line != nullptr && line->site().retired() && line->cursor() == kGoneCursor;
 }
 
 void require_valid(const wire::LineClaims& claims) {

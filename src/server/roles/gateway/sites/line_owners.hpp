@@ -12,6 +12,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "cluster/cluster.hpp"
 #include "comove/site.pb.h"
@@ -34,7 +35,12 @@ wire::LineClaims own_claims(const Ledger& ledger, const Cluster& cluster);
 /// What the main log tells a site whose own claims it has.
 wire::LineClaims claims_beside(const std::string& site_line, const Ledger& ledger);
 
-bool is_retired(const Ledger& ledger, const std::string& site_line);
+/// The line that stands for a site has no source. Its cursor is this from when an operator has said
+/// that the site will not come back.
+inline constexpr std::string_view kGoneCursor = "gone";
+
+/// Until then it keeps its entries, retired or not, since it may be taking lines behind a cut.
+bool is_gone(const Ledger& ledger, const std::string& site_line);
 
 /// Throws Error unless all names are valid and in order.
 void require_valid(const wire::LineClaims& claims);

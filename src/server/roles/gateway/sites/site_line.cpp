@@ -27,20 +27,24 @@ wire::SiteNote* last_note(wire::SiteState& site, const std::string& line) {
   return found == notes.rend() ? nullptr : &*found;
 }
 
-/// The version was sealed without this part, so all the version's quotes count as late. They are
-/// counted once, but each step that takes in some of their prices names their lines.
-void note_late_part(wire::SiteState& site, const wire::SitePart& part) {
+/// The version was sealed without this part, so all the version's quotes count as late, once. A
+/// later step that takes in more of their prices has no quotes to count, and names their lines.
+void note_late_part(wire::LineState& state, const wire::SitePart& part, Version sealed) {
+  wire::SiteState& site = *state.mutable_site();
   const bool is_counted = site.late_version() == part.version();
   site.set_late_version(part.version());
   for (const wire::SiteLine& line : part.lines().lines()) {
     if (line.quotes() == 0) continue;
     wire::SiteNote* note = last_note(site, line.name());
     if (note == nullptr || note->until() != 0) {
+      if (is_counted) {
+        add_loss(state, line.name(), sealed, sealed + std::chrono::seconds{part.step_s()});
+        continue;
+      }
       note = site.add_notes();
       note->set_line(line.name());
     }
-    const std::uint64_t late = note->late_quotes() + (is_counted ? 0 : line.quotes());
-    note->set_late_quotes(std::max<std::uint64_t>(late, 1));
+    if (!is_counted) note->set_late_quotes(note->late_quotes() + line.quotes());
   }
 }
 
@@ -153,6 +157,7 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   const wire::SitePart& part = record.site();
   wire::SiteState& site = *line.mutable_site();
   site.set_retired(false);
+  line.clear_cursor();
   if (part.log() != 0) site.set_log(part.log());
   if (part.log() != 0 || part.listed()) site.set_expected(true);
   note_losses(line, part);
@@ -178,7 +183,7 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
   line.set_moves(line.moves() + 1);
 
   if (version <= sealed) {
-    note_late_part(site, part);
+    note_late_part(line, part, sealed);
   } else if (part.closes()) {
     note_version(site, part);
   }

@@ -34,7 +34,8 @@ void note_lost_lines(wire::SiteState& site, const wire::SitePart& part) {
   lost.erase(std::remove_if(lost.begin(), lost.end(), is_found), lost.end());
 }
 
-/// Prices of the site's line `name` are lacking between those times.
+}  // namespace
+
 void add_loss(wire::LineState& line, const std::string& name, UnixNanos from, UnixNanos until) {
   auto& losses = *line.mutable_site()->mutable_losses();
   const std::string& named = losses.size() < kMaxLosses ? name : line.name();
@@ -46,8 +47,6 @@ void add_loss(wire::LineState& line, const std::string& name, UnixNanos from, Un
   loss.set_from_ns(is_new ? from_ns : std::min(loss.from_ns(), from_ns));
   loss.set_until_ns(std::max(loss.until_ns(), count(until)));
 }
-
-}  // namespace
 
 void note_losses(wire::LineState& line, const wire::SitePart& part) {
   const wire::SiteState& site = line.site();

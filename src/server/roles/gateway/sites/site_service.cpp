@@ -100,7 +100,7 @@ void SiteService::tell_claims(Caller& caller) {
   if (!committed_.claims().contains(caller.session.line)) return;
   ClaimsBasis basis{committed_.claims_serial(), {}};
   for (const auto& [site, claims] : committed_.claims()) {
-    if (is_retired(committed_, site)) basis.second.push_back(site);
+    if (is_gone(committed_, site)) basis.second.push_back(site);
   }
   if (std::exchange(caller.told_claims, basis) == basis) return;
   wire::Message message;

@@ -1,0 +1,79 @@
+# Zones
+
+## The problem
+
+Given five hosts in three data centres, `plan` put both judges in one and both correlators in another, and said nothing.
+With both judges gone and no quotes coming, `status` exited with 0. A screen took the next two publishers of the file, which
+were usually in one place.
+
+## Choices
+
+| Question | Chosen | Dropped |
+|---|---|---|
+| Where the file says it | One `[[zones]]` table for each zone, with its hosts | A key in each `[[nodes]]` table: one host could then be in two zones, and `gateways replace` rewrites those tables. |
+| Placement | The old rule with one more term in front: the fewest of this role in the zone. The machines are first put in turns by zone, so the largest few, which are kept for the path of a version, span the zones. | A solver. Without zones the new term is the same everywhere, so those layouts are as they were. |
+| Zone or machine first | Zone. With 1 + 1 + 3 machines, five gateways go 2 + 2 + 1 and two share a machine. | Machine first gives 1 + 1 + 3, which survives any two machines but not a zone. |
+| Any two machines | A third judge and publisher, and a third copy of each stripe if every correlator then has a machine | Always three copies: half as much work again on machines that already have several stripes. |
+| What is survived | Computed from the nodes that are up, by one function for `plan` and `status`. A test compares it with trying every pair of machines and every zone, on 200 random layouts. | A promise that follows from the planner's rules. It would be false for an edited file, and after the first loss. |
+| A host in no zone | `plan` refuses it. In a file it is taken to go with any zone, and `status` names it. | Refusing the file would stop `gateways replace` in the middle of an outage. |
+| The lead | No new code. A leader already hands over to a peer that reaches a majority far sooner. | Preferring zones by name: the file does not know the distances. |
+| Clients | A link passes over the publishers in the other link's zone, until all the rest have failed it in a row | Ordering the list by zone. It holds for the first choice, and not after a move. |
+
+## Delays without netem
+
+This kernel has no netem. The relays of `bench/sites` end each connection themselves and need other addresses in the file.
+So `tests/faults/wan.py` gives each machine a TUN device, routes the other zones' hosts through it, and holds each packet
+back in one process. On a loaded machine a refused connection took 3.5 to 7.8 ms across zones, and 71 to 73 ms to the far one.
+
+## Designs that are not built
+
+### Redundancy that returns, and adding or draining a machine
+
+List views already move, since the leader writes each one's judges to the catalog. The rest of the roles follow from ranks in
+the file. The design is to make the catalog the file's successor:
+
+1. `machine/HOST` holds cores, memory, zone and whether it is draining. `node/NAME` holds role, host, ports and, for a correlator, its
+   stripe. The leader seeds both from its file when it finds neither. Names are never used again, and nothing goes by rank.
+2. `up --host` follows the catalog, and starts and stops its host's nodes. It keeps the last list on disk, so that a cold start needs no log.
+   Gateways stay with the roster.
+3. Judges and root relays dial correlators, and relays dial judges, from the same list. `StripeFeed` already takes a copy's stripe from its
+   updates, and asks a new copy for a snapshot. Publishers give the list to screens.
+4. Each `up` renews a key with an expiry. When one has been gone for five minutes, the leader runs `assess_survival`, and adds a node for
+   each team that has lost its spare, in another zone than the last copy, if `require_fit` allows. One node at a time, with a condition on the revision.
+5. When the machine returns, the extra node goes only after the old one is ready. Extra copies are harmless, since the first result wins.
+6. `comove machines add HOST` writes one key. `drain` sets the flag, which step 4 treats as a loss, and returns once nothing is left there.
+   A gateway there goes through `gateways replace`.
+
+The number of stripes stays fixed: changing it changes every correlator's sums. A browser's Content-Security-Policy lists the publishers, so an open
+page learns of a new one only when it is loaded again.
+
+### An active format
+
+1. The ledger holds `active_format`, which only an `Upgrade` record changes. The appender, the checkpoint and each rule that decides a seal ask the
+   ledger, and not a constant. A release must write its own format and the one before.
+2. `Hello` and `NodeStatus` carry a node's oldest and newest format. A caller is refused only if the active one is outside its range.
+3. `comove upgrade finish` surveys the cluster, and names any node that is down or too old. The leader checks the gateways again by their last
+   answers, since one may go back between the survey and the record. An old program that still meets the record stops with a message, and does not skip it.
+4. The main log goes first and then each site, so the main log must read a site's last format.
+5. The roster is read before the log, so its format must rise one release later than the code that reads it.
+
+To prove it, build the same source twice, with a test format that changes a record and a seal's rule. Run the `procedures` campaign over a mixed cluster,
+going back once, under the check that every checkpoint equals a replay.
+
+## State
+
+**No program has been linked, and no C++ test or cluster has been run.** The manual describes the intended behaviour.
+
+| | |
+|---|---|
+| Run | The Spin searches of [excused-gateways](excused-gateways.md), by hand and not through `test_gate.py`. `web/test/rotation.test.js`. `wan.py` between two namespaces. The web linters, flake8, and mypy on the client's changed files. |
+| Compiled, as single objects | The changed sources of `cluster`, `screen` and `log`, `outlook.cpp` before its last two lines on zones, `plan.cpp`, `status.cpp`, and the new tests of the layout and the log |
+| Not compiled | The small changes to `cluster.cpp`, `api.cpp`, `gateway.cpp`, `roster.cpp`, `status_text.cpp` and the simulator's network and scenario. `monitoring_test.cpp`, `rotation_test.cpp`, and `sim/cluster/zones_test.cpp` since a shadowed name was mended. No clang-tidy. |
+
+Before this is released:
+
+1. Run `cluster_test`, `monitoring_test`, `screen_test`, `sim_log_test`, `sim_cluster_test`, `tests/model`, `tests/operations`, the Python client's tests and the browser's.
+2. Run 20,000 seeds of `LoseNothingWhileSomeAreExcused`, and see by its `changes` property that gateways are excused. Remove each rule from the C++ in turn, and see
+   `excuse_test.cpp` fail. **Until then the excusing of gateways is unproven, and it is on for every gateway that has a zone.** One line in `gateway.cpp`, which sets `excuse_after`, turns it on.
+   Without that line, `restart_warning` in `outlook.cpp` must warn for zones too.
+3. Run the campaign `zones`. It has a light load, so it says nothing of a zone that is lost in a crash of 40,000 instruments.

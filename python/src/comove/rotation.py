@@ -1,0 +1,32 @@
+"""Which publisher a subscriber's link tries next."""
+
+import random
+from collections import Counter
+
+from comove.cluster import Address, Cluster
+
+
+class Rotation:
+    """Gives each link the publisher that has been free for longest. One in another link's zone is
+    passed over, until the link has failed as often in a row as there are publishers elsewhere."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._zones = cluster.zones
+        self._free = random.sample(cluster.publishers, len(cluster.publishers))
+        self._taken: dict[int, Address] = {}
+        self._failures: Counter[int] = Counter()
+
+    def take(self, link: int) -> Address:
+        in_use = {self._zones.get(other.host) for other in self._taken.values()}
+        elsewhere = [each for each in self._free if self._zones.get(each.host) not in in_use]
+        publisher = (elsewhere if self._failures[link] < len(elsewhere) else self._free)[0]
+        self._free.remove(publisher)
+        self._taken[link] = publisher
+        self._failures[link] += 1
+        return publisher
+
+    def note_success(self, link: int) -> None:
+        self._failures[link] = 0
+
+    def give_back(self, link: int) -> None:
+        self._free.append(self._taken.pop(link))

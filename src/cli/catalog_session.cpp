@@ -1,0 +1,86 @@
+#include "cli/catalog_session.hpp"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <vector>
+
+#include "base/error.hpp"
+#include "users/entries.hpp"
+#include "users/keyring.hpp"
+
+namespace comove::cli {
+namespace {
+
+constexpr std::string_view kName = "tokens";
+
+const Cluster& with_node_token(const Cluster& cluster) {
+  if (!cluster.credentials.secured()) {
+    throw Error(
+        "this cluster is open to everyone on its machine; `comove plan --secure` makes one "
+        "that has users");
+  }
+  if (cluster.credentials.node_token.empty()) throw Error("this needs the cluster's node token");
+  return cluster;
+}
+
+}  // namespace
+
+CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster)
+    : env_(env),
+      catalog_(env, with_node_token(cluster), kName, {users::kTokenPrefix}, {}),
+      trail_(env, catalog_, std::string(kName)) {
+  bool is_current = false;
+  const Handle asking = catalog_.confirm([&](bool confirmed) {
+    is_current = confirmed;
+    env.stop();
+  });
+  env.run();
+  if (!is_current) throw Error("most gateways do not answer; `comove status` says why");
+}
+
+void CatalogSession::change(const wire::CatalogChange& change, const std::string& what) {
+  auto verdict = wire::CatalogOutcome::UNKNOWN;
+  const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
+    verdict = outcome.verdict();
+    if (verdict != wire::CatalogOutcome::MADE) return env_.stop();
+    trail_.record({.name = std::string(users::kNodeFile)}, users::Event::kChange, what,
+                  [this](bool is_logged) {
+                    if (!is_logged) spdlog::warn("this change may be missing from the audit trail");
+                    env_.stop();
+                  });
+  });
+  env_.run();
+  switch (verdict) {
+    case wire::CatalogOutcome::MADE:
+      return;
+    case wire::CatalogOutcome::CONFLICT:
+      throw Error("the tokens were changed meanwhile; run this again");
+    case wire::CatalogOutcome::FULL:
+      throw Error("the catalog is full; delete some views or tokens");
+    default:
+      throw Error("the gateways did not confirm this; `comove tokens` shows whether it was done");
+  }
+}
+
+std::string describe_undone_revocations(SystemEnv& env, const Cluster& cluster) {
+  std::string tokens = "those that `comove tokens` lists";
+  try {
+    const CatalogSession session(env, cluster);
+    std::vector<std::string> names;
+    for (const auto& holder : users::named_tokens(session.copy(), env.wall_clock())) {
+      names.push_back(holder.token);
+    }
+    tokens = names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "));
+  } catch (const Error& error) {
+    spdlog::warn("cannot list the named tokens: {}", error.what());
+  }
+  return fmt::format(
+      "Any revocation or sign-out that came after the log's last entry is undone. Named tokens "
+      "that may have been revoked, and now hold: {}. Revoke those again, and end every session "
+      "with "
+      "`comove tokens revoke --all-sessions`.",
+      tokens);
+}
+
+}  // namespace comove::cli

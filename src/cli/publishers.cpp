@@ -1,0 +1,143 @@
+#include "cli/publishers.hpp"
+
+#include <memory>
+#include <utility>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ssl/error.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <boost/json/parse.hpp>
+#include <boost/url/url.hpp>
+
+#include "base/error.hpp"
+#include "screen/client.hpp"
+#include "screen/transport.hpp"
+#include "system/resolve.hpp"
+
+namespace comove::cli {
+namespace {
+
+namespace asio = boost::asio;
+namespace web = boost::beast::http;
+using boost::system::error_code;
+
+constexpr Duration kPatience = 20s;
+constexpr Duration kPatienceWithOne = 8s;
+constexpr Duration kRetryPause = 250ms;
+constexpr std::size_t kMaxAnswerBytes = 64 << 20;
+
+/// One request on a connection of its own. It stops the loop when it ends.
+class Call : public std::enable_shared_from_this<Call> {
+  auto then(auto step) {
+    return [this, self = shared_from_this(), step](error_code error, auto&&... values) {
+      if (!has_ended_) error ? end(error) : step(values...);
+    };
+  }
+
+ public:
+  Call(SystemEnv& env, web::request<web::string_body> request)
+      : env_(env),
+        transport_(asio::ip::tcp::socket{env.io()}, env.client_tls()),
+        request_(std::move(request)) {
+    parser_.body_limit(kMaxAnswerBytes);
+  }
+
+  Publishers::Answer make(const Address& address) {
+    transport_.call(address.host);
+    resolve(transport_.get_executor(), address, then([this](const auto& endpoints) {
+              asio::async_connect(transport_.socket(), endpoints, then([this](const auto&) {
+                                    transport_.async_handshake(then([this] { send(); }));
+                                  }));
+            }));
+    const Handle patience = env_.after(kPatienceWithOne, [this] { end(asio::error::timed_out); });
+    env_.run();
+    if (error_) {
+      return {.reason = fmt::format("{}: {}", to_string(address), error_.message()),
+              .may_pass = error_.category() != asio::error::get_ssl_category()};
+    }
+    const auto& response = parser_.get();
+    Publishers::Answer answer{.status = response.result_int()};
+    error_code not_json;
+    boost::json::value body = boost::json::parse(response.body(), not_json);
+    if (body.is_object()) answer.body = std::move(body.get_object());
+    const boost::json::value* reason = answer.body.if_contains("reason");
+    answer.reason = reason != nullptr
+                        ? std::string{reason->as_string()}
+                        : fmt::format("{} answers {}", to_string(address), answer.status);
+    answer.may_pass = answer.status >= 500 || response.count(web::field::retry_after) > 0;
+    return answer;
+  }
+
+ private:
+  void send() {
+    web::async_write(transport_, request_, then([this](std::size_t) {
+                       web::async_read(transport_, buffer_, parser_,
+                                       then([this](std::size_t) { end({}); }));
+                     }));
+  }
+
+  void end(error_code error) {
+    if (std::exchange(has_ended_, true)) return;
+    error_ = error;
+    transport_.close();
+    env_.stop();
+  }
+
+  SystemEnv& env_;
+  screen::Transport transport_;
+  web::request<web::string_body> request_;
+  boost::beast::flat_buffer buffer_;
+  web::response_parser<web::string_body> parser_;
+  error_code error_;
+  bool has_ended_ = false;
+};
+
+}  // namespace
+
+const boost::json::object& Publishers::Answer::value() const {
+  if (!is_ok()) throw Error("{}", reason);
+  return body;
+}
+
+Publishers::Publishers(const Cluster& cluster)
+    : cluster_(cluster),
+      env_(cluster.credentials),
+      addresses_(screen::publisher_addresses(cluster)) {
+  if (addresses_.empty()) throw Error("the cluster file lists no publisher");
+}
+
+Publishers::Answer Publishers::ask(const Request& request) {
+  const Instant deadline = env_.now() + kPatience;
+  Answer answer = ask_once(request);
+  while (answer.may_pass && env_.now() < deadline) {
+    const Handle pause = env_.after(kRetryPause, [this] { env_.stop(); });
+    env_.run();
+    current_ = (current_ + 1) % addresses_.size();
+    answer = ask_once(request);
+  }
+  if (answer.status == 0 && request.method != "GET") {
+    answer.reason += "; the change may or may not have been made, and is safe to repeat";
+  }
+  return answer;
+}
+
+Publishers::Answer Publishers::ask_once(const Request& request) {
+  boost::urls::url target;
+  target.set_path(request.path);
+  target.params().append({"cluster", cluster_.id});
+  for (const auto& [name, value] : request.query) target.params().append({name, value});
+  web::request<web::string_body> message{web::string_to_verb(request.method), target.buffer(), 11,
+                                         request.body};
+  message.set(web::field::host, screen::url_authority(addresses_[current_]));
+  if (cluster_.credentials.secured()) {
+    message.set(web::field::authorization, "Bearer " + cluster_.credentials.view_token);
+  }
+  for (const auto& [name, value] : request.headers) message.set(name, value);
+  message.prepare_payload();
+  return std::make_shared<Call>(env_, std::move(message))->make(addresses_[current_]);
+}
+
+}  // namespace comove::cli

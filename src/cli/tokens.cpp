@@ -1,0 +1,145 @@
+#include <absl/time/time.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/error.hpp"
+#include "cli/catalog_session.hpp"
+#include "cli/commands.hpp"
+#include "cluster/cluster_file.hpp"
+#include "users/entries.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::cli {
+namespace {
+
+constexpr double kUsualDays = 90;
+constexpr double kMaxDays = 3660;
+/// A token's ticket has to fit a cookie.
+constexpr std::size_t kMaxGrantBytes = 2048;
+
+struct Options {
+  std::string cluster;
+  std::string name;
+  std::vector<std::string> rights{"read"};
+  std::vector<std::string> lines;
+  std::vector<std::string> teams;
+  std::string user;
+  double days = kUsualDays;
+  bool all_sessions = false;
+};
+
+std::string describe(const users::Caller& holder) {
+  std::vector<std::string_view> rights;
+  for (const users::Right right : holder.rights) rights.push_back(to_string(right));
+  std::string text = fmt::format(
+      "{}: acts as {} until {}; rights {}", holder.token, holder.name,
+      absl::FormatTime("%FT%TZ", absl::FromUnixNanos(count(holder.until)), absl::UTCTimeZone()),
+      fmt::join(rights, ","));
+  if (!holder.lines.empty()) text += fmt::format("; lines {}", fmt::join(holder.lines, ","));
+  if (!holder.teams.empty()) text += fmt::format("; teams {}", fmt::join(holder.teams, ","));
+  return text;
+}
+
+users::Caller holder_of(const Options& options, UnixNanos now) {
+  if (!wire::is_name(options.name)) {
+    throw Error("a token's name is 1 to 64 letters, digits, dots, dashes or underscores");
+  }
+  if (!options.user.empty()) users::require_name("--user", options.user);
+  for (const std::string& team : options.teams) users::require_name("a team's name", team);
+  for (const std::string& line : options.lines) users::require_name("a line's name", line);
+  users::Caller holder{
+      .name = options.user.empty() ? "token:" + options.name : "user:" + options.user,
+      .teams = options.teams,
+      .lines = options.lines,
+      .token = options.name,
+      .since = now,
+      .until = now + std::chrono::round<Duration>(options.days * 24h)};
+  for (const std::string& right : options.rights) holder.rights.insert(users::parse_right(right));
+  if (!holder.lines.empty() && !holder.rights.contains(users::Right::kFeed)) {
+    throw Error("--lines limits the right feed; add --rights feed");
+  }
+  if (users::grant_of(holder).size() > kMaxGrantBytes) {
+    throw Error("that is too many teams and lines for one token; make several");
+  }
+  return holder;
+}
+
+void create(const Options& options, CatalogSession& session, UnixNanos now) {
+  const users::Caller holder = holder_of(options, now);
+  wire::CatalogChange change;
+  const std::string secret = users::add_token(change, holder, session.copy());
+  session.change(change, "created token " + describe(holder));
+  fmt::print("{}\n", secret);
+}
+
+void list(const Options& /*options*/, CatalogSession& session, UnixNanos now) {
+  for (const users::Caller& holder : users::named_tokens(session.copy(), now)) {
+    fmt::print("{}\n", describe(holder));
+  }
+}
+
+void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
+  wire::CatalogChange change;
+  std::vector<std::string> ended;
+  const std::string user = options.user.empty() ? "" : "user:" + options.user;
+  for (const users::Caller& holder : users::named_tokens(session.copy(), now)) {
+    if (holder.token != options.name && holder.name != user) continue;
+    users::revoke_token(change, holder);
+    ended.push_back("token " + holder.token);
+  }
+  if (!user.empty()) users::require_name("--user", options.user);
+  if (!user.empty() || options.all_sessions) {
+    users::end_sessions(change, user, now);
+    ended.push_back(user.empty() ? "every session" : "every session of " + user);
+  }
+  if (ended.empty()) throw Error("there is no token {}; `comove tokens` lists them", options.name);
+  session.change(change, fmt::format("revoked {}", fmt::join(ended, ", ")));
+  fmt::print("Revoked {}.\n", fmt::join(ended, ", "));
+}
+
+void run(const Options& options, const auto& work) {
+  const Cluster cluster = load_cluster(options.cluster);
+  SystemEnv env(cluster.credentials);
+  CatalogSession session(env, cluster);
+  work(options, session, env.wall_clock());
+}
+
+}  // namespace
+
+void add_tokens(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("tokens", "List, create or revoke named tokens");
+  command.fallthrough()->require_subcommand(0, 1);
+  command.add_option("--cluster", options->cluster, "The cluster file")->required();
+  command.callback([options, &command] {
+    const bool creates = command.got_subcommand("create");
+    run(*options, creates ? create : command.got_subcommand("revoke") ? revoke : list);
+  });
+
+  CLI::App& creating = *command.add_subcommand("create", "Print a new token, which is not stored");
+  creating.add_option("name", options->name, "What the token is called")->required();
+  const auto add_list = [&](const char* flag, std::vector<std::string>& words, const char* help) {
+    return creating.add_option(flag, words, help)->delimiter(',')->allow_extra_args(false);
+  };
+  add_list("--rights", options->rights, "Of read, create, read_all_books, export, feed, operate")
+      ->capture_default_str();
+  add_list("--lines", options->lines, "The only lines that it may feed");
+  add_list("--teams", options->teams, "The teams that it is in");
+  creating.add_option("--user", options->user, "The user whose views it has as its own");
+  creating.add_option("--days", options->days, "How long it lasts")
+      ->check(CLI::PositiveNumber & CLI::Range(0.0, kMaxDays))
+      ->capture_default_str();
+
+  CLI::App& revoking = *command.add_subcommand("revoke", "End a token or sessions, everywhere");
+  auto& which = *revoking.add_option_group("What to end");
+  which.add_option("name", options->name, "A named token");
+  which.add_option("--user", options->user, "All of this user's sessions and tokens");
+  which.add_flag("--all-sessions", options->all_sessions, "Sign everyone out");
+  which.require_option(1);
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,157 @@
+#include "client/catalog_client.hpp"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "catalog/messages.hpp"
+
+namespace comove {
+namespace {
+
+constexpr Duration kRetryPeriod = 150ms;
+
+}  // namespace
+
+CatalogClient::CatalogClient(Env& env, const Cluster& cluster, std::string_view name,
+                             std::vector<std::string> prefixes, OnChange on_change)
+    : env_(env),
+      prefixes_(std::move(prefixes)),
+      on_change_(std::move(on_change)),
+      dialers_(env, cluster.addresses(RoleKind::kGateway),
+               cluster.hello(name, wire::Hello::CATALOG),
+               [this](std::size_t rank) { return add_gateway(rank); }) {}
+
+Dialer::Handlers CatalogClient::add_gateway(std::size_t rank) {
+  Gateway* gateway = &gateways_.emplace_back();
+  return {.on_open = [this, rank] { follow(rank); },
+          .on_message =
+              [this, gateway](wire::Message& message) {
+                receive(*gateway, wire::catalog_message(message));
+              },
+          .on_close = [gateway](std::string_view) { *gateway = {}; }};
+}
+
+void CatalogClient::follow(std::size_t rank) {
+  wire::CatalogMessage message;
+  message.mutable_follow()->mutable_prefixes()->Add(prefixes_.begin(), prefixes_.end());
+  // A lone gateway may have lost its end since the last link, and given revisions anew.
+  if (dialers_.size() == 1) is_doubted_ = true;
+  if (!is_doubted_) {
+    message.mutable_follow()->set_log(log_);
+    message.mutable_follow()->set_revision(copy_.revision());
+  }
+  dialers_[rank].send(wire::encode(message));
+}
+
+void CatalogClient::receive(Gateway& gateway, const wire::CatalogMessage& message) {
+  const std::string before = std::exchange(history_, dialers_.history());
+  if (!before.empty() && before != history_) {
+    is_doubted_ = true;
+    for (std::size_t rank = 0; rank < gateways_.size(); ++rank) follow(rank);
+  }
+  if (message.has_probe()) gateway.probe = std::max(gateway.probe, message.probe());
+  if (message.has_update()) {
+    const wire::CatalogUpdate& update = message.update();
+    gateway.log = update.log();
+    gateway.revision = update.revision();
+    // The dialers admit another log only if it was restored from this one.
+    const bool goes_on = update.log() == log_ && !is_doubted_;
+    if (goes_on ? update.revision() > copy_.revision() : update.is_whole()) {
+      is_doubted_ = false;
+      log_ = update.log();
+      const std::vector<std::string> keys = copy_.take(update);
+      if (on_change_ && (update.is_whole() || !keys.empty())) on_change_(keys);
+    }
+  }
+  settle();
+}
+
+Handle CatalogClient::change(wire::CatalogChange change,
+                             std::function<void(const wire::CatalogOutcome&)> done) {
+  change.set_id(env_.entropy());
+  Catalog::validate(change);
+  return start({.change = std::move(change), .done = std::move(done)});
+}
+
+Handle CatalogClient::confirm(std::function<void(bool)> done) {
+  return start({.done = [done = std::move(done)](const wire::CatalogOutcome& outcome) {
+    done(outcome.verdict() == wire::CatalogOutcome::MADE);
+  }});
+}
+
+Handle CatalogClient::start(Request request) {
+  Handle handle = std::make_shared<char>();
+  request.since = env_.now();
+  request.wanted = handle;
+  ++serial_;
+  send(serial_, requests_[serial_] = std::move(request));
+  if (!retries_) retries_ = env_.every(kRetryPeriod, [this] { retry(); });
+  return handle;
+}
+
+void CatalogClient::send(std::uint64_t serial, Request& request) {
+  wire::CatalogMessage message;
+  if (!request.change) {
+    message.set_probe(serial);
+  } else {
+    if (request.log == 0) {
+      request.log = log_;
+      request.change->set_seen(copy_.revision());
+    }
+    if (!has_copy() || copy_.outcome_of(request.change->id()) != nullptr) return;
+    *message.mutable_change() = *request.change;
+    message.set_forward(env_.now() - request.since > kRetryPeriod);
+  }
+  const wire::Frame frame = wire::encode(message);
+  for (std::size_t rank = 0; rank < gateways_.size(); ++rank) {
+    // Its conditions are revisions of one log, and mean nothing in another.
+    const bool fits = !request.change || gateways_[rank].log == request.log;
+    if (fits && dialers_[rank].backlog_bytes() < Catalog::kMaxChangeBytes) {
+      dialers_[rank].send(frame);
+    }
+  }
+}
+
+void CatalogClient::retry() {
+  settle();
+  for (auto& [serial, request] : requests_) send(serial, request);
+  if (requests_.empty()) retries_.reset();
+}
+
+void CatalogClient::settle() {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto each = next++;
+    const auto outcome = outcome_of(each->first, each->second);
+    if (!outcome && !each->second.wanted.expired()) continue;
+    const Request request = std::move(requests_.extract(each).mapped());
+    if (request.wanted.expired()) continue;
+    if (!request.change && outcome->verdict() == wire::CatalogOutcome::MADE) {
+      confirmed_at_ = std::max(confirmed_at_.value_or(request.since), request.since);
+    }
+    request.done(*outcome);
+  }
+}
+
+std::optional<wire::CatalogOutcome> CatalogClient::outcome_of(std::uint64_t serial,
+                                                              const Request& request) const {
+  wire::CatalogOutcome outcome;
+  if (request.change) {
+    const wire::CatalogOutcome* known = copy_.outcome_of(request.change->id());
+    if (known != nullptr &&
+        most([&](const auto& it) { return it.revision >= known->revision(); })) {
+      return *known;
+    }
+  } else if (most([&](const Gateway& gateway) { return gateway.probe >= serial; })) {
+    outcome.set_verdict(wire::CatalogOutcome::MADE);
+    return outcome;
+  }
+  return env_.now() - request.since < kPatience ? std::nullopt : std::optional(outcome);
+}
+
+bool CatalogClient::most(const std::function<bool(const Gateway&)>& test) const {
+  const auto passes = [&](const Gateway& gateway) { return gateway.log == log_ && test(gateway); };
+  return !is_doubted_ && 2 * std::ranges::count_if(gateways_, passes) > std::ssize(gateways_);
+}
+
+}  // namespace comove

@@ -1,0 +1,22 @@
+#include "screen/rotation.hpp"
+
+#include <algorithm>
+#include <vector>
+
+namespace comove::screen {
+
+std::size_t next_publisher(std::span<const std::string> zones, std::size_t last,
+                           std::span<const std::size_t> taken, std::size_t failures) {
+  std::vector<std::size_t> free;
+  std::vector<std::size_t> elsewhere;
+  for (std::size_t step = 1; step <= zones.size(); ++step) {
+    const std::size_t next = (last + step) % zones.size();
+    if (std::ranges::count(taken, next) > 0) continue;
+    free.push_back(next);
+    const auto is_beside = [&](std::size_t other) { return zones[other] == zones[next]; };
+    if (std::ranges::none_of(taken, is_beside)) elsewhere.push_back(next);
+  }
+  return elsewhere.empty() || failures > elsewhere.size() ? free.front() : elsewhere.front();
+}
+
+}  // namespace comove::screen

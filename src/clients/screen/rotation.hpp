@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string>
+
+namespace comove::screen {
+
+/// The publisher that a link tries after `last`: the next that no other link has `taken`. One in
+/// the zone of a taken one is passed over, until the link has had more `failures` in a row than
+/// there are publishers elsewhere. `zones` has each publisher's, and some publisher is not taken.
+std::size_t next_publisher(std::span<const std::string> zones, std::size_t last,
+                           std::span<const std::size_t> taken, std::size_t failures);
+
+}  // namespace comove::screen

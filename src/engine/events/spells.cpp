@@ -1,0 +1,288 @@
+#include "events/spells.hpp"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <vector>
+
+#include "events/detector.hpp"
+#include "events/trend.hpp"
+
+namespace comove::events {
+namespace {
+
+constexpr auto kSpell = static_cast<std::uint32_t>(kHoldResults);
+/// For so many results, a group that has formed or grown is no news again.
+constexpr std::uint32_t kCooling = 4 * kSpell;
+constexpr std::uint32_t kCrowdMemory = 30;
+constexpr std::size_t kMostCrowds = 20;
+constexpr std::size_t kCrowdSample = 32;
+
+/// What is remembered of a group that is listed, or has been within a spell.
+struct Course {
+  /// The low half.
+  std::uint32_t id = 0;
+  /// How many results in a row it has been absent, listed and not in doubt, rising, and larger than
+  /// it was.
+  std::uint32_t absent = 0;
+  std::uint32_t sound = 0;
+  std::uint32_t rising = 0;
+  std::uint32_t larger = 0;
+  /// How many results ago a spell of absence ended, if it may still form. Otherwise 0.
+  std::uint32_t arrived = 0;
+  /// What is left of kCooling.
+  std::uint32_t formed = 0;
+  std::uint32_t grown = 0;
+  /// Its largest size in each spell of `sound`, the present one first.
+  std::array<std::uint32_t, 5> sizes{};
+
+  void for_each_number(auto visit) {
+    for (auto* number : {&id, &absent, &sound, &rising, &larger, &arrived, &formed, &grown}) {
+      visit(*number);
+    }
+    std::ranges::for_each(sizes, visit);
+  }
+};
+
+/// A recent crowd of an emerging view.
+struct Crowd {
+  std::uint32_t age = 0;
+  std::uint32_t size = 0;
+  std::vector<Vertex> sample;
+};
+
+/// Gives 0 beyond the end.
+struct Reader {
+  std::span<const std::uint32_t> rest;
+
+  std::uint32_t next() {
+    if (rest.empty()) return 0;
+    return std::exchange(rest, rest.subspan(1)).front();
+  }
+};
+
+std::uint32_t low_half(std::uint64_t id) { return static_cast<std::uint32_t>(id); }
+
+void add_event(wire::Result& result, wire::StoredEvent::Kind kind, const wire::Group& group,
+               std::uint32_t size_before) {
+  wire::StoredEvent& event = *result.add_events();
+  event.set_kind(kind);
+  event.set_mean_correlation(group.mean_correlation());
+  event.set_return_bp(group.return_bp());
+  event.set_size_before(size_before);
+  event.set_size(group.members_size());
+  wire::GroupLabel& label = *event.mutable_group();
+  label.set_listed_at(result.version());
+  label.set_id(group.id());
+  label.set_size(group.members_size());
+  const auto first = group.members().begin();
+  label.mutable_first_members()->Assign(
+      first, first + std::min(group.members_size(), GroupOutline::kSampleMembers));
+}
+
+int count_shared(const auto& a, const auto& b) {
+  int shared = 0;
+  for (auto x = a.begin(), y = b.begin(); x != a.end() && y != b.end();) {
+    const int order = x->compare(*y);
+    shared += order == 0 ? 1 : 0;
+    if (order <= 0) ++x;
+    if (order >= 0) ++y;
+  }
+  return shared;
+}
+
+/// The courses of the previous result, and their groups' members.
+class Past {
+ public:
+  Past(const wire::Result& previous, Reader& numbers) : previous_(previous) {
+    while (!numbers.rest.empty()) {
+      Course& course = courses_.emplace_back();
+      course.for_each_number([&](std::uint32_t& number) { number = numbers.next(); });
+      course.formed -= std::min(course.formed, 1U);
+      course.grown -= std::min(course.grown, 1U);
+      if (course.arrived > 0)
+        course.arrived = (course.arrived + 1) % (kEventLookbackSteps - kSpell);
+    }
+  }
+
+  std::span<const Course> courses() const { return courses_; }
+
+  /// That of the group's id, or else of a group with most of the smaller one's members.
+  const Course* find(const wire::Group& group) const {
+    if (const Course* own = of(group.id())) return own;
+    return find_elder([&](const Course&, const auto& members) {
+      return 2 * count_shared(members, group.members()) >
+             std::min(members.size(), group.members_size());
+    });
+  }
+
+  /// The search cuts a cluster that is drawing together in several ways, and only one is news.
+  bool has_kin_formed(const wire::Group& group) const {
+    return find_elder([&](const Course& course, const auto& members) {
+             return course.formed > 0 && count_shared(members, group.members()) > 0;
+           }) != nullptr;
+  }
+
+ private:
+  const Course* of(std::uint64_t id) const {
+    const auto found = std::ranges::find(courses_, low_half(id), &Course::id);
+    return found == courses_.end() ? nullptr : &*found;
+  }
+
+  const Course* find_elder(const auto& fits) const {
+    const auto among = [&](const auto& elders) -> const Course* {
+      for (const auto& elder : elders) {
+        const Course* course = of(elder.id());
+        if (course != nullptr && fits(*course, elder.members())) return course;
+      }
+      return nullptr;
+    };
+    const Course* listed = among(previous_.groups());
+    return listed != nullptr ? listed : among(previous_.lapsed());
+  }
+
+  const wire::Result& previous_;
+  std::vector<Course> courses_;
+};
+
+/// Takes a listing's size. Returns the group's earlier size, if it has just grown.
+std::uint32_t note_size(Course& course, std::uint32_t size) {
+  if (course.sound % kSpell == 0) {
+    std::shift_right(course.sizes.begin(), course.sizes.end(), 1);
+    course.sizes.front() = 0;
+  }
+  course.sound = course.sound % kSpell + 1;
+  course.sizes.front() = std::max(course.sizes.front(), size);
+  const auto [least, before] = std::minmax(course.sizes[3], course.sizes[4]);
+  const bool is_larger = least > 0 && size >= before + std::max(3U, before / 4);
+  course.larger = is_larger ? std::min(course.larger + 1, kSpell) : 0;
+  if (course.larger < kSpell) return 0;
+  return std::exchange(course.grown, kCooling) == 0 ? before : 0;
+}
+
+/// Moves the course on by a result that lists its group, and raises the group's event.
+void advance(Course& course, const wire::Group& group, const Past& past, wire::Result& result) {
+  course.id = low_half(group.id());
+  course.absent = 0;
+  const bool is_rising = !group.trend().earlier().empty();
+  course.rising = is_rising ? std::min(course.rising + 1, kSpell) : 0;
+  if (is_doubtful(group)) {
+    course.sound = course.larger = 0;
+    course.sizes = {};
+    return;
+  }
+  const std::uint32_t before = note_size(course, group.members_size());
+  if (course.rising == kSpell && course.arrived > 0) {
+    const std::uint32_t age = std::exchange(course.arrived, 0);
+    if (has_risen(group.trend(), age, result.window()) && !past.has_kin_formed(group)) {
+      add_event(result, wire::StoredEvent::FORMED, group, 0);
+    }
+    course.formed = kCooling;
+  } else if (before > 0 && has_risen(group.trend(), 2 * kHoldResults, result.window())) {
+    add_event(result, wire::StoredEvent::GREW, group, before);
+  }
+}
+
+/// `known` is how many results before this one can show that a group was absent.
+void follow_groups(wire::Result& result, const Past& past, std::uint32_t known) {
+  std::vector<Course> courses;
+  for (int g = 0; g < result.groups_size(); ++g) {
+    const Course* const earlier = past.find(result.groups(g));
+    courses.push_back(earlier != nullptr ? *earlier : Course{.arrived = known >= kSpell ? 1U : 0U});
+    advance(courses.back(), result.groups(g), past, result);
+  }
+  for (const wire::LapsedGroup& group : result.lapsed()) {
+    const auto course = std::ranges::find(past.courses(), low_half(group.id()), &Course::id);
+    if (course == past.courses().end() || course->absent + 1 >= kSpell) continue;
+    courses.push_back({.id = course->id,
+                       .absent = course->absent + 1,
+                       .arrived = course->arrived,
+                       .formed = course->formed,
+                       .grown = course->grown});
+  }
+  for (Course& course : courses) {
+    course.for_each_number([&](std::uint32_t number) { result.add_spells(number); });
+  }
+}
+
+/// A group's firm spell is forgotten with the first result in which it has fallen.
+void add_break_ups(wire::Result& result) {
+  for (const wire::WatchedGroup& group : result.watched()) {
+    const wire::GroupLabel& label = group.label();
+    const auto is_repeat = [&](const auto& event) { return event.group().id() == label.id(); };
+    if (group.firm_results() < kSpell || label.id() == 0 || !has_fallen(group, result.window()) ||
+        std::ranges::any_of(result.events(), is_repeat)) {
+      continue;
+    }
+    wire::StoredEvent& event = *result.add_events();
+    event.set_kind(wire::StoredEvent::BROKE_UP);
+    *event.mutable_group() = label;
+    event.set_mean_correlation(group.correlation());
+    event.set_size_before(label.size());
+  }
+}
+
+std::vector<Crowd> read_crowds(Reader& numbers) {
+  std::vector<Crowd> crowds;
+  while (!numbers.rest.empty()) {
+    Crowd crowd{.age = numbers.next() + 1, .size = numbers.next()};
+    crowd.sample.resize(std::min<std::size_t>(crowd.size, kCrowdSample));
+    for (Vertex& v : crowd.sample) v = numbers.next();
+    if (crowd.age <= kCrowdMemory) crowds.push_back(std::move(crowd));
+  }
+  return crowds;
+}
+
+/// A crowd has formed when it reaches kCrowdSize, and has grown each time it doubles that.
+void follow_crowds(wire::Result& result, std::span<const Clique> groups, std::vector<Crowd> past,
+                   bool raises) {
+  const auto rung = [](std::uint32_t size) { return std::bit_width(size / kCrowdSize); };
+  std::vector<Crowd> crowds;
+  for (int g = 0; g < result.groups_size(); ++g) {
+    const wire::Group& group = result.groups(g);
+    const auto size = static_cast<std::uint32_t>(groups[g].size());
+    if (size < kCrowdSize || is_doubtful(group) || group.rests_on_bell()) continue;
+    std::uint32_t before = 0;
+    for (Crowd& crowd : past) {
+      const auto is_member = [&](Vertex v) { return std::ranges::binary_search(groups[g], v); };
+      if (std::ranges::none_of(crowd.sample, is_member)) continue;
+      before = std::max(before, crowd.size);
+      if (crowd.size <= size) crowd.age = kCrowdMemory;  // This one stands for it from now on.
+    }
+    if (raises && rung(size) > rung(before)) {
+      add_event(result, before == 0 ? wire::StoredEvent::FORMED : wire::StoredEvent::GREW, group,
+                before);
+    }
+    Crowd& crowd = crowds.emplace_back(Crowd{.size = size});
+    const std::size_t sampled = std::min<std::size_t>(size, kCrowdSample);
+    for (std::size_t i = 0; i < sampled; ++i) crowd.sample.push_back(groups[g][i * size / sampled]);
+  }
+  for (Crowd& crowd : past) {
+    if (crowd.age < kCrowdMemory && crowds.size() < kMostCrowds) crowds.push_back(std::move(crowd));
+  }
+  for (const Crowd& crowd : crowds) {
+    result.add_spells(crowd.age);
+    result.add_spells(crowd.size);
+    result.mutable_spells()->Add(crowd.sample.begin(), crowd.sample.end());
+  }
+}
+
+}  // namespace
+
+void state_events(wire::Result& result, const wire::Result& previous,
+                  std::span<const Clique> groups) {
+  result.set_states_events(true);
+  if (is_night(result)) {
+    *result.mutable_spells() = previous.spells();
+    return;
+  }
+  if (is_filling(result) || result.no_quotes()) return;
+  Reader numbers{{previous.spells().data(), static_cast<std::size_t>(previous.spells_size())}};
+  const std::uint32_t known = std::min(numbers.next(), kSpell);
+  result.add_spells(known + 1);
+  if (result.emerging()) return follow_crowds(result, groups, read_crowds(numbers), known > 0);
+  follow_groups(result, Past(previous, numbers), known);
+  add_break_ups(result);
+}
+
+}  // namespace comove::events

@@ -1,0 +1,1 @@
+comove_library(list_engine PUBLIC comove::round comove::catalog)

@@ -1,0 +1,1 @@
+comove_library(catalog PUBLIC comove::wire)

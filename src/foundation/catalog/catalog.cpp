@@ -1,0 +1,140 @@
+#include "catalog/catalog.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.hpp"
+
+namespace comove {
+namespace {
+
+std::size_t bytes_of(const wire::CatalogEntry& entry) {
+  constexpr std::size_t kNumbersBytes = 64;
+  return entry.removed() ? 0 : entry.key().size() + entry.value().size() + kNumbersBytes;
+}
+
+}  // namespace
+
+bool starts_with_any(std::string_view key, std::span<const std::string> prefixes) {
+  return std::ranges::any_of(prefixes, [&](const auto& prefix) { return key.starts_with(prefix); });
+}
+
+void Catalog::validate(const wire::CatalogChange& change) {
+  if (change.ByteSizeLong() > kMaxChangeBytes) {
+    throw Error("a change to the catalog has at most {} bytes", kMaxChangeBytes);
+  }
+  std::set<std::string_view> keys;
+  for (const wire::CatalogEntry& entry : change.writes()) {
+    const std::string& key = entry.key();
+    if (key.empty() || key.size() > kMaxKeyBytes || !keys.insert(key).second) {
+      throw Error("a key of the catalog has 1 to {} bytes, and is written once", kMaxKeyBytes);
+    }
+  }
+}
+
+wire::CatalogUpdate Catalog::apply(const wire::CatalogChange& change, Version sealed) {
+  wire::CatalogUpdate update;
+  update.set_revision(revision_ + 1);
+  for (const auto& [key, entry] : entries_) {
+    if (entry.expires_ns() == 0 || entry.expires_ns() > change.time_ns()) continue;
+    wire::CatalogEntry& removal = *update.add_entries();
+    removal.set_key(key);
+    removal.set_removed(true);
+  }
+  wire::CatalogOutcome& outcome = *update.add_outcomes();
+  outcome.set_id(change.id());
+  outcome.set_revision(update.revision());
+  outcome.set_verdict(decide(change));
+  if (outcome.verdict() == wire::CatalogOutcome::MADE) {
+    update.mutable_entries()->MergeFrom(change.writes());
+  }
+  for (wire::CatalogEntry& entry : *update.mutable_entries()) {
+    entry.set_revision(update.revision());
+    entry.set_written_ns(change.time_ns());
+    entry.set_sealed(count(sealed));
+  }
+  take(update);
+  return update;
+}
+
+wire::CatalogOutcome::Verdict Catalog::decide(const wire::CatalogChange& change) const {
+  if (change.seen() + kOutcomes < revision_) return wire::CatalogOutcome::UNKNOWN;
+  if (!std::ranges::all_of(change.conditions(), [this](const auto& it) { return holds(it); })) {
+    return wire::CatalogOutcome::CONFLICT;
+  }
+  std::size_t bytes = bytes_;
+  for (const wire::CatalogEntry& entry : change.writes()) {
+    const wire::CatalogEntry* former = find(entry.key());
+    bytes += bytes_of(entry) - (former != nullptr ? bytes_of(*former) : 0);
+  }
+  return bytes > kMaxBytes ? wire::CatalogOutcome::FULL : wire::CatalogOutcome::MADE;
+}
+
+bool Catalog::holds(const wire::CatalogChange::Condition& condition) const {
+  if (condition.is_prefix()) {
+    return std::ranges::all_of(starting_with(condition.key()), [&](const auto& each) {
+      return each.second.revision() <= condition.revision();
+    });
+  }
+  const wire::CatalogEntry* entry = find(condition.key());
+  return (entry != nullptr ? entry->revision() : 0) == condition.revision();
+}
+
+std::vector<std::string> Catalog::take(const wire::CatalogUpdate& update) {
+  std::vector<std::string> changed;
+  Entries former;
+  if (update.is_whole()) {
+    former.swap(entries_);
+    bytes_ = 0;
+    outcomes_.clear();
+  }
+  for (const wire::CatalogEntry& entry : update.entries()) {
+    write(entry);
+    const auto before = former.extract(entry.key());
+    // A restored log may have given the same revision to another value.
+    if (!before || before.mapped().SerializeAsString() != entry.SerializeAsString()) {
+      changed.push_back(entry.key());
+    }
+  }
+  for (const auto& [key, entry] : former) changed.push_back(key);
+  outcomes_.insert(outcomes_.end(), update.outcomes().begin(), update.outcomes().end());
+  while (outcomes_.size() > kOutcomes) outcomes_.pop_front();
+  revision_ = update.revision();
+  return changed;
+}
+
+void Catalog::write(const wire::CatalogEntry& entry) {
+  if (const auto former = entries_.extract(entry.key())) bytes_ -= bytes_of(former.mapped());
+  if (entry.removed()) return;
+  entries_.emplace(entry.key(), entry);
+  bytes_ += bytes_of(entry);
+}
+
+wire::CatalogUpdate Catalog::whole(std::span<const std::string> prefixes) const {
+  wire::CatalogUpdate update;
+  update.set_revision(revision_);
+  update.set_is_whole(true);
+  for (const auto& [key, entry] : entries_) {
+    if (starts_with_any(key, prefixes)) *update.add_entries() = entry;
+  }
+  update.mutable_outcomes()->Add(outcomes_.begin(), outcomes_.end());
+  return update;
+}
+
+const wire::CatalogEntry* Catalog::find(std::string_view key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+std::ranges::subrange<Catalog::Entries::const_iterator> Catalog::starting_with(
+    std::string_view prefix) const {
+  // Keys are UTF-8, which never has this byte.
+  return {entries_.lower_bound(prefix), entries_.lower_bound(std::string(prefix) + '\xff')};
+}
+
+const wire::CatalogOutcome* Catalog::outcome_of(std::uint64_t id) const {
+  const auto found = std::ranges::find(outcomes_, id, &wire::CatalogOutcome::id);
+  return found == outcomes_.end() ? nullptr : &*found;
+}
+
+}  // namespace comove

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <ranges>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.hpp"
+#include "comove/catalog.pb.h"
+
+namespace comove {
+
+/// What users and operators have told the cluster, as entries with revisions. The gateways apply
+/// each logged change to one, and other nodes keep a copy of the entries that they follow.
+class Catalog {
+ public:
+  using Entries = std::map<std::string, wire::CatalogEntry, std::less<>>;
+
+  static constexpr std::size_t kMaxKeyBytes = 256;
+  static constexpr std::size_t kMaxChangeBytes = 2 << 20;
+  /// A change that would make the entries larger than this is not made.
+  static constexpr std::size_t kMaxBytes = 32 << 20;
+  /// How many changes' outcomes are kept, to tell a repeated change from a new one.
+  static constexpr std::size_t kOutcomes = 4096;
+
+  /// Throws Error if the change may not be logged.
+  static void validate(const wire::CatalogChange& change);
+
+  /// Decides a logged change, and returns its effect. `sealed` is the log's newest version.
+  wire::CatalogUpdate apply(const wire::CatalogChange& change, Version sealed);
+
+  /// Takes the update that follows this revision, or a whole one. Returns the keys that it changed.
+  std::vector<std::string> take(const wire::CatalogUpdate& update);
+
+  /// A whole update with the entries that start with one of these.
+  wire::CatalogUpdate whole(std::span<const std::string> prefixes) const;
+
+  std::uint64_t revision() const { return revision_; }
+  /// Null if there is none. An entry may be there after its `expires_ns`.
+  const wire::CatalogEntry* find(std::string_view key) const;
+  /// The pairs of key and entry, in the order of their keys.
+  std::ranges::subrange<Entries::const_iterator> starting_with(std::string_view prefix) const;
+  /// Null unless the change with that id is among the recent ones.
+  const wire::CatalogOutcome* outcome_of(std::uint64_t id) const;
+
+ private:
+  wire::CatalogOutcome::Verdict decide(const wire::CatalogChange& change) const;
+  bool holds(const wire::CatalogChange::Condition& condition) const;
+  void write(const wire::CatalogEntry& entry);
+
+  std::uint64_t revision_ = 0;
+  Entries entries_;
+  std::size_t bytes_ = 0;
+  std::deque<wire::CatalogOutcome> outcomes_;
+};
+
+bool starts_with_any(std::string_view key, std::span<const std::string> prefixes);
+
+}  // namespace comove

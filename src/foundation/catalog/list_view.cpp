@@ -1,0 +1,130 @@
+#include "catalog/list_view.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace comove::lists {
+namespace {
+
+using Names = google::protobuf::RepeatedPtrField<std::string>;
+
+void for_each_run(wire::Result& result, const auto& visit) {
+  for (wire::Group& group : *result.mutable_groups()) {
+    visit(*group.mutable_members());
+    visit(*group.mutable_quiet());
+  }
+  for (wire::LapsedGroup& group : *result.mutable_lapsed()) visit(*group.mutable_members());
+  visit(*result.mutable_unknown_symbols());
+}
+
+}  // namespace
+
+Definition definition_in(const wire::CatalogEntry* entry) {
+  if (entry == nullptr || !entry->key().starts_with(kViewPrefix)) return nullptr;
+  auto list = std::make_shared<wire::ListView>();
+  const std::string_view name = std::string_view(entry->key()).substr(kViewPrefix.size());
+  if (!list->ParseFromString(entry->value()) || name.empty() || list->view().name() != name) {
+    return nullptr;
+  }
+  if (list->definition() == 0) list->set_definition(entry->revision());
+  std::uint64_t hash = stable_hash(list->view().SerializeAsString());
+  for (const std::string& symbol : list->symbols()) hash = stable_hash(symbol, hash);
+  list->set_fingerprint(hash);
+  return list;
+}
+
+std::uint64_t stable_hash(std::string_view text, std::uint64_t seed) {
+  std::uint64_t hash = seed ^ 0xcbf29ce484222325;  // FNV-1a.
+  for (const unsigned char byte : text) hash = (hash ^ byte) * 0x100000001b3;
+  return hash ^ (hash >> 32);
+}
+
+wire::View resolve(const wire::ListView& list, const wire::Settings& settings) {
+  wire::View view = list.view();
+  if (view.threshold_e4() == 0) view.set_threshold_e4(settings.views(0).threshold_e4());
+  if (view.horizon() == 0) view.set_horizon(1);
+  return view;
+}
+
+wire::ListResult pack(wire::Result result, const wire::ListView& list) {
+  wire::ListResult stored;
+  stored.set_view(list.view().name());
+  stored.set_definition(list.definition());
+  stored.set_version(result.version());
+  stored.set_follows(result.follows());
+  stored.set_next_group_id(result.next_group_id());
+  stored.set_sealed_at_ns(result.sealed_at_ns());
+  stored.set_fingerprint(list.fingerprint());
+  result.clear_view();
+  result.clear_definition();
+  result.clear_version();
+  result.clear_follows();
+  result.clear_next_group_id();
+
+  wire::PackedResult packed;
+  const Names& symbols = list.symbols();
+  for_each_run(result, [&](Names& names) {
+    packed.add_positions(names.size());
+    std::uint32_t before = 0;
+    for (const std::string& name : names) {
+      const auto found = std::lower_bound(symbols.begin(), symbols.end(), name);
+      invariant(found != symbols.end() && *found == name, "a result names only its list's symbols");
+      const auto position = static_cast<std::uint32_t>(found - symbols.begin());
+      packed.add_positions(position - std::exchange(before, position));
+    }
+    names.Clear();
+  });
+  *packed.mutable_rest() = std::move(result);
+  stored.set_packed(packed.SerializeAsString());
+  return stored;
+}
+
+wire::Result unpack(const wire::ListResult& stored, const wire::ListView& list,
+                    std::int64_t decided_at_ns) {
+  const auto require = [&](bool is_sound) {
+    if (!is_sound) throw Error("a result of view {} does not fit its definition", stored.view());
+  };
+  wire::PackedResult packed;
+  require(stored.definition() == list.definition() && packed.ParseFromString(stored.packed()));
+  wire::Result result = std::move(*packed.mutable_rest());
+  int next = 0;
+  const auto take = [&] {
+    require(next < packed.positions_size());
+    return packed.positions(next++);
+  };
+  for_each_run(result, [&](Names& names) {
+    std::uint32_t position = 0;
+    for (std::uint32_t left = take(); left > 0; --left) {
+      position += take();
+      require(std::cmp_less(position, list.symbols_size()));
+      *names.Add() = list.symbols(static_cast<int>(position));
+    }
+  });
+  result.set_view(stored.view());
+  result.set_definition(stored.definition());
+  result.set_version(stored.version());
+  result.set_follows(stored.follows());
+  result.set_next_group_id(stored.next_group_id());
+  *result.mutable_gaps() = stored.gaps();
+  result.set_forgotten_until(stored.forgotten_until());
+  result.set_decided_at_ns(decided_at_ns);
+  return result;
+}
+
+wire::Frame encode(const wire::ListMessage& inner) {
+  wire::Message message;
+  message.set_lists(inner.SerializeAsString());
+  return wire::encode(message);
+}
+
+wire::ListMessage list_message(const wire::Message& message) {
+  wire::ListMessage inner;
+  if (!message.has_lists() || !inner.ParseFromString(message.lists())) {
+    throw Error("only messages about list views are expected here");
+  }
+  return inner;
+}
+
+}  // namespace comove::lists

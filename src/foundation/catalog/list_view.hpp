@@ -1,0 +1,63 @@
+// List views as the catalog holds them, and their results as the log does.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "catalog/catalog.hpp"
+#include "comove/list_view.pb.h"
+#include "wire/frame.hpp"
+
+namespace comove::lists {
+
+/// The catalog's keys are these and a name.
+inline const std::string kViewPrefix = "view/";
+inline const std::string kPlacePrefix = "place/";
+inline const std::string kJudgePrefix = "judge/";
+inline const std::string kRatePrefix = "rate/";
+
+inline constexpr std::size_t kMaxViews = 4096;
+inline constexpr std::size_t kMaxSymbols = 10'000;
+/// A name is any text to the cluster, so it may hold its owner's too.
+inline constexpr std::size_t kMaxNameBytes = 160;
+inline constexpr std::size_t kMaxPackedBytes = 256 << 10;
+
+using Definition = std::shared_ptr<const wire::ListView>;
+
+/// The entry's view, with its `definition` set. Null for no entry, or one that holds no such view.
+Definition definition_in(const wire::CatalogEntry* entry);
+
+inline Definition find_view(const Catalog& catalog, std::string_view name) {
+  return definition_in(catalog.find(kViewPrefix + std::string(name)));
+}
+
+/// The processor time that a judge has for one version of its list views. Every result is due
+/// within a fraction of a second, however long the step, and the whole market's views need time
+/// too.
+inline double time_for_a_version_us(const wire::ListJudge& judge) {
+  return 400'000.0 * std::max(judge.cores(), 1U);
+}
+
+/// A hash that no release changes, since the log's layout depends on it.
+std::uint64_t stable_hash(std::string_view text, std::uint64_t seed = 0);
+
+/// The view with what it leaves to the cluster filled in.
+wire::View resolve(const wire::ListView& list, const wire::Settings& settings);
+
+/// `result` has been named, and its symbols are all in the list.
+wire::ListResult pack(wire::Result result, const wire::ListView& list);
+
+/// Throws Error if `stored` is no result of that definition.
+wire::Result unpack(const wire::ListResult& stored, const wire::ListView& list,
+                    std::int64_t decided_at_ns);
+
+wire::Frame encode(const wire::ListMessage& inner);
+
+/// Throws Error for any other message.
+wire::ListMessage list_message(const wire::Message& message);
+
+}  // namespace comove::lists

@@ -1,0 +1,139 @@
+#include "cluster/survival.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+namespace comove {
+namespace {
+
+/// Nodes that stand in for each other.
+struct Team {
+  bool needs_majority = false;
+  std::set<std::string> names;
+  std::map<std::string, const NodeSpec*> up;
+
+  /// How many more may go. Negative if too few are left.
+  std::ptrdiff_t spare() const {
+    return std::ssize(up) - (needs_majority ? std::ssize(names) / 2 + 1 : 1);
+  }
+};
+
+/// What the cluster lacks without the node's team. Empty if it can do without.
+std::string purpose_of(const Cluster& cluster, const NodeSpec& node) {
+  switch (node.role) {
+    case RoleKind::kGateway:
+      return node.site.empty() ? "a majority of the gateways"
+                               : "a majority of the gateways of site " + node.site;
+    case RoleKind::kCorrelator:
+      return fmt::format("a correlator for stripe {}",
+                         cluster.rank(node) % cluster.tuning.stripes + 1);
+    case RoleKind::kJudge:
+    case RoleKind::kPublisher:
+      return fmt::format("a {}", to_string(node.role));
+    default:
+      return {};
+  }
+}
+
+void weigh_machines(const std::string& purpose, const Team& team, Survival& survival) {
+  std::map<std::string, std::ptrdiff_t> on_host;
+  for (const auto& [name, node] : team.up) ++on_host[node->address.host];
+  std::multimap<std::ptrdiff_t, std::string, std::greater<>> fullest_first;
+  for (const auto& [host, nodes] : on_host) fullest_first.emplace(nodes, host);
+  std::ptrdiff_t spare = team.spare();
+  std::size_t machines = 0;
+  for (const auto& [nodes, host] : fullest_first) {
+    if ((spare -= nodes) >= 0) {
+      ++machines;
+    } else if (survival.needed_machine.empty() && machines == 0) {
+      survival.needed_machine = fmt::format("{}, which it needs for {}", host, purpose);
+    }
+  }
+  survival.machines = std::min(survival.machines, machines);
+}
+
+void weigh_zones(const std::string& purpose, const Team& team, Survival& survival) {
+  std::map<std::string, std::ptrdiff_t> in_zone;
+  for (const auto& [name, node] : team.up) ++in_zone[node->zone];
+  // A site at another place stands in none of the zones.
+  if (in_zone.size() == 1 && in_zone.contains("") && !team.up.begin()->second->site.empty()) return;
+  for (auto& [zone, lack] : survival.zones) {
+    if (lack.empty() && in_zone[zone] + in_zone[""] > team.spare()) lack = purpose;
+  }
+}
+
+std::string zones_text(const Survival& survival) {
+  std::string text;
+  for (const auto& [zone, lack] : survival.zones) {
+    if (lack.empty()) continue;
+    text += fmt::format("It would NOT survive the loss of zone {}, which it needs for {}.\n", zone,
+                        lack);
+  }
+  if (survival.zones.size() == 2) {
+    text +=
+        "With two zones, one always has most of the gateways. Without it the log stops until it "
+        "returns,\nor until you restore the log in the other zone, which may lose acknowledged "
+        "quotes. One machine\nin a third zone avoids that.\n";
+  }
+  if (!survival.hosts_without_zone.empty()) {
+    text += fmt::format("Add {} to the [[zones]] of the cluster file.\n",
+                        fmt::join(survival.hosts_without_zone, ", "));
+  }
+  return text;
+}
+
+}  // namespace
+
+Survival assess_survival(const Cluster& cluster,
+                         const std::function<bool(const NodeSpec&)>& is_up) {
+  Survival survival{.machines = cluster.nodes.size()};
+  std::map<std::pair<RoleKind, std::string>, Team> teams;
+  std::set<std::string> without_zone;
+  for (const NodeSpec& node : cluster.nodes) {
+    const std::string purpose = purpose_of(cluster, node);
+    if (purpose.empty()) continue;
+    if (!node.zone.empty()) survival.zones[node.zone];
+    if (node.zone.empty() && node.site.empty()) without_zone.insert(node.address.host);
+    Team& team = teams[{node.role, purpose}];
+    team.needs_majority = node.role == RoleKind::kGateway;
+    team.names.insert(node.name);
+    if (is_up(node)) team.up[node.name] = &node;
+  }
+  if (!survival.zones.empty()) {
+    survival.hosts_without_zone.assign(without_zone.begin(), without_zone.end());
+  }
+  for (const auto& [key, team] : teams) {
+    if (team.spare() < 0) {
+      survival.lacking.push_back(key.second);
+      continue;
+    }
+    weigh_machines(key.second, team, survival);
+    weigh_zones(key.second, team, survival);
+  }
+  return survival;
+}
+
+std::string to_text(const Survival& survival) {
+  if (!survival.lacking.empty()) return {};
+  std::vector<std::string> losses;
+  const auto can_go = [](const auto& zone) { return zone.second.empty(); };
+  if (!survival.zones.empty() && std::ranges::all_of(survival.zones, can_go)) {
+    losses.emplace_back("any one zone");
+  }
+  // A log has at most five gateways.
+  if (survival.machines > 0) {
+    losses.emplace_back(survival.machines == 1 ? "any one machine" : "any two machines");
+  }
+  std::string text;
+  if (!losses.empty()) {
+    text += fmt::format("It would survive the loss of {}.\n", fmt::join(losses, ", or of "));
+  }
+  if (survival.machines == 0) {
+    text += fmt::format("It would NOT survive the loss of {}.\n", survival.needed_machine);
+  }
+  return text + zones_text(survival);
+}
+
+}  // namespace comove

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster.hpp"
+
+namespace comove {
+
+/// Which further losses a cluster can take, and still give results. Relays and searchers do not
+/// count, since no result waits for them.
+struct Survival {
+  /// What is lacking already, such as "a judge". If anything is, the rest says nothing.
+  std::vector<std::string> lacking;
+  /// Any this many machines can go at once.
+  std::size_t machines = 0;
+  /// If that is none, one that must stay, and for what.
+  std::string needed_machine;
+  /// Every zone, with what the cluster would lack without it. That is empty if it can go.
+  std::map<std::string, std::string> zones;
+  /// Where other hosts have a zone, those that have none. They are taken to go with any zone.
+  std::vector<std::string> hosts_without_zone;
+};
+
+/// Of the nodes for which `is_up` holds. A gateway's name may come twice, and counts once.
+Survival assess_survival(const Cluster& cluster, const std::function<bool(const NodeSpec&)>& is_up);
+
+/// A few sentences, each on a line. Nothing if something is lacking.
+std::string to_text(const Survival& survival);
+
+}  // namespace comove

@@ -1,0 +1,42 @@
+// Decides whether a list view may be created, changed or dropped.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/time.hpp"
+#include "catalog/list_view.hpp"
+
+namespace comove::lists {
+
+/// The catalog that admit() is given must follow these.
+inline const std::vector<std::string> kAdmissionPrefixes{kViewPrefix, kJudgePrefix, kRatePrefix};
+
+struct Refusal {
+  enum class Kind {
+    kInvalid,   ///< 400.
+    kTooLarge,  ///< 413.
+    kNoRoom,    ///< 429, until views are dropped or judges added.
+    kTooOften,  ///< 429, for a moment.
+  };
+
+  Kind kind = Kind::kInvalid;
+  std::string limit;   ///< Its name, such as "symbols" or "owner_cost". Empty for kInvalid.
+  std::string reason;  ///< Fit for a user, with the remedy.
+};
+
+/// The change that makes `wanted` the view of its name, or why not. Only its `view`, `symbols` (in
+/// any order), `owner` and `shares` count. The change has no writes if the view is so already.
+///
+/// Its conditions are that this view and the room are as in `catalog`, so on a CONFLICT decide
+/// again. Once it is made, its first result is at latest that of the step after the entry's
+/// `sealed`. An empty owner, as in an open cluster, is bound only by the cluster's room.
+std::variant<wire::CatalogChange, Refusal> admit(wire::ListView wanted, const Catalog& catalog,
+                                                 const wire::Settings& settings, UnixNanos now);
+
+/// The change that drops the view, on condition that it is as in `catalog`.
+wire::CatalogChange drop(const std::string& name, const Catalog& catalog);
+
+}  // namespace comove::lists

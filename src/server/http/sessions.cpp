@@ -1,0 +1,155 @@
+#include "http/sessions.hpp"
+
+#include <algorithm>
+#include <boost/json/value_from.hpp>
+
+#include "screen/json.hpp"
+
+namespace comove::http {
+namespace {
+
+using users::Event;
+using users::Verdict;
+
+/// Browsers drop a longer cookie without a word.
+constexpr std::size_t kMaxCookieBytes = 4096;
+
+std::string cookie(std::string_view name, std::string_view value, Duration life,
+                   std::string_view same_site = "Strict") {
+  return fmt::format("{}={}; Max-Age={}; Path=/; Secure; HttpOnly; SameSite={}", name, value,
+                     life / 1s, same_site);
+}
+
+Response empty(Status status, const std::string& set_cookie = {}) {
+  Response response;
+  response.result(status);
+  if (!set_cookie.empty()) response.set(Field::set_cookie, set_cookie);
+  return response;
+}
+
+/// These answers are read by a person, in place of the page.
+Response in_words(Status status, const std::string& reason) {
+  return make_response(status, "text/plain; charset=utf-8",
+                       fmt::format("You are not signed in: {}.\n", reason));
+}
+
+}  // namespace
+
+Sessions::Sessions(Env& env, const Cluster& cluster, Access& access)
+    : env_(env), cluster_(cluster), access_(access) {
+  if (const std::string& file = cluster.credentials.sign_on_file; !file.empty()) {
+    sign_on_.emplace(env, access.registry().keys(), file);
+  }
+}
+
+void Sessions::handle(const Request& request, const Respond& respond) {
+  if (request.method() == Verb::post) return respond(sign_in(request));
+  if (request.method() == Verb::delete_) return sign_out(request, respond);
+  respond(describe_caller(request));
+}
+
+Response Sessions::describe_caller(const Request& request) const {
+  const std::vector<users::Finding> findings = access_.findings(request);
+  const auto valid = std::ranges::find(findings, Verdict::kValid, &users::Finding::verdict);
+  boost::json::object fields{
+      {"sign_on", sign_on_.has_value()},
+      {"ended", !findings.empty() && findings.front().verdict == Verdict::kEnded},
+      {"name", nullptr}};
+  if (valid != findings.end()) {
+    fields["name"] = valid->caller.name;
+    fields["teams"] = boost::json::value_from(valid->caller.teams);
+    boost::json::array& rights = fields["rights"].emplace_array();
+    for (const users::Right right : valid->caller.rights) rights.emplace_back(to_string(right));
+  }
+  return json_response(screen::compact(fields));
+}
+
+Response Sessions::sign_in(const Request& request) {
+  if (!cluster_.credentials.secured()) return empty(Status::no_content);
+  users::Caller caller = access_.authenticate(request);
+  if (!may(caller, users::Action::kRead)) {
+    access_.registry().audit(caller, Event::kRefusal, describe(request));
+    return error_response(Status::forbidden, refusal_of(users::Action::kRead));
+  }
+  if (caller.session.empty()) caller = access_.registry().with_session(caller);
+  access_.registry().audit(caller, Event::kSignIn, "by token");
+  return empty(Status::no_content, cookie_for(caller));
+}
+
+void Sessions::sign_out(const Request& request, const Respond& respond) {
+  if (!cluster_.credentials.secured()) return respond(empty(Status::no_content));
+  const Response done = empty(Status::no_content, cookie(access_.cookie_name(), "", 0s));
+  const Response failed = error_response(
+      Status::service_unavailable, "the sign-out cannot be stored, so it has not ended; try again");
+  std::vector<users::Caller> ending;
+  for (users::Finding& found : access_.findings(request)) {
+    if (found.verdict == Verdict::kUndecided) return respond(failed);
+    if (!found.caller.session.empty()) ending.push_back(std::move(found.caller));
+  }
+  if (ending.empty()) return respond(done);
+  access_.registry().sign_out(ending, [=, this, who = ending.front()](bool is_stored) {
+    if (is_stored) access_.registry().audit(who, Event::kSignOut, "");
+    respond(is_stored ? done : failed);
+  });
+}
+
+users::SignOn& Sessions::sign_on() {
+  if (!sign_on_) throw Refusal(Status::not_found, "this cluster has no single sign-on");
+  return *sign_on_;
+}
+
+void Sessions::begin(const Target& target, const Respond& respond) {
+  sign_on().begin(target.text("page"), [this, respond](const users::SignOn::Start& start) {
+    if (!start.error.empty()) return respond(in_words(Status::bad_gateway, start.error));
+    // A strict cookie would not come back with the provider's redirect.
+    Response response = empty(Status::see_other, cookie(attempt_cookie(), start.attempt,
+                                                        users::SignOn::kAttemptLength, "Lax"));
+    response.set(Field::location, start.address);
+    respond(std::move(response));
+  });
+}
+
+void Sessions::finish(const Request& request, const Target& target, const Respond& respond) {
+  users::SignOn& provider = sign_on();
+  if (target.text("code").empty()) {
+    return respond(turn_away({}, "the provider has turned you away"));
+  }
+  const std::vector<std::string_view> attempts = cookies(request, attempt_cookie());
+  try {
+    provider.finish(attempts.empty() ? "" : attempts.front(), target.text("state"),
+                    std::string(target.text("code")),
+                    [this, respond](const auto& arrival) { respond(admit(arrival)); });
+  } catch (const Error& error) {
+    respond(turn_away({}, error.what()));
+  }
+}
+
+Response Sessions::admit(const users::SignOn::Arrival& arrival) {
+  if (!arrival.error.empty()) return turn_away({}, arrival.error);
+  if (!may(arrival.user, users::Action::kRead)) {
+    return turn_away(arrival.user,
+                     arrival.user.name + " lacks the right read, which the operator can give");
+  }
+  const users::Caller user =
+      access_.registry().with_session(arrival.user, sign_on_->session_length());
+  const std::string signed_in = cookie_for(user);
+  if (signed_in.size() > kMaxCookieBytes) {
+    return turn_away(user, "you are in too many groups; have the provider send only comove's");
+  }
+  access_.registry().audit(user, Event::kSignIn, "by single sign-on");
+  Response response = empty(Status::see_other, signed_in);
+  response.insert(Field::set_cookie, cookie(attempt_cookie(), "", 0s, "Lax"));
+  response.set(Field::location, "../" + arrival.back);
+  return response;
+}
+
+Response Sessions::turn_away(const users::Caller& caller, const std::string& reason) {
+  access_.registry().audit(caller, Event::kRefusal, "single sign-on: " + reason);
+  return in_words(Status::forbidden, reason);
+}
+
+std::string Sessions::cookie_for(const users::Caller& session) const {
+  return cookie(access_.cookie_name(), access_.ticket(session), session.until - env_.wall_clock());
+}
+
+}  // namespace comove::http

@@ -1,0 +1,114 @@
+#include "http/view_body.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/json/parse.hpp>
+
+#include "base/error.hpp"
+#include "documents/documents.hpp"
+#include "screen/json.hpp"
+#include "users/keyring.hpp"
+#include "wire/settings.hpp"
+#include "wire/versions.hpp"
+#include "wire/view.hpp"
+
+namespace comove::http {
+namespace {
+
+namespace json = boost::json;
+using Names = google::protobuf::RepeatedPtrField<std::string>;
+
+constexpr auto kFields =
+    std::to_array<std::string_view>({"symbols", "threshold", "window", "horizon", "market_neutral",
+                                     "robust", "emerging", "shares"});
+
+json::object parse_object(std::string_view text) {
+  json::error_code error;
+  json::value body = json::parse(text, error);
+  if (error || !body.is_object()) {
+    throw Error(R"(the body must be a JSON object, such as {{"symbols":["XOM","CVX","COP"]}})");
+  }
+  for (const auto& field : body.get_object()) {
+    const std::string_view key = field.key();
+    if (std::ranges::count(kFields, key) == 0) {
+      throw Error("a view has no field \"{}\"; it takes {}", key, fmt::join(kFields, ", "));
+    }
+  }
+  return std::move(body.get_object());
+}
+
+bool read_flag(const json::object& body, std::string_view key, bool otherwise) {
+  const json::value* value = body.if_contains(key);
+  if (value != nullptr && !value->is_bool()) throw Error("{} must be true or false", key);
+  return value != nullptr ? value->get_bool() : otherwise;
+}
+
+std::uint32_t read_steps(const json::object& body, std::string_view key, std::uint32_t least,
+                         std::uint32_t most, std::uint32_t otherwise) {
+  const json::value* value = body.if_contains(key);
+  if (value == nullptr) return otherwise;
+  json::error_code error;
+  const auto steps = value->to_number<std::uint32_t>(error);
+  if (error || steps < least || steps > most) {
+    throw Error("{} must be a whole number of steps, from {} to {}", key, least, most);
+  }
+  return steps;
+}
+
+/// False if the body has no such field.
+bool read_names(const json::object& body, std::string_view key, Names& names) {
+  const json::value* value = body.if_contains(key);
+  if (value == nullptr) return false;
+  if (!value->is_array() || !std::ranges::all_of(value->get_array(), &json::value::is_string)) {
+    throw Error("{} must be a list of strings", key);
+  }
+  for (const json::value& name : value->get_array()) names.Add(std::string{name.get_string()});
+  return true;
+}
+
+}  // namespace
+
+ViewBody parse_view(std::string_view text) {
+  const json::object body = parse_object(text);
+  ViewBody parsed;
+  wire::View& view = *parsed.list.mutable_view();
+  if (read_flag(body, "emerging", false)) wire::make_emerging(view);
+  if (const json::value* threshold = body.if_contains("threshold")) {
+    if (!threshold->is_number()) throw Error("threshold must be a number, such as 0.5");
+    view.set_threshold_e4(wire::parse_fraction("threshold", screen::compact(*threshold)));
+  }
+  view.set_window(read_steps(body, "window", 2, wire::kMaxWindow, view.window()));
+  view.set_horizon(read_steps(body, "horizon", 1, wire::kMaxHorizon, 1));
+  view.set_market_neutral(read_flag(body, "market_neutral", view.market_neutral()));
+  view.set_robust(read_flag(body, "robust", view.robust()));
+  if (!read_names(body, "symbols", *parsed.list.mutable_symbols())) {
+    throw Error("symbols is missing; a PUT gives the whole definition");
+  }
+  parsed.states_shares = read_names(body, "shares", *parsed.list.mutable_shares());
+  std::ranges::for_each(parsed.list.shares(), users::require_share);
+  return parsed;
+}
+
+json::object describe_view(const wire::ListView& list, const wire::CatalogEntry& entry,
+                           const wire::Settings& settings) {
+  const std::chrono::seconds step = wire::step_of(settings);
+  const Version written = std::chrono::floor<std::chrono::seconds>(to_time(entry.written_ns()));
+  const Version sealed =
+      entry.sealed() != 0 ? to_version(entry.sealed()) : wire::floor_version(written, step);
+  json::array inherited;
+  wire::View unstated;
+  if (list.view().emerging()) wire::make_emerging(unstated);
+  if (list.view().threshold_e4() == unstated.threshold_e4()) inherited.emplace_back("threshold");
+  if (list.view().window() == unstated.window()) inherited.emplace_back("window");
+  json::object fields = documents::list_view(list, settings);
+  fields["owner"] = list.owner().empty() ? users::kAnyone : list.owner();
+  fields["revision"] = entry.revision();
+  fields["first_version"] = count(sealed + step);
+  fields["inherited"] = std::move(inherited);
+  fields["shares"] = screen::array_of(list.shares());
+  return fields;
+}
+
+}  // namespace comove::http

@@ -1,0 +1,342 @@
+#include "http/views.hpp"
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <utility>
+
+#include "admission/list_admission.hpp"
+#include "documents/documents.hpp"
+#include "screen/json.hpp"
+#include "users/keyring.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::http {
+namespace {
+
+namespace json = boost::json;
+using documents::kOwnerMark;
+using documents::name_of;
+using users::Action;
+
+/// Long enough for an election, and shorter than a client waits for a stream.
+constexpr Duration kConfirmPatience = 2s;
+
+/// The id that a view of this name has if it is the caller's.
+std::string own_id(const users::Caller& who, std::string_view name) {
+  if (who.name == users::kAnyone) return std::string{name};
+  return fmt::format("{}{}{}", name, kOwnerMark, who.name);
+}
+
+users::Thing thing_of(const wire::ListView& list) {
+  return {users::Thing::Kind::kView, list.owner(), {list.shares().begin(), list.shares().end()}};
+}
+
+bool matches(const wire::ListView& list, std::string_view search) {
+  return boost::algorithm::icontains(list.view().name(), search) ||
+         std::binary_search(list.symbols().begin(), list.symbols().end(), search);
+}
+
+std::vector<std::string> tags_of(const Request& request, Field field) {
+  std::vector<std::string> tags;
+  for (std::string_view tag : split(request, field, ',')) {
+    if (tag.starts_with('"')) tag.remove_prefix(1);
+    if (tag.ends_with('"')) tag.remove_suffix(1);
+    tags.emplace_back(tag);
+  }
+  return tags;
+}
+
+bool holds(const std::vector<std::string>& if_match, const Views::Found& found) {
+  const auto fits = [&](const std::string& tag) {
+    return found.list && (tag == "*" || tag == std::to_string(found.revision));
+  };
+  return if_match.empty() || std::ranges::any_of(if_match, fits);
+}
+
+Response changed(std::string_view name) {
+  return error_response(Status::precondition_failed,
+                        fmt::format("view {} is not as you expect; read it again", name),
+                        "changed");
+}
+
+Response only_readable(std::string_view name) {
+  return error_response(Status::forbidden,
+                        fmt::format("you may read view {}, but not change it", name));
+}
+
+Response no_content() {
+  Response response;
+  response.result(Status::no_content);
+  return response;
+}
+
+Response undecided() {
+  return error_response(Status::service_unavailable,
+                        "the log has not confirmed the change, which may or may not have been "
+                        "made; send it again");
+}
+
+Response too_often(std::string_view limit, std::string_view reason) {
+  Response response = limit_response(Status::too_many_requests, limit, reason);
+  response.set(Field::retry_after, "1");
+  return response;
+}
+
+Response refused(const lists::Refusal& refusal) {
+  using Kind = lists::Refusal::Kind;
+  if (refusal.kind == Kind::kInvalid) return error_response(Status::bad_request, refusal.reason);
+  if (refusal.kind == Kind::kTooOften) return too_often(refusal.limit, refusal.reason);
+  return limit_response(
+      refusal.kind == Kind::kTooLarge ? Status::payload_too_large : Status::too_many_requests,
+      refusal.limit, refusal.reason);
+}
+
+}  // namespace
+
+Response no_such_view(std::string_view view) {
+  return error_response(
+      Status::not_found,
+      fmt::format("there is no view {}; /v1/cluster and /v1/views list the views", view),
+      "no such view");
+}
+
+Response starting() {
+  return error_response(Status::service_unavailable,
+                        "this publisher has yet to read the settings from the log; try again",
+                        "starting");
+}
+
+Views::Views(Env& env, const Cluster& cluster, std::string name,
+             const publisher::Outlook& publisher)
+    : env_(env), cluster_(cluster), name_(std::move(name)), publisher_(publisher) {}
+
+void Views::when_current(std::function<void(bool)> next) {
+  if (!catalog_) {
+    catalog_.emplace(env_, cluster_, name_, lists::kAdmissionPrefixes, [this](const auto& keys) {
+      for (const std::string& key : keys) {
+        if (!key.starts_with(lists::kViewPrefix)) continue;
+        const std::string id = key.substr(lists::kViewPrefix.size());
+        views_[id] = lists::find_view(catalog_->copy(), id);
+        if (!views_[id]) views_.erase(id);
+      }
+    });
+  }
+  unconfirmed_.push_back(std::move(next));
+  if (!confirming_) confirm();
+}
+
+void Views::confirm() {
+  const auto waiting = std::make_shared<decltype(unconfirmed_)>(std::exchange(unconfirmed_, {}));
+  const auto settle = [this, waiting](bool is_current) {
+    const auto all = std::move(*waiting);
+    confirming_.reset();
+    patience_.reset();
+    if (!unconfirmed_.empty()) confirm();
+    for (const auto& next : all) next(is_current);
+  };
+  confirming_ = catalog_->confirm(settle);
+  patience_ = env_.after(publisher_.has_quorum() ? kConfirmPatience : 0s, [=] { settle(false); });
+}
+
+std::optional<Views::Found> Views::find(const users::Caller& who, std::string_view name) const {
+  Found found{name_of(name) == name ? own_id(who, name) : std::string{name}};
+  if (!wire::is_name(name_of(name)) || found.id.size() > lists::kMaxNameBytes) return {};
+  users::Thing thing{users::Thing::Kind::kView};
+  if (const auto known = views_.find(found.id); known != views_.end()) {
+    found.list = known->second;
+    found.revision = entry_of(found.id)->revision();
+    thing = thing_of(*found.list);
+  } else if (const std::size_t mark = found.id.find(kOwnerMark); mark != std::string::npos) {
+    thing.owner = found.id.substr(mark + 1);
+  }
+  return users::may(who, Action::kRead, thing) ? std::optional{std::move(found)} : std::nullopt;
+}
+
+const wire::CatalogEntry* Views::entry_of(const std::string& id) const {
+  return catalog_->copy().find(lists::kViewPrefix + id);
+}
+
+void Views::answer_when_current(const users::Caller& who, const Respond& respond,
+                                std::function<std::optional<Response>()> make) {
+  when_current([=, this, make = std::move(make), is_in_doubt = who.is_in_doubt](bool is_current) {
+    if (!is_current || is_in_doubt || publisher_.settings() == nullptr) {
+      return respond(error_response(Status::service_unavailable,
+                                    "this publisher cannot reach most gateways; try another"));
+    }
+    if (std::optional<Response> response = make()) respond(std::move(*response));
+  });
+}
+
+void Views::list(const Target& target, const users::Caller& who, const Respond& respond) {
+  const std::string search{target.text("search")};
+  const bool only_own = target.choice("mine", "false", "true");
+  const std::size_t limit = target.number("limit", 1, lists::kMaxViews).value_or(lists::kMaxViews);
+  answer_when_current(who, respond, [=, this] {
+    json::array shown;
+    std::size_t total = 0;
+    for (const auto& [id, list] : views_) {
+      const users::Thing thing = thing_of(*list);
+      if (!users::may(who, Action::kRead, thing) || !matches(*list, search) ||
+          (only_own && id != own_id(who, name_of(id))) || ++total > limit) {
+        continue;
+      }
+      json::object fields = describe_view(*list, *entry_of(id), *publisher_.settings());
+      fields["may_manage"] = users::may(who, Action::kManage, thing);
+      shown.push_back(std::move(fields));
+    }
+    return json_response(
+        screen::compact(json::object{{"views", std::move(shown)}, {"total", total}}));
+  });
+}
+
+Response Views::describe(const users::Caller& who, const wire::ListView& list,
+                         const wire::CatalogEntry& entry, Status status) const {
+  if (publisher_.settings() == nullptr) return starting();
+  json::object fields = describe_view(list, entry, *publisher_.settings());
+  fields["may_manage"] = users::may(who, Action::kManage, thing_of(list));
+  fields["symbols"] = screen::array_of(list.symbols());
+  Response response = json_response(screen::compact(fields), status);
+  response.set(Field::etag, fmt::format("\"{}\"", entry.revision()));
+  return response;
+}
+
+void Views::handle(const Request& request, std::string_view name, const users::Caller& who,
+                   const Respond& respond) {
+  if (request.method() != Verb::put && request.method() != Verb::delete_) {
+    return answer_when_current(who, respond, [=, this, name = std::string{name}] {
+      const std::optional<Found> found = find(who, name);
+      return found && found->list ? describe(who, *found->list, *entry_of(found->id))
+                                  : no_such_view(name);
+    });
+  }
+  if (!wire::is_name(name_of(name))) {
+    throw Error("the name of a view is 1 to 64 letters, digits, dots, dashes and underscores");
+  }
+  const auto change = std::make_shared<Change>(Change{who, std::string{name}});
+  if (request.method() == Verb::put) change->body = parse_view(request.body());
+  change->if_match = tags_of(request, Field::if_match);
+  change->only_creates = request.count(Field::if_none_match) > 0;
+  if (change->only_creates && (request[Field::if_none_match] != "*" || !change->body)) {
+    throw Error("If-None-Match goes with a PUT, and must be *");
+  }
+  change->respond = respond;
+  change->deadline = env_.now() + CatalogClient::kPatience;
+  answer_when_current(who, respond, [this, change] { return enqueue(std::move(*change)); });
+}
+
+std::optional<Response> Views::enqueue(Change change) {
+  const auto is_callers = [&](const Change& each) { return each.who.name == change.who.name; };
+  if (changes_.size() >= kMaxWaitingChanges ||
+      std::cmp_greater_equal(std::ranges::count_if(changes_, is_callers), kMaxWaitingOfOne)) {
+    return too_often("waiting_changes", "too many changes are waiting; send fewer at once");
+  }
+  changes_.push_back(std::move(change));
+  make_changes();
+  return {};
+}
+
+void Views::make_changes() {
+  while (!committing_ && !changes_.empty()) {
+    const Change& change = changes_.front();
+    std::optional<Response> response;
+    try {
+      if (env_.now() > change.deadline || publisher_.settings() == nullptr) {
+        response = undecided();
+      } else {
+        response = change.body ? put(change) : drop(change);
+      }
+    } catch (const Error& error) {
+      response = error_response(Status::bad_request, error.what());
+    }
+    if (!response) return;
+    change.respond(std::move(*response));
+    changes_.pop_front();
+  }
+}
+
+std::optional<Response> Views::put(const Change& change) {
+  const users::Caller& who = change.who;
+  const std::optional<Found> found = find(who, change.name);
+  if (!found || (!found->list && found->id != own_id(who, name_of(change.name)))) {
+    return no_such_view(change.name);
+  }
+  wire::ListView wanted = change.body->list;
+  wanted.mutable_view()->set_name(found->id);
+  if (found->list) {
+    if (!users::may(who, Action::kManage, thing_of(*found->list))) {
+      return only_readable(change.name);
+    }
+    wanted.set_owner(found->list->owner());
+    if (!change.body->states_shares) *wanted.mutable_shares() = found->list->shares();
+  } else if (publisher_.knows(name_of(change.name))) {
+    return error_response(
+        Status::conflict,
+        fmt::format("{} is the name of a whole-market view; choose another", name_of(change.name)),
+        "name taken");
+  } else if (who.name != users::kAnyone) {
+    wanted.set_owner(who.name);
+  }
+  auto verdict =
+      lists::admit(std::move(wanted), catalog_->copy(), *publisher_.settings(), env_.wall_clock());
+  auto* admitted = std::get_if<wire::CatalogChange>(&verdict);
+  // It may be a repeat, whose first try has itself spoiled the condition.
+  if (admitted != nullptr && admitted->writes().empty()) {
+    return describe(who, *found->list, *entry_of(found->id));
+  }
+  if (!holds(change.if_match, *found) || (change.only_creates && found->list)) {
+    return changed(change.name);
+  }
+  if (admitted == nullptr) return refused(std::get<lists::Refusal>(verdict));
+
+  const std::string key = lists::kViewPrefix + found->id;
+  const auto written = std::ranges::find(admitted->writes(), key, &wire::CatalogEntry::key);
+  invariant(written != admitted->writes().end(), "a change of a view writes it");
+  const Status status = found->list ? Status::ok : Status::created;
+  // By then another change may have followed ours.
+  auto made = [=, this, entry = *written](std::uint64_t revision) mutable {
+    const wire::CatalogEntry* newest = catalog_->copy().find(key);
+    entry.set_revision(revision);
+    entry.set_sealed(newest != nullptr ? newest->sealed() : 0);
+    entry.set_written_ns(newest != nullptr ? newest->written_ns() : count(env_.wall_clock()));
+    return describe(who, *lists::definition_in(&entry), entry, status);
+  };
+  commit(std::move(*admitted), std::move(made));
+  return {};
+}
+
+std::optional<Response> Views::drop(const Change& change) {
+  const std::optional<Found> found = find(change.who, change.name);
+  if ((!found || !found->list) && wire::find_view(*publisher_.settings(), change.name) != nullptr) {
+    return error_response(
+        Status::conflict,
+        fmt::format("{} is a whole-market view, which only an operator can remove", change.name),
+        "name taken");
+  }
+  if (!found || !found->list) return no_content();
+  if (!users::may(change.who, Action::kManage, thing_of(*found->list))) {
+    return only_readable(change.name);
+  }
+  if (!holds(change.if_match, *found)) return changed(change.name);
+  commit(lists::drop(found->id, catalog_->copy()), [](std::uint64_t) { return no_content(); });
+  return {};
+}
+
+void Views::commit(wire::CatalogChange change, std::function<Response(std::uint64_t)> made) {
+  using Outcome = wire::CatalogOutcome;
+  committing_ = catalog_->change(std::move(change), [=, this](const Outcome& outcome) {
+    committing_.reset();
+    const Respond& respond = changes_.front().respond;
+    if (outcome.verdict() == Outcome::MADE) {
+      respond(made(outcome.revision()));
+    } else if (outcome.verdict() == Outcome::FULL) {
+      respond(limit_response(Status::too_many_requests, "catalog",
+                             "the cluster holds all the lists that it can; drop some views"));
+    } else if (outcome.verdict() != Outcome::CONFLICT) {
+      respond(undecided());
+    }
+    if (outcome.verdict() != Outcome::CONFLICT) changes_.pop_front();
+    make_changes();
+  });
+}
+
+}  // namespace comove::http

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "monitoring/survey.hpp"
+
+namespace comove {
+
+/// What results need, beside the log, and did not answer: "a judge", for example. Here and below
+/// the reports point into `cluster`.
+std::vector<std::string> lacking_roles(const Cluster& cluster,
+                                       const std::vector<NodeReport>& reports);
+
+/// For each log that waits, what ends the wait. Then what the cluster lacks, or else what it would
+/// survive. `file` is the cluster file, for commands.
+std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& reports,
+                         std::string_view file);
+
+}  // namespace comove

@@ -1,0 +1,27 @@
+// Answers queries about list views with ordinary results.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "comove/archive.pb.h"
+#include "log/replicated_log.hpp"
+#include "roles/gateway/ledger.hpp"
+#include "runtime/env.hpp"
+
+namespace comove::list_queries {
+
+/// Whether the functions below are to answer it.
+bool concerns(const wire::Query& query, const Ledger& ledger);
+
+/// The last `to` for which this replica knows the whole answer.
+std::int64_t known_until(const wire::Query& query, const Ledger& ledger);
+
+/// Whether this replica, which has dropped some history, may lack a part of the answer.
+bool starts_late(const wire::Query& query, const log::ReplicatedLog& log, const Ledger& ledger);
+
+/// As answer_query(), from what this replica has applied.
+[[nodiscard]] Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+                          std::function<void(wire::Page&)> reply);
+
+}  // namespace comove::list_queries

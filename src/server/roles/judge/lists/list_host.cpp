@@ -1,0 +1,50 @@
+#include "roles/judge/lists/list_host.hpp"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "client/catalog_client.hpp"
+#include "roles/judge/lists/placed_views.hpp"
+
+namespace comove {
+
+ListHost::ListHost(Env& env, const Cluster& cluster, const NodeSpec& self)
+    : env_(env),
+      cluster_(cluster),
+      self_(self),
+      catalog_(std::make_unique<CatalogClient>(env, cluster, self.name,
+                                               std::vector{lists::kViewPrefix, lists::kPlacePrefix},
+                                               std::bind_front(&ListHost::take, this))) {}
+
+ListHost::~ListHost() = default;
+
+void ListHost::take(const std::vector<std::string>& keys) {
+  std::set<std::string> names;
+  for (const std::string& key : keys) names.insert(key.substr(key.find('/') + 1));
+  if (names.empty()) return;
+  if (!views_) views_ = std::make_unique<PlacedViews>(env_, cluster_, self_);
+  const Catalog& catalog = catalog_->copy();
+  for (const std::string& name : names) {
+    const wire::CatalogEntry* entry = catalog.find(lists::kPlacePrefix + name);
+    wire::ListPlace place;
+    const bool is_here = entry != nullptr && place.ParseFromString(entry->value()) &&
+                         std::ranges::count(place.judges(), self_.name) > 0;
+    if (is_here || views_->has(name))
+      views_->update(name, lists::find_view(catalog, name), is_here);
+  }
+}
+
+void ListHost::leave(std::function<void()> done) {
+  if (!views_ || cluster_.with_role(RoleKind::kJudge).size() == 1) return done();
+  views_->leave();
+  leaving_ = env_.every(5ms, [this, done = std::move(done)] {
+    if (views_->has_views()) return;
+    leaving_.reset();
+    done();
+  });
+}
+
+std::size_t ListHost::size() const { return views_ ? views_->size() : 0; }
+
+}  // namespace comove

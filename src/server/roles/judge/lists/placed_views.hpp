@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/list_follower.hpp"
+#include "client/log_follower.hpp"
+#include "roles/judge/lists/list_worker.hpp"
+
+namespace comove {
+
+/// The list views that are placed on one judge, and their drafts on the way into the log. It has
+/// links of its own, so it shares only the node's thread with the views of the whole market.
+class PlacedViews {
+ public:
+  static constexpr Duration kPulsePeriod = 100ms;
+  /// A view that is taken away is computed for this long still, while its new judge starts.
+  static constexpr Duration kLinger = 2s;
+  /// A draft waits this long if it would skip a version, which another judge may have, or if the
+  /// result before it is still being read.
+  static constexpr Duration kPatience = 400ms;
+  static constexpr std::size_t kMaxDrafts = 8;
+
+  PlacedViews(Env& env, const Cluster& cluster, const NodeSpec& self);
+
+  /// Takes what the catalog says of a view. `list` is null if there is no such view.
+  void update(const std::string& name, lists::Definition list, bool is_placed_here);
+
+  /// Has the leader move all its views to other judges.
+  void leave();
+
+  std::size_t size() const { return views_.size(); }
+  bool has(const std::string& name) const { return views_.contains(name); }
+  /// Not counting those that linger.
+  bool has_views() const;
+
+ private:
+  struct Draft {
+    ListWorker::Draft made;
+    Instant due_at;
+  };
+
+  struct View {
+    lists::Definition list;
+    /// The log's last result, or only its version and next id. Null until that is known.
+    ResultPtr last;
+    /// Whether `last` was this judge's own draft, so that the engine has it.
+    bool won = false;
+    Instant reads_until;
+    /// Each follows the one before, and the first follows `last`.
+    std::deque<Draft> drafts;
+    std::optional<Instant> taken_away_at;
+    std::uint32_t cost_us = 0;
+  };
+
+  void restart_steps();
+  void forget_results();
+  void take_last(const wire::ListResult& stored);
+  void take_result(const wire::Result& result);
+  void take_drafts(std::vector<ListWorker::Draft>& drafts);
+  void take_leader(std::uint64_t term);
+  void start_from_last(const std::string& name, View& view);
+  void drop(const std::string& name);
+  void offer(View& view);
+  void offer_all();
+  void send_offers();
+  void pulse();
+  void send(wire::ListMessage& message);
+
+  Env& env_;
+  wire::ListPulse pulse_;
+  std::map<std::string, View> views_;
+  std::string reported_;  ///< The last view whose cost has been told.
+  wire::ListMessage offers_;
+  std::size_t offered_bytes_ = 0;
+  Handle offering_;
+  std::uint64_t term_ = 0;
+  Instant leader_heard_at_ = env_.now();
+  ListWorker worker_;
+  ListFollower results_;
+  LogFollower steps_;
+  Handle pulsing_;
+};
+
+}  // namespace comove

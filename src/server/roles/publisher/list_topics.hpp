@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/catalog_client.hpp"
+#include "client/list_follower.hpp"
+#include "roles/publisher/bulletin.hpp"
+
+namespace comove::publisher {
+
+/// Keeps a bulletin's lists: it follows the definitions and results of the list views that are
+/// watched. Until the first is, it has no link to the gateways.
+class ListTopics {
+ public:
+  /// A view that is newly watched starts with this many results, for screens that resume.
+  static constexpr std::uint32_t kRecentResults = 16;
+  /// Enough for the sizes and events that a live screen asks for.
+  static constexpr std::size_t kKeptOutlines = 320;
+
+  /// It changes `state`, and then calls `issue`. `name` is the node's.
+  ListTopics(Env& env, const Cluster& cluster, std::string name, Bulletin& state,
+             std::function<void()> issue);
+
+  /// Starts to follow what is newly watched, once the settings are known.
+  void take_watches();
+  /// Stops following what nobody watches. Call it now and then.
+  void drop_idle();
+  /// Forgets all results, as the log has lost some. It issues nothing.
+  void rewind();
+
+  std::size_t size() const { return slots_.size(); }
+
+ private:
+  /// The screens of the first results of a batch are served while the rest are encoded.
+  static constexpr int kResultsInBulletin = 24;
+
+  void connect();
+  /// The view's topic, which no issued bulletin has. Null if it is not watched.
+  ListTopic* edit(const std::string& view);
+  void empty(ListTopic& topic);
+  void define(const std::string& view);
+  void redefine(const std::vector<std::string>& keys);
+  void forget_results();
+  void publish(const wire::Result& result);
+  void issue_soon();
+  void issue_now();
+
+  Env& env_;
+  const Cluster& cluster_;
+  std::string name_;
+  Bulletin& state_;
+  std::function<void()> issue_;
+  std::map<std::string, std::size_t, std::less<>> slots_;
+  /// Watched before the catalog had come.
+  std::vector<std::string> undefined_;
+  /// Its channels have it. It is fixed for the life of a cluster.
+  std::chrono::seconds step_{};
+  std::uint64_t topics_made_ = 0;
+  int unissued_ = 0;
+  Handle issuing_;
+  std::optional<CatalogClient> catalog_;
+  std::optional<ListFollower> follower_;
+};
+
+}  // namespace comove::publisher

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "client/catalog_client.hpp"
+#include "users/rights.hpp"
+
+namespace comove::users {
+
+enum class Event : std::uint8_t { kSignIn, kSignOut, kRefusal, kChange, kExport };
+
+/// Writes who did what into the log, as JSON lines. They travel as entries of the catalog that
+/// expire at once, so they stay in the log's history and take no memory.
+///
+/// Changes are always written. Of each other event a caller gets a number of lines a minute, and
+/// then one that counts the rest. All strangers are one caller, with a single line.
+class AuditTrail {
+ public:
+  static constexpr std::size_t kLinesAMinute = 120;
+  /// While the log cannot be reached, further events are only counted.
+  static constexpr std::size_t kMaxWaiting = 10'000;
+
+  AuditTrail(Env& env, CatalogClient& catalog, std::string node);
+
+  /// `then` is told whether the line is in the log. If it is not, the trail goes on trying.
+  void record(const Caller& caller, Event event, std::string_view what,
+              std::function<void(bool)> then = {});
+
+ private:
+  void add(const Caller& caller, Event event, std::string_view what, std::size_t times);
+  void end_minute();
+  void send();
+  void take(const wire::CatalogOutcome& outcome);
+
+  Env& env_;
+  CatalogClient& catalog_;
+  std::string node_;
+  /// In this minute, by the caller's name.
+  std::map<std::pair<std::string, Event>, std::size_t> counts_;
+  std::map<Event, std::size_t> lost_;
+  std::deque<std::string> waiting_;
+  /// Each waits for that many lines to have been written.
+  std::deque<std::pair<std::uint64_t, std::function<void(bool)>>> listeners_;
+  std::uint64_t written_ = 0;
+  /// The first `sent_lines_` of those waiting. Each try has the same key, by which readers know it.
+  wire::CatalogChange sent_;
+  std::size_t sent_lines_ = 0;
+  Handle sending_;
+  Handle minute_;
+};
+
+}  // namespace comove::users

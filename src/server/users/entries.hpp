@@ -1,0 +1,49 @@
+// Named tokens and ended sessions, as the catalog holds them.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.hpp"
+#include "users/rights.hpp"
+
+namespace comove::users {
+
+inline const std::string kTokenPrefix = "token/";
+inline const std::string kEndedPrefix = "ended/";
+/// Every named token starts so.
+inline constexpr std::string_view kTokenMark = "comove_";
+/// The bound on the name of a user or a team.
+inline constexpr std::size_t kMaxNameBytes = 128;
+/// One more sign-out in a week ends all of that name's sessions, so nobody can fill the catalog.
+inline constexpr std::size_t kMaxSignOuts = 4096;
+
+/// It holds a hash, so neither the log nor a backup has the token.
+std::string token_key(std::string_view secret);
+
+/// A Grant's bytes, and back.
+std::string grant_of(const Caller& caller);
+std::optional<Caller> caller_in(const std::string& grant);
+
+/// Throws Error, naming `what`, unless this can be the name of a user or a team.
+void require_name(std::string_view what, std::string_view name);
+
+/// Those that have not expired, by name.
+std::vector<Caller> named_tokens(const Catalog& catalog, UnixNanos now);
+
+/// Adds a token for `holder` to the change, and returns its secret. Throws Error if its name is
+/// taken.
+std::string add_token(wire::CatalogChange& change, Caller holder, const Catalog& catalog);
+void revoke_token(wire::CatalogChange& change, const Caller& holder);
+
+void end_session(wire::CatalogChange& change, const Caller& caller, const Catalog& catalog,
+                 UnixNanos now);
+/// Ends each session that `name` has begun so far. An empty name means everyone's.
+void end_sessions(wire::CatalogChange& change, std::string_view name, UnixNanos now);
+
+bool has_ended(const Caller& caller, const Catalog& catalog);
+
+}  // namespace comove::users

@@ -1,0 +1,36 @@
+// Requests to the identity provider. They block, for a few seconds at most, and throw Error.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "users/sign_on_file.hpp"
+
+namespace comove::users {
+
+struct Endpoints {
+  std::string authorization;
+  std::string token;
+  std::string keys;
+};
+
+Endpoints discover(const SignOnFile& file);
+
+/// Trades the code that the browser has brought back for an ID token.
+std::string redeem(const SignOnFile& file, const Endpoints& endpoints, std::string_view code,
+                   std::string_view verifier, std::string_view redirect);
+
+std::string fetch_keys(const SignOnFile& file, const Endpoints& endpoints);
+
+/// NAME=VALUE&..., with the values percent-encoded.
+std::string form_of(const std::vector<std::pair<std::string_view, std::string_view>>& fields);
+
+/// Throws Error, naming `what`, unless the text is a JSON object.
+boost::json::object parse_object(std::string_view text, std::string_view what);
+/// Empty unless the field is a string.
+std::string text_in(const boost::json::object& object, std::string_view key);
+
+}  // namespace comove::users

@@ -1,0 +1,120 @@
+#include "users/registry.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "cluster/credentials.hpp"
+#include "users/entries.hpp"
+
+namespace comove::users {
+namespace {
+
+constexpr Duration kConfirmPeriod = 400ms;
+constexpr std::size_t kSessionBytes = 12;
+
+}  // namespace
+
+struct Registry::Links {
+  Links(Env& env, const Cluster& main, const std::string& node)
+      : catalog(env, main, node, {kTokenPrefix, kEndedPrefix}, {}), trail(env, catalog, node) {}
+
+  CatalogClient catalog;
+  AuditTrail trail;
+};
+
+Registry::Registry(Env& env, const Cluster& cluster, std::string node)
+    : env_(env), cluster_(cluster), node_(std::move(node)), keys_(cluster) {}
+
+Registry::~Registry() = default;
+
+Registry::Links& Registry::links() {
+  if (!links_) links_ = std::make_unique<Links>(env_, cluster_.at_site(""), node_);
+  return *links_;
+}
+
+void Registry::follow() {
+  if (confirming_ || !cluster_.credentials.secured()) return;
+  confirming_ = env_.every(kConfirmPeriod, [this] { ask_for_confirmation(); });
+  ask_for_confirmation();
+}
+
+void Registry::ask_for_confirmation() {
+  // Earlier ones go on, since a distant gateway may take longer than a period.
+  if (confirmations_.size() * kConfirmPeriod > kMaxAge) confirmations_.pop_front();
+  confirmations_.push_back(links().catalog.confirm([](bool) {}));
+}
+
+const Catalog* Registry::copy() const {
+  return links_ && links_->catalog.has_copy() ? &links_->catalog.copy() : nullptr;
+}
+
+bool Registry::is_in_doubt() const {
+  const auto confirmed = links_ ? links_->catalog.confirmed_at() : std::nullopt;
+  return !confirmed || env_.now() - *confirmed > kMaxAge;
+}
+
+Finding Registry::identify(std::string_view secret) const {
+  Finding found = keys_.identify(secret, copy(), env_.wall_clock());
+  found.caller.is_in_doubt = !found.caller.is_unlimited && is_in_doubt();
+  // The token may be newer than our copy.
+  if (found.verdict == Verdict::kUnknown && secret.starts_with(kTokenMark) && is_in_doubt()) {
+    found.verdict = Verdict::kUndecided;
+  }
+  return found;
+}
+
+bool Registry::confirm(Caller& caller) const {
+  caller.is_in_doubt = !caller.is_unlimited && is_in_doubt();
+  return verdict_on(caller, copy(), env_.wall_clock()) == Verdict::kValid;
+}
+
+Caller Registry::with_session(Caller caller, Duration length) const {
+  if (caller.session.empty()) caller.session = random_hex(kSessionBytes);
+  caller.since = env_.wall_clock();
+  caller.revision = copy() != nullptr ? copy()->revision() : 0;
+  caller.until = std::min(caller.until, caller.since + length);
+  caller.rights.erase(Right::kFeed);
+  caller.lines.clear();
+  return caller;
+}
+
+void Registry::sign_out(std::span<const Caller> callers, std::function<void(bool)> done) {
+  wire::CatalogChange change;
+  CatalogClient& catalog = links().catalog;
+  for (const Caller& caller : callers) {
+    end_session(change, caller, catalog.copy(), env_.wall_clock());
+  }
+  const auto slot = sign_outs_.emplace(sign_outs_.end());
+  *slot = catalog.change(change, [this, slot, done = std::move(done)](const auto& outcome) {
+    sign_outs_.erase(slot);
+    done(outcome.verdict() == wire::CatalogOutcome::MADE);
+  });
+}
+
+void Registry::watch(std::weak_ptr<const void> alive, Caller caller,
+                     std::function<bool(const Caller&)> allows, std::function<void()> cut) {
+  if (caller.is_unlimited) return;
+  watches_.push_back({std::move(alive), std::move(caller), std::move(allows), std::move(cut)});
+  if (!checking_) checking_ = env_.every(kCheckPeriod, [this] { check_watches(); });
+}
+
+void Registry::check_watches() {
+  std::erase_if(watches_, [this](Watch& watch) {
+    if (watch.alive.expired()) return true;
+    if (confirm(watch.caller) && watch.allows(watch.caller)) return false;
+    watch.cut();
+    return true;
+  });
+  if (watches_.empty()) checking_.reset();
+}
+
+void Registry::audit(const Caller& caller, Event event, std::string_view what,
+                     std::function<void(bool)> then) {
+  if (cluster_.credentials.secured()) {
+    links().trail.record(caller, event, what, std::move(then));
+  } else if (then) {
+    then(true);
+  }
+}
+
+}  // namespace comove::users

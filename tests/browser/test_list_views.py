@@ -1,0 +1,99 @@
+"""Creating, finding, changing and dropping list views on the screen."""
+
+import json
+
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
+
+from support import wait_for
+from support.small_market import BANKS, ENERGY, MARKUP
+
+
+def stored(market, name):
+    return json.loads(market.get(f"/v1/views/{name}")[1])
+
+
+def begin(page, name):
+    page.press("f")
+    page.element("#new-list").click()
+    page.element("#list-name").send_keys(name)
+
+
+def paste(page, text):
+    page.run("""const field = document.getElementById("list-symbols");
+                field.value = arguments[0];
+                field.dispatchEvent(new Event("input"));""", text)
+
+
+def save(page):
+    page.element("#list-save").click()
+    wait_for(lambda: not page.element("#list-editor").is_displayed())
+
+
+def edit(page):
+    wait_for(page.element("#edit-list").is_displayed)
+    page.element("#edit-list").click()
+    wait_for(page.element("#list-editor").is_displayed)
+
+
+def test_a_pasted_list_is_created_changed_and_dropped(page, market):
+    page.open(market)
+    begin(page, "default")
+    paste(page, "\ufeffTicker\r\n" + ", ".join(BANKS).lower() + f"\r\n{MARKUP}x")
+    assert page.text("#list-editor .unmatched") == f"1 not seen in the feed: {MARKUP}x"
+    page.element("#list-save").click()
+    page.await_text("#list-editor .error", "whole-market view")
+    page.element("#list-name").send_keys("-banks")
+    save(page)
+    page.await_text("#facts", "first group proven largest")
+    assert "among 6 listed" in page.text("#facts") and page.texts("#group-rows .size") == ["5"]
+    assert f"The market lacks {MARKUP}x." in page.text("#notices")
+    page.await_text("#members", "JPM")
+
+    edit(page)
+    market.run("views", "change", "default-banks", "--add", "KO", "--horizon", 2)
+    paste(page, " ".join(BANKS[1:]))
+    page.element("#list-robust").click()
+    save(page)
+    view = stored(market, "default-banks")
+    assert (view["symbols"], view["horizon"]) == (sorted([*BANKS[1:], "KO"]), 2)
+    assert view["robust"] and view["inherited"] == ["threshold", "window"]
+    page.await_text("#facts", f"definition {view['definition']}")
+
+    edit(page)
+    for _ in range(2):
+        page.element("#list-drop").click()
+    wait_for(lambda: page.texts("#views button") == ["default", "strict"])
+    assert stored(market, "default-banks")["cause"] == "no such view"
+
+
+def test_only_the_names_of_a_book_are_sent_and_only_when_it_is_saved(page, market):
+    page.open(market)
+    page.offer_positions("Book,Symbol,Value\nSecret,jpm,7654321\nSecret,WFC,-7654321\n")
+    page.use_positions()
+    page.traffic()
+    begin(page, "held")
+    for source in ("Book: Secret", "Sector: Energy"):
+        Select(page.element("#list-source")).select_by_visible_text(source)
+    assert page.text("#list-editor .count") == "8 symbols"
+
+    def sent():
+        requests = [it["request"] for _, it in page.traffic() if "request" in it]
+        return json.dumps([[it.get("url"), it.get("postData")] for it in requests])
+
+    assert "WFC" not in sent()
+    save(page)
+    assert "WFC" in (text := sent()) and "7654321" not in text and "Secret" not in text
+    assert stored(market, "held")["symbols"] == sorted([*ENERGY, "JPM", "WFC"])
+
+
+def test_a_view_is_found_among_more_than_are_shown(page, market):
+    for number in range(55):
+        market.run("views", "create", f"desk{number}", "--symbols", f"XOM,CVX,COP,OWN{number}")
+    page.open(market)
+    page.press("f")
+    page.await_text("#lists .summary", "of which 50 are shown")
+    page.press("OWN54", Keys.ENTER)
+    page.await_text("#views [aria-pressed=true]", "desk54")
+    page.await_text("#notices", "OWN54")
+    assert "Settings" not in page.text("#notices")

@@ -1,0 +1,153 @@
+"""Named tokens, sign-outs and the audit trail, in a secured cluster."""
+
+import json
+import shutil
+import socket
+import ssl
+from urllib.parse import urlsplit
+
+import pytest
+
+from support.cluster import comove, json_lines, wait_for
+from support.planned import PlannedCluster
+from support.small_market import start_feed
+from support.users import ask, audited, client_file, create_token, publishers
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with PlannedCluster(tmp_path_factory.mktemp("secured")) as running:
+        start_feed(running)
+        view = running.credential("view.token")
+        wait_for(lambda: ask(running, "GET", "/v1/latest", view).status == 200)
+        yield running
+
+
+def open_stream(cluster, address, secret):
+    place = urlsplit(address)
+    context = ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
+    plain = socket.create_connection((place.hostname, place.port), timeout=30)
+    stream = context.wrap_socket(plain, server_hostname=place.hostname)
+    stream.sendall(
+        f"GET /v1/stream HTTP/1.1\r\nHost: {place.netloc}\r\nAuthorization: Bearer {secret}\r\n"
+        "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+        "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode()
+    )
+    assert stream.recv(4096).startswith(b"HTTP/1.1 101")
+    return stream
+
+
+def await_end(stream):
+    with stream:
+        wait_for(lambda: not stream.recv(1 << 20))
+
+
+def await_status(cluster, status, secret=None, **headers):
+    """Waits until every publisher answers so."""
+    for address in publishers(cluster):
+        wait_for(
+            lambda: ask(cluster, "GET", "/v1/cluster", secret, address, **headers).status == status
+        )
+
+
+def sign_in(cluster, token):
+    """The cookie and its ticket."""
+    await_status(cluster, 200, token)
+    cookie = ask(cluster, "POST", "/v1/session", token).headers["Set-Cookie"].split(";")[0]
+    return cookie, json.loads(ask(cluster, "GET", "/v1/cluster", Cookie=cookie).body)["ticket"]
+
+
+def test_a_sign_out_ends_the_cookie_the_ticket_and_the_streams_of_that_session_alone(cluster):
+    cookie, ticket = sign_in(cluster, cluster.credential("view.token"))
+    _, other = sign_in(cluster, cluster.credential("view.token"))
+    streams = [open_stream(cluster, address, ticket) for address in publishers(cluster)]
+    assert ask(cluster, "DELETE", "/v1/session", Cookie=cookie).status == 204
+    assert ask(cluster, "GET", "/v1/cluster", Cookie=cookie).status == 401
+    await_status(cluster, 401, ticket)
+    for stream in streams:
+        await_end(stream)
+    await_status(cluster, 200, other)
+    assert json.loads(ask(cluster, "GET", "/v1/session", ticket).body)["ended"]
+    audited(cluster, who="file:view", event="sign_out")
+
+
+def test_a_leavers_page_cannot_borrow_another_users_cookie(cluster):
+    cookie, _ = sign_in(cluster, cluster.credential("view.token"))
+    _, ticket = sign_in(cluster, create_token(cluster, "leaver", "--user", "eve"))
+    assert "token leaver" in cluster.run("tokens", "revoke", "--user", "eve").stdout
+    await_status(cluster, 401, ticket, Cookie=cookie, Origin="https://eve.test")
+
+
+def test_a_token_is_stored_nowhere_and_its_revocation_ends_all_that_it_opened(cluster, tmp_path):
+    token = create_token(cluster, "risk", "--rights", "read,export")
+    assert "risk: acts as token:risk" in cluster.run("tokens").stdout
+    assert "already" in cluster.run("tokens", "create", "risk", check=False).stderr
+    file = client_file(cluster, tmp_path, token)
+    assert "XOM" in comove("export", "quotes", "--cluster", file).stdout
+    audited(cluster, who="token:risk", event="export")
+    for stored in cluster.folder.glob("127.*/gateway-*/**/*"):
+        assert not stored.is_file() or token.encode() not in stored.read_bytes()
+
+    _, ticket = sign_in(cluster, token)
+    streams = [open_stream(cluster, publishers(cluster)[-1], it) for it in (token, ticket)]
+    cluster.run("tokens", "revoke", "risk")
+    for stream in streams:
+        await_end(stream)
+    await_status(cluster, 401, token)
+    await_status(cluster, 401, ticket)
+    assert "revoked" in comove("export", "quotes", "--cluster", file, check=False).stderr
+    audited(cluster, who="node", event="change", what="revoked token risk")
+
+
+def test_a_token_expires(cluster):
+    token = create_token(cluster, "brief", "--days", 1e-6)
+    await_status(cluster, 401, token)
+    assert "brief" not in cluster.run("tokens").stdout
+
+
+def test_a_producers_token_feeds_only_its_lines(cluster, tmp_path):
+    token = create_token(cluster, "bonds", "--rights", "feed", "--lines", "bonds")
+    file = client_file(cluster, tmp_path, token)
+    quotes = tmp_path / "quotes.csv"
+    quotes.write_text("time,symbol,bid,ask\n2020-01-06T15:00:00Z,BUND,100,101\n")
+    refused = comove("feed", quotes, "--line", "stocks", "--cluster", file, check=False)
+    assert refused.returncode != 0 and "right feed for that line" in refused.stderr
+    audited(cluster, who="token:bonds", event="refusal")
+    (tmp_path / "credentials/view.token").unlink()
+    comove("feed", quotes, "--line", "bonds", "--cluster", file)
+    await_status(cluster, 403, token)
+
+
+def test_only_an_operator_changes_the_settings_or_reads_the_trail(cluster, tmp_path):
+    reader = client_file(cluster, tmp_path / "reader", create_token(cluster, "reader"))
+    for command in (["audit"], ["settings", "--threshold", 0.6], ["export", "quotes"], ["tokens"]):
+        refused = comove(*command, "--cluster", reader, check=False)
+        assert refused.returncode != 0 and "needs the cluster's" in refused.stderr, refused
+
+    token = create_token(cluster, "ops", "--rights", "read,operate", "--user", "olga")
+    operator = client_file(cluster, tmp_path / "operator", token)
+    comove("settings", "--threshold", 0.61, "--cluster", operator)
+    line = audited(cluster, who="user:olga", token="ops", event="change", what="threshold = 0.61")
+    assert line in json_lines(comove("audit", "--cluster", operator).stdout)
+
+
+def test_a_revocation_outlasts_every_process_and_a_restore_names_what_it_may_undo(tmp_path):
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        early, late = create_token(cluster, "early"), create_token(cluster, "late")
+        cluster.run("tokens", "revoke", "early")
+        cluster.stop()
+        for host in cluster.HOSTS:
+            shutil.copytree(cluster.folder / host, tmp_path / host)
+        cluster.start()
+        await_status(cluster, 200, late)
+        await_status(cluster, 401, early)
+        cluster.run("tokens", "revoke", "late")
+        cluster.stop()
+
+        for host in cluster.HOSTS:
+            shutil.rmtree(cluster.folder / host)
+            shutil.copytree(tmp_path / host, cluster.folder / host)
+        cluster.start()
+        said = cluster.run("gateways", "found", "--restore")
+        assert "and now hold: late." in said.stdout + said.stderr
+        audited(cluster, what="revoked token early")

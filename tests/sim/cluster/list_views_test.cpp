@@ -1,0 +1,250 @@
+// List views, from the catalog through their judges and the log to those who follow and read them.
+#include "sim/cluster/harness.hpp"
+#include "sim/cluster/list_desks.hpp"
+
+namespace comove::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::string view_name(std::uint64_t number) { return fmt::format("list-{}", number); }
+
+/// A settled cluster with four judges, and `views` list views that have results.
+struct Firm {
+  explicit Firm(std::uint64_t seed, int views = 6) : scenario(seed), desks(scenario) {
+    desks.add_judge("judge-3");
+    desks.add_judge("judge-4");
+    EXPECT_TRUE(scenario.settle(10s)) << scenario.describe();
+    for (int view = 0; view < views; ++view) {
+      desks.follow(view_name(view));
+      EXPECT_TRUE(desks.define(view_name(view)));
+    }
+    EXPECT_TRUE(catch_up(2s));
+    world.run_for(3s);
+  }
+
+  bool catch_up(Duration limit) {
+    return world.run_until([&, now = scenario.now()] { return desks.have_reached(now); }, limit);
+  }
+
+  /// Ends the run, and returns the breaches.
+  std::vector<std::string> audit() {
+    desks.finish();
+    EXPECT_TRUE(scenario.read_back());
+    return audit_lists(scenario.history.logs.back(), desks.seen);
+  }
+
+  /// How many versions from `from` on the follower has had no result of, in all views.
+  int skipped(Version from) const {
+    int skips = 0;
+    for (const auto& [view, results] : desks.seen.delivered) {
+      for (std::size_t i = 1; i < results.size(); ++i) {
+        if (results[i].version() < count(from)) continue;
+        skips += static_cast<int>(results[i].version() - results[i - 1].version() - 1);
+      }
+    }
+    return skips;
+  }
+
+  std::map<std::string, int> shares() const {
+    std::map<std::string, int> views;
+    for (const auto& [view, results] : desks.seen.delivered) {
+      for (const std::string& judge : desks.judges_of(view)) ++views[judge];
+    }
+    return views;
+  }
+
+  Scenario scenario;
+  World& world = scenario.world;
+  ListDesks desks;
+};
+
+class ListsAmidFaults : public Seeded {};
+class ListsAndOneFault : public Seeded {};
+
+TEST_P(ListsAmidFaults, BreakNoPromise) {
+  Firm firm(GetParam());
+  Random& random = firm.world.random();
+  while (firm.world.elapsed() < 35s) {
+    firm.world.run_for(firm.world.between(0s, 2s));
+    firm.scenario.faults.inject_any();
+    const std::string view = view_name(random.below(6));
+    if (random.chance(0.5)) random.chance(0.7) ? firm.desks.define(view) : firm.desks.drop(view);
+    Machine& judge = firm.world.machine(random.chance(0.5) ? "judge-3" : "judge-4");
+    if (random.chance(0.3)) judge.is_up() ? judge.lose_power() : judge.reboot();
+  }
+  firm.world.run_for(5s);
+  ASSERT_TRUE(firm.scenario.settle(30s)) << firm.scenario.describe();
+  EXPECT_TRUE(firm.catch_up(5s)) << firm.scenario.describe();
+  EXPECT_THAT(firm.audit(), IsEmpty()) << firm.scenario.faults.diary();
+  EXPECT_THAT(find_breaches(firm.scenario.history), IsEmpty());
+}
+
+TEST_P(ListsAndOneFault, SkipNoVersion) {
+  Firm firm(GetParam());
+  World& world = firm.world;
+  const auto fault = static_cast<Fault>(GetParam() % static_cast<int>(Fault::kCount));
+  const std::string host = GetParam() / static_cast<int>(Fault::kCount) % 2 == 0
+                               ? "judge-1"
+                               : firm.scenario.deployment.leader();
+  world.run_for(world.between(0s, 1s));
+  const Version from = firm.scenario.now();
+  firm.scenario.faults.inject(fault, host, world.between(100ms, 5s));
+  world.run_for(9s);
+  EXPECT_TRUE(firm.catch_up(1s)) << firm.scenario.describe();
+  EXPECT_EQ(firm.skipped(from), 0) << firm.scenario.describe();
+  EXPECT_THAT(firm.audit(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ListsAmidFaults, seeds(16), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, ListsAndOneFault, seeds(36), testing::PrintToStringParamName());
+
+TEST(ListViews, ANewOrChangedOneHasAResultOverAFullWindowInTwoSeconds) {
+  Firm firm(1, 0);
+  firm.world.run_for(10s);
+  firm.desks.follow("energy");
+  for (int change = 0; change < 3; ++change) {
+    ASSERT_TRUE(firm.desks.define("energy"));
+    ASSERT_TRUE(firm.catch_up(2s));
+    const wire::Result& first = firm.desks.seen.delivered["energy"].back();
+    EXPECT_FALSE(first.warming_up());
+    EXPECT_THAT(first.unknown_symbols(), Contains("UNKNOWN"));
+    firm.world.run_for(1500ms);
+  }
+  EXPECT_EQ(firm.skipped({}), 0);
+  EXPECT_THAT(firm.audit(), IsEmpty());
+}
+
+TEST(ListViews, PassFromJudgeToJudgeWithNoVersionSkipped) {
+  Firm firm(1, 12);
+  const Version from = firm.scenario.now();
+  firm.desks.add_judge("judge-5");
+  firm.world.run_for(4s);
+  EXPECT_GE(firm.shares()["judge-5"], 3);
+
+  firm.scenario.faults.inject(Fault::kStop, "judge-1", 1min);
+  firm.world.run_for(300ms);
+  EXPECT_EQ(firm.shares()["judge-1"], 0) << "one that is stopped hands over at once";
+  firm.world.machine("judge-3").lose_power();
+  firm.world.run_for(2s);
+  firm.world.machine("judge-4").conditions.lanes_stalled = true;
+  firm.world.run_for(6s);
+  EXPECT_THAT(firm.shares(),
+              testing::ElementsAre(std::pair{"judge-2", 12}, std::pair{"judge-5", 12}));
+  EXPECT_TRUE(firm.catch_up(1s));
+  EXPECT_EQ(firm.skipped(from), 0);
+  EXPECT_THAT(firm.audit(), IsEmpty());
+}
+
+TEST(ListViews, GoOnWhenNoJudgeCanReachTheLeader) {
+  Firm firm(1);
+  const Version from = firm.scenario.now();
+  for (int judge = 1; judge <= 4; ++judge) {
+    firm.world.network().cut(fmt::format("judge-{}", judge), firm.scenario.deployment.leader());
+  }
+  firm.world.run_for(6s);
+  EXPECT_TRUE(firm.catch_up(1s));
+  EXPECT_EQ(firm.skipped(from), 0);
+}
+
+TEST(ListViews, AFollowerIsSentOnlyWhatItAsksFor) {
+  Firm firm(1, 1);
+  std::set<std::string> sent;
+  firm.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
+    if (to != "desk" || !message.has_lists()) return true;
+    const wire::ListMessage inner = lists::list_message(message);
+    for (const wire::ListResult& result : inner.committed().results()) sent.insert(result.view());
+    return true;
+  };
+  ASSERT_TRUE(firm.desks.define("private"));
+  firm.world.run_for(3s);
+  firm.world.network().inspector = nullptr;
+  EXPECT_THAT(sent, testing::ElementsAre(view_name(0)));
+  EXPECT_THAT(firm.audit(), IsEmpty());
+  EXPECT_GE(firm.desks.seen.read["private"].size(), 3);
+}
+
+TEST(ListViews, TheHistoryOfADroppedOneStaysReadableAfterARestart) {
+  Firm firm(1, 2);
+  const std::string view = view_name(0);
+  ASSERT_TRUE(firm.desks.define(view));
+  firm.world.run_for(3s);
+  ASSERT_TRUE(firm.desks.drop(view));
+  firm.world.run_for(3s);
+  const std::vector<wire::Result> had = firm.desks.seen.delivered[view];
+  EXPECT_THAT(firm.desks.judges_of(view), IsEmpty());
+  for (const NodeSpec* gateway : firm.scenario.deployment.cluster().with_role(RoleKind::kGateway)) {
+    firm.scenario.faults.inject(Fault::kKill, gateway->name, 100ms);
+  }
+  ASSERT_TRUE(firm.scenario.settle(20s));
+
+  for (const wire::Result& result : had) {
+    const auto found = firm.desks.query<wire::Result>([&](Archive& archive, auto each, auto done) {
+      return archive.newest_result(view, to_version(result.version()), each, done);
+    });
+    EXPECT_EQ(found.at(0).SerializeAsString(), result.SerializeAsString());
+    const auto lists = firm.desks.query<std::string>([&](Archive& archive, auto each, auto done) {
+      return archive.definition(view, result.definition(), each, done);
+    });
+    wire::ListView list;
+    ASSERT_TRUE(list.ParseFromString(lists.at(0)));
+    EXPECT_EQ(list.definition(), result.definition());
+  }
+  EXPECT_NE(had.front().definition(), had.back().definition());
+
+  ASSERT_TRUE(firm.desks.define(view));
+  ASSERT_TRUE(firm.catch_up(2s));
+  const wire::Result& back = firm.desks.seen.delivered[view].at(had.size());
+  ASSERT_EQ(back.gaps_size(), 1);
+  EXPECT_EQ(back.gaps(0).absent_view(), view);
+  EXPECT_EQ(back.gaps(0).after(), had.back().version());
+  EXPECT_THAT(firm.audit(), IsEmpty());
+  EXPECT_GT(firm.desks.seen.read[view].size(), had.size());
+}
+
+/// The breaches of a run in which `spoil` changes each result that passes to `whom`.
+std::vector<std::string> sabotage(const std::string& whom,
+                                  const std::function<void(wire::PackedResult&)>& spoil) {
+  Firm firm(1);
+  firm.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
+    if (!to.starts_with(whom) || !message.has_lists()) return true;
+    wire::ListMessage inner = lists::list_message(message);
+    if (!inner.has_proposed() && !inner.has_committed()) return true;
+    wire::ListBatch& batch =
+        *(inner.has_proposed() ? inner.mutable_proposed() : inner.mutable_committed());
+    for (wire::ListResult& result : *batch.mutable_results()) {
+      wire::PackedResult packed;
+      if (!packed.ParseFromString(result.packed()) || packed.rest().groups().empty()) continue;
+      spoil(packed);
+      result.set_packed(packed.SerializeAsString());
+    }
+    message.set_lists(inner.SerializeAsString());
+    return true;
+  };
+  firm.world.run_for(10s);
+  firm.world.network().inspector = nullptr;
+  return firm.audit();
+}
+
+TEST(ListSabotage, AJudgeThatNamesTheWrongMembersIsCaught) {
+  const auto shift = [](wire::PackedResult& packed) { packed.set_positions(1, 0); };
+  EXPECT_THAT(sabotage("gateway", shift), Contains(HasSubstr("no clique")));
+}
+
+TEST(ListSabotage, AJudgeThatGoesOnFromItsOwnLostDraftIsCaught) {
+  const auto age = [](wire::PackedResult& packed) {
+    wire::Group& group = *packed.mutable_rest()->mutable_groups(0);
+    group.set_since(group.since() - 1);
+  };
+  EXPECT_THAT(sabotage("gateway", age), Contains(HasSubstr("another history")));
+}
+
+TEST(ListSabotage, AGatewayThatPassesOnAnotherResultIsCaught) {
+  const auto inflate = [](wire::PackedResult& packed) { packed.mutable_rest()->set_edges(999); };
+  EXPECT_THAT(sabotage("desk", inflate), Contains(HasSubstr("what the log does not")));
+}
+
+}  // namespace
+}  // namespace comove::sim

@@ -1,0 +1,152 @@
+#include "client/catalog_client.hpp"
+#include "sim/gateway/rig.hpp"
+#include "sim/world/seeds.hpp"
+
+namespace comove {
+namespace {
+
+using Outcome = wire::CatalogOutcome;
+
+wire::CatalogChange write(const std::string& key, const std::string& value,
+                          std::optional<std::uint64_t> revision = {}) {
+  wire::CatalogChange change;
+  wire::CatalogEntry& entry = *change.add_writes();
+  entry.set_key(key);
+  entry.set_value(value);
+  if (revision) {
+    auto& condition = *change.add_conditions();
+    condition.set_key(key);
+    condition.set_revision(*revision);
+  }
+  return change;
+}
+
+struct Tally {
+  int made = 0;
+  int unknown = 0;
+  int stale_reads = 0;
+};
+
+/// Adds one to a shared number, again and again, and looks whether it has all that others made.
+struct Counter {
+  Counter(Env& env, const Cluster& cluster, Tally& shared, bool confirms_in)
+      : tally(shared),
+        confirms(confirms_in),
+        client(env, cluster, "counter", {"n"}, {}),
+        ticker(env.every(30ms, [this] {
+          if (!busy && counting) read();
+        })) {}
+
+  int number() const {
+    const wire::CatalogEntry* entry = client.copy().find("n");
+    return entry != nullptr ? std::stoi(entry->value()) : 0;
+  }
+
+  void read() {
+    if (!confirms) return add(tally.made);
+    busy = client.confirm([this, made = tally.made](bool confirmed) {
+      busy.reset();
+      if (confirmed) add(made);
+    });
+  }
+
+  void add(int made_before) {
+    if (client.has_copy() && number() < made_before) ++tally.stale_reads;
+    const wire::CatalogEntry* entry = client.copy().find("n");
+    const auto change = write("n", std::to_string(number() + 1), entry ? entry->revision() : 0);
+    busy = client.change(change, [this](const Outcome& outcome) {
+      busy.reset();
+      tally.made += outcome.verdict() == Outcome::MADE;
+      tally.unknown += outcome.verdict() == Outcome::UNKNOWN;
+    });
+  }
+
+  Tally& tally;
+  bool confirms;
+  bool counting = true;
+  CatalogClient client;
+  Handle busy;
+  Handle ticker;
+};
+
+Tally count_under_faults(std::uint64_t seed, bool confirms) {
+  Tally tally;
+  Rig rig(seed);
+  std::vector<Counter*> counters;
+  for (const char* host : {"a", "b"}) {
+    counters.push_back(
+        &rig.start<Counter>(host, rig.world.machine(host), rig.cluster, tally, confirms));
+  }
+  for (int round = 0; round < 8; ++round) {
+    rig.world.run_for(700ms);
+    const std::string victim = round % 2 == 0 && !rig.leader().empty()
+                                   ? rig.leader()
+                                   : fmt::format("g{}", 1 + (seed + round) % 3);
+    if (round % 3 == 0) {
+      rig.world.network().isolate(victim);
+      rig.world.run_for(1s);
+      rig.world.network().rejoin(victim);
+      rig.world.run_for(700ms);
+      rig.world.network().isolate("b");
+      rig.world.run_for(500ms);
+      rig.world.network().rejoin("b");
+    } else {
+      rig.world.machine(victim).lose_power();
+      rig.world.run_for(300ms);
+      rig.world.machine(victim).reboot();
+    }
+  }
+  for (Counter* counter : counters) counter->counting = false;
+  rig.world.run_for(2 * CatalogClient::kPatience);
+  EXPECT_GT(tally.made, 50);
+  for (const Counter* counter : counters) {
+    EXPECT_GE(counter->number(), tally.made);
+    EXPECT_LE(counter->number(), tally.made + tally.unknown);
+  }
+  return tally;
+}
+
+class Counted : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Counted, EachChangeIsMadeOnceAndSeenByWhoeverConfirms) {
+  EXPECT_EQ(count_under_faults(GetParam(), true).stale_reads, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Counted, sim::seeds(6));
+
+TEST(CatalogSabotage, ANodeThatDoesNotConfirmIsCaughtReadingAnOldCopy) {
+  EXPECT_GT(count_under_faults(1, false).stale_reads, 0);
+}
+
+TEST(Catalog, AChangeReachesALeaderThatOnlyOtherGatewaysCanReach) {
+  Rig rig(1);
+  rig.world.network().cut("a", rig.leader());
+  auto& client =
+      rig.start<CatalogClient>("a", rig.world.machine("a"), rig.cluster, "a",
+                               std::vector<std::string>{"view/"}, CatalogClient::OnChange{});
+  std::optional<Outcome> outcome;
+  const Handle trying = client.change(write("view/x", "1"), [&](const auto& it) { outcome = it; });
+  ASSERT_TRUE(rig.world.run_until([&] { return outcome.has_value(); }, 10s));
+  EXPECT_EQ(outcome->verdict(), Outcome::MADE);
+  EXPECT_EQ(client.copy().find("view/x")->value(), "1");
+}
+
+TEST(Catalog, ExpiresEntriesAndKeepsToItsBound) {
+  Catalog catalog;
+  wire::CatalogChange brief = write("session/1", "x");
+  brief.mutable_writes(0)->set_expires_ns(10);
+  catalog.apply(brief, {});
+  wire::CatalogChange large = write("", std::string(1 << 20, 'x'));
+  large.set_time_ns(10);
+  int made = 0;
+  for (int i = 0; i < 40; ++i) {
+    large.mutable_writes(0)->set_key(fmt::format("book/{}", i));
+    made += catalog.apply(large, {}).outcomes(0).verdict() == Outcome::MADE;
+  }
+  EXPECT_EQ(made, 31);
+  EXPECT_EQ(std::ranges::distance(catalog.starting_with("book/")), 31);
+  EXPECT_EQ(catalog.find("session/1"), nullptr);
+}
+
+}  // namespace
+}  // namespace comove

@@ -1,0 +1,56 @@
+"""What the tests of users and rights do to a secured cluster."""
+
+import http.client
+import json
+import ssl
+from urllib.parse import urlsplit
+
+from support.cluster import json_lines, wait_for
+
+
+def ask(cluster, method, path, secret=None, address=None, body=None, **headers):
+    """The response, with its text as `body`. By default the first publisher is asked."""
+    context = ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
+    place = urlsplit(address).netloc if address else f"{cluster.HOSTS[1]}:{cluster.port}"
+    connection = http.client.HTTPSConnection(place, context=context, timeout=30)
+    if secret:
+        headers["Authorization"] = f"Bearer {secret}"
+    connection.request(method, path, body and json.dumps(body), headers)
+    response = connection.getresponse()
+    response.body = response.read().decode()
+    connection.close()
+    return response
+
+
+def publishers(cluster):
+    def listed():
+        response = ask(cluster, "GET", "/v1/cluster", cluster.credential("view.token"))
+        return response.status == 200 and json.loads(response.body)["publishers"]
+
+    return wait_for(listed)
+
+
+def create_token(cluster, name, *flags):
+    return cluster.run("tokens", "create", name, *flags).stdout.strip()
+
+
+def client_file(cluster, folder, token):
+    """A copy of the cluster file for a client that holds nothing but this token."""
+    credentials = folder / "credentials"
+    credentials.mkdir(parents=True)
+    (credentials / "authority.pem").write_text(cluster.credential("authority.pem"))
+    for name in ("view.token", "feed.token"):
+        (credentials / name).touch(0o600)
+        (credentials / name).write_text(token)
+    (folder / "cluster.toml").write_text(cluster.file.read_text())
+    return folder / "cluster.toml"
+
+
+def audited(cluster, **wanted):
+    """The first line of the audit trail whose fields hold these texts."""
+
+    def found():
+        lines = json_lines(cluster.run("audit").stdout)
+        return [it for it in lines if all(text in (it.get(k) or "") for k, text in wanted.items())]
+
+    return wait_for(found)[0]

@@ -1,0 +1,131 @@
+#include "admission/list_admission.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "wire/settings.hpp"
+
+namespace comove::lists {
+namespace {
+
+wire::ListView list_of(const std::string& name, int symbols, const std::string& owner = "") {
+  wire::ListView list;
+  list.mutable_view()->set_name(name);
+  list.set_owner(owner);
+  for (int i = 0; i < symbols; ++i) list.add_symbols(fmt::format("S{}", i));
+  return list;
+}
+
+struct Firm {
+  explicit Firm(std::initializer_list<const char*> zones = {}) {
+    for (const char* zone : zones) {
+      wire::ListJudge judge;
+      judge.set_zone(zone);
+      judge.set_cores(1);
+      judge.set_memory_bytes(std::uint64_t{64} << 30);
+      wire::CatalogChange change;
+      change.add_writes()->set_key(fmt::format("judge/{}", catalog.revision()));
+      change.mutable_writes(0)->set_value(judge.SerializeAsString());
+      make(change);
+    }
+  }
+
+  bool make(wire::CatalogChange change) {
+    change.set_seen(catalog.revision());
+    change.set_time_ns(count(now));
+    return catalog.apply(change, {}).outcomes(0).verdict() == wire::CatalogOutcome::MADE;
+  }
+
+  /// The limit that refuses it, "invalid", or "made".
+  std::string put(const wire::ListView& list) {
+    const auto decision = admit(list, catalog, settings, now);
+    if (const auto* refusal = std::get_if<Refusal>(&decision)) {
+      return refusal->limit.empty() ? "invalid" : refusal->limit;
+    }
+    return make(std::get<wire::CatalogChange>(decision)) ? "made" : "conflict";
+  }
+
+  /// How many large views fit before `limit` refuses one.
+  int fill(const std::string& limit, const std::string& owner = "") {
+    int views = 0;
+    std::string outcome;
+    while ((outcome = put(list_of(fmt::format("{}{}", owner, views), 2000, owner))) == "made") {
+      ++views;
+    }
+    EXPECT_EQ(outcome, limit);
+    return views;
+  }
+
+  Catalog catalog;
+  wire::Settings settings = wire::default_settings();
+  UnixNanos now = to_version(1'800'000'000);
+};
+
+TEST(Admission, CountsTheRoomThatIsLeftAfterLosingAZone) {
+  const int one_judge = Firm({"a"}).fill("room");
+  EXPECT_GT(one_judge, 5);
+  EXPECT_EQ(Firm({"a", "a", "a", "b"}).fill("room"), one_judge);
+  EXPECT_EQ(Firm({"a", "b", "c"}).fill("room"), one_judge);
+  EXPECT_NEAR(Firm({"a", "a", "b", "b", "c", "c"}).fill("room"), 2 * one_judge, 1);
+  EXPECT_NEAR(Firm({"a", "a", "a", "a", "a"}).fill("room"), 2 * one_judge, 1);
+}
+
+TEST(Admission, LeavesRoomForOtherOwnersAndAlwaysLetsAViewShrink) {
+  Firm firm({"a", "b"});
+  firm.fill("owner_cost", "ann");
+  EXPECT_EQ(firm.put(list_of("his", 2000, "bob")), "made");
+  firm.fill("room");
+  wire::CatalogChange loss;
+  loss.add_writes()->set_key("judge/0");
+  firm.make(loss);
+  EXPECT_EQ(firm.put(list_of("more", 20, "bob")), "room");
+  EXPECT_EQ(firm.put(list_of("his", 1000, "bob")), "made");
+}
+
+TEST(Admission, TwoPublishersCannotBothGiveAwayTheSameRoom) {
+  Firm firm;
+  const auto second = admit(list_of("b", 10), firm.catalog, firm.settings, firm.now);
+  EXPECT_EQ(firm.put(list_of("a", 10)), "made");
+  EXPECT_FALSE(firm.make(std::get<wire::CatalogChange>(second)));
+}
+
+TEST(Admission, BoundsEachOwnersRateOfChange) {
+  Firm firm;
+  int changes = 0;
+  while (firm.put(list_of("hers", 10 + changes % 2, "ann")) == "made") ++changes;
+  EXPECT_EQ(changes, 120);
+  EXPECT_EQ(firm.put(list_of("hers", 12, "ann")), "owner_rate");
+  EXPECT_EQ(firm.put(list_of("his", 12, "bob")), "made");
+  firm.now += 1s;
+  EXPECT_EQ(firm.put(list_of("hers", 12, "ann")), "made");
+}
+
+TEST(Admission, SharingKeepsTheDefinitionAndARepeatWritesNothing) {
+  Firm firm;
+  wire::ListView list = list_of("a", 10);
+  firm.put(list);
+  const std::uint64_t definition = find_view(firm.catalog, "a")->definition();
+  list.add_shares("everyone");
+  firm.put(list);
+  EXPECT_EQ(find_view(firm.catalog, "a")->definition(), definition);
+  list.add_symbols("S0");
+  EXPECT_EQ(std::get<0>(admit(list, firm.catalog, firm.settings, firm.now)).writes_size(), 0);
+  list.add_symbols("NEW");
+  firm.put(list);
+  EXPECT_GT(find_view(firm.catalog, "a")->definition(), definition);
+}
+
+TEST(Admission, RefusesWhatCannotBeComputed) {
+  Firm firm;
+  EXPECT_EQ(firm.put(list_of("default", 10)), "invalid");
+  EXPECT_EQ(firm.put(list_of("empty", 0)), "invalid");
+  EXPECT_EQ(firm.put(list_of("huge", 10'001)), "symbols");
+  wire::ListView list = list_of("long", 10);
+  list.mutable_view()->set_window(1800);
+  EXPECT_EQ(firm.put(list), "invalid");
+  firm.settings.set_list_reach(1800);
+  EXPECT_EQ(firm.put(list), "made");
+}
+
+}  // namespace
+}  // namespace comove::lists

@@ -1,0 +1,94 @@
+#include "roles/gateway/lists/list_book.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "wire/settings.hpp"
+
+namespace comove {
+namespace {
+
+struct Books : testing::Test {
+  Books() { seal(100); }
+
+  void define(const std::string& name, std::uint32_t window = 0, bool removed = false) {
+    wire::ListView list;
+    list.mutable_view()->set_name(name);
+    list.mutable_view()->set_window(window);
+    list.add_symbols("A");
+    wire::CatalogChange change;
+    change.set_seen(catalog.revision());
+    wire::CatalogEntry& entry = *change.add_writes();
+    entry.set_key(lists::kViewPrefix + name);
+    entry.set_value(list.SerializeAsString());
+    entry.set_removed(removed);
+    book.add(catalog.apply(change, {}));
+  }
+
+  void seal(std::int64_t version) {
+    wire::Step step;
+    step.set_version(version);
+    step.set_sealed_at_ns(version);
+    book.add(step);
+  }
+
+  wire::ListResult proposal(const std::string& name, std::int64_t version) const {
+    wire::Result result;
+    result.set_version(version);
+    result.set_sealed_at_ns(version);
+    result.set_follows(book.chain(name).last());
+    return lists::pack(result, *book.definition(name));
+  }
+
+  void commit(const wire::ListResult& result) {
+    wire::ListBatch batch;
+    *batch.add_results() = result;
+    book.add_batch(batch.SerializeAsString());
+  }
+
+  Catalog catalog;
+  ListBook book;
+};
+
+TEST_F(Books, TakeOnlyTheFirstProposalOfThePresentDefinitionAndTheSealedStep) {
+  define("a");
+  const wire::ListResult outdated = proposal("a", 100);
+  define("a", 50);
+  EXPECT_FALSE(book.takes(outdated));
+  EXPECT_FALSE(book.takes(proposal("a", 101)));
+  wire::ListResult result = proposal("a", 100);
+  result.set_sealed_at_ns(7);
+  EXPECT_FALSE(book.takes(result));
+
+  result = proposal("a", 100);
+  EXPECT_TRUE(ListBook(book.save(), catalog).takes(result));
+  commit(result);
+  EXPECT_FALSE(book.takes(result));
+  EXPECT_FALSE(ListBook(book.save(), catalog).takes(result));
+}
+
+TEST_F(Books, StayWithinTheirBudgetAndForgetOnlyDroppedViews) {
+  const auto name_of = [](std::size_t i) { return fmt::format("{:0{}}", i, lists::kMaxNameBytes); };
+  for (std::size_t i = 0; i < ListBook::kMaxChains + 5; ++i) {
+    define(name_of(i));
+    commit(proposal(name_of(i), 100));
+    if (i >= lists::kMaxViews) define(name_of(i), 0, true);
+  }
+  EXPECT_LE(book.save().size(), ListBook::kMaxBytes);
+  EXPECT_EQ(book.forgotten_until(), 100);
+  for (const auto& [name, list] : book.definitions()) ASSERT_EQ(book.chain(name).last(), 100);
+}
+
+TEST_F(Books, RefuseSettingsThatTakeAViewsStepsOrItsName) {
+  define("long", 900);
+  wire::Settings settings = wire::default_settings();
+  EXPECT_THROW(book.require_fit(settings), Error);
+  settings.set_list_reach(900);
+  EXPECT_NO_THROW(book.require_fit(settings));
+  settings.mutable_views(0)->set_name("long");
+  EXPECT_THROW(book.require_fit(settings), Error);
+}
+
+}  // namespace
+}  // namespace comove

@@ -1,0 +1,1 @@
+comove_test(list_engine comove::list_engine)

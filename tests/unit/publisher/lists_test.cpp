@@ -1,0 +1,92 @@
+#include "unit/publisher/fixture.hpp"
+
+namespace comove {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class ListsTest : public PublisherTest {
+ protected:
+  ListsTest() {
+    run_to(500ms);
+    log->define("mine");
+    log->define("unwatched");
+  }
+
+  /// Decides the views' results 40 ms after each close, up to that second.
+  void compute_to(int last, const std::vector<std::string>& views = {"mine", "unwatched"}) {
+    for (auto second = world.elapsed() / 1s + 1; second <= last; ++second) {
+      run_to(second * 1s + 40ms);
+      for (const std::string& view : views)
+        log->decide_list(sim::World::kStart + second * 1s, view);
+    }
+    run_to(last * 1s + 500ms);
+  }
+
+  void watch(publisher::Wish wish = {}) {
+    wish.view = "mine";
+    wish.watch = publisher->outlook().watch(wish.view);
+    attach(screen, wish);
+    world.run_for(300ms);
+  }
+};
+
+TEST_F(ListsTest, AStreamBeginsWithTheNewestResultAndIsNotStaleWhileThatLoads) {
+  compute_to(3);
+  watch({.form = publisher::Form::kGroupsFirst});
+  compute_to(5);
+  EXPECT_EQ(screen.take(), "3; 4; 5; ");
+}
+
+TEST_F(ListsTest, AScreenResumesAtAPublisherThatDidNotFollowItsView) {
+  compute_to(5);
+  watch({.after = sim::World::kStart + 2s});
+  EXPECT_EQ(screen.take(), "3 late; 4; 5; ");
+}
+
+TEST_F(ListsTest, OnlyWhatIsWatchedIsFollowed) {
+  watch();
+  compute_to(20);
+  EXPECT_EQ(log->followed_lists["mine"].size(), 1);
+  EXPECT_THAT(log->followed_lists["unwatched"], IsEmpty());
+
+  screen.seat.reset();
+  screen.subscription.reset();
+  compute_to(32);
+  EXPECT_THAT(log->followed_lists["mine"], IsEmpty());
+  screen.take();
+  watch();
+  EXPECT_EQ(screen.take(), "32; ");
+}
+
+TEST_F(ListsTest, AViewGoesStaleByItselfAndItsSkipsAreAnnounced) {
+  compute_to(1);
+  watch();
+  compute_to(5, {"unwatched"});
+  EXPECT_EQ(screen.take(), "1; no new version; ");
+  EXPECT_FALSE(publisher->outlook().latest("default").stale);
+  EXPECT_TRUE(publisher->outlook().latest("mine").stale);
+  compute_to(6);
+  EXPECT_EQ(screen.take(), "pipeline behind; 6; ");
+}
+
+TEST_F(ListsTest, AViewWithoutResultsAndADroppedOneSayWhyTheyAreStale) {
+  watch();
+  compute_to(2, {});
+  compute_to(3);
+  log->define("mine", true);
+  world.run_for(10ms);
+  EXPECT_EQ(screen.take(), "no result yet; 3; view not in force; ");
+}
+
+TEST_F(ListsTest, AMessageOnASharedConnectionSaysWhichViewItIsFor) {
+  compute_to(1);
+  const auto subscription = publisher->outlook().subscribe(
+      {.view = "asked", .watch = publisher->outlook().watch("mine"), .is_tagged = true});
+  world.run_for(300ms);
+  EXPECT_THAT(gallery->next(*subscription)->text(), HasSubstr(R"({"for":"asked","type":"result")"));
+}
+
+}  // namespace
+}  // namespace comove

@@ -1,0 +1,1 @@
+comove_test(users comove::users absl::strings Boost::json PkgConfig::cjose)

@@ -1,0 +1,84 @@
+// List views: what the editor's form holds, and what a change of it sends.
+
+import { parseList } from "./symbol-list.js";
+
+/** @import { ListView } from "../data/types.js" */
+
+/**
+ * @typedef {object} Definition As the body of a request has it.
+ * @property {string[]} symbols
+ * @property {string[]} shares
+ * @property {number} [threshold] Undefined while it is inherited, as is the window.
+ * @property {number} [window]
+ * @property {number} horizon
+ * @property {boolean} market_neutral
+ * @property {boolean} robust
+ * @property {boolean} emerging
+ */
+
+export const NUMBERS = /** @type {const} */ (["threshold", "window", "horizon"]);
+export const FLAGS = /** @type {const} */ (["market_neutral", "robust", "emerging"]);
+
+/** @type {Definition} */
+export const BLANK = {
+  symbols: [],
+  shares: [],
+  horizon: 1,
+  market_neutral: false,
+  robust: false,
+  emerging: false,
+};
+
+/**
+ * @param {ListView} view
+ * @returns {Definition} Without the defaults that it has only inherited.
+ */
+export function definitionOf(view) {
+  const own = [...NUMBERS, ...FLAGS].filter((field) => !view.inherited.includes(field));
+  const { symbols = [], shares } = view;
+  return { ...BLANK, symbols, shares, ...Object.fromEntries(own.map((one) => [one, view[one]])) };
+}
+
+/**
+ * The user's changes, made to a view that another may have changed meanwhile.
+ * @param {Definition} opened As it was when the editor opened.
+ * @param {Definition} wanted
+ * @param {Definition} current
+ * @returns {Definition}
+ */
+export function withChanges(opened, wanted, current) {
+  const merged = (/** @type {"symbols" | "shares"} */ field) => {
+    const [before, after] = [new Set(opened[field]), new Set(wanted[field])];
+    const kept = current[field].filter((one) => after.has(one) || !before.has(one));
+    return [...new Set([...kept, ...wanted[field].filter((one) => !before.has(one))])];
+  };
+  const changed = [...NUMBERS, ...FLAGS].filter((field) => wanted[field] !== opened[field]);
+  return {
+    ...current,
+    ...Object.fromEntries(changed.map((field) => [field, wanted[field]])),
+    symbols: merged("symbols"),
+    shares: merged("shares"),
+  };
+}
+
+/**
+ * The symbols in the editor's text. Those that are new to the list get the feed's spelling.
+ * @param {string} text
+ * @param {string[]} listed
+ * @param {{carried: Map<string, string> | null, keyOf: (symbol: string) => string}} feed
+ */
+export function readList(text, listed, { carried, keyOf }) {
+  const old = new Set(listed);
+  const spelled = parseList(text).map((one) => (!old.has(one) && carried?.get(keyOf(one))) || one);
+  const symbols = [...new Set(spelled)].sort();
+  return { symbols, unknown: carried ? symbols.filter((s) => carried.get(keyOf(s)) !== s) : [] };
+}
+
+/**
+ * What a view is called to this user: only another's needs its owner.
+ * @param {string} id
+ * @param {{user?: string}} cluster
+ */
+export function labelOf(id, { user }) {
+  return user && id.endsWith(`@${user}`) ? id.slice(0, -user.length - 1) : id;
+}

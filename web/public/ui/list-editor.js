@@ -1,0 +1,231 @@
+import { CHANGED, isRefusal, reasonOf } from "../data/api.js";
+import { counted, whole } from "../model/format.js";
+import { BLANK, FLAGS, NUMBERS, definitionOf } from "../model/list-views.js";
+import { labelOf, readList, withChanges } from "../model/list-views.js";
+import { formatList, parseList } from "../model/symbol-list.js";
+import { byId, part, reconcile, setText } from "./dom.js";
+
+/** @import { Api } from "../data/api.js" */
+/** @import { Cluster, ListView } from "../data/types.js" */
+/** @import { Definition } from "../model/list-views.js" */
+/** @import { Book } from "../positions/book.js" */
+/** @import { Context } from "./context.js" */
+
+/**
+ * @typedef {object} Host
+ * @property {() => {api: Api, cluster: Cluster, context: Context, books: Book[]}} source
+ * @property {(id: string) => void} saved
+ * @property {(id: string) => void} dropped
+ * @property {(text: string) => void} tell
+ */
+
+/** How often a change starts again because another came between its reading and its writing. */
+const MAX_RACES = 5;
+const MAX_FILE_BYTES = 16 << 20;
+
+/** The dialog that creates, changes, shares and drops a list view. It sends only what it shows. */
+export class ListEditor {
+  #dialog = /** @type {HTMLDialogElement} */ (byId("list-editor"));
+  #fields = /** @type {HTMLFieldSetElement} */ (byId("list-fields"));
+  #text = field("symbols");
+  /** @type {ListView | undefined} As it was when the dialog opened. Undefined for a new one. */
+  #view;
+  /** Whether the user is being asked to confirm a drop. */
+  #dropping = false;
+  #host;
+
+  /** @param {Host} host */
+  constructor(host) {
+    this.#host = host;
+    const picker = field("file");
+    this.#text.oninput = () => this.#preview();
+    this.#dialog.onsubmit = (event) => {
+      event.preventDefault();
+      this.#send(() => this.#save());
+    };
+    byId("list-drop").onclick = () => {
+      if (this.#dropping) return this.#send(() => this.#drop());
+      this.#dropping = true;
+      setText(byId("list-drop"), "Really drop it");
+    };
+    byId("list-cancel").onclick = () => this.#dialog.close();
+    byId("list-pick").onclick = () => picker.click();
+    picker.onchange = async () => {
+      await this.#addFile(picker.files?.[0]);
+      picker.value = "";
+    };
+    this.#dialog.ondrop = (event) => {
+      // Anywhere else, a dropped file is read as positions.
+      event.stopPropagation();
+      if (!event.dataTransfer?.files.length) return;
+      event.preventDefault();
+      this.#addFile(event.dataTransfer.files[0]);
+    };
+    field("emerging").onchange = () => {
+      field("market_neutral").checked = field("robust").checked = field("emerging").checked;
+    };
+  }
+
+  /** @param {string} [id] Without one, for a new view. */
+  async open(id) {
+    const { api, cluster } = this.#host.source();
+    try {
+      this.#view = id === undefined ? undefined : await api.view(id);
+    } catch (error) {
+      return this.#host.tell(`The view cannot be read: ${reasonOf(error)}.`);
+    }
+    const view = this.#view;
+    const definition = this.#opened;
+    setText(part(this.#dialog, "title"), view ? labelOf(view.id, cluster) : "New list view");
+    field("name").value = view?.name ?? "";
+    this.#text.value = formatList(definition.symbols);
+    field("shares").value = definition.shares.join("\n");
+    for (const name of NUMBERS) field(name).value = String(definition[name] ?? "");
+    for (const name of FLAGS) field(name).checked = definition[name];
+    for (const name of /** @type {const} */ (["threshold", "window"])) {
+      field(name).placeholder = view?.inherited.includes(name)
+        ? `${view[name]}, inherited`
+        : "inherited";
+    }
+    byId("list-name-label").hidden = !!view;
+    byId("list-shares-label").hidden = !cluster.ticket;
+    this.#fields.disabled = byId("list-save").hidden = view?.may_manage === false;
+    byId("list-drop").hidden = !view?.may_manage;
+    this.#dropping = false;
+    setText(byId("list-drop"), "Drop");
+    this.#complain("");
+    this.#offerSources();
+    this.#preview();
+    this.#dialog.showModal();
+  }
+
+  get #opened() {
+    return this.#view ? definitionOf(this.#view) : BLANK;
+  }
+
+  #list() {
+    return readList(this.#text.value, this.#opened.symbols, this.#host.source().context);
+  }
+
+  #offerSources() {
+    const { books, context } = this.#host.source();
+    const held = books.map((book) => ({
+      label: book.name ? `Book: ${book.name}` : "Your positions",
+      symbols: book.symbols.filter((symbol) => book.exposure([symbol]).held > 0),
+    }));
+    const sectors = [...context.directory.bySector()].map(([sector, symbols]) => ({
+      label: `Sector: ${sector}`,
+      symbols,
+    }));
+    const sources = [{ label: "Add a book or a sector…", symbols: [] }, ...held, ...sectors];
+    const select = /** @type {HTMLSelectElement} */ (byId("list-source"));
+    reconcile(
+      select,
+      sources,
+      (_, at) => at,
+      (option, { label }) => setText(option, label),
+    );
+    select.hidden = sources.length === 1;
+    select.onchange = () => {
+      this.#add(sources[select.selectedIndex].symbols);
+      select.selectedIndex = 0;
+    };
+  }
+
+  /** @param {File | undefined} file */
+  async #addFile(file) {
+    if (!file || this.#fields.disabled) return;
+    if (file.size > MAX_FILE_BYTES) return this.#complain(`${file.name} is over 16 MiB.`);
+    // Unlike file.text(), this goes by a byte-order mark.
+    const reader = new FileReader();
+    await new Promise((resolve) => {
+      reader.onloadend = resolve;
+      reader.readAsText(file);
+    });
+    const symbols = parseList(String(reader.result ?? ""));
+    if (symbols.length === 0 || symbols.some((symbol) => /[\ufffd\p{Cc}]/u.test(symbol))) {
+      return this.#complain(`${file.name} is no list of symbols. Save it as CSV in UTF-8.`);
+    }
+    this.#complain("");
+    this.#add(symbols);
+  }
+
+  /** @param {string[]} symbols */
+  #add(symbols) {
+    this.#text.value = formatList([...this.#list().symbols, ...symbols]);
+    this.#text.value = formatList(this.#list().symbols);
+    this.#preview();
+  }
+
+  #preview() {
+    const { symbols, unknown } = this.#list();
+    setText(part(this.#dialog, "count"), counted(symbols.length, "symbol"));
+    const text = `${whole(unknown.length)} not seen in the feed: ${unknown.join(", ")}`;
+    setText(part(this.#dialog, "unmatched"), unknown.length > 0 ? text : "");
+  }
+
+  /** @returns {Definition} */
+  #wanted() {
+    const number = (/** @type {string} */ name) =>
+      field(name).value ? field(name).valueAsNumber : undefined;
+    const shares = field("shares").value.split("\n");
+    return {
+      symbols: this.#list().symbols,
+      shares: shares.map((share) => share.trim()).filter(Boolean),
+      threshold: number("threshold"),
+      window: number("window"),
+      horizon: number("horizon") ?? 1,
+      market_neutral: field("market_neutral").checked,
+      robust: field("robust").checked,
+      emerging: field("emerging").checked,
+    };
+  }
+
+  async #save() {
+    const { api } = this.#host.source();
+    const [opened, wanted] = [this.#opened, this.#wanted()];
+    let view = this.#view;
+    const name = view?.id ?? field("name").value;
+    for (let races = 0; ; ++races) {
+      try {
+        const body = view ? withChanges(opened, wanted, definitionOf(view)) : wanted;
+        return this.#host.saved((await api.putView(name, body, view?.revision)).id);
+      } catch (error) {
+        if (!isRefusal(error, CHANGED) || races === MAX_RACES) throw error;
+        if (!view) throw new Error(`there is a view ${name} already; choose another name`);
+        view = await api.view(name);
+      }
+    }
+  }
+
+  async #drop() {
+    const view = /** @type {ListView} */ (this.#view);
+    await this.#host.source().api.dropView(view);
+    this.#host.dropped(view.id);
+  }
+
+  /** @param {() => Promise<void>} change */
+  async #send(change) {
+    if (this.#dialog.ariaBusy) return;
+    this.#dialog.ariaBusy = "true";
+    this.#complain("");
+    try {
+      await change();
+      this.#dialog.close();
+    } catch (error) {
+      this.#complain(`That failed: ${reasonOf(error)}.`);
+      if (!this.#dialog.open) this.#host.tell(`The list view's change failed: ${reasonOf(error)}.`);
+    }
+    this.#dialog.ariaBusy = null;
+  }
+
+  /** @param {string} text */
+  #complain(text) {
+    setText(part(this.#dialog, "error"), text);
+  }
+}
+
+/** @param {string} name */
+function field(name) {
+  return /** @type {HTMLInputElement} */ (byId(`list-${name}`));
+}

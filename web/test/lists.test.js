@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import { Api } from "../public/data/api.js";
+import { BLANK, definitionOf, readList, withChanges } from "../public/model/list-views.js";
+import { anyCase } from "../public/model/spelling.js";
+import { formatList, parseList } from "../public/model/symbol-list.js";
+
+const CASES = new URL("../../tests/traces/lists/cases.json", import.meta.url);
+
+for (const { name, text, symbols } of JSON.parse(readFileSync(CASES, "utf8"))) {
+  test(`a list: ${name}`, () => {
+    assert.deepEqual(parseList(text), symbols);
+    assert.deepEqual(parseList(formatList(symbols)), symbols);
+  });
+}
+
+test("symbols that are spelled as headings survive the editor", () => {
+  assert.deepEqual(parseList(formatList(["Name", "TICKER", "XOM"])), ["Name", "TICKER", "XOM"]);
+});
+
+test("new symbols get the feed's spelling, and those that were listed keep theirs", () => {
+  const feed = { carried: new Map(["XOM", "CVX"].map((one) => [one, one])), keyOf: anyCase };
+  assert.deepEqual(readList("xom, cvx, none", ["cvx"], feed), {
+    symbols: ["XOM", "cvx", "none"],
+    unknown: ["cvx", "none"],
+  });
+});
+
+test("a change keeps another's changes, and pins nothing that was inherited", () => {
+  const view = { ...BLANK, symbols: ["A", "B"], threshold: 0.5, window: 300, shares: ["team:x"] };
+  const opened = definitionOf({ ...view, inherited: ["threshold", "window"] });
+  const current = { ...opened, symbols: ["B", "C", "A"], shares: [], window: 60 };
+  const sent = withChanges(opened, { ...opened, symbols: ["B", "D"], robust: true }, current);
+  assert.deepEqual(sent, { ...BLANK, symbols: ["B", "C", "D"], window: 60, robust: true });
+});
+
+test("a name that is taken is not mistaken for another cluster", async (context) => {
+  globalThis.location = new URL("http://desk.test/");
+  const refusal = JSON.stringify({ reason: "it is taken", cause: "name taken" });
+  context.mock.method(globalThis, "fetch", async () => new Response(refusal, { status: 409 }));
+  const shutOut = context.mock.fn();
+  await assert.rejects(new Api(shutOut).putView("raw", BLANK), /it is taken/);
+  assert.equal(shutOut.mock.callCount(), 0);
+});
