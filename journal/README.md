@@ -10,7 +10,6 @@ options that lost.
 | Entry | About |
 |---|---|
 | [quick-ci](quick-ci.md) | Where CI's time went, and what is reused, shared or run side by side |
-| [waiting-work](waiting-work.md) | Unreleased features that are kept in the history, and how to take them out |
 
 ## Feeds and sealing
 
