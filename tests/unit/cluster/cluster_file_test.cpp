@@ -201,8 +201,8 @@ TEST_F(ClusterFile, HostsFileTakesCoresAndCommentsAndNamesABadLine) {
     return read_hosts(folder / "hosts", 4);
   };
   EXPECT_THAT(read("# racks\r\na\t16 # big\r\n\r\nb @tokyo # far\r\n"),
-              testing::ElementsAre(testing::FieldsAre("a", 16, std::nullopt, ""),
-                                   testing::FieldsAre("b", 4, std::nullopt, "tokyo")));
+              testing::ElementsAre(testing::FieldsAre("a", 16, std::nullopt, "", ""),
+                                   testing::FieldsAre("b", 4, std::nullopt, "tokyo", "")));
   EXPECT_THAT([&] { read("a\na"); }, ThrowsMessage<Error>(HasSubstr("hosts:2: a is listed twice")));
   EXPECT_EQ(read("a 4 16")[0].memory_gb, 16);
   EXPECT_THAT([&] { read("a 4 16GB"); }, ThrowsMessage<Error>(HasSubstr("gigabytes of memory")));
