@@ -10,6 +10,7 @@
 #include "cluster/credentials.hpp"
 #include "cluster/small_file.hpp"
 #include "history/names.hpp"
+#include "wire/list_reach.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -93,6 +94,7 @@ void ClusterFlags::add_sites_to(CLI::App& group) {
 
 void ClusterFlags::apply_to(Cluster& cluster) const {
   wire::Settings& settings = cluster.settings;
+  const bool states_list_reach = wire::states_list_reach(settings);
   if (threshold) {
     settings.mutable_views(0)->set_threshold_e4(wire::parse_fraction("--threshold", *threshold));
   }
@@ -110,6 +112,7 @@ void ClusterFlags::apply_to(Cluster& cluster) const {
     throw Error("an edge needs {} moves, which --window {} cannot hold; lower --min-moves too",
                 settings.min_moves(), *window);
   }
+  if (!states_list_reach) settings.set_list_reach(wire::default_list_reach(settings));
   if (min_moves) settings.set_min_moves(*min_moves);
   for (const std::string& view : views) apply_view(view, settings);
   for (const std::string& line : lines) {

@@ -17,11 +17,12 @@ class Era:
     rules: Rules
     views: dict  # By name.
     oldest: int = 0  # Returns of earlier versions count as 0, since no node remembered them.
+    list_reach: int = 0
 
     def reach(self, name=None):
         """How many versions decide a result of this view, or of any view."""
         if not name:
-            return max(self.rules.window, *map(self.reach, self.views))
+            return max(self.rules.window, self.list_reach, *map(self.reach, self.views))
         view = self.views[name]
         earlier = self.rules.window if view.emerging else 0
         return earlier + (view.window or self.rules.window) + view.horizon - 1
@@ -71,7 +72,8 @@ def eras_of(changes):
     eras = []
     for settings in changes:
         views = {view["name"]: _view_of(view, settings) for view in settings["views"]}
-        era = Era(settings["after_version"], rules_of(settings), views)
+        era = Era(settings["after_version"], rules_of(settings), views,
+                  list_reach=settings.get("list_reach", 0))
         if eras:
             first = era.after + era.rules.step
             era.oldest = max(eras[-1].oldest, first - (eras[-1].reach() - 1) * era.rules.step)

@@ -9,6 +9,7 @@
 #include "cluster/layout.hpp"
 #include "cluster/small_file.hpp"
 #include "cluster/toml_section.hpp"
+#include "wire/list_reach.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -301,6 +302,9 @@ Cluster parse_cluster(const std::string& text, const fs::path& path) {
   }
 
   if (settings) read_settings(*settings, cluster.settings);
+  if (cluster.settings.list_reach() == 0) {
+    cluster.settings.set_list_reach(wire::default_list_reach(cluster.settings));
+  }
   read_views(views, cluster.settings);
   if (tuning) read_tuning(*tuning, cluster.tuning);
   if (credentials) read_credentials(*credentials, folder, cluster.credentials);

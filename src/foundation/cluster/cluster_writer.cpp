@@ -9,6 +9,7 @@
 #include "cluster/cluster_file.hpp"
 #include "cluster/file_keys.hpp"
 #include "cluster/small_file.hpp"
+#include "wire/list_reach.hpp"
 
 namespace comove {
 namespace {
@@ -111,7 +112,7 @@ bool holds(const std::filesystem::path& file, const std::string& text) {
 std::string format_settings(const wire::Settings& settings) {
   std::string text = "[settings]\n";
   for (const file_keys::Setting& setting : file_keys::kSettings) {
-    if (setting.key == "list_reach" && settings.list_reach() == 0) continue;
+    if (setting.key == "list_reach" && !wire::states_list_reach(settings)) continue;
     text += fmt::format("{} = {}\n", setting.key, (settings.*setting.get)());
   }
   text += fmt::format("max_spread = {}\nlines = {}\n", settings.max_spread_e4() / 1e4,

@@ -34,7 +34,8 @@ struct Counter {
         confirms(confirms_in),
         client(env, cluster, "counter", {"n"}, {}),
         ticker(env.every(30ms, [this] {
-          if (!busy && counting) read();
+          if (!reading && counting) read();
+          if (!busy && counting) add();
         })) {}
 
   int number() const {
@@ -43,15 +44,15 @@ struct Counter {
   }
 
   void read() {
-    if (!confirms) return add(tally.made);
-    busy = client.confirm([this, made = tally.made](bool confirmed) {
-      busy.reset();
-      if (confirmed) add(made);
-    });
+    const auto look = [this, made = tally.made](bool confirmed) {
+      if (confirmed && number() < made) ++tally.stale_reads;
+      reading.reset();
+    };
+    if (!confirms) return look(client.has_copy());
+    reading = client.confirm(look);
   }
 
-  void add(int made_before) {
-    if (client.has_copy() && number() < made_before) ++tally.stale_reads;
+  void add() {
     const wire::CatalogEntry* entry = client.copy().find("n");
     const auto change = write("n", std::to_string(number() + 1), entry ? entry->revision() : 0);
     busy = client.change(change, [this](const Outcome& outcome) {
@@ -65,6 +66,7 @@ struct Counter {
   bool confirms;
   bool counting = true;
   CatalogClient client;
+  Handle reading;
   Handle busy;
   Handle ticker;
 };

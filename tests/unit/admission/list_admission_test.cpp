@@ -71,12 +71,13 @@ TEST(Admission, CountsTheRoomThatIsLeftAfterLosingAZone) {
 }
 
 TEST(Admission, LeavesRoomForOtherOwnersAndAlwaysLetsAViewShrink) {
-  Firm firm({"a", "b"});
+  Firm firm({"a", "b", "c", "d"});
   firm.fill("owner_cost", "ann");
   EXPECT_EQ(firm.put(list_of("his", 2000, "bob")), "made");
   firm.fill("room");
   wire::CatalogChange loss;
   loss.add_writes()->set_key("judge/0");
+  loss.mutable_writes(0)->set_removed(true);
   firm.make(loss);
   EXPECT_EQ(firm.put(list_of("more", 20, "bob")), "room");
   EXPECT_EQ(firm.put(list_of("his", 1000, "bob")), "made");

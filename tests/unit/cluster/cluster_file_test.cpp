@@ -109,12 +109,25 @@ TEST_F(ClusterFile, NamesNodesInOrderAndFillsInDefaults) {
   EXPECT_EQ(cluster.node("judge-2").address, (Address{"127.0.0.2", 103}));
   EXPECT_EQ(cluster.node("judge-3").address, (Address{"127.0.0.3", 102}));
   EXPECT_EQ(cluster.node("judge-4").metrics_port, 0);
-  EXPECT_EQ(cluster.settings.SerializeAsString(), wire::default_settings().SerializeAsString());
+  wire::Settings defaults = wire::default_settings();
+  defaults.set_list_reach(360);
+  EXPECT_EQ(cluster.settings.SerializeAsString(), defaults.SerializeAsString());
+}
+
+TEST_F(ClusterFile, AListReachThatIsNotStatedFollowsTheOtherSettings) {
+  const auto reach = [&](const std::string& settings) {
+    return load(fmt::format("{}\n[settings]\n{}", kSmallest, settings)).settings.list_reach();
+  };
+  EXPECT_EQ(reach("window = 30"), 60);
+  EXPECT_EQ(reach("step = 60\ntrading_time = true"), 1440);
+  EXPECT_EQ(reach("list_reach = 900"), 900);
+  EXPECT_EQ(format_cluster(load(kSmallest)).find("list_reach"), std::string::npos);
 }
 
 TEST_F(ClusterFile, ReadsBackAThousandSearchersFromAFewLines) {
   Cluster cluster{.id = "test", .settings = wire::default_settings()};
   cluster.settings.set_window(10);
+  cluster.settings.set_list_reach(77);
   cluster.settings.set_min_moves(3);
   cluster.settings.set_max_spread_e4(1);
   cluster.settings.add_lines("nyse");
