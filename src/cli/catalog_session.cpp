@@ -6,15 +6,16 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "users/audit_trail.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
 
 namespace comove::cli {
 namespace {
 
-constexpr std::string_view kName = "tokens";
+constexpr std::string_view kName = "command";
 
-const Cluster& with_node_token(const Cluster& cluster) {
+Cluster with_node_token(const Cluster& cluster) {
   if (!cluster.credentials.secured()) {
     throw Error(
         "this cluster is open to everyone on its machine; `comove plan --secure` makes one "
@@ -24,12 +25,20 @@ const Cluster& with_node_token(const Cluster& cluster) {
   return cluster;
 }
 
+void record(SystemEnv& env, CatalogClient& catalog, const std::string& what) {
+  users::AuditTrail trail(env, catalog, std::string(kName));
+  trail.record({.name = std::string(users::kNodeFile)}, users::Event::kChange, what,
+               [&](bool is_logged) {
+                 if (!is_logged) spdlog::warn("this change may be missing from the audit trail");
+                 env.stop();
+               });
+  env.run();
+}
+
 }  // namespace
 
 CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster)
-    : env_(env),
-      catalog_(env, with_node_token(cluster), kName, {users::kTokenPrefix}, {}),
-      trail_(env, catalog_, std::string(kName)) {
+    : env_(env), catalog_(env, with_node_token(cluster), kName, {users::kTokenPrefix}, {}) {
   bool is_current = false;
   const Handle asking = catalog_.confirm([&](bool confirmed) {
     is_current = confirmed;
@@ -43,17 +52,12 @@ void CatalogSession::change(const wire::CatalogChange& change, const std::string
   auto verdict = wire::CatalogOutcome::UNKNOWN;
   const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
     verdict = outcome.verdict();
-    if (verdict != wire::CatalogOutcome::MADE) return env_.stop();
-    trail_.record({.name = std::string(users::kNodeFile)}, users::Event::kChange, what,
-                  [this](bool is_logged) {
-                    if (!is_logged) spdlog::warn("this change may be missing from the audit trail");
-                    env_.stop();
-                  });
+    env_.stop();
   });
   env_.run();
   switch (verdict) {
     case wire::CatalogOutcome::MADE:
-      return;
+      return record(env_, catalog_, what);
     case wire::CatalogOutcome::CONFLICT:
       throw Error("the tokens were changed meanwhile; run this again");
     case wire::CatalogOutcome::FULL:
@@ -63,7 +67,14 @@ void CatalogSession::change(const wire::CatalogChange& change, const std::string
   }
 }
 
-std::string describe_undone_revocations(SystemEnv& env, const Cluster& cluster) {
+void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what) {
+  if (!cluster.credentials.secured()) return;
+  CatalogClient catalog(env, cluster, kName, {users::kTokenPrefix}, {});
+  record(env, catalog, what);
+}
+
+std::string note_restore(SystemEnv& env, const Cluster& cluster) {
+  audit_change(env, cluster, "restored the log, so the trail may lack the lines just before this");
   std::string tokens = "those that `comove tokens` lists";
   try {
     const CatalogSession session(env, cluster);
@@ -78,8 +89,7 @@ std::string describe_undone_revocations(SystemEnv& env, const Cluster& cluster) 
   return fmt::format(
       "Any revocation or sign-out that came after the log's last entry is undone. Named tokens "
       "that may have been revoked, and now hold: {}. Revoke those again, and end every session "
-      "with "
-      "`comove tokens revoke --all-sessions`.",
+      "with `comove tokens revoke --all-sessions`.",
       tokens);
 }
 

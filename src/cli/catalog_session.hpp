@@ -4,7 +4,6 @@
 
 #include "client/catalog_client.hpp"
 #include "system/system_env.hpp"
-#include "users/audit_trail.hpp"
 
 namespace comove::cli {
 
@@ -22,10 +21,12 @@ class CatalogSession {
  private:
   SystemEnv& env_;
   CatalogClient catalog_;
-  users::AuditTrail trail_;
 };
 
-/// What an operator has to know of tokens and sessions once the main log has been restored.
-std::string describe_undone_revocations(SystemEnv& env, const Cluster& cluster);
+/// Writes a change that an operator has made into the audit trail, if the cluster has one.
+void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what);
+
+/// Audits a restore of the main log, and returns what the operator has to know of revocations.
+std::string note_restore(SystemEnv& env, const Cluster& cluster);
 
 }  // namespace comove::cli

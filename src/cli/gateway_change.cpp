@@ -248,7 +248,7 @@ void GatewayChange::found(bool forced) {
         "`comove export quotes` shows what is left.");
   }
   if (!is_new && cluster_.site.empty() && cluster_.credentials.secured()) {
-    say(describe_undone_revocations(env_, cluster_));
+    say(note_restore(env_, cluster_));
   }
 }
 

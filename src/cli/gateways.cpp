@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "cli/added_gateways.hpp"
+#include "cli/catalog_session.hpp"
 #include "cli/commands.hpp"
 #include "cli/gateway_change.hpp"
 #include "cluster/cluster_file.hpp"
@@ -200,6 +201,12 @@ void replace(const Options& options) {
   }
 }
 
+void audit(const Options& options, const std::string& what) {
+  const Cluster cluster = load_cluster(options.cluster);
+  SystemEnv env(cluster.credentials);
+  audit_change(env, cluster, fmt::format("{} {}", what, fmt::join(options.hosts, " and ")));
+}
+
 }  // namespace
 
 void add_gateways(CLI::App& app) {
@@ -215,14 +222,20 @@ void add_gateways(CLI::App& app) {
   CLI::App* listing = add_command("list", "Show the gateways that keep the log now", list);
 
   CLI::App* replacing =
-      add_command("replace", "Move a gateway to another address",
-                  [](const Options& given) { replace(at_site_of_gateway(given)); });
+      add_command("replace", "Move a gateway to another address", [](const Options& given) {
+        replace(at_site_of_gateway(given));
+        audit(given, "moved " + given.name + " to");
+      });
   replacing->add_option("name", options->name, "The gateway, such as gateway-2")->required();
   replacing->add_option("host", options->hosts, "Its new host")->required()->expected(1);
   replacing->add_flag("--gone", options->gone,
                       "The old one will never run again; this works without a leader");
 
-  CLI::App* adding = add_command("add", "Grow from three gateways to five", add);
+  CLI::App* adding =
+      add_command("add", "Grow from three gateways to five", [](const Options& given) {
+        add(given);
+        audit(given, "added gateways at");
+      });
   adding->add_option("hosts", options->hosts, "The hosts of gateway-4 and gateway-5")->required();
 
   CLI::App* founding =

@@ -17,7 +17,8 @@ from support.users import ask, audited, publishers
 
 PACKAGES = Path.home() / ".cache/comove/provider/node_modules"
 SIGN_ON = """
-issuer = "http://localhost:{port}"
+issuer = "https://localhost:{port}"
+authority = "authority.pem"
 client_id = "comove"
 client_secret = "s3cret: +%"
 scopes = ["groups"]
@@ -39,7 +40,7 @@ class Firm(PlannedCluster):
 
     def start(self):
         (self.folder / "hosts").write_text("".join(f"{host} 2\n" for host in self.HOSTS))
-        flags = ["--secure", "--port", self.port, "--out", self.file]
+        flags = ["--secure", "--alias", "localhost", "--port", self.port, "--out", self.file]
         comove("plan", "--hosts", self.folder / "hosts", *flags)
         file = self.folder / "credentials/sign-on.toml"
         file.touch(0o600)
@@ -54,7 +55,8 @@ class Firm(PlannedCluster):
         assert PACKAGES.exists(), "scripts/test installs the provider"
         script = Path(__file__).parents[1] / "provider/provider.cjs"
         redirects = [f"{address}v1/signed-on" for address in (self.direct, self.proxied)]
-        command = ["node", script, PACKAGES, str(self.provider_port), *redirects]
+        credentials = self.folder / "credentials"
+        command = ["node", script, PACKAGES, credentials, str(self.provider_port), *redirects]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
                 assert any("listening" in line for line in process.stdout)
@@ -89,7 +91,7 @@ def sign_on(page, address, name):
     page.element("[name=password]").send_keys("any", Keys.ENTER)
     wait_for(lambda: page.run("return !!document.querySelector('[name=prompt][value=consent]')"))
     page.element("button").click()
-    wait_for(lambda: "localhost" not in page.driver.current_url)
+    wait_for(lambda: page.driver.current_url.startswith(address))
     page.faults()  # Those of the provider's pages.
 
 
@@ -120,11 +122,15 @@ def test_two_users_sign_on_and_only_the_revoked_one_goes_dark(firm, page, other_
             own = fetched(each, "v1/cluster")["ticket"]
             made = ask(firm, "PUT", "/v1/views/book", own, body={"symbols": ["XOM", "CVX"]})
             assert made.status == 201, made.body
-            audited(firm, who=f"user:{name}", event="change", what="PUT /v1/views/book")
+            audited(firm, who=f"user:{name}", event="change", what="created view book")
             for path in ("v1/views/", "v1/latest?view=", "v1/results?view="):
                 assert fetched(other, f"{path}book@user:{name}")["cause"] == "no such view"
             owners = {view["owner"] for view in fetched(other, "v1/views")["views"]}
             assert owners <= {f"user:{other_name}"}
+        for team, count in (("energy", 1), ("banks", 2)):
+            body = {"symbols": ["XOM", "CVX"], "shares": [f"team:{team}"]}
+            assert ask(firm, "PUT", "/v1/views/book", ticket, body=body).status == 200
+            assert fetched(bob, "v1/views")["total"] == count
         bob.driver.refresh()
         bob.await_text("#members", "XOM")
 

@@ -1,16 +1,23 @@
 """Who sees a list view, in a secured cluster."""
 
 import json
-import socket
-import ssl
-from urllib.parse import urlsplit
+import tomllib
+from urllib.parse import quote
 
 import pytest
 
-from support.cluster import wait_for
+from faults import wire
+from support.cluster import comove, frozen, wait_for
 from support.planned import PlannedCluster
 from support.small_market import BANKS, ENERGY, start_feed
-from support.users import ask, create_token, publishers
+from support.users import (
+    ask, audited, await_end, client_file, connect, create_token, open_stream, publishers,
+)
+
+# The numbers are those of proto/comove.
+READ, ARCHIVE, QUERY, PAGE, NEXT, WITH_PRIVATE = 3, 8, 5, 6, 3, 70
+KINDS = {"summary": 1, "steps": 2, "results": 3, "newest": 4, "records": 5, "definition": 70,
+         "catalog changes": 71}
 
 
 @pytest.fixture(scope="module")
@@ -24,14 +31,15 @@ def cluster(tmp_path_factory):
 
 def user(cluster, name, rights="read,create"):
     """A function that asks as that user, at each publisher in turn."""
-    token = create_token(cluster, name, "--user", name, "--rights", rights)
+    token = create_token(cluster, name[:3], "--user", name, "--rights", rights)
     addresses = publishers(cluster)
     for address in addresses:
         wait_for(lambda: ask(cluster, "GET", "/v1/views", token, address).status == 200)
 
     def ask_as(method, path, body=None):
         addresses.append(addresses.pop(0))
-        response = ask(cluster, method, path, token, addresses[0], body)
+        request = (cluster, method, path, token, addresses[0], body)
+        response = wait_for(lambda: (got := ask(*request)).status != 503 and got)
         return response.status, json.loads(response.body or "null")
 
     ask_as.token = token
@@ -64,6 +72,8 @@ def test_a_private_view_is_like_none_and_its_name_is_free(cluster):
     assert ann("DELETE", "/v1/views/desk")[0] == 204
     assert ann("GET", f"/v1/results/{version}?view=desk")[0] == 200
     assert_hidden()
+    assert audited(cluster, what="deleted view desk@user:ann")["who"] == "user:ann"
+    assert audited(cluster, who="user:bob", event="change")["what"] == "created view desk@user:bob"
 
 
 def test_a_share_lets_read_or_manage_and_its_end_cuts_the_stream(cluster):
@@ -82,17 +92,89 @@ def test_a_share_lets_read_or_manage_and_its_end_cuts_the_stream(cluster):
     changed = dan("PUT", path, body | {"robust": True})[1]
     assert (changed["owner"], changed["shares"]) == ("user:cat", ["manage:user:dan"])
 
-    place = urlsplit(publishers(cluster)[0])
-    context = ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
-    plain = socket.create_connection((place.hostname, place.port), timeout=30)
-    with context.wrap_socket(plain, server_hostname=place.hostname) as stream:
-        stream.sendall(
-            f"GET /v1/stream?views=default,{made['id']} HTTP/1.1\r\nHost: {place.netloc}\r\n"
-            f"Authorization: Bearer {dan.token}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
-            "Sec-WebSocket-Version: 13\r\n"
-            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode()
+    audited(cluster, what="changed view oil@user:cat, shared with manage:user:dan")
+
+    stream = open_stream(cluster, publishers(cluster)[0], dan.token, f"?views=default,{made['id']}")
+    cat("PUT", path, body | {"shares": []})
+    assert dan("GET", f"/v1/latest?view={made['id']}")[0] == 404
+    await_end(stream)
+
+
+def test_the_longest_names_of_a_user_and_a_view_go_together(cluster):
+    fay = user(cluster, "fay+oil/gas@example.com".ljust(90, "x"))
+    status, made = fay("PUT", "/v1/views/" + "v" * 64, {"symbols": ENERGY})
+    assert status == 201
+    assert newest(fay, quote(made["id"]))["groups"][0]["members"] == ENERGY
+    longer = cluster.run("tokens", "create", "longer", "--user", "x" * 91, check=False)
+    assert "1 to 90 bytes" in longer.stderr
+
+
+def answers(cluster, gateway, token, query):
+    """All that a gateway sends for the query. The leader's page holds the whole log."""
+    cluster_id = tomllib.loads(cluster.file.read_text())["id"].encode()
+    hello = {1: 1, 2: cluster_id, 3: b"reader", 4: READ, 5: token.encode()}
+    said = b""
+    with connect(cluster, gateway["host"], gateway["port"]) as link, link.makefile("rb") as frames:
+        link.sendall(wire.frame({wire.HELLO: hello}) + wire.frame({ARCHIVE: {QUERY: query}}))
+        while size := int.from_bytes(frames.read(4), "little"):
+            said += (frame := frames.read(size))
+            archive = dict(wire.fields(dict(wire.fields(frame)).get(ARCHIVE, b"")))
+            if PAGE in archive:
+                assert NEXT not in dict(wire.fields(archive[PAGE])) or not gateway["leader"]
+                break
+    return said
+
+
+def test_no_query_command_or_metric_reveals_a_private_view(cluster, tmp_path):
+    gus = user(cluster, "gustav")
+    made = gus("PUT", "/v1/views/takeover", {"symbols": [*ENERGY, "TARGETCO"]})[1]
+    newest(gus, "takeover")
+
+    def reveals(said):
+        return any(word in str(said) for word in ("takeover", "TARGETCO", "gustav"))
+
+    def revealing(token):
+        """The kinds of query that give the view away."""
+        ranges = {"definition": (made["definition"],) * 2}
+        return {
+            name
+            for gateway in cluster.nodes("gateway") for name, kind in KINDS.items()
+            for first, last in [ranges.get(name, (0, 1 << 40))] for private in (0, 1)
+            for query in [{2: kind, 3: first, 4: last, 5: made["id"].encode()}]
+            if reveals(answers(cluster, gateway, token, query | {WITH_PRIVATE: private}))
+        }
+
+    assert revealing(cluster.credential("node.token")) == set(KINDS) - {"summary", "steps"}
+    nosy = create_token(cluster, "nosy", "--rights", "read,create,read_all_books,export,feed")
+    file = client_file(cluster, tmp_path, nosy)
+    for command in ("export quotes", "export events", "replay --json", "settings", "views list"):
+        assert not reveals(comove(*command.split(), "--cluster", file)), command
+    assert revealing(nosy) == revealing(cluster.credential("view.token")) == set()
+    for command in ("export events", "replay"):
+        real, none = (
+            comove(*command.split(), "--view", view, "--cluster", file, check=False)
+            for view in (made["id"], "none@user:gustav")
         )
-        assert stream.recv(4096).startswith(b"HTTP/1.1 101")
-        cat("PUT", path, body | {"shares": []})
-        assert dan("GET", f"/v1/latest?view={made['id']}")[0] == 404
-        wait_for(lambda: not stream.recv(1 << 20))
+        assert real.returncode != 0 and str(real).replace("takeover", "none") == str(none)
+
+    assert not reveals(cluster.nodes())
+    for node in cluster.nodes():
+        address = f"https://{node['host']}:{node['metrics_port']}"
+        metrics = ask(cluster, "GET", "/metrics", cluster.credential("view.token"), address)
+        assert metrics.status == 200 and not reveals(metrics.body)
+
+
+def test_a_publisher_that_is_cut_off_from_the_log_serves_nothing_private(cluster):
+    hal = user(cluster, "hal")
+    hal("PUT", "/v1/views/own", {"symbols": ENERGY})
+    version = newest(hal, "own")["version"]
+    paths = ["/v1/views", "/v1/views/own", "/v1/latest?view=own", f"/v1/results/{version}?view=own"]
+    for path in paths:
+        wait_for(lambda: ask(cluster, "GET", path, hal.token).status == 200)
+    stream = open_stream(cluster, publishers(cluster)[0], hal.token, "?view=own")
+    with frozen(cluster.nodes("gateway")[1:]):
+        await_end(stream)
+        for path in paths:
+            response = ask(cluster, "GET", path, hal.token)
+            assert response.status == 503 and "XOM" not in response.body
+    wait_for(lambda: newest(hal, "own")["version"] > version)

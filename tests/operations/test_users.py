@@ -1,17 +1,22 @@
 """Named tokens, sign-outs and the audit trail, in a secured cluster."""
 
 import json
+import os
+import re
 import shutil
-import socket
-import ssl
-from urllib.parse import urlsplit
+import signal
+from pathlib import Path
 
 import pytest
 
 from support.cluster import comove, json_lines, wait_for
 from support.planned import PlannedCluster
 from support.small_market import start_feed
-from support.users import ask, audited, client_file, create_token, publishers
+from support.users import (
+    ask, audited, await_end, client_file, create_token, open_stream, publishers,
+)
+
+ROUTES = Path(__file__).parents[2] / "src/server/http/routes.cpp"
 
 
 @pytest.fixture(scope="module")
@@ -21,25 +26,6 @@ def cluster(tmp_path_factory):
         view = running.credential("view.token")
         wait_for(lambda: ask(running, "GET", "/v1/latest", view).status == 200)
         yield running
-
-
-def open_stream(cluster, address, secret):
-    place = urlsplit(address)
-    context = ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
-    plain = socket.create_connection((place.hostname, place.port), timeout=30)
-    stream = context.wrap_socket(plain, server_hostname=place.hostname)
-    stream.sendall(
-        f"GET /v1/stream HTTP/1.1\r\nHost: {place.netloc}\r\nAuthorization: Bearer {secret}\r\n"
-        "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
-        "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode()
-    )
-    assert stream.recv(4096).startswith(b"HTTP/1.1 101")
-    return stream
-
-
-def await_end(stream):
-    with stream:
-        wait_for(lambda: not stream.recv(1 << 20))
 
 
 def await_status(cluster, status, secret=None, **headers):
@@ -55,6 +41,29 @@ def sign_in(cluster, token):
     await_status(cluster, 200, token)
     cookie = ask(cluster, "POST", "/v1/session", token).headers["Set-Cookie"].split(";")[0]
     return cookie, json.loads(ask(cluster, "GET", "/v1/cluster", Cookie=cookie).body)["ticket"]
+
+
+def test_every_request_with_every_kind_of_credential(cluster):
+    paths = re.findall(r'Route::k\w+, \w+,\s+"(/v1/[^"]*)"', ROUTES.read_text())
+    paths = set(paths) - {"/v1/session", "/v1/sign-on", "/v1/signed-on"}
+    assert len(paths) >= 15
+    reader, revoked = create_token(cluster, "walker"), create_token(cluster, "gone")
+    others = create_token(cluster, "blind", "--rights", "create,read_all_books,export,feed,operate")
+    view = cluster.credential("view.token")
+    tickets = {token: sign_in(cluster, token)[1] for token in (view, reader, revoked)}
+    cluster.run("tokens", "revoke", "gone")
+    await_status(cluster, 401, revoked)
+    strangers = [None, "comove_" + "0" * 48, revoked, tickets[revoked], tickets[view][:-1]]
+    strangers += map(cluster.credential, ("feed.token", "node.token"))
+    for path in (path.replace("*", "1") for path in paths):
+        for method in ("GET", "HEAD", "PUT", "PATCH", "POST", "DELETE"):
+            if ask(cluster, method, path).status == 405:
+                continue
+            assert {ask(cluster, method, path, it).status for it in strangers} == {401}, path
+            assert ask(cluster, method, path, others).status == 403, path
+            for secret in (view, reader, tickets[view], tickets[reader]):
+                status = ask(cluster, method, path, secret).status
+                assert status != 401 and (status == 403) == (method not in ("GET", "HEAD")), path
 
 
 def test_a_sign_out_ends_the_cookie_the_ticket_and_the_streams_of_that_session_alone(cluster):
@@ -114,7 +123,12 @@ def test_a_producers_token_feeds_only_its_lines(cluster, tmp_path):
     assert refused.returncode != 0 and "right feed for that line" in refused.stderr
     audited(cluster, who="token:bonds", event="refusal")
     (tmp_path / "credentials/view.token").unlink()
-    comove("feed", quotes, "--line", "bonds", "--cluster", file)
+    late = comove("feed", quotes, "--line", "bonds", "--cluster", file, check=False)
+    assert cluster.run("export", "quotes").stdout.count("BUND") == 1, late.stderr
+    refused = comove("retire", "prices", "--cluster", file, check=False)
+    assert refused.returncode != 0 and "right feed for that line" in refused.stderr
+    comove("retire", "bonds", "--cluster", file)
+    audited(cluster, who="token:bonds", event="change", what="retire line bonds")
     await_status(cluster, 403, token)
 
 
@@ -131,10 +145,15 @@ def test_only_an_operator_changes_the_settings_or_reads_the_trail(cluster, tmp_p
     assert line in json_lines(comove("audit", "--cluster", operator).stdout)
 
 
-def test_a_revocation_outlasts_every_process_and_a_restore_names_what_it_may_undo(tmp_path):
+def test_a_revocation_outlasts_failovers_and_a_restore_names_what_it_may_undo(tmp_path):
     with PlannedCluster(tmp_path / "cluster") as cluster:
         early, late = create_token(cluster, "early"), create_token(cluster, "late")
         cluster.run("tokens", "revoke", "early")
+        leader = wait_for(lambda: [node for node in cluster.nodes("gateway") if node["leader"]])[0]
+        os.kill(leader["pid"], signal.SIGKILL)
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        await_status(cluster, 200, create_token(cluster, "newer"))
+        await_status(cluster, 401, early)
         cluster.stop()
         for host in cluster.HOSTS:
             shutil.copytree(cluster.folder / host, tmp_path / host)
@@ -142,6 +161,8 @@ def test_a_revocation_outlasts_every_process_and_a_restore_names_what_it_may_und
         await_status(cluster, 200, late)
         await_status(cluster, 401, early)
         cluster.run("tokens", "revoke", "late")
+        cookie, ticket = sign_in(cluster, cluster.credential("view.token"))
+        assert ask(cluster, "DELETE", "/v1/session", Cookie=cookie).status == 204
         cluster.stop()
 
         for host in cluster.HOSTS:
@@ -149,5 +170,11 @@ def test_a_revocation_outlasts_every_process_and_a_restore_names_what_it_may_und
             shutil.copytree(tmp_path / host, cluster.folder / host)
         cluster.start()
         said = cluster.run("gateways", "found", "--restore")
-        assert "and now hold: late." in said.stdout + said.stderr
+        assert "and now hold: late, newer." in said.stdout + said.stderr
         audited(cluster, what="revoked token early")
+        audited(cluster, what="restored the log")
+        await_status(cluster, 200, late)
+        await_status(cluster, 401, early)
+        await_status(cluster, 200, ticket)
+        cluster.run("tokens", "revoke", "--all-sessions")
+        await_status(cluster, 401, ticket)

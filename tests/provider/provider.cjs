@@ -1,10 +1,13 @@
-// Usage: node provider.cjs PACKAGES PORT REDIRECT...
+// Usage: node provider.cjs PACKAGES CREDENTIALS PORT REDIRECT...
 // A provider at which anyone signs in with any password. Ann and Bob have teams.
-const [packages, port, ...redirects] = process.argv.slice(2);
+const { readFileSync } = require("node:fs");
+const { createServer } = require("node:https");
+
+const [packages, credentials, port, ...redirects] = process.argv.slice(2);
 const TEAMS = { ann: ["desks", "energy"], bob: ["desks", "banks"] };
 
 import(`${packages}/oidc-provider/lib/index.js`).then(({ default: Provider }) => {
-  const provider = new Provider(`http://localhost:${port}`, {
+  const provider = new Provider(`https://localhost:${port}`, {
     clients: [{ client_id: "comove", client_secret: "s3cret: +%", redirect_uris: redirects }],
     claims: { openid: ["sub"], groups: ["groups"] },
     conformIdTokenClaims: false,
@@ -16,5 +19,7 @@ import(`${packages}/oidc-provider/lib/index.js`).then(({ default: Provider }) =>
     await next();
     context.set("Content-Security-Policy", "default-src 'none'");
   });
-  provider.listen(Number(port), "127.0.0.1", () => console.log("listening"));
+  const [key, cert] = ["key", "pem"].map((kind) => readFileSync(`${credentials}/node.${kind}`));
+  const server = createServer({ key, cert }, provider.callback());
+  server.listen(Number(port), "127.0.0.1", () => console.log("listening"));
 });

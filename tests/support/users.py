@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import socket
 import ssl
 from urllib.parse import urlsplit
 
@@ -20,6 +21,29 @@ def ask(cluster, method, path, secret=None, address=None, body=None, **headers):
     response.body = response.read().decode()
     connection.close()
     return response
+
+
+def connect(cluster, host, port):
+    context = ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
+    return context.wrap_socket(socket.create_connection((host, port), 30), server_hostname=host)
+
+
+def open_stream(cluster, address, secret, query=""):
+    place = urlsplit(address)
+    stream = connect(cluster, place.hostname, place.port)
+    stream.sendall(
+        f"GET /v1/stream{query} HTTP/1.1\r\nHost: {place.netloc}\r\n"
+        f"Authorization: Bearer {secret}\r\n"
+        "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+        "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n".encode()
+    )
+    assert stream.recv(4096).startswith(b"HTTP/1.1 101")
+    return stream
+
+
+def await_end(stream):
+    with stream:
+        wait_for(lambda: not stream.recv(1 << 20))
 
 
 def publishers(cluster):

@@ -148,8 +148,13 @@ std::vector<std::string_view> cookies(const Request& request, const std::string&
 }
 
 std::string describe(const Request& request) {
-  return fmt::format("{} {}", std::string_view(request.method_string()),
-                     std::string_view(request.target()));
+  const Target target{request.target()};
+  std::string text = fmt::format("{} {}", std::string_view(request.method_string()), target.path());
+  // The other parameters may name the symbols of a private list.
+  for (const std::string_view name : {"view", "views", "from", "to"}) {
+    if (!target.text(name).empty()) text += fmt::format(" {}={}", name, target.text(name));
+  }
+  return text;
 }
 
 }  // namespace comove::http

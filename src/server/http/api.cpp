@@ -21,7 +21,6 @@ using history::Format;
 using history::History;
 using history::Subject;
 using screen::kMaxVersion;
-using StatusClass = boost::beast::http::status_class;
 
 constexpr std::int64_t kMaxGroupId = std::numeric_limits<std::int64_t>::max();
 
@@ -170,7 +169,7 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
       sessions_(env, cluster, access_),
       history_(env, cluster, spec.name, publisher),
       names_(history::compressed({.text = history::names_json(history_.names())})),
-      views_(env, cluster, spec.name, publisher),
+      views_(env, cluster, spec.name, publisher, access_.registry()),
       finder_(env, views_, history_, publisher) {}
 
 void Api::handle(const Request& request, Caller caller) {
@@ -232,12 +231,9 @@ void Api::admit(const Request& request, Caller& caller) {
 
 void Api::audit_answer(const Request& request, Caller& caller) {
   if (caller.who.is_unlimited) return;
-  caller.respond = [this, respond = caller.respond, who = caller.who, what = describe(request),
-                    is_change = !only_reads(request)](Response response) {
+  caller.respond = [this, respond = caller.respond, who = caller.who,
+                    what = describe(request)](Response response) {
     users::Registry& registry = access_.registry();
-    if (is_change && to_status_class(response.result()) == StatusClass::successful) {
-      return registry.audit(who, users::Event::kChange, what, [=](bool) { respond(response); });
-    }
     if (response.result() == Status::forbidden) {
       registry.audit(who, users::Event::kRefusal, what);
     } else if (response.count(Field::content_disposition) > 0) {

@@ -78,18 +78,21 @@ Response Sessions::sign_in(const Request& request) {
 
 void Sessions::sign_out(const Request& request, const Respond& respond) {
   if (!cluster_.credentials.secured()) return respond(empty(Status::no_content));
-  const Response done = empty(Status::no_content, cookie(access_.cookie_name(), "", 0s));
-  const Response failed = error_response(
-      Status::service_unavailable, "the sign-out cannot be stored, so it has not ended; try again");
+  const auto answer = [this](bool has_ended) {
+    return has_ended
+               ? empty(Status::no_content, cookie(access_.cookie_name(), "", 0s))
+               : error_response(Status::service_unavailable,
+                                "the sign-out cannot be stored, so it has not ended; try again");
+  };
   std::vector<users::Caller> ending;
   for (users::Finding& found : access_.findings(request)) {
-    if (found.verdict == Verdict::kUndecided) return respond(failed);
+    if (found.verdict == Verdict::kUndecided) return respond(answer(false));
     if (!found.caller.session.empty()) ending.push_back(std::move(found.caller));
   }
-  if (ending.empty()) return respond(done);
+  if (ending.empty()) return respond(answer(true));
   access_.registry().sign_out(ending, [=, this, who = ending.front()](bool is_stored) {
     if (is_stored) access_.registry().audit(who, Event::kSignOut, "");
-    respond(is_stored ? done : failed);
+    respond(answer(is_stored));
   });
 }
 

@@ -1,5 +1,7 @@
 #include "http/views.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
 #include <utility>
@@ -107,8 +109,12 @@ Response starting() {
 }
 
 Views::Views(Env& env, const Cluster& cluster, std::string name,
-             const publisher::Outlook& publisher)
-    : env_(env), cluster_(cluster), name_(std::move(name)), publisher_(publisher) {}
+             const publisher::Outlook& publisher, users::Registry& registry)
+    : env_(env),
+      cluster_(cluster),
+      name_(std::move(name)),
+      publisher_(publisher),
+      registry_(registry) {}
 
 void Views::when_current(std::function<void(bool)> next) {
   if (!catalog_) {
@@ -276,6 +282,9 @@ std::optional<Response> Views::put(const Change& change) {
   } else if (who.name != users::kAnyone) {
     wanted.set_owner(who.name);
   }
+  const std::string what = fmt::format("{} view {}{}{}", found->list ? "changed" : "created",
+                                       found->id, wanted.shares().empty() ? "" : ", shared with ",
+                                       fmt::join(wanted.shares(), ", "));
   auto verdict =
       lists::admit(std::move(wanted), catalog_->copy(), *publisher_.settings(), env_.wall_clock());
   auto* admitted = std::get_if<wire::CatalogChange>(&verdict);
@@ -300,7 +309,7 @@ std::optional<Response> Views::put(const Change& change) {
     entry.set_written_ns(newest != nullptr ? newest->written_ns() : count(env_.wall_clock()));
     return describe(who, *lists::definition_in(&entry), entry, status);
   };
-  commit(std::move(*admitted), std::move(made));
+  commit(std::move(*admitted), what, std::move(made));
   return {};
 }
 
@@ -317,21 +326,26 @@ std::optional<Response> Views::drop(const Change& change) {
     return only_readable(change.name);
   }
   if (!holds(change.if_match, *found)) return changed(change.name);
-  commit(lists::drop(found->id, catalog_->copy()), [](std::uint64_t) { return no_content(); });
+  commit(lists::drop(found->id, catalog_->copy()), "deleted view " + found->id,
+         [](std::uint64_t) { return no_content(); });
   return {};
 }
 
-void Views::commit(wire::CatalogChange change, std::function<Response(std::uint64_t)> made) {
+void Views::commit(wire::CatalogChange change, const std::string& what,
+                   std::function<Response(std::uint64_t)> made) {
   using Outcome = wire::CatalogOutcome;
   committing_ = catalog_->change(std::move(change), [=, this](const Outcome& outcome) {
     committing_.reset();
     const Respond& respond = changes_.front().respond;
+    const users::Caller& who = changes_.front().who;
     if (outcome.verdict() == Outcome::MADE) {
-      respond(made(outcome.revision()));
+      registry_.audit(who, users::Event::kChange, what,
+                      [respond, response = made(outcome.revision())](bool) { respond(response); });
     } else if (outcome.verdict() == Outcome::FULL) {
       respond(limit_response(Status::too_many_requests, "catalog",
                              "the cluster holds all the lists that it can; drop some views"));
     } else if (outcome.verdict() != Outcome::CONFLICT) {
+      registry_.audit(who, users::Event::kChange, "may have " + what);
       respond(undecided());
     }
     if (outcome.verdict() != Outcome::CONFLICT) changes_.pop_front();

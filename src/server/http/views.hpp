@@ -15,7 +15,7 @@
 #include "http/message.hpp"
 #include "http/view_body.hpp"
 #include "roles/publisher/outlook.hpp"
-#include "users/rights.hpp"
+#include "users/registry.hpp"
 
 namespace comove::http {
 
@@ -35,7 +35,8 @@ class Views {
     std::uint64_t revision = 0;
   };
 
-  Views(Env& env, const Cluster& cluster, std::string name, const publisher::Outlook& publisher);
+  Views(Env& env, const Cluster& cluster, std::string name, const publisher::Outlook& publisher,
+        users::Registry& registry);
 
   /// Calls `next`, later, with whether we have every change that was made before now.
   void when_current(std::function<void(bool is_current)> next);
@@ -73,12 +74,15 @@ class Views {
   /// Each answers the first change, or else sends it to the log and gives nothing.
   std::optional<Response> put(const Change& change);
   std::optional<Response> drop(const Change& change);
-  void commit(wire::CatalogChange change, std::function<Response(std::uint64_t revision)> made);
+  /// `what` is for the audit trail.
+  void commit(wire::CatalogChange change, const std::string& what,
+              std::function<Response(std::uint64_t revision)> made);
 
   Env& env_;
   const Cluster& cluster_;
   std::string name_;
   const publisher::Outlook& publisher_;
+  users::Registry& registry_;
   /// By id.
   std::map<std::string, lists::Definition, std::less<>> views_;
   /// Linked from the first request that needs it.

@@ -12,6 +12,8 @@ namespace {
 using users::Event;
 
 constexpr std::string_view kEnded = "the token has been revoked, or has expired";
+/// A caller that asks without reading the answers loses its link past this.
+constexpr std::size_t kMaxBacklogBytes = 1 << 20;
 
 /// Apart from the link, which its handlers may destroy.
 struct Guard {
@@ -30,23 +32,34 @@ struct Guard {
     last_audited = std::move(what);
   }
 
-  void check(const wire::Message& message) {
+  bool allows(const wire::Message& message) {
     if (caller.is_revocable() && !registry.confirm(caller)) throw Error("{}", kEnded);
-    if (caller.is_unlimited) return;
     const Need need = need_of(message);
-    if (may(caller, need.action, need.thing)) return;
+    if (may(caller, need.action, need.thing)) return true;
     if (caller.is_in_doubt && need.action != users::Action::kFeed) {
-      throw Error("this gateway cannot tell now whether the token still holds");
+      refuse(message, "this gateway cannot tell now whether the token still holds");
+    } else {
+      audit(Event::kRefusal, std::string(refusal_of(need.action)));
+      refuse(message, std::string(refusal_of(need.action)));
     }
-    audit(Event::kRefusal, std::string(refusal_of(need.action)));
+    return false;
+  }
+
+  /// A query is declined, so that its sender asks the next gateway. All else ends the link.
+  void refuse(const wire::Message& message, const std::string& reason) const {
+    wire::Message answer;
+    if (message.archive().has_query() && link.backlog_bytes() < kMaxBacklogBytes) {
+      answer.mutable_archive()->mutable_page()->set_id(message.archive().query().id());
+      answer.mutable_archive()->mutable_page()->set_error(reason);
+      return link.send(answer);
+    }
     if (message.has_feed()) {
       // A producer takes one gateway's refusal for a reason to try again.
-      wire::Message notice;
-      notice.mutable_feed()->mutable_notice()->set_text(std::string(refusal_of(need.action)));
-      notice.mutable_feed()->mutable_notice()->set_fatal(true);
-      link.send(notice);
+      answer.mutable_feed()->mutable_notice()->set_text(reason);
+      answer.mutable_feed()->mutable_notice()->set_fatal(true);
+      link.send(answer);
     }
-    throw Error("{}", refusal_of(need.action));
+    throw Error("{}", reason);
   }
 
   bool leads() const {
@@ -56,10 +69,13 @@ struct Guard {
   }
 
   void pass(wire::Message& message, const std::function<void(wire::Message&)>& next) {
-    check(message);
+    if (!allows(message)) return;
     if (message.archive().query().kind() == wire::Query::RECORDS) audit(Event::kExport, "quotes");
     if (message.feed().has_split()) {
       audit(Event::kChange, "announced a split of " + message.feed().split().symbol());
+    }
+    if (message.feed().open().existing()) {
+      audit(Event::kChange, "asked to retire line " + message.feed().open().line());
     }
     if (!message.archive().has_settings() || !leads()) return next(message);
     std::string what = "proposed " + format_settings(message.archive().settings());

@@ -16,8 +16,8 @@ inline const std::string kTokenPrefix = "token/";
 inline const std::string kEndedPrefix = "ended/";
 /// Every named token starts so.
 inline constexpr std::string_view kTokenMark = "comove_";
-/// The bound on the name of a user or a team.
-inline constexpr std::size_t kMaxNameBytes = 128;
+/// The bound on the name of a user or a team. The id of a view has room for its owner's.
+inline constexpr std::size_t kMaxNameBytes = 90;
 /// One more sign-out in a week ends all of that name's sessions, so nobody can fill the catalog.
 inline constexpr std::size_t kMaxSignOuts = 4096;
 

@@ -60,8 +60,12 @@ class Firm : public Rig {
     const auto on_close = [&](std::string_view reason) {
       is_refused = is_refused || reason.find("token") != std::string_view::npos;
     };
-    dialer.emplace(world.machine("reader"), std::vector<Address>{{leader(), 1}}, hello,
-                   Dialer::Handlers{.on_open = on_open, .on_close = on_close});
+    const auto on_message = [&](wire::Message& answer) {
+      on_close(answer.archive().page().error());
+    };
+    dialer.emplace(
+        world.machine("reader"), std::vector<Address>{{leader(), 1}}, hello,
+        Dialer::Handlers{.on_open = on_open, .on_message = on_message, .on_close = on_close});
     world.run_for(300ms);
     return !is_refused;
   }

@@ -20,8 +20,7 @@ Key elliptic_key() {
 
 std::string key_set(const Key& key, bool with_secret = false) {
   const std::unique_ptr<char, cjose_dealloc_fn_t> text{
-      reinterpret_cast<char*>(cjose_jwk_to_json(key.get(), with_secret, nullptr)),
-      cjose_get_dealloc()};
+      cjose_jwk_to_json(key.get(), with_secret, nullptr), cjose_get_dealloc()};
   return fmt::format(R"({{"keys": [7, {{}}, {}]}})", text.get());
 }
 
