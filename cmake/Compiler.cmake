@@ -23,7 +23,9 @@ if(COMOVE_SANITIZERS)
   add_compile_options(-fsanitize=${COMOVE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${COMOVE_SANITIZERS})
 endif()
-if(COMOVE_SANITIZERS STREQUAL "thread")
+if(COMOVE_SANITIZERS STREQUAL "address,undefined")
+  add_link_options(-no-pie) # Relocations would be a quarter of each program.
+elseif(COMOVE_SANITIZERS STREQUAL "thread")
   # Asio has fences, which this sanitizer ignores. That can cause a false report, but hide none.
   add_compile_options(-Wno-tsan)
 endif()

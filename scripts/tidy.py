@@ -4,6 +4,7 @@ import functools
 import hashlib
 import json
 import os
+import platform
 import re
 import shlex
 import subprocess
@@ -13,7 +14,8 @@ from pathlib import Path
 
 ROOT = Path.cwd()
 PASSES = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "comove" / "tidy"
-TIDY = "clang-tidy-19"
+# A clang-tidy from conda-forge would look for headers in its own folder.
+SYSTEM = [f"--target={platform.machine()}-linux-gnu", "--sysroot=/", "--gcc-toolchain=/usr"]
 
 
 def flags_of(command: str) -> list[str]:
@@ -36,10 +38,10 @@ def key_of(source: Path, flags: list[str], rules: str) -> str:
     return hashlib.sha256("\n".join(facts).replace(str(ROOT), "").encode()).hexdigest()
 
 
-def passes(source: Path, flags: list[str], rules: str) -> bool:
+def passes(tidy: str, source: Path, flags: list[str], rules: str) -> bool:
     mark = PASSES / key_of(source, flags, rules)
     if not mark.exists():
-        run = subprocess.run([TIDY, "--quiet", source, "--", *flags], text=True,
+        run = subprocess.run([tidy, "--quiet", source, "--", *SYSTEM, *flags], text=True,
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         if run.returncode != 0:
             print(run.stdout, flush=True)
@@ -48,10 +50,10 @@ def passes(source: Path, flags: list[str], rules: str) -> bool:
     return True
 
 
-def main(jobs: str, *names: str) -> int:
+def main(tidy: str, jobs: str, *names: str) -> int:
     commands = json.loads((ROOT / "build/compile_commands.json").read_text())
     flags = {Path(each["file"]): flags_of(each["command"]) for each in commands}
-    version = subprocess.check_output(["dpkg-query", "--show", TIDY], text=True)
+    version = subprocess.check_output([tidy, "--version"], text=True).split("Host CPU")[0]
     rules = version + "".join(
         Path(path).read_text()
         for path in subprocess.check_output(["git", "ls-files", "*.clang-tidy"], text=True).split()
@@ -61,7 +63,7 @@ def main(jobs: str, *names: str) -> int:
     PASSES.mkdir(parents=True, exist_ok=True)
     sources = sorted((ROOT / name for name in names), key=lambda path: -path.stat().st_size)
     with ThreadPoolExecutor(int(jobs)) as pool:
-        verdicts = list(pool.map(lambda it: passes(it, flags.get(it, default), rules), sources))
+        verdicts = pool.map(lambda it: passes(tidy, it, flags.get(it, default), rules), sources)
     return 0 if all(verdicts) else 1
 
 

@@ -34,5 +34,5 @@ def arrow_python():
     """A Python with current pandas and pyarrow."""
     if shutil.which("micromamba") is None:
         pytest.skip("pyarrow comes from conda-forge, which needs micromamba")
-    script = Path(__file__).parents[2] / "scripts" / "fetch-pandas"
-    return subprocess.check_output([script], text=True).strip()
+    script = Path(__file__).parents[2] / "scripts" / "fetch"
+    return subprocess.check_output([script, "pandas"], text=True).strip() + "/python"

@@ -1,8 +1,9 @@
 #include "log/storage/segment.hpp"
 
 #include <algorithm>
+#include <cinttypes>
+#include <cstdio>
 #include <numeric>
-#include <regex>
 #include <utility>
 
 #include "base/error.hpp"
@@ -113,15 +114,12 @@ std::unique_ptr<File> write_draft(const Folder& folder, const std::string& draft
 }  // namespace
 
 std::optional<SegmentName> SegmentName::parse(const std::string& text) {
-  static const std::regex pattern(
-      R"(segment-(\d{1,19})\.(\d{1,19})-(open|(\d{1,19})\.(\d{1,19})))");
-  std::smatch match;
-  if (!std::regex_match(text, match, pattern)) {
-    return {};
-  }
-  SegmentName name{.after = {.term = std::stoull(match[2]), .index = std::stoull(match[1])}};
-  if (match[4].matched) {
-    name.last = Position{.term = std::stoull(match[5]), .index = std::stoull(match[4])};
+  SegmentName name{};
+  Position last{};
+  // NOLINTNEXTLINE(bugprone-unchecked-string-to-number-conversion): the name is written back below.
+  if (std::sscanf(text.c_str(), "segment-%19" SCNu64 ".%19" SCNu64 "-%19" SCNu64 ".%19" SCNu64,
+                  &name.after.index, &name.after.term, &last.index, &last.term) == 4) {
+    name.last = last;
   }
   return name.text() == text ? std::optional(name) : std::nullopt;
 }
