@@ -188,8 +188,8 @@ def test_an_idle_twin_of_the_command_notices_too(cluster):
     back_up(cluster, "backup")
     cluster.pipe("--twin", "day", "--numbered").communicate(header + rows([2]), timeout=60)
     idle = cluster.pipe("--twin", "day", "--numbered")
-    write(idle, header)
-    assert any("live, after" in line for line in idle.stderr)
+    write(idle, header + rows([3]))
+    wait_for(lambda: len(symbols(cluster)) == 3)
     put_back(cluster, "backup", *GATEWAYS)
     assert idle.wait(60) == 1 and "as by a restore" in idle.stderr.read()
 
