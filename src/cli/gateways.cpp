@@ -33,7 +33,9 @@ struct Options {
 
 std::string describe(const SeatSurvey& survey, const wire::Seat& seat) {
   const auto found = survey.reports.find(address_of(seat));
-  if (found == survey.reports.end()) return seat.votes() ? "down" : "down, no vote yet";
+  const bool is_down = found == survey.reports.end();
+  if (seat.presence() != wire::Seat::PRESENT) return is_down ? "down, excused" : "excused";
+  if (is_down) return seat.votes() ? "down" : "down, no vote yet";
   if (!seat.votes()) return "copying the log, no vote yet";
   if (!found->second.ready()) return "not ready";
   return found->second.leads() ? "ready, leader" : "ready";

@@ -1,5 +1,5 @@
 // Two of five replicas are away, and the other three have excused them.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "sim/log/scripted.hpp"
 #include "wire/era.hpp"
@@ -16,6 +16,21 @@ struct Excused : Scripted {
 
   void let_the_two_return() {
     for (const std::size_t rank : away) cluster.network().rejoin(LogCluster::host(rank));
+  }
+
+  /// They return, commit an entry with the leader alone, and go again. The leader then restarts on
+  /// a disk that has them for excused.
+  void leave_an_entry_to_the_two() {
+    const sim::DiskImage old = cluster.disk(leader).durable_image();
+    let_the_two_return();
+    ASSERT_TRUE(await([&] { return present_voters_of(cluster.roster()).all(); }, 5s));
+    ASSERT_EQ(cluster.settle(), leader);
+    starved = {near[0], near[1]};
+    cluster.append(leader);
+    ASSERT_TRUE(cluster.commits(1, 1s));
+    for (const std::size_t rank : away) cluster.network().isolate(LogCluster::host(rank));
+    restart_from(leader, old);
+    starved.clear();
   }
 
   const std::array<std::size_t, 2> near{follower(0), follower(1)};
@@ -52,19 +67,50 @@ TEST_P(Excused, TheyCountForNothingUntilAllTheRestHaveRecalledThem) {
   EXPECT_EQ(present_voters_of(cluster.roster()).count(), 3);
 }
 
-TEST_P(Excused, AGateHearsOfTheirRecallAndWaitsForThem) {
-  const sim::DiskImage old = cluster.disk(leader).durable_image();
+TEST_P(Excused, TheyKeepNoLeaderInOfficeThatCanCommitNothing) {
+  // They acknowledge, but do not say that they are ready.
+  drop = [&](std::size_t from, std::size_t, const Message& message) {
+    return message.has_answer() && std::ranges::count(away, from) > 0;
+  };
   let_the_two_return();
-  ASSERT_TRUE(await([&] { return present_voters_of(cluster.roster()).all(); }, 5s));
-  ASSERT_EQ(cluster.settle(), leader);
-  starved = {near[0], near[1]};
-  cluster.append(leader);
-  ASSERT_TRUE(cluster.commits(1, 1s));
-  for (const std::size_t rank : away) cluster.network().isolate(LogCluster::host(rank));
-  restart_from(leader, old);
+  run_for(2s);
+  separate(leader, near[0]);
+  separate(near[0], near[1]);
+  EXPECT_TRUE(await([&] { return !cluster.status(leader).leading; }, 3s));
+}
+
+TEST_P(Excused, TheyDoNotCountUntilAllTheRestKnowThatTheirRecallIsCommitted) {
+  const std::uint64_t excuse = cluster.roster().serial();
+  drop = [&](std::size_t, std::size_t to, const Message&) {
+    return to == near[0] && cluster.roster().serial() > excuse;
+  };
+  let_the_two_return();
+  run_for(3s);
+  EXPECT_GT(cluster.roster().serial(), excuse);
+  EXPECT_EQ(present_voters_of(cluster.roster()).count(), 3);
+}
+
+TEST_P(Excused, AGateHearsOfTheirRecallAndWaitsForThem) {
+  leave_an_entry_to_the_two();
   EXPECT_FALSE(opens(leader, 3s));
 }
 
+/// The checkers must object, so the log is not healed afterwards.
+struct ExcusedSabotage : Excused {
+  void TearDown() override {}
+};
+
+TEST_P(ExcusedSabotage, AnEntryIsLostIfAGateIsNotToldOfTheRecall) {
+  leave_an_entry_to_the_two();
+  cluster.tamper = [&](std::size_t, std::size_t to, Message& message) {
+    if (to == leader) message.clear_roster();
+    return true;
+  };
+  run_for(3s);
+  EXPECT_THAT(cluster.violation(), testing::HasSubstr("is on 2 disks"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ExcusedSabotage, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, Excused, testing::Range(1, 9));
 
 }  // namespace

@@ -212,9 +212,10 @@ void LogCluster::scrap(std::size_t rank) {
 
 const wire::Roster& LogCluster::roster() {
   for (const Node& node : nodes_) {
-    const SharedRoster known = node.process ? node.process->log().changed_roster() : nullptr;
-    const bool is_ours = known && known->lineage().identity() == roster_.lineage().identity();
-    if (is_ours && !node.is_suspect) roster_ = wire::merge(roster_, *known);
+    if (node.process == nullptr || node.is_suspect) continue;
+    const wire::Roster& known = node.process->log().roster();
+    const bool is_ours = known.lineage().identity() == roster_.lineage().identity();
+    if (is_ours) roster_ = wire::merge(roster_, known);
   }
   return roster_;
 }
@@ -504,6 +505,8 @@ void LogCluster::applied(std::size_t rank, Index index, const Committed& entry) 
 void LogCluster::audit(Index index) {
   Voters copies;
   for (const std::size_t rank : members()) {
+    const wire::Seat& seat = roster_.seats(static_cast<int>(seat_of(rank)));
+    if (seat.presence() == wire::Seat::EXCUSED) continue;
     copies[seat_of(rank)] = nodes_[rank].damaged || holds(rank, index);
   }
   const auto is_majority = [&](Voters voters) {

@@ -51,12 +51,32 @@ class Vandal {
 
   /// A replica whose segments do not rot, since it has the only copy of most.
   std::optional<std::size_t> keeper;
+  /// The seats are in zones of 2 + 2 + 1, with delays between them. One zone after another is also
+  /// away for long enough to be excused, and may return on old or empty disks.
+  bool has_zones = false;
+  /// How many zones were excused when they returned.
+  int excuses = 0;
 
   void run(Duration duration) {
     auto& conditions = cluster_.network().conditions;
     conditions.max_delay = one_of<Duration>(random_, {500us, 5ms, 30ms});
     conditions.loss = one_of(random_, {0.0, 0.0, 0.002});
     const auto gap = one_of<Duration>(random_, {100ms, 400ms, 1s});
+    has_zones ? lose_zones(duration, gap) : harm(duration, gap);
+    world_.run_for(2s);  // Until every fault has been undone.
+    conditions = {};
+    for (std::size_t rank = 0; rank < cluster_.size(); ++rank) {
+      cluster_.disk(rank).faults = {};
+      cluster_.machine(rank).conditions = {};
+      cluster_.machine(rank).reboot();
+    }
+  }
+
+ private:
+  Duration draw_length() { return world_.between(0s, random_.chance(0.5) ? 200ms : 2000ms); }
+  void later(std::function<void()> undo) { world_.after(draw_length(), std::move(undo)); }
+
+  void harm(Duration duration, Duration gap) {
     for (const Duration end = world_.elapsed() + duration; world_.elapsed() < end;) {
       world_.run_for(world_.between(0s, gap));
       const std::vector<std::size_t> machines = steward_.machines();
@@ -70,18 +90,56 @@ class Vandal {
         if (random_.chance(0.6)) cluster_.machine(other).reboot();
       }
     }
-    world_.run_for(2s);  // Until every fault has been undone.
-    conditions = {};
-    for (std::size_t rank = 0; rank < cluster_.size(); ++rank) {
-      cluster_.disk(rank).faults = {};
-      cluster_.machine(rank).conditions = {};
-      cluster_.machine(rank).reboot();
+  }
+
+  std::size_t zone_of(std::size_t rank) const { return cluster_.seat_of(rank) / 2; }
+
+  void set_zones_apart() {
+    const std::size_t far = random_.below(6);  // In half of the runs, none.
+    cluster_.network().conditions.distance = [this, far](const auto& from, const auto& to) {
+      const std::size_t sender = std::stoul(from.substr(1));
+      const std::size_t receiver = std::stoul(to.substr(1));
+      if (receiver >= cluster_.size() || zone_of(sender) == zone_of(receiver)) return Duration{};
+      return zone_of(sender) == far || zone_of(receiver) == far ? Duration(35ms) : Duration(1500us);
+    };
+  }
+
+  void lose_zones(Duration duration, Duration gap) {
+    set_zones_apart();
+    for (const Duration end = world_.elapsed() + duration; world_.elapsed() < end;) {
+      // Only three that are well can excuse the others, after about 900 ms of silence.
+      if (random_.chance(0.8)) world_.run_until([this] { return are_all_well(); }, 2s);
+      std::vector<std::size_t> lost = cluster_.members();
+      const std::size_t zone = zone_of(lost[random_.below(lost.size())]);
+      std::erase_if(lost, [&](std::size_t rank) { return zone_of(rank) != zone; });
+      spdlog::info("fault: zone {} is lost", zone);
+      for (const std::size_t rank : lost) cluster_.network().isolate(LogCluster::host(rank));
+      world_.run_for(world_.between(700ms, 1500ms));
+      if (random_.chance(0.7)) harm(world_.between(0s, 1s), gap);
+      world_.run_for(draw_length());
+      bring_back(lost);
+      harm(world_.between(0s, 1s), gap);
     }
   }
 
- private:
-  Duration draw_length() { return world_.between(0s, random_.chance(0.5) ? 200ms : 2000ms); }
-  void later(std::function<void()> undo) { world_.after(draw_length(), std::move(undo)); }
+  bool are_all_well() {
+    return cluster_.leader() && std::ranges::all_of(cluster_.members(), [&](std::size_t rank) {
+             return !cluster_.status(rank).gated && cluster_.status(rank).votes;
+           });
+  }
+
+  void bring_back(const std::vector<std::size_t>& ranks) {
+    if (present_voters_of(cluster_.roster()) != voters_of(cluster_.roster())) ++excuses;
+    // A disk that still has the zone for excused is the most misleading one to put back.
+    for (const std::size_t rank : cluster_.members()) {
+      backups_[rank].push_back(cluster_.disk(rank).durable_image());
+    }
+    const bool is_damaged = random_.chance(0.5);
+    for (const std::size_t rank : ranks) {
+      cluster_.network().rejoin(LogCluster::host(rank));
+      if (is_damaged) damage(rank);
+    }
+  }
 
   void crash(std::size_t rank) {
     sim::Machine& machine = cluster_.machine(rank);
@@ -219,7 +277,8 @@ std::string describe(LogCluster& cluster) {
                     s.applied, s.damaged_segments, s.disk_error);
   }
   for (const wire::Seat& seat : cluster.roster().seats()) {
-    text += fmt::format("\n{} at {}: votes {}", seat.name(), seat.host(), seat.votes());
+    text += fmt::format("\n{} at {}: votes {} {}", seat.name(), seat.host(), seat.votes(),
+                        wire::Seat::Presence_Name(seat.presence()));
   }
   return text;
 }
@@ -233,8 +292,7 @@ struct Variant {
   /// cluster's.
   bool clocks_jump = false;
   Duration trial = Config{}.trial;
-  /// Two machines at a time are also cut off for long enough to be excused.
-  bool excuses = false;
+  bool has_zones = false;
 };
 
 void jump_clocks(LogCluster& cluster) {
@@ -246,26 +304,12 @@ void jump_clocks(LogCluster& cluster) {
   });
 }
 
-void lose_pairs(LogCluster& cluster, Duration until) {
-  sim::World& world = cluster.world();
-  const Duration length = world.between(1s, 4s);
-  if (world.elapsed() + length > until) return;
-  const std::vector<std::size_t> members = cluster.members();
-  const std::size_t first = world.random().below(members.size());
-  for (const std::size_t seat : {first, first + 1}) {
-    const std::string host = LogCluster::host(members[seat % members.size()]);
-    cluster.network().isolate(host);
-    world.after(length, [&cluster, host] { cluster.network().rejoin(host); });
-  }
-  world.after(length + world.between(0s, 2s), [&cluster, until] { lose_pairs(cluster, until); });
-}
-
 void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   const bool thins = variant.thins;
   SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}", seed));
   LogCluster cluster(seed, replicas, draw_config(seed), [&](Config& config) {
     config.trial = variant.trial;
-    if (variant.excuses) config.excuse_after = 0s;
+    if (variant.has_zones) config.excuse_after = 0s;
     if (thins) draw_thinning(seed, config);
     // The replica with the loosest limit could not be replaced.
     if (thins && variant.changes_members) config.retention.unmarked.max_bytes = 10 << 10;
@@ -276,7 +320,6 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
     if (variant.has_keeper && config.rank == 0) config.retention = {};
   });
   if (variant.clocks_jump) jump_clocks(cluster);
-  if (variant.excuses) lose_pairs(cluster, 15s);
   cluster.audit_share = 0.05;
   cluster.load_period = one_of<Duration>(cluster.world().random(), {3ms, 10ms, 100ms});
   Steward steward(cluster);
@@ -284,6 +327,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   if (variant.changes_members) steward.start();
   Vandal vandal(cluster, steward, thins);
   if (variant.has_keeper) vandal.keeper = 0;
+  vandal.has_zones = variant.has_zones;
   vandal.run(15s);
   ASSERT_EQ(cluster.violation(), "");
   ASSERT_TRUE(steward.finish(20s)) << describe(cluster);
@@ -301,7 +345,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   }
   ASSERT_TRUE(cluster.world().run_until(
       [&] { return present_voters_of(cluster.roster()) == voters_of(cluster.roster()); }, 5s));
-  if (variant.excuses) testing::Test::RecordProperty("changes", cluster.roster().serial());
+  if (variant.has_zones) testing::Test::RecordProperty("excuses", vandal.excuses);
   for (std::size_t down = 0; down < cluster.members().size() / 2; ++down) {
     cluster.machine(cluster.settle()).lose_power();
     ASSERT_TRUE(cluster.commits(10, 10s)) << describe(cluster);
@@ -318,6 +362,7 @@ class RandomFaults : public testing::TestWithParam<std::tuple<std::size_t, std::
 };
 using RandomChanges = RandomFaults;
 using RandomThinning = RandomFaults;
+using RandomZones = testing::TestWithParam<std::uint64_t>;
 
 TEST_P(RandomFaults, LoseNothingAndHeal) { run({}); }
 
@@ -327,10 +372,11 @@ TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run({.thins = true}); }
 /// many suspicions are false.
 TEST_P(RandomFaults, LoseNothingInHurriedElections) { run({.trial = 0s}); }
 
-TEST_P(RandomFaults, LoseNothingWhileSomeAreExcused) {
-  const auto [replicas, seed] = GetParam();
-  // Three excuse nobody until they have grown to five.
-  run({.changes_members = replicas == 3 || seed % 2 == 0, .excuses = true});
+/// Half of the runs change no member. A sixth start from three, which excuse nobody until they
+/// have grown to five.
+TEST_P(RandomZones, LoseNothingAndHeal) {
+  const std::uint64_t seed = GetParam();
+  run_seed(seed, seed % 6 == 1 ? 3 : 5, {.changes_members = seed % 2 == 1, .has_zones = true});
 }
 
 /// The steward lingers over some changes, so it takes more seeds to see about 500 of them.
@@ -369,6 +415,7 @@ std::string name_case(const testing::TestParamInfo<RandomFaults::ParamType>& inf
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, cases(40), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomChanges, cases(70), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomThinning, cases(20), name_case);
+INSTANTIATE_TEST_SUITE_P(Seed, RandomZones, sim::seeds(80, 1), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace comove::log

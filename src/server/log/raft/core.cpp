@@ -210,9 +210,10 @@ void Core::install(std::size_t peer, const wire::LogAppend& append) {
 }
 
 void Core::receive(std::size_t peer, const wire::LogAppended& appended) {
+  // Not even as a sign of life, or a leader that can commit nothing would stay in office.
+  if (store_.members().is_away(peer) && appended.term() <= term()) return;
   // A rejection counts only as a sign of life: libraft stalls on one below the match index.
-  const bool counts = !appended.rejected() && !store_.members().is_away(peer) &&
-                      !is_too_new(peer, appended.last().index());
+  const bool counts = !appended.rejected() && !is_too_new(peer, appended.last().index());
   raft_message message{.type = RAFT_APPEND_ENTRIES_RESULT};
   message.append_entries_result = {.term = appended.term(),
                                    .last_log_index = counts ? appended.last().index() : 0};
