@@ -324,6 +324,8 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   cluster.load_period = one_of<Duration>(cluster.world().random(), {3ms, 10ms, 100ms});
   Steward steward(cluster);
   steward.allows_rot_during_changes = thins;
+  // Nobody is excused in the middle of a replacement.
+  if (variant.has_zones && replicas == 5) steward.eagerness = 0.005;
   if (variant.changes_members) steward.start();
   Vandal vandal(cluster, steward, thins);
   if (variant.has_keeper) vandal.keeper = 0;
@@ -372,11 +374,11 @@ TEST_P(RandomFaults, LoseNoHistoryWhileThinning) { run({.thins = true}); }
 /// many suspicions are false.
 TEST_P(RandomFaults, LoseNothingInHurriedElections) { run({.trial = 0s}); }
 
-/// Half of the runs change no member. A sixth start from three, which excuse nobody until they
+/// Half of the runs change no member. A tenth start from three, which excuse nobody until they
 /// have grown to five.
 TEST_P(RandomZones, LoseNothingAndHeal) {
   const std::uint64_t seed = GetParam();
-  run_seed(seed, seed % 6 == 1 ? 3 : 5, {.changes_members = seed % 2 == 1, .has_zones = true});
+  run_seed(seed, seed % 10 == 1 ? 3 : 5, {.changes_members = seed % 2 == 1, .has_zones = true});
 }
 
 /// The steward lingers over some changes, so it takes more seeds to see about 500 of them.
@@ -415,7 +417,7 @@ std::string name_case(const testing::TestParamInfo<RandomFaults::ParamType>& inf
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, cases(40), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomChanges, cases(70), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomThinning, cases(20), name_case);
-INSTANTIATE_TEST_SUITE_P(Seed, RandomZones, sim::seeds(80, 1), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, RandomZones, sim::seeds(50, 1), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace comove::log

@@ -37,7 +37,9 @@ void Steward::work() {
   if (!is_founded_) return;
   if (may_begin_ && random_.chance(newcomer_ ? 0.2 : 0.05)) hand_out_a_file();
   if (newcomer_) return go_on();
-  if (cluster_.members().size() % 2 == 0 || (may_begin_ && random_.chance(0.1))) begin_change();
+  if (cluster_.members().size() % 2 == 0 || (may_begin_ && random_.chance(eagerness))) {
+    begin_change();
+  }
 }
 
 void Steward::begin_change() {

@@ -37,6 +37,8 @@ class Steward {
   void note_rot() { has_rot_ = true; }
 
   bool allows_rot_during_changes = false;
+  /// The chance that it begins a change, about every 20 ms.
+  double eagerness = 0.1;
   /// If set, a machine is scrapped while it has a seat only if this allows it too.
   std::function<bool(std::size_t rank)> can_spare;
 
