@@ -109,6 +109,9 @@ wire::Result unpack(const wire::ListResult& stored, const wire::ListView& list,
   result.set_next_group_id(stored.next_group_id());
   *result.mutable_gaps() = stored.gaps();
   result.set_forgotten_until(stored.forgotten_until());
+  // A judge's own times are not stored, so that two judges' drafts have the same bytes.
+  result.set_graph_at_ns(decided_at_ns);
+  result.set_chosen_at_ns(decided_at_ns);
   result.set_decided_at_ns(decided_at_ns);
   return result;
 }

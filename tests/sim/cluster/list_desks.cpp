@@ -7,6 +7,7 @@
 
 #include "admission/list_admission.hpp"
 #include "roles/judge/lists/list_host.hpp"
+#include "roles/judge/lists/placed_views.hpp"
 
 namespace comove::sim {
 namespace {
@@ -66,12 +67,17 @@ void ListDesks::add_judge(const std::string& host) {
   });
 }
 
-bool ListDesks::define(const std::string& view) {
+bool ListDesks::define(const std::string& view, bool is_large) {
   scenario_.world.run_until([this] { return desk_->catalog.has_copy(); }, 10s);
   seen.read.try_emplace(view);
-  return make(std::get<wire::CatalogChange>(lists::admit(draw_list(scenario_.world.random(), view),
-                                                         catalog(), scenario_.plan.settings,
-                                                         scenario_.world.true_time())));
+  wire::ListView list = draw_list(scenario_.world.random(), view);
+  auto change = std::get<wire::CatalogChange>(
+      lists::admit(list, catalog(), scenario_.plan.settings, scenario_.world.true_time()));
+  if (is_large && !change.writes().empty() && list.ParseFromString(change.writes(0).value())) {
+    list.set_cost_us(PlacedViews::kLargeCost / 1us + 1);
+    change.mutable_writes(0)->set_value(list.SerializeAsString());
+  }
+  return make(std::move(change));
 }
 
 bool ListDesks::drop(const std::string& view) { return make(lists::drop(view, catalog())); }

@@ -24,8 +24,8 @@ class ListDesks {
   void add_judge(const std::string& host);
 
   /// Gives the view a random definition, or drops it. These run the world until the outcome is
-  /// known, and return whether the change was made.
-  bool define(const std::string& view);
+  /// known, and return whether the change was made. A large one only has a large one's estimate.
+  bool define(const std::string& view, bool is_large = false);
   bool drop(const std::string& view);
 
   void follow(const std::string& view) { desk_->follower.follow(view); }

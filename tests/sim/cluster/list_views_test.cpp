@@ -71,7 +71,9 @@ TEST_P(ListsAmidFaults, BreakNoPromise) {
     firm.world.run_for(firm.world.between(0s, 2s));
     firm.scenario.faults.inject_any();
     const std::string view = view_name(random.below(6));
-    if (random.chance(0.5)) random.chance(0.7) ? firm.desks.define(view) : firm.desks.drop(view);
+    if (random.chance(0.5)) {
+      random.chance(0.7) ? firm.desks.define(view, random.chance(0.3)) : firm.desks.drop(view);
+    }
     Machine& judge = firm.world.machine(random.chance(0.5) ? "judge-3" : "judge-4");
     if (random.chance(0.3)) judge.is_up() ? judge.lose_power() : judge.reboot();
   }

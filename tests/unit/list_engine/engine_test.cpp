@@ -163,6 +163,20 @@ TEST_F(ListViews, CheapViewsComeFirstAndNewOnesLast) {
   EXPECT_THAT(order, ElementsAre("b small", "a large", "a new"));
 }
 
+TEST_F(ListViews, FillingCanBeLeftForLater) {
+  engine_.set_view(define("old", names_of(0, 20)));
+  answers(engine_);
+  step();
+  engine_.set_view(define("new", names_of(0, 20)));
+  std::stop_source stop;
+  stop.request_stop();
+  std::vector<std::string> done;
+  engine_.answer([&](const auto& answer) { done.push_back(answer.result->view()); },
+                 stop.get_token());
+  EXPECT_THAT(done, ElementsAre("old"));
+  EXPECT_THAT(answers(engine_), ElementsAre(testing::Key("new")));
+}
+
 TEST_F(ListViews, AViewBeyondTheReachSaysSoAndHarmsNoOther) {
   wire::View view;
   view.set_window(61);

@@ -25,6 +25,8 @@ class PlacedViews {
   /// result before it is still being read.
   static constexpr Duration kPatience = 400ms;
   static constexpr std::size_t kMaxDrafts = 8;
+  /// Views that are estimated to cost more have a worker of their own, so no other waits for them.
+  static constexpr Duration kLargeCost = 50ms;
 
   PlacedViews(Env& env, const Cluster& cluster, const NodeSpec& self);
 
@@ -49,8 +51,7 @@ class PlacedViews {
     lists::Definition list;
     /// The log's last result, or only its version and next id. Null until that is known.
     ResultPtr last;
-    /// Whether `last` was this judge's own draft, so that the engine has it.
-    bool won = false;
+    ListWorker* worker = nullptr;
     Instant reads_until;
     /// Each follows the one before, and the first follows `last`.
     std::deque<Draft> drafts;
@@ -58,9 +59,11 @@ class PlacedViews {
     std::uint32_t cost_us = 0;
   };
 
+  ListWorker::Handlers handlers_of(const ListWorker* worker);
+  void take_step(const wire::Step& step, bool more);
   void restart_steps();
   void forget_results();
-  void take_last(const wire::ListResult& stored);
+  bool take_last(const wire::ListResult& stored);
   void take_result(const wire::Result& result);
   void take_drafts(std::vector<ListWorker::Draft>& drafts);
   void take_leader(std::uint64_t term);
@@ -81,7 +84,8 @@ class PlacedViews {
   Handle offering_;
   std::uint64_t term_ = 0;
   Instant leader_heard_at_ = env_.now();
-  ListWorker worker_;
+  ListWorker small_;
+  ListWorker large_;
   ListFollower results_;
   LogFollower steps_;
   Handle pulsing_;
