@@ -43,7 +43,7 @@ the cookie: a leaver's page on a sibling host could have opened a stream as whoe
 
 - Users cannot make their own tokens, and `tokens` needs the node token.
 - The provider's back-channel logout is not taken, and teams change only at the next sign-in.
-- Changes of gateways and retired lines are not in the trail.
+- `comove status` takes no named token: a thousand searchers would each have to follow the catalog.
 - A restore names the tokens that hold afterwards. It cannot know which of them the lost entries had revoked.
 
 ## State

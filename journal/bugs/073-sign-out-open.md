@@ -1,4 +1,4 @@
-# A cookie works after its sign-out (open)
+# A cookie works after its sign-out
 
 **Found by** model testers of results and of security.
 
@@ -11,3 +11,5 @@
 **Why nothing less will do.** Take two runs that differ only in whether a viewer signed out, and then restart every publisher. Unless the sign-out reached a disk, they now know the same in both, and must answer the ticket alike. To refuse it in both signs every viewer out at each restart, though a killed publisher must cost a screen no more than a moment. A short ticket that the page renews does not help, since a copy renews as well.
 
 **Test.** `tests/bugs/test_results.py`, expected to fail.
+
+**Fixed in 0.6.0** by a list of ended sessions in the catalog: see [users](../users.md). The test is now in `tests/operations/test_users.py`.

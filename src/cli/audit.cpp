@@ -1,13 +1,10 @@
 #include <memory>
-#include <set>
 #include <string>
 
 #include "base/error.hpp"
-#include "catalog/audit.hpp"
+#include "cli/catalog_session.hpp"
 #include "cli/commands.hpp"
-#include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
-#include "comove/catalog.pb.h"
 
 namespace comove::cli {
 namespace {
@@ -18,20 +15,7 @@ void run(const std::string& cluster_file) {
     throw Error("this cluster is open to everyone on its machine, so it has no audit trail");
   }
   SystemEnv env(cluster.credentials);
-  Archive archive(env, cluster, "audit");
-  // A node that could not tell whether its lines were stored has sent them again.
-  std::set<std::string> printed;
-  const auto print = [&](wire::Record& record) {
-    wire::CatalogChange change;
-    if (!change.ParseFromString(record.catalog())) throw Error("a gateway sent a malformed record");
-    for (const wire::CatalogEntry& entry : change.writes()) {
-      if (entry.key().starts_with(kAuditPrefix) && printed.insert(entry.key()).second) {
-        fmt::print("{}", entry.value());
-      }
-    }
-  };
-  await_query(env,
-              [&](Archive::Done done) { return archive.catalog_changes(print, std::move(done)); });
+  read_audit_trail(env, cluster, [](std::string_view lines) { fmt::print("{}", lines); });
 }
 
 }  // namespace

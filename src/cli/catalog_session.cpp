@@ -3,9 +3,12 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
 #include <vector>
 
 #include "base/error.hpp"
+#include "catalog/audit.hpp"
+#include "client/blocking.hpp"
 #include "users/audit_trail.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
@@ -38,7 +41,9 @@ void record(SystemEnv& env, CatalogClient& catalog, const std::string& what) {
 }  // namespace
 
 CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster)
-    : env_(env), catalog_(env, with_node_token(cluster), kName, {users::kTokenPrefix}, {}) {
+    : env_(env),
+      cluster_(with_node_token(cluster)),
+      catalog_(env, cluster_, kName, {users::kTokenPrefix}, {}) {
   bool is_current = false;
   const Handle asking = catalog_.confirm([&](bool confirmed) {
     is_current = confirmed;
@@ -67,6 +72,23 @@ void CatalogSession::change(const wire::CatalogChange& change, const std::string
   }
 }
 
+void read_audit_trail(SystemEnv& env, const Cluster& cluster, const EachLines& each) {
+  Archive archive(env, cluster, "audit");
+  // A node that could not tell whether its lines were stored has sent them again.
+  std::set<std::string> seen;
+  const auto take = [&](wire::Record& record) {
+    wire::CatalogChange change;
+    if (!change.ParseFromString(record.catalog())) throw Error("a gateway sent a malformed record");
+    for (const wire::CatalogEntry& entry : change.writes()) {
+      if (entry.key().starts_with(kAuditPrefix) && seen.insert(entry.key()).second) {
+        each(entry.value());
+      }
+    }
+  };
+  await_query(env,
+              [&](Archive::Done done) { return archive.catalog_changes(take, std::move(done)); });
+}
+
 void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what) {
   if (!cluster.credentials.secured()) return;
   CatalogClient catalog(env, cluster, kName, {users::kTokenPrefix}, {});
@@ -89,7 +111,8 @@ std::string note_restore(SystemEnv& env, const Cluster& cluster) {
   return fmt::format(
       "Any revocation or sign-out that came after the log's last entry is undone. Named tokens "
       "that may have been revoked, and now hold: {}. Revoke those again, and end every session "
-      "with `comove tokens revoke --all-sessions`.",
+      "with `comove tokens revoke --all-sessions`. Views too are shared as they were then, even "
+      "if they have been deleted since: ask their owners to check.",
       tokens);
 }
 

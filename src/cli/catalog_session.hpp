@@ -1,11 +1,19 @@
 #pragma once
 
+#include <functional>
 #include <string>
+#include <string_view>
 
 #include "client/catalog_client.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::cli {
+
+/// Is given one or more whole lines.
+using EachLines = std::function<void(std::string_view)>;
+
+/// Reads it from the oldest line on. Throws Error.
+void read_audit_trail(SystemEnv& env, const Cluster& cluster, const EachLines& each);
 
 /// An operator's hold on the named tokens and the sessions. Its calls block, and throw Error.
 class CatalogSession {
@@ -18,8 +26,11 @@ class CatalogSession {
   /// Makes the change, and then writes `what` into the audit trail.
   void change(const wire::CatalogChange& change, const std::string& what);
 
+  void read_trail(const EachLines& each) { read_audit_trail(env_, cluster_, each); }
+
  private:
   SystemEnv& env_;
+  Cluster cluster_;
   CatalogClient catalog_;
 };
 

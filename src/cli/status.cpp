@@ -4,12 +4,14 @@
 #include <memory>
 #include <thread>
 
+#include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
 #include "monitoring/outlook.hpp"
 #include "monitoring/status_text.hpp"
 #include "runtime/dialer.hpp"
 #include "system/system_env.hpp"
+#include "users/entries.hpp"
 
 namespace comove::cli {
 namespace {
@@ -79,6 +81,9 @@ void run(const Options& options) {
   std::vector<NodeReport> reports;
   do {
     cluster = load_cluster(options.cluster);
+    if (cluster.hello("status", wire::Hello::STATUS).token().starts_with(users::kTokenMark)) {
+      throw Error("status needs one of the cluster's token files: most nodes know no named token");
+    }
     reports = ask_everyone(cluster);
     if (const std::vector<NodeSpec> unlisted = find_unlisted(cluster, reports); !unlisted.empty()) {
       const auto end = std::ranges::find_if(

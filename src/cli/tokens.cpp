@@ -2,7 +2,9 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <boost/json/serialize.hpp>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,9 +29,16 @@ struct Options {
   std::vector<std::string> rights{"read"};
   std::vector<std::string> lines;
   std::vector<std::string> teams;
-  std::string user;
+  std::optional<std::string> user;
   double days = kUsualDays;
   bool all_sessions = false;
+
+  /// "user:NAME", which --user may also be given as, or empty without --user.
+  std::string full_user() const {
+    constexpr std::string_view kMark = "user:";
+    if (!user) return {};
+    return users::user_named("--user", user->substr(user->starts_with(kMark) ? kMark.size() : 0));
+  }
 };
 
 std::string describe(const users::Caller& holder) {
@@ -48,16 +57,17 @@ users::Caller holder_of(const Options& options, UnixNanos now) {
   if (!wire::is_name(options.name)) {
     throw Error("a token's name is 1 to 64 letters, digits, dots, dashes or underscores");
   }
-  if (!options.user.empty()) users::require_name("--user", options.user);
+  if (const bool fits = options.days > 0 && options.days <= kMaxDays; !fits) {
+    throw Error("--days must be more than 0, and at most {}", kMaxDays);
+  }
   for (const std::string& team : options.teams) users::require_name("a team's name", team);
   for (const std::string& line : options.lines) users::require_name("a line's name", line);
-  users::Caller holder{
-      .name = options.user.empty() ? "token:" + options.name : "user:" + options.user,
-      .teams = options.teams,
-      .lines = options.lines,
-      .token = options.name,
-      .since = now,
-      .until = now + std::chrono::round<Duration>(options.days * 24h)};
+  users::Caller holder{.name = options.user ? options.full_user() : "token:" + options.name,
+                       .teams = options.teams,
+                       .lines = options.lines,
+                       .token = options.name,
+                       .since = now,
+                       .until = now + std::chrono::round<Duration>(options.days * 24h)};
   for (const std::string& right : options.rights) holder.rights.insert(users::parse_right(right));
   if (!holder.lines.empty() && !holder.rights.contains(users::Right::kFeed)) {
     throw Error("--lines limits the right feed; add --rights feed");
@@ -82,22 +92,37 @@ void list(const Options& /*options*/, CatalogSession& session, UnixNanos now) {
   }
 }
 
+/// A misspelt name would leave its user signed in.
+void require_known(const std::string& user, CatalogSession& session) {
+  const std::string field = R"("who":)" + boost::json::serialize(boost::json::string_view(user));
+  bool is_known = false;
+  session.read_trail([&](std::string_view lines) {
+    is_known = is_known || lines.find(field) != std::string_view::npos;
+  });
+  if (is_known) return;
+  throw Error(
+      "any sessions of {} have ended, but that name has no token and is not in the audit trail; "
+      "check its spelling with `comove audit`",
+      user);
+}
+
 void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
   wire::CatalogChange change;
   std::vector<std::string> ended;
-  const std::string user = options.user.empty() ? "" : "user:" + options.user;
+  const std::string user = options.full_user();
   for (const users::Caller& holder : users::named_tokens(session.copy(), now)) {
     if (holder.token != options.name && holder.name != user) continue;
     users::revoke_token(change, holder);
     ended.push_back("token " + holder.token);
   }
-  if (!user.empty()) users::require_name("--user", options.user);
+  const bool had_tokens = !ended.empty();
   if (!user.empty() || options.all_sessions) {
     users::end_sessions(change, user, now);
     ended.push_back(user.empty() ? "every session" : "every session of " + user);
   }
   if (ended.empty()) throw Error("there is no token {}; `comove tokens` lists them", options.name);
   session.change(change, fmt::format("revoked {}", fmt::join(ended, ", ")));
+  if (!user.empty() && !had_tokens) require_known(user, session);
   fmt::print("Revoked {}.\n", fmt::join(ended, ", "));
 }
 
@@ -130,9 +155,7 @@ void add_tokens(CLI::App& app) {
   add_list("--lines", options->lines, "The only lines that it may feed");
   add_list("--teams", options->teams, "The teams that it is in");
   creating.add_option("--user", options->user, "The user whose views it has as its own");
-  creating.add_option("--days", options->days, "How long it lasts")
-      ->check(CLI::PositiveNumber & CLI::Range(0.0, kMaxDays))
-      ->capture_default_str();
+  creating.add_option("--days", options->days, "How long it lasts")->capture_default_str();
 
   CLI::App& revoking = *command.add_subcommand("revoke", "End a token or sessions, everywhere");
   auto& which = *revoking.add_option_group("What to end");

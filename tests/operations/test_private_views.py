@@ -100,6 +100,17 @@ def test_a_share_lets_read_or_manage_and_its_end_cuts_the_stream(cluster):
     await_end(stream)
 
 
+def test_an_administrator_finds_and_drops_a_leavers_views(cluster, tmp_path):
+    user(cluster, "ivy")("PUT", "/v1/views/left", {"symbols": ENERGY})
+    cluster.run("tokens", "revoke", "--user", "ivy")
+    token = create_token(cluster, "admin", "--rights", "read,create,manage_all_views")
+    file = client_file(cluster, tmp_path, token)
+    assert "user:ivy" in comove("views", "list", "--cluster", file).stdout
+    comove("views", "drop", "left@user:ivy", "--cluster", file)
+    assert "user:ivy" not in comove("views", "list", "--cluster", file).stdout
+    audited(cluster, who="token:admin", what="deleted view left@user:ivy")
+
+
 def test_the_longest_names_of_a_user_and_a_view_go_together(cluster):
     fay = user(cluster, "fay+oil/gas@example.com".ljust(90, "x"))
     status, made = fay("PUT", "/v1/views/" + "v" * 64, {"symbols": ENERGY})
@@ -110,7 +121,7 @@ def test_the_longest_names_of_a_user_and_a_view_go_together(cluster):
 
 
 def answers(cluster, gateway, token, query):
-    """All that a gateway sends for the query. The leader's page holds the whole log."""
+    """All that a gateway sends for the query, page after page."""
     cluster_id = tomllib.loads(cluster.file.read_text())["id"].encode()
     hello = {1: 1, 2: cluster_id, 3: b"reader", 4: READ, 5: token.encode()}
     said = b""
@@ -119,9 +130,11 @@ def answers(cluster, gateway, token, query):
         while size := int.from_bytes(frames.read(4), "little"):
             said += (frame := frames.read(size))
             archive = dict(wire.fields(dict(wire.fields(frame)).get(ARCHIVE, b"")))
-            if PAGE in archive:
-                assert NEXT not in dict(wire.fields(archive[PAGE])) or not gateway["leader"]
+            if PAGE not in archive:
+                continue
+            if not (rest := dict(wire.fields(archive[PAGE])).get(NEXT)):
                 break
+            link.sendall(wire.frame({ARCHIVE: {QUERY: query | {3: rest}}}))
     return said
 
 

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -108,6 +109,25 @@ def test_a_token_is_stored_nowhere_and_its_revocation_ends_all_that_it_opened(cl
     audited(cluster, who="node", event="change", what="revoked token risk")
 
 
+def test_a_user_is_revoked_by_either_spelling_and_a_misspelling_is_an_error(cluster):
+    token = create_token(cluster, "ivy", "--user", "ivy@example.com")
+    sign_in(cluster, token)
+    audited(cluster, who="user:ivy@example.com")
+    wrong = cluster.run("tokens", "revoke", "--user", "ivy", check=False)
+    assert wrong.returncode != 0 and "check its spelling" in wrong.stderr
+    cluster.run("tokens", "revoke", "--user", "user:ivy@example.com")
+    await_status(cluster, 401, token)
+    cluster.run("tokens", "revoke", "--user", "ivy@example.com")
+
+
+@pytest.mark.parametrize("flag, value, reason", [
+    ("--user", "Doe, Jane", "no comma"), ("--teams", "a, b", "space"), ("--days", 0, "more than 0"),
+    ("--rights", "Read", "the rights are"), ("--lines", "a", "add --rights feed"),
+])
+def test_a_mistaken_token_is_not_made(cluster, flag, value, reason):
+    assert reason in cluster.run("tokens", "create", "wrong", flag, value, check=False).stderr
+
+
 def test_a_token_expires(cluster):
     token = create_token(cluster, "brief", "--days", 1e-6)
     await_status(cluster, 401, token)
@@ -134,13 +154,19 @@ def test_a_producers_token_feeds_only_its_lines(cluster, tmp_path):
 
 def test_only_an_operator_changes_the_settings_or_reads_the_trail(cluster, tmp_path):
     reader = client_file(cluster, tmp_path / "reader", create_token(cluster, "reader"))
-    for command in (["audit"], ["settings", "--threshold", 0.6], ["export", "quotes"], ["tokens"]):
-        refused = comove(*command, "--cluster", reader, check=False)
-        assert refused.returncode != 0 and "needs the cluster's" in refused.stderr, refused
+    stricter = reader.read_text().replace("threshold = 0.5", "threshold = 0.61")
+    reader.write_text(stricter)
+    needs = {"audit": "right operate", "settings --apply": "right operate", "tokens": "node token",
+             "export quotes": "right export", "replay": "right export", "status": "token files"}
+    with ThreadPoolExecutor(len(needs)) as pool:
+        runs = pool.map(lambda it: comove(*it.split(), "--cluster", reader, check=False), needs)
+    for refused, need in zip(runs, needs.values()):
+        assert refused.returncode != 0 and need in refused.stderr, refused
 
     token = create_token(cluster, "ops", "--rights", "read,operate", "--user", "olga")
     operator = client_file(cluster, tmp_path / "operator", token)
-    comove("settings", "--threshold", 0.61, "--cluster", operator)
+    operator.write_text(stricter)
+    comove("settings", "--apply", "--cluster", operator)
     line = audited(cluster, who="user:olga", token="ops", event="change", what="threshold = 0.61")
     assert line in json_lines(comove("audit", "--cluster", operator).stdout)
 

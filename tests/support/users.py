@@ -1,5 +1,6 @@
 """What the tests of users and rights do to a secured cluster."""
 
+import functools
 import http.client
 import json
 import socket
@@ -9,11 +10,15 @@ from urllib.parse import urlsplit
 from support.cluster import json_lines, wait_for
 
 
+@functools.cache
+def trust(cluster):
+    return ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
+
+
 def ask(cluster, method, path, secret=None, address=None, body=None, **headers):
     """The response, with its text as `body`. By default the first publisher is asked."""
-    context = ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
     place = urlsplit(address).netloc if address else f"{cluster.HOSTS[1]}:{cluster.port}"
-    connection = http.client.HTTPSConnection(place, context=context, timeout=30)
+    connection = http.client.HTTPSConnection(place, context=trust(cluster), timeout=30)
     if secret:
         headers["Authorization"] = f"Bearer {secret}"
     connection.request(method, path, body and json.dumps(body), headers)
@@ -24,8 +29,8 @@ def ask(cluster, method, path, secret=None, address=None, body=None, **headers):
 
 
 def connect(cluster, host, port):
-    context = ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
-    return context.wrap_socket(socket.create_connection((host, port), 30), server_hostname=host)
+    plain = socket.create_connection((host, port), 30)
+    return trust(cluster).wrap_socket(plain, server_hostname=host)
 
 
 def open_stream(cluster, address, secret, query=""):

@@ -72,6 +72,16 @@ void require_name(std::string_view what, std::string_view name) {
   if (name.empty() || name.size() > kMaxNameBytes || !is_printable(name)) {
     throw Error("{} must be text of 1 to {} bytes", what, kMaxNameBytes);
   }
+  if (name.starts_with(' ') || name.ends_with(' ')) {
+    throw Error("{} must not begin or end with a space", what);
+  }
+}
+
+std::string user_named(std::string_view what, std::string_view name) {
+  require_name(what, name);
+  // A view's id holds its owner's name, and lists of ids are parted by commas.
+  if (name.find(',') != std::string_view::npos) throw Error("{} must have no comma", what);
+  return fmt::format("user:{}", name);
 }
 
 std::vector<Caller> named_tokens(const Catalog& catalog, UnixNanos now) {

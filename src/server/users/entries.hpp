@@ -28,8 +28,10 @@ std::string token_key(std::string_view secret);
 std::string grant_of(const Caller& caller);
 std::optional<Caller> caller_in(const std::string& grant);
 
-/// Throws Error, naming `what`, unless this can be the name of a user or a team.
+/// Throws Error, naming `what`, unless this can be the name of a team or a line.
 void require_name(std::string_view what, std::string_view name);
+/// "user:NAME". Throws Error, naming `what`, unless a user can have that name.
+std::string user_named(std::string_view what, std::string_view name);
 
 /// Those that have not expired, by name.
 std::vector<Caller> named_tokens(const Catalog& catalog, UnixNanos now);

@@ -96,9 +96,9 @@ Caller user_in(const std::string& id_token, std::string_view key_set, const Sign
                std::string_view nonce, UnixNanos now) {
   const json::object claims = signed_claims(id_token, key_set);
   check_claims(claims, file, nonce, now);
-  const std::string name = text_in(claims, file.user_claim);
-  require_name(fmt::format("the ID token's claim {}", file.user_claim), name);
-  Caller user{.name = "user:" + name, .teams = texts_in(claims, file.teams_claim)};
+  Caller user{.name = user_named("the ID token's claim " + file.user_claim,
+                                 text_in(claims, file.user_claim)),
+              .teams = texts_in(claims, file.teams_claim)};
   for (const auto& [right, whom] : file.grants) {
     if (is_among(user, whom)) user.rights.insert(right);
   }

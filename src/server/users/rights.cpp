@@ -12,7 +12,7 @@ namespace comove::users {
 namespace {
 
 constexpr auto kRightNames = std::to_array<std::string_view>(
-    {"read", "create", "read_all_books", "export", "feed", "operate"});
+    {"read", "create", "read_all_books", "export", "feed", "operate", "manage_all_views"});
 constexpr std::string_view kManage = "manage:";
 constexpr std::string_view kTeam = "team:";
 constexpr std::string_view kEveryone = "everyone";
@@ -23,6 +23,9 @@ std::string_view whom_of(std::string_view share) {
 }
 
 bool may_manage(const Caller& caller, const Thing& thing) {
+  if (thing.kind == Thing::Kind::kView && caller.rights.contains(Right::kManageAllViews)) {
+    return true;
+  }
   return thing.owner == caller.name || std::ranges::any_of(thing.shares, [&](const auto& share) {
            return share.starts_with(kManage) && is_among(caller, whom_of(share));
          });
@@ -32,7 +35,7 @@ bool may_read(const Caller& caller, const Thing& thing) {
   if (thing.kind == Thing::Kind::kCluster) return true;
   if (caller.is_in_doubt) return false;
   if (thing.kind == Thing::Kind::kBook && caller.rights.contains(Right::kReadAllBooks)) return true;
-  return thing.owner == caller.name || std::ranges::any_of(thing.shares, [&](const auto& share) {
+  return may_manage(caller, thing) || std::ranges::any_of(thing.shares, [&](const auto& share) {
            return is_among(caller, whom_of(share));
          });
 }

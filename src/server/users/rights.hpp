@@ -11,7 +11,15 @@
 namespace comove::users {
 
 /// What a credential carries. Views and books are granted one by one, by their owners.
-enum class Right : std::uint8_t { kRead, kCreate, kReadAllBooks, kExport, kFeed, kOperate };
+enum class Right : std::uint8_t {
+  kRead,
+  kCreate,
+  kReadAllBooks,
+  kExport,
+  kFeed,
+  kOperate,
+  kManageAllViews
+};
 using Rights = std::set<Right>;
 
 std::string_view to_string(Right right);

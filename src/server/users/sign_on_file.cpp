@@ -19,8 +19,8 @@ void require_issuer(const std::string& issuer) {
 }
 
 void read_rights(TomlSection section, SignOnFile& file) {
-  for (const Right right :
-       {Right::kRead, Right::kCreate, Right::kReadAllBooks, Right::kExport, Right::kOperate}) {
+  for (const Right right : {Right::kRead, Right::kCreate, Right::kReadAllBooks, Right::kExport,
+                            Right::kOperate, Right::kManageAllViews}) {
     for (const std::string& whom : section.texts(to_string(right))) {
       if (whom != "everyone" && !whom.starts_with("user:") && !whom.starts_with("team:")) {
         throw section.error(to_string(right), "a right is for user:NAME, team:NAME or everyone");
