@@ -29,6 +29,11 @@ class ListTape {
   /// otherwise null. The window has no id().
   WindowPtr follow(const Tape& tape, const wire::View& view, MarketReturns* market);
 
+  /// Whether the last window lacked places only because the tape reaches no further back.
+  bool is_cut_short(const Tape& tape) const {
+    return positions_.size() < entries_.size() && tape.entries_.front().version != Version{};
+  }
+
   /// Does ahead what it can of the next follow(). It may be left out.
   void prepare();
 

@@ -25,6 +25,8 @@ inline constexpr std::size_t kMaxSymbols = 10'000;
 /// A name is any text to the cluster, so it may hold its owner's too.
 inline constexpr std::size_t kMaxNameBytes = 160;
 inline constexpr std::size_t kMaxPackedBytes = 256 << 10;
+/// Only this many of the newest versions can get results, so a search of the log has an end.
+inline constexpr std::size_t kOpenVersions = 32;
 
 using Definition = std::shared_ptr<const wire::ListView>;
 

@@ -63,6 +63,7 @@ struct Firm {
 
 class ListsAmidFaults : public Seeded {};
 class ListsAndOneFault : public Seeded {};
+class ListsOfHistory : public Seeded {};
 
 TEST_P(ListsAmidFaults, BreakNoPromise) {
   Firm firm(GetParam());
@@ -100,6 +101,27 @@ TEST_P(ListsAndOneFault, SkipNoVersion) {
   EXPECT_THAT(firm.audit(), IsEmpty());
 }
 
+TEST_P(ListsOfHistory, GetEveryVersionFromSlowJudges) {
+  const Version start = World::kStart;
+  const RoughLine line{.opens = start - 200s, .history = true, .every_version = true};
+  Scenario scenario(GetParam(), {.lines = {line}});
+  ListDesks desks(scenario);
+  ASSERT_TRUE(desks.define("slow"));
+  scenario.world.network().inspector = [&](auto&, auto&, wire::Message& message) {
+    return !message.has_lists() || !lists::list_message(message).has_proposed() ||
+           scenario.world.random().chance(0.4);
+  };
+  scenario.world.run_for(30s);
+  scenario.world.network().inspector = nullptr;
+  desks.finish();
+  const std::vector<wire::Result>& results = desks.seen.read["slow"];
+  ASSERT_GT(results.size(), 100);
+  EXPECT_EQ(results.back().version() - results.front().version() + 1, results.size());
+  ASSERT_TRUE(scenario.read_back());
+  EXPECT_THAT(audit_lists(scenario.history.logs.back(), desks.seen), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ListsOfHistory, seeds(3), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, ListsAmidFaults, seeds(16), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, ListsAndOneFault, seeds(36), testing::PrintToStringParamName());
 

@@ -120,9 +120,21 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
     if (turn == Turn::kWait && !gives_up_on_results(ledger, *version, now)) return {};
     owed_since_.reset();
     seal.in_turn = turn == Turn::kInTurn;
+    if (seal.in_turn && waits_for_lists(ledger, now)) return {};
   }
   while (!passages_.empty() && passages_.front().version <= *version) passages_.pop_front();
   return {.seal = std::move(seal)};
+}
+
+/// Once it has given up on them, it waits again only after they have caught up.
+bool Sealer::waits_for_lists(const Ledger& ledger, Instant now) {
+  const bool they_lag = ledger.lists().lag() >= lists::kOpenVersions / 2;
+  if (!they_lag) {
+    lists_awaited_since_.reset();
+  } else if (!lists_awaited_since_ && ledger.turns().most_owed() == 0) {
+    lists_awaited_since_ = now;
+  }
+  return they_lag && now < lists_awaited_since_.value_or(now) + kListPatience;
 }
 
 /// Results can be recomputed and quotes cannot, so a line is not held up for good by results that

@@ -41,6 +41,8 @@ class Sealer {
   /// Other lines wait this long for owed results that do not come. It is longer than a producer
   /// waits, so whoever asked for those has failed by then, and has named them.
   static constexpr Duration kOwedPatience = 35s;
+  /// History waits this long for list views that stand still while the other views have caught up.
+  static constexpr Duration kListPatience = 10s;
   static bool is_full(const Ledger& ledger);
   /// Whether the line is not read from once it has passed the oldest open window.
   static bool has_no_room_for(const Ledger& ledger, const wire::LineState& line);
@@ -194,6 +196,7 @@ class Sealer {
   Instant first_passed(Version version, Version frontier, Instant now);
   Seal review_lines(const Ledger& ledger, const Window& window, Instant now, Instant& due);
 
+  bool waits_for_lists(const Ledger& ledger, Instant now);
   bool gives_up_on_results(const Ledger& ledger, Version version, Instant now);
   Instant wait_for_newcomers(const Ledger& ledger, const Window& window) const;
   Instant wait_for_declared(const wire::LineState& line, const Window& window) const;
@@ -220,6 +223,7 @@ class Sealer {
   /// Since when no owed result has come, and no producer that asks for them has been sending.
   std::optional<Instant> owed_since_;
   int owed_ = 0;
+  std::optional<Instant> lists_awaited_since_;
   /// The versions up to this one are not paced, whoever asked for them.
   Version given_up_until_;
   Version left_passed_;

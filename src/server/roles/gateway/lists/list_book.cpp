@@ -76,7 +76,7 @@ void ListBook::add(const wire::CatalogUpdate& update) {
 
 void ListBook::add(const wire::Step& step) {
   open_.push_back({step.version(), step.sealed_at_ns()});
-  if (open_.size() > kOpenVersions) open_.pop_front();
+  if (open_.size() > lists::kOpenVersions) open_.pop_front();
 }
 
 void ListBook::add_batch(const std::string& serialized) {
@@ -116,6 +116,12 @@ bool ListBook::takes(const wire::ListResult& proposal) const {
          proposal.follows() == chain(proposal.view()).last() &&
          proposal.version() > proposal.follows() && std::ranges::any_of(open_, is_its_step) &&
          !proposal.packed().empty() && proposal.packed().size() <= lists::kMaxPackedBytes;
+}
+
+std::size_t ListBook::lag() const {
+  std::int64_t least = std::numeric_limits<std::int64_t>::max();
+  for (const auto& [view, list] : definitions_) least = std::min(least, chain(view).last());
+  return open_.end() - std::ranges::upper_bound(open_, least, {}, &Open::version);
 }
 
 void ListBook::require_fit(const wire::Settings& settings) const {

@@ -20,8 +20,6 @@ class ListBook {
   using Chain = wire::ListBookState::Chain;
   using Definitions = std::map<std::string, lists::Definition, std::less<>>;
 
-  /// Only this many of the newest versions can get results, so a search of the log has an end.
-  static constexpr std::size_t kOpenVersions = 32;
   /// Beyond this many chains, those of the views that were dropped first are forgotten. Their
   /// results can still be read by range.
   static constexpr std::size_t kMaxChains = 2 * lists::kMaxViews;
@@ -47,6 +45,9 @@ class ListBook {
   /// Whether the proposal is of the view's present definition and an open version, and follows its
   /// last result. So the first one wins.
   bool takes(const wire::ListResult& proposal) const;
+
+  /// How many of the open versions come after the last result of the slowest view.
+  std::size_t lag() const;
 
   /// Throws Error if the settings would take the name or the steps of a list view.
   void require_fit(const wire::Settings& settings) const;

@@ -78,7 +78,8 @@ class PlacedViews {
   Env& env_;
   wire::ListPulse pulse_;
   std::map<std::string, View> views_;
-  std::string reported_;  ///< The last view whose cost has been told.
+  std::deque<std::int64_t> open_;  ///< The versions that can still get results.
+  std::string reported_;           ///< The last view whose cost has been told.
   wire::ListMessage offers_;
   std::size_t offered_bytes_ = 0;
   Handle offering_;
