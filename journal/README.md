@@ -79,6 +79,8 @@ options that lost.
 | [rings-before-the-close](rings-before-the-close.md) | Searching before the close, so that one thread mends the groups after it |
 | [all-pairs](all-pairs.md) | A window's whole graph in bytes, and a search of its core |
 | [list-engine](list-engine.md) | A small tape for each list, proving its groups, and events from the last result alone |
+| [catalog](catalog.md) | Named entries in the log, for all that users tell the cluster |
+| [list-views-in-the-cluster](list-views-in-the-cluster.md) | Placing a thousand views, storing their results, and keeping them apart |
 | [crash-sweep](crash-sweep.md) | A crash swept by the judge, against a list from the correlators |
 | [step-to-proposal](step-to-proposal.md) | Making a window from a step, and a proposal from the groups, in few passes |
 | [stripes-behind](stripes-behind.md) | Arenas against staggered stripes, and whether a stripe still needs its twin |

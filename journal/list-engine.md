@@ -23,7 +23,7 @@ over must find the same window from the tape alone. So the rule has none: 2% of 
 The last clause makes a list of all symbols equal to the market. "Any symbol moves" was rejected, because one name with other hours would keep a list open.
 
 A window of the list's own places can reach beyond the tape. It then forgets what the tape forgets, by being made afresh.
-`list_reach` lets the operator keep enough. With the default of 0, a list's own hours gain nothing after another market's day.
+`list_reach` lets the operator keep enough.
 
 ## Choosing the groups
 
@@ -53,11 +53,3 @@ The profile of a whole run is flat. Products are 15% of it, the exact search 9%,
 - Share the rounded series among one judge's views that have the same window and the market's hours. That also saves most of the 2.2 GB.
 
 The first estimate, made from the prototype's times, was half of what was measured. It is now fitted to 14 shapes.
-
-## State
-
-- Compiled and passing: the engine, `list_engine_test` without `spells_test.cpp`, and `view_test`, `figures_test` and `events_test`. `bench_lists`, `odd_views.sh` and `independent.py` have run.
-- Never compiled: `spells_test.cpp`; the last change of the factors in `lists/cost.cpp`, which were checked in a copy of the formula; and `pack_ms` in `bench_lists`.
-- Not compiled or run by their author: the lists in `src/clients/replay` and `src/cli/past_flags.cpp`, and `tests/e2e/test_list_replays.py`.
-- Not run since `Track`, `Hindsight`, `KnownSeries`, `hash_graph` and `reaches_threshold` changed: the tests of `measure`, `arena`, `groups` and `replay`, the simulator, and clang-tidy.
-- Not measured: a crash, recorded markets, `stress`, several cores, AVX2, and the rates of events by chance under the counters' rules.

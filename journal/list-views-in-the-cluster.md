@@ -46,16 +46,27 @@ A restored log can give the same version or revision other contents. So a propos
 
 - The first design had a leader tell a judge to start afresh if the judge knew of a result that the leader lacked. A paused leader that has been replaced
   would do just that to both judges of every view. Now it counts only from the newest term that the judge has heard.
-- The catalog's client trusted its copy for as long as the log's identity stayed. A lone gateway can lose its end and keep its identity, so the client now asks it for the whole catalog
-  on each link, and asks any gateway when the era changes.
+- A fed file waited for the whole market's views alone. Of 1,950 minute bars, three lists got 25 versions each: once a judge was 24 steps behind it skipped, a draft that
+  skips waits 0.4 s for the other judge, and by then its version was no longer open. Now history waits while a list is 16 versions behind, unless the lists stand
+  still for 10 s. A judge also drops drafts that the log can no longer take.
+- Each draft had its judge's clock in it, so the second judge's was never the committed one. It unpacked every result on the node's own thread, and began again from it.
+  The times are no longer stored.
+
+## Isolation
+
+A judge answers the cheapest views first, but takes the next step only when all are done. Filling the window of 10,000 symbols takes 0.5 to 0.6 s of
+processor time, and a lost judge's 333 views about 3 s. So views that are estimated at over 50 ms have a worker and a tape of their own. And a step
+waits only 50 ms for views to start filling: the rest start after it, while their other judges answer. One large view can still delay another.
+
+## How far back
+
+A longer reach costs every node memory and time to start, and keeps dead instruments listed. A reach for lists alone would avoid that, but needs a second
+bound in each step, in retention and in history's tapes. So the default of `list_reach` is just 60 steps beyond the window, and four times that on bars in trading time.
+The cluster file's reader fills it in, so old logs replay as they were.
 
 ## Not done
 
-- A changed view at a step of over a second waits for the next close, since a version has one result.
+- A changed view at a step of over a second waits for the next close. Its newest version has a result already, and a second one would break the promises of order and of one answer.
+  A version between two steps would keep both, but every client finds skips by adding the step.
 - Room is counted from estimates. Only placement uses measured costs, and a judge with one core measures none.
-- A checkpoint copies the whole catalog on the gateway's loop. Sharing its entries would end that.
 - If a view is changed while several steps arrive at once, as after an outage, the version before the change may be skipped.
-- **This code has been compiled, but not yet run, and no figure above is measured.** Start with `sim_cluster_test --gtest_filter='*List*'`, `admission_test`, `gateway_test` and
-  the catalog's tests in `sim_gateway_test`. Judges have a further link, which shifts every seed, so run the other simulations too.
-- `list_reach` is 0 by default, so a cluster with only a plain view refuses list views that are emerging or have a horizon at its full window. `up` and `plan`
-  should set it a fifth above the window. That changes their estimates of memory.
