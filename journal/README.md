@@ -261,7 +261,7 @@ Those that are still open are in the README's known issues.
 | [070-empty-versions-false-reason](bugs/070-empty-versions-false-reason.md) | Versions with no quotes are said to have had some |
 | [071-left-out-too-few-moves](bugs/071-left-out-too-few-moves.md) | Instruments with no room count as `too_few_moves` |
 | [072-idle-time-cuts-answer](bugs/072-idle-time-cuts-answer.md) | A request on an idle connection is cut off |
-| [073-sign-out-open](bugs/073-sign-out-open.md) | A cookie works after its sign-out (open) |
+| [073-sign-out-open](bugs/073-sign-out-open.md) | A cookie works after its sign-out |
 | [074-note-gap-stops-a-twin](bugs/074-note-gap-stops-a-twin.md) | `note_gap()` stopped a healthy twin |
 | [075-twin-of-another-day](bugs/075-twin-of-another-day.md) | Another day's quotes were taken for copies |
 | [076-decimal-context](bugs/076-decimal-context.md) | Python rounded prices to the caller's decimal context |

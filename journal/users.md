@@ -2,7 +2,7 @@
 
 Everyone shared one view token. A ticket was an expiry signed with that token, so any trader could make one, a sign-out only removed
 the cookie, and removing a leaver took a restart of every machine. Nothing said who had exported quotes or changed a threshold.
-The options below were weighed on paper. Only the chosen ones were built, and none was timed.
+The options below were weighed on paper. Only the chosen ones were built.
 
 ## Sessions
 
@@ -39,22 +39,24 @@ would report changes that were never made. The line follows the change, and the 
 A page behind a proxy must learn that its ticket has ended, so the check of `Origin` lets an ended ticket through. At first the request then went on to
 the cookie: a leaver's page on a sibling host could have opened a stream as whoever visited it. A foreign page's cookie now counts only beside a valid secret.
 
+## What the first runs showed
+
+- The publisher audited every request to change something that got a 2xx. But deleting a view that one cannot see gets 204, as for none, so the trail said
+  that Bob had deleted Ann's view. It also lacked whom a view was shared with. The line is now written where the change is committed.
+- A gateway hung up on a query that the token did not allow. The client took that for silence, called again for 5 s, left 18 refusals in the trail and
+  said "no answer". The query now gets a page with the reason.
+- `tokens revoke --user user:ann`, the spelling that the trail prints, ended the sessions of `user:user:ann` and reported success. No list of users exists,
+  so the command now looks for the name among the tokens and in the trail, and fails if it is in neither.
+- Nobody could find or drop a leaver's views. Letting the node token into the HTTP API would put it in browsers, so there is a right, `manage_all_views`.
+- A view's id holds its owner's name, and a name of 128 bytes did not fit. One with a comma split a list of views.
+
+In five trials on three loopback hosts, both publishers had closed a token's streams 0.10 to 0.19 s after `tokens revoke` returned.
+The test for leaks first asks with the node token, and requires that the four kinds of query that can hold a private view, and the trail, do give it away.
+
 ## Not done
 
 - Users cannot make their own tokens, and `tokens` needs the node token.
 - The provider's back-channel logout is not taken, and teams change only at the next sign-in.
 - `comove status` takes no named token: a thousand searchers would each have to follow the catalog.
+- Metrics, `status` and revisions show how many list views and changes there are, though not whose.
 - A restore names the tokens that hold afterwards. It cannot know which of them the lost entries had revoked.
-
-## State
-
-All is written, and `comove` compiles and links with it. The page's unit tests and ESLint passed on its changes. **The program has never been run with it**, so
-nothing above, and nothing in docs/security.md, has been seen to hold. Before it is released:
-
-1. Build and run `users_test`, `http_test`, and `Users*` and `*Revoked*` of `sim_gateway_test`. None of them has been compiled. Nor have the fuzzers or benchmarks, which now link `users`.
-2. Run `tests/operations/test_users.py`, `tests/operations/test_private_views.py` and `tests/browser/test_sign_on.py`.
-3. Run the existing tests of secured clusters, since refusals are worded anew and tickets have another form: `test_planned.py`, `test_tabs.py`,
-   `test_troubled_screen.py`, `test_other_addresses.py`, `test_packages.py`, the Python client's, and the fault tests.
-4. Run clang-tidy and the page's type check, and see what linking libcurl adds to each process's start and memory.
-
-The walk over routes in `access_test.cpp` tries token files and tickets. Named tokens are walked only over the wire messages.

@@ -150,7 +150,8 @@ void add_tokens(CLI::App& app) {
   const auto add_list = [&](const char* flag, std::vector<std::string>& words, const char* help) {
     return creating.add_option(flag, words, help)->delimiter(',')->allow_extra_args(false);
   };
-  add_list("--rights", options->rights, "Of read, create, read_all_books, export, feed, operate")
+  add_list("--rights", options->rights,
+           "Of read, create, read_all_books, export, feed, operate, manage_all_views")
       ->capture_default_str();
   add_list("--lines", options->lines, "The only lines that it may feed");
   add_list("--teams", options->teams, "The teams that it is in");

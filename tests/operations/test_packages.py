@@ -18,7 +18,8 @@ def test_the_packages_hold_a_working_program_and_a_client_that_builds(tmp_path):
     for package in tmp_path.glob("*.deb"):
         run("dpkg-deb", "--extract", package, tmp_path / "root")
     usr = tmp_path / "root/usr"
-    assert "libssl3" in run("dpkg-deb", "--field", *tmp_path.glob("comove_*.deb"), "Depends")
+    depends = run("dpkg-deb", "--field", *tmp_path.glob("comove_*.deb"), "Depends")
+    assert all(library in depends for library in ("libcjose0", "libcurl4", "libssl3")), depends
     assert "/usr/bin/comove up" in (usr / "lib/systemd/system/comove.service").read_text()
     assert "Lesser General Public" in (usr / "share/doc/comove/notices/libraft").read_text()
     run("lintian", "--fail-on", "error", *tmp_path.glob("*.deb"))

@@ -54,9 +54,11 @@ def test_every_request_with_every_kind_of_credential(cluster):
     tickets = {token: sign_in(cluster, token)[1] for token in (view, reader, revoked)}
     cluster.run("tokens", "revoke", "gone")
     await_status(cluster, 401, revoked)
+    assert "revoked" in ask(cluster, "GET", "/v1/latest", revoked).body
     strangers = [None, "comove_" + "0" * 48, revoked, tickets[revoked], tickets[view][:-1]]
     strangers += map(cluster.credential, ("feed.token", "node.token"))
-    for path in (path.replace("*", "1") for path in paths):
+
+    def walk(path):
         for method in ("GET", "HEAD", "PUT", "PATCH", "POST", "DELETE"):
             if ask(cluster, method, path).status == 405:
                 continue
@@ -65,6 +67,9 @@ def test_every_request_with_every_kind_of_credential(cluster):
             for secret in (view, reader, tickets[view], tickets[reader]):
                 status = ask(cluster, method, path, secret).status
                 assert status != 401 and (status == 403) == (method not in ("GET", "HEAD")), path
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(walk, (path.replace("*", "1") for path in paths)))
 
 
 def test_a_sign_out_ends_the_cookie_the_ticket_and_the_streams_of_that_session_alone(cluster):

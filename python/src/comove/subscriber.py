@@ -41,7 +41,7 @@ MAX_QUERY_BYTES = 12_000
 """A publisher takes no more views on one connection, and 16 KiB of headers."""
 
 REMEDIES = {
-    401: "this needs the cluster's view token",
+    401: "this needs the cluster's view token, or a named token that is not revoked or expired",
     404: "there is no such view; /v1/cluster and /v1/views list them",
     409: "it belongs to another cluster than the one in the cluster file",
 }

@@ -122,8 +122,9 @@ users::Caller Access::authenticate(const Request& request) {
   }
   if (!found.empty()) registry_.audit({}, users::Event::kRefusal, describe(request));
   throw Refusal(Status::unauthorized,
-                "sign in, or send the cluster's view token or a named token as Authorization: "
-                "Bearer");
+                "{}sign in, or send the cluster's view token or a named token as Authorization: "
+                "Bearer",
+                found.empty() ? "" : "the credential is wrong, revoked or expired; ");
 }
 
 void require(const users::Caller& caller, users::Action action) {
