@@ -119,6 +119,7 @@ std::vector<lists::Definition> draw_lists(const Flags& flags, const Market& mark
     std::ranges::shuffle(all, random);
     std::vector<std::pair<std::uint32_t, std::size_t>> order;
     const auto first = static_cast<std::uint32_t>(random.below(generator::kSectors));
+    order.reserve(all.size());
     for (const std::string& symbol : all) {
       order.emplace_back(i / 4 % 2 * ((market.sector(symbol) + first) % generator::kSectors),
                          order.size());

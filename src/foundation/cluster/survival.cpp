@@ -45,7 +45,8 @@ void weigh_machines(const std::string& purpose, const Team& team, Survival& surv
   std::ptrdiff_t spare = team.spare();
   std::size_t machines = 0;
   for (const auto& [nodes, host] : fullest_first) {
-    if ((spare -= nodes) >= 0) {
+    spare -= nodes;
+    if (spare >= 0) {
       ++machines;
     } else if (survival.needed_machine.empty() && machines == 0) {
       survival.needed_machine = fmt::format("{}, which it needs for {}", host, purpose);

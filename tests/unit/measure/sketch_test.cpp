@@ -214,6 +214,7 @@ TEST(NearTies, AreSettledWhenEveryProductRoundsTheSameWay) {
 }
 
 TEST(Cell, IsWithinItsStatedError) {
+  // NOLINTNEXTLINE(bugprone-float-loop-counter): any such sweep will do.
   for (float size = 1e-9F; size < cell::kLimit; size *= 1.0001F) {
     for (const float number : {size, -size}) {
       const auto bits = static_cast<std::uint32_t>(cell::from(number) * (1 << cell::kShift));
