@@ -18,6 +18,7 @@ from support import LocalCluster, comove, json_lines, wait_for
 from support.cluster import frozen
 from support.planned import PlannedCluster
 from support.python_client import install_python_client
+from support.users import audited
 
 SPARES = ["127.0.0.5", "127.0.0.6", "127.0.0.7"]
 
@@ -155,6 +156,7 @@ def test_three_grow_to_five_under_load_and_then_survive_two_losses(cluster, load
     assert hosts(cluster) == cluster.founders + SPARES[:2]
     assert cluster.credential("node.pem") == certificate
     await_gateways(cluster)
+    audited(cluster, who="node", what=f"added gateways at {SPARES[0]} and {SPARES[1]}")
 
     founders = sorted(cluster.nodes("gateway")[:3], key=lambda node: not node["leader"])
     with frozen(founders[:2]):
@@ -168,6 +170,7 @@ def test_a_lost_machine_is_replaced_while_the_others_run(cluster):
     cluster.file.write_text(cluster.file.read_text().replace(lost["host"], SPARES[0]))
     cluster.start_machine(SPARES[0])
     cluster.run("gateways", "replace", lost["name"], SPARES[0], "--wait", 60)
+    audited(cluster, who="node", what=f"moved {lost['name']} to {SPARES[0]}")
     others = [host for host in cluster.founders if host != lost["host"]]
     restart_in_turn(cluster, others)
     cluster.run("status", "--wait", 60, "--expect", "up")

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -131,6 +132,15 @@ def test_a_user_is_revoked_by_either_spelling_and_a_misspelling_is_an_error(clus
 ])
 def test_a_mistaken_token_is_not_made(cluster, flag, value, reason):
     assert reason in cluster.run("tokens", "create", "wrong", flag, value, check=False).stderr
+
+
+def test_a_split_and_a_csv_file_are_in_the_trail(cluster, tmp_path):
+    token = create_token(cluster, "clerk", "--rights", "read,feed")
+    file = client_file(cluster, tmp_path, token)
+    comove("split", "KO", "2:1", "--at", int(time.time()) + 3600, "--cluster", file)
+    audited(cluster, who="token:clerk", event="change", what="split of KO")
+    wait_for(lambda: ask(cluster, "GET", "/v1/results?format=csv", token).status == 200)
+    audited(cluster, who="token:clerk", event="export", what="GET /v1/results")
 
 
 def test_a_token_expires(cluster):
