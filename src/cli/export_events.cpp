@@ -36,8 +36,10 @@ Version find_start(SystemEnv& env, Archive& archive, const Options& options,
         std::move(done));
   });
   if (!first || first->version() > options.to) {
-    throw Error("the log has no result of view {} in that range; `comove settings` lists the views",
-                options.view);
+    throw Error(
+        "the log has no result of view {} in that range; `comove settings` lists the "
+        "views, and a list view needs its id and the node token",
+        options.view);
   }
   if (events::outline_of(*first, settings)->trading_time) return {};
   return to_version(first->version()) - events::kEventLookbackSteps * wire::step_of(settings);

@@ -1,10 +1,12 @@
 """Who sees a list view, in a secured cluster."""
 
+import asyncio
 import json
 import tomllib
 from urllib.parse import quote
 
 import pytest
+import websockets
 
 from faults import wire
 from support.cluster import comove, frozen, wait_for
@@ -74,6 +76,50 @@ def test_a_private_view_is_like_none_and_its_name_is_free(cluster):
     assert_hidden()
     assert audited(cluster, what="deleted view desk@user:ann")["who"] == "user:ann"
     assert audited(cluster, who="user:bob", event="change")["what"] == "created view desk@user:bob"
+
+
+def first_messages(cluster, token, query):
+    """Up to the first result."""
+    context = ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
+    url = f"wss://{urlsplit(publishers(cluster)[0]).netloc}/v1/stream?{query}"
+    headers = {"Authorization": f"Bearer {token}"}
+
+    async def read():
+        messages = []
+        async with websockets.connect(url, ssl=context, extra_headers=headers) as stream:
+            while not messages or messages[-1]["type"] != "result":
+                messages.append(json.loads(await stream.recv()))
+        return messages
+
+    return asyncio.run(asyncio.wait_for(read(), 90))
+
+
+@pytest.mark.parametrize("name", ["changed", "dropped"])
+def test_a_share_does_not_open_the_lists_that_the_view_had_before(cluster, name):
+    owner, other = user(cluster, f"{name}-owner"), user(cluster, f"{name}-other")
+    path, share = f"/v1/views/{name}", f"user:{name}-other"
+    view = owner("PUT", path, {"symbols": ENERGY})[1]["id"]
+    secret = newest(owner, name)
+    old, group = secret["version"], secret["groups"][0]["id"]
+    if name == "dropped":
+        owner("DELETE", path)
+    first = owner("PUT", path, {"symbols": BANKS, "shares": [share]})[1]["first_version"]
+
+    assert newest(other, view)["groups"][0]["members"] == BANKS
+    resumed = first_messages(cluster, other.token, f"view={view}&after={old - 1}")
+    assert "XOM" not in str(resumed) and resumed[-1]["version"] >= first
+    for request in (f"results/{old}?", f"results/{first - 1}?or_earlier=true&",
+                    f"results/{old}?or_later=true&", f"results?from={old}&",
+                    f"results/{old}/groups/{group}?", f"related?version={old}&symbol=CVX&",
+                    f"symbols?version={old}&"):
+        whole, part = (who("GET", f"/v1/{request}view={view}")[1] for who in (owner, other))
+        assert "XOM" in str(whole.get("active", whole)), request
+        assert "XOM" not in str(part.get("active", part)), request
+    assert other("GET", f"/v1/sizes?view={view}")[1]["from"] == first
+    assert other("GET", f"/v1/events?view={view}&from={old}&to={old}")[1]["events"] == []
+
+    owner("PUT", path, {"symbols": BANKS[1:], "shares": [f"manage:{share}"]})
+    assert other("GET", f"/v1/range?view={view}")[1]["first"] == first
 
 
 def test_a_share_lets_read_or_manage_and_its_end_cuts_the_stream(cluster):

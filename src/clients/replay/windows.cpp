@@ -72,7 +72,11 @@ class Selector {
     if (is_cut_ || is_dropped_) {
       throw Error("retention has dropped part of the window of every version asked for");
     }
-    if (in_range_) throw Error("there is no view named \"{}\" at that time", selection_.view);
+    if (in_range_) {
+      throw Error(
+          "there is no view named \"{}\" at that time; a list view needs its id and the node token",
+          selection_.view);
+    }
     std::string hint;
     if (before_) hint += fmt::format("; the nearest earlier one is {}", count(*before_));
     if (after_) hint += fmt::format("; the nearest later one is {}", count(*after_));

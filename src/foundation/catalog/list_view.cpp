@@ -29,6 +29,11 @@ Definition definition_in(const wire::CatalogEntry* entry) {
     return nullptr;
   }
   if (list->definition() == 0) list->set_definition(entry->revision());
+  if (list->defined_after() == 0) {
+    list->set_defined_after(std::max<std::int64_t>(entry->sealed(), 1));
+  }
+  list->mutable_shared_after()->Resize(list->shares_size(), 0);
+  std::ranges::replace(*list->mutable_shared_after(), 0, list->defined_after());
   std::uint64_t hash = stable_hash(list->view().SerializeAsString());
   for (const std::string& symbol : list->symbols()) hash = stable_hash(symbol, hash);
   list->set_fingerprint(hash);

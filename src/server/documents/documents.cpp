@@ -55,9 +55,12 @@ void add_lines(const wire::Result& result, json::object& fields) {
 }
 
 void add_list(const wire::Result& result, json::object& fields) {
-  fields["view_id"] = result.view();
-  fields["definition"] = result.definition();
-  fields["proven"] = result.proven();
+  if (result.definition() != 0) {
+    fields["view_id"] = result.view();
+    fields["definition"] = result.definition();
+  }
+  // A replayed list has no definition.
+  if (result.definition() != 0 || result.proven()) fields["proven"] = result.proven();
   if (result.unknown_count() == 0) return;
   fields["unknown_symbols"] = array_of(result.unknown_symbols());
   fields["unknown_count"] = result.unknown_count();
@@ -110,7 +113,7 @@ void add_graph(const wire::Result& result, Graph graph, json::object& fields) {
 json::object with_result(json::object fields, const wire::Result& result, Graph graph,
                          const KnownEvents& events) {
   fields["view"] = name_of(result.view());
-  if (result.definition() != 0) add_list(result, fields);
+  add_list(result, fields);
   fields["step"] = result.step_s();
   fields["threshold"] = rounded(result.threshold_e4() / 1e4, 4);
   fields["warming_up"] = result.warming_up();

@@ -50,6 +50,13 @@ void keep_whole(std::vector<wire::Result>& results, std::vector<events::Gap>& ga
   gaps = join_gaps(std::move(gaps), step);
 }
 
+/// Keeps the results that the caller may read.
+Archive::Each<wire::Result> collect(std::vector<wire::Result>& results, const Subject& subject) {
+  return [&results, subject](wire::Result& result) {
+    if (!subject.hides(to_version(result.version()))) results.push_back(std::move(result));
+  };
+}
+
 json::array sorted_names(std::vector<std::string> names) {
   std::erase(names, "");
   std::ranges::sort(names);
@@ -102,7 +109,12 @@ void History::extent(const std::string& view, std::function<void(const Extent&)>
 }
 
 void History::range(const Subject& subject, const Reply& reply) {
-  const auto describe = [=, this](const Extent& extent) {
+  const auto describe = [=, this](Extent extent) {
+    if (extent.first && subject.hides(*extent.first)) {
+      extent.first = subject.first_shown();
+      extent.deleted_before = false;
+      if (subject.hides(std::max(subject.last, extent.last))) extent.first.reset();
+    }
     std::optional<Version> last;
     std::optional<Version> first_detail;
     if (extent.first) {
@@ -143,7 +155,8 @@ void History::tell_if_computing(Version last, json::object fields, Reply reply) 
 
 void History::symbols(const Subject& subject, Version version, Reply reply) {
   const std::string key =
-      fmt::format("symbols {} {}", count(version), subject.is_list ? subject.view : "");
+      fmt::format("symbols {} {} {}", count(version), count(subject.hidden_until),
+                  subject.is_list ? subject.view : "");
   const auto begun =
       begin_shared(key, std::move(reply), {.live = is_live(subject, version), .heavy = true});
   if (!begun) {
@@ -183,7 +196,7 @@ void History::symbols(const Subject& subject, Version version, Reply reply) {
     query->reading = archive_.steps(version, version, take_step, then(query, read_summary));
   };
   if (!subject.is_list) return read_step();
-  const auto take = [=](wire::Result& result) { query->results.push_back(std::move(result)); };
+  const auto take = collect(query->results, subject);
   query->reading = archive_.newest_result(subject.view, version, take, then(query, [=, this] {
                                             read_definition(query, subject, read_step);
                                           }));
@@ -213,7 +226,7 @@ void History::result(const Subject& subject, Version version, Fallback fallback,
 void History::read_result(QueryRef query, const Subject& subject, Version version,
                           Fallback fallback, Instant patient_until,
                           const std::function<void()>& next) {
-  const auto take = [=](wire::Result& result) { query->results.push_back(std::move(result)); };
+  const auto take = collect(query->results, subject);
   const Archive::Done done = then(query, [=, this] {
     const bool waits = !subject.groups_first && !query->results.empty() &&
                        query->results[0].graph_pending() && env_.now() < patient_until;
@@ -342,6 +355,7 @@ void History::explain(QueryRef query, const Subject& subject, Version version) {
                           fmt::format("there is no result for {}: versions are multiples of {}",
                                       count(version), subject.step.count())});
   }
+  if (subject.hides(version)) return finish(query, unshared());
   const auto refuse = [=, this](const events::Gap& gap) {
     finish(query, {Answer::Status::kNotFound, describe_gap(gap, subject.view),
                    std::string{documents::history_cause(gap.cause)}});
@@ -401,10 +415,8 @@ void History::read_forgotten(QueryRef query, const Range& range,
 }
 
 void History::read_results(QueryRef query, const Range& range, std::function<void()> next) {
-  query->reading = archive_.results(
-      range.view, range.from, range.to,
-      [query](wire::Result& result) { query->results.push_back(std::move(result)); },
-      then(query, std::move(next)));
+  query->reading = archive_.results(range.view, range.from, range.to,
+                                    collect(query->results, range), then(query, std::move(next)));
 }
 
 void History::read_definition(QueryRef query, const Subject& subject,
@@ -472,6 +484,12 @@ void History::outline_results(QueryRef query, const Range& range,
       lane_->post(outline, go_on);
     });
   });
+}
+
+Answer History::unshared() {
+  return {Answer::Status::kNotFound,
+          "the view was shared with you after that version; /v1/range says what you may read",
+          std::string{documents::history_cause(events::Gap::Cause::kViewAbsent)}};
 }
 
 Answer History::lost_tail() {

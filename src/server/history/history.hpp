@@ -126,6 +126,7 @@ class History {
 
   static Answer too_many();
   static Answer lost_tail();
+  static Answer unshared();
   /// Replies with what `make` returns on the lane. An Error from it means not found.
   static void run(Lane& lane, std::function<Answer()> make, Reply reply);
   /// Forgets what was read before the log last lost its tail.

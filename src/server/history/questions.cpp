@@ -46,6 +46,7 @@ void History::followers(const Subject& subject, Version version, std::optional<V
 }
 
 void History::ask(const Subject& subject, Version version, Question question) {
+  if (subject.hides(version)) return question.reply(unshared());
   question.is_live = is_live(subject, version);
   if (count_of(question) >= kMaxQuestions) return question.reply(too_many());
   notice_rewinds();

@@ -30,9 +30,14 @@ struct Subject {
   bool is_list = false;
   /// The definition of a list view that is in force.
   lists::Definition list;
+  /// To this caller the view has been in force only since then, as it was not shared before.
+  Version hidden_until;
 
   /// The newest version at or before a time.
   Version floor(Version time) const { return wire::floor_version(time, step); }
+
+  Version first_shown() const { return floor(hidden_until) + step; }
+  bool hides(Version version) const { return hidden_until != Version{} && version < first_shown(); }
 };
 
 /// The versions of one view from `from` to `to`, both included.

@@ -52,6 +52,11 @@ Answer with_lists(json::object fields, const Scene& scene, const Direction& dire
 }  // namespace
 
 Answer related_to_symbol(const Scene& scene, std::string_view symbol, std::size_t limit) {
+  if (scene.window().is_of_list() && !scene.find_slot(symbol)) {
+    return {Answer::Status::kNotFound,
+            fmt::format("{} is not in the view's list; ask a whole-market view", symbol),
+            "no moves"};
+  }
   const Column column = scene.find_column(symbol);
   const auto moves = std::ranges::count_if(scene.window().places(), [&](const Place& place) {
     return (*place.step_returns)[column] != 0;

@@ -141,7 +141,7 @@ history::Range range_of(const Target& target, const Subject& subject, int usual_
     throw Error("{} covers at most {} steps; ask for {} to {} in parts", target.path(), most_steps,
                 count(from), count(to));
   }
-  return {subject, from, to};
+  return {subject, subject.hides(from) ? subject.first_shown() : from, to};
 }
 
 std::vector<std::size_t> places_to_keep(const Target& target) {
@@ -313,6 +313,7 @@ Subject Api::subject_of(const Target& target, const Choice& choice, Version last
   Subject subject{view, wire::step_of(settings), in_force, last, takes_groups_first(target)};
   subject.is_list = choice.watch != nullptr;
   subject.list = choice.list;
+  subject.hidden_until = choice.hidden_until;
   if (const Version whole = publisher_.newest_whole(view);
       !subject.groups_first && whole != Version{}) {
     subject.newest = whole;
@@ -336,6 +337,9 @@ void Api::route_live(const Target& target, const std::vector<Choice>& choices,
   if (choice.watch && !choice.list) {
     stale = true;
     json = screen::stale_json(choice.last, "view not in force");
+  } else if (!stale && publisher_.newest(choice.view) <= choice.hidden_until) {
+    stale = true;
+    json = screen::stale_json({}, "no result yet");
   }
   caller.respond(json_response(std::move(json), stale ? Status::service_unavailable : Status::ok));
 }
@@ -361,6 +365,7 @@ void Api::open_stream(const Target& target, const std::vector<Choice>& choices,
                               .graphs_after = graphs_after[place],
                               .watch = choice.watch,
                               .revision = choice.revision,
+                              .hidden_until = choice.hidden_until,
                               .is_tagged = !target.text("views").empty(),
                               .heartbeats = place == 0}));
     if (choice.watch) lists.push_back(choice.view);
@@ -404,7 +409,8 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
   const std::vector<std::string_view> parts = split(target.path(), '/');
   const Version version = to_version(parse_number("the version", parts[2], 0, kMaxVersion));
   if (route == Route::kFollowers) {
-    return history_.followers(subject, version, version_parameter(target, "base"),
+    const std::optional<Version> base = version_parameter(target, "base");
+    return history_.followers(subject, version, base && subject.hides(*base) ? std::nullopt : base,
                               reply_to(caller));
   }
   if (route == Route::kResult) {

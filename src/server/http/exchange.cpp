@@ -80,7 +80,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const std::size_t bytes = parser_->content_length().value_or(kMaxBodyBytes);
     if (bytes > kMaxHeaderBytes) {
       body_room_ = Handle(nullptr, [&held = service_.body_bytes, bytes](void*) { held -= bytes; });
-      if ((service_.body_bytes += bytes) > kMaxBodiesBytes) {
+      service_.body_bytes += bytes;
+      if (service_.body_bytes > kMaxBodiesBytes) {
         Response response = limit_response(Status::too_many_requests, "bodies",
                                            "too many long requests are on their way; try again");
         response.set(Field::retry_after, "1");

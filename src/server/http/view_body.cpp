@@ -95,8 +95,8 @@ json::object describe_view(const wire::ListView& list, const wire::CatalogEntry&
                            const wire::Settings& settings) {
   const std::chrono::seconds step = wire::step_of(settings);
   const Version written = std::chrono::floor<std::chrono::seconds>(to_time(entry.written_ns()));
-  const Version sealed =
-      entry.sealed() != 0 ? to_version(entry.sealed()) : wire::floor_version(written, step);
+  const Version sealed = list.defined_after() > 1 ? to_version(list.defined_after())
+                                                  : wire::floor_version(written, step);
   json::array inherited;
   wire::View unstated;
   if (list.view().emerging()) wire::make_emerging(unstated);

@@ -29,8 +29,8 @@ void ViewFinder::go_on(JobRef job) {
     if (publisher_.knows(name)) {
       job->choices.push_back({name});
     } else if (found && found->list) {
-      job->choices.push_back(
-          {name, found->id, publisher_.watch(found->id), found->list, found->revision});
+      job->choices.push_back({name, found->id, publisher_.watch(found->id), found->list,
+                              found->revision, found->hidden_until});
     } else if (!job->is_current || job->who.is_in_doubt || !publisher_.has_quorum()) {
       // What we know may be out of date, so we cannot deny the view.
       return refuse(job, starting());

@@ -20,6 +20,8 @@ struct Choice {
   publisher::WatchPtr watch;
   lists::Definition list;
   std::uint64_t revision = 1;
+  /// The caller may read only later results.
+  Version hidden_until;
   /// Its last result, if the log had to be asked.
   Version last;
 };

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <utility>
 
@@ -33,9 +34,26 @@ users::Thing thing_of(const wire::ListView& list) {
   return {users::Thing::Kind::kView, list.owner(), {list.shares().begin(), list.shares().end()}};
 }
 
-bool matches(const wire::ListView& list, std::string_view search) {
-  return boost::algorithm::icontains(list.view().name(), search) ||
-         std::binary_search(list.symbols().begin(), list.symbols().end(), search);
+/// The earliest of the caller's shares counts.
+Version hidden_until(const users::Caller& who, const wire::ListView& list) {
+  users::Thing thing{users::Thing::Kind::kView, list.owner()};
+  if (users::may(who, Action::kRead, thing)) return {};
+  Version until = Version::max();
+  for (int place = 0; place < list.shares_size(); ++place) {
+    thing.shares = {list.shares(place)};
+    if (users::may(who, Action::kRead, thing)) {
+      until = std::min(until, to_version(list.shared_after(place)));
+    }
+  }
+  return until;
+}
+
+bool matches(const wire::ListView& list, const std::string& search) {
+  const auto has = [&](const std::string& symbol) {
+    return std::binary_search(list.symbols().begin(), list.symbols().end(), symbol);
+  };
+  return boost::algorithm::icontains(list.view().name(), search) || has(search) ||
+         has(boost::algorithm::to_upper_copy(search));
 }
 
 std::vector<std::string> tags_of(const Request& request, Field field) {
@@ -64,6 +82,15 @@ Response changed(std::string_view name) {
 Response only_readable(std::string_view name) {
   return error_response(Status::forbidden,
                         fmt::format("you may read view {}, but not change it", name));
+}
+
+Response not_a_list(std::string_view name) {
+  return error_response(
+      Status::conflict,
+      fmt::format("{} is a whole-market view, which /v1/cluster shows and only an operator "
+                  "changes; a list view needs another name",
+                  name),
+      "name taken");
 }
 
 Response no_content() {
@@ -151,6 +178,7 @@ std::optional<Views::Found> Views::find(const users::Caller& who, std::string_vi
   if (const auto known = views_.find(found.id); known != views_.end()) {
     found.list = known->second;
     found.revision = entry_of(found.id)->revision();
+    found.hidden_until = hidden_until(who, *found.list);
     thing = thing_of(*found.list);
   } else if (const std::size_t mark = found.id.find(kOwnerMark); mark != std::string::npos) {
     thing.owner = found.id.substr(mark + 1);
@@ -211,12 +239,16 @@ void Views::handle(const Request& request, std::string_view name, const users::C
   if (request.method() != Verb::put && request.method() != Verb::delete_) {
     return answer_when_current(who, respond, [=, this, name = std::string{name}] {
       const std::optional<Found> found = find(who, name);
-      return found && found->list ? describe(who, *found->list, *entry_of(found->id))
-                                  : no_such_view(name);
+      if (found && found->list) return describe(who, *found->list, *entry_of(found->id));
+      return wire::find_view(*publisher_.settings(), name) != nullptr ? not_a_list(name)
+                                                                      : no_such_view(name);
     });
   }
   if (!wire::is_name(name_of(name))) {
     throw Error("the name of a view is 1 to 64 letters, digits, dots, dashes and underscores");
+  }
+  if (name_of(name) == "." || name_of(name) == "..") {
+    throw Error("no URL can name a view {}; choose another name", name_of(name));
   }
   const auto change = std::make_shared<Change>(Change{who, std::string{name}});
   if (request.method() == Verb::put) change->body = parse_view(request.body());
@@ -275,10 +307,7 @@ std::optional<Response> Views::put(const Change& change) {
     wanted.set_owner(found->list->owner());
     if (!change.body->states_shares) *wanted.mutable_shares() = found->list->shares();
   } else if (publisher_.knows(name_of(change.name))) {
-    return error_response(
-        Status::conflict,
-        fmt::format("{} is the name of a whole-market view; choose another", name_of(change.name)),
-        "name taken");
+    return not_a_list(name_of(change.name));
   } else if (who.name != users::kAnyone) {
     wanted.set_owner(who.name);
   }
@@ -316,10 +345,7 @@ std::optional<Response> Views::put(const Change& change) {
 std::optional<Response> Views::drop(const Change& change) {
   const std::optional<Found> found = find(change.who, change.name);
   if ((!found || !found->list) && wire::find_view(*publisher_.settings(), change.name) != nullptr) {
-    return error_response(
-        Status::conflict,
-        fmt::format("{} is a whole-market view, which only an operator can remove", change.name),
-        "name taken");
+    return not_a_list(change.name);
   }
   if (!found || !found->list) return no_content();
   if (!users::may(change.who, Action::kManage, thing_of(*found->list))) {
@@ -332,7 +358,7 @@ std::optional<Response> Views::drop(const Change& change) {
 }
 
 void Views::commit(wire::CatalogChange change, const std::string& what,
-                   std::function<Response(std::uint64_t)> made) {
+                   const std::function<Response(std::uint64_t)>& made) {
   using Outcome = wire::CatalogOutcome;
   committing_ = catalog_->change(std::move(change), [=, this](const Outcome& outcome) {
     committing_.reset();

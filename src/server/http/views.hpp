@@ -33,6 +33,8 @@ class Views {
     /// Null, and 0, if there is no such view now.
     lists::Definition list;
     std::uint64_t revision = 0;
+    /// The caller may read only later results.
+    Version hidden_until;
   };
 
   Views(Env& env, const Cluster& cluster, std::string name, const publisher::Outlook& publisher,
@@ -76,7 +78,7 @@ class Views {
   std::optional<Response> drop(const Change& change);
   /// `what` is for the audit trail.
   void commit(wire::CatalogChange change, const std::string& what,
-              std::function<Response(std::uint64_t revision)> made);
+              const std::function<Response(std::uint64_t revision)>& made);
 
   Env& env_;
   const Cluster& cluster_;

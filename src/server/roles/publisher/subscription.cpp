@@ -94,13 +94,21 @@ std::optional<Outgoing> Subscription::notice(const Bulletin& bulletin, const wir
 std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const Moment& moment) {
   const bool may_be_loading = moment.now < loaded_by_ && bulletin.has_quorum;
   const ListTopic* topic = topic_in(bulletin) != nullptr ? bulletin.find(*wish_.watch) : nullptr;
+  const Channel nothing{1s};
   if (topic == nullptr || !bulletin.settings) {
-    const Channel nothing{1s};
     return may_be_loading ? std::nullopt : stale(bulletin, &nothing, moment);
   }
   if (auto message = notice(bulletin, topic->definition.get())) return message;
   const Channel& channel = *topic->channel;
   if (may_be_loading && channel.newest() == Version{}) return {};
+  const std::chrono::seconds step = wire::step_of(*bulletin.settings);
+  if (const Version hidden = wire::floor_version(wish_.hidden_until, step); hidden != Version{}) {
+    if (channel.newest_shown() <= hidden) return stale(bulletin, &nothing, moment);
+    if (cursor_.covered && *cursor_.covered < hidden) {
+      return skip_to(cursor_, hidden, step,
+                     documents::skip_reason(events::Gap::Cause::kViewAbsent));
+    }
+  }
   if (!topic->definition) {
     auto message = last_news(channel, moment);
     return message ? message : stale(bulletin, nullptr, moment);

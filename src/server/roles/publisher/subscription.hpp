@@ -36,6 +36,8 @@ struct Wish {
   /// topic has that revision of the catalog.
   WatchPtr watch;
   std::uint64_t revision = 1;
+  /// The screen may be shown only later results.
+  Version hidden_until;
   /// Where views share a connection, each message says which it is for, and only the first view
   /// sends heartbeats.
   bool is_tagged = false;
