@@ -1,16 +1,22 @@
 """Plays a firm's list views, screens and changes over any market, and checks sampled results.
 
-    python3 bench/end_to_end/firm.py --profile desk --views 1000 --screens 2000 --seconds 120
+    python3 bench/end_to_end/firm.py --profile desk --gen='--tails 4' --views 1000 --screens 2000
 
 It starts a cluster on this machine, or uses the empty one that --cluster names, which has no
-credentials. It prints one line of JSON, and then the p99 from close to screen.
+credentials. It prints a line of JSON for each phase, and then the worst p99 from close to screen.
+
+    bare     The screens watch the whole market, and there is no list view yet.
+    morning  They watch two fifths of the views while the rest are made, ten a second.
+    calm     They watch all. From here on, views are changed, made and dropped.
+    judge    A judge is killed, and half way through is started again.
+    crash    The market crashes.
 """
 
 import argparse
 import contextlib
+import functools
 import json
 import math
-import random
 import signal
 import statistics
 import subprocess
@@ -18,27 +24,23 @@ import sys
 import tempfile
 import threading
 import time
-import tomllib
-import urllib.error
-import urllib.request
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import load
 import usage
 from answers import TESTS
 from commands import BINARY, Comove, Json, running
+from desks import Api, Desks
+from nodes import Nodes
 
-# With these, 1,000 lists hold about 100 million pairs.
-MEDIAN_SIZE, SPREAD, SIZES = 100, 1.43, (20, 2000)
-KINDS: list[tuple[int, Json]] = [
-    (50, {}),
-    (25, {"market_neutral": True, "threshold": 0.3}),
-    (10, {"robust": True}),
-    (5, {"window": 60, "threshold": 0.6}),
-    (5, {"horizon": 5, "window": 200, "threshold": 0.5}),
-    (5, {"emerging": True}),
-]
+PHASES = ["bare", "morning", "calm", "judge", "crash"]
+MORNING_SHARE, MORNING_RATE = 0.6, 10
+FAULT_AFTER_S = 2
+"""From the start of its phase."""
+HISTORY_S = 360
+"""An emerging view looks back further than a window."""
+COUNTS = "windows", "expected", "late", "skipped", "missing", "stale", "disagreements"
 
 
 def parse_options() -> argparse.Namespace:
@@ -49,102 +51,25 @@ def parse_options() -> argparse.Namespace:
     add("--binary", type=Path, default=BINARY)
     add("--cluster", type=Path, help="a running cluster with an empty log")
     add("--port", type=int, default=7400, help="for a cluster on this machine")
-    add("--searchers", type=int, help="for a cluster on this machine")
+    add("--instruments", type=int, default=4000, help="the profile's, to plan that cluster for")
+    add("--plan", default="--searchers 8", help="further flags for `comove plan`")
     add("--profile", default="desk")
     add("--seed", type=int, default=1)
-    add("--gen", default="", help="further flags for the generator, as in --gen='--tails 4'")
+    add("--gen", default="", help="further flags for the generator")
+    add("--phases", nargs="+", choices=PHASES, default=PHASES)
     add("--views", type=int, default=1000)
     add("--screens", type=int, default=2000)
     add("--links", type=int, default=2, help="publishers that each screen listens to at once")
     add("--changes", type=float, default=30, help="views changed, made or dropped in a minute")
-    add("--seconds", type=int, default=60, help="windows to measure")
-    add("--warm-up", type=int, default=10, help="seconds for the screens to connect")
-    add("--reference", type=int, default=20, help="results to recompute from the exported quotes")
-    return parser.parse_args()
-
-
-class Api:
-    """The cluster's publishers, taken at random."""
-
-    def __init__(self, cluster: Path) -> None:
-        nodes = tomllib.loads(cluster.read_text())["nodes"]
-        first = next(node for node in nodes if node["role"] == "publisher")
-        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        self.urls = [f"http://{first['hosts'][0]}:{first['http_port']}"]
-        self.urls = self.ask("/v1/cluster")["publishers"]
-
-    def ask(self, path: str, method: str = "GET", body: Json | None = None) -> Json:
-        """Asks again while the answer says that waiting will help."""
-        data = json.dumps(body).encode() if body else None
-        deadline = time.monotonic() + 60
-        while True:
-            request = urllib.request.Request(random.choice(self.urls) + path, data, method=method)
-            try:
-                with self.opener.open(request, timeout=30) as response:
-                    return dict(json.loads(response.read() or "{}"))
-            except urllib.error.HTTPError as error:
-                if "Retry-After" not in error.headers or time.monotonic() > deadline:
-                    raise RuntimeError(f"{method} {path}: {error.read().decode()}") from None
-            time.sleep(0.05)
-
-
-class Desks:
-    """Makes and changes views, and remembers each definition."""
-
-    def __init__(self, api: Api, seed: int) -> None:
-        self.api, self.draw = api, random.Random(seed)
-        self.market: list[str] = api.ask("/v1/symbols")["symbols"]
-        self.definitions: dict[int, Json] = {}
-        self.put_ms: list[float] = []
-        self.first_result_ms: list[float] = []
-
-    def body(self, rank: float) -> Json:
-        size = MEDIAN_SIZE * math.exp(SPREAD * statistics.NormalDist().inv_cdf(rank))
-        size = min(max(round(size), SIZES[0]), SIZES[1], len(self.market))
-        weights, kinds = zip(*KINDS)
-        kind: Json = self.draw.choices(kinds, weights)[0]
-        return kind | {"symbols": self.draw.sample(self.market, size)}
-
-    def put(self, name: str, body: Json) -> Json:
-        start = time.monotonic()
-        view = self.api.ask(f"/v1/views/{name}", "PUT", body)
-        self.put_ms.append(1e3 * (time.monotonic() - start))
-        self.definitions[view["definition"]] = view
-        return view
-
-    def create(self, count: int) -> list[str]:
-        ranks = self.draw.sample([(place + 0.5) / count for place in range(count)], count)
-        bodies = {f"list-{number}": self.body(rank) for number, rank in enumerate(ranks)}
-        with ThreadPoolExecutor(4) as pool:
-            list(pool.map(self.put, bodies, bodies.values()))
-        return list(bodies)
-
-    def put_and_await(self, name: str, body: Json) -> None:
-        start = time.monotonic()
-        definition = self.put(name, body)["definition"]
-        while self.api.ask(f"/v1/latest?view={name}")["definition"] != definition:
-            if time.monotonic() - start > 60:
-                raise RuntimeError(f"{name} has no result of its new definition")
-            time.sleep(0.02)
-        self.first_result_ms.append(1e3 * (time.monotonic() - start))
-
-    def keep_changing(self, names: list[str], a_minute: float, done: threading.Event) -> None:
-        """In turn: changes a view that may be watched, makes another, and drops that."""
-        start, turn = time.monotonic(), 0
-        while a_minute and not done.wait(start + (turn + 1) * 60 / a_minute - time.monotonic()):
-            body = self.body(self.draw.uniform(0.01, 0.99))
-            if turn % 3 == 2:
-                self.api.ask(f"/v1/views/passing-{turn - 1}", "DELETE")
-            else:
-                self.put_and_await(f"passing-{turn}" if turn % 3 else self.draw.choice(names), body)
-            turn += 1
-
-
-def watched(names: list[str], screens: int, draw: random.Random) -> list[str]:
-    """A view for each screen. Half take the views in turn, and half follow Zipf's law."""
-    weights = [1 / rank for rank in range(1, len(names) + 1)]
-    views = [names[screen % len(names)] for screen in range(screens // 2)]
-    return draw.sample(views + draw.choices(names, weights, k=screens - len(views)), screens)
+    add("--seconds", type=int, default=30, help="windows to measure in each phase")
+    add("--warm-up", type=int, default=5, help="seconds for the screens to connect")
+    add("--slack", type=int, default=30, help="seconds for starting, by which the crash is put off")
+    add("--reference", type=int, default=20, help="results of each phase to recompute from quotes")
+    add("--dump", type=Path, help="a folder for bench/lists/independent.py to read the views from")
+    options = parser.parse_args()
+    if options.cluster and "judge" in options.phases:
+        parser.error("the phase `judge` needs a cluster on this machine; name the other --phases")
+    return options
 
 
 def summary(millis: list[float]) -> Json:
@@ -152,78 +77,137 @@ def summary(millis: list[float]) -> Json:
     return {"count": len(millis), "p50": round(statistics.median(millis or [0]), 1), "worst": worst}
 
 
-def check(comove: Comove, samples: list[Json]) -> None:
-    """Raises if the second implementation disagrees with a sampled result."""
-    with tempfile.NamedTemporaryFile("w") as file:
-        json.dump(samples, file)
-        file.flush()
-        with subprocess.Popen(comove.command("export", "quotes"), stdout=subprocess.PIPE) as export:
-            command = [sys.executable, "-m", "reference", file.name]
-            subprocess.run(command, stdin=export.stdout, cwd=TESTS, check=True)
+class Day:
+    """Plays the phases, and keeps what is to be checked."""
 
+    def __init__(self, comove: Comove, desks: Desks, options: argparse.Namespace) -> None:
+        self.comove, self.desks, self.options = comove, desks, options
+        self.reports: list[Json] = []
+        self.samples: list[Json] = []
 
-def measure(comove: Comove, options: argparse.Namespace) -> tuple[Json, list[Json]]:
-    """The report, and sampled results with their definitions."""
-    comove.run("watch", "--count", 1)
-    api = Api(comove.cluster)
-    desks = Desks(api, options.seed)
-    start = time.monotonic()
-    names = desks.create(options.views)
-    creating_s = round(time.monotonic() - start, 1)
-    pairs = sum(math.comb(view["size"], 2) for view in desks.definitions.values())
-
-    nodes = comove.json("status", "--wait", 60)
-    screens = ["screens", "--screens", options.screens, "--links", options.links]
-    screens += ["--seconds", options.seconds, "--warm-up", options.warm_up]
-    screens += ["--view", *watched(names, options.screens, desks.draw)]
-    done = threading.Event()
-    with ThreadPoolExecutor(2) as pool:
-        playing = pool.submit(comove.json, *screens)
-        changing = pool.submit(desks.keep_changing, names, options.changes, done)
-        try:
+    def play(self, phase: str, seconds: int, act: Callable[[], None] = lambda: None) -> None:
+        options, desks = self.options, self.desks
+        nodes = self.comove.json("status", "--wait", 60)
+        screens = ["screens", "--screens", options.screens, "--links", options.links]
+        screens += ["--seconds", seconds, "--warm-up", options.warm_up]
+        screens += ["--view", *desks.watched(options.screens)] if desks.names else []
+        desks.put_ms, desks.first_result_ms = [], []
+        sampled = desks.draw.sample(desks.names, min(options.reference, len(desks.names)))
+        done = threading.Event()
+        with ThreadPoolExecutor(3) as pool:
+            playing = pool.submit(self.comove.json, *screens)
             time.sleep(options.warm_up)
-            used = usage.watch(nodes, options.seconds)
-            report = playing.result()[0]
-        finally:
-            done.set()
-        changing.result()
+            changes = 0 if phase in ("bare", "morning") else options.changes
+            acts = [pool.submit(act), pool.submit(desks.keep_changing, changes, done)]
+            try:
+                used = usage.watch(nodes, seconds)
+                seen = playing.result()[0]
+            finally:
+                done.set()
+            for each in acts:
+                each.result()
+        report = {"phase": phase, "views": len(desks.names)} | {key: seen[key] for key in COUNTS}
+        report |= {key: seen[key] for key in ("latency_ms", "slowest_view_p99_ms", "stages_ms")}
+        report["put_ms"] = summary(desks.put_ms)
+        report["first_result_ms"] = summary(desks.first_result_ms)
+        if phase != "judge":
+            report["cores"] = {role: each["cores"] for role, each in used.items()}
+            report["memory_mb"] = {role: each["memory_mb"][-1] for role, each in used.items()}
+        print(json.dumps(report), flush=True)
+        self.reports.append(seen)
+        for name in sampled:
+            self.samples.append(desks.result(name, desks.draw.randint(seen["from"], seen["to"])))
 
-    samples: list[Json] = []
-    for name in desks.draw.choices(names, k=options.reference):
-        version = desks.draw.randint(report["from"], report["to"])
-        result = api.ask(f"/v1/results/{version}?view={name}&or_earlier=true")
-        samples.append(result | {"list": desks.definitions[result["definition"]]})
-    report |= {
-        "list_views": len(names),
-        "pairs": pairs,
-        "creating_s": creating_s,
-        "put_ms": summary(desks.put_ms),
-        "first_result_ms": summary(desks.first_result_ms),
-        "sampled": len(samples),
-        "proven": sum(sample["proven"] for sample in samples),
-        "usage": used,
-    }
-    return report, samples
+    def check(self, folder: Path) -> None:
+        """Raises if the second implementation disagrees with a sampled result."""
+        (folder / "samples.json").write_text(json.dumps(self.samples))
+        command = [sys.executable, "-m", "reference", str(folder / "samples.json"), str(folder)]
+        export = self.comove.command("export", "quotes")
+        with subprocess.Popen(export, stdout=subprocess.PIPE) as quotes:
+            subprocess.run(command, stdin=quotes.stdout, cwd=TESTS, check=True)
+
+    def dump(self, folder: Path) -> None:
+        """Adds every view's result to the returns that check() has left there."""
+        symbols = json.loads((folder / "symbols.json").read_text())
+        column = {symbol: place for place, symbol in enumerate(symbols)}
+        version = max(sample["version"] for sample in self.samples)
+        with (folder / "views.jsonl").open("w") as file:
+            for result in (self.desks.result(name, version) for name in self.desks.names):
+                view = result["list"]
+                line = {key: view[key] for key in view if key != "symbols"}
+                line |= {"market": len(symbols), "columns": [column[s] for s in view["symbols"]]}
+                line |= {"neutral": view["market_neutral"], "edges": result["edges"]}
+                line["first"] = max((len(each["members"]) for each in result["groups"]), default=0)
+                print(json.dumps(line | {"proven": result["proven"]}), file=file)
+
+
+def lose_judge(nodes: Nodes, seconds: int) -> None:
+    # Just after a close, when it has the most to lose.
+    time.sleep(FAULT_AFTER_S + (0.01 - time.time()) % 1)
+    nodes.kill("judge-1")
+    time.sleep(max(0, seconds / 2 - FAULT_AFTER_S))
+    nodes.start("judge-1")
+
+
+def lengths_of(options: argparse.Namespace) -> dict[str, int]:
+    """The seconds of each phase."""
+    morning = math.ceil(options.views * MORNING_SHARE / MORNING_RATE)
+    return {phase: morning if phase == "morning" else options.seconds for phase in options.phases}
+
+
+def play_phases(day: Day, nodes: Nodes | None, crash: int) -> None:
+    options, desks, lengths = day.options, day.desks, lengths_of(day.options)
+    if "bare" in lengths:
+        day.play("bare", options.seconds)
+    views = desks.plan(options.views)
+    early = round(len(views) * (1 - MORNING_SHARE)) if "morning" in lengths else len(views)
+    desks.create_at_once(views[:early])
+    if morning := lengths.get("morning", 0):
+        day.play("morning", morning, lambda: desks.create_over(views[early:], morning))
+    if "calm" in lengths:
+        day.play("calm", options.seconds)
+    if "judge" in lengths and nodes:
+        day.play("judge", options.seconds, functools.partial(lose_judge, nodes, options.seconds))
+    if "crash" in lengths:
+        wait = crash - FAULT_AFTER_S - options.warm_up - 1 - time.time()
+        if wait < 0:
+            sys.exit(f"the crash came {-wait:.0f} s too soon; raise --slack")
+        time.sleep(wait)
+        day.play("crash", options.seconds)
 
 
 def main() -> None:
     options = parse_options()
     with contextlib.ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        comove = Comove(options.binary, options.cluster or folder / "data" / "cluster.toml")
-        if not options.cluster:
-            stack.enter_context(load.local_cluster(comove, options))
+        folder = Path(options.dump or stack.enter_context(tempfile.TemporaryDirectory())).resolve()
+        folder.mkdir(parents=True, exist_ok=True)
+        nodes = None if options.cluster else Nodes(options, stack, *options.plan.split())
+        comove = nodes.comove if nodes else Comove(options.binary, options.cluster)
         comove.run("status", "--wait", 60)
+
+        start = int(time.time()) + 1
+        crash_at = sum(seconds + options.warm_up + 2 for seconds in lengths_of(options).values())
+        crash_at += options.slack - options.seconds
         gen = ["gen", "--json", "--profile", options.profile, "--seed", options.seed]
+        gen += ["--start", start, "--history", HISTORY_S, "--names", folder / "names.csv"]
+        gen += ["--crash", "--crash-at", crash_at] if "crash" in options.phases else []
         with running(comove.command(*gen, *options.gen.split())) as feed:
-            report, samples = measure(comove, options)
+            comove.run("status", "--expect", "ready", "--wait", 180)
+            desks = Desks(Api(comove.cluster), folder / "names.csv", options.seed)
+            day = Day(comove, desks, options)
+            play_phases(day, nodes, start + crash_at)
             feed.send_signal(signal.SIGINT)
-            report["ack_p99_ms"] = json.loads(feed.communicate()[0].splitlines()[-1])["ack_p99_ms"]
-        print(json.dumps(report | {"profile": options.profile, "seed": options.seed}), flush=True)
-        if samples:
-            check(comove, samples)
-    print("p99", report["latency_ms"]["p99"] or math.inf, "ms")
-    if report["disagreements"]:
+            totals = json.loads(feed.communicate()[0].splitlines()[-1])
+        if day.samples:
+            day.check(folder)
+            if options.dump:
+                day.dump(folder)
+    sizes = {view["name"]: view["size"] for view in desks.definitions.values()}
+    report = {"pairs": sum(math.comb(sizes[name], 2) for name in desks.names)}
+    report |= {"recomputed": len(day.samples), "proven": sum(s["proven"] for s in day.samples)}
+    print(json.dumps(report | {key: totals[key] for key in ("ack_p99_ms", "ack_max_ms")}))
+    print("p99", max(seen["latency_ms"]["p99"] or math.inf for seen in day.reports), "ms")
+    if any(seen["disagreements"] for seen in day.reports):
         sys.exit("wrong answers")
 
 

@@ -10,66 +10,25 @@ publisher under screens that have two TLS connections each, and watches for --se
 import argparse
 import contextlib
 import json
-import os
 import subprocess
-import tempfile
 import time
 import urllib.request
 from pathlib import Path
 
 import usage
-from commands import BINARY, Comove, Json
+from commands import BINARY, Json
+from nodes import Nodes
 
 PATIENCE_S = 180
 PLAYERS = 4
 """Processes that share the screens, since each may open only so many sockets."""
 
 
-class Nodes:
-    """A planned cluster whose nodes are our own processes, so that nothing else restarts them."""
-
-    def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack, *flags: object):
-        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        self.comove = Comove(options.binary, self.folder / "cluster.toml")
-        self.log = stack.enter_context((self.folder / "log").open("a"))
-        self.stack = stack
-        self.processes: dict[str, subprocess.Popen[str]] = {}
-        (self.folder / "hosts").write_text(f"127.0.0.1 {len(os.sched_getaffinity(0))} 60\n")
-        plan = [options.binary, "plan", "--hosts", self.folder / "hosts", "--threshold", 0.4]
-        plan += ["--out", self.comove.cluster, "--port", options.port]
-        plan += ["--instruments", options.instruments, *flags]
-        subprocess.run([str(word) for word in plan], check=True, stdout=subprocess.DEVNULL)
-        self.start(*(node["name"] for node in self.status()))
-        # Releases before 0.6.0 found their log by themselves, and refuse this.
-        subprocess.run(self.comove.command("gateways", "found", "--wait", 60), capture_output=True)
-        self.spawn("gen", "--profile", options.profile, "--seed", options.seed)
-        self.comove.run("status", "--expect", "ready", "--wait", PATIENCE_S)
-
-    def status(self) -> list[Json]:
-        run = subprocess.run(self.comove.command("status", "--json"), capture_output=True)
-        return [json.loads(line) for line in run.stdout.splitlines()]
-
-    def spawn(self, *arguments: object, output: int | None = None) -> "subprocess.Popen[str]":
-        command = self.comove.command(*arguments)
-        process = subprocess.Popen(command, stdout=output or self.log, stderr=self.log, text=True)
-        self.stack.enter_context(process)
-        self.stack.callback(process.kill)
-        return process
-
-    def start(self, *names: str) -> None:
-        for name in names:
-            self.processes[name] = self.spawn("node", "--name", name, "--data", self.folder / name)
-
-    def kill(self, role: str) -> list[str]:
-        names = [name for name in self.processes if name.startswith(role)]
-        for name in names:
-            self.processes[name].kill()
-        for name in names:
-            self.processes[name].wait()
-        return names
-
-    def elections(self) -> int:
-        return (self.folder / "log").read_text().count("log: elected")
+def fed_cluster(options: argparse.Namespace, stack: contextlib.ExitStack, *flags: object) -> Nodes:
+    nodes = Nodes(options, stack, *flags)
+    nodes.spawn("gen", "--profile", options.profile, "--seed", options.seed)
+    nodes.comove.run("status", "--expect", "ready", "--wait", PATIENCE_S)
+    return nodes
 
 
 def await_live(port: int) -> None:
@@ -85,7 +44,7 @@ def await_live(port: int) -> None:
 
 
 def outage(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
-    nodes = Nodes(options, stack)
+    nodes = fed_cluster(options, stack)
     await_live(options.port)
     time.sleep(3)
     others = [node for node in nodes.status() if node["role"] != "gateway"]
@@ -104,7 +63,7 @@ def outage(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
 
 
 def reconnect(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
-    nodes = Nodes(options, stack, "--secure", "--screens", options.screens)
+    nodes = fed_cluster(options, stack, "--secure", "--screens", options.screens)
     flags = ["--screens", options.screens // PLAYERS, "--links", 2, "--local-clock", "--json"]
     flags += ["--warm-up", options.seconds, "--seconds", options.seconds]
     players = [nodes.spawn("screens", *flags, output=subprocess.PIPE) for _ in range(PLAYERS)]

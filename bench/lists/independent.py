@@ -8,11 +8,13 @@ one that passes it counts as taking the limit.
 """
 
 import argparse
+import functools
 import json
 import multiprocessing
 import resource
 import sys
 import time
+from collections.abc import Callable
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
@@ -23,33 +25,51 @@ import numpy.typing as npt
 
 Series = npt.NDArray[np.float64]
 Links = npt.NDArray[np.bool_]
+Market = Callable[[int, bool], Series]
+"""The whole market's returns, by horizon and robustness."""
+EARLIER = {"window": 300, "threshold": 0.3}
+"""An emerging view leaves out the links of this window, which ends where its own starts."""
 LIMIT = 1_000_000
 MIN_MOVES = 20
 GROUPS = 10
 MIN_SIZE = 3
 
 
-def capped(series: Series) -> Any:
-    """At three times the lower median size of the moves, rounded up to a power of two."""
+def capped(series: Series, times: int) -> Any:
+    """At a multiple of the lower median size of a row's moves, rounded up to a power of two."""
     sizes = np.sort(np.abs(series), axis=1)
     middle = series.shape[1] - 1 - np.count_nonzero(series, axis=1) // 2
     median = np.maximum(sizes[np.arange(len(series)), middle], 1)
-    cap = 3 * 2 ** np.ceil(np.log2(median))[:, None]
+    cap = times * 2 ** np.ceil(np.log2(median))[:, None]
     return np.clip(series, -cap, cap)
 
 
-def find_links(view: dict[str, Any], returns: Series, market: Series) -> Any:
-    window = view["window"]
-    series = returns[view["columns"], -window:]
-    has_moved = np.count_nonzero(series, axis=1) >= min(MIN_MOVES, 2 * window // 3)
+def over_horizon(steps: Series, horizon: int) -> Any:
+    if horizon == 1:
+        return steps
+    sums = np.lib.stride_tricks.sliding_window_view(steps, horizon, axis=1).sum(axis=2)
+    return np.clip(sums, -LIMIT, LIMIT)
+
+
+def find_links(view: dict[str, Any], returns: Series, market: Market, lag: int = 0) -> Any:
+    window, horizon, end = view["window"], view.get("horizon", 1), -lag or None
+    steps = returns[view["columns"], 1 - window - horizon - lag:end]
+    has_moved = np.count_nonzero(steps[:, -window:], axis=1) >= min(MIN_MOVES, 2 * window // 3)
+    series = over_horizon(steps, horizon)
     if view["robust"]:
-        series = capped(series)
+        series = capped(series, 3)
     series = series - series.mean(axis=1, keepdims=True)
     if view["neutral"]:
-        common = market[-window:] - market[-window:].mean()
+        common = market(horizon, view["robust"])[-window - lag:end]
+        common = common - common.mean()
         series -= np.outer(series @ common / (common @ common), common)
     series *= (has_moved / np.maximum(np.linalg.norm(series, axis=1), 1e-9))[:, None]
-    return np.tril(series @ series.T >= view["threshold"], -1)
+    links = series @ series.T >= view["threshold"]
+    if lag:
+        return links | ~np.outer(has_moved, has_moved)
+    if view.get("emerging"):
+        links &= ~find_links(view | EARLIER, returns, market, window)
+    return np.tril(links, -1)
 
 
 def search(links: Links, limit_s: int, out: Connection) -> None:
@@ -88,7 +108,12 @@ def main() -> None:
     views = [json.loads(line) for line in lines]
     stored = np.fromfile(options.folder / "returns.i32", np.int32).reshape(-1, views[0]["market"])
     returns = np.ascontiguousarray(np.clip(stored, -LIMIT, LIMIT).T, np.float64)
-    market = returns.sum(axis=0)
+
+    @functools.cache
+    def market(horizon: int, is_robust: bool) -> Any:
+        series = over_horizon(returns, horizon)
+        return capped(series.T, 4).sum(axis=1) if is_robust else series.sum(axis=0)
+
     graphs_s = 0.0
     searches_s = []
     wrong = []
