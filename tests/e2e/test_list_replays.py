@@ -66,6 +66,12 @@ def test_a_list_has_the_markets_edges_among_its_symbols(market, flags, view):
     assert graph.count("\ne ") == edges
 
 
+def test_a_symbol_that_the_market_lacks_is_reported(market):
+    path, returns = market
+    result = replay(path, "--symbols", ",".join([*returns.symbols, "TYPO"]))
+    assert (result["unknown_symbols"], result["proven"]) == (["TYPO"], True)
+
+
 def test_an_empty_list_is_refused(market, tmp_path):
     (tmp_path / "none.txt").write_text("\n")
     refused = comove("replay", market[0], "--symbols-file", tmp_path / "none.txt", check=False)

@@ -224,6 +224,7 @@ def test_history_is_that_of_the_definition_of_its_time_also_after_a_drop(tmp_pat
         eras = []
         for since, until, symbols in (0, 100, names[2:30]), (100, 160, names[:24]):
             views = [put(cluster, name, symbols, **kind) for name, kind in kinds.items()]
+            assert views[0]["first_version"] == (since and START + since + 1)
             cluster.run("feed", write_quotes(tmp_path / f"{since}.csv", prices[since:until]))
             for view in views:
                 path = f"/v1/results/{START + until}?view={view['name']}"

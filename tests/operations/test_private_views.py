@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import ssl
 import tomllib
 from urllib.parse import quote
 
@@ -81,7 +82,7 @@ def test_a_private_view_is_like_none_and_its_name_is_free(cluster):
 def first_messages(cluster, token, query):
     """Up to the first result."""
     context = ssl.create_default_context(cafile=cluster.folder / "credentials/authority.pem")
-    url = f"wss://{urlsplit(publishers(cluster)[0]).netloc}/v1/stream?{query}"
+    url = publishers(cluster)[0].replace("https", "wss") + f"/v1/stream?{query}"
     headers = {"Authorization": f"Bearer {token}"}
 
     async def read():
@@ -96,8 +97,8 @@ def first_messages(cluster, token, query):
 
 @pytest.mark.parametrize("name", ["changed", "dropped"])
 def test_a_share_does_not_open_the_lists_that_the_view_had_before(cluster, name):
-    owner, other = user(cluster, f"{name}-owner"), user(cluster, f"{name}-other")
-    path, share = f"/v1/views/{name}", f"user:{name}-other"
+    owner, other = user(cluster, f"{name[0]}-giver"), user(cluster, f"{name[0]}-taker")
+    path, share = f"/v1/views/{name}", f"user:{name[0]}-taker"
     view = owner("PUT", path, {"symbols": ENERGY})[1]["id"]
     secret = newest(owner, name)
     old, group = secret["version"], secret["groups"][0]["id"]

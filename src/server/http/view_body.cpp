@@ -11,7 +11,6 @@
 #include "screen/json.hpp"
 #include "users/keyring.hpp"
 #include "wire/settings.hpp"
-#include "wire/versions.hpp"
 #include "wire/view.hpp"
 
 namespace comove::http {
@@ -93,10 +92,6 @@ ViewBody parse_view(std::string_view text) {
 
 json::object describe_view(const wire::ListView& list, const wire::CatalogEntry& entry,
                            const wire::Settings& settings) {
-  const std::chrono::seconds step = wire::step_of(settings);
-  const Version written = std::chrono::floor<std::chrono::seconds>(to_time(entry.written_ns()));
-  const Version sealed = list.defined_after() > 1 ? to_version(list.defined_after())
-                                                  : wire::floor_version(written, step);
   json::array inherited;
   wire::View unstated;
   if (list.view().emerging()) wire::make_emerging(unstated);
@@ -105,7 +100,7 @@ json::object describe_view(const wire::ListView& list, const wire::CatalogEntry&
   json::object fields = documents::list_view(list, settings);
   fields["owner"] = list.owner().empty() ? users::kAnyone : list.owner();
   fields["revision"] = entry.revision();
-  fields["first_version"] = count(sealed + step);
+  fields["first_version"] = list.defined_after() > 1 ? list.defined_after() + settings.step_s() : 0;
   fields["inherited"] = std::move(inherited);
   fields["shares"] = screen::array_of(list.shares());
   return fields;

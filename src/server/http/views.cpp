@@ -335,7 +335,6 @@ std::optional<Response> Views::put(const Change& change) {
     const wire::CatalogEntry* newest = catalog_->copy().find(key);
     entry.set_revision(revision);
     entry.set_sealed(newest != nullptr ? newest->sealed() : 0);
-    entry.set_written_ns(newest != nullptr ? newest->written_ns() : count(env_.wall_clock()));
     return describe(who, *lists::definition_in(&entry), entry, status);
   };
   commit(std::move(*admitted), what, std::move(made));
