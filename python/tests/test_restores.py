@@ -59,8 +59,11 @@ def put_back(cluster, copy, name, *emptied):
         cluster.wait_for_gateways()
 
 
-def empty_once_refused(cluster, name):
+def await_refusal(cluster, name):
     wait_for(lambda: cluster.node(name)["state"] == "other log")
+
+
+def start_empty(cluster, name):
     cluster.stop_nodes(name)
     shutil.rmtree(cluster.folder / name)
     cluster.start_nodes(name)
@@ -109,7 +112,10 @@ def test_a_backup_of_the_abandoned_history_is_refused(cluster):
     store(cluster, "WED")
     unlucky = next(name for name in GATEWAYS if name != cluster.leader())
     put_back(cluster, "second", unlucky)
-    empty_once_refused(cluster, unlucky)
+    await_refusal(cluster, unlucky)
+    assert symbols(cluster) == ["MON", "WED"]
+    assert any(b"TUE" in file.read_bytes() for file in (cluster.folder / unlucky).glob("segment-*"))
+    start_empty(cluster, unlucky)
     for name in GATEWAYS:
         restart(cluster, name)
         assert symbols(cluster) == ["MON", "WED"]
@@ -126,7 +132,9 @@ def test_such_a_backup_does_not_bring_back_its_change_of_gateways(cluster):
     store(cluster, "WED")
     await_checkpoints(cluster)
     put_back(cluster, "second", "gateway-1")
-    empty_once_refused(cluster, "gateway-1")
+    await_refusal(cluster, "gateway-1")
+    assert symbols(cluster) == ["WED"]
+    start_empty(cluster, "gateway-1")
     assert symbols(cluster) == ["WED"]
 
 

@@ -13,6 +13,7 @@ ResumingProducer::ResumingProducer(World& world, Machine& machine, const Cluster
       losses_(history.logs.size()),
       most_at_once_(line.every_version ? 500 : 20),
       is_twin_(line.has_twins),
+      awaits_operator_(losses_ > 0 && cluster.with_role(RoleKind::kGateway).size() == 1),
       live_(!line.history),
       client_(machine, cluster,
               {.line = name,
@@ -30,7 +31,7 @@ void ResumingProducer::on_acked(std::uint64_t through) {
   if (!first_) {
     const std::string cursor = client_.stored_cursor().value();
     first_ = cursor.empty() ? 0 : std::stoul(cursor);
-    awaits_operator_ = cursor.empty() && losses_ > 0;
+    if (!cursor.empty()) awaits_operator_ = false;
     if (is_twin_) *first_ -= std::min<std::size_t>(*first_, 1 + world_.random().below(100));
   }
   if (losses_ == history_.logs.size()) source_.acked = std::max(source_.acked, *first_ + through);

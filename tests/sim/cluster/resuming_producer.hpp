@@ -32,7 +32,8 @@ class ResumingProducer {
   std::size_t most_at_once_;
   /// A twin begins a little before the cursor, and its numbers leave gaps.
   bool is_twin_;
-  bool awaits_operator_ = false;
+  /// Only a single gateway clears cursors after a loss. A producer without one then waits.
+  bool awaits_operator_;
   bool live_;
   /// Where this run began in the source. Not known until the line is open.
   std::optional<std::size_t> first_;
