@@ -28,7 +28,7 @@ def true_record(tmp_path_factory):
         Recorder(Target(cluster.file), folder, load, crowd=2, uses_python_client=True) as recorder,
     ):
         first = recorder.target.views
-        for views, window in ([extra], WINDOW), ([], WINDOW), ([extra], WINDOW + 10):
+        for views, window in ([extra], WINDOW), ([], WINDOW), ([extra], 2 * WINDOW + 10):
             recorder.apply(views=first + views, window=window)
             time.sleep(2)
         feed_acts.lag_by("far", 2500)(None, recorder)
