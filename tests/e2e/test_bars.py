@@ -27,7 +27,7 @@ def test_an_hourly_bar_counts_once_it_has_closed(tmp_path):
     path = save(tmp_path, files)
     eleven = START - 4 * 3600
     assert results(path, "--step", 3600)[0]["version"] == eleven
-    assert results(path, "--step", 1800, "--bar-seconds", 3600)[0]["version"] == eleven - 1800
+    assert results(path, "--step", 1800)[0]["version"] == eleven - 1800
     assert results(path, "--step", 3600, "--bar-seconds", 0)[0]["version"] == eleven - 3600
     assert correlations(path, "--step", 3600) == {("AAA", "BBB"): RIGHT}
 

@@ -75,17 +75,26 @@ def test_a_piece_of_a_file_is_refused_or_gives_the_quotes_of_the_whole(tmp_path,
             assert quotes(path, flags) <= whole, piece
 
 
+def read_bars(tmp_path, minutes, *flags):
+    rows = [f"{START - 6 * 3600 + 60 * minute},A,{100 + minute % 7}" for minute in minutes]
+    return quotes(save(tmp_path, {"q.csv": text("time,symbol,close", rows)}), flags)
+
+
 @pytest.mark.parametrize("step", [1, 60, 300, 3600])
-@pytest.mark.parametrize("first, length", [(0, 1), (0, 60), (30, 60)])
-def test_a_thin_symbol_or_one_time_is_refused_or_counts_as_in_the_whole(
-        tmp_path, step, first, length):
+@pytest.mark.parametrize("first, length", [(0, 1), (0, 5), (0, 60), (30, 60)])
+def test_a_thin_symbol_is_refused_or_counts_as_in_the_whole(tmp_path, step, first, length):
     def read(bars, *flags):
-        rows = [f"{START - 6 * 3600 + 60 * (first + n * length)},A,{100 + n % 3}" for n in bars]
-        path = save(tmp_path, {"q.csv": text("time,symbol,close", rows)})
-        return quotes(path, ["--step", step, *flags])
+        return read_bars(tmp_path, [first + n * length for n in bars], "--step", step, *flags)
 
     whole = read(range(20))
-    assert bool(whole) == (step == 1 or 60 * length <= step)
-    assert whole <= read(range(20), "--bar-seconds", 60 * length)
-    for bars in [0], [0, 2, 4], [0, 2, 4, 6, 7], [0, 1, 3, 6, 10], [1, 3, 6, 10, 15]:
-        assert not whole or read(bars) <= whole, bars
+    assert len(whole) == 20 and whole == read(range(20), "--bar-seconds", 60 * length)
+    for bars in [0, 2], [0, 2, 4], [0, 2, 4, 6, 7], [0, 1, 3, 6, 10], [1, 3, 6, 10, 15]:
+        assert read(bars) <= whole, bars
+    assert len(read(range(3)) & whole) == 3
+
+
+@pytest.mark.parametrize("step", [1, 60, 300])
+@pytest.mark.parametrize("minutes", [[0, 1], [0, 7, 10], [0, 2, 4, 6, 7], [1, 3, 6, 10, 15]])
+def test_a_thin_symbols_minute_bars_need_no_flag(tmp_path, step, minutes):
+    told = read_bars(tmp_path, minutes, "--step", step, "--bar-seconds", 60)
+    assert len(told) == len(minutes) and read_bars(tmp_path, minutes, "--step", step) == told

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 
 #include "files/read_report.hpp"
@@ -12,9 +13,10 @@ namespace {
 
 using std::chrono::days;
 
-/// A thinly traded symbol skips bars at random. So a gap shows their length only if it has come
-/// this many times more than any shorter one.
-constexpr std::uint64_t kLeadOfUsualGap = 4;
+bool is_customary(Duration length) {
+  constexpr std::array kLengths{5min, 10min, 15min, 30min, 60min, 240min};
+  return length <= 1min || std::ranges::count(kLengths, length) > 0;
+}
 
 Duration clock_of(UnixNanos time) { return time - std::chrono::floor<days>(time); }
 
@@ -89,35 +91,47 @@ Duration BarLength::usual_gap() const {
                                                                                      : 0s;
 }
 
+/// A thinly traded symbol skips bars at random, so a few equal gaps of an odd length show nothing.
+bool BarLength::has_clear_gap() const {
+  const auto usual = gaps_.find(usual_gap());
+  if (usual == gaps_.end()) return false;
+  std::uint64_t rival = 0;
+  for (auto gap = gaps_.begin(); gap != usual; ++gap) rival = std::max(rival, gap->second);
+  return usual->second >= rival + (is_customary(usual->first) ? 2 : 4);
+}
+
+/// The longest bars of which a thin symbol could have these rows. 0 unless they are on whole
+/// minutes, and often several in a day.
+Duration BarLength::common_gap() const {
+  std::int64_t divisor = 0;
+  std::uint64_t within_days = 0;
+  for (const auto& [gap, times] : gaps_) {
+    divisor = std::gcd(divisor, gap.count());
+    within_days += times;
+  }
+  return Duration{is_on_grid(1min) && within_days * 3 >= all_gaps_ ? divisor : 0};
+}
+
+Duration BarLength::length() const {
+  return common_gap() == 1min && !has_clear_gap() ? 1min : usual_gap();
+}
+
 Duration BarLength::delay(const ReadOptions& options) const {
-  const Duration length =
-      options.bar_seconds ? std::chrono::seconds{*options.bar_seconds} : usual_gap();
-  if (length == 0s || lines_up(length, options.step)) return 0s;
+  const Duration bar = options.bar_seconds ? std::chrono::seconds{*options.bar_seconds} : length();
+  if (bar == 0s || lines_up(bar, options.step)) return 0s;
   // A bar that ends just as a window closes belongs to that window.
-  return length - 1ns;
+  return bar - 1ns;
 }
 
 bool BarLength::is_open(const ReadOptions& options) const {
-  if (bars_ == 0 || options.bar_seconds) return false;
-  // A lone bar on the grid of such a step is taken as written, so more rows must not move it.
-  const Duration longest = options.step >= 1min ? options.step : Duration::max();
-  if (const Duration usual = usual_gap(); usual != 0s) {
-    const auto is_rival = [&](const auto& gap) {
-      return gap.first < usual && gap.second + kLeadOfUsualGap > gaps_.at(usual);
-    };
-    return !lines_up(usual, options.step) &&
-           (usual > longest || gaps_.at(usual) < kLeadOfUsualGap ||
-            std::ranges::any_of(gaps_, is_rival));
-  }
+  if (bars_ == 0 || options.bar_seconds || has_clear_gap() || common_gap() == 1min) return false;
+  const auto is_moved = [&](Duration bar) { return bar != 0s && !lines_up(bar, options.step); };
   if (all_gaps_ == 0) {
     // A midnight is a date, and bars that start within a minute are ticks.
-    return grid_ns_ % Duration{24h}.count() != 0 && grid_ns_ % Duration{1min}.count() == 0 &&
-           !lines_up(std::max<Duration>(options.step, 1min), options.step);
+    return !is_on_grid(24h) && is_on_grid(1min) && is_moved(std::max<Duration>(options.step, 1min));
   }
-  const bool are_irregular = all_gaps_ > 2;
-  if (gaps_.empty() || (are_irregular && Duration{grid_ns_} <= 1s)) return false;
-  return !lines_up(std::min(gaps_.begin()->first, are_irregular ? longest : Duration::max()),
-                   options.step);
+  if (all_gaps_ > 2) return is_moved(usual_gap()) || is_moved(common_gap());
+  return std::ranges::any_of(gaps_, [&](const auto& gap) { return is_moved(gap.first); });
 }
 
 }  // namespace comove

@@ -60,6 +60,8 @@ class BarLength {
   std::uint64_t bars() const { return bars_; }
   /// 0 if the rows are too irregular to be bars within a day.
   Duration usual_gap() const;
+  /// The usual gap, or a minute if the rows can only be a thin symbol's minute bars.
+  Duration length() const;
 
   /// How far to move the bars' times so that none counts before it ends. It is 0 if bars and
   /// steps line up, or if the rows are too irregular to be bars.
@@ -69,9 +71,10 @@ class BarLength {
   bool is_open(const ReadOptions& options) const;
 
  private:
-  bool lines_up(Duration length, Duration step) const {
-    return step % length == 0s && grid_ns_ % length.count() == 0;
-  }
+  bool has_clear_gap() const;
+  Duration common_gap() const;
+  bool is_on_grid(Duration unit) const { return grid_ns_ % unit.count() == 0; }
+  bool lines_up(Duration bar, Duration step) const { return step % bar == 0s && is_on_grid(bar); }
 
   std::uint64_t bars_ = 0;
   /// The greatest number of nanoseconds that divides every time.

@@ -124,7 +124,7 @@ void Guesses::check_bars(Cells cells) {
   throw Error(
       "the rows are bars, which count when they end; give --bar-seconds {} if they are stamped "
       "with their start, or --bar-seconds 0 to take the times as they are written",
-      bars_.usual_gap() / 1s);
+      bars_.length() / 1s);
 }
 
 }  // namespace comove

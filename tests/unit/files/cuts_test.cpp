@@ -144,7 +144,7 @@ TEST_F(Cuts, PricesThatRescalingWouldSpoilAreRefusedAndTheRemedyWorks) {
 }
 
 TEST_F(Cuts, BarsCountWhenTheyEndHoweverFewEachFileHas) {
-  options.step = 1s;
+  options.step = 60s;
   for (const int second : {0, 3599}) {
     Lines long_rows;
     Lines wide_rows;
