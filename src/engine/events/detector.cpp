@@ -179,7 +179,7 @@ std::optional<Event> break_up(std::span<const OutlinePtr> past, const GroupOutli
   return event;
 }
 
-void add_break_ups(std::span<const OutlinePtr> past, std::vector<Event>& events) {
+void add_departures(std::span<const OutlinePtr> past, std::vector<Event>& events) {
   // Release 0.4.0, whose samples have no keys, raised none later than the departure.
   const bool has_news =
       std::ranges::any_of(past.back()->fallen, [&](const wire::WatchedGroup& group) {
@@ -218,6 +218,38 @@ void add_late_break_ups(const Outline& now, std::vector<Event>& events) {
                              .members = std::make_shared<const GroupOutline::Members>(members)};
     events.push_back(
         {Event::Kind::kBrokeUp, now.version, to_version(label.listed_at()), group, group.size, 0});
+  }
+}
+
+/// The event's group as it was listed, or else as the event labels it.
+const GroupOutline& listing_of(std::span<const OutlinePtr> past, const Event& event) {
+  const auto then = std::ranges::find(past, event.listed_at, &Outline::version);
+  if (then == past.end()) return event.group;
+  const auto group = std::ranges::find((*then)->groups, event.group.id, &GroupOutline::id);
+  return group == (*then)->groups.end() ? event.group : *group;
+}
+
+/// A result states the break-ups of the groups that it has watched since they were firm. The lists
+/// show the others, and all those of earlier releases, unless chance lists a few of their members.
+void add_break_ups(std::span<const OutlinePtr> past, std::vector<Event>& events) {
+  std::vector<Event> found = past.back()->stated;
+  for (Event& event : found) event.group = listing_of(past, event);
+  std::ranges::stable_sort(found, std::greater{}, &Event::size_before);
+  add_departures(past, found);
+  add_late_break_ups(*past.back(), found);
+  for (auto event = found.begin(); event != found.end(); ++event) {
+    const auto is_same = [&](const Event& other) {
+      return other.version > event->listed_at &&
+             is_same_group(listing_of(past, other), event->group);
+    };
+    const auto has_stated_it = [&](const OutlinePtr& earlier) {
+      return std::ranges::any_of(earlier->stated, is_same);
+    };
+    const auto stated_end = std::min(event, found.begin() + std::ssize(past.back()->stated));
+    if (std::none_of(found.begin(), stated_end, is_same) &&
+        std::ranges::none_of(past.first(past.size() - 1), has_stated_it)) {
+      events.push_back(*event);
+    }
   }
 }
 
@@ -290,7 +322,6 @@ void add_events(std::span<const OutlinePtr> past, std::vector<Event>& events) {
     }
   }
   add_break_ups(past, events);
-  add_late_break_ups(now, events);
 }
 
 }  // namespace

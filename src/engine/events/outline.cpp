@@ -91,12 +91,12 @@ OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings
   outline.trading_time = result.trading_time();
   std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);
   if (!result.states_trends()) mark_firm_by_size(result, settings, outline.groups);
+  for (const wire::StoredEvent& event : result.events()) {
+    outline.stated.push_back(event_of(event, outline.version));
+  }
   if (result.states_events()) {
-    outline.events.emplace();
+    outline.events = std::exchange(outline.stated, {});
     outline.recalls = {};
-    for (const wire::StoredEvent& event : result.events()) {
-      outline.events->push_back(event_of(event, outline.version));
-    }
   }
   return std::make_shared<const Outline>(std::move(outline));
 }
@@ -108,6 +108,7 @@ bool is_same_group(const GroupOutline& a, const GroupOutline& b) {
   const auto& [small, large] = a.size <= b.size ? std::tie(a, b) : std::tie(b, a);
   const std::vector<std::uint32_t>& small_sketch = small.members->sketch;
   const std::vector<std::uint32_t>& large_sketch = large.members->sketch;
+  if (large_sketch.empty()) return false;  // It is known only by its label.
   // Up to the end of its sketch we know all of the larger group's hashes, so the smaller group's
   // hashes in that range are a sample whose membership we can check.
   const bool complete = large_sketch.size() == large.size;

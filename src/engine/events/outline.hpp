@@ -72,6 +72,8 @@ struct Outline : Lineage {
   std::vector<GroupOutline> groups;
   /// The watched groups whose correlation has fallen.
   std::vector<wire::WatchedGroup> fallen;
+  /// The break-ups that the result states. Those of release 0.5.0 and before state none.
+  std::vector<Event> stated;
   /// The events of this version, once they have been found.
   std::optional<std::vector<Event>> events;
 };

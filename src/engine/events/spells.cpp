@@ -205,23 +205,6 @@ void follow_groups(wire::Result& result, const Past& past, std::uint32_t known) 
   }
 }
 
-/// A group's firm spell is forgotten with the first result in which it has fallen.
-void add_break_ups(wire::Result& result) {
-  for (const wire::WatchedGroup& group : result.watched()) {
-    const wire::GroupLabel& label = group.label();
-    const auto is_repeat = [&](const auto& event) { return event.group().id() == label.id(); };
-    if (group.firm_results() < kSpell || label.id() == 0 || !has_fallen(group, result.window()) ||
-        std::ranges::any_of(result.events(), is_repeat)) {
-      continue;
-    }
-    wire::StoredEvent& event = *result.add_events();
-    event.set_kind(wire::StoredEvent::BROKE_UP);
-    *event.mutable_group() = label;
-    event.set_mean_correlation(group.correlation());
-    event.set_size_before(label.size());
-  }
-}
-
 std::vector<Crowd> read_crowds(Reader& numbers) {
   std::vector<Crowd> crowds;
   while (!numbers.rest.empty()) {
@@ -282,7 +265,6 @@ void state_events(wire::Result& result, const wire::Result& previous,
   result.add_spells(known + 1);
   if (result.emerging()) return follow_crowds(result, groups, read_crowds(numbers), known > 0);
   follow_groups(result, Past(previous, numbers), known);
-  add_break_ups(result);
 }
 
 }  // namespace comove::events

@@ -28,8 +28,8 @@ Watched still_watched(const wire::Result& previous);
 /// Such a group is watched until the first result in which it has fallen.
 bool is_long_unlisted(const wire::WatchedGroup& group);
 
-/// Adds what a result's events need of the results before it. `previous` is the one that it follows
-/// in the log.
+/// Adds what a result's events need of the results before it, and states its break-ups. `previous`
+/// is the one that it follows in the log.
 void link_to_past(wire::Result& result, const wire::Result& previous);
 
 /// One of a result's groups, in the hindsight's window.
