@@ -18,6 +18,12 @@ constexpr std::size_t kBytesPerSplit = 32;
 /// How long a thinly quoted line may take to see a split that another has announced.
 constexpr std::int64_t kRecentNs = std::chrono::nanoseconds{std::chrono::days{30}}.count();
 
+/// Whether prices could not hide a second such split, however long after the first.
+bool is_same_large_ratio(const wire::Split& a, const wire::Split& b) {
+  return __int128_t{a.shares()} * b.per() == __int128_t{b.shares()} * a.per() &&
+         std::max(a.shares(), a.per()) >= 2 * std::min(a.shares(), a.per());
+}
+
 }  // namespace
 
 ShareSplit parse_split(std::string_view symbol, UnixNanos time, std::string_view ratio) {
@@ -104,7 +110,7 @@ std::vector<wire::Split> Splits::between(const std::string& symbol, std::int64_t
 
 /// A person and several feeds may each announce one split, with times of their own. So one that
 /// goes the same way as the one before it is taken for the same if no price lies between them. If
-/// that one is recent, so it is unless the prices jump again.
+/// that one is recent, or has the same large ratio, so it is unless the prices jump again.
 std::int64_t Splits::restate(const std::string& symbol, const Tick& earlier,
                              const Tick& later) const {
   constexpr std::int64_t kMaxPrice = 2 * Price::kOne * Price::kOne;
@@ -112,15 +118,16 @@ std::int64_t Splits::restate(const std::string& symbol, const Tick& earlier,
     return std::abs(step_return(from, later.price));
   };
   std::int64_t price = earlier.price;
-  std::strong_ordering last_way = std::strong_ordering::equal;
-  std::int64_t last_ns = 0;
   const std::int64_t recent_ns = std::max<std::int64_t>(earlier.time_ns, 0) - kRecentNs;
-  for (const wire::Split& split : between(symbol, recent_ns, later.time_ns)) {
-    const std::strong_ordering way = split.shares() <=> split.per();
-    if (std::is_eq(way)) continue;
-    const bool repeats = std::exchange(last_way, way) == way;
-    const bool has_price_between = std::exchange(last_ns, split.time_ns()) <= earlier.time_ns;
-    if (split.time_ns() <= earlier.time_ns || (repeats && !has_price_between)) continue;
+  const wire::Split* previous = nullptr;
+  for (const wire::Split& split : between(symbol, -1, later.time_ns)) {
+    if (split.shares() == split.per()) continue;
+    const wire::Split* const last = std::exchange(previous, &split);
+    const bool repeats = last != nullptr &&
+                         (last->shares() < last->per()) == (split.shares() < split.per()) &&
+                         (last->time_ns() > recent_ns || is_same_large_ratio(*last, split));
+    if (split.time_ns() <= earlier.time_ns || (repeats && last->time_ns() > earlier.time_ns))
+      continue;
     const auto restated = static_cast<std::int64_t>(std::clamp<__int128_t>(
         (__int128_t{price} * split.per() + split.shares() / 2) / split.shares(), 1, kMaxPrice));
     if (!repeats || move_from(restated) < move_from(price)) price = restated;

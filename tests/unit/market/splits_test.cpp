@@ -70,6 +70,14 @@ TEST_F(SplitsTest, ASmallOneLongAfterTheLastCountsThoughAMoveHidesIt) {
   EXPECT_THAT(step_to(kT + 1s, 104).returns(), ElementsAre(step_return(100, 104)));
 }
 
+TEST_F(SplitsTest, ALargeOneLongAfterItsLikeCountsOnlyIfThePricesJumpAgain) {
+  announce(kT - 400 * 24h, "2:1");
+  step_to(kT, 200);
+  for (const Duration after : {1s, 2s}) announce(kT + after, "2:1");
+  EXPECT_THAT(step_to(kT + 1s, 202).returns(), ElementsAre(step_return(200, 202)));
+  EXPECT_THAT(step_to(kT + 2s, 100).returns(), ElementsAre(step_return(101, 100)));
+}
+
 TEST_F(SplitsTest, AChangeOfUnitAndItsReturnCancel) {
   step_to(kT, 100);
   announce(kT + 1100ms, "1:100");
