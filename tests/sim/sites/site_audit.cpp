@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <tuple>
 
 #include "base/error.hpp"
 #include "cluster/site.hpp"
@@ -10,6 +11,7 @@
 #include "market/stepper.hpp"
 #include "replay/site_versions.hpp"
 #include "wire/settings.hpp"
+#include "wire/versions.hpp"
 
 namespace comove::sim {
 namespace {
@@ -19,6 +21,7 @@ struct Counted {
   std::optional<Version> version;
   std::uint32_t max_spread_e4 = 0;  ///< That of its version in the log that stored it.
   std::string site;
+  Version at_site;  ///< Its version in the log that stored it.
 };
 
 using Quotes = std::map<NamedQuote, Counted>;
@@ -101,7 +104,8 @@ class Audit {
       }
       for (const Quote& quote : stepper.quotes()) {
         const std::string& symbol = book.symbols().name(quote.symbol);
-        std::optional version = first_version(quote.time, book.sealed(), 1s);
+        const Version at_site = first_version(quote.time, book.sealed(), 1s);
+        std::optional version = at_site;
         const std::uint32_t max_spread_e4 = book.spreads().at(*version);
         if (!site.empty()) {
           // What a site lost before it had sealed it never counted.
@@ -110,7 +114,7 @@ class Audit {
                         : sites_[line_of_site(site)].find(*version, passed_up,
                                                           to_time(batch.arrived_ns()), symbol);
         }
-        const Counted counted{batch.line(), version, max_spread_e4, site};
+        const Counted counted{batch.line(), version, max_spread_e4, site, at_site};
         require(
             quotes.emplace(NamedQuote{quote.time, symbol, quote.bid, quote.ask}, counted).second,
             "durable: a quote of {} is stored twice", batch.line());
@@ -130,6 +134,11 @@ class Audit {
     }
     const Version counted = std::max(to_version(part.version()), stepper.book().sealed() + 1s);
     sites_[batch.line()].add(part, counted, std::move(symbols));
+    const Version version = to_version(part.version());
+    const auto begun = begun_.try_emplace({batch.line(), version}, counted).first;
+    if (begun->second == version) begun->second = counted;
+    if (begun->second != counted) first_late_[{batch.line(), version, counted}] = begun->second;
+    if (part.closes()) begun_.erase(begun);
   }
 
   void compare_with_one_log(const wire::Settings& first_settings) {
@@ -155,28 +164,28 @@ class Audit {
     }
   }
 
+  /// The step that must count a late quote: the one that takes it in, or the first that took in a
+  /// late part of its version. Each window that holds the quote must then name its line.
+  Version check_counter(const Counted& quote) {
+    const auto first = first_late_.find({line_of_site(quote.site), quote.at_site, *quote.version});
+    if (first == first_late_.end()) return *quote.version;
+    for (auto each = steps_.find(*quote.version);
+         each != steps_.end() && wire::oldest_needed(each->second.step) <= *quote.version; ++each) {
+      require(std::ranges::count(each->second.step.missing_lines(), quote.line) > 0,
+              "faithful: version {} hides a further late part", count(each->first));
+    }
+    return first->second;
+  }
+
   void check_names() {
     std::map<Version, std::set<std::string>> late_lines;
-    std::map<std::pair<std::string, Version>, std::set<Version>> takers;
     for (const auto& [quote, counted] : quotes_) {
       if (!counted.version) continue;
       require(steps_.contains(*counted.version), "faithful: version {} has quotes and no step",
               count(*counted.version));
       if (*counted.version == first_version(quote.time, {}, 1s)) continue;
-      late_lines[*counted.version].insert(counted.line);
-      takers[{counted.line, first_version(quote.time, {}, 1s)}].insert(*counted.version);
+      late_lines[check_counter(counted)].insert(counted.line);
       ++verdict.late[counted.line];
-    }
-    // The first step to take in late quotes of a version counts them. Further ones may name the
-    // line.
-    std::map<Version, std::set<std::string>> to_count;
-    for (const auto& [key, versions] : takers) {
-      for (const Version version : versions) {
-        const auto& missing = steps_.at(version).step.missing_lines();
-        if (version == *versions.begin() || std::ranges::count(missing, key.first) == 0) {
-          to_count[version].insert(key.first);
-        }
-      }
     }
     for (const auto& [version, sealed] : steps_) {
       std::set<std::string> named;
@@ -184,8 +193,8 @@ class Audit {
         if (line.late_quotes() > 0) named.insert(line.name());
       }
       const std::set<std::string>& late = late_lines[version];
-      require(std::ranges::includes(named, to_count[version]),
-              "faithful: version {} hides late quotes", count(version));
+      require(std::ranges::includes(named, late), "faithful: version {} hides late quotes",
+              count(version));
       require(may_repeat_ || std::ranges::includes(late, named),
               "faithful: version {} blames a line that was not late", count(version));
     }
@@ -221,6 +230,10 @@ class Audit {
   std::map<Version, Sealed> steps_;
   std::map<std::string, SiteVersions> sites_;
   std::map<std::string, std::int64_t> numbers_;
+  /// For a site's version whose last part has yet to come, the step that took its first late one.
+  std::map<std::pair<std::string, Version>, Version> begun_;
+  /// The same, by the site, its version and a further step that took a part of that.
+  std::map<std::tuple<std::string, Version, Version>, Version> first_late_;
 };
 
 }  // namespace

@@ -50,7 +50,8 @@ Returns returns_of(const wire::Step& step, const PriceBook& book);
 
 /// Checks that acknowledged quotes are stored once; that each stored quote counts for some version;
 /// that one log which took all quotes for those versions would have sealed the same steps; that
-/// each step names the lines whose quotes it counted late, and no others; and that a step which
+/// each step names the lines whose quotes it counted late, and no others; that windows name a
+/// line for as long as they hold a further part of a late version; and that a step which
 /// lacks a quote that was acknowledged before its close names the quote's line or site.
 SiteVerdict audit(const SiteHistory& history);
 
