@@ -117,12 +117,11 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
   const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
   run_senders({&sender, 1}, flags.send.json);
   fmt::print(stderr, "{}", to_string(file.report()));
-  // A twin that comes back after another run finds its own rows below the floor.
-  if (asks_at_end && flags.send.twin.empty() && ledger.left_out() != 0) {
+  if (asks_at_end && pacer->newly_left_out() != 0) {
     throw Error(
         "{} quotes were left out, since the line has had their times from other input. --after "
         "stored accepts that, and --from-start sends all",
-        fmt::group_digits(ledger.left_out()));
+        fmt::group_digits(pacer->newly_left_out()));
   }
 }
 

@@ -102,9 +102,17 @@ def test_a_followed_pipe_goes_on_past_the_lines_rows_and_asks_at_its_end(cluster
     assert numbers(cluster) == [*range(25), 24]
 
 
+def test_a_twin_under_a_new_name_asks_about_the_rows_that_it_left_out(cluster):
+    pipe(cluster, rows(0, 10, per_second=4), "--twin", "first")
+    done = pipe(cluster, rows(10, 16, per_second=4), "--twin", "second", check=False)
+    assert done.returncode == 1 and "2 quotes were left out" in done.stderr
+    pipe(cluster, rows(0, 10, per_second=4), "--twin", "first")
+    assert numbers(cluster) == [*range(10), *range(12, 16)]
+
+
 def test_a_bookmark_does_not_stand_for_what_a_pipe_has_added(cluster, tmp_path):
     feed(cluster, write(tmp_path, rows(0, 10, per_second=4)))
-    pipe(cluster, rows(10, 12, per_second=4))
+    pipe(cluster, rows(10, 12, per_second=4), "--from-start")
     question(cluster, file := write(tmp_path, rows(0, 20, per_second=4)))
     cluster.run("feed", file, *AFTER_STORED, check=False)  # A live line's clock may have sealed it.
     assert numbers(cluster) == [*range(20)]

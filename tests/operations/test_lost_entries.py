@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 import time
 
+import comove
 from faults.acts import flip_bit, segments
 from operations.test_procedures import await_gateways, send
 from operations.test_released_formats import MOVED, RELEASES, SYMBOLS, file_of, has_moves, restore
@@ -59,9 +60,15 @@ def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):
         out, said = twin.communicate("seq,ts,symbol,price\n" + text, timeout=120)
         return json_lines(out)[0]["acked"], said
 
+    def stored_number():
+        with comove.Feed(cluster.file, line="twins", twin="day", history=True) as twin:
+            return twin.stored_number()
+
     with NodeCluster(tmp_path, "window = 2\nmin_moves = 1", gateway=1) as cluster:
         assert send(20)[0] == 20
+        assert stored_number() == 20
         damage_the_precious_entry(cluster)
+        assert stored_number() == 0
         acked, said = send(25)
         assert acked == 5 and "may or may not be stored" in said
 

@@ -215,6 +215,9 @@ std::span<const Quote> Pacer::sendable() {
       spdlog::warn("leaving out the quotes up to {}; --from-start sends all", to_text(after_));
     }
     ledger_.add_left_out(quotes.size());
+    for (std::size_t i = taken_; i < taken_ + quotes.size(); ++i) {
+      if (numbers_.empty() || numbers_[i] > feed_.stored_number()) ++newly_left_out_;
+    }
     take(quotes);
   }
   if (!quotes.empty() && is_past(quotes.front())) refuse_as_past(quotes);

@@ -87,6 +87,9 @@ class Pacer {
   /// Returns whether it should go on waiting.
   bool keep_waiting();
 
+  /// How many quotes this run has left out, but for a twin's whose numbers its line had passed.
+  std::uint64_t newly_left_out() const { return newly_left_out_; }
+
  private:
   FeedClient::Handlers handlers();
   std::span<const Quote> read();
@@ -153,6 +156,7 @@ class Pacer {
   /// and so closed it, and how many quotes it has sent before that.
   UnixNanos first_close_;
   std::uint64_t before_first_close_ = 0;
+  std::uint64_t newly_left_out_ = 0;
   bool is_resumed_ = false;
   bool has_sites_;
   UnixNanos not_before_ = UnixNanos::min();
