@@ -163,7 +163,7 @@ options that lost.
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for release 0.6.0, and what became of the tests that were expected to fail |
 | [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |
-| [last-known-issues](last-known-issues.md) | Seven fixes that were written and not run, and what to check first |
+| [last-known-issues](last-known-issues.md) | The last fixes of losses and wrong answers, and what no rule closes |
 
 ## Not in the product
 

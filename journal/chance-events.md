@@ -48,7 +48,23 @@ it is withheld only where even those are mostly missed:
 |---|--:|--:|--:|--:|--:|--:|
 | Found, of 30 that dissolve | 19 | 11 | 13 | 8 | 3 | 2 |
 
-## Still open
+## Chance groups hid falls
 
-A fall only to the market's level is mostly missed in a window of 30, as before, and now nearly always at a horizon of 10. At 30 the prices hold
-enough evidence. We suspect that chance triples keep the group from being absent for 15 results, but did not confirm it. That rule is the detector's, so changing it would change stored results' events.
+A fall to the market's level was mostly missed in a window of 30, though the prices held the evidence. The lists showed why: at a correlation of 0.3, chance lists
+triples all the time, and one with two of a group's members counted as that group. So it was never absent for 15 results.
+
+| Option | Outcome |
+|---|---|
+| The detector passes over small pieces | It changes the events of stored results, unless each result gains a flag. |
+| Every view stores all its events, as list views do | It would change `formed` and `grew` too. Not built. |
+| **Every result states its break-ups, by the list views' rule: not firm for 15 results** | Chosen. Old results state none and keep their events. The old rule still runs, and adds only what was not stated. |
+
+| Seeds 101 to 108, both tails, all six views | Before | Now |
+|---|--:|--:|
+| Groups that dissolve: found, of 480 | 422 | 465 |
+| Falls: found, of 480 | 179 | 272 |
+| The same at a window of 30, of 80 | 8 | 36 |
+| False `broke_up`, for 480 steady groups in 3,000 steps | 2 | 8 |
+
+The absence had been a second filter against chance, so false events rose: five of the eight are at a window of 30, and none at the default. No threshold was tuned.
+At a horizon of 10 most falls are still missed.

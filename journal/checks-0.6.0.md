@@ -18,7 +18,7 @@ the same bars as one file give 0.94. Any symbol that a second, thinner venue als
 | Any split counts only if it makes the return smaller | A 21:20 split on a day of +4% would be lost. |
 | **Only a second one the same way, within 30 days, has to make the return smaller** | Chosen. It is decided where the return is made, so files, sites and replays agree. |
 
-A line that is silent for over 30 days across a split still counts it again.
+That left a line that is silent for over 30 days across a split. So the same ratio of two or more is now held to the prices at any distance: only a true move of 41% could hide one.
 
 ## The authors' doubts
 
@@ -32,7 +32,7 @@ A line that is silent for over 30 days across a split still counts it again.
 | A sparse delayed feed after its backlog | True, and 0.5.0 named it throughout. With bars every 8 s, 30 s late, five results did not name it at all, and four more only in `late_quotes`. With the default `max_gap` those were all in `silent_lines`. |
 | Fifty queries for an old hour's events | **Not checked.** The script could not store its hour of history within its 500 s on this machine, nor a copy with 400 instruments in 420 s: the log kept losing its leader. |
 
-The four that are true have fixes, [none of which has been run](last-known-issues.md).
+The four that are true have been [fixed](last-known-issues.md).
 
 ## Where features meet
 

@@ -32,3 +32,4 @@ The cost is a flag for overlapping files, for a file that is cut within one time
 **A followed pipe** at first did not heed the floor, and so stored 20 quotes for 10 rows. A live source that is started again begins
 with stragglers or a snapshot, so a refusal would stop the line each time, and drop what had been read. Leaving the rows out with exit 0 would hide the
 loss of those that only share the floor's timestamp. So they are treated as refused quotes are: a warning at once, the line goes on, and the exit is 1.
+A twin's pipe was at first excused, since one that comes back finds its own rows below the floor. That hid the same loss under a new name, so only numbers that its run has passed are excused.

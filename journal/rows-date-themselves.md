@@ -28,7 +28,9 @@ Rows bound a bar's length only from above: hourly bars are also minute bars of a
 |---|---|
 | Never move bars without the flag | Exact, and the least code. It refuses hourly bars from 09:30 and minute bars at the default step, which are ordinary. |
 | Ask about every file with a single time | It refuses a program that sends each minute's closes as they come. |
-| **At a step of a minute or more, ask about bars that are longer than it** | Chosen. Rows on the step's grid then have one answer, however few or thin they are. It costs a flag for hourly bars at a step of a minute. |
-| **Move bars only by a gap that has come four times more than any shorter one** | Chosen. Two equal gaps were enough before, which a thin symbol often has. Irregular rows were taken as written, and are now a question if their shortest gap would move them. |
+| At a step of a minute or more, ask about bars that are longer than it | Built, and taken out. A single time then never differs from its file, but sound 5-minute and hourly files were refused. |
+| Move bars only by a gap that has come four times more than any shorter one | Built, and narrowed. It refused every small sample of regular bars. |
+| **That lead only for odd lengths, and a lead of two for those that vendors sell** | Chosen. Two equal gaps of 2 or 3 minutes are what a thin symbol often has. |
+| **Uneven gaps are minute bars if only a minute divides them all** | Chosen. No further row can make such bars longer, so it is an answer and not a question. With a longer divisor it is a question, if that length would move them. |
 
-A symbol that skips bars with perfect regularity, and a wide table of one row, cannot be told from other files. They are in the assumptions.
+A symbol that skips bars with perfect regularity, and a single time, cannot be told from ordinary files. They are in the assumption that a file is whole.
