@@ -14,7 +14,7 @@ namespace {
 using std::chrono::days;
 
 bool is_customary(Duration length) {
-  constexpr std::array kLengths{5min, 10min, 15min, 30min, 60min, 240min};
+  constexpr std::array kLengths{5min, 15min, 30min, 60min, 240min};
   return length <= 1min || std::ranges::count(kLengths, length) > 0;
 }
 

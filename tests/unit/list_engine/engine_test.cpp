@@ -73,6 +73,7 @@ TEST(ListEngine, RaisesTheEventsThatTheWholeMarketsRulesFind) {
   for (const ResultPtr& result : results) {
     wire::Result bare = *result;
     bare.clear_states_events();
+    bare.clear_events();
     for (const events::Event& event : recent.add(bare, settings).events.value()) {
       found.emplace_back(result->version(), static_cast<int>(event.kind));
     }
