@@ -1,16 +1,24 @@
 """What the log has lost is not called stored, and does not hide the rest."""
 
 import contextlib
+import os
 import subprocess
+import sys
 import time
 
-import comove
 from faults.acts import flip_bit, segments
 from operations.test_procedures import await_gateways, send
 from operations.test_released_formats import MOVED, RELEASES, SYMBOLS, file_of, has_moves, restore
 from operations.test_upgraded_site import RELEASE
 from support import BINARY, json_lines, wait_for
 from support.nodes import NodeCluster
+from support.python_client import install_python_client
+
+PRINT_STORED_NUMBER = """
+import sys, comove
+with comove.Feed(sys.argv[1], line="twins", twin="day", history=True) as twin:
+    print(twin.stored_number())
+"""
 
 
 def found_after_the_loss(cluster):
@@ -60,9 +68,11 @@ def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):
         out, said = twin.communicate("seq,ts,symbol,price\n" + text, timeout=120)
         return json_lines(out)[0]["acked"], said
 
+    environment = os.environ | {"PYTHONPATH": install_python_client(tmp_path / "client")}
+
     def stored_number():
-        with comove.Feed(cluster.file, line="twins", twin="day", history=True) as twin:
-            return twin.stored_number()
+        command = [sys.executable, "-c", PRINT_STORED_NUMBER, cluster.file]
+        return int(subprocess.check_output(command, env=environment, timeout=120))
 
     with NodeCluster(tmp_path, "window = 2\nmin_moves = 1", gateway=1) as cluster:
         assert send(20)[0] == 20

@@ -113,9 +113,13 @@ TEST_P(AfterABacklog, ItIsOverdueUntilItHasShownThatItIsTimely) {
   };
   patient.world.run_for(9s);
   EXPECT_TRUE(newest_report().overdue());
-  thin.send(patient.world.true_time(), "THIN");
-  patient.world.run_for(4s);
-  EXPECT_FALSE(newest_report().overdue());
+  // One quote may be an outlier.
+  for (const bool is_in_doubt : {true, false}) {
+    thin.send(patient.world.true_time(), "THIN");
+    patient.world.run_for(4s);
+    EXPECT_EQ(newest_report().overdue(), is_in_doubt);
+  }
+  EXPECT_FALSE(newest_report().silent());
 }
 
 TEST_P(AfterABacklog, ItIsMissingOnceItsQuotesShowThatItIsDelayed) {
