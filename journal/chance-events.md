@@ -59,12 +59,15 @@ triples all the time, and one with two of a group's members counted as that grou
 | Every view stores all its events, as list views do | It would change `formed` and `grew` too. Not built. |
 | **Every result states its break-ups, by the list views' rule: not firm for 15 results** | Chosen. Old results state none and keep their events. The old rule still runs, and adds only what was not stated. |
 
-| Seeds 101 to 108, both tails, all six views | Before | Now |
-|---|--:|--:|
-| Groups that dissolve: found, of 480 | 422 | 465 |
-| Falls: found, of 480 | 179 | 272 |
-| The same at a window of 30, of 80 | 8 | 36 |
-| False `broke_up`, for 480 steady groups in 3,000 steps | 2 | 8 |
+Absence had also been a filter against chance, so that alone let false events through, and failed `test_event_chance.py`. On seeds 1 to 10, nine of twelve came from the test of
+the newest steps. It counted only their own error, though in a short window the steps before them stray as much. It now counts both, and asks for 5.5 errors, which in the default window is the former six.
 
-The absence had been a second filter against chance, so false events rose: five of the eight are at a window of 30, and none at the default. No threshold was tuned.
-At a horizon of 10 most falls are still missed.
+| Seeds 101 to 108, both tails, all six views | Before | Stated | With both errors |
+|---|--:|--:|--:|
+| Groups that dissolve: found, of 480 | 422 | 465 | 465 |
+| Falls: found, of 480 | 179 | 272 | 266 |
+| The same at a window of 30, of 80 | 8 | 36 | 34 |
+| False `broke_up`, for 480 steady groups in 3,000 steps | 2 | 8 | 3 |
+
+Asking 5.5 of the longer stretches too ended the last false events at a window of 30, but lost a fifth of its true ones. That window still misses over half
+of these falls, and a horizon of 10 most.

@@ -1,28 +1,38 @@
 # The last known losses and wrong answers
 
-## State
+These fixes were written before any could be run. The last column says what running and reading them showed.
 
-**None of these fixes has been run, and the program has not been linked with them.** The machine was needed for a release before the first build ended.
-No test below has been seen to pass, or to fail without its fix, and no changed C++ test has been compiled. The README and the changelog already
-describe the fixes as made, so run these before a release, or revert a fix's one commit. clang-format and flake8 passed, and clang-tidy was not run.
+| Bug | Rule | Then |
+|---|---|---|
+| A followed pipe repeats rows | [It heeds the floor, goes on, and fails at its end](line-floor.md) | A twin's pipe still lost rows with exit 0. Mended. |
+| A retired `*` site | [It keeps its names until `retire --gone`](line-owners.md) | Passed |
+| A line that 0.5.0 moved | [Rows of an old bookmark count as left out](line-owners.md#a-line-that-050-had-moved) | Passed |
+| A sparse delayed feed | [It is overdue after its backlog](line-owners.md#an-idle-line-after-its-backlog) | Its test expected one timely quote to clear the mark. One may be an outlier, so it takes two. |
+| The length of bars | [Ask unless the rows show it](rows-date-themselves.md#the-length-of-bars) | It refused sound files. Rewritten. |
+| Twins after a damaged restore | [Their numbers are forgotten](twin-prints.md#after-a-loss) | Passed |
+| A split that two lines find | [It counts once](checks-0.6.0.md#a-split-that-counted-twice) | Extended beyond 30 days |
+| `late_quotes` past 16,384 symbols | [A version counts once](bugs/site-version-in-parts-counted-once.md) | Its audit had excused any step that named the line. It now wants the count at the first late part, and the name for a whole window. |
+| Partial falls | [Results state their break-ups](chance-events.md#chance-groups-hid-falls) | |
 
-| Bug | Rule | Compiled | Run first |
-|---|---|---|---|
-| A followed pipe repeats rows | [It heeds the floor, goes on, and fails at its end](line-floor.md) | `feed.cpp` but for its last edit; not `pacer.cpp` | `e2e/test_floors.py`, and all that follow a pipe: `test_following`, `test_feeding_whole`, `test_misread_files`, `test_splits`, Python's `test_twins`, `tests/outside` |
-| A retired `*` site | [It keeps its names until `retire --gone`](line-owners.md) | All | `e2e/test_line_owners.py`, `sim_sites_test` |
-| A line that 0.5.0 moved | [Rows of an old bookmark count as left out](line-owners.md#a-line-that-050-had-moved) | Not `pacer.cpp` | `operations/test_lost_entries.py`, `test_released_formats.py` |
-| A sparse delayed feed | [It is overdue after its backlog](line-owners.md#an-idle-line-after-its-backlog) | All | `e2e/test_delayed_feeds.py`, `gateway_test`, `sim_sites_test`, `sim_cluster_test` |
-| The length of bars | [Ask unless the rows show it](rows-date-themselves.md#the-length-of-bars) | None | `files_test`, `e2e/test_cut_files.py`, every other test of files, and the comparison with the files that 0.5.0 read |
-| Twins after a damaged restore | [Their numbers are forgotten](twin-prints.md#after-a-loss) | All | `operations/test_lost_entries.py`, `sim_gateway_test`, `sim_cluster_test`. No test covers `stored_number` being 0. |
-| `late_quotes` past 16,384 symbols | [A version counts once](bugs/site-version-in-parts-counted-once.md) | All | `sim_sites_test` |
+## Files that 0.5.0 read
 
-The fix for bars is the riskiest. It refuses files that 0.5.0 read rightly: bars that are longer than a step of a minute or more, and fewer than five bars that would be moved.
+We read 5,949 inputs with both programs: 100 samples with their flags, respelled as spreadsheets and people write them, and 28 odd files at three steps.
+Of the 4,851 that 0.5.0 read, none is refused. 141 give other times, all of them intraday rows at a step of a day, which now count on their own date.
 
-## What remains
+Without their flags, these are now questions. In each, further rows or another path changed 0.5.0's answer.
 
+| File | Could also be |
+|---|---|
+| Daily bars in UTC, on a quarter hour from 10:00 on | The next day's, in the east |
+| Times of day with two dates in the path, or beside a column of other dates | Of either date |
+| Ten digits that are all valid packed dates | Epoch seconds |
+| Times with no zone that step back in an hour that comes twice | Late prints, or the second pass |
+| Closes that are too few or too uneven to show a length | Shorter bars of a thin symbol |
+
+## What no rule closes
+
+- A single gateway's backup, started with no restore, is byte for byte a gateway that restarts. Noting the folder's inode would catch `cp` but no snapshot, and would halt sound gateways on some file systems.
 - A site that was called gone and comes back may have a line that another log has taken since.
 - Rows that a line's old log has lost are no longer called stored, but they are not sent again either.
-- A twin's pipe under a new name leaves out rows that share the floor's timestamp, with a warning and exit 0.
-- A perfectly regular thin symbol at a step under a minute, and a wide table of one row, can count at other times than a fuller file's. The guarantees state that as an assumption.
+- A single time of long bars at a step of a minute or more, and a perfectly regular thin symbol, can count at other times than in a fuller file. Asking would refuse ordinary files.
 - If only a version's last part is late, all its quotes count as late.
-- `src` has grown by 88 lines, where it was meant to shrink.
