@@ -88,6 +88,12 @@ TEST_P(Excused, TheyDoNotCountUntilAllTheRestKnowThatTheirRecallIsCommitted) {
   run_for(3s);
   EXPECT_GT(cluster.roster().serial(), excuse);
   EXPECT_EQ(present_voters_of(cluster.roster()).count(), 3);
+
+  // But a gate asks them already.
+  for (const std::size_t rank : away) cluster.network().isolate(LogCluster::host(rank));
+  restart_from(leader, cluster.disk(leader).durable_image());
+  drop = nullptr;
+  EXPECT_FALSE(opens(leader, 3s));
 }
 
 TEST_P(Excused, AGateHearsOfTheirRecallAndWaitsForThem) {
