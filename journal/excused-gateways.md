@@ -51,7 +51,7 @@ The model takes an election and a gate's two rounds for single steps. It has no 
 
 ## What is built
 
-It is narrower than the model allows, and has [yet to be run](zones.md#state).
+It is narrower than the model allows.
 
 - **Only five gateways excuse, and only down to three.** Beside one absent gateway the gate already has a way. For three, the argument found a hole that the model
   cannot see: three may grow to five, which may lose two disks. Two old disks that say "the third is excused" would then be a log of their own.
@@ -60,6 +60,31 @@ It is narrower than the model allows, and has [yet to be run](zones.md#state).
 - **The recall is the usual change of roster,** which waits until three present voters have stored the last one as committed. Committed rosters travel ahead of every answer.
 - A returning voter is treated as a [new one](membership.md#what-lost-disks-add-to-the-rules), and an excused one as a leaver, because the gate takes no floor from either.
 - **It is on only for gateways that have a zone.** The price is real: if the two return just as one of the three fails, the log waits for that one, where it would have gone on.
-  That is worth paying where two fail together and stay away.
+  That is worth paying where two fail together and stay away. Until the recall, the one with the longest log must also reach both others.
+- **A log that has excused somebody counts as changed.** Its entries now name addresses, so to move all of its gateways at once takes a restore.
 
 Wherever the log still waits, `status` names the gateways to start, and the command for those that are gone for good.
+
+## Evidence
+
+A model read the C++ against the four rules before its first run, and found no breach of them. It found two lesser faults:
+
+- **The excused kept a leader in office.** Their acknowledgements counted for no entry, but libraft took them for signs of life. A leader that heard only
+  them and one other could commit nothing, and never stepped down. They are now dropped, unless they bring a higher term.
+- **The simulator could not see an excuse.** It read rosters only once a seat had changed hands. Its audit of disks now also leaves out those of the excused.
+
+`tests/sim/log/excuse_test.cpp` has the schedules. One rule at a time was removed from the C++:
+
+| Removed | Caught by (seeds of 8) |
+|---|---|
+| 2: the excused's acknowledgements do not count | `TheyKeepNoLeaderInOfficeThatCanCommitNothing` (8), `TheyCountForNothingUntilAllTheRestHaveRecalledThem` (5), and three more |
+| 3: the step between excused and present | `TheyDoNotCountUntilAllTheRestKnowThatTheirRecallIsCommitted` (8) |
+| The three have stored the recall as committed | The same (6) |
+| 4: a gate asks the recalled | The same (8) |
+| Two peers are past the gate | `TwoThatRestartAtOnceWaitForAll` (8) |
+
+A sabotage test hides the recall from a gate, and the audit then finds a committed entry on two disks.
+
+**The first random runs proved next to nothing.** They cut two machines off amid the usual faults, and 7 of 80 excused anybody: it takes three that are well for a second.
+Now each loss begins with a calm of about that long, the faults go on through the absence and the return, and the old disks include ones that have the zone for excused.
+Seeds 100,000 to 100,999 of `scripts/simulate --zones` pass, at 0.39 s of a core each. In 771 of them a zone was excused, 2,398 times in all.

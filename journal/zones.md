@@ -62,18 +62,10 @@ going back once, under the check that every checkpoint equals a replay.
 
 ## State
 
-**No program has been linked, and no C++ test or cluster has been run.** The manual describes the intended behaviour.
+The unit tests, the model, `tests/operations/test_zones.py`, the 60 cases of `sim/cluster/zones_test.cpp` and all of `sim_log_test` pass.
+[Excusing absent gateways](excused-gateways.md#evidence) has the evidence for that rule. 1,000 new seeds were run, of the 20,000 that were wanted.
 
-| | |
-|---|---|
-| Run | The Spin searches of [excused-gateways](excused-gateways.md), by hand and not through `test_gate.py`. `web/test/rotation.test.js`. `wan.py` between two namespaces. The web linters, flake8, and mypy on the client's changed files. |
-| Compiled, as single objects | The changed sources of `cluster`, `screen` and `log`, `outlook.cpp` before its last two lines on zones, `plan.cpp`, `status.cpp`, and the new tests of the layout and the log |
-| Not compiled | The small changes to `cluster.cpp`, `api.cpp`, `gateway.cpp`, `roster.cpp`, `status_text.cpp` and the simulator's network and scenario. `monitoring_test.cpp`, `rotation_test.cpp`, and `sim/cluster/zones_test.cpp` since a shadowed name was mended. No clang-tidy. |
-
-Before this is released:
-
-1. Run `cluster_test`, `monitoring_test`, `screen_test`, `sim_log_test`, `sim_cluster_test`, `tests/model`, `tests/operations`, the Python client's tests and the browser's.
-2. Run 20,000 seeds of `LoseNothingWhileSomeAreExcused`, and see by its `changes` property that gateways are excused. Remove each rule from the C++ in turn, and see
-   `excuse_test.cpp` fail. **Until then the excusing of gateways is unproven, and it is on for every gateway that has a zone.** One line in `gateway.cpp`, which sets `excuse_after`, turns it on.
-   Without that line, `restart_warning` in `outlook.cpp` must warn for zones too.
-3. Run the campaign `zones`. It has a light load, so it says nothing of a zone that is lost in a crash of 40,000 instruments.
+**The campaign `zones` has not yet passed.** Three whole runs kept every promise, but 2, 2 and 6 of the 14 scenarios missed the limit of a second, mostly as a zone returned,
+and the third run skipped four versions. All three ran at the lowest priority, on 32 cores at a load of up to 80. In a fourth, at a load of 270, the carrier of packets had 1.2 s of a core
+and waited for 58 s. So starvation is likely, and not shown. In the second run the loss of each zone cost 173 to 247 ms. Run it once on a quiet machine.
+It has a light load, so it says nothing of a zone that is lost in a crash of 40,000 instruments.
