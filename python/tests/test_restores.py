@@ -190,14 +190,21 @@ def test_an_idle_producer_notices_that_its_stored_cursor_is_lost(cluster, twin):
         wait_for(lambda: not idle.flush())
 
 
+def open_lines(cluster):
+    """None while no gateway leads."""
+    leaders = [node for node in cluster.nodes("gateway") if node.get("leader")]
+    return leaders[0].get("lines", []) if leaders else None
+
+
 def test_an_idle_twin_of_the_command_notices_too(cluster):
     header = "number,ts,symbol,price\n"
     cluster.pipe("--twin", "day", "--numbered").communicate(header + rows([1]), timeout=60)
     back_up(cluster, "backup")
     cluster.pipe("--twin", "day", "--numbered").communicate(header + rows([2]), timeout=60)
+    wait_for(lambda: open_lines(cluster) == [])
     idle = cluster.pipe("--twin", "day", "--numbered")
-    write(idle, header + rows([3]))
-    wait_for(lambda: len(symbols(cluster)) == 3)
+    write(idle, header)
+    wait_for(lambda: open_lines(cluster))
     put_back(cluster, "backup", *GATEWAYS)
     assert idle.wait(60) == 1 and "as by a restore" in idle.stderr.read()
 
