@@ -46,3 +46,25 @@ cost of keeping the single gateway.
 | A founding that is cut short at any moment | Deleted with the old founding. The simulator's stand-in for the command always runs to its end. | Tried on real processes: see [the checks](checks-0.6.0.md). |
 | Positions: shorts with their own column of names | The refusal went with its check | Left. A user who picks that column of values as the shorts now has them counted under the longs' symbols, beside the preview and totals. It is never proposed. |
 | Positions: a file's total that disagrees | No longer a question | Left, as one of the advisers that the rule deletes. A cut-off export now gives the sum of the rows that it has. |
+
+## Later changes
+
+Another reader, who had written none of them, read these in the same way. **That reader was a model too.** The three that it tightened itself were run, and have had no further reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Two of Python's `test_restores.py` | An abandoned backup shows `other log`, and is then emptied | Required, but **looser**: the export was read only after the emptying, and nothing checked that the backup's data survives. Both are checked now. |
+| `LostTail` | A producer without a cursor waits for the operator | Required for a single gateway, but **looser** for three or five, where a cursor that was wrongly lost would no longer show as repeated quotes. It now waits only beside a single gateway. |
+| An idle twin of `feed` | It first stored a row, to end a race | **Looser**: a twin with a row of its own is not idle. It now sends nothing, and the test waits until its line is open. |
+| The sites' audit | A further step may name a late line as missing | **Looser**: one step's name stood for a whole window's count. Its author now demands the name in every window that holds the part, and has a sabotage. |
+| `AProducerThatOutlivesARestore...` | It looks for "restore", not "were restored" | As strict. Both true refusals have that word, and the false one, of a newer run, has not. |
+| A crowd's button | The test waits for it | As strict in what the click must open. It never timed the button. |
+| `WrongClocks` | No cluster time while the cluster is being made | As strict. That ends before the first fault. |
+| A thin symbol's bars | The piece with a single time is gone | **Looser, and left.** Refusing it would refuse sound files too, so the guarantees assume it. The rest is stricter: the whole file must be read. |
+| A line after its backlog | It stays overdue until its second timely quote | The test had never run. It errs towards naming the line, and pins both states. |
+| The zones' campaign | The process that delays packets has a high priority, since a run in which it starved | No limit, timing or load changed, and the cluster's own processes gain nothing. The failed run still counts as failed. |
+| The log's audit | It leaves out the disks of excused gateways | Stricter, with a sabotage |
+| The fault checker's reach, and its own test | They count `list_reach` | Required by its new default. The test's longer window still lengthens the reach. |
+| The catalog's counter | It reads between changes too | Stricter |
+| Private views | A request is repeated after a 503 | The API allows that. A needless 503 would pass unseen, but a leak would not. |
+| The signed-out cookie, partial falls, and four of lines | Moved out of `tests/bugs` | They keep their assertions, without the mark. |
