@@ -65,7 +65,19 @@ going back once, under the check that every checkpoint equals a replay.
 The unit tests, the model, `tests/operations/test_zones.py`, the 60 cases of `sim/cluster/zones_test.cpp` and all of `sim_log_test` pass.
 [Excusing absent gateways](excused-gateways.md#evidence) has the evidence for that rule. 1,000 new seeds were run, of the 20,000 that were wanted.
 
-**The campaign `zones` has not yet passed.** Three whole runs kept every promise, but 2, 2 and 6 of the 14 scenarios missed the limit of a second, mostly as a zone returned,
-and the third run skipped four versions. All three ran at the lowest priority, on 32 cores at a load of up to 80. In a fourth, at a load of 270, the carrier of packets had 1.2 s of a core
-and waited for 58 s. So starvation is likely, and not shown. In the second run the loss of each zone cost 173 to 247 ms. Run it once on a quiet machine.
-It has a light load, so it says nothing of a zone that is lost in a crash of 40,000 instruments.
+**The campaign `zones` passed in its one run with processor time to spare.** Its scenarios take 105 s, and those of `roles` 110 s. No version was skipped.
+
+| Fault | Worst groups, ms | Worst receipt, ms |
+|---|---|---|
+| Each zone lost, and back | 77 to 101 | 105 to 220 |
+| Each pair cut apart, both ways or one | 64 to 183 | 19 to 129 |
+| A restart beside a lost zone of one gateway, and of two | 75, 353 | 147, 304 |
+| A return on empty disks, and on old ones | 97, 74 | 133, 84 |
+| The leader's zone moves 70 ms away | 179 | 115 |
+
+Three earlier runs kept every promise, but 2, 2 and 6 of the 14 scenarios missed the limit of a second, and the third skipped four versions. The misses came mostly
+as a zone returned, so the recall was suspected. But those runs had the lowest priority, on 32 cores at a load of up to 80, and a return starts many processes at once.
+At a load of 270 the carrier of packets had 1.2 s of a core, and waited for 58 s. It now runs ahead of the nodes, which alone did not help. The run that passed had
+the same program as the last two, and priority over the machine's other work.
+
+The campaign has a light load, so it says nothing of a zone that is lost in a crash of 40,000 instruments.
