@@ -30,9 +30,10 @@ def reports(request, tmp_path_factory):
     places = max(1, campaign.CORES // campaign.CORES_FOR_FULL_LOAD)
     heavy = ThreadPoolExecutor(places)
     # A light campaign takes under a core, which a large machine has to spare beside the others.
-    light = ThreadPoolExecutor(places // 2) if places > 1 else heavy
+    lanes = (places + 1) // 2
+    light = ThreadPoolExecutor(lanes) if places > 1 else heavy
     if light is not heavy and not all(CAMPAIGNS[name].light_load for name in names):
-        for _ in range(places // 2):
+        for _ in range(lanes):
             light.submit(time.sleep, START_UP_S)
     yield {
         name: (light if CAMPAIGNS[name].light_load else heavy).submit(

@@ -72,7 +72,7 @@ def check_detail(series, detail):
     paths = [(series.columns(detail["members"]), detail["mean_path_bp"])]
     paths += [([column], path) for column, path in zip(shown, detail["paths_bp"], strict=True)]
     for members, path in paths:
-        true = [series.move_bp(members, time) for time in detail["times"]]
+        true = series.path_bp(members, detail["times"])
         assert np.allclose(path, true, 0, 0.006), f"{where}: a path is not that of the prices"
         move = series.move_bp(members)
         assert abs(path[-1] - move) < 0.006, f"{where}: a path does not end at {move}"

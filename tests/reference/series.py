@@ -87,17 +87,22 @@ class Series:
     def mean_correlation(self, members):
         return _mean_over_pairs(self.units[:, members])
 
-    def move_bp(self, members, until=None):
+    def move_bp(self, members):
         """The members' median change of price from the step before the window, gaps included."""
+        return self.path_bp(members, [self.version])[0]
+
+    def path_bp(self, members, times):
+        """The same up to each of those versions."""
         first = next((place for place in self.places if place is not None), self.version + 1)
-        last = self.version if until is None else until
-        rows = [row[members] for v, row in self.returns.changes.items() if first <= v <= last]
-        returns = np.clip(np.reshape(rows, (-1, len(members))), 0.5 - WHOLE, WHOLE - 0.5)
+        versions = sorted(v for v in self.returns.changes if first <= v <= times[-1])
+        rows = [self.returns.changes[v][members] for v in versions]
+        returns = np.clip(np.array([np.zeros(len(members)), *rows]), 0.5 - WHOLE, WHOLE - 0.5)
         ratios = (WHOLE + returns) / (WHOLE - returns)
-        logs = np.rint(1e7 * np.log(ratios)).sum(0) / 1e7
+        sums = np.rint(1e7 * np.log(ratios)).cumsum(0)
+        logs = sums[np.searchsorted(versions, times, "right")] / 1e7
         if len(members) == 2:
-            logs = min(sorted(logs), key=abs)
-        return 1e4 * np.median(np.expm1(logs))
+            logs = np.array([[min(sorted(pair), key=abs)] for pair in logs])
+        return 1e4 * np.median(np.expm1(logs), 1)
 
     def is_thin(self):
         return 10 * np.count_nonzero(self.steps.any(1)) < 9 * self.size
