@@ -38,12 +38,4 @@ positions would then leave the browser with its values.
 
 `watch` opens two connections for each view, since a terminal follows few. Python shares them.
 
-## State
-
-- Run: the Node tests; the Python subscriber's tests over a stand-in publisher; the parser's cases in Python and JavaScript;
-  `tests/browser/test_list_views.py` in Chromium, against a throwaway stand-in for the publisher.
-- Run against such a stand-in, without TLS: `comove views`, linked by itself, with its tests but for `watch` and the silent publisher; and `comove.Views`.
-- Compiled as single objects, and not run: `watch.cpp`, `up.cpp`, `past_flags.cpp` and `screen/text.cpp`. Not compiled: the new case of `system_env_test`.
-- Run against a cluster built without list views: `test_subscribing.py`, `test_awaited_results.py` and `test_credentials.py` of the Python client.
-- Not run against a cluster: `tests/e2e/test_views_command.py`, `python/tests/test_list_views.py`, `tests/browser`, `tests/operations/test_demo.py`.
-- Not run: clang-tidy. The manual's pictures lack the Lists button.
+The manual's pictures lack the Lists button.

@@ -20,18 +20,18 @@ thousand it is a million steps a second on each screen thread, and some 3 GB. Th
 
 A new watch may take a moment to load. For its first second a stream says nothing rather than `stale`, and `/v1/latest` waits.
 
-## State
+## What a share opens
 
-`comove` compiles and links with all of this. **It has never been run.** No figure has been measured, so the choices above rest on counting.
-The C++ tests have not been compiled, and clang-tidy has not seen the sources. Of the Python, only the linters and the reference's clique search have run.
+At first a share opened all of a name's history. A tester dropped a private view, made another of that name and shared it, and the colleague read the
+first one's symbols. Taking a secret name off a list before sharing it did the same.
 
-To finish it:
+| Rule | Verdict |
+|---|---|
+| Others read only the present definition's results | Every edit would take a team's history away. |
+| One date for the view, moved by each new share | Sharing with one more would take it from the rest. |
+| Each share keeps the version after which the list of its time began | Chosen. It is a version and not a definition, since ranges, cursors and cached outlines go by versions. |
 
-1. Build and run `publisher_test`, `http_test`, `history_test`, `crowd_test`, the simulator's programs and the fuzzer of requests. The stand-in log
-   has changed, and so have the order of screens, the stream's loop and the lookup of unknown views, which whole-market views use too.
-2. Run `tests/e2e/test_list_view_api.py`, `tests/operations/test_private_views.py`, and the older tests of streams and views.
-3. Run `bench/end_to_end/firm.py`, on a cluster whose `list_reach` is at least 320, as its emerging views need. See first what one result
-   costs the publisher's own thread, which encodes them all, and how long the 16 results of each new watch take to read.
+The price is that a new definition's immediate result, of a version that had closed already, is its owner's alone.
 
 ## What is missing
 
