@@ -7,6 +7,7 @@ from pathlib import Path
 from support import LocalCluster
 
 MANUAL = Path(__file__).parents[2] / "docs" / "openapi.yaml"
+HEADERS = {"if_match", "If-None-Match"}
 
 
 def test_every_route_refuses_a_parameter_that_its_schema_does_not_list(tmp_path):
@@ -15,7 +16,7 @@ def test_every_route_refuses_a_parameter_that_its_schema_does_not_list(tmp_path)
     with LocalCluster(tmp_path, "--searchers", 1) as cluster:
         for text in paths:
             path = text.split(":")[0]
-            listed = set(re.findall(r"(?:parameters/|- (?:\{ )?name: )(\w+)", text))
+            listed = set(re.findall(r"(?:parameters/|- (?:\{ )?name: )([\w-]+)", text)) - HEADERS
             listed -= set(re.findall(r"\{(\w+)\}", path))
             url = "/v1/" + re.sub(r"\{\w+\}", "1", path)
             status, body = cluster.get(f"{url}?threshold=0.8")
