@@ -14,7 +14,7 @@ from operations.test_procedures import await_gateways, restart_in_turn, send, st
 from operations.test_released_formats import (
     RELEASES, adopt_folders, like, observe, replace_gateway, restore,
 )
-from support import LocalCluster, comove, json_lines, wait_for
+from support import BINARY, LocalCluster, comove, json_lines, wait_for
 from support.cluster import frozen
 from support.planned import PlannedCluster
 from support.python_client import install_python_client
@@ -218,7 +218,10 @@ def test_machines_restarted_with_the_old_file_or_an_empty_disk_do_no_harm(cluste
     assert hosts(cluster, old_file) == cluster.founders + SPARES[:2]
     for host in cluster.founders[:2]:
         cluster.stop_machine(host)
-    send(cluster, "AFTER")
+    # Both correlators are down now, and a file would wait for its result if its second had passed.
+    subprocess.run([BINARY, "feed", "-", "--follow", "--cluster", cluster.file], text=True,
+                   input=f"ts,symbol,bid,ask\n{time.time_ns()},AFTER,10.00,10.01\n",
+                   check=True, timeout=60)
     assert stored(cluster) == ["BEFORE", "AFTER"]
 
 
