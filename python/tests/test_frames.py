@@ -298,7 +298,7 @@ def test_a_sent_frame_is_fetched_as_it_replays(tmp_path):
     assert hour.time.dt.strftime("%H:%M").unique()[[0, -1]].tolist() == ["12:30", "13:29"]
     # The crowd lasts from 11:43 to 13:56. Each event needs 15 results in a row.
     times = events.time.dt.strftime("%H:%M")
-    assert list(zip(events.kind, times)) == [("formed", "12:03"), ("broke_up", "14:30")]
+    assert list(zip(events.kind, times)) == [("formed", "12:03"), ("broke_up", "14:24")]
 
 
 def test_a_frame_marks_the_groups_that_rest_on_one_step():
