@@ -99,7 +99,8 @@ class Vandal {
     cluster_.network().conditions.distance = [this, far](const auto& from, const auto& to) {
       const std::size_t sender = std::stoul(from.substr(1));
       const std::size_t receiver = std::stoul(to.substr(1));
-      if (receiver >= cluster_.size() || zone_of(sender) == zone_of(receiver)) return Duration{};
+      if (std::max(sender, receiver) >= cluster_.size()) return Duration{};
+      if (zone_of(sender) == zone_of(receiver)) return Duration{};
       return zone_of(sender) == far || zone_of(receiver) == far ? Duration(35ms) : Duration(1500us);
     };
   }
