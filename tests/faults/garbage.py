@@ -65,7 +65,7 @@ def send_garbage(rig, _):
     target, dice = rig.target, random.Random(1)
     frames, requests = _frames(dice), _requests(target, dice)
     greetings = [b""] + [
-        wire.hello(target, purpose, key, protocol=4 if purpose == REPLICA else 1)
+        wire.hello(target, purpose, key, protocol=5 if purpose == REPLICA else 1)
         for purpose, key in TOKENS.items()
     ]
     framed = [greeting + frame for greeting in greetings for frame in frames]

@@ -12,7 +12,7 @@
 namespace comove {
 
 /// The format in which records and checkpoints are written. Every earlier one is read too.
-inline constexpr std::uint32_t kRecordFormat = 5;
+inline constexpr std::uint32_t kRecordFormat = 6;
 
 /// Throws Error, naming `what`, if this program cannot read that format.
 void require_record_format(std::string_view what, std::uint32_t format);
