@@ -24,7 +24,9 @@ from support import LocalCluster, json_lines, wait_for
 from support.cluster import BINARY
 from support.small_market import BANKS, ENERGY, LONERS, START, write_prices
 
-RELEASES = sorted((Path(__file__).parent / "released").iterdir())
+RELEASED = Path(__file__).parent / "released"
+SECURED_RELEASES = sorted(RELEASED.glob("*-secured"))
+RELEASES = sorted(set(RELEASED.iterdir()) - set(SECURED_RELEASES))
 VIEWS = ("default", "slow")
 SYMBOLS = len(ENERGY + BANKS + LONERS)
 SEALED = "*/segment-*-*.*"
