@@ -89,15 +89,12 @@ UnixNanos parse_after(std::string text) {
   return to_time(absl::ToUnixNanos(time));
 }
 
-feeding::Schedule schedule_for(const FeedFlags& flags, const wire::Head& head) {
-  const Duration lead =
-      head.clock_ns() == 0 ? 0s : to_time(head.clock_ns()) - std::chrono::system_clock::now();
+feeding::Schedule schedule_for(const FeedFlags& flags) {
   return {.bookmarks = bookmarks_for(flags),
           .heeds_floor = !flags.from_start,
           .after = flags.after,
           .after_stored = flags.after_stored,
           .step = flags.read.step,
-          .lead = lead,
           .twin = flags.send.twin};
 }
 
@@ -105,9 +102,11 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
             feeding::Schedule schedule) {
   feeding::Ledger ledger;
   std::optional<feeding::Pacer> pacer;
-  feeding::FollowedFile file{flags.file, flags.read, [&] { return pacer->keep_waiting(); },
+  feeding::FollowedFile file{flags.file, flags.read,
+                             [&](bool has_more) { return pacer->keep_waiting(has_more); },
                              flags.numbered};
   schedule.pace = feeding::Pace::kArrival;
+  schedule.bar_delay = [&] { return file.bar_delay(); };
   schedule.on_send = warn_if_behind(head);
   const bool asks_at_end =
       is_live_pipe(flags) && !flags.from_start && !flags.after && !flags.after_stored;
@@ -130,7 +129,7 @@ void feed(FeedFlags& flags) {
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
   flags.read.takes_splits = true;
   fit_to(flags.read, head.settings());
-  feeding::Schedule schedule = schedule_for(flags, head);
+  feeding::Schedule schedule = schedule_for(flags);
   if (head.version() != 0 && !flags.live_from) {
     flags.read.earlier_prices = [&] { return feeding::read_last_prices(cluster); };
   }
@@ -140,7 +139,8 @@ void feed(FeedFlags& flags) {
   const bool has_report = !flags.read.in_order;
   if (has_report) fmt::print(stderr, "{}", to_string(file->report()));
 
-  schedule.has_open_row = [&] { return file->report().has_open_row; };
+  schedule.open_rows = [&] { return file->open_rows(); };
+  schedule.bar_delay = [&] { return file->bar_delay(); };
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;

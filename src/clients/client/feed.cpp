@@ -89,6 +89,12 @@ class Feed::Worker {
     return state_.stored_floor;
   }
 
+  const wire::Receipt& first_receipt() {
+    stored_cursor();
+    const std::lock_guard lock(mutex_);
+    return *state_.first_receipt;
+  }
+
   UnixNanos stored_time() {
     stored_cursor();
     const std::lock_guard lock(mutex_);
@@ -96,7 +102,8 @@ class Feed::Worker {
   }
 
   void send(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
-            std::string_view cursor) {
+            std::string_view cursor, std::optional<Placing> placing = {}) {
+    check_placing(placing, quotes.size(), cursor);
     check_send(options_, symbols_.size(), quotes, cursor);
     check_numbers(options_, last_number_, quotes.size(), numbers);
     if (options_.every_version) await_results_of(quotes);
@@ -109,7 +116,8 @@ class Feed::Worker {
     inbox_.quotes.insert(inbox_.quotes.end(), quotes.begin(), quotes.end());
     inbox_.numbers.insert(inbox_.numbers.end(), numbers.begin(), numbers.end());
     if (!numbers.empty()) last_number_ = numbers.back();
-    if (!cursor.empty()) inbox_.calls.push_back({first, quotes.size(), std::string{cursor}, {}});
+    if (!cursor.empty())
+      inbox_.calls.push_back({first, quotes.size(), std::string{cursor}, placing, {}});
     sent_ += quotes.size();
   }
 
@@ -117,7 +125,7 @@ class Feed::Worker {
   void then(std::function<void(FeedClient&)> action) {
     const std::lock_guard lock(mutex_);
     wake();
-    inbox_.calls.push_back({inbox_.quotes.size(), 0, {}, std::move(action)});
+    inbox_.calls.push_back({inbox_.quotes.size(), 0, {}, {}, std::move(action)});
   }
 
   Totals wait_until_acked(bool and_ended) {
@@ -166,6 +174,7 @@ class Feed::Worker {
     std::size_t first = 0;   ///< How many of the inbox's quotes precede it.
     std::size_t quotes = 0;  ///< How many the cursor covers.
     std::string cursor;
+    std::optional<Placing> placing;
     std::function<void(FeedClient&)> action;
   };
   struct Inbox {
@@ -188,6 +197,7 @@ class Feed::Worker {
     std::uint64_t stored_number = 0;
     UnixNanos stored_time;
     wire::Floor stored_floor;
+    std::shared_ptr<const wire::Receipt> first_receipt;
     std::chrono::seconds step{};
   };
 
@@ -256,17 +266,18 @@ class Feed::Worker {
     }
     const std::span<const Quote> quotes = draining_.quotes;
     std::size_t done = 0;
-    const auto send_until = [&](std::size_t end, std::string_view cursor) {
+    const auto send_until = [&](std::size_t end, std::string_view cursor,
+                                std::optional<Placing> placing = {}) {
       invariant(done <= end && end <= quotes.size(), "calls are in the order of their quotes");
       std::span<const std::uint64_t> numbers = draining_.numbers;
       if (!numbers.empty()) numbers = numbers.subspan(done, end - done);
       if (end > done || !cursor.empty())
-        client_.send_numbered(quotes.subspan(done, end - done), numbers, cursor);
+        client_.send_numbered(quotes.subspan(done, end - done), numbers, cursor, placing);
       done = end;
     };
     for (const Call& call : draining_.calls) {
       send_until(call.first, {});
-      send_until(call.first + call.quotes, call.cursor);
+      send_until(call.first + call.quotes, call.cursor, call.placing);
       if (call.action) call.action(client_);
     }
     send_until(quotes.size(), {});
@@ -297,6 +308,7 @@ class Feed::Worker {
     state_.stored_number = client_.stored_number();
     state_.stored_time = client_.stored_time();
     state_.stored_floor = client_.stored_floor();
+    state_.first_receipt = client_.first_receipt();
     state_.step = client_.step();
     changed_.notify_all();
   }
@@ -390,11 +402,12 @@ void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
 
 std::uint64_t Feed::stored_number() { return worker().stored_number(); }
 UnixNanos Feed::stored_time() { return worker().stored_time(); }
+const wire::Receipt& Feed::first_receipt() { return worker().first_receipt(); }
 wire::Floor Feed::stored_floor() { return worker().stored_floor(); }
 
 void Feed::send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
-                         std::string_view cursor) {
-  worker().send(quotes, numbers, cursor);
+                         std::string_view cursor, std::optional<Placing> placing) {
+  worker().send(quotes, numbers, cursor, placing);
 }
 
 std::uint64_t Feed::resume() {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -58,8 +59,10 @@ class Feed {
   UnixNanos stored_time();
   /// Waits likewise, and returns how far the quotes of the line's earlier runs reach.
   wire::Floor stored_floor();
+  /// Waits likewise, and returns the answer with which the line opened.
+  const wire::Receipt& first_receipt();
   void send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
-                     std::string_view cursor = {});
+                     std::string_view cursor = {}, std::optional<Placing> placing = {});
   void send_numbered(const Quote& quote, std::uint64_t number, std::string_view cursor = {}) {
     send_numbered({&quote, 1}, {&number, 1}, cursor);
   }

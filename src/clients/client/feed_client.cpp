@@ -76,15 +76,17 @@ void FeedClient::resume() {
 }
 
 void FeedClient::send_numbered(std::span<const Quote> quotes,
-                               std::span<const std::uint64_t> numbers, std::string_view cursor) {
+                               std::span<const std::uint64_t> numbers, std::string_view cursor,
+                               std::optional<Placing> placing) {
   if (phase_ == Phase::kEnding) {
     throw Error("line \"{}\" has ended, and takes no more quotes", options_.line);
   }
   check_send(options_, outbox_.symbols().size(), quotes, cursor);
   check_numbers(options_, outbox_.last_number(), quotes.size(), numbers);
+  check_placing(placing, quotes.size(), cursor);
   if (TwinNumbers* twin = outbox_.twin()) twin->add(numbers);
   if (!quotes.empty()) pulse_.note_quotes(env_.now());
-  outbox_.add(quotes, cursor);
+  outbox_.add(quotes, cursor, placing);
   if (outbox_.is_filling() && !linger_timer_) {
     linger_timer_ = env_.after(options_.linger, [this] {
       outbox_.cut();
@@ -279,6 +281,7 @@ void FeedClient::acknowledge(const wire::Receipt& receipt) {
     stored_number_ = receipt.stored_number();
     stored_time_ = to_time(receipt.reached_ns());
     stored_floor_ = receipt.floor();
+    first_receipt_ = std::make_shared<wire::Receipt>(receipt);
   }
   if (status_ == Status::kOpening) {
     enter(Status::kOpen,

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -63,9 +64,10 @@ class FeedClient {
   }
 
   /// The same for a twin. The numbers are the source's: they rise from 1, and may leave gaps where
-  /// it had no quote. Everything else here still counts the quotes of this client from 1.
+  /// it had no quote. Everything else here still counts the quotes of this client from 1. Any line
+  /// may give a `placing` with its cursor, and one that is no twin's then gives no numbers.
   void send_numbered(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
-                     std::string_view cursor = {});
+                     std::string_view cursor = {}, std::optional<Placing> placing = {});
 
   /// For a twin that has missed a part of its source: there may be quotes before the next that it
   /// sends. The line waits a little for another twin to bring them.
@@ -81,6 +83,9 @@ class FeedClient {
   UnixNanos stored_time() const { return stored_time_; }
   /// How far the quotes of the line's earlier runs reach.
   const wire::Floor& stored_floor() const { return stored_floor_; }
+  /// The answer with which the line first opened, which also tells what its cursor owes. Null until
+  /// then.
+  const std::shared_ptr<const wire::Receipt>& first_receipt() const { return first_receipt_; }
   /// The log's, which outranks the cluster file's. 0 until the line has opened.
   std::chrono::seconds step() const { return step_; }
 
@@ -159,6 +164,7 @@ class FeedClient {
   std::uint64_t stored_number_ = 0;
   UnixNanos stored_time_;
   wire::Floor stored_floor_;
+  std::shared_ptr<const wire::Receipt> first_receipt_;
   std::chrono::seconds step_{};
   std::uint64_t refused_ = 0;
   std::uint64_t late_ = 0;

@@ -33,6 +33,14 @@ void check_numbers(const FeedOptions& options, std::uint64_t last, std::size_t q
   }
 }
 
+void check_placing(const std::optional<Placing>& placing, std::size_t quotes,
+                   std::string_view cursor) {
+  if (placing && (cursor.empty() || (quotes != 0 && placing->first == 0) ||
+                  placing->first + quotes > placing->through + 1)) {
+    throw Error("quotes with places need a cursor that stands for them, and places count from 1");
+  }
+}
+
 void check_send(const FeedOptions& options, std::size_t symbols, std::span<const Quote> quotes,
                 std::string_view cursor) {
   if (cursor.size() > kMaxCursorBytes) {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -34,6 +35,18 @@ struct FeedOptions {
   std::string twin;
 };
 
+/// Where the quotes of one send lie in their source, whose places count from 1. The log then keeps
+/// the places of those that it refuses beside the cursor, and tells the line's next run.
+struct Placing {
+  /// Of the first quote. The others follow it. A twin's numbers must be its places.
+  std::uint64_t first = 0;
+  /// The cursor stands for the places up to this one.
+  std::uint64_t through = 0;
+  /// The source is that of the stored cursor. Otherwise what that one owed is forgotten.
+  bool continues = false;
+  bool operator==(const Placing&) const = default;
+};
+
 /// Throws Error if the time looks like a count of seconds, milliseconds or microseconds.
 void check_time(const FeedOptions& options, UnixNanos time);
 
@@ -41,6 +54,10 @@ void check_time(const FeedOptions& options, UnixNanos time);
 /// `last`, or it is not and they have none.
 void check_numbers(const FeedOptions& options, std::uint64_t last, std::size_t quotes,
                    std::span<const std::uint64_t> numbers);
+
+/// Throws Error if there is a placing that has no cursor, or does not cover so many quotes.
+void check_placing(const std::optional<Placing>& placing, std::size_t quotes,
+                   std::string_view cursor);
 
 /// Throws Error unless a line that has numbered `symbols` symbols can send these.
 void check_send(const FeedOptions& options, std::size_t symbols, std::span<const Quote> quotes,

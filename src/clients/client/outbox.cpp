@@ -23,8 +23,14 @@ void Outbox::forget_symbols() {
   places_.clear();
 }
 
-void Outbox::add(std::span<const Quote> quotes, std::string_view cursor) {
+void Outbox::add(std::span<const Quote> quotes, std::string_view cursor,
+                 std::optional<Placing> placing) {
   invariant(!marks_.ends, "no quote follows the end");
+  invariant(!placing || !cursor.empty(), "places come with a cursor");
+  if (filling_places_.empty() ? placing.has_value()
+                              : !placing || placing->first <= filling_places_.back().last) {
+    cut();
+  }
   if (cursor.empty()) {
     while (!quotes.empty()) {
       const auto part = quotes.first(std::min(quotes.size(), kBatchQuotes - filling_.size()));
@@ -36,7 +42,11 @@ void Outbox::add(std::span<const Quote> quotes, std::string_view cursor) {
   }
   if (filling_.size() + quotes.size() > kMaxBatchQuotes) cut();
   add_to_one_batch(quotes);
+  if (placing && !quotes.empty()) {
+    append(filling_places_, {placing->first, placing->first + quotes.size() - 1});
+  }
   marks_.cursor = cursor;
+  marks_.placing = placing;
   ++marks_.cursor_serial;
   if (filling_.size() >= kBatchQuotes) cut();
 }
@@ -87,7 +97,12 @@ void Outbox::cut() {
   *batch.mutable_quotes() = to_columns(filling_);
   if (twin_) twin_->cut(batch);
   write_changes(std::exchange(marks_at_last_cut_, marks_), marks_, batch);
-  batch.set_cursor(marks_.cursor);
+  write_cursor(marks_, batch);
+  if (filling_places_.empty()) {
+    batch.clear_places();
+  } else {
+    *batch.mutable_places()->mutable_sent() = to_wire(std::exchange(filling_places_, {}), 1);
+  }
   batches_.push_back({added_, table_, table_->size(), marks_, wire::encode(message)});
   filling_.clear();
 }
@@ -130,9 +145,16 @@ wire::Frame Outbox::define_symbols(Position& position, const Batch& batch) {
   return wire::encode(message);
 }
 
+void Outbox::write_cursor(const Marks& marks, wire::Batch& batch) {
+  batch.set_cursor(marks.cursor);
+  if (!marks.placing) return;
+  batch.mutable_places()->set_through(marks.placing->through);
+  batch.mutable_places()->set_continues(marks.placing->continues);
+}
+
 void Outbox::write_changes(const Marks& before, const Marks& after, wire::Batch& batch) {
   if (after.heartbeat != before.heartbeat) batch.set_heartbeat_ns(count(after.heartbeat));
-  if (after.cursor_serial != before.cursor_serial) batch.set_cursor(after.cursor);
+  if (after.cursor_serial != before.cursor_serial) write_cursor(after, batch);
   batch.set_cursor_serial(after.cursor_serial);
   batch.set_live(after.live);
   batch.set_ends(after.ends);

@@ -11,8 +11,10 @@
 #include <vector>
 
 #include "base/quote.hpp"
+#include "client/feed_options.hpp"
 #include "client/symbol_numbers.hpp"
 #include "client/twin_numbers.hpp"
+#include "market/number_ranges.hpp"
 #include "wire/frame.hpp"
 
 namespace comove {
@@ -29,6 +31,7 @@ class Outbox {
   struct Marks {
     UnixNanos heartbeat;
     std::string cursor;
+    std::optional<Placing> placing;  ///< The cursor's.
     std::uint64_t cursor_serial = 0;
     bool live = false;
     bool ends = false;
@@ -64,7 +67,8 @@ class Outbox {
   void forget_symbols();
 
   /// With a cursor, the quotes all go in one batch, so there must be kMaxBatchQuotes at most.
-  void add(std::span<const Quote> quotes, std::string_view cursor);
+  void add(std::span<const Quote> quotes, std::string_view cursor,
+           std::optional<Placing> placing = {});
   void set_heartbeat(UnixNanos time);
   void go_live() { marks_.live = true; }
   void end();
@@ -97,6 +101,7 @@ class Outbox {
   void add_to_one_batch(std::span<const Quote> quotes);
   bool table_has_room_for(std::span<const Quote> quotes) const;
   static wire::Frame define_symbols(Position& position, const Batch& batch);
+  static void write_cursor(const Marks& marks, wire::Batch& batch);
   static void write_changes(const Marks& before, const Marks& after, wire::Batch& batch);
 
   std::optional<TwinNumbers> twin_;
@@ -106,6 +111,8 @@ class Outbox {
   std::vector<std::optional<SymbolId>> places_;
 
   std::vector<Quote> filling_;  ///< They name their symbols by place.
+  /// Where they lie in their source. Either all have a Placing, or none.
+  std::vector<NumberRange> filling_places_;
   std::deque<Batch> batches_;
   Marks marks_;
   Marks marks_at_last_cut_;

@@ -3,18 +3,47 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <sstream>
 
 namespace comove::feeding {
 namespace {
 
 /// The cursor's first word. It names the format, and with it the way of hashing.
-constexpr std::string_view kFormat = "file/2";
+constexpr std::string_view kFormat = "file/3";
+/// Of release 0.6.0, which listed refused quotes itself.
+constexpr std::string_view kSecondFormat = "file/2";
 /// Until release 0.5.0. Only its first row is read: the others are of the line's earlier sources.
 constexpr std::string_view kFirstFormat = "file/1";
 
-/// So that a bookmark always fits in a cursor.
+constexpr std::string_view kAside = "\nafter ";
+
+/// So that a bookmark always fits in a cursor, with room for an aside.
 constexpr std::size_t kMaxStretches = 100;
+constexpr std::size_t kMaxOpen = 32;
+constexpr std::size_t kListBytes = 3600;
+
+std::int64_t read_number(std::istream& words) {
+  std::int64_t value = 0;
+  words >> std::dec >> value >> std::hex;
+  return value;
+}
+
+std::optional<Aside> parse_aside(std::string_view cursor) {
+  const std::size_t start = cursor.find(kAside);
+  if (start == std::string_view::npos) return std::nullopt;
+  std::istringstream words{std::string{cursor.substr(start + kAside.size())}};
+  Aside aside;
+  aside.delay = Duration{read_number(words)};
+  aside.floor = to_time(read_number(words));
+  aside.after = to_time(read_number(words));
+  const std::int64_t since = read_number(words);
+  if (!(words >> aside.opening) || since < 0 || since > wire::Floor::SinceCursor_MAX) {
+    return std::nullopt;
+  }
+  aside.since_bookmark = static_cast<wire::Floor::SinceCursor>(since);
+  return aside;
+}
 
 }  // namespace
 
@@ -45,11 +74,13 @@ std::uint64_t Unstored::size() const {
 }
 
 bool Bookmark::covers_the_same(const Bookmark& other) const {
-  const bool is_loose = is_sorted() == other.is_sorted()
-                            ? is_sorted() && loose_opening == other.loose_opening
-                            : other.unstored.places.empty();
+  // In another order, the places that are owed would be those of other quotes.
+  const bool is_loose =
+      other.unstored.places.empty() &&
+      (is_sorted() != other.is_sorted() || (is_sorted() && loose_opening == other.loose_opening));
+  const std::uint64_t known = other.delay ? ~std::uint64_t{0} : ~std::uint32_t{0};
   return quotes == other.quotes &&
-         (digest == other.digest || (is_loose && loose_digest == other.loose_digest));
+         (digest == other.digest || (is_loose && (loose_digest & known) == other.loose_digest));
 }
 
 std::string to_cursor(const Bookmark& bookmark) {
@@ -63,41 +94,62 @@ std::string to_cursor(const Bookmark& bookmark) {
       untraced += end - first;
     }
   }
-  return fmt::format("{} {} {} {} {} {} {:x} {:x} {:x} {:x} {:x} {:x}{}", kFormat,
+  std::string open;
+  std::size_t opened = 0;
+  for (const OpenQuote& quote : std::views::reverse(bookmark.open)) {
+    const std::string words = fmt::format(" {} {:x} {:x} {:x} {:x}", count(quote.time), quote.place,
+                                          quote.symbol, quote.prices, quote.whole);
+    if (stretches.size() + open.size() + words.size() > kListBytes) break;
+    open.insert(0, words);
+    ++opened;
+  }
+  return fmt::format("{} {} {} {} {} {} {:x} {:x} {:x} {:x} {} {}{} {:x}{}", kFormat,
                      count(bookmark.floor), count(bookmark.after), bookmark.left_out,
                      bookmark.quotes, bookmark.shift.count(), bookmark.opening, bookmark.digest,
-                     bookmark.loose_opening, bookmark.loose_digest, bookmark.open_digest, untraced,
-                     stretches);
+                     bookmark.loose_opening, bookmark.loose_digest,
+                     bookmark.delay.value_or(0s).count(), opened, open, untraced, stretches);
+}
+
+std::string with_aside(std::string_view cursor, const Aside& aside) {
+  return fmt::format("{}{}{} {} {} {} {:x}", cursor.substr(0, cursor.find('\n')), kAside,
+                     aside.delay.count(), count(aside.floor), count(aside.after),
+                     static_cast<int>(aside.since_bookmark), aside.opening);
 }
 
 std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) {
   std::istringstream words{std::string{cursor.substr(0, cursor.find('\n'))}};
-  const auto number = [&] {
-    std::int64_t value = 0;
-    words >> value;
-    return value;
-  };
   std::string format;
   words >> format;
   Bookmark bookmark;
-  if (format == kFormat) {
-    bookmark.floor = to_time(number());
-    bookmark.after = to_time(number());
-    words >> bookmark.left_out;
+  if (format == kFormat || format == kSecondFormat) {
+    bookmark.floor = to_time(read_number(words));
+    bookmark.after = to_time(read_number(words));
+    bookmark.left_out = read_number(words);
   } else if (format != kFirstFormat) {
     return std::nullopt;
   }
-  words >> bookmark.quotes;
-  bookmark.shift = std::chrono::seconds{number()};
-  words >> std::hex >> bookmark.opening >> bookmark.digest;
+  bookmark.quotes = read_number(words);
+  bookmark.shift = std::chrono::seconds{read_number(words)};
+  words >> bookmark.opening >> bookmark.digest;
   if (!words || bookmark.quotes == 0) return std::nullopt;
   // Releases before 0.5 wrote no more.
-  words >> bookmark.loose_opening >> bookmark.loose_digest >> bookmark.open_digest;
+  words >> bookmark.loose_opening >> bookmark.loose_digest;
+  if (format == kFormat) {
+    bookmark.delay = Duration{read_number(words)};
+    bookmark.open.resize(std::min<std::size_t>(read_number(words), kMaxOpen));
+    for (OpenQuote& quote : bookmark.open) {
+      quote.time = to_time(read_number(words));
+      words >> quote.place >> quote.symbol >> quote.prices >> quote.whole;
+    }
+  } else {
+    words >> bookmark.open_digest;
+  }
   if (std::string unused; format == kFirstFormat) words >> unused >> unused;
   words >> bookmark.unstored.untraced;
   for (std::uint64_t first = 0, size = 0; words >> first >> size;) {
     bookmark.unstored.add(first, first + size);
   }
+  bookmark.aside = parse_aside(cursor);
   if (has_sites && format == kFirstFormat) {
     bookmark.left_out = bookmark.quotes - std::min(bookmark.quotes, bookmark.unstored.size());
   }
@@ -105,14 +157,17 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) 
 }
 
 void BookmarkKeeper::open(std::span<const Quote> first, std::span<const std::string> symbols,
-                          bool is_sorted) {
-  bookmark_.opening = fold(hash_(first.front(), symbols), playing_);
-  for (const Quote& quote : first) early_.push_back(fold(hash_(quote, symbols), playing_));
+                          bool is_sorted, Duration moved, Duration delay) {
+  bookmark_.delay = delay;
+  offset_ = delay - moved;
+  early_.clear();
+  for (const Quote& quote : first) early_.push_back(fold(hash(quote, symbols), playing_));
+  bookmark_.opening = early_.front();
   if (!is_sorted) return;
   std::uint64_t sum = 0;
   for (const Quote& quote : first) {
     if (quote.time != first.front().time) break;
-    sum += hash_(quote, symbols);
+    sum += hash(quote, symbols);
   }
   bookmark_.loose_opening = static_cast<std::uint32_t>(fold(sum, playing_)) | 1;
 }
@@ -126,17 +181,38 @@ bool BookmarkKeeper::opens_as(const Bookmark& stored) const {
   return stored.is_sorted() && stored.loose_opening == bookmark_.loose_opening;
 }
 
+void BookmarkKeeper::expect_open(std::string_view symbol, UnixNanos time) {
+  expected_.emplace(time, symbol);
+}
+
 void BookmarkKeeper::advance(std::span<const Quote> quotes, std::span<const std::string> symbols) {
   for (const Quote& quote : quotes) {
-    const std::uint64_t own = hash_(quote, symbols);
-    if (&quote == &quotes.back()) {
-      const Quote unpriced{.time = quote.time, .symbol = quote.symbol};
-      bookmark_.open_digest = fold(bookmark_.digest, hash_(unpriced, symbols));
+    while (!expected_.empty() && expected_.begin()->first < quote.time) {
+      expected_.erase(expected_.begin());
     }
+    if (!expected_.empty() && expected_.begin()->first == quote.time &&
+        expected_.contains({quote.time, symbols[index(quote.symbol)]})) {
+      if (bookmark_.open.size() == kMaxOpen) bookmark_.open.erase(bookmark_.open.begin());
+      bookmark_.open.push_back(describe(quote, bookmark_.quotes, symbols));
+    }
+    const std::uint64_t own = hash(quote, symbols);
     bookmark_.digest = fold(bookmark_.digest, own);
-    bookmark_.loose_digest += static_cast<std::uint32_t>(own);
+    bookmark_.loose_digest += own;
+    ++bookmark_.quotes;
   }
-  bookmark_.quotes += quotes.size();
+}
+
+OpenQuote BookmarkKeeper::describe(Quote quote, std::uint64_t place,
+                                   std::span<const std::string> symbols) {
+  return {place, hashed_time(quote),
+          static_cast<std::uint32_t>(hash_of(symbols[index(quote.symbol)])),
+          static_cast<std::uint32_t>(fold(fold(0, quote.bid.nanos), quote.ask.nanos)),
+          hash(quote, symbols)};
+}
+
+std::uint64_t BookmarkKeeper::hash(Quote quote, std::span<const std::string> symbols) {
+  quote.time = hashed_time(quote);
+  return hash_(quote, symbols);
 }
 
 }  // namespace comove::feeding

@@ -11,7 +11,7 @@
 namespace comove::feeding {
 
 FollowedFile::FollowedFile(const std::filesystem::path& path, const ReadOptions& options,
-                           std::function<bool()> keep_waiting, bool is_numbered)
+                           FollowedInput::KeepWaiting keep_waiting, bool is_numbered)
     : input_(path, std::move(keep_waiting)),
       stream_(input_.name(), options,
               is_numbered ? std::bind_front(&FollowedFile::take_number, this)

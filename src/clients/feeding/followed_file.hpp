@@ -16,7 +16,7 @@ class FollowedFile : public QuoteSource {
   /// `keep_waiting` is asked while there is nothing to read. When it says no, the source ends. With
   /// `is_numbered`, the first column holds a rising number for each row's quote.
   FollowedFile(const std::filesystem::path& path, const ReadOptions& options,
-               std::function<bool()> keep_waiting, bool is_numbered = false);
+               FollowedInput::KeepWaiting keep_waiting, bool is_numbered = false);
 
   std::span<const Quote> next() override;
   std::span<const std::string> symbols() const override { return stream_.symbols(); }
@@ -24,6 +24,7 @@ class FollowedFile : public QuoteSource {
 
   /// Those of the last block's quotes, if the rows have numbers.
   std::span<const std::uint64_t> numbers() const { return numbers_; }
+  Duration bar_delay() const { return stream_.bar_delay(); }
   const ReadReport& report() const { return stream_.report(); }
 
  private:

@@ -28,7 +28,7 @@ constexpr Duration kHolePatience = 2s;
 
 }  // namespace
 
-FollowedInput::FollowedInput(const std::filesystem::path& path, std::function<bool()> keep_waiting)
+FollowedInput::FollowedInput(const std::filesystem::path& path, KeepWaiting keep_waiting)
     : path_(path),
       name_(path == "-" ? "standard input" : path.string()),
       keep_waiting_(std::move(keep_waiting)),
@@ -56,7 +56,7 @@ std::optional<std::string_view> FollowedInput::read_pipe() {
       if (size >= 0) return std::string_view{buffer_}.substr(0, size);
       if (errno != EINTR && errno != EAGAIN) throw Error("{}: {}", name_, std::strerror(errno));
     }
-    if (!keep_waiting_()) return std::nullopt;
+    if (!keep_waiting_(false)) return std::nullopt;
   }
 }
 
@@ -72,7 +72,7 @@ std::optional<std::string_view> FollowedInput::read_file() {
       tail_.erase(0, tail_.size() - std::min(tail_.size(), kKnownBytes));
       return bytes;
     }
-    if (!keep_waiting_()) return std::nullopt;
+    if (!keep_waiting_(hole_since_.has_value())) return std::nullopt;
     if (!is_named() && !hole_since_ && written_part(read_at(offset_, buffer_)).empty()) {
       throw Error("{}: it was moved or replaced while it was followed; run the command again",
                   name_);
@@ -98,7 +98,10 @@ std::string_view FollowedInput::written_part(std::string_view bytes) {
     std::string last(1, '\0');
     if (read_at(status.st_size - 1, last).find_first_not_of('\0') == 0) size = bytes.size();
   }
-  if (size == 0) return {};
+  if (size == 0) {
+    hole_since_.reset();
+    return {};
+  }
   const Instant now = std::chrono::steady_clock::now();
   hole_since_ = hole_since_.value_or(now);
   return now - *hole_since_ < kHolePatience ? "" : bytes.substr(0, size);

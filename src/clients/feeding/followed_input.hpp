@@ -14,9 +14,12 @@ namespace comove::feeding {
 /// The bytes of a pipe or of a growing file, as they come. "-" is standard input.
 class FollowedInput {
  public:
-  /// `keep_waiting` is asked, again and again, while there is nothing to read. Throws Error if the
-  /// input cannot be opened.
-  FollowedInput(const std::filesystem::path& path, std::function<bool()> keep_waiting);
+  /// Is asked, again and again, while there is nothing to read. With `has_more`, the file goes on
+  /// beyond some zero bytes that may yet be filled in.
+  using KeepWaiting = std::function<bool(bool has_more)>;
+
+  /// Throws Error if the input cannot be opened.
+  FollowedInput(const std::filesystem::path& path, KeepWaiting keep_waiting);
   FollowedInput(const FollowedInput&) = delete;
   FollowedInput& operator=(const FollowedInput&) = delete;
   ~FollowedInput();
@@ -38,7 +41,7 @@ class FollowedInput {
 
   std::filesystem::path path_;
   std::string name_;
-  std::function<bool()> keep_waiting_;
+  KeepWaiting keep_waiting_;
   int descriptor_;
   bool is_file_ = false;
   std::string buffer_;

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "market/number_ranges.hpp"
 #include "market/prices.hpp"
 
 namespace comove::feeding {
@@ -17,8 +18,6 @@ namespace {
 
 /// The most quotes in one send, and so under one bookmark.
 constexpr std::size_t kSendQuotes = 8192;
-/// The gateways refuse a quote that is further ahead of their clock.
-constexpr Duration kMostAhead = 1s;
 /// A followed source that has been quiet for a step and this long is not in the middle of a window.
 constexpr Duration kAtRest = 5s;
 
@@ -50,7 +49,6 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
       ledger_(ledger),
       splits_(cluster.for_line(line), source),
       keeper_(schedule_.playing),
-      refusals_(!schedule_.twin.empty()),
       has_sites_(!cluster.sites.empty()),
       feed_(cluster,
             {.line = line,
@@ -66,10 +64,6 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
 FeedClient::Handlers Pacer::handlers() {
   FeedClient::Handlers handlers = handlers_for(ledger_);
   handlers.holds_quotes = [this] { return !is_source_dry_; };
-  handlers.on_refused = [this, count = handlers.on_refused](const wire::RefusedQuotes& quotes) {
-    refusals_.note_refused(quotes);
-    count(quotes);
-  };
   return handlers;
 }
 
@@ -97,10 +91,9 @@ void Pacer::run(const std::stop_token& stop) {
       send_on_arrival();
       break;
   }
+  if (!is_cut_off()) store_left_out();
   feed_.flush();
-  store_refusals();
   if (is_cut_off()) {
-    feed_.flush();
     spdlog::info(
         "the line is left open for the rest: run this again, or end it with `comove retire`");
     return;
@@ -145,12 +138,15 @@ bool Pacer::is_cut_off() const {
   return (has_bookmarks || !schedule_.twin.empty()) && !is_at_rest;
 }
 
-bool Pacer::keep_waiting() {
+bool Pacer::keep_waiting(bool has_more) {
   // A source that runs dry before the bookmark is not the one that was sent, unless a twin sent it
   // from a copy that has grown sooner.
-  if (is_skipping_) return !schedule_.twin.empty() && !stop_.stop_requested() && !feed_.has_ended();
+  if (is_skipping_) {
+    return (has_more || !schedule_.twin.empty() || open_after_ == keeper_.bookmark().quotes) &&
+           !stop_.stop_requested() && !feed_.has_ended();
+  }
   if (!is_live_) go_live();
-  store_refusals();
+  store_left_out();
   is_source_dry_ = true;
   return !stop_.stop_requested() && !feed_.has_ended();
 }
@@ -165,33 +161,46 @@ std::span<const Quote> Pacer::read() try {
 } catch (const Error&) {
   // A pipe cannot be read again, so what came before its bad row must not be dropped.
   feed_.flush();
-  store_refusals();
-  feed_.flush();
   throw;
+}
+
+void Pacer::read_block(bool keeps) {
+  const std::span<const Quote> quotes = read();
+  has_source_ended_ = quotes.empty();
+  if (!keeps) {
+    block_.clear();
+    taken_ = 0;
+  }
+  const std::ptrdiff_t kept = std::ssize(block_);
+  block_.insert(block_.end(), quotes.begin(), quotes.end());
+  const auto is_early = [&](const Quote& quote) { return quote.time < not_before_; };
+  block_.erase(std::remove_if(block_.begin() + kept, block_.end(), is_early), block_.end());
+  if (!schedule_.twin.empty()) number(quotes.size());
+  if (schedule_.on_read) schedule_.on_read(std::span{block_}.subspan(kept));
+  for (const std::string& name : source_.symbols().subspan(symbols_named_)) {
+    invariant(index(feed_.symbol(name)) == symbols_named_++, "a source's symbols are distinct");
+  }
 }
 
 std::span<const Quote> Pacer::peek() {
   // What has been read from a pipe cannot be read again.
   const bool has_rest = schedule_.pace == Pace::kArrival && taken_ < block_.size();
   if (stop_.stop_requested() && !has_rest) return {};
-  while (taken_ == block_.size() && !has_source_ended_) {
-    const std::span<const Quote> quotes = read();
-    has_source_ended_ = quotes.empty();
-    if (!way_back_) {
-      block_.clear();
-      taken_ = 0;
-    }
-    block_.insert(block_.end(), quotes.begin(), quotes.end());
-    const auto is_early = [&](const Quote& quote) { return quote.time < not_before_; };
-    const auto added = block_.begin() + static_cast<std::ptrdiff_t>(taken_);
-    block_.erase(std::remove_if(added, block_.end(), is_early), block_.end());
-    if (!schedule_.twin.empty()) number(quotes.size());
-    if (schedule_.on_read) schedule_.on_read(std::span{block_}.subspan(taken_));
-    for (const std::string& name : source_.symbols().subspan(symbols_named_)) {
-      invariant(index(feed_.symbol(name)) == symbols_named_++, "a source's symbols are distinct");
+  while (taken_ == block_.size() && !has_source_ended_) read_block(way_back_.has_value());
+  return std::span{block_}.subspan(taken_, std::min(kSendQuotes, block_.size() - taken_));
+}
+
+std::span<const Quote> Pacer::next_ties() {
+  if (schedule_.pace != Pace::kArrival) {
+    peek();
+    while (taken_ < block_.size() && block_.back().time == block_[taken_].time &&
+           !has_source_ended_) {
+      read_block(true);
     }
   }
-  return std::span{block_}.subspan(taken_, std::min(kSendQuotes, block_.size() - taken_));
+  const std::span<const Quote> rest = std::span{block_}.subspan(taken_);
+  const auto is_tie = [&](const Quote& quote) { return quote.time == rest.front().time; };
+  return {rest.begin(), std::ranges::find_if_not(rest, is_tie)};
 }
 
 /// A block of that many was read. Any that it has lost for being too early were its first.
@@ -215,8 +224,10 @@ std::span<const Quote> Pacer::sendable() {
       spdlog::warn("leaving out the quotes up to {}; --from-start sends all", to_text(after_));
     }
     ledger_.add_left_out(quotes.size());
+    has_left_out_ = true;
+    const std::uint64_t whole_through = feed_.first_receipt().whole_through();
     for (std::size_t i = taken_; i < taken_ + quotes.size(); ++i) {
-      if (numbers_.empty() || numbers_[i] > feed_.stored_number()) ++newly_left_out_;
+      if (numbers_.empty() || numbers_[i] > whole_through) ++newly_left_out_;
     }
     take(quotes);
   }
@@ -236,12 +247,25 @@ void Pacer::take(std::span<const Quote> quotes) {
   invariant(quotes.data() == block_.data() + taken_, "quotes are taken in the source's order");
   taken_ += quotes.size();
   if (!quotes.empty()) newest_ = std::max(newest_, quotes.back().time);
-  if (schedule_.bookmarks != Bookmarks::kNone) keeper_.advance(quotes, source_.symbols());
+  if (schedule_.bookmarks == Bookmarks::kNone) return;
+  if (schedule_.open_rows) {
+    for (const OpenRow& row : schedule_.open_rows().subspan(open_rows_)) {
+      keeper_.expect_open(row.symbol, row.time + bar_delay());
+      ++open_rows_;
+    }
+  }
+  keeper_.advance(quotes, source_.symbols());
 }
 
 std::uint64_t Pacer::start() {
   if (schedule_.bookmarks != Bookmarks::kNone) {
-    keeper_.open(block_, source_.symbols(), schedule_.pace != Pace::kArrival);
+    if (!feed_.first_receipt().has_owed()) {
+      feed_.end();
+      throw Error(
+          "the gateways are of an earlier release, and keep no track of the quotes that "
+          "they refuse; upgrade them first. Nothing was sent");
+    }
+    open_keeper(bar_delay());
   }
   if (schedule_.after) {
     set_limits(UnixNanos::min(), *schedule_.after);
@@ -249,23 +273,56 @@ std::uint64_t Pacer::start() {
     set_limits(line_floor(), UnixNanos::min());
   }
   if (schedule_.bookmarks != Bookmarks::kResume) return 0;
-  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor(), has_sites_);
+  const std::optional<Bookmark> stored = stored_bookmark();
+  if (!stored) return 0;
+  may_start_as_another_ = schedule_.after_stored;
+  if (stored->aside && !schedule_.after && !schedule_.after_stored) heed(*stored->aside);
   // Another time than that of the last run is a new instruction.
-  if (!stored || !keeper_.opens_as(*stored) ||
-      schedule_.after.value_or(stored->after) != stored->after) {
-    return 0;
-  }
-  std::optional<std::vector<Quote>> unstored = skip_to(*stored);
+  if (!opens_as(*stored) || schedule_.after.value_or(stored->after) != stored->after) return 0;
+  // A twin whose copy differs from what its own run has stored has no way to go on.
+  may_start_as_another_ &= feed_.stored_number() == 0;
+  std::optional<PlacedQuotes> unstored = skip_to(*stored);
   if (unstored) return resume(*stored, std::move(*unstored));
   start_as_another(*stored);
   return 0;
 }
 
-/// A source that is played as if it were now has no times of its own to compare.
+std::optional<Bookmark> Pacer::stored_bookmark() {
+  std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor(), has_sites_);
+  if (!stored) return stored;
+  for (const auto [first, last] : from_wire(feed_.first_receipt().owed(), 1)) {
+    stored->unstored.add(first - 1, std::min(last, stored->quotes));
+  }
+  return stored;
+}
+
+void Pacer::open_keeper(Duration delay) {
+  keeper_.open(block_, source_.symbols(), schedule_.pace != Pace::kArrival, bar_delay(), delay);
+}
+
+bool Pacer::opens_as(const Bookmark& stored) {
+  for (const Duration delay : {stored.delay.value_or(bar_delay()), stored.delay.value_or(0s)}) {
+    open_keeper(delay);
+    if (keeper_.opens_as(stored)) return true;
+  }
+  open_keeper(bar_delay());
+  return false;
+}
+
+void Pacer::heed(const Aside& aside) {
+  open_keeper(aside.delay);
+  if (keeper_.bookmark().opening != aside.opening || schedule_.pace == Pace::kClock) return;
+  const bool has_others = feed_.stored_floor().since_cursor() != wire::Floor::NOTHING;
+  set_limits(has_others ? line_floor() : aside.floor, aside.after);
+  may_start_as_another_ = true;
+}
+
+/// A source that is played as if it were now has no times of its own to compare. Bars may be stored
+/// at their start, from a file that had too few to show their length.
 UnixNanos Pacer::line_floor() {
   if (schedule_.pace == Pace::kClock) return UnixNanos::min();
   const std::int64_t floor_ns = feed_.stored_floor().time_ns();
-  return floor_ns == 0 ? UnixNanos::min() : to_time(floor_ns);
+  return floor_ns == 0 ? UnixNanos::min() : to_time(floor_ns) + bar_delay();
 }
 
 void Pacer::set_limits(UnixNanos floor, UnixNanos after) {
@@ -273,76 +330,105 @@ void Pacer::set_limits(UnixNanos floor, UnixNanos after) {
   after_ = schedule_.after_stored ? std::max(floor, after) : after;
 }
 
-std::uint64_t Pacer::resume(const Bookmark& stored, std::vector<Quote> unstored) {
+std::uint64_t Pacer::resume(const Bookmark& stored, PlacedQuotes unstored) {
   way_back_.reset();
   is_resumed_ = true;
   set_shift(stored.shift);
-  const wire::Floor::SinceCursor since = feed_.stored_floor().since_cursor();
-  const bool has_others =
-      since == wire::Floor::QUOTES || (since == wire::Floor::UNKNOWN && line_floor() > newest_);
+  wire::Floor::SinceCursor since = feed_.stored_floor().since_cursor();
+  if (since == wire::Floor::NOTHING && stored.aside) since = stored.aside->since_bookmark;
+  const bool has_others = since == wire::Floor::QUOTES ||
+                          (since == wire::Floor::UNKNOWN && line_floor() > newest_ + bar_delay());
   set_limits(has_others ? line_floor() : stored.floor, stored.after);
   ledger_.add_left_out(stored.left_out);
 
-  const std::uint64_t passed = keeper_.bookmark().quotes;
-  Unstored owed = stored.unstored;
-  owed.remove(passed, stored.quotes);
   // Another source may have brought what was refused of this one.
-  auto quote = unstored.begin();
-  for (const auto& [first, end] : Unstored{owed}.places) {
-    for (std::uint64_t place = first; place < end; ++place, ++quote) {
-      if (quote->time > std::max(floor_, after_)) continue;
-      if (quote->time > after_) refuse_as_past({quote, unstored.end()});
-      owed.remove(place, place + 1);
-      ledger_.add_left_out(1);
-    }
+  std::erase_if(unstored, [&](const auto& owed) { return owed.second.time <= stored.after; });
+  ledger_.add_left_out(
+      std::erase_if(unstored, [&](const auto& owed) { return owed.second.time <= after_; }));
+  std::vector<Quote> past;
+  for (const auto& [place, quote] : unstored) {
+    if (quote.time <= floor_) past.push_back(quote);
   }
-  std::erase_if(unstored, [&](const Quote& each) { return each.time <= after_; });
+  if (!past.empty()) refuse_as_past(past);
 
-  const std::uint64_t done = passed - std::min(passed, owed.size() + ledger_.left_out());
-  refusals_.inherit(owed);
+  // Each cursor lists those that are yet to be sent, unless the log does.
+  for (const auto& [place, quote] : unstored) unstored_.add(place, place + 1);
+  for (const auto [first, last] : from_wire(feed_.first_receipt().owed(), 1)) {
+    unstored_.remove(first - 1, last);
+  }
+  unstored_.untraced = stored.unstored.untraced;
+
+  const std::uint64_t passed = keeper_.bookmark().quotes;
+  const std::uint64_t done =
+      passed - std::min(passed, unstored.size() + unstored_.untraced + ledger_.left_out());
   spdlog::info("resuming after the {} quotes that an earlier run stored; --from-start sends all",
                fmt::group_digits(done));
+  if (keeper_.bookmark().delay != bar_delay()) {
+    spdlog::warn(
+        "an earlier run took these bars to have another length, and its quotes keep the times that "
+        "it gave them; --bar-seconds states the length");
+  }
   ledger_.set_resumed_after(done);
   send_again(unstored);
-  return owed.untraced;
+  return unstored_.untraced;
 }
 
-std::optional<std::vector<Quote>> Pacer::skip_to(const Bookmark& stored) {
-  std::vector<Quote> unstored;
+std::optional<PlacedQuotes> Pacer::skip_to(const Bookmark& stored) {
+  PlacedQuotes unstored;
+  TornRows torn{stored};
+  if (stored.open_digest != 0 || !stored.open.empty()) open_after_ = stored.quotes - 1;
   is_skipping_ = true;
-  pass(stored.quotes - 1, stored, unstored);
-  bool was_torn = false;
-  if (stored.open_digest != 0 && !peek().empty()) {
-    BookmarkKeeper ahead = keeper_;
-    ahead.advance(peek().first(1), source_.symbols());
-    was_torn = ahead.bookmark().open_digest == stored.open_digest &&
-               ahead.bookmark().digest != stored.digest;
-  }
-  if (!was_torn) pass(stored.quotes, stored, unstored);
+  pass(stored.quotes - 1, stored, unstored, torn);
+  const bool stops_short = was_last_torn(stored);
+  if (!stops_short) pass(stored.quotes, stored, unstored, torn);
   is_skipping_ = false;
-  if (was_torn) {
-    spdlog::warn("the last row that an earlier run stored was not whole, so it is sent again");
-  } else if (!keeper_.bookmark().covers_the_same(stored)) {
-    return std::nullopt;
+  if (!stops_short) {
+    if (keeper_.bookmark().covers_the_same(stored)) return unstored;
+    if (stored.open.empty()) return std::nullopt;
+    // A whole row may only have been pushed back, by one that another file has gained.
+    for (const Quote& quote : next_ties()) {
+      torn.see(keeper_.describe(quote, stored.quotes, source_.symbols()), quote);
+    }
+    std::optional<PlacedQuotes> whole = torn.completions(keeper_.bookmark());
+    if (!whole) return std::nullopt;
+    unstored.merge(*whole);
   }
+  spdlog::warn("a last row that an earlier run stored was not whole, so it is sent again");
   return unstored;
 }
 
-void Pacer::pass(std::uint64_t end, const Bookmark& stored, std::vector<Quote>& unstored) {
-  // A twin whose copy differs from what its own run has stored has no way to go on.
-  const bool may_go_back = schedule_.after_stored && feed_.stored_number() == 0;
+/// For a bookmark of release 0.6.0 or earlier, of which all but the last quote have been passed.
+bool Pacer::was_last_torn(const Bookmark& stored) {
+  if (stored.open_digest == 0 || peek().empty()) return false;
+  const auto digest_with = [&](const Quote& quote) {
+    return fold(keeper_.bookmark().digest, keeper_.describe(quote, 0, source_.symbols()).whole);
+  };
+  const std::span<const Quote> ties = next_ties();
+  return digest_with({.time = ties.front().time, .symbol = ties.front().symbol}) ==
+             stored.open_digest &&
+         std::ranges::find(ties, stored.digest, digest_with) == ties.end();
+}
+
+void Pacer::pass(std::uint64_t end, const Bookmark& stored, PlacedQuotes& unstored,
+                 TornRows& torn) {
+  auto owed = stored.unstored.places.begin();
   while (keeper_.bookmark().quotes < end) {
-    const std::uint64_t place = keeper_.bookmark().quotes;
     std::span<const Quote> quotes = peek();
     if (quotes.empty()) break;
+    std::uint64_t place = keeper_.bookmark().quotes;
     quotes = quotes.first(std::min<std::uint64_t>(end - place, quotes.size()));
-    for (const auto& [first, until] : stored.unstored.places) {
-      for (auto i = std::max(first, place); i < std::min(until, place + quotes.size()); ++i) {
-        unstored.push_back(quotes[i - place]);
+    for (const Quote& quote : quotes) {
+      while (owed != stored.unstored.places.end() && owed->second <= place) ++owed;
+      if (owed != stored.unstored.places.end() && owed->first <= place) {
+        unstored.emplace_hint(unstored.end(), place, quote);
       }
+      if (torn.concerns(keeper_.hashed_time(quote))) {
+        torn.see(keeper_.describe(quote, place, source_.symbols()), quote);
+      }
+      ++place;
     }
     const UnixNanos newest = std::ranges::max(quotes, {}, &Quote::time).time;
-    if (may_go_back && !way_back_ && newest > after_) way_back_.emplace(taken_, keeper_);
+    if (may_start_as_another_ && !way_back_ && newest > after_) way_back_.emplace(taken_, keeper_);
     newest_ = std::max(newest_, newest);
     take(quotes);
   }
@@ -351,8 +437,8 @@ void Pacer::pass(std::uint64_t end, const Bookmark& stored, std::vector<Quote>& 
 /// The source began as the bookmark's did, and has gone on otherwise.
 void Pacer::start_as_another(const Bookmark& stored) {
   if (stop_.stop_requested() && peek().empty()) return;
-  const bool can_go_on = schedule_.after_stored && feed_.stored_number() == 0 &&
-                         (schedule_.pace != Pace::kArrival || !has_source_ended_);
+  const bool can_go_on =
+      may_start_as_another_ && (schedule_.pace != Pace::kArrival || !has_source_ended_);
   if (!can_go_on) {
     const UnixNanos floor = line_floor();
     const bool has_floor = floor != UnixNanos::min() && feed_.stored_number() == 0;
@@ -365,13 +451,13 @@ void Pacer::start_as_another(const Bookmark& stored) {
         has_floor ? fmt::format("--after {} sends only what is newer, and ", to_text(floor)) : "");
   }
   if (way_back_) std::tie(taken_, keeper_) = *std::exchange(way_back_, std::nullopt);
+  open_rows_ = 0;
   ledger_.add_left_out(keeper_.bookmark().quotes);
+  has_left_out_ = keeper_.bookmark().quotes != 0;
 }
 
 /// `quotes` start with one that is no later than the floor.
 void Pacer::refuse_as_past(std::span<const Quote> quotes) {
-  feed_.flush();
-  store_refusals();
   const bool has_sent = feed_.end().sent != 0;
   const bool counts_all = schedule_.pace != Pace::kArrival && quotes.data() == peek().data();
   std::uint64_t before = 0;
@@ -393,35 +479,50 @@ void Pacer::refuse_as_past(std::span<const Quote> quotes) {
       fmt::group_digits(at), has_sent ? "more " : "");
 }
 
-/// They are those of the bookmark's unstored places, in order.
-void Pacer::send_again(std::span<const Quote> quotes) {
-  const Unstored owed = refusals_.unstored();
-  for (const auto& [first, end] : owed.places) {
-    for (std::uint64_t place = first; place < end && !stop_.stop_requested();) {
-      const std::size_t size = std::min<std::uint64_t>(end - place, kSendQuotes);
-      hand_over(quotes.first(size), {}, place, std::nullopt);
-      quotes = quotes.subspan(size);
-      place += size;
-    }
+void Pacer::send_again(const PlacedQuotes& quotes) {
+  std::vector<Quote> stretch;
+  std::vector<std::uint64_t> numbers;
+  for (auto next = quotes.begin(); next != quotes.end() && !stop_.stop_requested();) {
+    const std::uint64_t first = next->first;
+    stretch.clear();
+    numbers.clear();
+    do {
+      stretch.push_back(next->second);
+      if (!schedule_.twin.empty()) numbers.push_back(next->first + 1);
+    } while (++next != quotes.end() && next->first == first + stretch.size() &&
+             stretch.size() < kSendQuotes);
+    unstored_.remove(first, first + stretch.size());
+    hand_over(stretch, numbers, first, std::nullopt);
   }
 }
 
-std::string Pacer::cursor(Unstored unstored) const {
-  if (schedule_.bookmarks == Bookmarks::kNone) return "";
+std::string Pacer::cursor() const {
   Bookmark bookmark = keeper_.bookmark();
   bookmark.shift = schedule_.shift;
   bookmark.floor = floor_;
   bookmark.after = after_;
   bookmark.left_out = ledger_.left_out();
-  bookmark.unstored = std::move(unstored);
-  if (!schedule_.has_open_row || !schedule_.has_open_row()) bookmark.open_digest = 0;
+  bookmark.unstored = unstored_;
   return to_cursor(bookmark);
 }
 
-void Pacer::store_refusals() {
-  const std::uint64_t refused = ledger_.refused();
-  if (std::exchange(refusals_stored_, refused) == refused) return;
-  feed_.send(std::span<const Quote>{}, cursor(refusals_.unstored()));
+/// So that --after holds for later runs. A file of which nothing is sent leaves another's bookmark
+/// in place, since a loop over files may be on its way back to that one.
+void Pacer::store_left_out() {
+  if (!std::exchange(has_left_out_, false) || schedule_.bookmarks == Bookmarks::kNone) return;
+  const Bookmark& own = keeper_.bookmark();
+  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor());
+  if (!stored || is_resumed_ || feed_.totals().sent != 0 || schedule_.pace == Pace::kArrival ||
+      (schedule_.after && keeper_.opens_as(*stored))) {
+    return feed_.send_numbered({}, {}, cursor(), Placing{0, own.quotes, is_resumed_});
+  }
+  Aside aside{own.opening, own.delay.value_or(0s), floor_, after_,
+              feed_.stored_floor().since_cursor()};
+  if (aside.since_bookmark == wire::Floor::NOTHING && stored->aside) {
+    aside.since_bookmark = stored->aside->since_bookmark;
+  }
+  feed_.send_numbered({}, {}, with_aside(feed_.stored_cursor(), aside),
+                      Placing{0, stored->quotes, true});
 }
 
 void Pacer::set_shift(std::chrono::seconds shift) {
@@ -450,25 +551,9 @@ void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64
   if (schedule_.on_send) schedule_.on_send(shifted_);
   ledger_.add_sent(quotes.size(), due);
   if (schedule_.bookmarks == Bookmarks::kNone) return feed_.send_numbered(shifted_, numbers);
-
-  const UnixNanos clock = now();
-  const auto is_ahead = [&](const Quote& quote) { return quote.time > clock + lead_ + kMostAhead; };
-  const auto doubtful = schedule_.twin.empty() ? std::ranges::count_if(shifted_, is_ahead) : 0;
-  if (doubtful != 0) feed_.flush();
-  const std::uint64_t refused = ledger_.refused();
-  refusals_.note_sent(place, quotes.size());
-  Unstored unstored = refusals_.unstored();
-  // A run may be killed before it hears whether these are refused or its own clock is slow. The
-  // next must then neither call them stored nor send them again.
-  unstored.untraced += doubtful;
-  feed_.send_numbered(shifted_, numbers, cursor(unstored));
-  if (doubtful == 0) return;
-
-  feed_.flush();
-  feed_.send(std::span<const Quote>{}, cursor(refusals_.unstored()));
-  if (ledger_.refused() == refused) {
-    lead_ = std::max(lead_, std::ranges::max(shifted_, {}, &Quote::time).time - now());
-  }
+  has_left_out_ = false;
+  feed_.send_numbered(shifted_, numbers, cursor(),
+                      Placing{place + 1, keeper_.bookmark().quotes, is_resumed_});
 }
 
 void Pacer::send_before(UnixNanos limit, std::optional<UnixNanos> due) {

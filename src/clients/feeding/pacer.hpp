@@ -13,8 +13,9 @@
 #include "feeding/bookmark.hpp"
 #include "feeding/ledger.hpp"
 #include "feeding/market_start.hpp"
-#include "feeding/refusals.hpp"
 #include "feeding/split_announcer.hpp"
+#include "feeding/torn_rows.hpp"
+#include "files/read_report.hpp"
 
 namespace comove::feeding {
 
@@ -46,8 +47,9 @@ struct Schedule {
   Bookmarks bookmarks = Bookmarks::kNone;
   /// Anything besides the quotes that must be the same for a run to continue another.
   std::uint64_t playing = 0;
-  /// Whether the source's last quote may be from a row that is not whole. May be empty.
-  std::function<bool()> has_open_row;
+  /// As in QuoteFile. Either may be empty.
+  std::function<std::span<const OpenRow>()> open_rows;
+  std::function<Duration()> bar_delay;
   /// A quote that is no later than those of the line's other sources is an error.
   bool heeds_floor = false;
   /// Quotes up to this time are left out, and later ones are sent whatever the line's floor.
@@ -56,8 +58,6 @@ struct Schedule {
   bool after_stored = false;
   /// The cluster's.
   std::chrono::seconds step{1};
-  /// How far the cluster's clock is ahead of ours. It is negative if ours is fast.
-  Duration lead{};
   /// Sees each block that is read, before any shift. May be empty.
   std::function<void(std::span<const Quote>)> on_read;
   /// Sees the quotes of each send, shifted. May be empty.
@@ -84,15 +84,17 @@ class Pacer {
   void run(const std::stop_token& stop);
 
   /// With Pace::kArrival, the source calls this from next() for as long as it has nothing to give.
-  /// Returns whether it should go on waiting.
-  bool keep_waiting();
+  /// Returns whether it should go on waiting. With `has_more`, the source is only held up.
+  bool keep_waiting(bool has_more);
 
-  /// How many quotes this run has left out, but for a twin's whose numbers its line had passed.
+  /// How many quotes this run has left out, but for a twin's whose numbers its line has.
   std::uint64_t newly_left_out() const { return newly_left_out_; }
 
  private:
   FeedClient::Handlers handlers();
   std::span<const Quote> read();
+  /// With `keeps`, the next block is added to the present one.
+  void read_block(bool keeps);
   /// The quotes that are next, as the source stamps them. Empty at the end, or after a stop.
   std::span<const Quote> peek();
   /// The same, past any that are left out and up to the next such. Throws Error if the first may
@@ -106,20 +108,31 @@ class Pacer {
   /// Settles where the source starts, and which of its times are sent. Returns how many quotes of
   /// earlier runs are not stored and cannot be sent again.
   std::uint64_t start();
-  std::uint64_t resume(const Bookmark& stored, std::vector<Quote> unstored);
+  /// The line's bookmark, with all that it owes.
+  std::optional<Bookmark> stored_bookmark();
+  void open_keeper(Duration delay);
+  /// Whether the source begins as the bookmark's did. If so, the keeper hashes as that did.
+  bool opens_as(const Bookmark& stored);
+  /// Takes over what an earlier run was told of this source, if it is the aside's.
+  void heed(const Aside& aside);
+  std::uint64_t resume(const Bookmark& stored, PlacedQuotes unstored);
   /// Passes the quotes that `stored` covers, and returns those of them that are not stored. Returns
   /// nothing if the source has other quotes there.
-  std::optional<std::vector<Quote>> skip_to(const Bookmark& stored);
-  void pass(std::uint64_t end, const Bookmark& stored, std::vector<Quote>& unstored);
+  std::optional<PlacedQuotes> skip_to(const Bookmark& stored);
+  bool was_last_torn(const Bookmark& stored);
+  void pass(std::uint64_t end, const Bookmark& stored, PlacedQuotes& unstored, TornRows& torn);
+  /// The quotes that are next and have the time of the first, without waiting for any.
+  std::span<const Quote> next_ties();
   void start_as_another(const Bookmark& stored);
   void set_limits(UnixNanos floor, UnixNanos after);
   UnixNanos line_floor();
   [[noreturn]] void refuse_as_past(std::span<const Quote> quotes);
-  void send_again(std::span<const Quote> quotes);
+  void send_again(const PlacedQuotes& quotes);
   bool is_cut_off() const;
   std::uint64_t excused_late_quotes();
-  std::string cursor(Unstored unstored) const;
-  void store_refusals();
+  Duration bar_delay() const { return schedule_.bar_delay ? schedule_.bar_delay() : 0s; }
+  std::string cursor() const;
+  void store_left_out();
   void set_shift(std::chrono::seconds shift);
 
   /// Sends the start of sendable(). `due` is when live quotes should have gone.
@@ -146,12 +159,18 @@ class Pacer {
   /// While a bookmark is being checked: where in the block to go back to if it is another source's.
   /// The block then grows instead of being replaced.
   std::optional<std::pair<std::size_t, BookmarkKeeper>> way_back_;
-  Refusals refusals_;
-  std::uint64_t refusals_stored_ = 0;
+  /// As in Bookmark.
+  Unstored unstored_;
+  std::size_t open_rows_ = 0;  ///< How many the keeper has been told of.
+  /// Quotes have been left out since the last cursor.
+  bool has_left_out_ = false;
+  /// What is no later than `after_` may be left out of a source that has gone on otherwise.
+  bool may_start_as_another_ = false;
+  /// While a bookmark is being checked, a source that runs dry after this many quotes has a row
+  /// that is yet to get its line end.
+  std::optional<std::uint64_t> open_after_;
   UnixNanos newest_;  ///< Of the quotes taken, before any shift.
   UnixNanos read_at_;
-  /// It rises to the most that a quote was ahead of our clock, and yet was stored.
-  Duration lead_ = schedule_.lead;
   /// The end of the first window that this run sends, if the line's last run ended in that window
   /// and so closed it, and how many quotes it has sent before that.
   UnixNanos first_close_;

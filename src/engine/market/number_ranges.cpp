@@ -1,5 +1,8 @@
 #include "market/number_ranges.hpp"
 
+#include <algorithm>
+#include <iterator>
+
 #include "base/error.hpp"
 
 namespace comove {
@@ -11,6 +14,31 @@ void append(std::vector<NumberRange>& ranges, NumberRange range) {
   } else {
     ranges.push_back(range);
   }
+}
+
+std::vector<NumberRange> without(std::span<const NumberRange> ranges,
+                                 std::span<const NumberRange> others) {
+  std::vector<NumberRange> rest;
+  auto other = others.begin();
+  for (auto [first, last] : ranges) {
+    for (; other != others.end() && other->first <= last; ++other) {
+      if (other->first > first) rest.push_back({first, other->first - 1});
+      first = std::max(first, other->last + 1);
+      if (other->last > last) break;
+    }
+    if (first <= last) rest.push_back({first, last});
+  }
+  return rest;
+}
+
+std::vector<NumberRange> joined(std::span<const NumberRange> ranges,
+                                std::span<const NumberRange> others) {
+  std::vector<NumberRange> sorted;
+  std::ranges::merge(without(ranges, others), others, std::back_inserter(sorted), {},
+                     &NumberRange::first, &NumberRange::first);
+  std::vector<NumberRange> all;
+  for (const NumberRange& range : sorted) append(all, range);
+  return all;
 }
 
 wire::NumberRanges to_wire(std::span<const NumberRange> ranges, std::uint64_t from) {

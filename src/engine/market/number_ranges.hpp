@@ -18,6 +18,12 @@ struct NumberRange {
 /// Adds numbers that follow all of `ranges`.
 void append(std::vector<NumberRange>& ranges, NumberRange range);
 
+/// These two take ranges that are in order.
+std::vector<NumberRange> without(std::span<const NumberRange> ranges,
+                                 std::span<const NumberRange> others);
+std::vector<NumberRange> joined(std::span<const NumberRange> ranges,
+                                std::span<const NumberRange> others);
+
 /// The ranges must be in order, and none may begin before `from`.
 wire::NumberRanges to_wire(std::span<const NumberRange> ranges, std::uint64_t from);
 std::vector<NumberRange> from_wire(const wire::NumberRanges& ranges, std::uint64_t from);

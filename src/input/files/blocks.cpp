@@ -1,6 +1,7 @@
 #include "files/blocks.hpp"
 
 #include "base/error.hpp"
+#include "files/batch.hpp"
 #include "files/csv.hpp"
 #include "files/file_name.hpp"
 #include "files/header.hpp"
@@ -63,8 +64,35 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
   }
   layout_ = std::make_shared<Layout>(std::move(layout));
   buffer.erase(0, buffer.size() - start.size() + header->bytes);
+  std::uint64_t lines = header->lines;
+  if (const auto copy = input_.is_member() ? copies_.take(*layout_, buffer, file_ended_, options)
+                                           : std::nullopt) {
+    report_.note(fmt::format("{} repeats {}, whose rows are read once", name, copy->of));
+    if (!copy->lines) {
+      file_ended_ = true;
+      return std::nullopt;
+    }
+    lines = std::max(lines, *copy->lines);
+    pass_lines(buffer, lines - header->lines);
+  }
   judge_last_row(buffer);
-  return Block{layout_, std::move(buffer), header->lines, file_ended_};
+  return Block{layout_, std::move(buffer), lines, file_ended_};
+}
+
+void BlockReader::pass_lines(std::string& text, std::uint64_t lines) {
+  std::size_t passed = 0;
+  while (lines > 0) {
+    if (const std::size_t end = text.find('\n', passed); end != std::string::npos) {
+      passed = end + 1;
+      --lines;
+    } else if (file_ended_) {
+      return text.clear();
+    } else {
+      read_rows(text, false);
+      passed = 0;
+    }
+  }
+  text.erase(0, passed);
 }
 
 std::shared_ptr<const Symbology> BlockReader::symbology_beside(const std::string& file) {
@@ -135,8 +163,11 @@ void BlockReader::judge_last_row(std::string& text) {
       has_grown()) {
     report_.skip(Skip::kUnfinished, 1, fmt::format("{}: {}", input_.name(), shown(row)));
     text.resize(whole);
-  } else {
-    report_.has_open_row = true;
+  } else if (const Batch last = parse_batch(*layout_, row, options_, BatchOrder::kAsWritten);
+             !last.quotes.empty()) {
+    const Quote& quote = last.quotes.back();
+    report_.open_rows.push_back(
+        {std::string{last.listings[index(quote.symbol)].symbol()}, quote.time});
   }
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "files/copies.hpp"
 #include "files/input.hpp"
 #include "files/layout.hpp"
 #include "files/read_options.hpp"
@@ -40,6 +41,7 @@ class BlockReader {
   ReadOptions open_lobster(const std::string& book);
   std::shared_ptr<const Symbology> symbology_beside(const std::string& file);
   void read_rows(std::string& text, bool is_start);
+  void pass_lines(std::string& text, std::uint64_t lines);
   void judge_last_row(std::string& text);
   void join_lobster_rows(std::string& text);
 
@@ -47,6 +49,7 @@ class BlockReader {
   const ReadOptions& options_;
   ReadReport& report_;
   Input input_;
+  Copies copies_;
   std::shared_ptr<const Layout> layout_;
   bool file_ended_ = true;
   /// The start of a row that the last block did not finish.

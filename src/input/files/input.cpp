@@ -53,6 +53,15 @@ std::vector<fs::path> files_below(const fs::path& top, const Input::LeftOut& lef
       }
     }
   }
+  std::set<fs::path> own;
+  for (const fs::path& file : files) {
+    if (!fs::is_symlink(file)) own.insert(fs::canonical(file));
+  }
+  std::erase_if(files, [&](const fs::path& file) {
+    const bool is_alias = fs::is_symlink(file) && own.contains(fs::canonical(file));
+    if (is_alias) left_out(file.string() + ": leads to a file that is read already");
+    return is_alias;
+  });
   std::ranges::sort(files);
   return files;
 }

@@ -19,6 +19,9 @@ class MarketStages {
     if (!bar_delay_) bar_delay_ = census.bar_delay();
   }
 
+  /// How far it moves each time. It is 0 until that is fixed.
+  Duration bar_delay() const { return bar_delay_.value_or(0s); }
+
   /// It may leave fewer quotes than there were rows, or none.
   void apply(std::vector<Quote>& rows, const Census& census) {
     if (rows.empty()) return;

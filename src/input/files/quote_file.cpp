@@ -17,7 +17,8 @@ bool can_reread(const fs::path& path) {
 
 class OrderedFile : public QuoteFile {
  public:
-  OrderedFile(const fs::path& path, ReadOptions options) : options_(std::move(options)) {
+  OrderedFile(const fs::path& path, ReadOptions options)
+      : path_(path), options_(std::move(options)) {
     scan_.emplace(path, options_);
     // A split changes the prices before it, so none can be handed out until all are known.
     if (options_.in_order && options_.jumps != JumpRule::kRescale) return;
@@ -49,14 +50,28 @@ class OrderedFile : public QuoteFile {
         bar_check_.rescale(block_);
       stages_.apply(block_, scan_->census());
     } while (block_.empty());
+    if (block_.empty() && checked_) end_second_pass();
     return block_;
   }
 
   std::span<const ShareSplit> splits() const override { return scan_->census().splits(); }
   std::span<const std::string> symbols() const override { return stages_.symbols(); }
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
+  std::span<const OpenRow> open_rows() const override { return scan_->report().open_rows; }
+  Duration bar_delay() const override { return stages_.bar_delay(); }
 
  private:
+  /// The input may have changed since its first pass. It may only have grown.
+  void end_second_pass() {
+    const ReadReport& second = scan_->report();
+    const bool is_unfinished = second.skipped.contains(Skip::kUnfinished);
+    if (second.first != checked_->first || (second.quotes < checked_->quotes && !is_unfinished)) {
+      throw Error("{}: it was cut short or replaced while it was read; run the command again",
+                  path_.string());
+    }
+    checked_->skipped = second.skipped;
+  }
+
   bool needs_no_sorter() { return scan_->report().steps_back == 0 && !scan_->census().has_bars(); }
   std::unique_ptr<Sorter> new_sorter() const {
     return std::make_unique<Sorter>(std::uint64_t{options_.memory_mib} << 20);
@@ -85,6 +100,7 @@ class OrderedFile : public QuoteFile {
     throw Error("{}", explain(bar, path, options_));
   }
 
+  fs::path path_;
   ReadOptions options_;
   BarCheck bar_check_{options_};
   std::optional<Scan> scan_;

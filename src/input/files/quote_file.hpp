@@ -28,6 +28,10 @@ class QuoteFile : public QuoteSource {
  public:
   /// Complete from the start, or with ReadOptions::in_order once next() has reached the end.
   virtual const ReadReport& report() const = 0;
+  /// These two are known by the time that next() has given the quotes which they concern.
+  virtual std::span<const OpenRow> open_rows() const = 0;
+  /// How far each time has been moved, so that no bar counts before it ends.
+  virtual Duration bar_delay() const = 0;
 };
 
 /// Opens a file, an archive or a folder of quotes. Unless `options.in_order` is set, it reads the

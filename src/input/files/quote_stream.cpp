@@ -53,6 +53,7 @@ class QuoteStream::Reader {
 
   std::string_view unfinished() const { return text_; }
   bool joins_rows() const { return census_.has_parts(); }
+  Duration bar_delay() const { return stages_.bar_delay(); }
 
   std::span<const std::string> symbols() const { return stages_.symbols(); }
   std::span<const ShareSplit> splits() const { return census_.splits(); }
@@ -216,6 +217,7 @@ std::span<const Quote> QuoteStream::add(std::string_view bytes) {
 std::span<const Quote> QuoteStream::finish() { return reader_->add({}, true); }
 void QuoteStream::check() const { reader_->check(); }
 std::string_view QuoteStream::unfinished() const { return reader_->unfinished(); }
+Duration QuoteStream::bar_delay() const { return reader_->bar_delay(); }
 bool QuoteStream::joins_rows() const { return reader_->joins_rows(); }
 std::span<const std::string> QuoteStream::symbols() const { return reader_->symbols(); }
 std::span<const ShareSplit> QuoteStream::splits() const { return reader_->splits(); }

@@ -48,6 +48,8 @@ class QuoteStream {
 
   /// Whether a quote is made of several rows, as the best of venues or with a side carried forward.
   bool joins_rows() const;
+  /// As QuoteFile::bar_delay().
+  Duration bar_delay() const;
 
   /// The symbols that the quotes so far refer to, by number.
   std::span<const std::string> symbols() const;

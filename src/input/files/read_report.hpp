@@ -29,6 +29,12 @@ inline constexpr std::size_t kSkipKinds = static_cast<std::size_t>(Skip::kFile) 
 enum class PriceFault { kNotPositive, kHuge, kTiny, kWide };
 inline constexpr std::size_t kPriceFaults = static_cast<std::size_t>(PriceFault::kWide) + 1;
 
+/// The last quote of a row that may not be whole. A bar has the time that it was written with.
+struct OpenRow {
+  std::string symbol;
+  UnixNanos time;
+};
+
 /// What was read and what was left out.
 struct ReadReport {
   static constexpr std::size_t kMaxNotes = 20;
@@ -62,8 +68,9 @@ struct ReadReport {
   Symbols unpriced;
   /// Quotes stamped earlier than the one before them in the input.
   std::uint64_t steps_back = 0;
-  /// With ReadOptions::may_be_unfinished: a last row was read although it has no line end.
-  bool has_open_row = false;
+  /// With ReadOptions::may_be_unfinished: the last rows that were read although they have no line
+  /// end, in the order of their files.
+  std::vector<OpenRow> open_rows;
   UnixNanos first = UnixNanos::max();
   UnixNanos last = UnixNanos::min();
   std::map<Skip, Skipped> skipped;

@@ -5,7 +5,6 @@
 #include <random>
 #include <set>
 
-#include "feeding/refusals.hpp"
 #include "market/quote_codec.hpp"
 
 namespace comove::feeding {
@@ -75,18 +74,31 @@ TEST(Bookmark, AnEarlierReleasesCursorIsUnderstood) {
   EXPECT_FALSE(parse_bookmark("12"));
 }
 
-TEST(Refusals, AreTracedToTheSourceAcrossWhatWasLeftOut) {
-  Unstored earlier;
-  earlier.add(3, 5);
-  Refusals refusals{false};
-  refusals.inherit(earlier);
-  refusals.note_sent(3, 2);
-  refusals.note_sent(10, 5);
-  wire::RefusedQuotes refused;
-  refused.set_first(2);
-  refused.set_last(4);
-  refusals.note_refused(refused);
-  EXPECT_EQ(places_in(refusals.unstored()), (std::set<std::uint64_t>{4, 10, 11}));
+TEST(Bookmark, ACursorOfTheSecondFormatKeepsItsRefusedPlacesAndHalfADigest) {
+  const Bookmark old = parse_bookmark("file/2 5 7 3 12 0 ab cd 1 2 3 1 a 2").value_or(Bookmark{});
+  EXPECT_EQ(old.after, to_time(7));
+  EXPECT_EQ(old.left_out, 3);
+  EXPECT_EQ(old.open_digest, 3);
+  EXPECT_FALSE(old.delay);
+  EXPECT_EQ(old.unstored.untraced, 1);
+  EXPECT_EQ(places_in(old.unstored), (std::set<std::uint64_t>{10, 11}));
+  const Bookmark reordered{.quotes = 12, .loose_opening = 1, .loose_digest = 0x900000002};
+  EXPECT_FALSE(reordered.covers_the_same(old));
+  EXPECT_TRUE(reordered.covers_the_same(
+      parse_bookmark("file/2 5 7 3 12 0 ab cd 1 2 3 0").value_or(Bookmark{})));
+}
+
+TEST(Bookmark, TheLargestFitsACursorWithAnAside) {
+  constexpr std::uint64_t kMost = ~std::uint64_t{0};
+  Bookmark bookmark{kMost >> 1, kMost >> 1, kMost, -1000000h, ~0U, kMost, 24h};
+  bookmark.open.assign(32, {kMost, UnixNanos::max(), ~0U, ~0U, kMost});
+  const Aside aside{kMost, 24h, UnixNanos::min(), UnixNanos::max(), wire::Floor::QUOTES};
+  const Bookmark read = parse_bookmark(with_aside(to_cursor(bookmark), aside)).value_or(Bookmark{});
+  EXPECT_EQ(read.open, bookmark.open);
+  EXPECT_EQ(read.delay, 24h);
+  EXPECT_EQ(read.aside.value_or(Aside{}).after, aside.after);
+  for (std::uint64_t i = 0; i < 100; ++i) bookmark.unstored.add(i << 56, (i << 56) + (kMost >> 9));
+  EXPECT_LE(with_aside(to_cursor(bookmark), aside).size(), kMaxCursorBytes);
 }
 
 }  // namespace

@@ -131,7 +131,7 @@ class TwinLedger : public testing::Test {
   std::string offer(std::uint64_t number, UnixNanos time = kTime) const {
     wire::OpenLine request;
     request.set_run(1);
-    TwinWay way{std::make_shared<TwinGroup>(), request, {}};
+    TwinWay way{std::make_shared<TwinGroup>(), request, run().through(), {}};
     wire::Batch batch;
     batch.set_first(number);
     batch.mutable_quotes()->add_symbol(0);

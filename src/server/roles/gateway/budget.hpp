@@ -40,6 +40,8 @@ inline constexpr std::size_t kResultBytes = wire::kMaxResultBytes + (1 << 20);
 
 /// No new line is opened while the cursors of those that have lost their places are larger.
 inline constexpr std::size_t kCursorsBytes = 16 << 20;
+/// What a line's cursor may owe, as ranges. A producer that would pass this is stopped.
+inline constexpr std::size_t kOwedBytes = 32 << 10;
 
 // A record.
 
@@ -51,8 +53,8 @@ inline constexpr std::size_t kSealBytes =
     2 * Listings::kMaxListedBytes + Listings::kMaxListed * 7 + std::size_t{kMaxInstruments} * 18 +
     kMaxSymbols / kTrailSeals * kNamedBytes + PriceBook::kMaxGapBytes +
     PriceBook::kMaxQuietTurnBytes + PriceBook::kMaxReleasedBytes + kLineReportsBytes;
-/// Each quote may bring a symbol, a range of numbers and a refusal.
-inline constexpr std::size_t kBatchBytes = kMaxBatchQuotes * (kNamedBytes + 100);
+/// Each quote may bring a symbol, a range of numbers, a place and a refusal.
+inline constexpr std::size_t kBatchBytes = kMaxBatchQuotes * (kNamedBytes + 120);
 
 static_assert(kSealBytes < log::kMaxPayloadBytes && kBatchBytes < log::kMaxPayloadBytes &&
               kResultBytes < log::kMaxPayloadBytes);
@@ -61,7 +63,8 @@ static_assert(kSealBytes < log::kMaxPayloadBytes && kBatchBytes < log::kMaxPaylo
 
 /// The symbols, the instruments, the lines and their twins, each of which has a bound of its own.
 inline constexpr std::size_t kTablesBytes = kMaxSymbols * kNamedBytes + Listings::kMaxListed * 100 +
-                                            kCursorsBytes + Splits::kMaxBytes + (56 << 20);
+                                            kCursorsBytes + Splits::kMaxBytes + (56 << 20) +
+                                            (2 * wire::kMaxLines + 256) * kOwedBytes;
 /// The open prices, with the batch that passes their bound, and the results.
 inline constexpr std::size_t kBacklogBytes =
     kOpenBytes + kBatchBytes + kRemovedViewsBytes +

@@ -6,7 +6,7 @@ namespace comove {
 namespace {
 
 std::size_t bytes_of(std::string_view line, const StoredCursor& cursor) {
-  return line.size() + cursor.bytes.size() + 144;
+  return line.size() + cursor.bytes.size() + cursor.owed.ByteSizeLong() + 144;
 }
 
 }  // namespace
@@ -14,7 +14,8 @@ std::size_t bytes_of(std::string_view line, const StoredCursor& cursor) {
 CursorShelf::CursorShelf(const wire::ShelfState& state) {
   for (int i = 0; i < state.lines_size(); ++i) {
     put(state.lines(i),
-        {state.cursors(i), i < state.floors_size() ? state.floors(i) : wire::Floor{}});
+        {state.cursors(i), i < state.floors_size() ? state.floors(i) : wire::Floor{},
+         i < state.owed_size() ? state.owed(i) : wire::OwedPlaces{}});
   }
 }
 
@@ -23,6 +24,9 @@ void CursorShelf::save(wire::ShelfState& state) const {
     state.add_lines(line);
     state.add_cursors(cursor.bytes);
     *state.add_floors() = cursor.floor;
+    if (cursor.owed.run() == 0) continue;
+    while (state.owed_size() + 1 < state.lines_size()) state.add_owed();
+    *state.add_owed() = cursor.owed;
   }
 }
 
@@ -30,6 +34,7 @@ void CursorShelf::clear_cursors() {
   bytes_ = 0;
   for (auto& [line, cursor] : std::exchange(cursors_, {})) {
     cursor.bytes.clear();
+    cursor.owed.Clear();
     put(line, std::move(cursor));
   }
 }

@@ -14,6 +14,7 @@ namespace comove {
 struct StoredCursor {
   std::string bytes;  ///< Empty for none.
   wire::Floor floor;
+  wire::OwedPlaces owed;
 };
 
 /// The cursors and floors of lines of which nothing else is remembered. None is ever dropped, since

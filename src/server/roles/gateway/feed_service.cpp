@@ -238,6 +238,7 @@ void FeedService::reassure(Producer& producer) const {
   wire::Message message;
   wire::Receipt& receipt = *message.mutable_feed()->mutable_receipt() = *producer.receipt;
   receipt.clear_refusals();
+  receipt.clear_owed();
   receipt.set_held_back(true);
   producer.link->send(message);
 }
@@ -283,7 +284,10 @@ void FeedService::acknowledge_twin(Producer& producer, const wire::LineState& li
     has_more = twin.settle(*run, receipt);
     // A run that has forgotten all its numbers is like a line that has lost its cursor.
     const bool is_void = run->records() > 0 && run->stored().known_from() > run->through();
-    if (!producer.receipt && !is_void) receipt.set_stored_number(run->through());
+    if (!producer.receipt && !is_void) {
+      receipt.set_stored_number(run->through());
+      receipt.set_whole_through(run->stored().first_range().last);
+    }
     send_receipt(producer, line, std::move(receipt));
   }
 }
@@ -307,6 +311,7 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
   receipt.set_step_s(committed_.settings().step_s());
   if (!last) {
     receipt.set_cursor(line.cursor());
+    *receipt.mutable_owed() = line.owed().ranges();
     *receipt.mutable_floor() = line.earlier_floor();
     receipt.set_reached_ns(count(reached_time(line)));
   }

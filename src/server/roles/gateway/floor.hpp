@@ -2,12 +2,19 @@
 // them. Unlike the line's own time it follows every stored quote, and no heartbeat.
 #pragma once
 
+#include <cstdint>
 #include <span>
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
 
 namespace comove {
+
+/// The floor with which a run of twins begins. If they come back, and no other run has stored a
+/// quote meanwhile, it still tells what came before them.
+wire::Floor floor_for_twins(wire::Floor floor, std::uint64_t run);
+/// Gives a line the floors of the run that begins.
+void set_floors(wire::LineState& line, const wire::RunRecord& record);
 
 /// Notes one stored batch.
 void raise_floor(wire::LineState& line, const wire::QuotesRecord& record,

@@ -66,8 +66,8 @@ void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
                   std::vector<Quote>& quotes, wire::QuotesRecord& record) {
   symbols.logged_as.refresh(symbols.names, ledger_.book().symbols());
   const std::uint32_t max_spread_e4 = ledger_.settings().max_spread_e4();
-  // A twin's run must know each number that it has not stored.
-  const bool is_twin =
+  const bool exactly =
+      record.has_places() ||
       ledger_.twins().find(record.line(), ledger_.find_line(record.line())->run()) != nullptr;
   UnixNanos reached;
   std::size_t kept = 0;
@@ -78,13 +78,13 @@ void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
     }
     const Quote& quote = quotes[i];
     if (!is_plausible(quote.time, clock)) [[unlikely]] {
-      refuse(record, first + i, is_twin, [&] { return why_implausible(quote.time, clock); });
+      refuse(record, first + i, exactly, [&] { return why_implausible(quote.time, clock); });
       continue;
     }
     const bool usable = is_usable(quote, max_spread_e4);
     const std::optional<SymbolId>& logged_as = symbols.logged_as[quote.symbol];
     if (!logged_as && !define(symbols, quote.symbol, usable, record)) [[unlikely]] {
-      refuse(record, first + i, is_twin, no_room);
+      refuse(record, first + i, exactly, no_room);
       continue;
     }
     reached = std::max(reached, quote.time);

@@ -28,7 +28,8 @@ class Intake {
   static void learn_symbols(Symbols& symbols, const wire::Batch& batch);
 
   /// Drops the quotes that are refused, and gives the rest the log's symbol numbers. `first` is the
-  /// number of the first quote. Fills in the record's new symbols, refusals and `reached_ns`.
+  /// number of the first quote. Fills in the record's new symbols, refusals and `reached_ns`. The
+  /// refusals are exact for twins, and if the record has places.
   void sift(Symbols& symbols, std::uint64_t first, UnixNanos clock, std::vector<Quote>& quotes,
             wire::QuotesRecord& record);
 

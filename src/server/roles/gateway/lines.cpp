@@ -9,6 +9,7 @@
 #include "roles/gateway/floor.hpp"
 #include "roles/gateway/line_time.hpp"
 #include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/owed_places.hpp"
 #include "roles/gateway/sites/site_line.hpp"
 #include "wire/settings.hpp"
 
@@ -162,6 +163,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   }
   if (line.has_site() && record.ends()) retire_site(line);
   if (!record.cursor().empty()) line.set_cursor(record.cursor());
+  settle_owed(line, record);
   raise_floor(line, record, quotes);
   learn(line, record, fills ? without_stragglers(line, quotes) : quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
@@ -239,7 +241,7 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   recall(record.line(), line);
   if (last == nullptr) make_room_for(record, settings);
   if (!record.cursor().empty()) line.set_cursor(record.cursor());
-  if (record.has_floor()) *line.mutable_floor() = *line.mutable_earlier_floor() = record.floor();
+  if (record.has_floor()) set_floors(line, record);
   if (record.has_timing()) *line.mutable_timing() = record.timing();
   line.set_run(record.run());
   line.set_through(record.through());
@@ -266,6 +268,7 @@ wire::LineState Lines::retire_run(const wire::LineState& line, const wire::Setti
     *rest.mutable_timing() = legacy_of(line);
   }
   rest.set_cursor(line.cursor());
+  if (line.has_owed()) *rest.mutable_owed() = line.owed();
   if (line.has_floor()) *rest.mutable_floor() = line.floor();
   rest.set_quoted_ns(line.quoted_ns());
   rest.set_late_quotes(line.late_quotes());
@@ -289,7 +292,9 @@ void Lines::recall(const std::string& name, wire::LineState& line) {
     line.clear_too_late();
     line.clear_refusals();
   } else if (shelf_.find(name) != nullptr) {
-    line.set_cursor(shelf_.take(name).bytes);
+    const StoredCursor shelved = shelf_.take(name);
+    line.set_cursor(shelved.bytes);
+    if (shelved.owed.run() != 0) *line.mutable_owed() = shelved.owed;
   }
   line.set_name(name);
 }
@@ -335,7 +340,8 @@ void Lines::evict(const wire::LineState& line, const wire::Settings& settings, b
   if (evicted_.size() == kMaxEvicted) {
     auto oldest = std::ranges::find(evicted_, 0U, &wire::LineState::unreported_late_quotes);
     if (!keeps_cursors || oldest == evicted_.end()) oldest = evicted_.begin();
-    if (keeps_cursors) shelf_.put(oldest->name(), {oldest->cursor(), oldest->floor()});
+    if (keeps_cursors)
+      shelf_.put(oldest->name(), {oldest->cursor(), oldest->floor(), oldest->owed()});
     evicted_.erase(oldest);
   }
   evicted_.push_back(std::move(rest));
@@ -382,8 +388,12 @@ bool Lines::has_room_for_site(std::string_view line) const {
 }
 
 void Lines::clear_cursors() {
-  for (auto& [name, line] : lines_) line.clear_cursor();
-  for (wire::LineState& line : evicted_) line.clear_cursor();
+  const auto clear = [](wire::LineState& line) {
+    line.clear_cursor();
+    line.clear_owed();
+  };
+  for (auto& [name, line] : lines_) clear(line);
+  for (wire::LineState& line : evicted_) clear(line);
   shelf_.clear_cursors();
 }
 

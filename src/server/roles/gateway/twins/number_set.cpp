@@ -104,6 +104,17 @@ std::vector<NumberRange> NumberSet::overlapping(NumberRange range) const {
   return found;
 }
 
+NumberRange NumberSet::first_range() const {
+  if (blocks_.empty()) return tail_.empty() ? NumberRange{} : tail_.front();
+  NumberRange range = unpack(blocks_.begin()->first, blocks_.begin()->second).front();
+  // Once its gaps are filled, a block may adjoin the next.
+  for (std::vector<NumberRange> next;
+       !(next = overlapping({range.last + 1, range.last + 1})).empty();) {
+    range.last = next.front().last;
+  }
+  return range;
+}
+
 void NumberSet::forget_oldest() {
   if (blocks_.empty()) {
     tail_from_ = tail_.back().last + 1;

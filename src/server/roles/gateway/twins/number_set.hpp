@@ -26,6 +26,8 @@ class NumberSet {
   void add(std::span<const NumberRange> ranges);
   /// The set's ranges that overlap this one, in order.
   std::vector<NumberRange> overlapping(NumberRange range) const;
+  /// Both its ends are 0 if the set is empty.
+  NumberRange first_range() const;
 
   std::uint64_t known_from() const { return blocks_.empty() ? tail_from_ : blocks_.begin()->first; }
   /// About what it adds to a checkpoint. It is 0 only for an empty set.

@@ -36,6 +36,7 @@ TwinRun::TwinRun(const wire::TwinRunState& state)
       records_(state.records()),
       reached_(to_time(state.reached_ns())),
       doubtful_until_(to_time(state.doubtful_until_ns())),
+      refused_{state.refused_first(), state.refused_last()},
       stored_(state.stored()),
       holes_(state.holes().begin(), state.holes().end()),
       given_up_(state.given_up()),
@@ -48,6 +49,8 @@ wire::TwinRunState TwinRun::state() const {
   state.set_records(records_);
   state.set_reached_ns(count(reached_));
   state.set_doubtful_until_ns(count(doubtful_until_));
+  state.set_refused_first(refused_.first);
+  state.set_refused_last(refused_.last);
   *state.mutable_stored() = stored_.state();
   state.mutable_holes()->Add(holes_.begin(), holes_.end());
   *state.mutable_given_up() = given_up_;
@@ -64,6 +67,11 @@ void TwinRun::take(const wire::QuotesRecord& record, std::span<const std::uint32
   const std::vector<NumberRange> stored = from_wire(numbers.stored(), numbers.first());
   note_fills(stored);
   doubts_.take(numbers, to_time(record.arrived_ns()));
+  if (numbers.refused_last() != 0) {
+    if (refused_.last == 0) refused_.first = numbers.refused_first();
+    refused_ = {std::min(refused_.first, numbers.refused_first()),
+                std::max(refused_.last, numbers.refused_last())};
+  }
   if (numbers.last() == 0) return;
   if (numbers.first() > through_ + 1) {
     wire::Hole& hole = holes_.emplace_back();

@@ -48,6 +48,10 @@ class TwinRun {
   UnixNanos reached() const { return reached_; }
   /// A quote that is stamped no later may have been stored when the run was here before.
   UnixNanos doubtful_until() const { return doubtful_until_; }
+  /// Whether the number lies among those that were refused, whose times reached() does not cover.
+  bool may_have_refused(std::uint64_t number) const {
+    return refused_.first <= number && number <= refused_.last;
+  }
 
   const NumberSet& stored() const { return stored_; }
   const TwinDoubts& doubts() const { return doubts_; }
@@ -77,6 +81,7 @@ class TwinRun {
   std::uint64_t records_;
   UnixNanos reached_;
   UnixNanos doubtful_until_;
+  NumberRange refused_;  ///< Spans them all.
   NumberSet stored_;
   std::vector<wire::Hole> holes_;  ///< In order.
   wire::Hole given_up_;            ///< Spans the times of those that were dropped while open.

@@ -31,6 +31,10 @@ class TwinGroup {
     UnixNanos quoted;            ///< The time of its last quote.
     Duration lag{};              ///< How old that was when it came.
     UnixNanos idle_until;        ///< By its lag, it has sent all that is stamped before this.
+    /// The greatest that it has given.
+    std::uint64_t cursor_serial = 0;
+    /// The run's greatest number when this twin started, if that was under this leader.
+    std::uint64_t started_at = 0;
   };
 
   /// Twins that ran under an earlier leader may take until `gathered_at` to find this one.

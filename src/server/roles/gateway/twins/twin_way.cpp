@@ -72,11 +72,13 @@ bool begins_next_block(const TwinRun& run, std::uint64_t number) {
 
 }  // namespace
 
-TwinWay::TwinWay(std::shared_ptr<TwinGroup> group, const wire::OpenLine& request, Instant now)
+TwinWay::TwinWay(std::shared_ptr<TwinGroup> group, const wire::OpenLine& request,
+                 std::uint64_t through, Instant now)
     : group_(std::move(group)),
       member_(group_->join(request.run(), now)),
       offered_(request.acknowledged()),
       settled_(offered_) {
+  if (!request.resumes()) member_->started_at = through;
   member_->history = request.history();
   member_->every_version = request.every_version();
   member_->offered = std::max(member_->offered, offered_);
@@ -114,19 +116,20 @@ std::optional<wire::Batch> TwinWay::admit(const wire::LineState& line, const Twi
   if (const Instant until = group_->company_until(*member_); until > now) {
     findings_.set_company_until_ns(count(clock + (until - now)));
   }
-  std::vector<NumberRange> stored;
+  places_ = batch.places();
+  had_.clear();
   if (!quotes.empty()) {
     const NumberRange numbers{first_, numbers_.back()};
-    stored = run.stored().overlapping(numbers);
+    had_ = run.stored().overlapping(numbers);
     moves_run_ = numbers.last > run.through() || run.overlaps_hole(numbers);
-    check_gaps(line, run, stored, quotes);
+    check_gaps(line, run, had_, quotes);
   }
   findings_.set_empty_widths(group_->found_empty());
   note_progress(batch, quotes, clock);
   for (const std::string& name : names.subspan(symbol_hashes_.size())) {
     symbol_hashes_.push_back(twin_run(name));
   }
-  keep_lacking(run, stored, quotes, clock);
+  keep_lacking(run, had_, quotes, clock);
   return marks_of(line, batch);
 }
 
@@ -254,7 +257,9 @@ void TwinWay::keep_lacking(const TwinRun& run, std::span<const NumberRange> stor
       while (range != stored.end() && range->last < number) ++range;
       const bool is_copy = range != stored.end() && range->first <= number;
       // A quote that the run lacks may be its newest, since numbers need not follow time exactly.
-      if (run.reached() != UnixNanos{} && time > run.reached() + (is_copy ? 0s : kLongMemory)) {
+      // One that was refused may be any time ahead.
+      if (run.reached() != UnixNanos{} && time > run.reached() + (is_copy ? 0s : kLongMemory) &&
+          (is_copy || !run.may_have_refused(number))) {
         throw_counts_again(number, run);
       }
       if (is_copy) {
@@ -276,6 +281,22 @@ void TwinWay::keep_lacking(const TwinRun& run, std::span<const NumberRange> stor
   quotes.resize(lacking_.size());
 }
 
+/// No twin moves the cursor back. One with places is compared with the last such, and any other is
+/// taken from a twin that is level with the run.
+bool TwinWay::takes_cursor(const wire::LineState& line, const wire::Batch& batch) {
+  member_->cursor_serial = std::max(member_->cursor_serial, batch.cursor_serial());
+  const bool is_own_newest =
+      batch.cursor_serial() == 0 || batch.cursor_serial() == member_->cursor_serial;
+  if (batch.has_places()) {
+    const std::uint64_t through = batch.places().through();
+    return line.owed().run() != line.run() || through > line.owed().through() ||
+           (through == line.owed().through() && is_own_newest);
+  }
+  if (!numbers_.empty() && numbers_.back() > line.through()) return true;
+  const std::uint64_t sent = numbers_.empty() ? member_->offered : numbers_.back();
+  return is_own_newest && (sent == 0 ? member_->started_at : sent) >= line.through();
+}
+
 /// A twin that is behind still vouches truly, since the run has all that it has sent. One that does
 /// not know where it stands has started again or missed a part of its source, so it may be ahead.
 /// It speaks for the line only until some twin has offered a quote.
@@ -287,7 +308,8 @@ wire::Batch TwinWay::marks_of(const wire::LineState& line, const wire::Batch& ba
   marks.set_live(batch.live());
   marks.set_heartbeat_ns(speaks ? batch.heartbeat_ns() : 0);
   marks.set_idle(batch.idle() && speaks && (first_ == 0 || first_ > line.through()));
-  if (!numbers_.empty() && numbers_.back() > line.through()) marks.set_cursor(batch.cursor());
+  if (takes_cursor(line, batch)) marks.set_cursor(batch.cursor());
+  if (batch.has_places()) marks.mutable_places();
   if (batch.ends()) {
     state_ = State::kEnding;
     member_->has_left = true;
@@ -317,6 +339,11 @@ void TwinWay::renumber(const wire::LineState& line, wire::QuotesRecord& record) 
   }
 
   wire::TwinNumbers& numbers = *record.mutable_twin() = findings_;
+  if (!record.refusals().empty()) {
+    numbers.set_refused_first(record.refusals().begin()->first());
+    numbers.set_refused_last(record.refusals().rbegin()->last());
+  }
+  if (record.has_places()) place_numbers(stored, *record.mutable_places());
   record.set_through(line.through());
   if (stored.empty() && !moves_run_) return;
   const auto any = [&](auto flag) { return *member_.*flag || group_->has_other(*member_, flag); };
@@ -338,6 +365,16 @@ void TwinWay::renumber(const wire::LineState& line, wire::QuotesRecord& record) 
   numbers.set_source(mix(mix(twin_run(line.name())) + line.run()) | 1);
   *numbers.mutable_stored() = to_wire(stored, first_);
   record.set_through(std::max(line.through(), numbers.last()));
+}
+
+/// A number is owed only if no twin has had it stored.
+void TwinWay::place_numbers(std::span<const NumberRange> stored, wire::Places& places) const {
+  std::vector<NumberRange> sent;
+  for (const std::uint64_t number : numbers_) append(sent, {number, number});
+  places.set_through(places_.through());
+  places.set_continues(places_.continues());
+  *places.mutable_sent() = to_wire(sent, 1);
+  *places.mutable_refused() = to_wire(without(without(sent, had_), stored), 1);
 }
 
 void TwinWay::owe_receipt(const TwinRun& run) {

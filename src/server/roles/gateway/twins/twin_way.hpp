@@ -23,7 +23,9 @@ namespace comove {
 /// A batch goes through admit(), then renumber() if it makes a record, and then owe_receipt().
 class TwinWay {
  public:
-  TwinWay(std::shared_ptr<TwinGroup> group, const wire::OpenLine& request, Instant now);
+  /// `through` is the run's greatest number.
+  TwinWay(std::shared_ptr<TwinGroup> group, const wire::OpenLine& request, std::uint64_t through,
+          Instant now);
 
   /// Checks a batch, and leaves in `quotes` only those that the run lacks. Returns the batch's
   /// other fields as they hold for the run, or nothing if it is dropped. `names` is the
@@ -40,7 +42,7 @@ class TwinWay {
   bool moves_run() const { return moves_run_; }
 
   /// Gives the twins' numbers to the record of the quotes that were admitted, in which they count
-  /// from `line.through()` + 1.
+  /// from `line.through()` + 1. If the record has places, it fills those in too.
   void renumber(const wire::LineState& line, wire::QuotesRecord& record);
 
   /// The batch's verdicts hold once all that `run` has had so far is committed.
@@ -87,6 +89,8 @@ class TwinWay {
   void compare_copy(const TwinRun& run, std::size_t place, const Quote& copy,
                     std::span<const Print>& ahead);
   void refuse(std::size_t place, const auto& reason);
+  bool takes_cursor(const wire::LineState& line, const wire::Batch& batch);
+  void place_numbers(std::span<const NumberRange> stored, wire::Places& places) const;
   wire::Batch marks_of(const wire::LineState& line, const wire::Batch& batch);
 
   std::shared_ptr<TwinGroup> group_;
@@ -95,8 +99,8 @@ class TwinWay {
   Instant ahead_since_;
   std::vector<std::uint64_t> symbol_hashes_;
 
-  std::uint64_t offered_;  ///< Every quote of the twin up to this number has been admitted.
-  std::uint64_t settled_;  ///< And up to this one, it has had its verdict.
+  std::uint64_t offered_;    ///< Every quote of the twin up to this number has been admitted.
+  std::uint64_t settled_;    ///< And up to this one, it has had its verdict.
   std::uint64_t last_refused_ = 0;
   std::deque<Debt> debts_;
 
@@ -105,7 +109,9 @@ class TwinWay {
   bool moves_run_ = false;
   wire::TwinNumbers findings_;  ///< What it shows of gaps and of company.
   std::size_t copies_ = 0;
+  wire::Places places_;
   std::vector<std::uint64_t> numbers_;
+  std::vector<NumberRange> had_;               ///< The run's stored numbers among them and between.
   std::vector<std::size_t> lacking_;           ///< The places of the quotes that were admitted.
   std::vector<wire::RefusedQuotes> refusals_;  ///< By place, until the receipt is owed.
 };

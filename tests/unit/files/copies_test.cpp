@@ -1,0 +1,51 @@
+/// A folder gives each row once, however many of its files hold it.
+#include <fmt/format.h>
+
+#include "fixture.hpp"
+
+namespace comove {
+namespace {
+
+using Copies = FileTest;
+
+std::string table(int rows) {
+  std::string text = "ts,symbol,price\n";
+  for (int i = 0; i < rows; ++i) text += fmt::format("{},A,100.{}5\n", 1'739'284'200 + i, i % 10);
+  return text;
+}
+
+TEST_F(Copies, TheShorterOfTwoIsReadOnceWhicheverComesFirst) {
+  // The larger take several blocks.
+  for (const auto& [few, many] : {std::pair{3, 3}, {3, 8}, {3, 150'000}, {120'000, 150'000}}) {
+    for (const bool is_short_first : {false, true}) {
+      write("days/a.csv", table(is_short_first ? few : many));
+      const auto folder = write("days/b.csv", table(is_short_first ? many : few)).parent_path();
+      EXPECT_EQ(read(folder).size(), many) << few << " and " << many;
+    }
+  }
+}
+
+TEST_F(Copies, AnArchiveBesideItsOwnFilesAddsWhatTheyLack) {
+  const auto folder = write("days/a.csv", table(5)).parent_path();
+  pack("days/all.zip", {{"a.csv", table(5)}, {"b.csv", table(7)}});
+  EXPECT_EQ(read(folder).size(), 7);
+}
+
+TEST_F(Copies, FilesThatOnlyBeginAlikeAreBothRead) {
+  write("days/a.csv", table(1) + "1739284300,A,100\n");
+  EXPECT_EQ(read(write("days/b.csv", table(3)).parent_path()).size(), 5);
+}
+
+TEST_F(Copies, EqualTextUnderTwoSymbolsNamesIsNoCopy) {
+  const auto file = write("days/AAPL.csv", "ts,price\n1739284200,100\n1739284201,101\n");
+  std::filesystem::create_hard_link(file, file.parent_path() / "MSFT.csv");
+  std::filesystem::create_symlink("AAPL.csv", file.parent_path() / "latest.csv");
+  EXPECT_EQ(read(file.parent_path()).size(), 4);
+}
+
+TEST_F(Copies, ANameThatAnArchiveHoldsTwiceLosesNoRow) {
+  EXPECT_GE(read(pack("q.tar", {{"a.csv", table(3)}, {"a.csv", table(8)}})).size(), 8);
+}
+
+}  // namespace
+}  // namespace comove
