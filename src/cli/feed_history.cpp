@@ -153,6 +153,9 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
       views = results.views_at(milestones.last());
     }
     progress.clear();
+    if (stop.stop_requested() && last_result < milestones.last()) {
+      spdlog::info("stopped before the last result, which the cluster goes on computing");
+    }
     if (last_result == Version{}) return;
     if (!stop.stop_requested()) check_for_jumps(cluster, views, milestones, first_sent);
     fmt::print(stderr, "the newest result is of {}\n", to_text(last_result));

@@ -152,7 +152,6 @@ def test_a_followers_after_holds_though_it_left_out_every_row(cluster, tmp_path,
                "--cluster", cluster.file, *flags]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as follower:
         next(line for line in follower.stderr if "live, after" in line)
-        time.sleep(6.5)  # A source that is at rest ends its line, and waits until that is stored.
         follower.terminate()
         follower.communicate(timeout=60)
     follow_until(cluster, write(tmp_path, rows(0, 20)), 10, *flags)
@@ -191,3 +190,19 @@ def test_a_file_that_was_sent_from_its_start_again_goes_on_within_its_last_time(
     for flags in (), ("--from-start",):
         feed(cluster, write(tmp_path, rows(0, 10, per_second=4)), *flags)
     assert feed(cluster, write(tmp_path, rows(0, 20, per_second=4))) == (10, 10, 0)
+
+
+def test_a_folder_goes_on_after_a_row_that_was_held_back(cluster, tmp_path):
+    folder = save(tmp_path / "day", {"a.csv": text(HEADER, rows(0, 5))[:-2],
+                                     "b.csv": text(HEADER, rows(0, 8, "B"))})
+    assert cluster.run("feed", folder, check=False).returncode == 1
+    write(folder, rows(0, 8), "a.csv")
+    cluster.run("feed", folder)
+    assert sorted(numbers(cluster)) == sorted([*range(8)] * 2)
+
+
+def test_a_file_on_standard_input_is_checked_for_a_writer(cluster, tmp_path):
+    with (file := tmp_path / "q.csv").open("w") as writer, file.open() as reader:
+        print(text(HEADER, rows(0, 5)).rstrip(), end="", file=writer, flush=True)
+        done = subprocess.run([BINARY, "feed", "-", "--cluster", cluster.file], stdin=reader)
+    assert done.returncode == 1 and numbers(cluster) == [*range(4)]

@@ -107,6 +107,8 @@ def _run(
         raise FrameError(text) if is_refused else Error(text)
     if any("the line is left open for the rest" in line for line in report):
         raise Error("a signal stopped `comove feed` part-way; the same call sends the rest")
+    if any("stopped before the last result" in line for line in report):
+        raise Error("a signal stopped `comove feed` part-way; the same call waits for the results")
     if remarks := [line.strip() for line in report if not _ROUTINE.match(line)]:
         warnings.warn(_as_keywords(remarks), stacklevel=3)
     return done.stdout

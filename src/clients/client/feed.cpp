@@ -119,6 +119,9 @@ class Feed::Worker {
     if (!cursor.empty())
       inbox_.calls.push_back({first, quotes.size(), std::string{cursor}, placing, {}});
     sent_ += quotes.size();
+    if (cursor.empty()) return;
+    ++cursors_;
+    awaited_cursor_ = placing && quotes.empty() ? cursors_ : 0;
   }
 
   /// Runs `action` on the feed's thread, after the quotes sent so far and before later ones.
@@ -130,8 +133,10 @@ class Feed::Worker {
 
   Totals wait_until_acked(bool and_ended) {
     std::unique_lock lock(mutex_);
-    wait(lock,
-         [&] { return state_.ended || (!and_ended && state_.open && state_.through == sent_); });
+    const auto is_settled = [&] {
+      return state_.open && state_.through == sent_ && state_.settled_cursor >= awaited_cursor_;
+    };
+    wait(lock, [&] { return state_.ended || (!and_ended && is_settled()); });
     lock.unlock();
     return totals();
   }
@@ -189,6 +194,7 @@ class Feed::Worker {
     std::uint64_t refused = 0;
     std::uint64_t late = 0;
     std::uint64_t holds = 0;
+    std::uint64_t settled_cursor = 0;
     bool open = false;
     bool ended = false;
     std::optional<std::string> error;
@@ -302,6 +308,7 @@ class Feed::Worker {
     state_.refused = client_.refused();
     state_.late = client_.late();
     state_.holds = client_.holds();
+    state_.settled_cursor = client_.settled_cursor();
     state_.open = client_.is_open();
     state_.trouble = client_.trouble();
     state_.stored_cursor = client_.stored_cursor();
@@ -346,6 +353,8 @@ class Feed::Worker {
   // The caller's thread's.
   SymbolNumbers symbols_;
   std::uint64_t last_number_ = 0;
+  std::uint64_t cursors_ = 0;
+  std::uint64_t awaited_cursor_ = 0;
   /// Of the quotes whose results finish() waits for.
   UnixNanos oldest_ = UnixNanos::max();
   UnixNanos newest_;

@@ -73,7 +73,8 @@ class Feed {
   void expect(UnixNanos time);
   void go_live();
 
-  /// Waits until a leader has the line open, and all that was sent is acknowledged.
+  /// Waits until a leader has the line open, and all that was sent is acknowledged. So is a last
+  /// cursor that had a placing.
   Totals flush();
 
   /// Ends the line cleanly, and waits until that is durable.

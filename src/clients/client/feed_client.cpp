@@ -257,6 +257,7 @@ void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt)
         fmt::format("the gateway has {} quotes of this run, but {} were acknowledged and {} sent",
                     receipt.through(), outbox_.acknowledged_number(), outbox_.last_number()));
   }
+  settled_cursor_ = std::max(settled_cursor_, receipt.cursor_serial());
   TwinNumbers* twin = outbox_.twin();
   // A twin's receipts start again from each OpenLine, which may be older than the last receipt.
   if (twin == nullptr) floors_[way] = receipt.through();

@@ -115,6 +115,9 @@ class FeedClient {
   std::uint64_t refused() const { return refused_; }
   /// How many of the acknowledged quotes came after their versions were sealed. Twins are not told.
   std::uint64_t late() const { return late_ - earlier_late_; }
+  /// Counts the cursors, from 1, up to the last that came with a placing and no quotes, and has
+  /// been dealt with for good.
+  std::uint64_t settled_cursor() const { return settled_cursor_; }
   /// How often the leader has said that the line waits only for slower ones, which are moving.
   std::uint64_t holds() const { return holds_; }
   /// Why the line is not open or not moving, for a message to the user.
@@ -170,6 +173,7 @@ class FeedClient {
   std::uint64_t late_ = 0;
   std::uint64_t earlier_late_ = 0;
   std::uint64_t holds_ = 0;
+  std::uint64_t settled_cursor_ = 0;
   /// What the caller has been told is in the log up to here: the stored cursor and number, and all
   /// that was acknowledged. Numbers cannot show a loss, since another twin may have passed them.
   wire::LogPlace seen_;

@@ -98,6 +98,7 @@ void Pacer::run(const std::stop_token& stop) {
         "the line is left open for the rest: run this again, or end it with `comove retire`");
     return;
   }
+  if (!is_resumed_ && feed_.totals().sent == 0) return withdraw();
   // To play a source again once it is over is to play it anew, with another shift.
   if (has_bookmarks && schedule_.pace == Pace::kClock) {
     feed_.send(std::span<const Quote>{}, to_cursor({}));
@@ -136,6 +137,10 @@ bool Pacer::is_cut_off() const {
   const bool is_at_rest =
       is_source_dry_ && std::max(read_at_, newest_) + schedule_.step + kAtRest < now();
   return (has_bookmarks || !schedule_.twin.empty()) && !is_at_rest;
+}
+
+void Pacer::withdraw() {
+  if (feed_.flush().sent == 0 && !feed_.stored_floor().is_left_open()) feed_.end();
 }
 
 bool Pacer::keep_waiting(bool has_more) {
@@ -260,7 +265,7 @@ void Pacer::take(std::span<const Quote> quotes) {
 std::uint64_t Pacer::start() {
   if (schedule_.bookmarks != Bookmarks::kNone) {
     if (!feed_.first_receipt().has_owed()) {
-      feed_.end();
+      withdraw();
       throw Error(
           "the gateways are of an earlier release, and keep no track of the quotes that "
           "they refuse; upgrade them first. Nothing was sent");
@@ -278,7 +283,13 @@ std::uint64_t Pacer::start() {
   may_start_as_another_ = schedule_.after_stored;
   if (stored->aside && !schedule_.after && !schedule_.after_stored) heed(*stored->aside);
   // Another time than that of the last run is a new instruction.
-  if (!opens_as(*stored) || schedule_.after.value_or(stored->after) != stored->after) return 0;
+  if (!opens_as(*stored) || schedule_.after.value_or(stored->after) != stored->after) {
+    if (const std::uint64_t owed = stored->unstored.size(); owed != 0) {
+      spdlog::warn("{} quotes of the line's last input are not stored, and this run leaves them so",
+                   fmt::group_digits(owed));
+    }
+    return 0;
+  }
   // A twin whose copy differs from what its own run has stored has no way to go on.
   may_start_as_another_ &= feed_.stored_number() == 0;
   std::optional<PlacedQuotes> unstored = skip_to(*stored);
@@ -442,7 +453,7 @@ void Pacer::start_as_another(const Bookmark& stored) {
   if (!can_go_on) {
     const UnixNanos floor = line_floor();
     const bool has_floor = floor != UnixNanos::min() && feed_.stored_number() == 0;
-    feed_.end();
+    withdraw();
     throw Error(
         "the line has had {} quotes of a file that began as this one does, but this one does not "
         "go on with the same quotes: it was edited, cut short, read with other flags or given rows "
@@ -458,7 +469,8 @@ void Pacer::start_as_another(const Bookmark& stored) {
 
 /// `quotes` start with one that is no later than the floor.
 void Pacer::refuse_as_past(std::span<const Quote> quotes) {
-  const bool has_sent = feed_.end().sent != 0;
+  withdraw();
+  const bool has_sent = feed_.totals().sent != 0;
   const bool counts_all = schedule_.pace != Pace::kArrival && quotes.data() == peek().data();
   std::uint64_t before = 0;
   std::uint64_t at = 0;

@@ -129,6 +129,8 @@ class Pacer {
   [[noreturn]] void refuse_as_past(std::span<const Quote> quotes);
   void send_again(const PlacedQuotes& quotes);
   bool is_cut_off() const;
+  /// Ends a run that has not brought the rest of what the line has had.
+  void withdraw();
   std::uint64_t excused_late_quotes();
   Duration bar_delay() const { return schedule_.bar_delay ? schedule_.bar_delay() : 0s; }
   std::string cursor() const;

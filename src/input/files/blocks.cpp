@@ -159,12 +159,20 @@ void BlockReader::judge_last_row(std::string& text) {
     return std::filesystem::is_regular_file(path_) &&
            std::filesystem::file_size(path_) != input_.bytes_total();
   };
-  if (looks_cut(*layout_, before, row, options_) || is_being_written(input_.name()) ||
-      has_grown()) {
+  const bool is_redirected = path_ == "-" && std::filesystem::is_regular_file("/dev/stdin");
+  const Batch last = parse_batch(*layout_, row, options_, BatchOrder::kAsWritten);
+  if (looks_cut(*layout_, before, row, options_) ||
+      is_being_written(is_redirected ? "/dev/stdin" : input_.name()) || has_grown()) {
     report_.skip(Skip::kUnfinished, 1, fmt::format("{}: {}", input_.name(), shown(row)));
+    const bool has_whole_time =
+        !last.quotes.empty() && layout_->time + 1 != layout_->headings.size();
+    const Batch earlier = parse_batch(*layout_, before, options_, BatchOrder::kAsWritten);
+    if (has_whole_time || !earlier.quotes.empty()) {
+      const UnixNanos time = (has_whole_time ? last : earlier).quotes.back().time;
+      report_.unfinished_at = std::min(report_.unfinished_at.value_or(time), time);
+    }
     text.resize(whole);
-  } else if (const Batch last = parse_batch(*layout_, row, options_, BatchOrder::kAsWritten);
-             !last.quotes.empty()) {
+  } else if (!last.quotes.empty()) {
     const Quote& quote = last.quotes.back();
     report_.open_rows.push_back(
         {std::string{last.listings[index(quote.symbol)].symbol()}, quote.time});

@@ -1,5 +1,6 @@
 #include "files/quote_file.hpp"
 
+#include <algorithm>
 #include <optional>
 
 #include "files/market_stages.hpp"
@@ -45,6 +46,7 @@ class OrderedFile : public QuoteFile {
     do {
       block_ = sorter_ ? sorter_->next() : scan_->next();
       if (block_.empty()) break;
+      hold_back_later_rows();
       if (!sorter_ && scan_->census().has_bars()) bar_check_.apply(block_, scan_->census());
       if (options_.jumps == JumpRule::kRescale && !options_.takes_splits)
         bar_check_.rescale(block_);
@@ -61,6 +63,15 @@ class OrderedFile : public QuoteFile {
   Duration bar_delay() const override { return stages_.bar_delay(); }
 
  private:
+  /// The rest of an unfinished file would sort before them, so a later reading would not begin with
+  /// the quotes of this one.
+  void hold_back_later_rows() {
+    const ReadReport& report = scan_->report();
+    if (!report.unfinished_at) return;
+    const UnixNanos end = *report.unfinished_at + (report.files == 1 ? 1ns : 0ns);
+    block_.erase(std::ranges::lower_bound(block_, end, {}, &Quote::time), block_.end());
+  }
+
   /// The input may have changed since its first pass. It may only have grown.
   void end_second_pass() {
     const ReadReport& second = scan_->report();

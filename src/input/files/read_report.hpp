@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -71,6 +72,8 @@ struct ReadReport {
   /// With ReadOptions::may_be_unfinished: the last rows that were read although they have no line
   /// end, in the order of their files.
   std::vector<OpenRow> open_rows;
+  /// The earliest time, as written, of the last rows that were skipped as unfinished.
+  std::optional<UnixNanos> unfinished_at;
   UnixNanos first = UnixNanos::max();
   UnixNanos last = UnixNanos::min();
   std::map<Skip, Skipped> skipped;

@@ -137,6 +137,7 @@ void FeedService::open(Producer& producer) {
   producer.receipt.reset();
   producer.timed.reset();
   producer.offered = 0;
+  producer.lone_cursor = {};
   acknowledge(producer);
 }
 
@@ -188,7 +189,10 @@ void FeedService::take(Producer& producer, const wire::Batch& batch) {
   // The quotes may have been committed already, having come by another way.
   const wire::LineState* line = committed_.find_line(producer.session->line);
   const bool has_copies = line != nullptr && line->through() >= batch.first() && batch.has_quotes();
-  if (has_copies || (producer.session->twin && batch.ends())) acknowledge(producer);
+  const bool is_lone_cursor = batch.has_places() && batch.quotes().symbol().empty();
+  if (is_lone_cursor) producer.lone_cursor = {batch.cursor_serial(), leader_->cursors()};
+  if (has_copies || is_lone_cursor || (producer.session->twin && batch.ends()))
+    acknowledge(producer);
 }
 
 void FeedService::open_waiting() {
@@ -296,8 +300,11 @@ void FeedService::acknowledge_twin(Producer& producer, const wire::LineState& li
 void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
                                wire::Receipt receipt) {
   const std::optional<wire::Receipt>& last = producer.receipt;
+  if (committed_.cursors() >= producer.lone_cursor.due_at) {
+    receipt.set_cursor_serial(producer.lone_cursor.serial);
+  }
   if (last && last->through() == receipt.through() && last->refused() == receipt.refused() &&
-      last->ended() == receipt.ended()) {
+      last->cursor_serial() >= receipt.cursor_serial() && last->ended() == receipt.ended()) {
     return;
   }
   receipt.set_late(line.too_late());
@@ -313,6 +320,7 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
     receipt.set_cursor(line.cursor());
     *receipt.mutable_owed() = line.owed().ranges();
     *receipt.mutable_floor() = line.earlier_floor();
+    receipt.mutable_floor()->set_is_left_open(line.floor().is_left_open());
     receipt.set_reached_ns(count(reached_time(line)));
   }
   wire::Message message;

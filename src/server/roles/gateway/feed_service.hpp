@@ -68,12 +68,18 @@ class FeedService {
     std::string reason;
     std::uint64_t run_serial = 0;
   };
+  /// A cursor that came with places and no quotes.
+  struct LoneCursor {
+    std::uint64_t serial = 0;
+    std::uint64_t due_at = 0;  ///< It is durable once so many of the ledger's cursors are.
+  };
   struct Producer {
     std::unique_ptr<Link> link;
     bool is_node = false;
     std::optional<wire::OpenLine> waiting;
     std::string told_obstacle;
     std::optional<Leader::Session> session;
+    LoneCursor lone_cursor;
     std::optional<Refusal> refusal;           ///< Until it is sent.
     std::optional<wire::Receipt> receipt;     ///< The last one sent in this session.
     std::optional<Arrival> timed;             ///< One batch at a time is timed to its receipt.

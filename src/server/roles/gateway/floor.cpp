@@ -24,6 +24,9 @@ void raise_floor(wire::LineState& line, const wire::QuotesRecord& record,
   // Earlier formats left none in their checkpoints, so their records must leave none either.
   if (!line.has_floor()) return;
   wire::Floor& floor = *line.mutable_floor();
+  if (floor.has_is_left_open() && (record.ends() || !quotes.empty())) {
+    floor.set_is_left_open(!record.ends());
+  }
   if (!quotes.empty()) {
     const std::int64_t newest = record.heartbeat_ns() == 0
                                     ? record.reached_ns()

@@ -2,7 +2,6 @@
 // them. Unlike the line's own time it follows every stored quote, and no heartbeat.
 #pragma once
 
-#include <cstdint>
 #include <span>
 
 #include "base/quote.hpp"
@@ -10,8 +9,8 @@
 
 namespace comove {
 
-/// The floor with which a run of twins begins. If they come back, and no other run has stored a
-/// quote meanwhile, it still tells what came before them.
+/// The floor with which a run begins. If twins come back, and no other run has stored a quote
+/// meanwhile, it still tells what came before them.
 wire::Floor floor_for_twins(wire::Floor floor, std::uint64_t run);
 /// Gives a line the floors of the run that begins.
 void set_floors(wire::LineState& line, const wire::RunRecord& record);

@@ -80,6 +80,8 @@ class Ledger {
   const wire::LineState* find_line(std::string_view name) const { return lines_.find(name); }
   /// How many records of runs it has applied since its checkpoint.
   std::uint64_t run_serial() const { return run_serial_; }
+  /// The same for records that have a cursor.
+  std::uint64_t cursors() const { return cursors_; }
 
   const TwinBook& twins() const { return twins_; }
   /// The earliest time of a quote that could change the newest version's windows.
@@ -131,6 +133,7 @@ class Ledger {
   std::uint64_t settings_serial_ = 0;
   std::uint64_t void_cursors_ = 0;
   std::uint64_t run_serial_ = 0;
+  std::uint64_t cursors_ = 0;
   std::uint64_t claims_serial_ = 0;
 };
 

@@ -99,8 +99,8 @@ class TwinWay {
   Instant ahead_since_;
   std::vector<std::uint64_t> symbol_hashes_;
 
-  std::uint64_t offered_;    ///< Every quote of the twin up to this number has been admitted.
-  std::uint64_t settled_;    ///< And up to this one, it has had its verdict.
+  std::uint64_t offered_;  ///< Every quote of the twin up to this number has been admitted.
+  std::uint64_t settled_;  ///< And up to this one, it has had its verdict.
   std::uint64_t last_refused_ = 0;
   std::deque<Debt> debts_;
 
