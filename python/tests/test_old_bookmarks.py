@@ -1,7 +1,9 @@
 """`feed` stores nothing again that an earlier release stored. The client writes its cursor."""
 
+import pytest
+
 import comove
-from support import LocalCluster
+from support import LocalCluster, json_lines
 
 START = 1_700_000_000
 
@@ -30,3 +32,30 @@ def test_a_file_is_not_stored_again_after_an_earlier_release_fed_an_older_one(tm
                 feed.send("B", 100, time_ns=(START + n) * 10**9, cursor=f"file/1 {n + 1} 0 ab cd")
         assert "Nothing was sent" in cluster.run("feed", file, check=False).stderr
         assert cluster.run("export", "quotes").stdout.count("\n") - 1 == 45
+
+
+TICKS = "ts,symbol,price\n" + "".join(f"{START + 10 + n},A,10{n}.25\n" for n in range(8))
+BARS = "time,symbol,open,high,low,close\n" + "".join(
+    f"{START + 10 + 30 * n},A,100,120,99,10{n}.25\n" for n in range(8))
+
+
+@pytest.mark.parametrize("text, words, stored", [
+    pytest.param(TICKS, "5 0 3e80b318e79cc09a a588113c611402e8 e79cc09b 95e9a816 0 0", 5,
+                 id="grown"),
+    pytest.param(TICKS, "5 0 3e80b318e79cc09a a588113c611402e8 e79cc09b 95e9a816 0 0 1 2", 3,
+                 id="two refused"),
+    pytest.param(TICKS,
+                 "5 0 3e80b318e79cc09a fc5fbc72b26f3443 e79cc09b 7b30f50f d5ad258b2e1d5287 0",
+                 4, id="torn"),
+    pytest.param(BARS, "5 0 a047d01a9a1ffa8f ac602a58de165eae 9a1ffa8f 5070eae7 0 0", 5, id="bars"),
+    pytest.param(BARS, "1 0 3e80b318e79cc09a 3e80b318e79cc09a e79cc09b 51f6e20f 0 0", 1,
+                 id="one bar, at its start"),
+])
+def test_a_bookmark_of_release_0_6_0_resumes(tmp_path, text, words, stored):
+    (file := tmp_path / "q.csv").write_text(text)
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        with comove.Feed(cluster.file, history=True) as feed:
+            feed.send_many([], [], cursor=f"file/2 {-2**63} {-2**63} 0 {words}")
+        for before in stored, 8:
+            (totals,) = json_lines(cluster.run("feed", file, "--json").stdout)
+            assert (totals["resumed_after"], totals["acked"]) == (before, 8 - before)

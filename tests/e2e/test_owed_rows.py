@@ -1,4 +1,4 @@
-"""The next run of `feed` knows which rows the log lacks, and each row again however it is reached."""
+"""The next run of `feed` knows which rows the log lacks, and knows each row again."""
 
 import gzip
 import os
@@ -93,7 +93,8 @@ def test_a_whole_row_is_not_taken_for_torn_when_another_file_grows(cluster, tmp_
     def table(*quotes):
         return text(HEADER, [f"{START + second},A,{100 + n}" for second, n in quotes]).rstrip()
 
-    folder = save(tmp_path / "day", {"a.csv": table((0, 0), (1, 1)), "b.csv": table((0, 2), (2, 3))})
+    folder = save(tmp_path / "day",
+                  {"a.csv": table((0, 0), (1, 1)), "b.csv": table((0, 2), (2, 3))})
     feed(cluster, folder)
     save(folder, {"a.csv": table((0, 0), (1, 1), (2, 4), (3, 5))})
     done = cluster.run("feed", folder, check=False)
