@@ -19,16 +19,16 @@ TEST_F(Copies, TheShorterOfTwoIsReadOnceWhicheverComesFirst) {
   for (const auto& [few, many] : {std::pair{3, 3}, {3, 8}, {3, 150'000}, {120'000, 150'000}}) {
     for (const bool is_short_first : {false, true}) {
       write("days/a.csv", table(is_short_first ? few : many));
-      const auto folder = write("days/b.csv", table(is_short_first ? many : few)).parent_path();
-      EXPECT_EQ(read(folder).size(), many) << few << " and " << many;
+      const auto days = write("days/b.csv", table(is_short_first ? many : few)).parent_path();
+      EXPECT_EQ(read(days).size(), many) << few << " and " << many;
     }
   }
 }
 
 TEST_F(Copies, AnArchiveBesideItsOwnFilesAddsWhatTheyLack) {
-  const auto folder = write("days/a.csv", table(5)).parent_path();
+  const auto days = write("days/a.csv", table(5)).parent_path();
   pack("days/all.zip", {{"a.csv", table(5)}, {"b.csv", table(7)}});
-  EXPECT_EQ(read(folder).size(), 7);
+  EXPECT_EQ(read(days).size(), 7);
 }
 
 TEST_F(Copies, FilesThatOnlyBeginAlikeAreBothRead) {
