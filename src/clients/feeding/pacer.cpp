@@ -501,7 +501,8 @@ void Pacer::send_again(const PlacedQuotes& quotes) {
     do {
       stretch.push_back(next->second);
       if (!schedule_.twin.empty()) numbers.push_back(next->first + 1);
-    } while (++next != quotes.end() && next->first == first + stretch.size() &&
+      ++next;
+    } while (next != quotes.end() && next->first == first + stretch.size() &&
              stretch.size() < kSendQuotes);
     unstored_.remove(first, first + stretch.size());
     hand_over(stretch, numbers, first, std::nullopt);

@@ -4,12 +4,13 @@
 
 namespace comove {
 
-wire::Floor floor_for_twins(wire::Floor floor, std::uint64_t run) {
-  if (floor.twins() == run) return floor;
+wire::Floor floor_for(const wire::RunRecord& run, wire::Floor floor) {
+  if (!floor.has_is_left_open()) floor.set_is_left_open(false);
+  if (!run.twin() || floor.twins() == run.run()) return floor;
   wire::Floor& before = *floor.mutable_before_twins();
   before.set_time_ns(floor.time_ns());
   before.set_since_cursor(floor.since_cursor());
-  floor.set_twins(run);
+  floor.set_twins(run.run());
   return floor;
 }
 

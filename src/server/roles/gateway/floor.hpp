@@ -11,7 +11,7 @@ namespace comove {
 
 /// The floor with which a run begins. If twins come back, and no other run has stored a quote
 /// meanwhile, it still tells what came before them.
-wire::Floor floor_for_twins(wire::Floor floor, std::uint64_t run);
+wire::Floor floor_for(const wire::RunRecord& run, wire::Floor floor);
 /// Gives a line the floors of the run that begins.
 void set_floors(wire::LineState& line, const wire::RunRecord& record);
 

@@ -157,6 +157,7 @@ void Ledger::note_quotes(const wire::QuotesRecord& record, std::span<const Quote
   site_.take(record.line(), quotes, sealed_, settings());
   lines_.take(record, quotes, sealed_, settings());
   twins_.take(record, quotes, lines_);
+  if (!record.cursor().empty()) ++cursors_;
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,
