@@ -1,12 +1,14 @@
-/* The rejoin gate, if the log may excuse gateways that are absent (journal/excused-gateways.md).
+/* The rejoin gate loses nothing, with pledges and with replacements (journal/pledges.md).
  *
- * Each entry holds a roster: the seats that vote, and the seats that a gate must ask. The rules:
+ * Seats 0 to 2 are the circle. The first PLEDGERS of them may pledge at any time, so this holds
+ * whenever they choose to. progress.pml checks that they choose well. The rules:
  *
- * 1. A quorum is a majority of all SEATS, however few of them vote.
- * 2. Only those that vote, by the leader's newest roster, count towards it.
- * 3. A seat gets its vote back only after a roster that has it asked is committed.
- * 4. A gate goes by the furthest log that it has heard of. It asks all whom the last committed
- *    roster there names, and all whom any later one does.
+ * 1. A replica that is bound follows, votes for and counts only the other two of the circle.
+ * 2. It is free again only once one of those has let go of its pledge.
+ * 3. A holder vouches only if it is past the gate, and has the position and term of the pledge.
+ * 4. A gate does without the rest only if both holders vouch.
+ * 5. A replica that restarts is bound by a pledge that all whom it has heard of the circle hold.
+ * 6. The holder of a seat counts for nothing from the entry on that takes its vote.
  *
  * Each name in an #ifdef breaks one of them, or the gate itself.
  *
@@ -15,34 +17,48 @@
  * A replica that is down, paused or cut off is one that takes no step.
  */
 
-#ifndef SEATS
 #define SEATS 5
+#ifndef PLEDGERS
+#define PLEDGERS 1
 #endif
-#ifndef CHANGES
-#define CHANGES 3
+/* Entries that a leader makes beside its first. */
+#ifndef APPENDS
+#define APPENDS 1
 #endif
 /* After this many, an election is still checked, but the run does not go on from it. */
 #ifndef ELECTIONS
 #define ELECTIONS 0
 #endif
-#define ENTRIES (CHANGES + ELECTIONS)
+#define ENTRIES (APPENDS + ELECTIONS)
 
-#define ALL ((1 << SEATS) - 1)
-#define MAJORITY (SEATS / 2 + 1)
+#define ALL 31
+#define CIRCLE 7
+/* Of five voters, and of the four that are left during a replacement. */
+#define MAJORITY 3
 #define has(set, member) ((((set) >> (member)) & 1) == 1)
 #define within(part, whole) (((part) & ~(whole)) == 0)
 #define size(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
 
-#ifdef MAJORITY_OF_VOTERS
-#define quorum(entry) (size(votes[entry]) / 2 + 1)
+#define company(who) (has(bound, who) -> CIRCLE : ALL)
+#ifdef BOUND_FOLLOW_ANYBODY
+#define may_follow(who, leader) true
 #else
-#define quorum(entry) MAJORITY
+#define may_follow(who, leader) has(company(who), leader)
 #endif
-
-#ifdef EXCUSED_ARE_COUNTED
-#define counted(entry) ALL
+#ifdef BOUND_COUNT_ANYBODY
+#define counted_by(leader) ALL
 #else
-#define counted(entry) votes[entry]
+#define counted_by(leader) company(leader)
+#endif
+#ifdef BOUND_VOTE_FOR_ANYBODY
+#define electors_of(candidate) ALL
+#else
+#define electors_of(candidate) (has(CIRCLE, candidate) -> ALL : ALL & ~bound)
+#endif
+#ifdef LEAVER_IS_COUNTED
+#define voters(entry) ALL
+#else
+#define voters(entry) votes[entry]
 #endif
 
 /* Entries are numbered as they are made, and form a tree. A log is named by its last entry, and a
@@ -52,7 +68,6 @@ byte elections = 0;
 byte history[ENTRIES + 1]; /* The set of this entry and those before it. */
 byte term_of[ENTRIES + 1];
 byte votes[ENTRIES + 1];
-byte asked[ENTRIES + 1];
 byte committed = 0;
 byte newest_term = 0;
 #define is_further(a, b) (term_of[a] > term_of[b] || (term_of[a] == term_of[b] && (a) > (b)))
@@ -60,19 +75,26 @@ byte newest_term = 0;
 byte last[SEATS];
 byte term[SEATS];
 byte acks[SEATS]; /* Of a leader's last entry, until that is committed. */
-byte leaders = 1;
+byte leaders = 0;
 byte gated = 0; /* These have an old or empty disk, and may answer as if they had nothing. */
+byte fresh = 0; /* A new holder of its seat. It is gated too, but is no disk that has lost data. */
+
+byte bound = 0;
+byte pledging = 0; /* Those of the bound that know what they have pledged, and repeat it. */
+typedef Pledge { bool is_made; byte since; byte in_term }
+/* What each of the circle has of each pledge, the pledger included. */
+Pledge copies[PLEDGERS * 3];
+#define copy(pledger, holder) copies[(pledger) * 3 + (holder)]
 
 /* The arguments of a step. They are 0 between steps. */
 byte self, set, old;
-hidden byte i, best, needed, highest, fits;
+hidden byte i, best, highest, fits, holders, vouchers;
 
-inline append(new_votes, new_asked) {
+inline append(new_votes) {
   made++;
   history[made] = history[last[self]] | 1 << made;
   term_of[made] = term[self];
   votes[made] = new_votes;
-  asked[made] = new_asked;
   last[self] = made;
   acks[self] = 1 << self
 }
@@ -80,6 +102,30 @@ inline append(new_votes, new_asked) {
 inline step_down(who) {
   leaders = leaders & ~(1 << who);
   acks[who] = 0
+}
+
+#define write(pledger, holder, new_is_made, new_since, new_term) \
+  copy(pledger, holder).is_made = new_is_made; \
+  copy(pledger, holder).since = new_since; \
+  copy(pledger, holder).in_term = new_term
+
+inline set_free(who) {
+  bound = bound & ~(1 << who);
+  pledging = pledging & ~(1 << who)
+}
+
+inline wipe(who) {
+  gated = gated | 1 << who;
+  step_down(who);
+  last[who] = 0;
+  term[who] = 0;
+  set_free(who);
+  for (i : 0 .. PLEDGERS - 1) {
+    if
+    :: has(CIRCLE, who) -> write(i, who, false, 0, 0)
+    :: else
+    fi
+  }
 }
 
 /* Of `set`: the furthest log, beside the one that `best` starts as, and the highest term. */
@@ -105,14 +151,14 @@ inline take_office() {
     fi
   }
   leaders = leaders | 1 << self;
-  append(votes[best], asked[best])
+  append(votes[best])
 }
 
 inline elect() {
   best = last[self];
   survey();
   if
-  :: best == last[self] && within(set, counted(best)) ->
+  :: best == last[self] && within(set, voters(best) & counted_by(self) & electors_of(self)) ->
     assert(highest == newest_term);
     assert(has(history[best], committed));
     if
@@ -128,52 +174,95 @@ inline follow() {
   step_down(self);
   term[self] = term[old];
   last[self] = last[old];
-  acks[old] = (acks[old] == 0 -> 0 : acks[old] | 1 << self);
+  acks[old] = (acks[old] == 0 -> 0 : acks[old] | 1 << self & counted_by(old));
   if
-  :: size(acks[old] & counted(last[old])) >= quorum(last[old]) ->
+  :: size(acks[old] & voters(last[old])) >= MAJORITY ->
     acks[old] = 0;
     assert(has(history[last[old]], committed) || has(history[committed], last[old]));
-    committed = (has(history[committed], last[old]) -> committed : last[old])
+    committed = (has(history[committed], last[old]) -> committed : last[old]);
+#ifdef REPLACED
+    if
+    :: committed == last[old] && votes[committed] != ALL && !has(fresh, REPLACED) ->
+      fresh = 1 << REPLACED;
+      wipe(REPLACED)
+    :: else
+    fi
+#endif
   :: else
   fi
+}
+
+/* Who of `set` holds the pledge of `self`, and who vouches for it. */
+inline ask_the_circle() {
+  holders = 0;
+  vouchers = 0;
+  for (i : 0 .. 2) {
+    if
+    :: self < PLEDGERS && has(set, i) && copy(self, i).is_made ->
+      holders = holders | 1 << i;
+      fits = !has(gated, i);
+#ifndef POSITION_IS_NOT_COVERED
+      fits = fits && !is_further(copy(self, i).since, last[i]);
+#endif
+#ifndef TERM_IS_NOT_COVERED
+      fits = fits && term[i] >= copy(self, i).in_term;
+#endif
+      vouchers = vouchers | fits << i
+    :: else
+    fi
+  }
+}
+
+inline take_up_the_pledge() {
+#ifndef PLEDGE_IS_NOT_INHERITED
+  bound = bound | 1 << self;
+#endif
+  for (i : 0 .. 2) {
+    if
+    :: size(holders) == 2 && has(holders, i) && has(bound, self) ->
+      pledging = pledging | 1 << self;
+      write(self, self, true,
+            (is_further(copy(self, i).since, copy(self, self).since) -> copy(self, i).since
+                                                                      : copy(self, self).since),
+            (copy(self, i).in_term > copy(self, self).in_term -> copy(self, i).in_term : copy(self, self).in_term))
+    :: else
+    fi
+  }
 }
 
 inline admit() {
   gated = gated & ~(1 << self);
   last[self] = best;
 #ifdef TERM_IS_NOT_ADOPTED
-  term[self] = term_of[best]
+  term[self] = term_of[best];
 #else
-  term[self] = highest
+  term[self] = highest;
 #endif
+  if
+  :: holders != 0 && within(set & CIRCLE, holders | 1 << self) -> take_up_the_pledge()
+  :: else
+  fi
 }
+
+#ifdef ONE_HOLDER_IS_ENOUGH
+#define HOLDERS 1
+#else
+#define HOLDERS 2
+#endif
 
 /* `self` has heard `set`. Its own disk, or that of another gated replica, ends with entry `old`. */
 inline pass_gate() {
   best = old;
   survey();
-  needed = 0;
-  for (i : 0 .. made) {
-    if
-    :: has(history[best], i) ->
-#ifdef EXCUSE_IS_NOT_COMMITTED
-      needed = asked[i]
-#else
-      needed = (has(history[committed], i) -> asked[i] : needed | asked[i])
-#endif
-    :: else
-    fi
-  }
-  /* The other way through: a quorum of peers that are past the gate, one of them their leader.
-   * A leader in the middle of a change that has shrunk its quorum vouches for nobody. */
+  ask_the_circle();
+  /* A majority of peers that are past the gate, one of them their leader. */
   fits = false;
   for (i : 0 .. SEATS - 1) {
     fits = fits || (has(set & leaders, i) && term[i] == highest &&
-                    size(set & ~gated & counted(last[i])) >= quorum(last[i]) &&
-                    (acks[i] == 0 || quorum(last[i]) == MAJORITY))
+                    size(set & ~gated & voters(last[i])) >= MAJORITY)
   }
   if
-  :: within(needed, set) || fits ->
+  :: set == ALL || fits || (set == CIRCLE && size(vouchers) >= HOLDERS) ->
 #ifdef NOBODY_IS_EVER_SKIPPED
     assert(size(set) > MAJORITY);
 #endif
@@ -182,37 +271,46 @@ inline pass_gate() {
   fi
 }
 
-/* Seats are alike, so these stand for the rest: the last two, either of them, or two others. */
-inline choose_who_stays() {
+inline deal_with_pledge() {
+  select (old : 0 .. 2);
   if
-  :: set = votes[last[self]] & ~(1 << (SEATS - 1))
-  :: set = votes[last[self]] & ~(1 << (SEATS - 2))
-#ifndef MAJORITY_OF_VOTERS
-  :: set = votes[last[self]] & ~(3 << (SEATS - 2))
-  :: set = votes[last[self]] & ~(3 << 1)
+  :: old == self && !has(bound | gated, self) ->
+    bound = bound | 1 << self;
+    pledging = pledging | 1 << self;
+    write(self, self, true, last[self], term[self])
+  :: old != self && has(pledging, self) ->
+    write(self, old, true, copy(self, self).since, copy(self, self).in_term)
+  :: old != self && has(bound, self) ->
+#ifndef RELEASES_ITSELF
+    write(self, old, false, 0, 0);
 #endif
+    write(self, self, false, 0, 0);
+    set_free(self)
+  :: else
   fi
 }
 
-inline change_roster() {
-  old = last[self];
+inline make_entry() {
   if
-  :: choose_who_stays();
-    if
-    :: set != votes[old] && has(set, self) && size(set) >= MAJORITY -> append(set, set)
-    :: else
-    fi
-#ifdef VOTE_RETURNS_AT_ONCE
-  :: asked[old] != ALL -> append(ALL, ALL)
-#else
-  :: asked[old] != ALL -> append(votes[old], ALL)
-  :: asked[old] != votes[old] -> append(asked[old], asked[old])
+  :: append(votes[last[self]])
+#ifdef REPLACED
+  :: self != REPLACED && votes[last[self]] == ALL && fresh == 0 -> append(ALL & ~(1 << REPLACED))
+  :: votes[last[self]] != ALL && fresh != 0 && !has(gated, REPLACED) -> append(ALL)
 #endif
   fi
 }
 
 init {
-  d_step { history[0] = 1; votes[0] = ALL; asked[0] = ALL }
+  /* The first leader is a pledger, a holder, or outside the circle. */
+  atomic {
+    history[0] = 1;
+    votes[0] = ALL;
+    if
+    :: leaders = 1
+    :: leaders = 4
+    :: leaders = 8
+    fi
+  }
   do
   :: atomic {
       select (self : 0 .. SEATS - 1);
@@ -226,22 +324,23 @@ init {
           d_step { pass_gate() }
         :: else
         fi
-      :: !has(gated, self) && size(gated) < MAJORITY - 1 ->
-        d_step { gated = gated | 1 << self; step_down(self); last[self] = 0; term[self] = 0 }
+      :: !has(gated, self) && size(gated & ~(votes[committed] == ALL -> 0 : fresh)) < 2 ->
+        d_step { wipe(self); skip }
       :: !has(gated, self) ->
         select (old : 0 .. SEATS - 1);
         if
-        :: old != self && has(leaders, old) && term[old] >= term[self] -> d_step { follow() }
+        :: old != self && has(leaders, old) && term[old] >= term[self] && may_follow(self, old) ->
+          d_step { follow() }
         :: else
         fi
       :: !has(gated | leaders, self) ->
         select (set : 0 .. ALL);
         if
-        :: has(set, self) && (set & gated) == 0 && size(set) == quorum(last[self]) ->
-          d_step { elect() }
+        :: has(set, self) && (set & gated) == 0 && size(set) == MAJORITY -> d_step { elect() }
         :: else
         fi
-      :: made - elections < CHANGES && has(leaders, self) && acks[self] == 0 -> change_roster()
+      :: self < PLEDGERS -> deal_with_pledge()
+      :: made - elections < APPENDS && has(leaders, self) && acks[self] == 0 -> make_entry()
       fi;
       self = 0; set = 0; old = 0
     }

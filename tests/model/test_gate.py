@@ -1,4 +1,4 @@
-"""Runs Spin on the model of the rejoin gate, and on mutants that it must find wrong."""
+"""Runs Spin on the models of the rejoin gate, and on mutants that it must find wrong."""
 
 import re
 import subprocess
@@ -6,19 +6,19 @@ from pathlib import Path
 
 import pytest
 
-MODEL = Path(__file__).with_name("gate.pml")
 LOST_ENTRY, FORGOTTEN_TERM = "history[best]", "newest_term"
+STOPPED_LOG, UNSAFE_RESTART = "commits", "could_restart"
 
 
-def violation(folder, words):
+def violation(folder, model, words):
     """The assertion that fails, or None once every state has been searched."""
     def run(*command):
         return subprocess.run(command, cwd=folder, capture_output=True, text=True, check=True,
                               timeout=900).stdout
 
-    run("spin", *(f"-D{word}" for word in words.split()), "-a", MODEL)
+    run("spin", *(f"-D{word}" for word in words.split()), "-a", Path(__file__).with_name(model))
     run("cc", "-O1", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c")
-    output = run("./pan", "-m100000")
+    output = run("./pan", "-m1000000")
     if found := re.search(r"assertion violated (.*)", output):
         return found[1]
     assert "errors: 0" in output and not re.search("too small|not completed", output), output
@@ -26,25 +26,49 @@ def violation(folder, words):
 
 
 @pytest.mark.parametrize("words", [
-    "SEATS=5 CHANGES=3",
-    "SEATS=5 CHANGES=1 ELECTIONS=1",
-    "SEATS=3 CHANGES=4 ELECTIONS=1",
-    "SEATS=3 CHANGES=4 ELECTIONS=1 MAJORITY_OF_VOTERS",
+    "APPENDS=2",
+    "APPENDS=0 ELECTIONS=1",
+    "PLEDGERS=2",
+    "APPENDS=2 REPLACED=1",
+    "APPENDS=2 REPLACED=3",
 ])
 def test_no_committed_entry_is_lost(tmp_path, words):
-    assert violation(tmp_path, words) is None
+    assert violation(tmp_path, "gate.pml", words) is None
 
 
 @pytest.mark.parametrize(("words", "harm"), [
-    ("MAJORITY_OF_VOTERS", LOST_ENTRY),
-    ("EXCUSED_ARE_COUNTED", LOST_ENTRY),
-    ("VOTE_RETURNS_AT_ONCE", LOST_ENTRY),
-    ("EXCUSE_IS_NOT_COMMITTED CHANGES=1 ELECTIONS=1", LOST_ENTRY),
-    ("TERM_IS_NOT_ADOPTED CHANGES=1 ELECTIONS=1", FORGOTTEN_TERM),
+    ("BOUND_FOLLOW_ANYBODY", LOST_ENTRY),
+    ("BOUND_COUNT_ANYBODY", LOST_ENTRY),
+    ("BOUND_VOTE_FOR_ANYBODY APPENDS=0 ELECTIONS=1", FORGOTTEN_TERM),
+    ("RELEASES_ITSELF", LOST_ENTRY),
+    ("POSITION_IS_NOT_COVERED", LOST_ENTRY),
+    ("TERM_IS_NOT_COVERED APPENDS=0 ELECTIONS=1", FORGOTTEN_TERM),
+    ("ONE_HOLDER_IS_ENOUGH", LOST_ENTRY),
+    ("PLEDGE_IS_NOT_INHERITED", LOST_ENTRY),
+    ("LEAVER_IS_COUNTED APPENDS=2 REPLACED=3", LOST_ENTRY),
+    ("TERM_IS_NOT_ADOPTED APPENDS=0 ELECTIONS=1", FORGOTTEN_TERM),
 ])
 def test_each_rule_is_needed(tmp_path, words, harm):
-    assert harm in violation(tmp_path, words)
+    assert harm in violation(tmp_path, "gate.pml", words)
 
 
 def test_the_model_reaches_a_gate_that_opens_without_two_of_five(tmp_path):
-    assert "set" in violation(tmp_path, "NOBODY_IS_EVER_SKIPPED")
+    assert "set" in violation(tmp_path, "gate.pml", "NOBODY_IS_EVER_SKIPPED")
+
+
+def test_the_log_goes_on(tmp_path):
+    assert violation(tmp_path, "progress.pml", "FAULTS=4") is None
+
+
+@pytest.mark.parametrize(("words", "harm"), [
+    ("EACH_DECIDES_ALONE", STOPPED_LOG),
+    ("BOTH_MUST_RELEASE", STOPPED_LOG),
+    ("FULL_DISK_IS_SOUND", UNSAFE_RESTART),
+    ("ONLY_AMONG_FIVE_VOTERS", UNSAFE_RESTART),
+])
+def test_each_rule_of_progress_is_needed(tmp_path, words, harm):
+    assert harm in violation(tmp_path, "progress.pml", words)
+
+
+def test_the_model_reaches_the_wait_that_the_manual_names(tmp_path):
+    assert STOPPED_LOG in violation(tmp_path, "progress.pml", "NOBODY_EVER_WAITS")
