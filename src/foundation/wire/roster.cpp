@@ -116,10 +116,8 @@ Roster merge(const Roster& ours, const Roster& theirs) {
     if (other.seats(rank).generation() == 0 || recency(other.seats(rank)) <= recency(seat))
       continue;
     const bool votes = seat.votes();
-    const Seat::Presence presence = seat.presence();
     seat = other.seats(rank);
     seat.set_votes(votes);
-    seat.set_presence(presence);
   }
   return merged;
 }

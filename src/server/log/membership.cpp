@@ -18,7 +18,7 @@ SharedRoster share(wire::Roster roster) {
 /// Whether a log that was never changed is being started with none of its replicas where they were,
 /// as on other ports. No change makes such a file, and the two lists have no process in common.
 bool has_moved(const wire::Roster& stored, const wire::Roster& listed) {
-  return !wire::was_changed(stored) && stored.serial() == 0 &&
+  return !wire::was_changed(stored) &&
          std::ranges::equal(stored.seats(), listed.seats(), std::not_fn(wire::is_same_holder));
 }
 
@@ -52,20 +52,14 @@ Voters voters_of(const wire::Roster& roster) {
   return voters;
 }
 
-Voters present_voters_of(const wire::Roster& roster) {
-  Voters voters;
-  for (std::size_t rank = 0; const wire::Seat& seat : roster.seats()) {
-    voters[rank++] = seat.votes() && seat.presence() == wire::Seat::PRESENT;
-  }
-  return voters;
-}
-
 Membership::Membership(const Config& config, MembersRecord record)
     : config_(config), roster_(share(first_roster(config, 0))), record_(std::move(record)) {
   if (!record_.roster) return;
   const wire::Roster& stored = *record_.roster;
   wire::validate(stored);
-  set_roster(has_moved(stored, roster()) ? roster() : stored, lineage_of(stored));
+  wire::Roster placed = stored;
+  if (has_moved(stored, roster())) *placed.mutable_seats() = roster().seats();
+  set_roster(std::move(placed), lineage_of(stored));
   if (roster().SerializeAsString() == stored.SerializeAsString()) roster_ = record_.roster;
 }
 
@@ -85,6 +79,14 @@ void Membership::set_roster(wire::Roster roster, const wire::Lineage& lineage) {
   roster.set_format(wire::kRosterFormat);
   *roster.mutable_lineage() = lineage;
   roster_ = share(std::move(roster));
+}
+
+std::vector<std::string> Membership::names(Voters ranks) const {
+  std::vector<std::string> names;
+  for (std::size_t rank = 0; rank < seats(); ++rank) {
+    if (ranks[rank]) names.push_back(seat(rank).name());
+  }
+  return names;
 }
 
 std::string Membership::obstacle() const {
@@ -174,7 +176,8 @@ void Membership::adopt(const wire::Roster& roster) {
 
 void Membership::put(const Entry& entry) {
   if (change_ && change_->index() >= entry->index()) change_.reset();
-  if (!entry->has_roster()) return;
+  // Release 0.6.0 logged its excuses as changes that moved no seat. Their addresses may be old.
+  if (!wire::was_changed(entry->roster())) return;
   wire::validate(entry->roster());
   // No leader starts a change before the last one is committed.
   commit(entry->index());

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "log/entry.hpp"
 #include "wire/roster.hpp"
@@ -17,8 +18,6 @@ namespace comove::log {
 using Voters = std::bitset<wire::kMaxSeats>;
 
 Voters voters_of(const wire::Roster& roster);
-/// Those of the voters whose votes and acknowledgements count.
-Voters present_voters_of(const wire::Roster& roster);
 
 /// What a replica's disk says of the membership.
 struct MembersRecord {
@@ -79,6 +78,8 @@ class Membership {
 
   std::size_t seats() const { return roster().seats_size(); }
   const wire::Seat& seat(std::size_t rank) const { return roster().seats(static_cast<int>(rank)); }
+  /// Of those of `ranks` that have a seat.
+  std::vector<std::string> names(Voters ranks) const;
 
   /// Whether the roster has this process in its seat. One that has not takes no part in the log.
   bool is_seated() const {
@@ -104,10 +105,7 @@ class Membership {
 
   /// Those whose majority elects and commits.
   Voters voters() const { return voters_of(newest()); }
-  /// Those who may be part of that majority. The other voters are away.
-  Voters present_voters() const { return present_voters_of(newest()); }
-  bool votes(std::size_t rank) const { return rank < wire::kMaxSeats && present_voters()[rank]; }
-  bool is_away(std::size_t rank) const { return !votes(rank) && voters()[rank]; }
+  bool votes(std::size_t rank) const { return rank < wire::kMaxSeats && voters()[rank]; }
 
   /// As ReplicatedLog::found(). `is_blank` says that the disk has no entry and no checkpoint.
   void found(const wire::Roster& roster, bool is_blank);

@@ -88,11 +88,13 @@ struct Config {
   /// A leader takes entries for this long before that, to learn how steadily it is heard. So
   /// leaders are not replaced in haste more often than this.
   Duration trial = 2s;
-  /// If two of five replicas are silent and stay so this long, the rest excuse them, and can then
-  /// restart in turn. The price is that the two cannot stand in for one of the three until all
-  /// three have recalled them. So it is set only where two fail together, as those of a zone do
-  /// (journal/excused-gateways.md).
-  std::optional<Duration> excuse_after;
+  /// If any replica has a zone, three that are all that is left of the voters excuse the rest, and
+  /// can then restart in turn. The price is that one of the three cannot join the excused without
+  /// hearing another of them first. That is worth paying only where two fail together, as those of
+  /// a zone do (journal/pledges.md).
+  bool has_zone = false;
+  /// They wait this long for that, once they have missed the others.
+  Duration excuse_after = 1s;
   Retention retention;
   /// The cluster's time, if it is known, by which files age. Without this the machine's is used.
   std::function<std::optional<UnixNanos>()> cluster_time;
@@ -119,7 +121,7 @@ struct Status {
   std::string no_log;
   /// False if this process has been replaced, or has yet to be given its seat.
   bool seated = true;
-  /// False while it is new in its seat or has been excused, and copies the log.
+  /// False while it is new in its seat, and copies the log.
   bool votes = true;
   /// This replica has yet to make sure that its disk lacks nothing that it once held.
   bool gated = true;
@@ -128,6 +130,11 @@ struct Status {
   /// As Listener::on_leadership last said.
   bool leading = false;
   std::optional<std::size_t> leader;  ///< Its rank.
+  /// False if that leader says that nothing from this replica reaches it.
+  bool is_heard = true;
+  /// The replicas from which nothing has lately come, and those without which it could restart.
+  std::vector<std::string> unheard;
+  std::vector<std::string> excused;
   std::uint64_t term = 0;
   Index first = 0;           ///< Every entry from here on is retained.
   Index first_kept = 0;      ///< Before this, at most the marked ones. Gaps may follow, to `first`.

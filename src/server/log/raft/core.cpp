@@ -210,8 +210,6 @@ void Core::install(std::size_t peer, const wire::LogAppend& append) {
 }
 
 void Core::receive(std::size_t peer, const wire::LogAppended& appended) {
-  // Not even as a sign of life, or a leader that can commit nothing would stay in office.
-  if (store_.members().is_away(peer) && appended.term() <= term()) return;
   // A rejection counts only as a sign of life: libraft stalls on one below the match index.
   const bool counts = !appended.rejected() && !is_too_new(peer, appended.last().index());
   raft_message message{.type = RAFT_APPEND_ENTRIES_RESULT};
@@ -224,7 +222,7 @@ void Core::receive(std::size_t peer, const wire::LogAppended& appended) {
 /// a new voter helps to commit nothing until it helps to commit the entry that gives it its vote.
 bool Core::is_too_new(std::size_t peer, Index acknowledged) const {
   const Membership& members = store_.members();
-  if (!members.is_changing() || present_voters_of(members.roster())[peer]) return false;
+  if (!members.is_changing() || voters_of(members.roster())[peer]) return false;
   Voters holders;
   for (std::size_t rank = 0; rank < holders.size(); ++rank) {
     holders[rank] = (rank == peer ? acknowledged : match(rank)) >= members.change_index();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/raft/pledges.hpp"
 #include "wire/era.hpp"
 
 namespace comove::log {
@@ -14,20 +15,10 @@ constexpr std::uint64_t kEraLots = 1 << 24;
 }  // namespace
 
 bool Gate::is_everyone(const auto& has) const {
-  Voters covered = can_spare_excused() ? excused_ : Voters{};
   for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
-    if (rank == rank_ || has(peers_[rank])) covered.set(rank);
+    if (rank != rank_ && !has(peers_[rank])) return false;
   }
-  return covered.count() == peers_.size();
-}
-
-/// Only a replica that has stayed up can tell us that our disk is of an abandoned history.
-bool Gate::can_spare_excused() const {
-  Voters running;
-  for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
-    running[rank] = peers_[rank].heard && !peers_[rank].is_gated;
-  }
-  return excused_.any() && (running & voters_ & ~excused_).count() >= voters_.count() / 2;
+  return true;
 }
 
 Gate::Gate(const Membership& members, std::size_t rank) : members_(members), rank_(rank) {
@@ -37,10 +28,6 @@ Gate::Gate(const Membership& members, std::size_t rank) : members_(members), ran
 void Gate::follow(const wire::Roster& roster) {
   peers_.assign(roster.seats_size(), {});
   voters_ = voters_of(roster);
-  excused_.reset();
-  for (std::size_t rank = 0; const wire::Seat& seat : roster.seats()) {
-    excused_[rank++] = seat.presence() == wire::Seat::EXCUSED;
-  }
   second_round_.reset();
 }
 
@@ -54,6 +41,9 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
   term_ = std::max(term_, answer.term());
   if (voters_[peer] && !answer.gated() && !from.ungated_term) from.ungated_term = answer.term();
   if (answer.leader() && is_current(answer.term())) lower_floor(stored);
+  from.stored = stored;
+  from.vouches_in = answer.vouches() ? circle_of(answer.pledge()) : Voters{};
+  ask_circle(from.vouches_in);
 
   if (!second_round_) {
     if (is_everyone([](const Peer& p) { return p.heard; })) second_round_ = next_round;
@@ -67,6 +57,18 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
     lower_floor(furthest());
   }
   return false;
+}
+
+void Gate::ask_circle(Voters circle) {
+  if (!circle[rank_] || (circle & ~voters_).any()) return;
+  Position furthest = kOrigin;
+  for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
+    if (!circle[rank] || rank == rank_) continue;
+    if (peers_[rank].vouches_in != circle) return;
+    furthest = std::max(furthest, peers_[rank].stored);
+  }
+  is_vouched_for_ = true;
+  lower_floor(furthest);
 }
 
 /// Nobody could be elected if the floor were set by a peer that cannot stand.
@@ -91,12 +93,13 @@ Term Gate::first_term(Term stored, std::uint64_t lot) const {
   Voters running;
   for (std::size_t rank = 0; rank < peers_.size(); ++rank) running[rank] = !peers_[rank].is_gated;
   const bool goes_on = (running & voters_).count() > voters_.count() / 2 ||
-                       std::ranges::any_of(peers_, &Peer::leads) || can_spare_excused();
+                       std::ranges::any_of(peers_, &Peer::leads) || is_vouched_for_;
   return goes_on ? heard : wire::first_term_of(wire::era_of(heard) + 1 + lot % kEraLots);
 }
 
 void Gate::forget(std::size_t peer) {
   peers_[peer].heard = false;
+  peers_[peer].vouches_in.reset();
   second_round_.reset();
   for (Peer& any : peers_) any.second.reset();
 }

@@ -14,21 +14,21 @@ namespace comove::log {
 /// a term, which it adopts before it takes any part, and a floor. Until its own disk reaches the
 /// floor it does not stand, and votes for nobody below it.
 ///
-/// Either of two kinds of evidence gives a floor:
+/// Any of three kinds of evidence gives a floor:
 /// - Answers from a majority of ungated replicas, and from the leader of their highest term. That
 ///   leader holds every committed entry, and answers only once its disk has all that we once
 ///   acknowledged to it.
 /// - Two answers from one boot of every peer, the second asked for after all the first had come.
 ///   The first ones show that nobody still counts on us for an entry that only we held. The second
 ///   ones cover all that the peers held at one moment, when one of them had every committed entry.
+/// - Answers from the two peers to which we had made a pledge, if both vouch for it (Pledges). They
+///   are past the gate, and so can also tell us if our disk is of an abandoned history.
 ///
 /// The second holds only while most voters have their disks. If more than half are empty or hold
 /// another log, there is no floor, and the log waits for a person to restore it.
 ///
-/// Both go by the newest committed roster that any of those peers knows. The majority is of its
+/// All go by the newest committed roster that any of those peers knows. The majority is of its
 /// voters. "Every peer" includes one without a vote, since it may have been given one meanwhile.
-/// It leaves out those that are excused, if enough peers are past the gate to be a majority with
-/// us.
 class Gate {
  public:
   /// `members` outlives this, and `rank` is this replica's.
@@ -67,13 +67,16 @@ class Gate {
     bool is_gated = true;
     bool leads = false;
     bool is_empty = false;
+    Position stored;
+    /// The circle of our pledge, if it vouches for that.
+    Voters vouches_in;
     /// From its first answer as an ungated replica.
     std::optional<Term> ungated_term;
     std::optional<Position> second;
     bool is_voteless = false;
   };
 
-  bool can_spare_excused() const;
+  void ask_circle(Voters circle);
   bool is_everyone(const auto& has) const;
   Position furthest() const;
   bool is_current(Term leader_term) const;
@@ -83,7 +86,7 @@ class Gate {
   std::size_t rank_;
   std::vector<Peer> peers_;
   Voters voters_;
-  Voters excused_;
+  bool is_vouched_for_ = false;
   Term term_ = 0;
   std::optional<std::uint64_t> second_round_;
   std::optional<Position> floor_;

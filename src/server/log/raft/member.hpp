@@ -13,9 +13,11 @@
 #include "log/raft/cadence.hpp"
 #include "log/raft/core.hpp"
 #include "log/raft/election_timer.hpp"
+#include "log/raft/excuser.hpp"
 #include "log/raft/gate.hpp"
 #include "log/raft/handover_brake.hpp"
 #include "log/raft/peer_health.hpp"
+#include "log/raft/pledges.hpp"
 #include "log/raft/shipper.hpp"
 #include "log/raft/usher.hpp"
 #include "log/raft/vetting.hpp"
@@ -108,6 +110,11 @@ class Member {
   bool has_rejoined() const { return has_rejoined_; }
   std::optional<std::size_t> leader() const { return timer_.known_leader(); }
 
+  /// These are as in Status.
+  bool is_heard() const { return !leader() || health_.is_heard_by(*leader()); }
+  Voters unheard() const { return health_.unheard(); }
+  Voters excused() const;
+
   const wire::LogAnswer& last_answer(std::size_t peer) const { return health_.last(peer); }
 
   /// The highest index that a leader has called committed. Empty until one is heard.
@@ -147,6 +154,10 @@ class Member {
   bool is_leader() const { return core_ && core_->is_leader(); }
   /// Whether it could lead well: it is past the gate, and its disk and its listener keep up.
   bool is_fit() const;
+  /// Whether it could acknowledge an entry.
+  bool stores() const;
+  /// Whether no pledge keeps it from following the peer, voting for it and counting it.
+  bool counts(std::size_t peer) const { return pledges_.company()[peer]; }
   bool has_vote() const {
     return !is_gated() && members_.is_seated() && members_.votes(config_.rank);
   }
@@ -164,6 +175,7 @@ class Member {
   void take_part(std::size_t peer, wire::LogMessage& message);
   void follow(std::size_t peer, wire::LogAppend& append);
   void consider(std::size_t peer, const wire::LogVoteRequest& request);
+  void count(std::size_t peer, const wire::LogAppended& appended);
   void count(std::size_t peer, const wire::LogVote& vote);
   void send(std::size_t peer, wire::LogMessage message);
   bool may_stand() const;
@@ -190,7 +202,6 @@ class Member {
   /// The roster and the voters that the parts below have been told of.
   SharedRoster followed_roster_;
   Voters followed_voters_;
-  Voters followed_present_;
 
   std::uint64_t boot_;
   std::uint64_t next_round_ = 1;
@@ -201,6 +212,8 @@ class Member {
   /// The voters whose last answer said that some entry is committed.
   Voters claimants_;
   Gate gate_;
+  Pledges pledges_{store_, config_.rank};
+  Excuser excuser_{env_, config_, members_, health_, pledges_};
   /// The last poll before each peer's last refusal. Its next one comes on a link from after that.
   std::array<std::uint64_t, wire::kMaxSeats> refused_rounds_{};
   Standing standing_ = Standing::kAsking;

@@ -18,6 +18,8 @@ constexpr int kProbeTimeouts = 4;
 constexpr Duration kMaxQueueing = 400ms;
 /// Generous, because answers reach a slow leader late.
 constexpr int kSilentTimeouts = 6;
+/// Several polls in a row are missed in this time. A person is told of it, so it must not flicker.
+constexpr int kUnheardTimeouts = 14;
 
 bool far_exceeds(Duration slow, Duration quick) { return (slow - kMinGain) / kMinRatio > quick; }
 
@@ -29,11 +31,26 @@ PeerHealth::PeerHealth(Env& env, const Config& config, const Membership& members
 void PeerHealth::hear(std::size_t peer, const wire::LogAnswer& answer) {
   Peer& from = peers_[peer];
   from.answer = answer;
+  from.misses_us = false;
   if (answer.sent_ns() == 0) return;
   from.heard_at = env_.now();
   const Instant sent = std::clamp(Instant(Duration(answer.sent_ns())), env_.now() - 1h, env_.now());
   from.round_trips.push_back(env_.now() - sent);
   if (from.round_trips.size() > kSamples) from.round_trips.pop_front();
+}
+
+void PeerHealth::hear(std::size_t peer, const wire::LogPoll& poll) {
+  peers_[peer].misses_us = Voters(poll.unheard())[config_.rank];
+}
+
+Voters PeerHealth::unheard() const {
+  Voters unheard;
+  for (std::size_t peer = 0; peer < members_.seats(); ++peer) {
+    const std::optional<Instant>& alive_at = peers_[peer].alive_at;
+    unheard[peer] =
+        !alive_at || env_.now() - *alive_at >= config_.election_timeout * kUnheardTimeouts;
+  }
+  return unheard.reset(config_.rank);
 }
 
 void PeerHealth::hear_probe(std::size_t peer, Instant sent) {

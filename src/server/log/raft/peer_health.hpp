@@ -19,6 +19,9 @@ class PeerHealth {
   PeerHealth(Env& env, const Config& config, const Membership& members);
 
   void hear(std::size_t peer, const wire::LogAnswer& answer);
+  void hear(std::size_t peer, const wire::LogPoll& poll);
+  /// Any message has come from the peer.
+  void note_life(std::size_t peer) { peers_[peer].alive_at = env_.now(); }
   void hear_probe(std::size_t peer, Instant sent);
   /// Probes count if they were sent since then. A newer leader has too few to be judged by.
   Instant oldest_probe() const;
@@ -28,6 +31,11 @@ class PeerHealth {
 
   /// The same however old it is. It is empty if there was none.
   const wire::LogAnswer& last(std::size_t peer) const { return peers_[peer].answer; }
+
+  /// The peers from which nothing at all has come for a while, not even behind a backlog.
+  Voters unheard() const;
+  /// False if the peer has last said that of this replica.
+  bool is_heard_by(std::size_t peer) const { return !peers_[peer].misses_us; }
 
   /// How long this replica has lately taken, at worst, to hear back from a majority. A slow network
   /// and a busy thread both show here. Zero if unknown.
@@ -51,6 +59,8 @@ class PeerHealth {
   };
   struct Peer {
     std::optional<Instant> heard_at;
+    std::optional<Instant> alive_at;
+    bool misses_us = false;
     wire::LogAnswer answer;
     std::deque<Duration> round_trips;
     std::deque<Probe> probes;

@@ -39,7 +39,6 @@ std::string Usher::seat(std::size_t rank, const Replica& holder) {
   wire::Roster next =
       wire::with_holder(members_.roster(), rank, make_seat(holder.name, holder.address));
   next.mutable_seats(static_cast<int>(rank))->set_votes(false);
-  next.mutable_seats(static_cast<int>(rank))->clear_presence();
   if (const auto other = newcomer(); other && other != rank) {
     return fmt::format("{} has yet to catch up", members_.seat(*other).name());
   }
@@ -64,49 +63,12 @@ void Usher::promote(const std::map<std::size_t, Shipper>& shippers) {
   submit(std::move(next));
 }
 
-void Usher::review_presence() {
-  if (excuse_the_silent()) return;
-  for (std::size_t rank = 0; rank < members_.seats(); ++rank) {
-    if (!members_.is_away(rank) || !is_ready(rank)) continue;
-    if (!obstacle(members_.voters()).empty()) return;
-    wire::Roster next = members_.roster();
-    wire::Seat& seat = *next.mutable_seats(static_cast<int>(rank));
-    const bool is_recalled = seat.presence() == wire::Seat::RECALLED;
-    if (is_recalled) spdlog::info("log: {} is back, and counts again", seat.name());
-    seat.set_presence(is_recalled ? wire::Seat::PRESENT : wire::Seat::RECALLED);
-    return submit(std::move(next));
-  }
-}
-
-/// Beside one silent voter, the leader and two others can vouch for a fourth as it is.
-bool Usher::excuse_the_silent() {
-  if (!config_.excuse_after || members_.voters().count() < wire::kMaxSeats) return false;
-  Voters staying;
-  for (std::size_t rank = 0; rank < members_.seats(); ++rank) {
-    staying[rank] = rank == config_.rank || health_.recent(rank) != nullptr;
-  }
-  if (staying.count() != kWitnesses) spare_seen_at_ = env_.now();
-  if (env_.now() - spare_seen_at_ <= *config_.excuse_after) return false;
-  wire::Roster next = members_.roster();
-  std::vector<std::string> names;
-  for (std::size_t rank = 0; wire::Seat & seat : *next.mutable_seats()) {
-    if (staying[rank++] || seat.presence() == wire::Seat::EXCUSED) continue;
-    seat.set_presence(wire::Seat::EXCUSED);
-    names.push_back(seat.name());
-  }
-  if (names.empty() || !obstacle(staying).empty()) return false;
-  spdlog::warn("log: excusing {}, so that the others can restart in turn",
-               fmt::join(names, " and "));
-  submit(std::move(next));
-  return true;
-}
-
 std::string Usher::obstacle(Voters staying) const {
   if (store_.committed() < reign_) return "the leader has yet to commit an entry";
   if (members_.is_changing()) return "the last change is not yet committed";
   std::vector<std::string> unready;
   for (std::size_t rank = 0; rank < members_.seats(); ++rank) {
-    if (!staying[rank] || (is_ready(rank) && !members_.is_away(rank))) continue;
+    if (!staying[rank] || is_ready(rank)) continue;
     unready.push_back(members_.seat(rank).name());
   }
   if (staying.count() - unready.size() >= std::min(kWitnesses, staying.count())) return {};

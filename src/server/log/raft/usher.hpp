@@ -28,13 +28,6 @@ namespace comove::log {
 ///    check their files, and repair them while it can still help.
 ///
 ///     no seat, or a voter --seat()--> a new holder copies the log --promote()--> a voter
-///
-/// It also excuses two of five voters that are silent, which leaves the size of a majority as it
-/// is. By rule 4, all that a gate then asks know of a recall before the recalled voter counts
-/// again. Three are never excused from: their old disks could outlive a growth to five, and be a
-/// majority of their own. tests/model/gate.pml checks the rule.
-///
-///     present --> excused --> recalled --> present
 class Usher {
  public:
   /// Says what this replica holds.
@@ -50,9 +43,6 @@ class Usher {
 
   /// Gives a vote to a holder that is ready for it.
   void promote(const std::map<std::size_t, Shipper>& shippers);
-
-  /// Excuses voters that are silent, and brings back those that are ready.
-  void review_presence();
 
   /// What a change that leaves `staying` their votes has to wait for, or nothing.
   std::string obstacle(Voters staying) const;
@@ -71,7 +61,6 @@ class Usher {
   std::string obstacle_to_leaving(std::size_t leaver);
   std::optional<std::size_t> newcomer() const;
   bool is_ready(std::size_t peer) const;
-  bool excuse_the_silent();
   bool keeps_up(Index acknowledged);
   void submit(wire::Roster roster);
 
@@ -85,8 +74,6 @@ class Usher {
   Index reign_;
   Instant check_lapses_{};
   std::optional<Lap> lap_;
-  /// When a bare majority was last not all that answered.
-  Instant spare_seen_at_ = env_.now();
 };
 
 }  // namespace comove::log

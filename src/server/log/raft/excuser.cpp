@@ -1,0 +1,72 @@
+#include "log/raft/excuser.hpp"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace comove::log {
+
+Excuser::Excuser(Env& env, const Config& config, const Membership& members,
+                 const PeerHealth& health, Pledges& pledges)
+    : env_(env),
+      config_(config),
+      members_(members),
+      health_(health),
+      pledges_(pledges),
+      has_zones_(config.has_zone) {}
+
+void Excuser::review(bool stores, bool is_gated, std::uint64_t next_round) {
+  Voters storing;
+  Voters sound;
+  for (std::size_t rank = 0; rank < members_.seats(); ++rank) {
+    const wire::LogAnswer* answer = health_.recent(rank);
+    has_zones_ = has_zones_ || (answer != nullptr && answer->has_zones());
+    storing[rank] = answer != nullptr && answer->stores();
+    sound[rank] = storing[rank] && !answer->gated();
+  }
+  // While it asks for a floor, its pledge is what gets it one.
+  storing[config_.rank] = stores || is_gated;
+  sound[config_.rank] = stores && !is_gated;
+  const Voters voters = members_.voters();
+  if (std::exchange(sound_, sound & voters) != (sound & voters)) sound_since_ = env_.now();
+
+  const Voters circle = pledges_.company();
+  if (!pledges_.is_bound() || (circle & ~storing).none()) whole_at_ = env_.now();
+  if (pledges_.is_bound()) {
+    const bool is_broken = env_.now() - whole_at_ > config_.excuse_after;
+    const Voters able = sound_for(circle) | (is_broken ? storing & voters : Voters{});
+    if ((able & ~circle).none() && (circle & ~voters).none()) return;
+    if (pledges_.withdraw(next_round)) spdlog::info("log: no longer excusing {}", names(~circle));
+  } else if (has_zones_ && is_agreed()) {
+    spdlog::warn("log: excusing {}, so that this gateway can restart", names(~sound_));
+    pledges_.make(sound_);
+  }
+}
+
+void Excuser::fill(wire::LogAnswer& answer) const {
+  answer.set_sound(sound_.to_ulong());
+  answer.set_has_zones(has_zones_);
+}
+
+/// With three voters or fewer, or with four sound ones, the gate has another way.
+bool Excuser::is_agreed() const {
+  return sound_[config_.rank] && sound_.count() == kCircleSize && sound_ != members_.voters() &&
+         env_.now() - sound_since_ > config_.excuse_after && sound_for(sound_) == sound_;
+}
+
+/// Whom this replica or another of `circle` finds sound.
+Voters Excuser::sound_for(Voters circle) const {
+  Voters sound = sound_;
+  for (std::size_t rank = 0; rank < members_.seats(); ++rank) {
+    const wire::LogAnswer* answer = health_.recent(rank);
+    if (circle[rank] && answer != nullptr) sound |= answer->sound();
+  }
+  return sound;
+}
+
+std::string Excuser::names(Voters ranks) const {
+  return fmt::to_string(fmt::join(members_.names(ranks), " and "));
+}
+
+}  // namespace comove::log

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "log/storage/store.hpp"
+
+namespace comove::log {
+
+/// Lets a replica pass the Gate on the word of two peers. It pledges to those two, who are its
+/// *circle* with it, that it follows, votes for and counts nobody else. Whatever it then promises
+/// and forgets, one of them knows.
+///
+/// 1. A replica is bound from before it sends the pledge, until one of the two says that it does
+///    not hold it. Either can release it, since a gate needs both.
+/// 2. A replica that starts is bound by what its peers hold from its earlier boots.
+/// 3. A holder vouches for a pledge once its own disk covers what was promised before it.
+///
+/// Pledges travel in polls and are kept only in memory. A holder that restarts has forgotten, which
+/// is a release, until the next poll. The Excuser decides when to pledge, and safety does not
+/// depend on that. tests/model/gate.pml checks the rules.
+class Pledges {
+ public:
+  /// `store` outlives this, and `rank` is this replica's.
+  Pledges(const Store& store, std::size_t rank) : store_(store), rank_(rank) {}
+
+  /// Those to whom this replica may make promises, and whose promises it may count.
+  Voters company() const;
+  bool is_bound() const { return !company().all(); }
+
+  /// Only while it is past the gate, and not bound.
+  void make(Voters circle);
+  /// Asks to be released, from the poll of `next_round` on. False if it has asked already.
+  bool withdraw(std::uint64_t next_round);
+
+  /// The circle, if by their last answers both of the others vouch. Otherwise nobody.
+  Voters vouched_circle() const;
+
+  /// This replica's own pledge: what its polls say, and what the answers say of it.
+  void fill(wire::LogPoll& poll);
+  void hear(std::size_t peer, const wire::LogAnswer& answer);
+
+  /// A peer's pledge. `can_vouch` says that this disk has all that the peer may have promised us.
+  void hear(std::size_t peer, const wire::LogPoll& poll);
+  void fill(std::size_t peer, wire::LogAnswer& answer, bool can_vouch) const;
+
+ private:
+  /// What a peer last said of this replica's pledge.
+  struct Receipt {
+    wire::LogPledge pledge;
+    bool vouches = false;
+  };
+
+  bool is_true_of_both(Voters circle, const auto& test) const;
+  void take_up(Voters circle);
+
+  const Store& store_;
+  std::size_t rank_;
+  /// Empty while this boot leaves it to the last one. It has no circle once it is withdrawn.
+  std::optional<wire::LogPledge> own_;
+  /// The circle of `own_`, which stays after a withdrawal until the release.
+  Voters circle_;
+  std::uint64_t withdrawn_in_round_ = 0;
+  std::array<std::optional<Receipt>, wire::kMaxSeats> receipts_;
+  std::array<wire::LogPledge, wire::kMaxSeats> held_;
+};
+
+/// The pledger and its two holders.
+inline constexpr std::size_t kCircleSize = 3;
+
+inline Voters circle_of(const wire::LogPledge& pledge) { return pledge.circle(); }
+
+}  // namespace comove::log
