@@ -4,19 +4,29 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace comove {
 namespace {
 
 /// Nodes that stand in for each other.
 struct Team {
-  bool needs_majority = false;
+  /// Only gateways have one.
+  const Electorate* electorate = nullptr;
   std::set<std::string> names;
   std::map<std::string, const NodeSpec*> up;
 
   /// How many more may go. Negative if too few are left.
   std::ptrdiff_t spare() const {
-    return std::ssize(up) - (needs_majority ? std::ssize(names) / 2 + 1 : 1);
+    return std::ssize(up) - (electorate != nullptr ? std::ssize(names) / 2 + 1 : 1);
+  }
+
+  bool does_without(const auto& is_lost) const {
+    std::vector<const NodeSpec*> left;
+    for (const auto& [name, node] : up) {
+      if (!is_lost(*node)) left.push_back(node);
+    }
+    return electorate != nullptr ? electorate->can_elect(left, names.size()) : !left.empty();
   }
 };
 
@@ -55,13 +65,32 @@ void weigh_machines(const std::string& purpose, const Team& team, Survival& surv
   survival.machines = std::min(survival.machines, machines);
 }
 
+/// Enough gateways may be left, and yet not hear each other.
+void weigh_links(const std::string& purpose, const Team& team, Survival& survival) {
+  for (const auto& [name, one] : team.up) {
+    for (const auto& [other_name, other] : team.up) {
+      const std::set<std::string> hosts{one->address.host, other->address.host};
+      if (team.does_without([&](const NodeSpec& node) { return hosts.contains(node.address.host); })) {
+        continue;
+      }
+      survival.machines = std::min(survival.machines, hosts.size() - 1);
+      if (hosts.size() > 1 || !survival.needed_machine.empty()) continue;
+      survival.needed_machine = fmt::format("{}, which it needs for {}", *hosts.begin(), purpose);
+    }
+  }
+}
+
 void weigh_zones(const std::string& purpose, const Team& team, Survival& survival) {
-  std::map<std::string, std::ptrdiff_t> in_zone;
-  for (const auto& [name, node] : team.up) ++in_zone[node->zone];
   // A site at another place stands in none of the zones.
-  if (in_zone.size() == 1 && in_zone.contains("") && !team.up.begin()->second->site.empty()) return;
+  const auto is_elsewhere = [](const auto& up) {
+    return up.second->zone.empty() && !up.second->site.empty();
+  };
+  if (std::ranges::all_of(team.up, is_elsewhere)) return;
   for (auto& [zone, lack] : survival.zones) {
-    if (lack.empty() && in_zone[zone] + in_zone[""] > team.spare()) lack = purpose;
+    const auto is_lost = [&](const NodeSpec& node) {
+      return node.zone.empty() || node.zone == zone;
+    };
+    if (lack.empty() && !team.does_without(is_lost)) lack = purpose;
   }
 }
 
@@ -87,18 +116,28 @@ std::string zones_text(const Survival& survival) {
 
 }  // namespace
 
-Survival assess_survival(const Cluster& cluster,
-                         const std::function<bool(const NodeSpec&)>& is_up) {
+bool Electorate::can_elect(const std::vector<const NodeSpec*>& gateways, std::size_t voters) const {
+  return std::ranges::any_of(gateways, [&](const NodeSpec* leader) {
+    const auto follows = [&](const NodeSpec* other) {
+      return other == leader || are_linked(*leader, *other);
+    };
+    return std::cmp_greater(std::ranges::count_if(gateways, follows), voters / 2);
+  });
+}
+
+Survival assess_survival(const Cluster& cluster, const std::function<bool(const NodeSpec&)>& is_up,
+                         const Electorate& electorate) {
   Survival survival{.machines = cluster.nodes.size()};
   std::map<std::pair<RoleKind, std::string>, Team> teams;
   std::set<std::string> without_zone;
   for (const NodeSpec& node : cluster.nodes) {
     const std::string purpose = purpose_of(cluster, node);
-    if (purpose.empty()) continue;
+    const bool is_gateway = node.role == RoleKind::kGateway;
+    if (purpose.empty() || (is_gateway && !electorate.votes(node))) continue;
     if (!node.zone.empty()) survival.zones[node.zone];
     if (node.zone.empty() && node.site.empty()) without_zone.insert(node.address.host);
     Team& team = teams[{node.role, purpose}];
-    team.needs_majority = node.role == RoleKind::kGateway;
+    if (is_gateway) team.electorate = &electorate;
     team.names.insert(node.name);
     if (is_up(node)) team.up[node.name] = &node;
   }
@@ -111,6 +150,7 @@ Survival assess_survival(const Cluster& cluster,
       continue;
     }
     weigh_machines(key.second, team, survival);
+    if (team.electorate != nullptr) weigh_links(key.second, team, survival);
     weigh_zones(key.second, team, survival);
   }
   return survival;

@@ -25,8 +25,20 @@ struct Survival {
   std::vector<std::string> hosts_without_zone;
 };
 
+/// What running gateways know better than the cluster file does.
+struct Electorate {
+  std::function<bool(const NodeSpec&)> votes = [](const NodeSpec&) { return true; };
+  /// Whether two gateways of one log hear each other.
+  std::function<bool(const NodeSpec&, const NodeSpec&)> are_linked =
+      [](const NodeSpec&, const NodeSpec&) { return true; };
+
+  /// Whether one of `gateways` is linked to enough of the others to lead a log with so many voters.
+  bool can_elect(const std::vector<const NodeSpec*>& gateways, std::size_t voters) const;
+};
+
 /// Of the nodes for which `is_up` holds. A gateway's name may come twice, and counts once.
-Survival assess_survival(const Cluster& cluster, const std::function<bool(const NodeSpec&)>& is_up);
+Survival assess_survival(const Cluster& cluster, const std::function<bool(const NodeSpec&)>& is_up,
+                         const Electorate& electorate = {});
 
 /// A few sentences, each on a line. Nothing if something is lacking.
 std::string to_text(const Survival& survival);

@@ -15,24 +15,52 @@ namespace {
 struct Attendance {
   std::set<std::string> all;
   std::set<std::string> absent;
-  std::set<std::string> ready;
+  /// Those that answered.
+  std::map<std::string, const NodeReport*> present;
+  /// As the leader has them. The file may list gateways that have no seat yet.
+  std::set<std::string> voters;
   /// Some gateway says that it has no quorum. Every other state has its remedy in its own row.
   bool waits = false;
-  bool has_zones = false;
+
+  bool misses(const std::string& hearer, const std::string& speaker) const {
+    const auto found = present.find(hearer);
+    return found != present.end() && std::ranges::count(found->second->status.unheard(), speaker) > 0;
+  }
+  bool are_linked(const std::string& a, const std::string& b) const {
+    return !misses(a, b) && !misses(b, a);
+  }
 };
 
-std::map<std::string, Attendance> attendance_by_site(const std::vector<NodeReport>& reports) {
-  std::map<std::string, Attendance> logs;
+using Logs = std::map<std::string, Attendance>;
+
+Logs attendance_by_site(const std::vector<NodeReport>& reports) {
+  Logs logs;
   for (const NodeReport& report : reports) {
     if (report.spec->role != RoleKind::kGateway) continue;
     Attendance& log = logs[report.spec->site];
     if (log.all.insert(report.spec->name).second) log.absent.insert(report.spec->name);
     if (report.answered) log.absent.erase(report.spec->name);
-    if (report.status.ready()) log.ready.insert(report.spec->name);
-    log.has_zones = log.has_zones || !report.spec->zone.empty();
+    if (report.answered) log.present.try_emplace(report.spec->name, &report);
+    if (report.status.leader()) {
+      log.present[report.spec->name] = &report;
+      log.voters.insert(report.status.voters().begin(), report.status.voters().end());
+    }
     log.waits = log.waits || report.status.state() == "no quorum";
   }
+  for (auto& [site, log] : logs) {
+    if (log.voters.empty()) log.voters = log.all;
+  }
   return logs;
+}
+
+/// `logs` outlives the result.
+Electorate electorate_of(const Logs& logs) {
+  return {.votes = [&logs](const NodeSpec& node) {
+            return !logs.contains(node.site) || logs.at(node.site).voters.contains(node.name);
+          },
+          .are_linked = [&logs](const NodeSpec& a, const NodeSpec& b) {
+            return !logs.contains(a.site) || logs.at(a.site).are_linked(a.name, b.name);
+          }};
 }
 
 std::string remedy(const Attendance& log, const std::string& site, std::string_view file) {
@@ -56,13 +84,35 @@ std::string remedy(const Attendance& log, const std::string& site, std::string_v
   return text;
 }
 
-/// A gateway that restarts must hear from all the others, or from a majority that has stayed up.
-/// Five in zones excuse those that are absent.
-std::string restart_warning(const Attendance& log) {
-  if (log.has_zones && log.all.size() == 5) return {};
-  if (log.absent.empty() || log.ready.size() > log.all.size() / 2 + 1) return {};
+/// Those that a gateway would have to hear after a restart, if no leader were left, and would not.
+std::set<std::string> awaited_by(const Attendance& log, const NodeReport& gateway) {
+  std::set<std::string> names(gateway.status.unheard().begin(), gateway.status.unheard().end());
+  for (const std::string& name : log.all) {
+    const bool is_down = log.absent.contains(name) && log.voters.contains(name);
+    if (is_down || log.misses(name, gateway.spec->name)) names.insert(name);
+  }
+  for (const std::string& name : gateway.status.excused()) names.erase(name);
+  return names;
+}
+
+std::string restart_warning(const Attendance& log, const Electorate& electorate) {
+  std::vector<const NodeSpec*> ready;
+  for (const auto& [name, report] : log.present) {
+    if (report->status.ready()) ready.push_back(report->spec);
+  }
+  std::set<std::string> needed;
+  std::set<std::string> awaited;
+  for (const NodeSpec* gateway : ready) {
+    std::vector<const NodeSpec*> others = ready;
+    std::erase(others, gateway);
+    std::set<std::string> names = awaited_by(log, *log.present.at(gateway->name));
+    if (names.empty() || electorate.can_elect(others, log.voters.size())) continue;
+    needed.insert(gateway->name);
+    awaited.merge(names);
+  }
+  if (needed.empty()) return {};
   return fmt::format("Without {}, a restart of any of {} would stop their log.\n",
-                     fmt::join(log.absent, " and "), fmt::join(log.ready, ", "));
+                     fmt::join(awaited, " and "), fmt::join(needed, ", "));
 }
 
 Survival survival_of(const Cluster& cluster, const std::vector<NodeReport>& reports,
@@ -75,7 +125,9 @@ Survival survival_of(const Cluster& cluster, const std::vector<NodeReport>& repo
     const bool is_gateway = report.spec->role == RoleKind::kGateway;
     if (is_gateway ? report.status.ready() : report.answered) down.erase(report.spec);
   }
-  return assess_survival(cluster, [&](const NodeSpec& node) { return !down.contains(&node); });
+  const Logs logs = attendance_by_site(reports);
+  const auto is_up = [&](const NodeSpec& node) { return !down.contains(&node); };
+  return assess_survival(cluster, is_up, electorate_of(logs));
 }
 
 }  // namespace
@@ -89,9 +141,10 @@ std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& 
                          std::string_view file) {
   const std::set<std::string> leaderless = leaderless_logs(reports);
   std::string text;
-  for (const auto& [site, log] : attendance_by_site(reports)) {
+  const Logs logs = attendance_by_site(reports);
+  for (const auto& [site, log] : logs) {
     if (!leaderless.contains(site)) {
-      text += restart_warning(log);
+      text += restart_warning(log, electorate_of(logs));
     } else if (log.waits) {
       text += remedy(log, site, file);
     }

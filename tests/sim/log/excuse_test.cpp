@@ -1,4 +1,4 @@
-// Two of five replicas are away, and the other three have excused them.
+// Two of five replicas are away, and the other three excuse them.
 #include <gmock/gmock.h>
 
 #include "sim/log/scripted.hpp"
@@ -7,34 +7,125 @@
 namespace comove::log {
 namespace {
 
-struct Excused : Scripted {
-  Excused() : Scripted(5, {.excuse_after = 1s}) {
-    for (const std::size_t rank : away) cluster.network().isolate(LogCluster::host(rank));
-    EXPECT_TRUE(await([&] { return present_voters_of(cluster.roster()).count() == 3; }, 3s));
-    run_for(300ms);
-  }
+using testing::IsEmpty;
+using testing::SizeIs;
 
+/// All five are well.
+struct InZones : Scripted {
+  InZones() : Scripted(5, {.has_zone = true}) {}
+
+  void take_the_two_away() {
+    for (const std::size_t rank : away) cluster.network().isolate(LogCluster::host(rank));
+  }
   void let_the_two_return() {
     for (const std::size_t rank : away) cluster.network().rejoin(LogCluster::host(rank));
   }
+  void separate_from_the_two(std::size_t rank) {
+    for (const std::size_t other : away) separate(rank, other);
+  }
 
-  /// They return, commit an entry with the leader alone, and go again. The leader then restarts on
-  /// a disk that has them for excused.
+  /// Whether each of the three comes to excuse this many.
+  bool come_to_excuse(std::size_t count) {
+    const auto does = [&](std::size_t rank) {
+      return cluster.status(rank).excused.size() == count;
+    };
+    return await([&] { return does(leader) && std::ranges::all_of(near, does); }, 3s);
+  }
+
+  bool goes_on() {
+    cluster.load_period = 5ms;
+    return cluster.commits(20, 3s);
+  }
+
+  bool survives_a_restart(std::size_t rank) {
+    restart_from(rank, cluster.disk(rank).durable_image());
+    return opens(rank, 3s) && goes_on();
+  }
+
+  /// The two commit an entry with the leader alone, and go.
   void leave_an_entry_to_the_two() {
-    const sim::DiskImage old = cluster.disk(leader).durable_image();
-    let_the_two_return();
-    ASSERT_TRUE(await([&] { return present_voters_of(cluster.roster()).all(); }, 5s));
-    ASSERT_EQ(cluster.settle(), leader);
     starved = {near[0], near[1]};
     cluster.append(leader);
     ASSERT_TRUE(cluster.commits(1, 1s));
-    for (const std::size_t rank : away) cluster.network().isolate(LogCluster::host(rank));
-    restart_from(leader, old);
-    starved.clear();
+    take_the_two_away();
   }
 
   const std::array<std::size_t, 2> near{follower(0), follower(1)};
   const std::array<std::size_t, 2> away{follower(2), follower(3)};
+};
+
+TEST_P(InZones, ALeaderThatLosesOneLinkAndThenDiesExcusesNobody) {
+  separate_from_the_two(leader);
+  run_for(4s);
+  EXPECT_THAT(cluster.status(leader).excused, IsEmpty());
+  cluster.machine(leader).lose_power();
+  EXPECT_TRUE(goes_on());
+}
+
+TEST_P(InZones, NorDoesAZoneOfTwo) {
+  for (const std::size_t rank : {leader, near[0]}) separate_from_the_two(rank);
+  run_for(4s);
+  for (const std::size_t rank : {leader, near[0]}) cluster.machine(rank).lose_power();
+  EXPECT_TRUE(goes_on());
+}
+
+TEST_P(InZones, OneWhoseDiskIsFullIsExcusedWithOneThatIsDead) {
+  cluster.machine(away[0]).lose_power();
+  sim::Disk& disk = cluster.disk(away[1]);
+  disk.faults.capacity_bytes -= disk.free_bytes();
+  ASSERT_TRUE(goes_on());
+  EXPECT_TRUE(come_to_excuse(2));
+  EXPECT_TRUE(survives_a_restart(leader));
+  disk.faults = {};
+}
+
+TEST_P(InZones, AZoneThatIsLostWhileANewcomerHasNoVoteIsExcused) {
+  const std::size_t newcomer = cluster.add_machine(away[0]);
+  cluster.machine(newcomer).lose_power();
+  cluster.scrap(away[0]);
+  run_for(1s);
+  cluster.ask_to_seat(newcomer);
+  ASSERT_TRUE(await([&] { return cluster.is_member(newcomer); }));
+  take_the_two_away();
+  EXPECT_TRUE(come_to_excuse(2));
+  EXPECT_TRUE(survives_a_restart(leader));
+}
+
+TEST_P(InZones, APledgeIsWorthNothingUntilItsHoldersHaveWhatCameBeforeIt) {
+  const sim::DiskImage old = cluster.disk(leader).durable_image();
+  leave_an_entry_to_the_two();
+  run_for(3s);
+  EXPECT_THAT(cluster.status(leader).excused, IsEmpty());
+  restart_from(leader, old);
+  EXPECT_FALSE(opens(leader, 3s));
+}
+
+struct Excused : InZones {
+  Excused() {
+    take_the_two_away();
+    EXPECT_TRUE(come_to_excuse(2));
+    run_for(300ms);
+  }
+
+  /// They return, commit an entry with the leader alone, and go again. The leader then restarts on
+  /// a disk from the time when they were excused.
+  void lose_an_entry_after_their_return() {
+    const sim::DiskImage old = cluster.disk(leader).durable_image();
+    let_the_two_return();
+    ASSERT_TRUE(come_to_excuse(0));
+    run_for(300ms);
+    ASSERT_EQ(cluster.settle(), leader);
+    leave_an_entry_to_the_two();
+    restart_from(leader, old);
+    starved.clear();
+  }
+
+  /// Only the leader and the two can reach each other.
+  void swap_the_near_for_the_two() {
+    for (const std::size_t rank : near) cluster.network().isolate(LogCluster::host(rank));
+    let_the_two_return();
+    cluster.load_period = 5ms;
+  }
 };
 
 TEST_P(Excused, TheRestRestartInTurnOnEmptyDisksInTheSameEra) {
@@ -48,6 +139,15 @@ TEST_P(Excused, TheRestRestartInTurnOnEmptyDisksInTheSameEra) {
   }
 }
 
+TEST_P(Excused, EachMayRestartTheMomentThatTheLastHasRejoined) {
+  cluster.load_period = 5ms;
+  for (const std::size_t rank : {leader, leader, near[0], leader, near[1], near[1], near[0]}) {
+    restart_from(rank, cluster.disk(rank).durable_image());
+    ASSERT_TRUE(opens(rank, 3s));
+  }
+  EXPECT_TRUE(goes_on());
+}
+
 TEST_P(Excused, TwoOfTheRestAreNoMajority) {
   cluster.machine(near[0]).lose_power();
   cluster.load_period = 5ms;
@@ -59,12 +159,75 @@ TEST_P(Excused, TwoThatRestartAtOnceWaitForAll) {
   EXPECT_FALSE(opens(near[0], 2s));
 }
 
-TEST_P(Excused, TheyCountForNothingUntilAllTheRestHaveRecalledThem) {
-  for (const std::size_t rank : near) cluster.network().isolate(LogCluster::host(rank));
+TEST_P(Excused, TheyStandInForOneOfTheRestThatFailedBeforeTheyReturned) {
+  cluster.machine(leader).lose_power();
+  run_for(1s);
   let_the_two_return();
-  cluster.load_period = 5ms;
+  EXPECT_TRUE(goes_on());
+}
+
+TEST_P(Excused, TheyCountOnceAnyOfTheRestHasHeardThem) {
+  for (const std::size_t rank : {leader, near[0]}) separate_from_the_two(rank);
+  let_the_two_return();
+  run_for(2s);
+  for (const std::size_t rank : {leader, near[0]}) cluster.machine(rank).lose_power();
+  EXPECT_TRUE(goes_on());
+}
+
+TEST_P(Excused, OneThatIsStillCatchingUpStandsInToo) {
+  starved = {away[0]};
+  ASSERT_TRUE(goes_on());
+  restart_from(away[0], {});
+  cluster.network().rejoin(LogCluster::host(away[0]));
+  run_for(2s);
+  ASSERT_TRUE(cluster.status(away[0]).gated);
+  ASSERT_THAT(cluster.status(leader).excused, SizeIs(2));
+  cluster.machine(near[0]).lose_power();
+  run_for(3s);
+  starved.clear();
+  EXPECT_TRUE(goes_on());
+}
+
+TEST_P(Excused, ARestartIsStillSafeWhileOneOfThemIsReplaced) {
+  const std::size_t newcomer = cluster.add_machine(away[0]);
+  cluster.machine(newcomer).lose_power();
+  cluster.scrap(away[0]);
+  cluster.ask_to_seat(newcomer);
+  ASSERT_TRUE(await([&] { return cluster.is_member(newcomer); }));
+  EXPECT_TRUE(survives_a_restart(near[0]));
+  cluster.machine(newcomer).reboot();
+  EXPECT_TRUE(cluster.seat(newcomer));
+  EXPECT_TRUE(come_to_excuse(0));
+  EXPECT_TRUE(survives_a_restart(near[1]));
+}
+
+TEST_P(Excused, TheirEmptyDisksDoNotKeepAThirdFromBeingRefilled) {
+  for (const std::size_t rank : {away[0], away[1], near[0]}) restart_from(rank, {});
+  let_the_two_return();
+  EXPECT_TRUE(goes_on());
+  EXPECT_TRUE(cluster.converges(5s));
+}
+
+TEST_P(Excused, TheyCountForNothingWithOneThatHearsNoOtherOfTheRest) {
+  swap_the_near_for_the_two();
   EXPECT_FALSE(cluster.commits(1, 3s));
-  EXPECT_EQ(present_voters_of(cluster.roster()).count(), 3);
+}
+
+TEST_P(Excused, NorWithItsNextBoot) {
+  restart_from(leader, {});
+  ASSERT_TRUE(opens(leader, 3s));
+  swap_the_near_for_the_two();
+  EXPECT_FALSE(cluster.commits(1, 3s));
+}
+
+TEST_P(Excused, NorWithOneWhoseWithdrawalHasReachedNobody) {
+  drop = [&](std::size_t from, std::size_t to, const Message& message) {
+    return from == leader && message.has_poll() && std::ranges::count(near, to) > 0;
+  };
+  let_the_two_return();
+  run_for(2s);
+  swap_the_near_for_the_two();
+  EXPECT_FALSE(cluster.commits(1, 3s));
 }
 
 TEST_P(Excused, TheyKeepNoLeaderInOfficeThatCanCommitNothing) {
@@ -79,25 +242,16 @@ TEST_P(Excused, TheyKeepNoLeaderInOfficeThatCanCommitNothing) {
   EXPECT_TRUE(await([&] { return !cluster.status(leader).leading; }, 3s));
 }
 
-TEST_P(Excused, TheyDoNotCountUntilAllTheRestKnowThatTheirRecallIsCommitted) {
-  const std::uint64_t excuse = cluster.roster().serial();
-  drop = [&](std::size_t, std::size_t to, const Message&) {
-    return to == near[0] && cluster.roster().serial() > excuse;
-  };
-  let_the_two_return();
-  run_for(3s);
-  EXPECT_GT(cluster.roster().serial(), excuse);
-  EXPECT_EQ(present_voters_of(cluster.roster()).count(), 3);
-
-  // But a gate asks them already.
-  for (const std::size_t rank : away) cluster.network().isolate(LogCluster::host(rank));
-  restart_from(leader, cluster.disk(leader).durable_image());
-  drop = nullptr;
+TEST_P(Excused, AGateWaitsForThemOnceTheyHaveCountedAgain) {
+  lose_an_entry_after_their_return();
   EXPECT_FALSE(opens(leader, 3s));
 }
 
-TEST_P(Excused, AGateHearsOfTheirRecallAndWaitsForThem) {
-  leave_an_entry_to_the_two();
+TEST_P(Excused, AGateWaitsForThemThoughOnlyOneHolderHasLetGo) {
+  drop = [&](std::size_t from, std::size_t to, const Message& message) {
+    return from == leader && to == near[0] && message.poll().has_pledge();
+  };
+  lose_an_entry_after_their_return();
   EXPECT_FALSE(opens(leader, 3s));
 }
 
@@ -106,17 +260,43 @@ struct ExcusedSabotage : Excused {
   void TearDown() override {}
 };
 
-TEST_P(ExcusedSabotage, AnEntryIsLostIfAGateIsNotToldOfTheRecall) {
-  leave_an_entry_to_the_two();
+TEST_P(ExcusedSabotage, AnEntryIsLostIfTheHoldersVouchForAPledgeThatWasWithdrawn) {
+  lose_an_entry_after_their_return();
   cluster.tamper = [&](std::size_t, std::size_t to, Message& message) {
-    if (to == leader) message.clear_roster();
+    if (to != leader || !message.has_answer()) return true;
+    message.mutable_answer()->set_vouches(true);
+    message.mutable_answer()->mutable_pledge()->set_circle(
+        Voters().set(leader).set(near[0]).set(near[1]).to_ulong());
     return true;
   };
   run_for(3s);
   EXPECT_THAT(cluster.violation(), testing::HasSubstr("is on 2 disks"));
 }
 
+TEST(Excusing, TakesOnlyOneReplicaThatKnowsOfZonesThoughThatIsLostAndTheRestRestart) {
+  LogCluster cluster(1, 5, {}, [](Config& config) { config.has_zone = config.rank == 4; });
+  cluster.settle();
+  cluster.world().run_for(300ms);
+  for (const std::size_t rank : {3, 4}) cluster.machine(rank).lose_power();
+  cluster.world().run_for(3s);
+  for (const std::size_t rank : {0, 1, 2, 0}) {
+    cluster.machine(rank).kill();
+    cluster.machine(rank).reboot();
+    ASSERT_TRUE(cluster.commits(20, 3s));
+  }
+  EXPECT_EQ(cluster.violation(), "");
+}
+
+TEST(Excusing, NeverHappensWithoutZones) {
+  LogCluster cluster(1, 5);
+  cluster.settle();
+  for (const std::size_t rank : {3, 4}) cluster.machine(rank).lose_power();
+  cluster.world().run_for(4s);
+  EXPECT_THAT(cluster.status(0).excused, IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ExcusedSabotage, testing::Range(1, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, InZones, testing::Range(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, Excused, testing::Range(1, 9));
 
 }  // namespace

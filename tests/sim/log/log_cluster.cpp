@@ -505,8 +505,6 @@ void LogCluster::applied(std::size_t rank, Index index, const Committed& entry) 
 void LogCluster::audit(Index index) {
   Voters copies;
   for (const std::size_t rank : members()) {
-    const wire::Seat& seat = roster_.seats(static_cast<int>(seat_of(rank)));
-    if (seat.presence() == wire::Seat::EXCUSED) continue;
     copies[seat_of(rank)] = nodes_[rank].damaged || holds(rank, index);
   }
   const auto is_majority = [&](Voters voters) {

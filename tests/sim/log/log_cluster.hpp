@@ -15,8 +15,7 @@ namespace comove::log {
 /// Replicas of the log in a simulated world, under checkers that watch every event for:
 /// - an entry that is lost, changed, skipped or applied twice, or a checkpoint that is wrong;
 /// - two leaders in one term;
-/// - an entry that is applied, or a gate that opens, without a majority of disks holding the entry,
-///   not counting the disks of the excused;
+/// - an entry that is applied, or a gate that opens, without a majority of disks holding the entry;
 /// - a gate that opens on a history that a restore has abandoned;
 /// - a read that gives a wrong or incomplete answer;
 /// - a change of membership that moves more than one vote, or follows one that is not committed.

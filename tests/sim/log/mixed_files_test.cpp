@@ -241,7 +241,7 @@ TEST_P(Unfounded, AMistakenFileBindsNobody) {
   EXPECT_TRUE(cluster.commits(10, 3s));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Unfounded, testing::Range(0, 10));
+INSTANTIATE_TEST_SUITE_P(Seeds, Unfounded, testing::Range(0, 40));
 
 }  // namespace
 }  // namespace comove::log

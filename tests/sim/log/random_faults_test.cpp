@@ -33,6 +33,12 @@ void draw_thinning(std::uint64_t seed, Config& config) {
   config.history_file_bytes = one_of(random, {1, 2 << 10, 20 << 10});
 }
 
+bool is_any_excused(LogCluster& cluster) {
+  return std::ranges::any_of(cluster.members(), [&](std::size_t rank) {
+    return !cluster.status(rank).excused.empty();
+  });
+}
+
 /// Does harm at random, but never more than the log promises to survive: a minority of disks has
 /// lost data at any one time, and one replica's sealed files rot. With `thins`, a disk is
 /// harmed only while no other replica is still copying its history.
@@ -130,8 +136,8 @@ class Vandal {
   }
 
   void bring_back(const std::vector<std::size_t>& ranks) {
-    if (present_voters_of(cluster_.roster()) != voters_of(cluster_.roster())) ++excuses;
-    // A disk that still has the zone for excused is the most misleading one to put back.
+    if (is_any_excused(cluster_)) ++excuses;
+    // A disk from the time when the zone was excused is the most misleading one to put back.
     for (const std::size_t rank : cluster_.members()) {
       backups_[rank].push_back(cluster_.disk(rank).durable_image());
     }
@@ -278,8 +284,7 @@ std::string describe(LogCluster& cluster) {
                     s.applied, s.damaged_segments, s.disk_error);
   }
   for (const wire::Seat& seat : cluster.roster().seats()) {
-    text += fmt::format("\n{} at {}: votes {} {}", seat.name(), seat.host(), seat.votes(),
-                        wire::Seat::Presence_Name(seat.presence()));
+    text += fmt::format("\n{} at {}: votes {}", seat.name(), seat.host(), seat.votes());
   }
   return text;
 }
@@ -310,7 +315,8 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}", seed));
   LogCluster cluster(seed, replicas, draw_config(seed), [&](Config& config) {
     config.trial = variant.trial;
-    if (variant.has_zones) config.excuse_after = 0s;
+    config.has_zone = variant.has_zones;
+    config.excuse_after = 0s;
     if (thins) draw_thinning(seed, config);
     // The replica with the loosest limit could not be replaced.
     if (thins && variant.changes_members) config.retention.unmarked.max_bytes = 10 << 10;
@@ -325,7 +331,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   cluster.load_period = one_of<Duration>(cluster.world().random(), {3ms, 10ms, 100ms});
   Steward steward(cluster);
   steward.allows_rot_during_changes = thins;
-  // Nobody is excused in the middle of a replacement.
+  // Changes that follow each other closely leave no time for an excuse.
   if (variant.has_zones && replicas == 5) steward.eagerness = 0.005;
   if (variant.changes_members) steward.start();
   Vandal vandal(cluster, steward, thins);
@@ -346,8 +352,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
     for (; tries < 100 && !is_sound(); ++tries) cluster.world().run_for(200ms);
     ASSERT_LT(tries, 100) << "r" << rank << " is never repaired" << describe(cluster);
   }
-  ASSERT_TRUE(cluster.world().run_until(
-      [&] { return present_voters_of(cluster.roster()) == voters_of(cluster.roster()); }, 5s));
+  ASSERT_TRUE(cluster.world().run_until([&] { return !is_any_excused(cluster); }, 5s));
   if (variant.has_zones) testing::Test::RecordProperty("excuses", vandal.excuses);
   for (std::size_t down = 0; down < cluster.members().size() / 2; ++down) {
     cluster.machine(cluster.settle()).lose_power();
@@ -418,7 +423,7 @@ std::string name_case(const testing::TestParamInfo<RandomFaults::ParamType>& inf
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, cases(40), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomChanges, cases(70), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomThinning, cases(20), name_case);
-INSTANTIATE_TEST_SUITE_P(Seed, RandomZones, sim::seeds(50, 1), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, RandomZones, sim::seeds(80, 1), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace comove::log

@@ -33,6 +33,7 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   wire::SeatReport report = log_.report();
   report.set_ready(status.ready());
   report.set_obstacle(obstacle);
+  *report.mutable_excused() = status.excused();
   return report;
 }
 
