@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <utility>
 
 #include "base/error.hpp"
 
@@ -38,6 +40,26 @@ void add_sites_for_rate(Cluster& cluster, std::uint64_t rate) {
   }
 }
 
+/// Takes a site's machines from the end of `main`, in as many zones as there are. The last machine
+/// of a zone serves both, since the main log needs that zone too.
+std::vector<Machine> take_for_site(std::vector<Machine>& main) {
+  std::vector<Machine> taken;
+  while (taken.size() < kUsualGateways) {
+    const auto crowding = [&](const Machine& machine) {
+      return std::pair(std::ranges::count(taken, machine.zone, &Machine::zone),
+                       std::ranges::count(main, machine.zone, &Machine::zone) == 1);
+    };
+    auto free = main | std::views::reverse | std::views::filter([&](const Machine& machine) {
+                  return std::ranges::count(taken, machine.host, &Machine::host) == 0;
+                });
+    const auto best = std::ranges::min_element(free, {}, crowding).base();
+    const bool is_shared = crowding(*best).second;
+    taken.insert(taken.begin(), *best);
+    if (!is_shared) main.erase(std::next(best).base());
+  }
+  return taken;
+}
+
 }  // namespace
 
 void lay_out_with_sites(Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
@@ -61,15 +83,13 @@ void lay_out_with_sites(Cluster& cluster, std::span<const Machine> machines, con
         "the hosts file has {}",
         demand.rate, cluster.sites.size(), kUsualGateways * (unplaced + 1), main.size());
   }
-  std::size_t spare = has_spare ? main.size() - kUsualGateways * unplaced : main.size();
-  lay_out(cluster, std::span(main).first(spare), demand);
+  for (const Site& site : cluster.sites | std::views::reverse) {
+    if (!placed.contains(site.name)) placed[site.name] = has_spare ? take_for_site(main) : main;
+  }
+  lay_out(cluster, main, demand);
 
   for (const Site& site : cluster.sites) {
-    std::vector<Machine> own = placed.contains(site.name) ? placed.at(site.name) : main;
-    if (!placed.contains(site.name) && has_spare) {
-      own.assign(main.begin() + spare, main.begin() + spare + kUsualGateways);
-      spare += kUsualGateways;
-    }
+    std::vector<Machine> own = placed.at(site.name);
     std::ranges::stable_sort(own, std::greater{}, &Machine::cores);
     own = in_turns_by_zone(own);
     const std::size_t wanted = demand.gateways.value_or(kUsualGateways);

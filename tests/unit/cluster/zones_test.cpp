@@ -80,6 +80,21 @@ TEST(Zones, AnyMixOfMachinesInThreeOrMoreSurvivesTheLossOfOne) {
   }
 }
 
+TEST(Zones, SitesAmongThemSurviveTheLossOfOneHoweverUnequalTheyAre) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    std::vector<std::size_t> sizes(3 + random.below(2));
+    for (std::size_t& size : sizes) size = 1 + random.below(8);
+    Cluster cluster{.id = "test", .settings = wire::default_settings()};
+    for (auto sites = 1 + random.below(2); sites > 0; --sites) {
+      cluster.sites.push_back(make_site(fmt::format("s{}", sites)));
+    }
+    lay_out_with_sites(cluster, in_zones(sizes), {});
+    EXPECT_THAT(text_without(cluster), HasSubstr("It would survive the loss of any one zone"));
+  }
+}
+
 TEST(Zones, FifteenMachinesForAFirmCanLoseAZoneOrAnyTwo) {
   const Cluster cluster = plan(in_zones({5, 5, 5}), {.instruments = 40'000, .screens = 5000});
   std::map<std::string, int> gateways;

@@ -71,6 +71,22 @@ TEST(Roster, AChangeOfTheLogThatWasRestoredIsVoid) {
   EXPECT_EQ(members.seats(), 3U);
 }
 
+/// Release 0.6.0 raised the serial for each excuse.
+TEST(Roster, ALogWhoseSeatsNeverChangedHandsMovesWithItsFileWhateverItsSerial) {
+  wire::Roster stored = first_roster(three(), 1);
+  stored.set_serial(2);
+  Config moved = three();
+  for (Replica& replica : moved.replicas) replica.address.port += 100;
+  Membership members(moved, {.roster = std::make_shared<const wire::Roster>(stored)});
+  EXPECT_TRUE(members.is_seated());
+  EXPECT_EQ(members.roster().serial(), 2U);
+
+  stored.set_serial(3);
+  members.put(make_entry(5, 2, stored));
+  members.commit(5);
+  EXPECT_TRUE(members.is_seated());
+}
+
 TEST(Roster, OneOfANewerFormatIsRefusedAtStartUp) {
   sim::World world(1);
   sim::Machine& machine = world.machine("a");

@@ -117,6 +117,61 @@ TEST_F(Status, EachWaitOfTheLogHasItsRemedy) {
                              HasSubstr("comove gateways found --cluster F")));
 }
 
+TEST_F(Status, TwoGatewaysThatDoNotHearEachOtherDoNotSurviveTheThird) {
+  ASSERT_THAT(outlook_text(cluster, survey(cluster), "F"), HasSubstr("It would survive"));
+  reports[1].status.add_unheard("gateway-3");
+  EXPECT_THAT(outlook_text(cluster, reports, "F"),
+              testing::AllOf(HasSubstr("It would NOT survive the loss of gateway-1,"),
+                             Not(HasSubstr("It would survive"))));
+}
+
+TEST_F(Status, AGatewayThatIsNotHeardMakesARestartUnsafeThoughItAnswers) {
+  survey(cluster);
+  reports[2].status.set_ready(false);
+  EXPECT_THAT(outlook_text(cluster, reports, "F"), Not(HasSubstr("restart")));
+  for (const int rank : {0, 1}) reports[rank].status.add_unheard("gateway-3");
+  EXPECT_THAT(outlook_text(cluster, reports, "F"),
+              HasSubstr("Without gateway-3, a restart of any of gateway-1, gateway-2 would stop"));
+}
+
+/// Two more gateways, in a zone of their own, are listed and do not answer.
+class StatusOfFive : public Status {
+ protected:
+  void SetUp() override {
+    Status::SetUp();
+    five = cluster;
+    for (const char* name : {"gateway-5", "gateway-4"}) {
+      five.nodes.insert(five.nodes.begin() + 3,
+                        {.name = name, .address = {name, 1}, .zone = "west"});
+    }
+    survey(five);
+  }
+
+  std::string outlook() const { return outlook_text(five, reports, "F"); }
+
+  Cluster five;
+};
+
+TEST_F(StatusOfFive, ARestartIsSafeOnlyForThoseThatSaySo) {
+  EXPECT_THAT(outlook(), HasSubstr("a restart of any of gateway-1, gateway-2, gateway-3 would"));
+  const auto excuse = [this](int rank) {
+    for (const char* name : {"gateway-4", "gateway-5"}) reports[rank].status.add_excused(name);
+  };
+  excuse(0);
+  excuse(2);
+  EXPECT_THAT(outlook(), HasSubstr("gateway-4 and gateway-5, a restart of any of gateway-2 would"));
+  excuse(1);
+  EXPECT_THAT(outlook(), Not(HasSubstr("restart")));
+}
+
+TEST_F(StatusOfFive, ThoseThatHaveYetToGetASeatAreNotMissed) {
+  for (const char* name : {"gateway-1", "gateway-2", "gateway-3"}) {
+    reports[0].status.add_voters(name);
+  }
+  EXPECT_THAT(outlook(), testing::AllOf(HasSubstr("It would survive the loss of any one"),
+                                        Not(HasSubstr("restart"))));
+}
+
 TEST_F(Status, AnotherClustersFileIsRefused) {
   Cluster other = cluster;
   other.id = "other";

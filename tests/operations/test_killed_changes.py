@@ -1,0 +1,62 @@
+"""`gateways add` and `replace` are killed at each step that shows, and so are gateways."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+from operations.test_gateways import SPARES, seats
+from operations.test_procedures import send, stored
+from support import wait_for
+from support.planned import PlannedCluster
+
+
+def kill(cluster, command, newcomers):
+    """Kills the command, the leader and the newcomers, which their `up` restarts."""
+    command.kill()
+    command.wait()
+    for node in cluster.nodes("gateway"):
+        if node["pid"] and (node["leader"] or node["host"] in newcomers):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(node["pid"], signal.SIGKILL)
+
+
+def progress(cluster):
+    """Each seat's host, and whether it votes."""
+    return tuple((host, "no vote" not in state) for host, state in seats(cluster))
+
+
+def await_leader(cluster):
+    wait_for(lambda: any("leader" in state for _, state in seats(cluster)))
+
+
+@pytest.mark.parametrize(("words", "newcomers", "count"), [
+    (["add"], SPARES[:2], 5),
+    (["replace", "gateway-2"], SPARES[:1], 3),
+])
+def test_the_command_is_given_again_until_it_ends(tmp_path, words, newcomers, count):
+    with PlannedCluster(tmp_path) as cluster:
+        cluster.run("status", "--wait", 60, "--expect", "ready")
+        send(cluster, "BEFORE")
+        seen = {progress(cluster)}
+
+        command = cluster.spawn("gateways", *words, *newcomers)
+        assert "now lists the new gateways" in command.stdout.readline()
+        kill(cluster, command, newcomers)
+        for host in newcomers:
+            cluster.start_machine(host)
+
+        while command.returncode != 0:
+            await_leader(cluster)
+            command = cluster.spawn("gateways", *words, *newcomers)
+            wait_for(lambda: command.poll() is not None or progress(cluster) not in seen)
+            seen.add(progress(cluster))
+            if command.poll() is None:
+                kill(cluster, command, newcomers)
+            assert command.returncode in (0, -signal.SIGKILL)
+
+        assert [votes for _, votes in progress(cluster)] == [True] * count
+        assert set(newcomers) <= {host for host, _ in progress(cluster)}
+        send(cluster, "AFTER")
+        assert stored(cluster) == ["BEFORE", "AFTER"]
