@@ -1,5 +1,7 @@
 # Excusing absent gateways
 
+Release 0.6.0 worked this way. [Pledges](pledges.md) have replaced it, and the model with it.
+
 ## The problem
 
 Of five gateways in three zones, a lost zone leaves three. If one of those restarts, the [gate](rejoin-gate.md) needs every peer, or three that

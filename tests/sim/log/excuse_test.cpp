@@ -117,6 +117,7 @@ struct Excused : InZones {
     ASSERT_EQ(cluster.settle(), leader);
     leave_an_entry_to_the_two();
     restart_from(leader, old);
+    run_for(20ms);  // The entry may still be on its way.
     starved.clear();
   }
 
