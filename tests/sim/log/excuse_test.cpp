@@ -79,6 +79,14 @@ TEST_P(InZones, OneWhoseDiskIsFullIsExcusedWithOneThatIsDead) {
   disk.faults = {};
 }
 
+TEST_P(InZones, ALeaderWhoseMajorityHasAFullDiskHandsOverToOneThatHearsSoundOnes) {
+  for (const std::size_t rank : {leader, near[0]}) separate_from_the_two(rank);
+  sim::Disk& disk = cluster.disk(near[0]);
+  disk.faults.capacity_bytes -= disk.free_bytes();
+  EXPECT_TRUE(goes_on());
+  disk.faults = {};
+}
+
 TEST_P(InZones, AZoneThatIsLostWhileANewcomerHasNoVoteIsExcused) {
   const std::size_t newcomer = cluster.add_machine(away[0]);
   cluster.machine(newcomer).lose_power();

@@ -134,9 +134,11 @@ class Siege {
     set_power(~Voters{}, true);
   }
 
-  /// A replacement makes its changes early, so that the rest of the calm is quiet.
+  /// A replacement waits until the faults have been noticed. One that began just before would leave
+  /// four voters, of which the manual lets only one fail.
   void calm() {
     spdlog::info("siege:{}", describe());
+    if (newcomer_) cluster.world().run_for(1s);
     for (int tries = 0; newcomer_ && tries < 20 && !cluster.is_member(*newcomer_); ++tries) {
       cluster.ask_to_seat(*newcomer_);
       cluster.world().run_for(100ms);

@@ -83,7 +83,7 @@ class Member {
   /// Whether a majority knew of no later leader than this replica when it answered that poll.
   bool still_led_at(std::uint64_t round) const;
 
-  void hand_over() { start_handover(false); }
+  void hand_over() { start_handover(Successor::kAny); }
 
   /// Works towards `holder` voting in that seat, and returns what that is waiting for.
   std::string seat(std::size_t rank, const Replica& holder);
@@ -145,6 +145,14 @@ class Member {
     kHandingOver,
   };
 
+  /// What is asked of one, beside that it is fit.
+  enum class Successor {
+    kAny,
+    kFarQuicker,
+    /// It finds a majority sound.
+    kWithMajority,
+  };
+
   struct Handover {
     std::size_t successor = 0;
     Instant deadline;
@@ -189,8 +197,9 @@ class Member {
   void beat();
   void review_leadership();
   void announce(wire::LogSlowLead lead);
-  /// False if no follower can take over, or none that is far quicker where that is asked.
-  bool start_handover(bool only_to_quicker);
+  bool is_such(std::size_t peer, Successor wanted) const;
+  /// False if no such follower can take over.
+  bool start_handover(Successor wanted);
 
   Env& env_;
   const Config& config_;

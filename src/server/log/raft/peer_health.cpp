@@ -109,6 +109,18 @@ bool PeerHealth::is_far_slower(std::size_t peer) const {
   return answer == nullptr || far_exceeds(Duration(answer->round_trip_ns()), round_trip());
 }
 
+bool PeerHealth::is_left_with_failing_disks() const {
+  std::size_t answering = 0;
+  std::size_t storing = 0;
+  for (std::size_t peer = 0; peer < members_.seats(); ++peer) {
+    if (!members_.votes(peer) || recent(peer) == nullptr) continue;
+    ++answering;
+    if (recent(peer)->stores()) ++storing;
+  }
+  const std::size_t needed = members_.voters().count() / 2;
+  return answering >= needed && storing < needed;
+}
+
 std::string PeerHealth::majority_disk_error() const {
   const std::size_t spare = (members_.voters().count() - 1) / 2;
   std::size_t failing = 0;

@@ -48,6 +48,10 @@ class PeerHealth {
   /// Whether `peer` is silent, or reaches a majority far later than we do.
   bool is_far_slower(std::size_t peer) const;
 
+  /// Whether those that answer are a majority with this replica only by counting some that cannot
+  /// store. They keep a leader in office that can commit nothing.
+  bool is_left_with_failing_disks() const;
+
   /// If a majority cannot store entries, why one of them cannot. Otherwise empty.
   std::string majority_disk_error() const;
 
