@@ -70,7 +70,8 @@ void weigh_links(const std::string& purpose, const Team& team, Survival& surviva
   for (const auto& [name, one] : team.up) {
     for (const auto& [other_name, other] : team.up) {
       const std::set<std::string> hosts{one->address.host, other->address.host};
-      if (team.does_without([&](const NodeSpec& node) { return hosts.contains(node.address.host); })) {
+      if (team.does_without(
+              [&](const NodeSpec& node) { return hosts.contains(node.address.host); })) {
         continue;
       }
       survival.machines = std::min(survival.machines, hosts.size() - 1);

@@ -132,8 +132,8 @@ struct Status {
   std::optional<std::size_t> leader;  ///< Its rank.
   /// False if that leader says that nothing from this replica reaches it.
   bool is_heard = true;
-  /// Those that vote, those from which nothing has lately come, and those without which this replica
-  /// could restart.
+  /// Those that vote, those from which nothing has lately come, and those without which this
+  /// replica could restart.
   std::vector<std::string> voters;
   std::vector<std::string> unheard;
   std::vector<std::string> excused;

@@ -17,14 +17,17 @@ struct Attendance {
   std::set<std::string> absent;
   /// Those that answered.
   std::map<std::string, const NodeReport*> present;
-  /// As the leader has them. The file may list gateways that have no seat yet.
+  /// Those that answered, but whose seats the log has given to others, or to nobody yet.
+  std::set<std::string> seatless;
+  /// As the leader has them, or else the file, which may list gateways that have no seat yet.
   std::set<std::string> voters;
   /// Some gateway says that it has no quorum. Every other state has its remedy in its own row.
   bool waits = false;
 
   bool misses(const std::string& hearer, const std::string& speaker) const {
     const auto found = present.find(hearer);
-    return found != present.end() && std::ranges::count(found->second->status.unheard(), speaker) > 0;
+    return found != present.end() &&
+           std::ranges::count(found->second->status.unheard(), speaker) > 0;
   }
   bool are_linked(const std::string& a, const std::string& b) const {
     return !misses(a, b) && !misses(b, a);
@@ -45,6 +48,7 @@ Logs attendance_by_site(const std::vector<NodeReport>& reports) {
       log.present[report.spec->name] = &report;
       log.voters.insert(report.status.voters().begin(), report.status.voters().end());
     }
+    if (report.status.state() == "no seat") log.seatless.insert(report.spec->name);
     log.waits = log.waits || report.status.state() == "no quorum";
   }
   for (auto& [site, log] : logs) {
@@ -55,16 +59,29 @@ Logs attendance_by_site(const std::vector<NodeReport>& reports) {
 
 /// `logs` outlives the result.
 Electorate electorate_of(const Logs& logs) {
-  return {.votes = [&logs](const NodeSpec& node) {
-            return !logs.contains(node.site) || logs.at(node.site).voters.contains(node.name);
-          },
-          .are_linked = [&logs](const NodeSpec& a, const NodeSpec& b) {
-            return !logs.contains(a.site) || logs.at(a.site).are_linked(a.name, b.name);
-          }};
+  return {.votes =
+              [&logs](const NodeSpec& node) {
+                return !logs.contains(node.site) || logs.at(node.site).voters.contains(node.name);
+              },
+          .are_linked =
+              [&logs](const NodeSpec& a, const NodeSpec& b) {
+                return !logs.contains(a.site) || logs.at(a.site).are_linked(a.name, b.name);
+              }};
 }
 
 std::string remedy(const Attendance& log, const std::string& site, std::string_view file) {
   const std::string subject = site.empty() ? "The log" : "The log of site " + site;
+  if (log.seatless.size() > log.all.size() / 2) {
+    return fmt::format(
+        "{} has no seat for {}, and waits for its own gateways.\nIf they are gone for good, "
+        "restore "
+        "the log, which may lose acknowledged quotes:\n  {}\n",
+        subject, fmt::join(log.seatless, ", "), founding_command(file, site));
+  }
+  if (log.absent.empty() && !log.seatless.empty()) {
+    return fmt::format("{} has no seat for {}. `comove gateways list` shows whom it waits for.\n",
+                       subject, fmt::join(log.seatless, ", "));
+  }
   if (log.absent.empty()) {
     return subject + " has all its gateways. If it stays without a leader, they cannot reach " +
            "each other.\n";

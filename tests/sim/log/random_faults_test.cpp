@@ -34,9 +34,8 @@ void draw_thinning(std::uint64_t seed, Config& config) {
 }
 
 bool is_any_excused(LogCluster& cluster) {
-  return std::ranges::any_of(cluster.members(), [&](std::size_t rank) {
-    return !cluster.status(rank).excused.empty();
-  });
+  return std::ranges::any_of(
+      cluster.members(), [&](std::size_t rank) { return !cluster.status(rank).excused.empty(); });
 }
 
 /// Does harm at random, but never more than the log promises to survive: a minority of disks has

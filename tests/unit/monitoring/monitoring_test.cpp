@@ -117,6 +117,16 @@ TEST_F(Status, EachWaitOfTheLogHasItsRemedy) {
                              HasSubstr("comove gateways found --cluster F")));
 }
 
+TEST_F(Status, NewGatewaysWithoutSeatsAreNotTakenForThoseThatTheLogWaitsFor) {
+  survey(cluster);
+  reports[0].status.set_ready(false);
+  reports[0].status.set_state("no quorum");
+  reports[2].status.set_state("no seat");
+  EXPECT_THAT(outlook_text(cluster, reports, "F"), HasSubstr("no seat for gateway-3. `comove"));
+  reports[1].status.set_state("no seat");
+  EXPECT_THAT(outlook_text(cluster, reports, "F"), HasSubstr("comove gateways found --cluster F"));
+}
+
 TEST_F(Status, TwoGatewaysThatDoNotHearEachOtherDoNotSurviveTheThird) {
   ASSERT_THAT(outlook_text(cluster, survey(cluster), "F"), HasSubstr("It would survive"));
   reports[1].status.add_unheard("gateway-3");

@@ -26,7 +26,8 @@ class Excuser {
   Excuser(Env& env, const Config& config, const Membership& members, const PeerHealth& health,
           Pledges& pledges);
 
-  /// `stores` and `is_gated` are as in this replica's answers. `next_round` is that of its next poll.
+  /// `stores` and `is_gated` are as in this replica's answers. `next_round` is that of its next
+  /// poll.
   void review(bool stores, bool is_gated, std::uint64_t next_round);
 
   void fill(wire::LogAnswer& answer) const;

@@ -41,6 +41,12 @@ bool Pledges::withdraw(std::uint64_t next_round) {
   return true;
 }
 
+void Pledges::forget_denials() {
+  for (std::optional<Receipt>& receipt : receipts_) {
+    if (receipt && receipt->pledge.circle() == 0) receipt.reset();
+  }
+}
+
 Voters Pledges::vouched_circle() const {
   const auto vouches = [this](const std::optional<Receipt>& receipt) {
     return receipt && receipt->vouches && circle_of(receipt->pledge) == circle_;

@@ -35,6 +35,10 @@ class Pledges {
   /// Asks to be released, from the poll of `next_round` on. False if it has asked already.
   bool withdraw(std::uint64_t next_round);
 
+  /// Before this replica takes part: a peer that has denied holding its pledge may have been
+  /// replaced by one that holds it.
+  void forget_denials();
+
   /// The circle, if by their last answers both of the others vouch. Otherwise nobody.
   Voters vouched_circle() const;
 
