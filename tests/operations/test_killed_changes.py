@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from operations.test_gateways import SPARES, seats
-from operations.test_procedures import send, stored
+from operations.test_procedures import await_gateways, send, stored
 from support import wait_for
 from support.planned import PlannedCluster
 
@@ -37,7 +37,7 @@ def await_leader(cluster):
 ])
 def test_the_command_is_given_again_until_it_ends(tmp_path, words, newcomers, count):
     with PlannedCluster(tmp_path) as cluster:
-        cluster.run("status", "--wait", 60, "--expect", "ready")
+        await_gateways(cluster)
         send(cluster, "BEFORE")
         seen = {progress(cluster)}
 
