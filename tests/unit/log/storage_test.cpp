@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "log/storage/history_file.hpp"
 #include "log/storage/segment.hpp"
 #include "log/storage/store.hpp"
 #include "sim/world/world.hpp"
@@ -117,6 +118,32 @@ TEST_F(Storage, ReadsRangesAndMarksWithinAByteBound) {
   keys.add(inspect_segment(folder, name));
   EXPECT_EQ(keys.seek({.stream = "thirds", .first_key = 300, .last_key = 400}), 2U);
   EXPECT_EQ(keys.seek({.stream = "thirds", .first_key = 301, .last_key = 400}), std::nullopt);
+}
+
+TEST_F(Storage, FilesWithAnyNumberOfStreamsAreReadAsTheyWereWritten) {
+  Entries entries;
+  for (const Entry& plain : make_entries(2, 40'000, 1)) {
+    wire::LogEntry entry = *plain;
+    entry.set_stream(fmt::format("definition/{}", entry.index()));
+    entry.set_key(1'700'000'000 + static_cast<std::int64_t>(entry.index()));
+    entries.push_back(share(std::move(entry)));
+  }
+  const SegmentName name{kOrigin, position_of(*entries.back())};
+  write_sealed_segment(folder, name, entries, "draft", UnixNanos{});
+  const Range range{2, 40'000};
+  write_history(folder, range, {pack_piece(entries, range.last)}, UnixNanos{});
+
+  const Selection one{2, 40'000, 1000, "definition/777", 0, 2'000'000'000};
+  for (const std::string& file : {name.text(), history_name(range)}) {
+    const Inspection found = inspect_file(folder, file);
+    ASSERT_FALSE(found.damaged) << file;
+    EXPECT_GT(found.summary->ByteSizeLong(), 1U << 20);
+  }
+  for (const SegmentRead& read :
+       {read_segment(folder, name, one), read_history(folder, range, one)}) {
+    EXPECT_FALSE(read.damaged);
+    EXPECT_THAT(payloads(read.entries), testing::ElementsAre("entry 777 of term 1"));
+  }
 }
 
 TEST_F(Storage, EveryFlippedBitOfASealedSegmentIsNoticedAndNoneIsReturned) {

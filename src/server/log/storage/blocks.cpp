@@ -47,12 +47,18 @@ void put_block(std::string& out, const Stored& message, std::string_view kind) {
 
 std::size_t block_bytes(const Stored& message) { return kPrefixBytes + message.ByteSizeLong(); }
 
+std::size_t stated_block_bytes(std::string_view bytes) {
+  if (bytes.size() < kPrefixBytes) return 0;
+  const auto* block = reinterpret_cast<const unsigned char*>(bytes.data());
+  return kPrefixBytes + boost::endian::load_little_u32(block + kChecksumBytes);
+}
+
 bool take_block(std::string_view& bytes, Stored& message, std::string_view kind) {
   if (bytes.size() < kPrefixBytes) {
     return false;
   }
   const auto* block = reinterpret_cast<const unsigned char*>(bytes.data());
-  const std::size_t body_bytes = boost::endian::load_little_u32(block + kChecksumBytes);
+  const std::size_t body_bytes = stated_block_bytes(bytes) - kPrefixBytes;
   if (body_bytes > bytes.size() - kPrefixBytes ||
       boost::endian::load_little_u64(block) != checksum(block, body_bytes, kind) ||
       !message.ParseFromArray(block + kPrefixBytes, static_cast<int>(body_bytes))) {

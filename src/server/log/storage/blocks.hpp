@@ -27,6 +27,9 @@ void put_block(std::string& out, const Stored& message, std::string_view kind = 
 /// How much put_block() appends.
 std::size_t block_bytes(const Stored& message);
 
+/// The size that the block at the front of `bytes` claims, or 0 if its prefix is cut short.
+std::size_t stated_block_bytes(std::string_view bytes);
+
 /// Decodes the block at the front of `bytes` and steps past it. False if it is torn or damaged.
 bool take_block(std::string_view& bytes, Stored& message, std::string_view kind = {});
 

@@ -11,11 +11,13 @@ namespace {
 
 /// The file ends with the offset of its summary.
 constexpr std::size_t kTrailerBytes = 8;
-/// These bound what a damaged length can make us read.
+/// Room for any cluster's id, so that a file of another one is told from a damaged one.
 constexpr std::size_t kMaxHeaderBytes = 1024;
-constexpr std::size_t kMaxSummaryBytes = 1 << 20;
 
+/// A block may have any size. Its own length must agree, so a damaged offset costs no long read.
 bool load_block(File& file, std::uint64_t begin, std::uint64_t end, Stored& message) {
+  if (begin > end || stated_block_bytes(file.read(begin, kPrefixBytes)) != end - begin)
+    return false;
   const std::string content = file.read(begin, end - begin);
   std::string_view bytes = content;
   return take_block(bytes, message) && bytes.empty();
@@ -31,9 +33,7 @@ std::optional<std::uint64_t> load_summary(File& file, wire::SegmentSummary& summ
   }
   const std::uint64_t begin =
       boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(trailer.data()));
-  if (begin > end || end - begin > kMaxSummaryBytes || !load_block(file, begin, end, summary)) {
-    return {};
-  }
+  if (!load_block(file, begin, end, summary)) return {};
   return begin;
 }
 

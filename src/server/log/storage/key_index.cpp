@@ -10,7 +10,7 @@ void KeyIndex::add(Index first, Index last, const std::optional<wire::SegmentSum
     return;
   }
   for (const auto& range : summary->streams()) {
-    std::deque<Span>& spans = streams_[range.name()];
+    std::vector<Span>& spans = streams_[range.name()];
     spans.insert(std::ranges::lower_bound(spans, last, {}, &Span::last),
                  {first, last, range.first_key(), range.last_key()});
   }
@@ -29,7 +29,7 @@ std::optional<Index> KeyIndex::seek(const Selection& selection) const {
   Index from = selection.first;
   const Span* next = nullptr;
   if (const auto stream = streams_.find(selection.stream); stream != streams_.end()) {
-    const std::deque<Span>& spans = stream->second;
+    const std::vector<Span>& spans = stream->second;
     const auto rest = std::ranges::partition_point(spans, [&](const Span& span) {
       return span.last < selection.first || span.last_key < selection.first_key;
     });

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "log/storage/segment.hpp"
 
@@ -41,7 +41,8 @@ class KeyIndex {
     std::int64_t last_key = 0;
   };
 
-  std::map<std::string, std::deque<Span>, std::less<>> streams_;
+  /// There may be millions of streams, most of them with one span.
+  std::map<std::string, std::vector<Span>, std::less<>> streams_;
   /// The segments without a summary: each one's first index, by its last.
   std::map<Index, Index> unknown_;
 };
