@@ -40,10 +40,11 @@ void record(SystemEnv& env, CatalogClient& catalog, const std::string& what) {
 
 }  // namespace
 
-CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster)
+CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster,
+                               std::vector<std::string> prefixes)
     : env_(env),
       cluster_(with_node_token(cluster)),
-      catalog_(env, cluster_, kName, {users::kTokenPrefix}, {}) {
+      catalog_(env, cluster_, kName, std::move(prefixes), {}) {
   bool is_current = false;
   const Handle asking = catalog_.confirm([&](bool confirmed) {
     is_current = confirmed;
@@ -93,27 +94,6 @@ void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& wha
   if (!cluster.credentials.secured()) return;
   CatalogClient catalog(env, cluster, kName, {users::kTokenPrefix}, {});
   record(env, catalog, what);
-}
-
-std::string note_restore(SystemEnv& env, const Cluster& cluster) {
-  audit_change(env, cluster, "restored the log, so the trail may lack the lines just before this");
-  std::string tokens = "those that `comove tokens` lists";
-  try {
-    const CatalogSession session(env, cluster);
-    std::vector<std::string> names;
-    for (const auto& holder : users::named_tokens(session.copy(), env.wall_clock())) {
-      names.push_back(holder.token);
-    }
-    tokens = names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "));
-  } catch (const Error& error) {
-    spdlog::warn("cannot list the named tokens: {}", error.what());
-  }
-  return fmt::format(
-      "Any revocation or sign-out that came after the log's last entry is undone. Named tokens "
-      "that may have been revoked, and now hold: {}. Revoke those again, and end every session "
-      "with `comove tokens revoke --all-sessions`. Views too are shared as they were then, even "
-      "if they have been deleted since: ask their owners to check.",
-      tokens);
 }
 
 }  // namespace comove::cli

@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "client/catalog_client.hpp"
 #include "system/system_env.hpp"
@@ -18,8 +19,8 @@ void read_audit_trail(SystemEnv& env, const Cluster& cluster, const EachLines& e
 /// An operator's hold on the named tokens and the sessions. Its calls block, and throw Error.
 class CatalogSession {
  public:
-  /// Waits for a current copy.
-  CatalogSession(SystemEnv& env, const Cluster& cluster);
+  /// Waits for a current copy of the entries that start with these.
+  CatalogSession(SystemEnv& env, const Cluster& cluster, std::vector<std::string> prefixes);
 
   const Catalog& copy() const { return catalog_.copy(); }
 
@@ -36,8 +37,5 @@ class CatalogSession {
 
 /// Writes a change that an operator has made into the audit trail, if the cluster has one.
 void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what);
-
-/// Audits a restore of the main log, and returns what the operator has to know of revocations.
-std::string note_restore(SystemEnv& env, const Cluster& cluster);
 
 }  // namespace comove::cli

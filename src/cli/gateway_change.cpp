@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <ranges>
 #include <thread>
 #include <utility>
 
 #include "base/error.hpp"
-#include "cli/catalog_session.hpp"
+#include "cli/reinstate.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/gateway_tables.hpp"
 #include "monitoring/survey.hpp"
@@ -183,7 +184,8 @@ void GatewayChange::announce(const std::vector<NodeSpec>& newcomers) {
   }
 }
 
-std::vector<wire::SeatReport> GatewayChange::gather_founders(bool forced) {
+std::vector<wire::SeatReport> GatewayChange::gather_founders(bool forced,
+                                                             std::optional<wire::Roster>& viable) {
   const std::vector<const NodeSpec*> gateways = cluster_.with_role(RoleKind::kGateway);
   for (const NodeSpec* gateway : gateways) newcomers_[gateway->address] = gateway->name;
   std::vector<wire::SeatReport> reports;
@@ -191,9 +193,9 @@ std::vector<wire::SeatReport> GatewayChange::gather_founders(bool forced) {
   await(request, [&](const SeatSurvey& found) -> std::string {
     reports.clear();
     if (!found.refusal.empty()) throw Error("{}", found.refusal);
-    if (const wire::SeatReport* viable = find_viable(found); viable != nullptr && !forced) {
-      say(fmt::format("{} is already founded, as {}.", name_log(cluster_),
-                      wire::format_identity(viable->roster().lineage().identity())));
+    if (const wire::SeatReport* member = find_viable(found); member != nullptr && !forced) {
+      viable = member->roster();
+      std::ranges::copy(std::views::values(found.reports), std::back_inserter(reports));
       return {};
     }
     for (const auto& [address, report] : found.reports) {
@@ -213,16 +215,68 @@ std::vector<wire::SeatReport> GatewayChange::gather_founders(bool forced) {
 }
 
 void GatewayChange::found(bool forced) {
-  std::vector<wire::SeatReport> reports = gather_founders(forced);
-  if (reports.empty()) return;
-  wire::SeatRequest request;
-  wire::Roster& roster = *request.mutable_founding() = wire::plan_founding(reports, env_.entropy());
-  // The log can start once most gateways have it, so the furthest must be among the first.
-  std::ranges::stable_sort(reports, std::greater{}, [](const wire::SeatReport& report) {
-    return std::pair(report.last_term(), report.last_index());
+  std::optional<wire::Roster> viable;
+  std::vector<wire::SeatReport> reports = gather_founders(forced, viable);
+  if (viable && !wire::is_just_restored(*viable, reports)) return leave_alone(*viable, reports);
+  wire::Roster roster = viable ? *viable : wire::plan_founding(reports, env_.entropy());
+  // An empty gateway joins a log that can run by itself.
+  if (viable) std::erase_if(reports, [&](const auto& it) { return !keeps_parent(it, roster); });
+  tell_founders(roster, reports);
+  await({}, [&](const SeatSurvey& found) {
+    const wire::SeatReport* leader = found.leader();
+    return leader != nullptr && leader->roster().lineage().identity() == roster.lineage().identity()
+               ? ""
+               : "no gateway leads; `comove status` says why";
   });
+  const wire::Lineage& lineage = roster.lineage();
+  say(fmt::format("{} is {}, as {}.", name_log(cluster_),
+                  lineage.has_restore() ? "restored from " + lineage.restore().source() : "founded",
+                  wire::format_identity(lineage.identity())));
+  if (lineage.restore().has_lost_entries()) {
+    say("Some of its entries are lost, so it has forgotten how far each line was fed. "
+        "`comove export quotes` shows what is left. A producer that had stored a cursor is refused "
+        "until `comove retire LINE --cursor TEXT` says where it goes on.");
+  }
+  if (!holds_access(lineage)) return;
+  std::string held;
+  repeat([&]() -> std::string {
+    try {
+      held =
+          describe_held(CatalogSession(env_, cluster_, held_prefixes()).copy(), env_.wall_clock());
+      return {};
+    } catch (const Error& error) {
+      return error.what();
+    }
+  });
+  say(held + "Every session from before the restore has ended.");
+}
+
+bool GatewayChange::holds_access(const wire::Lineage& lineage) const {
+  return lineage.has_restore() && cluster_.site.empty() && cluster_.credentials.secured();
+}
+
+void GatewayChange::leave_alone(const wire::Roster& roster,
+                                const std::vector<wire::SeatReport>& reports) {
+  const wire::LogIdentity identity = roster.lineage().identity();
+  for (const wire::SeatReport& report : reports) {
+    if (!report.awaits_leader() || !descends_from(report.roster().lineage(), identity)) continue;
+    throw Error("a restore has reached {}, but not the others: finish it with --restore",
+                report.sender().name());
+  }
+  say(fmt::format("{} is already founded, as {}.", name_log(cluster_),
+                  wire::format_identity(identity)));
+  if (holds_access(roster.lineage())) {
+    say("It was once restored. `comove tokens` lists any tokens and shares that are still held.");
+  }
+}
+
+void GatewayChange::tell_founders(wire::Roster& roster, std::vector<wire::SeatReport> reports) {
+  // The log can start once most gateways have it, so the furthest must be among the first.
+  std::ranges::stable_sort(reports, std::greater{}, wire::reach_of);
+  wire::SeatRequest request;
   for (const wire::SeatReport& report : reports) {
     const Address address = address_of(report.sender());
+    *request.mutable_founding() = roster;
     repeat([&]() -> std::string {
       const SeatSurvey told = ask_seat(env_, cluster_, address, request);
       if (!told.refusal.empty()) throw Error("{}", told.refusal);
@@ -234,21 +288,6 @@ void GatewayChange::found(bool forced) {
       }
       return report.sender().name() + " has yet to store the new log";
     });
-  }
-  await({}, [](const SeatSurvey& found) {
-    return found.leader() != nullptr ? "" : "no gateway leads; `comove status` says why";
-  });
-  const wire::Lineage& lineage = roster.lineage();
-  const bool is_new = reports.front().is_blank();
-  say(fmt::format("{} is {}, as {}.", name_log(cluster_),
-                  is_new ? "founded" : "restored from " + reports.front().sender().name(),
-                  wire::format_identity(lineage.identity())));
-  if (!is_new && lineage.damaged_through() >= reports.front().last_index()) {
-    say("Some of its entries are lost, so it has forgotten how far each line was fed. "
-        "`comove export quotes` shows what is left.");
-  }
-  if (!is_new && cluster_.site.empty() && cluster_.credentials.secured()) {
-    say(note_restore(env_, cluster_));
   }
 }
 

@@ -48,7 +48,8 @@ class GatewayChange {
   void announce(const std::vector<NodeSpec>& newcomers);
 
   /// Has the file's gateways found a log, which starts from any entries that they have, and waits
-  /// until one leads. Unless it is `forced`, it leaves alone a log that can run as it is.
+  /// until one leads. Unless it is `forced`, it leaves alone a log that can run as it is. It goes
+  /// on with a restore that is half made, and reports one that has just been made.
   void found(bool forced);
 
   /// Has the gateways tell every caller who they are, which they do once the roster has changed.
@@ -66,9 +67,18 @@ class GatewayChange {
   void stand_in(const wire::Roster& roster, std::size_t rank, const NodeSpec& gateway);
 
  private:
-  /// The reports of the file's gateways by rank, once all have checked their files. Empty if there
-  /// is a log that can run as it is, and the founding is not `forced`.
-  std::vector<wire::SeatReport> gather_founders(bool forced);
+  /// The reports of the file's gateways by rank, once all have checked their files. If there is a
+  /// log that can run as it is, and the founding is not `forced`, it sets `viable` and gives the
+  /// reports that it has.
+  std::vector<wire::SeatReport> gather_founders(bool forced, std::optional<wire::Roster>& viable);
+
+  /// Waits until each has stored `roster`, which gives way to a rival's new log.
+  void tell_founders(wire::Roster& roster, std::vector<wire::SeatReport> reports);
+
+  /// Says that the log is founded. Throws Error if a restore of it is half made.
+  void leave_alone(const wire::Roster& roster, const std::vector<wire::SeatReport>& reports);
+
+  bool holds_access(const wire::Lineage& lineage) const;
 
   /// Repeats `request` until `obstacle` has nothing to say of the answers.
   void await(const wire::SeatRequest& request,

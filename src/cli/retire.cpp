@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -22,22 +23,33 @@ struct Options {
   std::string cluster;
   std::string line;
   bool gone = false;
+  std::optional<std::string> cursor;
 };
 
 /// Ends the line in that log, and returns the time that its quotes had reached.
 UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& name,
-                   std::string_view cursor = {}) {
+                   const std::optional<std::string>& cursor) {
   for (Site& each : cluster.sites) each.lines.assign(each.name == site ? 1 : 0, name);
   // As history, the new run sends no heartbeat, so it passes no version.
-  Feed feed(std::move(cluster), {.line = name, .history = true, .existing = true}, {}, kPatience);
+  // A new cursor ends the refusal only as it is stored, in case this is interrupted.
+  using enum FeedOptions::IfVoid;
+  Feed feed(
+      std::move(cluster),
+      {.line = name, .history = true, .existing = true, .if_void = cursor == "" ? kForget : kAdmit},
+      {}, kPatience);
   const UnixNanos reached = feed.stored_time();
-  feed.send(std::span<const Quote>{}, cursor);
+  if (cursor == "" && !feed.stored_cursor().empty()) {
+    feed.finish();
+    throw Error("line \"{}\" has ended, but keeps its cursor, which no restore had voided", name);
+  }
+  feed.send(std::span<const Quote>{}, cursor.value_or(""));
   feed.finish();
   return reached;
 }
 
 /// A line stays in the log that first took it, whatever the cluster file has come to say since.
-UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name) {
+UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name,
+                            const std::optional<std::string>& cursor) {
   const std::string listed = site_of(cluster.sites, name);
   std::vector<std::string> logs{""};
   for (const Site& site : cluster.sites) logs.push_back(site.name);
@@ -45,7 +57,7 @@ UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name) {
   std::vector<std::string> reasons;
   for (const std::string& log : logs) {
     try {
-      return end_line(cluster, log, name);
+      return end_line(cluster, log, name, cursor);
     } catch (const Error& error) {
       if (logs.size() == 1) throw;
       reasons.push_back((log.empty() ? "the main log: " : "site " + log + ": ") + error.what());
@@ -57,13 +69,15 @@ UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name) {
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   if (options.line.starts_with(line_of_site(""))) {
-    end_line(cluster, {}, options.line, options.gone ? kGoneCursor : "");
+    if (options.cursor) throw Error("--cursor is for a producer's line, and this is a site");
+    end_line(cluster, {}, options.line,
+             options.gone ? std::optional<std::string>(kGoneCursor) : std::nullopt);
     fmt::print("Line {} is not waited for until the site is back, with its old log or a new one.\n",
                options.line);
     return;
   }
   if (options.gone) throw Error("--gone is for a site: name it as site.NAME");
-  const UnixNanos reached = end_line_anywhere(cluster, options.line);
+  const UnixNanos reached = end_line_anywhere(cluster, options.line, options.cursor);
   fmt::print("Line {} is not waited for until a producer opens it again.\n", options.line);
   if (reached == UnixNanos{}) return;
   const Version second = std::chrono::floor<std::chrono::seconds>(reached);
@@ -81,6 +95,9 @@ void add_retire(CLI::App& app) {
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
   command.add_flag("--gone", options->gone,
                    "The site will never be back, so other logs may take the names that it lists");
+  command.add_option_function<std::string>(
+      "--cursor", [options](const std::string& text) { options->cursor = text; },
+      "Where its producer goes on after a restore has voided its cursor; '' for nowhere");
   command.callback([options] { run(*options); });
 }
 

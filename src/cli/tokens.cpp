@@ -11,8 +11,10 @@
 #include "base/error.hpp"
 #include "cli/catalog_session.hpp"
 #include "cli/commands.hpp"
+#include "cli/reinstate.hpp"
 #include "cluster/cluster_file.hpp"
 #include "users/entries.hpp"
+#include "users/held_access.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::cli {
@@ -32,6 +34,7 @@ struct Options {
   std::optional<std::string> user;
   double days = kUsualDays;
   bool all_sessions = false;
+  Reinstatement reinstatement;
 
   /// "user:NAME", which --user may also be given as, or empty without --user.
   std::string full_user() const {
@@ -80,6 +83,10 @@ users::Caller holder_of(const Options& options, UnixNanos now) {
 
 void create(const Options& options, CatalogSession& session, UnixNanos now) {
   const users::Caller holder = holder_of(options, now);
+  if (std::ranges::count(users::held_tokens(session.copy(), now), holder.token,
+                         &users::Caller::token) > 0) {
+    throw Error("a restore has held a token {}; reinstate it, or revoke it", holder.token);
+  }
   wire::CatalogChange change;
   const std::string secret = users::add_token(change, holder, session.copy());
   session.change(change, "created token " + describe(holder));
@@ -90,6 +97,11 @@ void list(const Options& /*options*/, CatalogSession& session, UnixNanos now) {
   for (const users::Caller& holder : users::named_tokens(session.copy(), now)) {
     fmt::print("{}\n", describe(holder));
   }
+  fmt::print("{}", describe_held(session.copy(), now));
+}
+
+void give_back(const Options& options, CatalogSession& session, UnixNanos now) {
+  reinstate(options.reinstatement, session, now);
 }
 
 /// A misspelt name would leave its user signed in.
@@ -110,7 +122,12 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
   wire::CatalogChange change;
   std::vector<std::string> ended;
   const std::string user = options.full_user();
-  for (const users::Caller& holder : users::named_tokens(session.copy(), now)) {
+  std::vector<users::Caller> holders = users::named_tokens(session.copy(), now);
+  for (users::Caller& held : users::held_tokens(session.copy(), now)) {
+    held.token_key = users::held_key(held);
+    holders.push_back(std::move(held));
+  }
+  for (const users::Caller& holder : holders) {
     if (holder.token != options.name && holder.name != user) continue;
     users::revoke_token(change, holder);
     ended.push_back("token " + holder.token);
@@ -129,7 +146,7 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
 void run(const Options& options, const auto& work) {
   const Cluster cluster = load_cluster(options.cluster);
   SystemEnv env(cluster.credentials);
-  CatalogSession session(env, cluster);
+  CatalogSession session(env, cluster, held_prefixes());
   work(options, session, env.wall_clock());
 }
 
@@ -137,10 +154,12 @@ void run(const Options& options, const auto& work) {
 
 void add_tokens(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *app.add_subcommand("tokens", "List, create or revoke named tokens");
+  CLI::App& command =
+      *app.add_subcommand("tokens", "List, create, revoke or reinstate named tokens");
   command.fallthrough()->require_subcommand(0, 1);
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
   command.callback([options, &command] {
+    if (command.got_subcommand("reinstate")) return run(*options, give_back);
     const bool creates = command.got_subcommand("create");
     run(*options, creates ? create : command.got_subcommand("revoke") ? revoke : list);
   });
@@ -164,6 +183,15 @@ void add_tokens(CLI::App& app) {
   which.add_option("--user", options->user, "All of this user's sessions and tokens");
   which.add_flag("--all-sessions", options->all_sessions, "Sign everyone out");
   which.require_option(1);
+
+  CLI::App& reinstating = *command.add_subcommand(
+      "reinstate", "Let tokens or shares that a restore has held work again");
+  auto& held = *reinstating.add_option_group("What is to work again");
+  held.add_option("names", options->reinstatement.tokens, "Named tokens");
+  held.add_option("--view", options->reinstatement.views, "The shares of this view, by its id")
+      ->allow_extra_args(false);
+  held.add_flag("--all", options->reinstatement.all, "Every token and share that is held");
+  held.require_option(1, 0);
 }
 
 }  // namespace comove::cli

@@ -20,6 +20,15 @@ with comove.Feed(sys.argv[1], line="twins", twin="day", history=True) as twin:
     print(twin.stored_number())
 """
 
+RESUME = """
+import sys, time, comove
+with comove.Feed(sys.argv[1], line=sys.argv[2], history=True) as feed:
+    done = int(feed.stored_cursor() or 0)
+    for number in range(done + 1, 11):
+        feed.send(sys.argv[2], 100, 101, time_ns=time.time_ns(), cursor=number)
+print(done)
+"""
+
 
 def found_after_the_loss(cluster):
     wait_for(lambda: "damaged or missing" in cluster.node("gateway-1")["detail"])
@@ -57,6 +66,31 @@ def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path)
         cluster.run("feed", file, "--from-start", check=False)  # They are late by now.
         cluster.run("feed", file)
         assert cluster.run("export", "quotes", check=False).stdout.count(",PRECIOUS,") == 20
+
+
+def test_a_producer_whose_cursor_is_void_is_refused_until_a_person_decides(tmp_path):
+    environment = os.environ | {"PYTHONPATH": install_python_client(tmp_path / "client")}
+
+    def resume(line):
+        command = [sys.executable, "-c", RESUME, cluster.file, line]
+        done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
+        return int(done.stdout) if done.returncode == 0 else done.stderr
+
+    with NodeCluster(tmp_path, "window = 2\nmin_moves = 1", gateway=1) as cluster:
+        assert [resume(line) for line in ("PRECIOUS", "SOUND", "SOUND")] == [0, 0, 10]
+        damage_the_precious_entry(cluster)
+        cluster.run("retire", "SOUND")
+        cluster.stop_nodes("gateway-1")
+        cluster.start_nodes("gateway-1")
+        for line in ("PRECIOUS", "SOUND"):
+            assert f"`comove retire {line} --cursor TEXT`" in resume(line)
+
+        cluster.run("retire", "SOUND", "--cursor", 10)
+        cluster.run("retire", "PRECIOUS", "--cursor", "")
+        assert [resume(line) for line in ("PRECIOUS", "SOUND", "NEW")] == [0, 10, 0]
+        assert "keeps its cursor" in cluster.run("retire", "NEW", "--cursor", "", check=False).stderr
+        exported = cluster.run("export", "quotes", check=False).stdout
+        assert exported.count(",SOUND,") == 10
 
 
 def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):

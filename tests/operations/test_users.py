@@ -186,7 +186,7 @@ def test_only_an_operator_changes_the_settings_or_reads_the_trail(cluster, tmp_p
     assert line in json_lines(comove("audit", "--cluster", operator).stdout)
 
 
-def test_a_revocation_outlasts_failovers_and_a_restore_names_what_it_may_undo(tmp_path):
+def test_a_revocation_outlasts_failovers_and_a_restore(tmp_path):
     with PlannedCluster(tmp_path / "cluster") as cluster:
         early, late = create_token(cluster, "early"), create_token(cluster, "late")
         cluster.run("tokens", "revoke", "early")
@@ -211,11 +211,8 @@ def test_a_revocation_outlasts_failovers_and_a_restore_names_what_it_may_undo(tm
             shutil.copytree(tmp_path / host, cluster.folder / host)
         cluster.start()
         said = cluster.run("gateways", "found", "--restore")
-        assert "and now hold: late, newer." in said.stdout + said.stderr
+        assert re.findall(r"token (\w+), which", said.stdout) == ["late", "newer"]
         audited(cluster, what="revoked token early")
         audited(cluster, what="restored the log")
-        await_status(cluster, 200, late)
-        await_status(cluster, 401, early)
-        await_status(cluster, 200, ticket)
-        cluster.run("tokens", "revoke", "--all-sessions")
-        await_status(cluster, 401, ticket)
+        for secret in (late, early, ticket):
+            await_status(cluster, 401, secret)

@@ -32,6 +32,9 @@ struct FeedOptions {
   /// If not empty, the producer shares the line with all others that give this name, such as the
   /// trading day. Twins call send_numbered(), and give each quote the same number, time and prices.
   std::string twin;
+  /// What happens if a restore has voided the line's cursor. docs/protocol.md has the choices.
+  enum class IfVoid : std::uint8_t { kRefuse, kAdmit, kForget };
+  IfVoid if_void = IfVoid::kRefuse;
 };
 
 /// Throws Error if the time looks like a count of seconds, milliseconds or microseconds.

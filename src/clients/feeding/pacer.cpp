@@ -58,7 +58,8 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
              .linger = 1ms,
              .every_version = schedule_.pace == Pace::kResults,
              .any_time = true,
-             .twin = schedule_.twin},
+             .twin = schedule_.twin,
+             .if_void = FeedOptions::IfVoid::kAdmit},
             handlers()) {
   set_shift(schedule_.shift);
 }

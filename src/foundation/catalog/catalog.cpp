@@ -64,10 +64,12 @@ wire::CatalogOutcome::Verdict Catalog::decide(const wire::CatalogChange& change)
   }
   std::size_t bytes = bytes_;
   for (const wire::CatalogEntry& entry : change.writes()) {
+    if (entry.key() == kRestoredKey) return wire::CatalogOutcome::MADE;
     const wire::CatalogEntry* former = find(entry.key());
     bytes += bytes_of(entry) - (former != nullptr ? bytes_of(*former) : 0);
   }
-  return bytes > kMaxBytes ? wire::CatalogOutcome::FULL : wire::CatalogOutcome::MADE;
+  return bytes > std::max(kMaxBytes, bytes_) ? wire::CatalogOutcome::FULL
+                                             : wire::CatalogOutcome::MADE;
 }
 
 bool Catalog::holds(const wire::CatalogChange::Condition& condition) const {

@@ -26,6 +26,9 @@ class Catalog {
   static constexpr std::size_t kMaxChangeBytes = 2 << 20;
   /// A change that would make the entries larger than this is not made.
   static constexpr std::size_t kMaxBytes = 32 << 20;
+  /// Each change by which a restored log withholds access writes this, and is made however full the
+  /// catalog is. It adds a few hundred bytes for each token or view.
+  static constexpr std::string_view kRestoredKey = "restored";
   /// How many changes' outcomes are kept, to tell a repeated change from a new one.
   static constexpr std::size_t kOutcomes = 4096;
 

@@ -13,6 +13,8 @@ namespace comove::wire {
 namespace {
 
 constexpr std::size_t kMaxHostBytes = 253;
+/// A roster has to fit a Hello. The first ancestor is always kept, as it names the whole line.
+constexpr int kMaxAncestors = 128;
 
 bool is_sound(const Seat& seat) {
   return is_name(seat.name()) && !seat.host().empty() && seat.host().size() <= kMaxHostBytes &&
@@ -22,12 +24,53 @@ bool is_sound(const Seat& seat) {
 /// The address breaks a tie between stand-ins, so that all gateways come to the same roster.
 auto recency(const Seat& seat) { return std::tuple(seat.generation(), seat.host(), seat.port()); }
 
-/// What the gateways that have entries know of their log, if they know which it is.
-std::optional<Roster> find_parent(std::span<const SeatReport> reports) {
+bool keeps(const SeatReport& report, const Roster& roster) {
+  return report.roster().lineage().identity() == roster.lineage().identity();
+}
+
+/// Whether `roster` is of a restored log that has had no leader yet, as far as `reports` show.
+bool is_unled(const Roster& roster, std::span<const SeatReport> reports) {
+  return std::ranges::all_of(reports, [&](const SeatReport& report) {
+    return report.is_blank() || !keeps(report, roster) || report.awaits_leader();
+  });
+}
+
+/// The log that a restore has begun to make of the folders, or has just made. Otherwise null.
+const Roster* find_restore(std::span<const SeatReport> reports) {
+  for (const SeatReport& holder : reports) {
+    const Roster& roster = holder.roster();
+    const auto takes_part = [&](const SeatReport& report) {
+      return report.is_blank() || keeps(report, roster) || keeps_parent(report, roster);
+    };
+    if (!holder.is_blank() && roster.lineage().has_restore() &&
+        std::ranges::all_of(reports, takes_part) &&
+        (is_unled(roster, reports) || is_just_restored(roster, reports))) {
+      return &roster;
+    }
+  }
+  return nullptr;
+}
+
+/// Whether that restore had these gateways, and knew of any loss that they now report.
+bool still_fits(const Roster& restored, std::span<const SeatReport> reports) {
+  const Restore& restore = restored.lineage().restore();
+  const auto fits = [&](const Seat& seat, const SeatReport& report) {
+    const bool has_news =
+        report.is_damaged() && (keeps(report, restored) || !restore.has_lost_entries());
+    return is_same_holder(seat, report.sender()) && !has_news &&
+           (seat.name() != restore.source() || !report.is_blank());
+  };
+  return std::ranges::equal(restored.seats(), reports, fits);
+}
+
+/// What the gateways that have entries know of their log, if they know which it is. Those that
+/// `restored` has yet to reach count as having it.
+std::optional<Roster> find_parent(std::span<const SeatReport> reports, const Roster* restored) {
   std::optional<Roster> parent;
   std::string holder;
   for (const SeatReport& report : reports) {
     if (report.is_blank() || !report.roster().has_lineage()) continue;
+    if (restored != nullptr && keeps_parent(report, *restored)) continue;
     const LogIdentity theirs = report.roster().lineage().identity();
     if (parent && parent->lineage().identity() != theirs) {
       throw Error("{}{} keeps log {}, but {} keeps log {}; {}", kAnotherLog, holder,
@@ -87,7 +130,22 @@ bool have_same_founders(const Roster& a, const Roster& b) {
   return true;
 }
 
+bool is_just_restored(const Roster& roster, std::span<const SeatReport> reports) {
+  const auto witnesses = std::ranges::count_if(reports, [&](const SeatReport& report) {
+    return keeps(report, roster) && report.is_member() && report.runs_since_founding();
+  });
+  return witnesses > roster.seats_size() / 2;
+}
+
+bool keeps_parent(const SeatReport& report, const Roster& roster) {
+  const auto& ancestors = roster.lineage().ancestors();
+  return !report.is_blank() && !ancestors.empty() &&
+         report.roster().lineage().identity() == *ancestors.rbegin();
+}
+
 Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
+  const Roster* restored = find_restore(reports);
+  if (restored != nullptr && still_fits(*restored, reports)) return *restored;
   Roster roster;
   roster.set_format(kRosterFormat);
   Lineage& lineage = *roster.mutable_lineage();
@@ -96,13 +154,22 @@ Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
     (*roster.add_seats() = report.sender()).set_votes(true);
     end = std::max(end, report.last_index());
   }
-  if (const std::optional<Roster> parent = find_parent(reports)) {
+  if (const std::optional<Roster> parent = find_parent(reports, restored)) {
     lineage = parent->lineage();
     lineage.add_ancestors(lineage.identity());
+    auto& ancestors = *lineage.mutable_ancestors();
+    if (ancestors.size() > kMaxAncestors) ancestors.erase(ancestors.begin() + 1);
     inherit_generations(roster, *parent);
   }
   lineage.set_identity(lot | 1);
-  if (std::ranges::any_of(reports, &SeatReport::is_damaged)) lineage.set_damaged_through(end);
+  const bool is_damaged = std::ranges::any_of(reports, &SeatReport::is_damaged);
+  if (is_damaged) lineage.set_damaged_through(end);
+  if (const SeatReport& source = *std::ranges::max_element(reports, {}, reach_of);
+      !source.is_blank()) {
+    Restore& restore = *lineage.mutable_restore();
+    restore.set_source(source.sender().name());
+    restore.set_has_lost_entries(is_damaged || lineage.damaged_through() >= source.last_index());
+  }
   return roster;
 }
 

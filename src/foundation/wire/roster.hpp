@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "comove/roster.pb.h"
 
@@ -26,7 +27,20 @@ bool have_same_founders(const Roster& a, const Roster& b);
 
 /// The first roster of a new log. `reports` are those of its gateways, by rank. If any has entries,
 /// the log is restored from theirs. Throws Error if those are of several logs. `lot` is random.
+/// If they are in the middle of such a restore, or have just made it, this is that log's roster.
 Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot);
+
+/// Whether `roster` is of a restored log that most of its gateways have run since it began. Then no
+/// copy can have taken its place.
+bool is_just_restored(const Roster& roster, std::span<const SeatReport> reports);
+
+/// Whether the gateway has entries, and they are of the log that `roster` was restored from.
+bool keeps_parent(const SeatReport& report, const Roster& roster);
+
+/// How far the gateway's folder goes.
+inline auto reach_of(const SeatReport& report) {
+  return std::pair(report.last_term(), report.last_index());
+}
 
 /// What two gateways of one log know together. The higher serial decides which seats there are and
 /// which of them vote, and each seat's higher generation decides its address.

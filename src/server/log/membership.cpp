@@ -63,6 +63,7 @@ Voters present_voters_of(const wire::Roster& roster) {
 Membership::Membership(const Config& config, MembersRecord record)
     : config_(config), roster_(share(first_roster(config, 0))), record_(std::move(record)) {
   if (!record_.roster) return;
+  runs_since_founding_ = awaits_leader();
   const wire::Roster& stored = *record_.roster;
   wire::validate(stored);
   set_roster(has_moved(stored, roster()) ? roster() : stored, lineage_of(stored));
@@ -119,7 +120,13 @@ void Membership::found(const wire::Roster& roster, bool is_blank) {
     throw Error("{} at {} has no seat in that log", self.name, to_string(self.address));
   }
   if (is_ending()) return;
-  if (is_ours(roster)) return note_refilled();
+  const bool is_restore = roster.lineage().has_restore();
+  if (is_ours(roster)) {
+    // A peer has been quicker to tell it of the log.
+    if (is_refilling() && is_restore) runs_since_founding_ = true;
+    if (is_refilling() && is_restore && is_blank) record_.awaits_leader = true;
+    return note_refilled();
+  }
   // Of two commands at once, the one that reaches the first replica first decides for both.
   const bool is_rival = config_.rank == 0 && roster.lineage().ancestors().empty() &&
                         std::ranges::equal(roster.seats(), roster_->seats(), wire::is_same_holder);
@@ -129,9 +136,10 @@ void Membership::found(const wire::Roster& roster, bool is_blank) {
   }
   spdlog::info("log: {} is founded", wire::format_identity(roster.lineage().identity()));
   if (holds_log() || !is_blank) {
-    next_ = MembersRecord{.roster = share(roster)};
+    next_ = MembersRecord{.roster = share(roster), .awaits_leader = is_restore};
   } else {
     roster_ = share(roster);
+    runs_since_founding_ = record_.awaits_leader = is_restore;
     confirm();
   }
 }

@@ -30,6 +30,8 @@ struct MembersRecord {
   std::string halt;
   /// It is from before logs had identities.
   bool predates_lineage = false;
+  /// It was made a founder of a restored log, and has had no entry since.
+  bool awaits_leader = false;
 
   bool operator==(const MembersRecord&) const = default;
 };
@@ -113,7 +115,14 @@ class Membership {
   void found(const wire::Roster& roster, bool is_blank);
 
   /// The peers have answered, so a list that came from the Config was no slip, and is stored.
-  void confirm() { record_ = {.roster = roster_, .is_refilling = is_refilling()}; }
+  void confirm() {
+    record_ = {.roster = roster_, .is_refilling = is_refilling(), .awaits_leader = awaits_leader()};
+  }
+  bool awaits_leader() const { return record_.awaits_leader; }
+  /// An entry has come, and goes to the disk after this news.
+  void note_led() { record_.awaits_leader = false; }
+  /// This process has seen the restored log begin, so nobody has put a copy of it on the disk.
+  bool runs_since_founding() const { return runs_since_founding_; }
   /// The disk has all that this replica may once have promised.
   void note_refilled() { record_.is_refilling = false; }
 
@@ -150,6 +159,7 @@ class Membership {
   /// The last change in the log, until it is committed.
   Entry change_;
   bool retired_ = false;
+  bool runs_since_founding_ = false;
 };
 
 }  // namespace comove::log

@@ -172,7 +172,10 @@ class Log final : public ReplicatedLog {
     report.set_is_blank(store_.is_blank());
     report.set_is_member(members.obstacle().empty() && !members.is_ending() &&
                          members.is_seated() && !members.is_refilling());
-    report.set_is_checked(scrubber_.has_checked());
+    // One that is about to start again does not show the log that it will have.
+    report.set_is_checked(scrubber_.has_checked() && !members.is_ending());
+    report.set_awaits_leader(members.awaits_leader());
+    report.set_runs_since_founding(members.runs_since_founding());
     report.set_is_damaged(has_new_damage());
     report.set_last_term(store_.end().term);
     report.set_last_index(store_.end().index);
@@ -237,12 +240,8 @@ class Log final : public ReplicatedLog {
   bool has_new_damage() const {
     const Index known = roster().lineage().damaged_through();
     const std::set<Index>& damaged = store_.archive().damaged();
-    // Without limits, a log that starts late has lost its start.
-    const bool lacks_start =
-        start_record_.has_lost_start() ||
-        (config_.retention.keeps_all() && roster().seats_size() > 1 && store_.base() != kOrigin);
     return store_.lacks_end() || damaged.upper_bound(known) != damaged.end() ||
-           (lacks_start && store_.base().index > known);
+           (store_.archive().lacks_start() && store_.base().index > known);
   }
 
   std::size_t count_damage() const {

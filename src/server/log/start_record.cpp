@@ -11,23 +11,22 @@ namespace {
 constexpr const char* kFile = "retained";
 constexpr Duration kRetryDelay = 1s;
 
+bool has_limits(const wire::LogHoldings& holdings) {
+  return !is_no_tighter(holdings.all(), {}) || !is_no_tighter(holdings.unmarked(), {});
+}
+
 }  // namespace
 
 StartRecord::StartRecord(Env& env, const Config& config, Store& store)
     : env_(env), config_(config), store_(store) {
-  store.archive().on_drop = [this] {
-    if (store_.members().seats() == 1) save();
-  };
-  wire::LogHoldings then;
-  if (!store.folder().load(kFile, then)) return;
-  stored_ = {then.first(), then.first_marked(), then.first_kept()};
+  store.archive().on_drop = [this] { save(); };
   const wire::LogHoldings now = describe_holdings(store, config);
-  const bool had_limits = !is_no_tighter(then.all(), {}) || !is_no_tighter(then.unmarked(), {});
-  // Earlier releases deleted a segment first, and recorded that afterwards.
-  if (store.members().seats() == 1 && store.members().is_of_earlier_release() && had_limits) {
-    stored_.whole = 0;
-  }
+  wire::LogHoldings then;
+  if (!store.folder().load(kFile, then)) then.Clear();
+  stored_ = {then.first_owed(), then.first(), then.first_marked(), then.first_kept()};
+  store.archive().set_first_owed(stored_.owed != 0 ? stored_.owed : infer_first_owed(then));
   if (has_lost_start()) store.note_lost(store.base().index);
+  const bool had_limits = has_limits(then);
   // Under looser limits, what was deleted is wanted back.
   if (is_no_tighter(then.all(), now.all())) {
     if (stored_.marked != 0) {
@@ -41,20 +40,29 @@ StartRecord::StartRecord(Env& env, const Config& config, Store& store)
   if (stored_.denied == now.first_marked()) store.history().note_denied_before(stored_.denied);
 }
 
-bool StartRecord::has_lost_start() const {
-  return store_.members().seats() == 1 && first_whole() <= store_.base().index;
+/// For a folder of 0.6.0 or before, or one that has lost its record. `then` may be empty.
+Index StartRecord::infer_first_owed(const wire::LogHoldings& then) const {
+  const Index first = store_.base().index + 1;
+  if (store_.members().seats() == 1) {
+    // Releases before 0.6.0 deleted a segment first, and recorded that afterwards.
+    const bool may_lag = store_.members().is_of_earlier_release() && has_limits(then);
+    return then.first() == 0 || may_lag ? first : then.first();
+  }
+  const History& history = store_.history();
+  const bool was_thinned = !history.empty() && history.extent().last >= store_.base().index;
+  const bool had_limits = then.has_all() ? has_limits(then) : !config_.retention.keeps_all();
+  return was_thinned || had_limits ? first : kOrigin.index + 1;
 }
 
-Index StartRecord::first_whole() const {
-  const Index first = store_.base().index + 1;
-  if (store_.archive().starts_by_retention()) return first;
-  if (store_.members().seats() > 1) return 0;
-  return stored_.whole == 0 ? first : std::min(stored_.whole, first);
+bool StartRecord::has_lost_start() const {
+  return store_.members().seats() == 1 && store_.archive().lacks_start();
 }
 
 StartRecord::Starts StartRecord::present() const {
+  const Archive& archive = store_.archive();
   const History& history = store_.history();
-  return {.whole = first_whole(),
+  return {.owed = archive.first_owed(),
+          .whole = archive.starts_by_retention() ? archive.base().index + 1 : 0,
           .marked = history.dropped() > kOrigin.index ? history.dropped() + 1 : 0,
           .denied = history.denied_before()};
 }
@@ -67,6 +75,7 @@ void StartRecord::poll() {
 void StartRecord::save() {
   const Starts starts = present();
   wire::LogHoldings record = describe_holdings(store_, config_);
+  record.set_first_owed(starts.owed);
   record.set_first(starts.whole);
   record.set_first_marked(starts.marked);
   record.set_first_kept(starts.denied);

@@ -14,15 +14,16 @@ class StartRecord {
   /// Starts to store any news. Cheap when there is none.
   void poll();
 
-  /// Whether a single replica lacks old segments that no limit has dropped. It records each drop
-  /// before it makes it.
+  /// Whether a single replica lacks old segments that no limit has dropped. Each drop is recorded
+  /// before it is made.
   bool has_lost_start() const;
 
  private:
   /// Each is an index before which nothing is owed, or 0.
   struct Starts {
-    /// This replica's limits have dropped the segments before it. A single one has had all the
-    /// rest.
+    /// As Archive::first_owed().
+    Index owed = 0;
+    /// This replica's present limits have dropped the segments before it.
     Index whole = 0;
     /// They have deleted the marked entries before it.
     Index marked = 0;
@@ -34,7 +35,7 @@ class StartRecord {
 
   Starts present() const;
   void save();
-  Index first_whole() const;
+  Index infer_first_owed(const wire::LogHoldings& then) const;
 
   Env& env_;
   const Config& config_;

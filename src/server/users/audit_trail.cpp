@@ -29,7 +29,34 @@ std::string_view shortened(std::string_view text) {
   return text;
 }
 
+std::string text_of(const AuditLine& line) {
+  const absl::Time time = absl::FromUnixNanos(count(line.time));
+  const Caller& caller = line.caller;
+  boost::json::object fields{
+      {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone())},
+      {"who", caller.name.empty() ? boost::json::value() : boost::json::value(caller.name)},
+      {"event", kEventNames.at(static_cast<std::size_t>(line.event))},
+      {"what", shortened(line.what)},
+      {"node", line.node}};
+  if (!caller.token.empty()) fields["token"] = caller.token;
+  if (line.times > 1) fields["count"] = line.times;
+  return boost::json::serialize(fields) + "\n";
+}
+
+void add_entry(Env& env, wire::CatalogChange& change, std::string lines) {
+  wire::CatalogEntry& entry = *change.add_writes();
+  entry.set_key(fmt::format("{}{:016x}", kAuditPrefix, env.entropy()));
+  entry.set_removed(true);
+  entry.set_value(std::move(lines));
+}
+
 }  // namespace
+
+std::string_view time_in(std::string_view text) { return text.substr(0, text.find(',')); }
+
+void attach_audit(Env& env, wire::CatalogChange& change, const AuditLine& line) {
+  add_entry(env, change, text_of(line));
+}
 
 AuditTrail::AuditTrail(Env& env, CatalogClient& catalog, std::string node)
     : env_(env), catalog_(catalog), node_(std::move(node)) {}

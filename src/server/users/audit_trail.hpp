@@ -17,6 +17,18 @@ namespace comove::users {
 
 enum class Event : std::uint8_t { kSignIn, kSignOut, kRefusal, kChange, kExport };
 
+struct AuditLine {
+  UnixNanos time;
+  std::string_view node;
+  const Caller& caller;
+  Event event = Event::kChange;
+  std::string_view what;
+  std::size_t times = 1;
+};
+
+/// Puts the line into the change that it describes, so that the log has both or neither.
+void attach_audit(Env& env, wire::CatalogChange& change, const AuditLine& line);
+
 /// Writes who did what into the log, as JSON lines. They travel as entries of the catalog that
 /// expire at once, so they stay in the log's history and take no memory.
 ///

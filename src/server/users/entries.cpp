@@ -84,9 +84,9 @@ std::string user_named(std::string_view what, std::string_view name) {
   return fmt::format("user:{}", name);
 }
 
-std::vector<Caller> named_tokens(const Catalog& catalog, UnixNanos now) {
+std::vector<Caller> named_tokens(const Catalog& catalog, UnixNanos now, std::string_view prefix) {
   std::vector<Caller> tokens;
-  for (const auto& [key, entry] : catalog.starting_with(kTokenPrefix)) {
+  for (const auto& [key, entry] : catalog.starting_with(prefix)) {
     auto holder = caller_in(entry.value());
     if (holder && holder->until > now) tokens.push_back(std::move(*holder));
   }

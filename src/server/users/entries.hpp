@@ -34,7 +34,8 @@ void require_name(std::string_view what, std::string_view name);
 std::string user_named(std::string_view what, std::string_view name);
 
 /// Those that have not expired, by name.
-std::vector<Caller> named_tokens(const Catalog& catalog, UnixNanos now);
+std::vector<Caller> named_tokens(const Catalog& catalog, UnixNanos now,
+                                 std::string_view prefix = kTokenPrefix);
 
 /// Adds a token for `holder` to the change, and returns its secret. Throws Error if its name is
 /// taken.

@@ -19,7 +19,9 @@ ResumingProducer::ResumingProducer(World& world, Machine& machine, const Cluster
               {.line = name,
                .history = line.history,
                .every_version = line.every_version,
-               .twin = is_twin_ ? "source" : ""},
+               .twin = is_twin_ ? "source" : "",
+               .if_void =
+                   awaits_operator_ ? FeedOptions::IfVoid::kAdmit : FeedOptions::IfVoid::kRefuse},
               {.on_acked = [this](std::uint64_t through) { on_acked(through); },
                .on_end =
                    [&](const std::optional<std::string>& error) {

@@ -129,6 +129,27 @@ TEST_F(LineFloor, SaysWhetherQuotesCameAfterTheCursor) {
   EXPECT_EQ(ledger.find_line("a")->earlier_floor().since_cursor(), wire::Floor::NOTHING);
 }
 
+TEST_F(LineFloor, TellsOfAVoidCursorWhereverTheLineIsKeptUntilAnotherIsStored) {
+  for (int line = 0; line < 400; ++line) {
+    open_with_floor(std::to_string(line));
+    if (line % 2 == 0) store_cursor(std::to_string(line), "row 1");
+    end(std::to_string(line));
+  }
+  ASSERT_GT(ledger.lines().shelf().bytes(), 0U);
+  wire::Record record;
+  record.set_void_cursors(7);
+  apply(record);
+  change_leader(now);
+  for (int line = 0; line < 400; ++line) {
+    const std::string name = std::to_string(line);
+    open_with_floor(name);
+    EXPECT_EQ(floor(name).cursor_is_void(), line % 2 == 0) << line;
+    store_cursor(name, "row 2");
+    EXPECT_FALSE(floor(name).cursor_is_void());
+    end(name);
+  }
+}
+
 TEST_F(LineFloor, OfALineWithNoCursorOutlivesItsPlaceAndACheckpoint) {
   for (int line = 0; line < 400; ++line) {
     open_with_floor(std::to_string(line));

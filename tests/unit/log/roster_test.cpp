@@ -6,6 +6,7 @@
 #include "comove/log_files.pb.h"
 #include "log/storage/store.hpp"
 #include "sim/world/world.hpp"
+#include "wire/frame.hpp"
 
 namespace comove::log {
 namespace {
@@ -57,6 +58,18 @@ TEST(Roster, AChangeCountsFromWhenItIsAppendedUntilItIsOverwritten) {
   members.put(make_entry(5, 3));
   members.commit(5);
   EXPECT_FALSE(members.votes(3));
+}
+
+TEST(Roster, FitsAHelloAfterAnyNumberOfRestores) {
+  wire::SeatReport report;
+  *report.mutable_sender() = make_seat("a", {"a", 1});
+  *report.mutable_roster() = first_roster(three(), 1);
+  for (std::uint64_t lot = 2; lot < 2000; lot += 2) {
+    *report.mutable_roster() = wire::plan_founding({&report, 1}, lot);
+    ASSERT_TRUE(wire::descends_from(report.roster().lineage(), lot - 1));
+  }
+  EXPECT_EQ(wire::origin_of(report.roster().lineage()), 1U);
+  EXPECT_LT(report.roster().ByteSizeLong(), wire::kMaxHelloBytes / 3);
 }
 
 TEST(Roster, AChangeOfTheLogThatWasRestoredIsVoid) {

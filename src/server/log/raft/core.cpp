@@ -206,7 +206,7 @@ void Core::install(std::size_t peer, const wire::LogAppend& append) {
       .term = append.term(), .last_index = base.index, .last_term = base.term};
   const raft_update update = deliver(peer, message);
   invariant((update.flags & RAFT_UPDATE_SNAPSHOT) != 0, "libraft takes a snapshot that we lack");
-  store_.reset(base);
+  store_.reset(base, append.first_owed());
 }
 
 void Core::receive(std::size_t peer, const wire::LogAppended& appended) {

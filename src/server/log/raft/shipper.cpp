@@ -113,6 +113,7 @@ void Shipper::send(const Entries& entries) {
   append.set_attempt(attempt_);
   append.set_patience_ns(cadence_.patience().count());
   append.set_from_base(sent_ == base());
+  if (append.from_base()) append.set_first_owed(store_.archive().first_owed());
   if (acknowledged_ == 0 && peers_.is_open(peer_)) {
     *append.mutable_eras() = store_.eras();
     note_era(*append.mutable_eras(), std::max(store_.last().index, store_.settled()) + 1,

@@ -122,13 +122,15 @@ void Archive::drop_oldest() {
   invariant(!segments_.empty(), "only a segment in the archive is dropped");
   const SegmentName name = segments_.front().name;
   dropped_to_ = base_ = *name.last;
+  first_owed_ = base_.index + 1;
   discount(segments_.front());
   segments_.pop_front();
   if (on_drop) on_drop();
   remover_.remove(*upkeep_lane_, name.text());
 }
 
-void Archive::forget(Position base, std::function<void()> done) {
+void Archive::forget(Position base, Index first_owed, std::function<void()> done) {
+  first_owed_ = std::max(this->first_owed(), first_owed);
   base_ = base;
   segments_.clear();
   keys_ = {};
@@ -138,6 +140,7 @@ void Archive::forget(Position base, std::function<void()> done) {
   bytes_ = 0;
   sealing_.reset();
   seal_retry_.reset();
+  if (on_drop) on_drop();
   upkeep_lane_->post([] {}, std::move(done));
 }
 
@@ -152,6 +155,7 @@ void Archive::repaired(SealedSegment segment) {
 void Archive::prepend(SealedSegment segment) {
   if (segment.name.last != base_) return;
   base_ = segment.name.after;
+  first_owed_ = first_owed();
   count(segment);
   segments_.push_front(std::move(segment));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -58,7 +59,7 @@ class Archive {
 
   /// Starts to remove the oldest segment. There must be one, and is_removing() must be false.
   void drop_oldest();
-  /// If set, it is called once base() has moved. What it posts to upkeep_lane() is done before the
+  /// If set, it is called once base() has risen. What it posts to upkeep_lane() is done before any
   /// file is removed.
   std::function<void()> on_drop;
   /// Whether that is how base() came about.
@@ -66,8 +67,15 @@ class Archive {
   void note_start_by_retention() { dropped_to_ = base_; }
   bool is_removing() const { return remover_.is_busy(); }
 
+  /// Limits have dropped the entries before this one, here or where the log was copied from. Any
+  /// others up to base() are lost.
+  Index first_owed() const { return std::min(first_owed_, base_.index + 1); }
+  void set_first_owed(Index first) { first_owed_ = first; }
+  bool lacks_start() const { return first_owed_ <= base_.index; }
+
   /// Forgets every segment, and calls `done` once no earlier work can touch their files.
-  void forget(Position base, std::function<void()> done);
+  /// `first_owed` is that of the replica whose log it is to copy.
+  void forget(Position base, Index first_owed, std::function<void()> done);
 
   /// For rewriting a damaged segment: work that is posted while find() returns it cannot race with
   /// its removal.
@@ -98,6 +106,7 @@ class Archive {
   const Folder& folder_;
   Position base_;
   std::optional<Position> dropped_to_;
+  Index first_owed_ = kOrigin.index + 1;
   std::deque<SealedSegment> segments_;
   KeyIndex keys_;
   std::set<Index> damaged_;

@@ -60,7 +60,8 @@ Vote load_vote(const Folder& folder) {
             stored.voted_for(),
             {.is_refilling = stored.is_refilling(),
              .halt = stored.halt(),
-             .predates_lineage = !stored.tells_lineage()}};
+             .predates_lineage = !stored.tells_lineage(),
+             .awaits_leader = stored.awaits_leader()}};
   if (stored.has_roster() || stored.promised().has_lineage()) {
     vote.members.roster = std::make_shared<const wire::Roster>(
         stored.has_roster() ? stored.roster() : stored.promised());
@@ -75,6 +76,7 @@ void save_vote(const Folder& folder, const Vote& vote, bool with_copy) {
   stored.set_is_refilling(members.is_refilling);
   stored.set_halt(members.halt);
   stored.set_tells_lineage(!members.predates_lineage);
+  stored.set_awaits_leader(members.awaits_leader);
   if (with_copy) folder.save(kRosterFile, stored);
   stored.set_term(vote.term);
   stored.set_voted_for(vote.voted_for);
@@ -286,7 +288,7 @@ void Store::commit(Index index) {
   members_.commit(committed_);
 }
 
-void Store::reset(Position base) {
+void Store::reset(Position base, Index first_owed) {
   // The leader of the base's term wrote one log, so any earlier entry of that term is committed.
   const Index end = std::max(committed_, std::min(last().index, base.index));
   Index sure = end;
@@ -302,7 +304,7 @@ void Store::reset(Position base) {
   cache_base_ = base;
   stored_ = writing_to_ = committed_ = base.index;
   resetting_ = awaiting_archive_ = true;
-  archive_.forget(base, [this] {
+  archive_.forget(base, first_owed, [this] {
     awaiting_archive_ = false;
     flush();
   });
@@ -315,6 +317,7 @@ void Store::flush() {
   if (!resetting_) {
     tidy();
   }
+  if (resetting_ || stored_ < last().index) members_.note_led();
   const bool has_vote = vote() != stored_vote_ || vote_damaged_;
   const bool roll = env_.now() >= roll_at_;
   const std::optional<Position> mends_after = resetting_ ? std::nullopt : tail_.mends_after();

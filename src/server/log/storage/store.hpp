@@ -92,8 +92,8 @@ class Store {
   Index twice_covered() const { return std::min(checkpoints_.stored(), spare_.stored()); }
 
   /// Continues after `base`, for which can_start_after() must hold. The committed entries go on the
-  /// shelf, and any that may have been committed are set aside.
-  void reset(Position base);
+  /// shelf, and any that may have been committed are set aside. `first_owed` is the leader's.
+  void reset(Position base, Index first_owed = 0);
   bool is_resetting() const { return resetting_; }
 
   Vote vote() const { return {term_, voted_for_, members_.record()}; }

@@ -26,9 +26,10 @@ void CursorShelf::save(wire::ShelfState& state) const {
   }
 }
 
-void CursorShelf::clear_cursors() {
+void CursorShelf::clear_cursors(bool leaves_marks) {
   bytes_ = 0;
   for (auto& [line, cursor] : std::exchange(cursors_, {})) {
+    if (leaves_marks && !cursor.bytes.empty()) cursor.floor.set_cursor_is_void(true);
     cursor.bytes.clear();
     put(line, std::move(cursor));
   }
@@ -36,7 +37,7 @@ void CursorShelf::clear_cursors() {
 
 void CursorShelf::put(const std::string& line, StoredCursor cursor) {
   const std::size_t bytes = bytes_of(line, cursor);
-  if (cursor.bytes.empty() && cursor.floor.time_ns() == 0) return;
+  if (cursor.bytes.empty() && cursor.floor.time_ns() == 0 && !cursor.floor.cursor_is_void()) return;
   if (cursors_.emplace(line, std::move(cursor)).second) bytes_ += bytes;
 }
 

@@ -29,7 +29,7 @@ class CursorShelf {
   /// Removes the line's cursor and returns it.
   StoredCursor take(std::string_view line);
   const StoredCursor* find(std::string_view line) const;
-  void clear_cursors();
+  void clear_cursors(bool leaves_marks);
 
   /// About the memory that it takes, which is more than it adds to a checkpoint.
   std::size_t bytes() const { return bytes_; }

@@ -18,6 +18,7 @@ void raise_floor(wire::LineState& line, const wire::QuotesRecord& record,
   }
   if (!record.cursor().empty()) {
     floor.set_since_cursor(wire::Floor::NOTHING);
+    floor.clear_cursor_is_void();
     line.mutable_earlier_floor()->set_since_cursor(wire::Floor::NOTHING);
   }
 }

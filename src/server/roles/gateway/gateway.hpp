@@ -16,6 +16,7 @@
 #include "roles/gateway/lists/list_service.hpp"
 #include "roles/gateway/proposal_box.hpp"
 #include "roles/gateway/read_service.hpp"
+#include "roles/gateway/restored_access.hpp"
 #include "roles/gateway/seat_service.hpp"
 #include "roles/gateway/sites/site_service.hpp"
 #include "roles/gateway/sites/uplink.hpp"
@@ -78,6 +79,7 @@ class Gateway : public Role, private log::Listener {
   std::optional<Leader> leader_;
   ProposalBox proposals_;
   StallWatch stalls_;
+  RestoredAccess restored_access_;
   CatalogService catalog_;
   ListService lists_;
   SeatService seats_;

@@ -115,7 +115,7 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
     case wire::Record::kVoidCursors:
       void_cursors_ = record.void_cursors();
       twins_ = without_numbers(twins_, book().symbols());
-      return lines_.clear_cursors();
+      return lines_.clear_cursors(record.format() >= 6);
     case wire::Record::kCatalog: {
       wire::CatalogChange change;
       invariant(change.ParseFromString(record.catalog()), "a change to the catalog parses");

@@ -25,7 +25,7 @@ constexpr std::uint64_t kLostRun = 1;
 
 /// Whether anything of the line must be kept for good.
 bool has_trace(const wire::LineState& line) {
-  return !line.cursor().empty() || line.floor().time_ns() != 0;
+  return !line.cursor().empty() || line.floor().time_ns() != 0 || line.floor().cursor_is_void();
 }
 
 bool is_dead(const wire::LineState& line) {
@@ -381,10 +381,18 @@ bool Lines::has_room_for_site(std::string_view line) const {
   return lines_.contains(line) || std::ranges::count_if(lines_, is_site) < wire::kMaxLines;
 }
 
-void Lines::clear_cursors() {
-  for (auto& [name, line] : lines_) line.clear_cursor();
-  for (wire::LineState& line : evicted_) line.clear_cursor();
-  shelf_.clear_cursors();
+void Lines::clear_cursors(bool leaves_marks) {
+  const auto take_cursor = [&](wire::LineState& line) {
+    if (leaves_marks && !line.cursor().empty()) {
+      if (line.has_site()) return;  // It is an operator's word, and stands for no quotes.
+      *line.mutable_floor() = floor_in(line);
+      line.mutable_floor()->set_cursor_is_void(true);
+    }
+    line.clear_cursor();
+  };
+  for (auto& [name, line] : lines_) take_cursor(line);
+  std::ranges::for_each(evicted_, take_cursor);
+  shelf_.clear_cursors(leaves_marks);
 }
 
 bool Lines::has_room_for_cursor(std::string_view line) const {

@@ -64,7 +64,8 @@ class Lines {
   /// Whether or not the line has a place.
   wire::Floor floor_of(std::string_view name, Version sealed) const;
   /// For a log that has lost entries, whose quotes any cursor may stand for.
-  void clear_cursors();
+  /// With `leaves_marks`, as from format 6 on, a line that had one says so in its floor.
+  void clear_cursors(bool leaves_marks);
   const std::deque<wire::LineState>& evicted() const { return evicted_; }
   const CursorShelf& shelf() const { return shelf_; }
   bool has_room_for_site(std::string_view line) const;

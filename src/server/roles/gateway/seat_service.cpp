@@ -1,5 +1,7 @@
 #include "roles/gateway/seat_service.hpp"
 
+#include "base/error.hpp"
+
 #include <utility>
 
 #include "base/error.hpp"
@@ -22,6 +24,10 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   std::string obstacle;
   if (request.check_files()) log_.check_files();
   if (request.has_founding()) {
+    const wire::Lineage& lineage = request.founding().lineage();
+    if (!lineage.ancestors().empty() && !lineage.has_restore()) {
+      throw Error("this restore would revive ended access; use the gateways' own release for it");
+    }
     log_.found(request.founding());
   } else if (request.has_stand_in()) {
     log_.stand_in(request.stand_in());
