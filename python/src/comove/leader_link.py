@@ -57,6 +57,7 @@ class LeaderLink:
         self._ways: dict[Address, Link] = {}
         self._term = 0
         self._log = 0
+        self._is_alone = False
         self._lineage: list[int] = []
         """The logs that it was restored from, the oldest first, and then itself."""
         self._era = 0
@@ -96,10 +97,16 @@ class LeaderLink:
                 f"{theirs}, but this program has been using log {self._log:016x}; "
                 "restart it if the new log is meant"
             )
-        if log.alone and len(self._gateways) > 1:
+        if self._is_stray(log):
             raise PermissionError(
-                f"{theirs} alone, but the log that is meant has {len(self._gateways)} gateways"
+                f"{theirs} alone, but the log that is meant has {len(self._gateways)} gateways; "
+                "if it is the one, restart this program with its cluster file"
             )
+
+    def _is_stray(self, log: LogTag) -> bool:
+        """A single gateway is followed only if it was restored from the very log that is known."""
+        is_known = log.identity == self._log and self._is_alone
+        return log.alone and len(self._gateways) > 1 and not (is_known or self._log in log.ancestors)
 
     def _may_enter(self, log: LogTag) -> bool:
         """Whether it is the log that is known, or may have taken its place by a restore."""
@@ -116,9 +123,9 @@ class LeaderLink:
     def _enter_era(self, log: LogTag) -> None:
         """It may be that of a restored log, which has undone changes of gateways."""
         is_known = log.identity == self._log and log.era <= self._era
-        if is_known or not log.identity or not self._may_enter(log):
+        if is_known or not log.identity or not self._may_enter(log) or self._is_stray(log):
             return
-        self._log, self._era = log.identity, log.era
+        self._log, self._era, self._is_alone = log.identity, log.era, log.alone
         self._lineage = [*log.ancestors, log.identity]
         self._generations.clear()
         if log.HasField("roster"):

@@ -322,9 +322,9 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
 
 /// Damage is passed over only once every gateway has said that it cannot do better.
 void Archive::decide(Request& request) {
-  if (request.late.size() == gateways_.size()) return take(request, std::move(request.best));
+  if (request.late.size() >= gateways_.keepers()) return take(request, std::move(request.best));
   if (!request.is_damaged || !request.query.all_symbols() ||
-      request.resumes.size() < gateways_.size()) {
+      request.resumes.size() < gateways_.keepers()) {
     return move_on(request);
   }
   const std::int64_t resume = std::ranges::min(std::views::values(request.resumes));

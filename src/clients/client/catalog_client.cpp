@@ -36,7 +36,7 @@ void CatalogClient::follow(std::size_t rank) {
   wire::CatalogMessage message;
   message.mutable_follow()->mutable_prefixes()->Add(prefixes_.begin(), prefixes_.end());
   // A lone gateway may have lost its end since the last link, and given revisions anew.
-  if (dialers_.size() == 1) is_doubted_ = true;
+  if (dialers_.keepers() == 1) is_doubted_ = true;
   if (!is_doubted_) {
     message.mutable_follow()->set_log(log_);
     message.mutable_follow()->set_revision(copy_.revision());
@@ -151,7 +151,7 @@ std::optional<wire::CatalogOutcome> CatalogClient::outcome_of(std::uint64_t seri
 
 bool CatalogClient::most(const std::function<bool(const Gateway&)>& test) const {
   const auto passes = [&](const Gateway& gateway) { return gateway.log == log_ && test(gateway); };
-  return !is_doubted_ && 2 * std::ranges::count_if(gateways_, passes) > std::ssize(gateways_);
+  return !is_doubted_ && std::cmp_greater(2 * std::ranges::count_if(gateways_, passes), dialers_.keepers());
 }
 
 }  // namespace comove

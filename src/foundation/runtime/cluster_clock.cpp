@@ -55,7 +55,7 @@ void ClusterClock::record(std::deque<Offset>& recent, const wire::ClockProbe& an
   std::vector<Duration> lows;
   std::vector<Duration> highs;
   for (const std::deque<Offset>& each : answers_) {
-    if (each.empty()) continue;
+    if (each.empty() || (gateways_.keepers() == 1 && &each != &recent)) continue;
     // Older answers narrow the newest, back to one that contradicts it: there the clock jumped.
     Offset offset = each.back();
     for (auto older = each.rbegin(); older != each.rend(); ++older) {
@@ -67,7 +67,7 @@ void ClusterClock::record(std::deque<Offset>& recent, const wire::ClockProbe& an
   }
 
   // Whatever the unheard clocks say, a majority is at or above one bound and at or below the other.
-  const std::size_t majority = gateways_.size() / 2 + 1;
+  const std::size_t majority = gateways_.keepers() / 2 + 1;
   if (lows.size() < majority) return;
   std::ranges::sort(lows, std::greater{});
   std::ranges::sort(highs);

@@ -52,9 +52,10 @@ void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
     why = fmt::format("keeps log {}, but this program has been using log {}; {}",
                       wire::format_identity(log.identity()), wire::format_identity(identity()),
                       "restart it if the new log is meant");
-  } else if (log.alone() && size() > 1) {
-    why = fmt::format("keeps log {} alone, but the log that is meant has {} gateways",
-                      wire::format_identity(log.identity()), size());
+  } else if (is_stray(log)) {
+    why = fmt::format("keeps log {} alone, but the log that is meant has {} gateways; {}",
+                      wire::format_identity(log.identity()), size(),
+                      "if it is the one, restart this program with its cluster file");
   } else {
     gateway.objection.clear();
     // Only disks that were all put back take a gateway to an earlier era.
@@ -71,7 +72,15 @@ bool GatewayDialers::may_enter(const wire::LogTag& log) const {
   return identity() == 0 || wire::may_succeed(log, log_);
 }
 
+/// A single gateway needs nobody's consent to run, so it is followed only if it was restored from
+/// the very log that is known.
+bool GatewayDialers::is_stray(const wire::LogTag& log) const {
+  const bool is_known = log.identity() == identity() && log_.alone();
+  return log.alone() && size() > 1 && !is_known && !wire::descends_from(log, identity());
+}
+
 void GatewayDialers::enter(const wire::LogTag& log) {
+  if (is_stray(log)) return;
   if (!may_enter(log) || (log.identity() == identity() && log.era() <= log_.era())) return;
   log_ = log;
   for (std::size_t rank = 0; rank < size(); ++rank) {

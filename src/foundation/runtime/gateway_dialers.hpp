@@ -40,6 +40,8 @@ class GatewayDialers {
 
   /// Never falls.
   std::size_t size() const { return gateways_.size(); }
+  /// How many of them keep the log, which a restore onto a single gateway makes fewer.
+  std::size_t keepers() const { return log_.alone() ? 1 : size(); }
   Dialer& operator[](std::size_t rank) const { return *gateways_[rank].dialer; }
 
   void send_to_all(const wire::Message& message) const;
@@ -69,6 +71,7 @@ class GatewayDialers {
   void add(const Address& address);
   void check(std::size_t rank, const wire::LogTag& log);
   bool may_enter(const wire::LogTag& log) const;
+  bool is_stray(const wire::LogTag& log) const;
   void enter(const wire::LogTag& log);
   void follow(const wire::Roster& roster);
   void review_scout();

@@ -77,7 +77,9 @@ class Log final : public ReplicatedLog {
     invariant(state.size() <= kMaxCheckpointBytes, "a checkpoint is within its bound");
     wire::LogCheckpoint checkpoint;
     checkpoint.set_index(index);
-    if (index >= store_.cache_base() && index <= store_.committed()) {
+    if (const auto& latest = *store_.checkpoints().latest(); index == latest.index()) {
+      checkpoint.set_term(latest.term());
+    } else if (index >= store_.cache_base() && index <= store_.committed()) {
       checkpoint.set_term(store_.position(index).term);
     }
     checkpoint.set_state(std::move(state));

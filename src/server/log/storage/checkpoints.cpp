@@ -50,7 +50,7 @@ void Checkpoints::save(wire::LogCheckpoint checkpoint) {
 }
 
 void Checkpoints::save(std::shared_ptr<const wire::LogCheckpoint> checkpoint) {
-  if (checkpoint->index() > latest_->index()) {
+  if (checkpoint->index() >= latest_->index()) {
     latest_ = std::move(checkpoint);
     advance();
   }

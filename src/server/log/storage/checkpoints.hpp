@@ -41,7 +41,7 @@ class Checkpoints {
   void require(Index index);
   Index required() const { return required_; }
 
-  /// Ignored unless it is newer than latest().
+  /// Ignored if it is older than latest(). One of the same entry replaces it only in memory.
   void save(wire::LogCheckpoint checkpoint);
   void save(std::shared_ptr<const wire::LogCheckpoint> checkpoint);
 

@@ -69,6 +69,8 @@ class Gateway : public Role, private log::Listener {
   Ledger committed_;
   log::Index applied_ = 0;
   log::Index checkpointed_ = 0;
+  /// The key of the site's mark in that checkpoint, if this process has saved it.
+  std::optional<std::int64_t> site_kept_from_;
   /// The oldest step that retention must keep. Empty until a seal has been applied.
   std::optional<log::Mark> keep_from_;
   std::unique_ptr<log::ReplicatedLog> log_;
