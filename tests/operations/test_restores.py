@@ -7,13 +7,16 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 
 import pytest
 
 from operations.test_users import await_status, sign_in
 from support import BINARY, json_lines, wait_for
+from support.nodes import NodeCluster
 from support.planned import PlannedCluster
-from support.small_market import ENERGY
+from support.python_client import install_python_client
+from support.small_market import ENERGY, start_feed
 from support.users import ask, create_token
 
 # Each step of the command begins with a call to a gateway.
@@ -27,6 +30,15 @@ int connect(int socket, const void* address, unsigned size) {
   if (++calls == atoi(getenv("FATAL_CALL"))) raise(SIGKILL);
   return syscall(SYS_connect, socket, address, size);
 }
+"""
+SEND_AFTER_A_WORD = """
+import sys, time, comove
+with comove.Feed(sys.argv[1], line="python", history=True) as feed:
+    feed.stored_cursor()
+    print("open", flush=True)
+    input()
+    feed.send("PYTHON", 100, 101, time_ns=time.time_ns() - 60 * 10**9)
+print("sent")
 """
 DESK = "/v1/views/desk@user:ann"
 
@@ -132,3 +144,27 @@ def test_tokens_sessions_and_shares_wait_for_the_operator(tmp_path):
             await_status(cluster, 401, secret)
         await_status(cluster, 200, sign_in(cluster, ann)[1])
         assert len(restore_lines(cluster)) == 1
+
+
+def test_nodes_and_producers_that_run_on_follow_a_restore_onto_a_single_gateway(tmp_path):
+    client = os.environ | {"PYTHONPATH": install_python_client(tmp_path / "client")}
+    with NodeCluster(tmp_path / "cluster", "window = 20\nmin_moves = 5") as cluster:
+        command = [sys.executable, "-c", SEND_AFTER_A_WORD, cluster.file]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        producer = cluster.adopt(subprocess.Popen(command, env=client, text=True, **pipes))
+        assert producer.stdout.readline() == "open\n"
+        leader = cluster.leader()
+        cluster.stop_nodes(*cluster.names("gateway"))
+        (cluster.folder / leader).rename(cluster.folder / "backup")
+        shutil.rmtree(cluster.folder / "gateway-1", ignore_errors=True)
+        (cluster.folder / "backup").rename(cluster.folder / "gateway-1")
+        cluster.counts["gateway"] = 1
+        cluster.write("window = 20\nmin_moves = 5")
+        cluster.start_nodes("gateway-1")
+        assert "is restored" in cluster.found()
+
+        assert producer.communicate("go\n", timeout=120)[0] == "sent\n"
+        start_feed(cluster, history_s=30)
+        wait_for(lambda: (result := cluster.latest()) and result["groups"])
+        cluster.run("views", "create", "energy", "--symbols", ",".join(ENERGY))
+        wait_for(lambda: cluster.latest("energy"))

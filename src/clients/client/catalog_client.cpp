@@ -151,7 +151,8 @@ std::optional<wire::CatalogOutcome> CatalogClient::outcome_of(std::uint64_t seri
 
 bool CatalogClient::most(const std::function<bool(const Gateway&)>& test) const {
   const auto passes = [&](const Gateway& gateway) { return gateway.log == log_ && test(gateway); };
-  return !is_doubted_ && std::cmp_greater(2 * std::ranges::count_if(gateways_, passes), dialers_.keepers());
+  return !is_doubted_ &&
+         std::cmp_greater(2 * std::ranges::count_if(gateways_, passes), dialers_.keepers());
 }
 
 }  // namespace comove

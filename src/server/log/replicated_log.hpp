@@ -209,7 +209,8 @@ class ReplicatedLog {
   /// Stores, in the background, the listener's state after applying `index`. Every replica saves
   /// its own. A restart replays from the latest, so save one every few seconds. Retention keeps
   /// the entries of each `keep_from`'s stream from its key on, and all that lies between them and
-  /// the one before. Another stream's last mark stays. The same `index` may be saved with new marks.
+  /// the one before. Another stream's last mark stays. The same `index` may be saved with new
+  /// marks.
   virtual void save_checkpoint(Index index, std::string checkpoint,
                                std::vector<Mark> keep_from = {}) = 0;
 

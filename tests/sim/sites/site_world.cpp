@@ -151,6 +151,12 @@ void SiteWorld::give_lines(const std::string& site, const std::vector<std::strin
   for (const std::string& host : hosts(site)) world.machine(host).reboot();
 }
 
+void SiteWorld::limit(const std::string& site, std::uint64_t bytes) {
+  for (const std::string& host : hosts(site)) world.machine(host).kill();
+  views_.at(site).tuning.retention_bytes = bytes;
+  for (const std::string& host : hosts(site)) world.machine(host).reboot();
+}
+
 void SiteWorld::retire(const std::string& line, const std::optional<std::string>& log) {
   SiteProducer& command = run({.options = {.line = line, .history = true, .existing = true},
                                .stays_past = true,

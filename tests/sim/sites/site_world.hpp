@@ -84,6 +84,9 @@ class SiteWorld {
   /// Restarts a site's gateways with a cluster file that gives it those lines. No other file does.
   void give_lines(const std::string& site, const std::vector<std::string>& lines);
 
+  /// Restarts a site's gateways with that `retention_bytes`.
+  void limit(const std::string& site, std::uint64_t bytes);
+
   /// Ends a line as `comove retire` does.
   void retire(const std::string& line, const std::optional<std::string>& log = {});
 
