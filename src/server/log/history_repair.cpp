@@ -99,7 +99,7 @@ bool HistoryRepairer::is_copying() const {
 
 std::size_t HistoryRepairer::count_damage() const {
   return store_.history().damaged().size() + std::ranges::count_if(missing(), [this](Range range) {
-           return !is_before_oldest(range) && in_vain_.contains(range) &&
+           return !is_before_oldest(range) && denied_.contains(range) &&
                   !store_.history().gaps().contains(range);
          });
 }
@@ -132,7 +132,9 @@ void HistoryRepairer::find_gaps() {
   History& history = store_.history();
   std::set<Range> gaps;
   for (const Range range : missing()) {
-    if (!is_before_oldest(range) && in_vain_.contains(range) &&
+    const SealedSegment* shelved = store_.shelf().seek(range.first);
+    if (shelved != nullptr && shelved->first() <= range.last) continue;
+    if (!is_before_oldest(range) && denied_.contains(range) &&
         (history.gaps().contains(range) || range.last < latest_start())) {
       gaps.insert(range);
     }
@@ -145,11 +147,14 @@ void HistoryRepairer::start_next() {
   const std::set<Range>& damaged = store_.history().damaged();
   std::set<Range> wanted = damaged;
   for (const Range range : missing()) wanted.insert(range);
-  std::erase_if(in_vain_, [&](Range range) { return !wanted.contains(range); });
+  for (std::set<Range>* known : {&in_vain_, &denied_}) {
+    std::erase_if(*known, [&](Range range) { return !wanted.contains(range); });
+  }
   if (cursor_ == 0 && wanted.size() == in_vain_.size() && env_.now() < next_pass_) return;
   const auto next = std::ranges::find_if(wanted, [this](Range r) { return r.last >= cursor_; });
   if (next == wanted.end()) {
     cursor_ = 0;
+    stretch_ = {};
     next_pass_ = env_.now() + kPassRest;
     return;
   }
@@ -163,13 +168,13 @@ void HistoryRepairer::read_own() {
   const Index first = job_->draft->range.last + 1;
   reader_.read_marked_part(first, job_->wanted.last, [this, first](SegmentRead read) {
     if (read.next > first) return add(std::move(read), reader_.sealed_at(first));
-    job_->offer.reset();
+    job_->offer = reader_.next_shelved(first);
     job_->is_refused.reset();
-    job_->is_expired = false;
+    job_->is_expired = job_->may_be_kept = false;
     job_->peers.clear();
     for (const std::size_t peer : peers_.ranks()) {
       if (!peers_.is_open(peer)) {
-        if (store_.members().votes(peer)) job_->is_refused = false;
+        if (store_.members().votes(peer)) note_silence(peer);
         continue;
       }
       peer == last_helper_ ? job_->peers.push_front(peer) : job_->peers.push_back(peer);
@@ -195,9 +200,16 @@ void HistoryRepairer::ask() {
   fetch.set_only_thinned(!config_.retention.thins() && is_before_oldest(wanted));
   peers_.send(job_->peers.front(), std::move(message));
   answer_timeout_ = env_.after(kAnswerWait, [this] {
-    job_->is_refused = false;
+    note_silence(job_->peers.front());
     pass_over_peer();
   });
+}
+
+void HistoryRepairer::note_silence(std::size_t peer) {
+  job_->is_refused = false;
+  const wire::LogHoldings* held = last_word_(peer);
+  job_->may_be_kept |=
+      held == nullptr || std::min(held->first_marked(), held->first_kept()) <= job_->wanted.last;
 }
 
 void HistoryRepairer::pass_over_peer() {
@@ -207,6 +219,7 @@ void HistoryRepairer::pass_over_peer() {
 
 void HistoryRepairer::add(SegmentRead read, UnixNanos sealed) {
   in_vain_.erase(job_->wanted);
+  denied_.erase(job_->wanted);
   if (is_before_oldest(job_->wanted)) store_.history().note_denied_before(0);
   find_gaps();
   store_.history().add(job_->draft, std::move(read), sealed, [this] {
@@ -242,8 +255,16 @@ void HistoryRepairer::store_draft() {
 
 void HistoryRepairer::give_up(Index next, bool in_vain) {
   const Range wanted = job_->wanted;
-  if (in_vain && next > wanted.last) {
+  // A range may take several jobs, and may have grown backwards since the pass went by.
+  if (const Index first = job_->draft->range.first; first != stretch_.end) {
+    stretch_ = {first, first, first};
+  }
+  stretch_.end = next;
+  if (!in_vain) stretch_.in_vain_from = next;
+  if (!in_vain || job_->may_be_kept) stretch_.denied_from = next;
+  if (stretch_.in_vain_from <= wanted.first && next > wanted.last) {
     in_vain_.insert(wanted);
+    if (stretch_.denied_from <= wanted.first) denied_.insert(wanted);
     if (wanted.last + 1 == store_.first_marked())
       store_.history().note_denied_before(wanted.last + 1);
     find_gaps();

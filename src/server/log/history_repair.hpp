@@ -52,6 +52,16 @@ class HistoryRepairer {
     std::optional<bool> is_refused;
     /// A peer has answered for the voters that are silent.
     bool is_expired = false;
+    /// One of those may have the entries all the same, until it returns and deletes them.
+    bool may_be_kept = false;
+  };
+
+  /// What the present pass has found of the entries just before `end`.
+  struct Stretch {
+    Index end = 0;
+    /// From these on, they were asked for in vain, and no voter may keep them.
+    Index in_vain_from = 0;
+    Index denied_from = 0;
   };
 
   std::vector<Range> missing() const;
@@ -65,6 +75,7 @@ class HistoryRepairer {
   void start_next();
   void read_own();
   void ask();
+  void note_silence(std::size_t peer);
   void pass_over_peer();
   void add(SegmentRead read, UnixNanos sealed);
   void store_draft();
@@ -83,6 +94,9 @@ class HistoryRepairer {
   Index cursor_ = 0;
   /// The ranges whose last try brought nothing. They are tried again only from time to time.
   std::set<Range> in_vain_;
+  /// Those of them that no voter has.
+  std::set<Range> denied_;
+  Stretch stretch_;
   Instant next_pass_{};
   /// After this replica's own disk has failed.
   Instant retry_at_{};

@@ -96,12 +96,19 @@ void Reader::read_marked_part(Index first, Index last, std::function<void(Segmen
 Index Reader::next_marked(Index index) const {
   const Index base = store_.base().index;
   if (index <= base) {
-    return std::min(store_.history().next_sound(index + 1).value_or(base + 1), base + 1);
+    return std::min({store_.history().next_sound(index + 1).value_or(base + 1),
+                     next_shelved(index).value_or(base + 1), base + 1});
   }
   const SealedSegment* segment = store_.archive().find(index);
   return segment != nullptr && store_.archive().damaged().contains(segment->last())
              ? segment->last() + 1
              : 0;
+}
+
+std::optional<Index> Reader::next_shelved(Index index) const {
+  const Shelf::Stock& shelved = store_.shelf().segments();
+  const auto next = std::ranges::upper_bound(shelved, index, {}, &SealedSegment::first);
+  return next == shelved.end() ? std::nullopt : std::optional(next->first());
 }
 
 UnixNanos Reader::sealed_at(Index index) const {

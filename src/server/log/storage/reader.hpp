@@ -44,6 +44,8 @@ class Reader {
   void read_marked_part(Index first, Index last, std::function<void(SegmentRead)> done);
   /// After such a read has failed at `index`, the next entry where one may work, or 0.
   Index next_marked(Index index) const;
+  /// Where the first shelved segment starts that starts after `index`, if there is one.
+  std::optional<Index> next_shelved(Index index) const;
   /// When the entry was sealed, or the present time if that is not known.
   UnixNanos sealed_at(Index index) const;
 
