@@ -9,6 +9,9 @@
 **Fix.** It follows a lone gateway whose log was restored from the very log that it knows, in C++ and in Python. Its majorities, for the clock, the catalog
 and reads past damage, are then of one. Any other lone log is still refused, since it needs nobody's consent to run, and the message now says what to do.
 
+**A first try** passed the tester's script, but not a test that then made a list view. A publisher dials the catalog only when it needs it, and that
+link knew no log. So the process now remembers the lone log that it has followed.
+
 **Wrong guess.** A later era looked like a wider test, but a lone gateway draws one at every start, also on an abandoned folder.
 
 **Cost.** None.

@@ -66,6 +66,10 @@ class Env {
   virtual Disk& disk() = 0;
 
   virtual Metrics& metrics() = 0;
+
+  /// The identity of a single gateway's log that this process has seen take the place of several
+  /// gateways', or 0. GatewayDialers that are made later go by it.
+  std::uint64_t lone_log = 0;
 };
 
 }  // namespace comove

@@ -75,14 +75,15 @@ bool GatewayDialers::may_enter(const wire::LogTag& log) const {
 /// A single gateway needs nobody's consent to run, so it is followed only if it was restored from
 /// the very log that is known.
 bool GatewayDialers::is_stray(const wire::LogTag& log) const {
-  const bool is_known = log.identity() == identity() && log_.alone();
-  return log.alone() && size() > 1 && !is_known && !wire::descends_from(log, identity());
+  return log.alone() && size() > 1 && log.identity() != env_.lone_log &&
+         !wire::descends_from(log, identity());
 }
 
 void GatewayDialers::enter(const wire::LogTag& log) {
   if (is_stray(log)) return;
   if (!may_enter(log) || (log.identity() == identity() && log.era() <= log_.era())) return;
   log_ = log;
+  if (log.alone() && size() > 1) env_.lone_log = log.identity();
   for (std::size_t rank = 0; rank < size(); ++rank) {
     gateways_[rank].generation.reset();
     if (!log.has_roster() && rank < listed_.size())

@@ -4,6 +4,7 @@
 #include <optional>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/error.hpp"
 #include "wire/log_identity.hpp"
@@ -51,12 +52,31 @@ const Roster* find_restore(std::span<const SeatReport> reports) {
   return nullptr;
 }
 
+/// Whether `report` lacks entries that none of `reports` has sound.
+bool has_lost(const SeatReport& report, std::span<const SeatReport> reports) {
+  const auto furthest = reach_of(*std::ranges::max_element(reports, {}, reach_of));
+  std::vector<SeatReport::Entries> sound;
+  for (const SeatReport& each : reports) {
+    sound.insert(sound.end(), each.sound().begin(), each.sound().end());
+    // Any other log may end with entries that a later leader has replaced.
+    if (reach_of(each) == furthest) sound.push_back(each.tail());
+  }
+  std::ranges::sort(sound, {}, &SeatReport::Entries::after);
+  return std::ranges::any_of(report.lacking(), [&](const SeatReport::Entries& lacking) {
+    std::uint64_t covered = lacking.after();
+    for (const SeatReport::Entries& entries : sound) {
+      if (entries.after() <= covered) covered = std::max(covered, entries.last());
+    }
+    return covered < lacking.last();
+  });
+}
+
 /// Whether that restore had these gateways, and knew of any loss that they now report.
 bool still_fits(const Roster& restored, std::span<const SeatReport> reports) {
   const Restore& restore = restored.lineage().restore();
   const auto fits = [&](const Seat& seat, const SeatReport& report) {
     const bool has_news =
-        report.is_damaged() && (keeps(report, restored) || !restore.has_lost_entries());
+        has_lost(report, reports) && (keeps(report, restored) || !restore.has_lost_entries());
     return is_same_holder(seat, report.sender()) && !has_news &&
            (seat.name() != restore.source() || !report.is_blank());
   };
@@ -162,7 +182,8 @@ Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
     inherit_generations(roster, *parent);
   }
   lineage.set_identity(lot | 1);
-  const bool is_damaged = std::ranges::any_of(reports, &SeatReport::is_damaged);
+  const bool is_damaged =
+      std::ranges::any_of(reports, [&](const auto& report) { return has_lost(report, reports); });
   if (is_damaged) lineage.set_damaged_through(end);
   if (const SeatReport& source = *std::ranges::max_element(reports, {}, reach_of);
       !source.is_blank()) {

@@ -178,7 +178,7 @@ class Log final : public ReplicatedLog {
     report.set_is_checked(scrubber_.has_checked() && !members.is_ending());
     report.set_awaits_leader(members.awaits_leader());
     report.set_runs_since_founding(members.runs_since_founding());
-    report.set_is_damaged(has_new_damage());
+    describe_entries(report);
     report.set_last_term(store_.end().term);
     report.set_last_index(store_.end().index);
     return report;
@@ -238,12 +238,31 @@ class Log final : public ReplicatedLog {
     std::function<void(bool)> callback;
   };
 
-  /// Whether it lacks entries, other than those that the log was founded without.
-  bool has_new_damage() const {
-    const Index known = roster().lineage().damaged_through();
-    const std::set<Index>& damaged = store_.archive().damaged();
-    return store_.lacks_end() || damaged.upper_bound(known) != damaged.end() ||
-           (store_.archive().lacks_start() && store_.base().index > known);
+  /// What the log was founded without does not count as lacking.
+  void describe_entries(wire::SeatReport& report) const {
+    const auto span = [](Index after, Index last) {
+      wire::SeatReport::Entries entries;
+      entries.set_after(after);
+      entries.set_last(last);
+      return entries;
+    };
+    const auto lack = [&](Index after, Index last) {
+      const Index known = roster().lineage().damaged_through();
+      if (last > std::max(after, known)) *report.add_lacking() = span(after, last);
+    };
+    const Archive& archive = store_.archive();
+    Index sound_after = archive.base().index;
+    lack(archive.first_owed() - 1, sound_after);
+    for (const Index last : archive.damaged()) {
+      const Index after = archive.find(last)->name.after.index;
+      lack(after, last);
+      *report.add_sound() = span(std::exchange(sound_after, last), after);
+    }
+    *report.add_sound() = span(sound_after, store_.committed());
+    lack(store_.last().index, store_.end().index);
+    if (store_.end() == store_.last()) {
+      *report.mutable_tail() = span(store_.committed(), store_.last().index);
+    }
   }
 
   std::size_t count_damage() const {

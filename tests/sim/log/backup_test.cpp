@@ -92,5 +92,41 @@ TEST_F(BackupStarts, NorDoesOneThatHadKeptTheSegment) {
   EXPECT_TRUE(restore_finds_a_loss(without_oldest_segment(1)));
 }
 
+TEST_F(BackupStarts, WhatOneFolderLacksIsLostOnlyIfNoOtherHasIt) {
+  limited = {};
+  start_with_limits();
+  rest();
+  const auto restore_after = [&](const std::function<void()>& harm) {
+    for (std::size_t rank = 0; rank < 3; ++rank) cluster->machine(rank).kill();
+    harm();
+    cluster->replace_disk(2, {});
+    // Or they would repair each other first.
+    cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+      if (message.has_fetch() || message.has_fetch_start()) message.Clear();
+      return true;
+    };
+    for (std::size_t rank = 0; rank < 3; ++rank) cluster->machine(rank).reboot();
+    cluster->found();
+    cluster->tamper = nullptr;
+    return cluster->roster().lineage().restore().has_lost_entries();
+  };
+  const auto rot = [&](std::size_t rank, std::size_t segment) {
+    cluster->disk(rank).flip_bit(cluster->sealed_segments(rank).at(segment), 8000);
+  };
+  EXPECT_FALSE(restore_after([&] {
+    rot(0, 2);
+    rot(1, 6);
+    cluster->disk(1).rename(cluster->sealed_segments(1).front(), "elsewhere");
+  }));
+  run_for(5s);
+  for (std::size_t rank = 0; rank < 3; ++rank) {
+    EXPECT_TRUE(cluster->status(rank).whole && cluster->reads_everything(rank)) << rank;
+  }
+  EXPECT_TRUE(restore_after([&] {
+    rot(0, 4);
+    rot(1, 4);
+  }));
+}
+
 }  // namespace
 }  // namespace comove::log

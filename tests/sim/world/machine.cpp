@@ -68,6 +68,7 @@ void Machine::reboot() {
 void Machine::kill() {
   up_ = false;
   running_.reset();
+  lone_log = 0;
   ++life_;
   ready_.clear();
   wake_pending_ = false;
