@@ -88,7 +88,8 @@ def test_a_producer_whose_cursor_is_void_is_refused_until_a_person_decides(tmp_p
         cluster.run("retire", "SOUND", "--cursor", 10)
         cluster.run("retire", "PRECIOUS", "--cursor", "")
         assert [resume(line) for line in ("PRECIOUS", "SOUND", "NEW")] == [0, 10, 0]
-        assert "keeps its cursor" in cluster.run("retire", "NEW", "--cursor", "", check=False).stderr
+        refused = cluster.run("retire", "NEW", "--cursor", "", check=False)
+        assert "keeps its cursor" in refused.stderr
         exported = cluster.run("export", "quotes", check=False).stdout
         assert exported.count(",SOUND,") == 10
 

@@ -59,7 +59,7 @@ def back_up(cluster):
 
 def put_back(cluster, copies):
     cluster.stop()
-    for rank, folder in enumerate(sorted(cluster.folder.glob("*/gateway-?"), key=lambda it: it.name)):
+    for rank, folder in enumerate(sorted(cluster.folder.glob("*/gateway-?"))):
         shutil.rmtree(folder)
         if rank < copies:
             shutil.copytree(cluster.folder / "backup", folder)
@@ -68,7 +68,8 @@ def put_back(cluster, copies):
 
 
 def restore_lines(cluster):
-    return [line for line in json_lines(cluster.run("audit").stdout) if "restored the log" in line["what"]]
+    trail = json_lines(cluster.run("audit").stdout)
+    return [line for line in trail if "restored the log" in line["what"]]
 
 
 @pytest.mark.parametrize(("copies", "flags"), [(1, []), (3, ["--restore"])])
@@ -91,7 +92,8 @@ def test_a_restore_that_is_killed_at_each_step_ends_as_one_that_is_not(copies, f
                 break
         assert done.returncode == 0 and call > 9, done.stderr
 
-        said, again = (re.sub("Waiting: .*\n", "", it) for it in (done.stdout, cluster.found(*flags)))
+        outputs = done.stdout, cluster.found(*flags)
+        said, again = (re.sub("Waiting: .*\n", "", output) for output in outputs)
         assert said == again
         assert "is restored from gateway-" in said and "token leaver" in said
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))

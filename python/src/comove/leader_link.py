@@ -105,8 +105,8 @@ class LeaderLink:
 
     def _is_stray(self, log: LogTag) -> bool:
         """A single gateway is followed only if it was restored from the very log that is known."""
-        is_known = log.identity == self._log and self._is_alone
-        return log.alone and len(self._gateways) > 1 and not (is_known or self._log in log.ancestors)
+        is_known = (log.identity == self._log and self._is_alone) or self._log in log.ancestors
+        return log.alone and len(self._gateways) > 1 and not is_known
 
     def _may_enter(self, log: LogTag) -> bool:
         """Whether it is the log that is known, or may have taken its place by a restore."""
