@@ -118,7 +118,7 @@ TEST_F(BackupStarts, WhatOneFolderLacksIsLostOnlyIfNoOtherHasIt) {
     rot(1, 6);
     cluster->disk(1).rename(cluster->sealed_segments(1).front(), "elsewhere");
   }));
-  run_for(5s);
+  run_for(15s);  // A scrub begins anywhere, and rests before it goes round.
   for (std::size_t rank = 0; rank < 3; ++rank) {
     EXPECT_TRUE(cluster->status(rank).whole && cluster->reads_everything(rank)) << rank;
   }
