@@ -18,9 +18,9 @@ class InterruptedRestore : public testing::TestWithParam<std::tuple<int, int, in
   void TearDown() override { EXPECT_EQ(cluster.violation(), ""); }
 
   wire::Roster plan() {
-    std::vector<wire::SeatReport> reports;
+    std::vector<wire::SeatReport> reports(cluster.size());
     for (std::size_t rank = 0; rank < cluster.size(); ++rank) {
-      reports.push_back(cluster.log(rank).report());
+      reports[rank] = cluster.log(rank).report();
     }
     return wire::plan_founding(reports, cluster.world().random()());
   }

@@ -1,7 +1,5 @@
 #include "roles/gateway/seat_service.hpp"
 
-#include "base/error.hpp"
-
 #include <utility>
 
 #include "base/error.hpp"
