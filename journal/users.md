@@ -30,9 +30,9 @@ gone wrong once: the feed service took "not the feed token" to mean "a node", wh
 
 ## The trail
 
-Entries that stay in the catalog would fill its 32 MB in days. The lines go as entries that expire at once, and `comove audit` reads the
-logged changes. A line cannot be in the change that it describes: the log does not say whether a change's conditions held, so it
-would report changes that were never made. The line follows the change, and the answer waits for it. A crash between the two loses the line.
+Entries that stay in the catalog would fill its 32 MB in days. The lines go as entries that are written as removed, and `comove audit` reads the
+logged changes. A line first followed its change, since the log does not say whether a change's conditions held. A crash between the two lost it.
+But the leader knows the verdict as it logs the change. So the line is now inside, and the leader removes it from a change that will not be made.
 
 ## A mistake on the way
 
@@ -57,6 +57,5 @@ The test for leaks first asks with the node token, and requires that the four ki
 
 - Users cannot make their own tokens, and `tokens` needs the node token.
 - The provider's back-channel logout is not taken, and teams change only at the next sign-in.
-- `comove status` takes no named token: a thousand searchers would each have to follow the catalog.
 - Metrics, `status` and revisions show how many list views and changes there are, though not whose.
 - A restore names the tokens that hold afterwards. It cannot know which of them the lost entries had revoked.

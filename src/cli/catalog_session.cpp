@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "catalog/audit.hpp"
 #include "client/blocking.hpp"
+#include "cluster/cluster_file.hpp"
 #include "users/audit_trail.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
@@ -17,6 +18,7 @@ namespace comove::cli {
 namespace {
 
 constexpr std::string_view kName = "command";
+constexpr std::string_view kUnwritten = "this change may be missing from the audit trail";
 
 Cluster with_node_token(const Cluster& cluster) {
   if (!cluster.credentials.secured()) {
@@ -28,14 +30,20 @@ Cluster with_node_token(const Cluster& cluster) {
   return cluster;
 }
 
-void record(SystemEnv& env, CatalogClient& catalog, const std::string& what) {
-  users::AuditTrail trail(env, catalog, std::string(kName));
-  trail.record({.name = std::string(users::kNodeFile)}, users::Event::kChange, what,
-               [&](bool is_logged) {
-                 if (!is_logged) spdlog::warn("this change may be missing from the audit trail");
-                 env.stop();
-               });
+users::Caller the_operator() { return {.name = std::string(users::kNodeFile)}; }
+
+/// Returns false if the cluster has an audit trail, and that may lack the line.
+bool write_line(SystemEnv& env, const Cluster& cluster, const std::string& what) {
+  if (!cluster.credentials.secured()) return true;
+  CatalogClient catalog(env, cluster, kName, {users::kTokenPrefix}, {});
+  users::AuditTrail trail(env, catalog, std::string(kName), [&] { return env.wall_clock(); });
+  bool is_written = false;
+  trail.record(the_operator(), users::Event::kChange, what, [&](bool is_logged) {
+    is_written = is_logged;
+    env.stop();
+  });
   env.run();
+  return is_written;
 }
 
 }  // namespace
@@ -53,7 +61,10 @@ CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster)
   if (!is_current) throw Error("most gateways do not answer; `comove status` says why");
 }
 
-void CatalogSession::change(const wire::CatalogChange& change, const std::string& what) {
+void CatalogSession::change(wire::CatalogChange change, const std::string& what) {
+  users::AuditTrail(env_, catalog_, std::string(kName), [this] {
+    return env_.wall_clock();
+  }).attach(change, the_operator(), users::Event::kChange, what);
   auto verdict = wire::CatalogOutcome::UNKNOWN;
   const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
     verdict = outcome.verdict();
@@ -62,7 +73,7 @@ void CatalogSession::change(const wire::CatalogChange& change, const std::string
   env_.run();
   switch (verdict) {
     case wire::CatalogOutcome::MADE:
-      return record(env_, catalog_, what);
+      return;
     case wire::CatalogOutcome::CONFLICT:
       throw Error("the tokens were changed meanwhile; run this again");
     case wire::CatalogOutcome::FULL:
@@ -89,14 +100,23 @@ void read_audit_trail(SystemEnv& env, const Cluster& cluster, const EachLines& e
               [&](Archive::Done done) { return archive.catalog_changes(take, std::move(done)); });
 }
 
-void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what) {
-  if (!cluster.credentials.secured()) return;
-  CatalogClient catalog(env, cluster, kName, {users::kTokenPrefix}, {});
-  record(env, catalog, what);
+void audit_and_do(const std::string& cluster_file, const std::string& what,
+                  const std::function<void()>& act) {
+  const auto write = [&] {
+    const Cluster cluster = load_cluster(cluster_file);
+    SystemEnv env(cluster.credentials);
+    return write_line(env, cluster, "asked to " + what);
+  };
+  const bool is_written = write();
+  act();
+  if (!is_written && !write()) spdlog::warn(kUnwritten);
 }
 
 std::string note_restore(SystemEnv& env, const Cluster& cluster) {
-  audit_change(env, cluster, "restored the log, so the trail may lack the lines just before this");
+  if (!write_line(env, cluster,
+                  "restored the log, so the trail may lack the lines just before this")) {
+    spdlog::warn(kUnwritten);
+  }
   std::string tokens = "those that `comove tokens` lists";
   try {
     const CatalogSession session(env, cluster);

@@ -23,8 +23,8 @@ class CatalogSession {
 
   const Catalog& copy() const { return catalog_.copy(); }
 
-  /// Makes the change, and then writes `what` into the audit trail.
-  void change(const wire::CatalogChange& change, const std::string& what);
+  /// Makes the change, with `what` as its line of the audit trail.
+  void change(wire::CatalogChange change, const std::string& what);
 
   void read_trail(const EachLines& each) { read_audit_trail(env_, cluster_, each); }
 
@@ -34,8 +34,11 @@ class CatalogSession {
   CatalogClient catalog_;
 };
 
-/// Writes a change that an operator has made into the audit trail, if the cluster has one.
-void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what);
+/// Writes into the audit trail, if the cluster has one, that an operator asked to do `what`, and
+/// then calls `act`. That may be what mends the log, so a line that cannot come before it comes
+/// after.
+void audit_and_do(const std::string& cluster_file, const std::string& what,
+                  const std::function<void()>& act);
 
 /// Audits a restore of the main log, and returns what the operator has to know of revocations.
 std::string note_restore(SystemEnv& env, const Cluster& cluster);

@@ -29,6 +29,8 @@ class PastFlags {
     selection_.lead_in = lead_in;
   }
 
+  void show_tape(const std::function<void(const Tape&)>& on_tape) { selection_.on_tape = on_tape; }
+
   bool reads_cluster() const { return !cluster_.empty(); }
 
   /// As read_windows(). What was read from a file is reported on standard error.

@@ -3,23 +3,19 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <iconv.h>
 
 #include <algorithm>
 #include <array>
 #include <span>
 #include <vector>
 
-#include "base/error.hpp"
-#include "cluster/small_file.hpp"
+#include "cli/saved_text.hpp"
 
 namespace comove::cli {
 namespace {
 
-using Cells = std::vector<std::string>;
 using Lines = std::span<const std::string_view>;
 
-constexpr std::string_view kSeparators = ",;\t|";
 constexpr auto kHeadings = std::to_array<std::string_view>(
     {"symbol", "symbols", "ticker", "tickers", "ticker symbol", "ticker symbols", "ticker_symbol",
      "ticker_symbols", "tickersymbol", "tickersymbols", "instrument", "instruments", "security",
@@ -40,38 +36,6 @@ bool is_short_heading(std::string cell) {
 bool is_in_capitals(const std::string& cell) {
   return std::ranges::any_of(cell, absl::ascii_isupper) &&
          std::ranges::none_of(cell, absl::ascii_islower);
-}
-
-std::string_view trimmed(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(" \n"), text.size()));
-  return text.substr(0, text.find_last_not_of(" \n") + 1);
-}
-
-/// Where the quotation that starts `text` is closed, if it starts with one.
-std::size_t closing_quote(std::string_view text) {
-  if (text.starts_with('\'')) return text.find('\'', 1);
-  std::size_t at = text.starts_with('"') ? text.find('"', 1) : std::string_view::npos;
-  while (at < text.size() && text.substr(at).starts_with(R"("")")) at = text.find('"', at + 2);
-  return at;
-}
-
-Cells cells_of(std::string_view line, std::string_view separators = kSeparators) {
-  Cells cells;
-  while (!(line = trimmed(line)).empty()) {
-    // A spreadsheet writes ="007" to keep text as text.
-    const std::string_view quoted = line.substr(line.starts_with("=\"") ? 1 : 0);
-    if (const std::size_t end = closing_quote(quoted); end < quoted.size()) {
-      const std::string inside{trimmed(quoted.substr(1, end - 1))};
-      cells.push_back(absl::StrReplaceAll(inside, {{R"("")", "\""}}));
-      line = trimmed(quoted.substr(end + 1));
-    } else {
-      const std::string_view cell = line.substr(0, line.find_first_of(separators));
-      cells.emplace_back(trimmed(cell));
-      line.remove_prefix(cell.size());
-    }
-    if (line.substr(0, 1).find_first_of(separators) == 0) line.remove_prefix(1);
-  }
-  return cells;
 }
 
 Cells column_of(Lines lines, std::size_t column, std::string_view separators = kSeparators) {
@@ -120,19 +84,6 @@ Cells symbols_in(Lines lines) {
   return without_heading(lines);
 }
 
-std::string from_utf16(std::string wide, const std::string& path) {
-  std::string text(2 * wide.size(), '\0');
-  char* from = wide.data();
-  char* to = text.data();
-  std::size_t left = wide.size();
-  std::size_t room = text.size();
-  iconv_t converter = iconv_open("UTF-8", "UTF-16");
-  iconv(converter, &from, &left, &to, &room);
-  iconv_close(converter);
-  if (left > 0) throw Error("{} cannot be read as UTF-16; save it as UTF-8 text", path);
-  return text.erase(text.size() - room);
-}
-
 }  // namespace
 
 std::set<std::string> parse_symbol_list(std::string_view text) {
@@ -163,9 +114,7 @@ std::set<std::string> parse_symbol_list(std::string_view text) {
 }
 
 std::set<std::string> read_symbol_list(const std::string& path) {
-  const std::string text = read_small_file(path == "-" ? "/dev/stdin" : path);
-  const bool is_wide = text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF");
-  return parse_symbol_list(is_wide ? from_utf16(text, path) : text);
+  return parse_symbol_list(read_saved_text(path));
 }
 
 }  // namespace comove::cli

@@ -7,6 +7,7 @@ from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 from support import LocalCluster, comove, wait_for
+from support.made_market import link, noise, prices_of, write_quotes
 from support.small_market import BANKS, ENERGY, START, write_prices
 
 FEBRUARY_11_AT_15_30 = 1644611400
@@ -34,6 +35,22 @@ def test_a_screen_that_waits_for_a_file_ends_on_its_newest_version(page, tmp_pat
         page.press(Keys.LEFT)
         wait_for(lambda: page.version() == newest - 1)
         page.await_text("#members", "XOM")
+
+
+def test_a_click_opens_the_time_when_a_groups_names_were_last_together(page, tmp_path):
+    returns = noise(500, 20)
+    link(returns, slice(0, 8), 0.95, until=150)
+    link(returns, slice(2, 10), 0.95, since=350)
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--window", 60) as cluster:
+        cluster.run("feed", write_quotes(tmp_path / "q.csv", prices_of(returns)))
+        page.visit(cluster)
+        first = wait_for(lambda: browsable(cluster).get("first"))
+        wait_for(lambda: browsable(cluster)["last"] >= first + 490)
+        page.visit(cluster)
+        page.await_text("#last-together", "Most were last together at")
+        page.element("#last-together button").click()
+        wait_for(lambda: first + 150 < page.version() < first + 210)
+        page.await_text("#last-together", "Most were not together before.")
 
 
 def test_a_chart_over_midnight_has_dates(page, tmp_path):

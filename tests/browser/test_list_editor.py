@@ -5,8 +5,8 @@ import json
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
-from support import wait_for
-from support.small_market import BANKS, ENERGY, MARKUP
+from support import LocalCluster, wait_for
+from support.small_market import BANKS, ENERGY, MARKUP, write_prices
 
 
 def stored(market, name):
@@ -37,10 +37,14 @@ def edit(page):
 
 
 def test_a_pasted_list_is_created_changed_and_dropped(page, market):
+    def unmatched():
+        """Nothing, until the page has read the feed's symbols."""
+        paste(page, "\ufeffTicker\r\n" + ", ".join(BANKS).lower() + f"\r\n{MARKUP}x")
+        return page.text("#list-editor .unmatched")
+
     page.open(market)
     begin(page, "default")
-    paste(page, "\ufeffTicker\r\n" + ", ".join(BANKS).lower() + f"\r\n{MARKUP}x")
-    assert page.text("#list-editor .unmatched") == f"1 not seen in the feed: {MARKUP}x"
+    assert wait_for(unmatched) == f"1 not seen in the feed: {MARKUP}x"
     page.element("#list-save").click()
     page.await_text("#list-editor .error", "whole-market view")
     page.element("#list-name").send_keys("-banks")
@@ -97,3 +101,20 @@ def test_a_view_is_found_among_more_than_are_shown(page, market):
     page.await_text("#views [aria-pressed=true]", "desk54")
     page.await_text("#notices", "OWN54")
     assert "Settings" not in page.text("#notices")
+    market.run("views", "create", "k", "--symbols", "XOM,CVX,COP,LAST")
+    page.press("f", "k", Keys.ENTER)
+    page.await_text("#notices", "LAST")
+
+
+def test_a_change_is_previewed_until_the_next_close(page, tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", write_prices(tmp_path / "prices.csv", [ENERGY, BANKS], seconds=400))
+        cluster.run("views", "create", "mine", "--symbols", ",".join(ENERGY))
+        page.visit(cluster, "?view=mine")
+        page.await_text("#group-rows", "XOM")
+        assert not page.element("#preview").is_displayed()
+        edit(page)
+        paste(page, " ".join(BANKS))
+        save(page)
+        page.await_text("#preview-groups", " ".join(BANKS))
+        assert page.element("#preview").is_displayed() and "XOM" in page.text("#group-rows")

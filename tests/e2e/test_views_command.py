@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from support import LocalCluster, json_lines, wait_for
+from support import BINARY, LocalCluster, comove, json_lines, wait_for
 from support.cluster import frozen
 from support.small_market import BANKS, ENERGY, start_feed
 
@@ -103,3 +103,12 @@ def test_watch_gives_each_of_several_views_its_count(cluster):
 def test_a_change_goes_to_another_publisher_if_the_first_is_silent(cluster):
     with frozen(cluster.nodes("publisher")[:1]):
         assert views(cluster, "create", "moved", "--symbols", ",".join(BANKS))["symbols"] == BANKS
+
+
+def test_watch_follows_more_views_than_a_shell_allows_open_files(cluster):
+    names = [f"many{number}" for number in range(20)]
+    for name in names:
+        views(cluster, "create", name, "--symbols", "XOM,CVX,COP")
+    words = [BINARY, "watch", "--view", ",".join(names), "--count", 1, "--json"]
+    done = comove("--nofile=20:", *words, "--cluster", cluster.file, binary="prlimit", timeout=60)
+    assert {message["for"] for message in json_lines(done.stdout)} == set(names)

@@ -35,14 +35,16 @@ def workers():
     return ProcessPoolExecutor(WORKERS, multiprocessing.get_context("spawn"), os.nice, [19])
 
 
-def collect(target, folder, note, settings, views, load):
+def collect(target, folder, note, settings, views, load, desk=None):
     # A later version may be sealed after the export has been read.
     span = load.live_from, target.json_lines("settings")[0]["after_version"]
     with ThreadPoolExecutor() as threads, ThreadPoolExecutor(RANGES_AT_ONCE) as askers:
         jobs = [threads.submit(_export, target, folder, note, rules_of(settings), load)]
+        if desk:
+            jobs.append(askers.submit(desk.collect, span, settings))
         for view in views:
             jobs.append(threads.submit(_replay, target, note, view, span))
-            jobs.append(askers.submit(_history, target, note, view, span, settings))
+            jobs.append(askers.submit(note_history, target, note, view, span, settings))
         for job in jobs:
             job.result()
 
@@ -78,7 +80,7 @@ def _replay(target, note, view, span):
             note("replayed", view=view, version=message["version"], digest=message["digest"])
 
 
-def _history(target, note, view, span, settings):
+def note_history(target, note, view, span, settings):
     page = HISTORY_PAGE_STEPS * settings["step"]
     for address in target.publishers:
         with contextlib.closing(target.http(address, 60)) as connection:

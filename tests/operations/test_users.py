@@ -40,7 +40,6 @@ def await_status(cluster, status, secret=None, **headers):
 
 def sign_in(cluster, token):
     """The cookie and its ticket."""
-    await_status(cluster, 200, token)
     cookie = ask(cluster, "POST", "/v1/session", token).headers["Set-Cookie"].split(";")[0]
     return cookie, json.loads(ask(cluster, "GET", "/v1/cluster", Cookie=cookie).body)["ticket"]
 
@@ -172,7 +171,7 @@ def test_only_an_operator_changes_the_settings_or_reads_the_trail(cluster, tmp_p
     stricter = reader.read_text().replace("threshold = 0.5", "threshold = 0.61")
     reader.write_text(stricter)
     needs = {"audit": "right operate", "settings --apply": "right operate", "tokens": "node token",
-             "export quotes": "right export", "replay": "right export", "status": "token files"}
+             "export quotes": "right export", "replay": "right export"}
     with ThreadPoolExecutor(len(needs)) as pool:
         runs = pool.map(lambda it: comove(*it.split(), "--cluster", reader, check=False), needs)
     for refused, need in zip(runs, needs.values()):
@@ -184,6 +183,13 @@ def test_only_an_operator_changes_the_settings_or_reads_the_trail(cluster, tmp_p
     comove("settings", "--apply", "--cluster", operator)
     line = audited(cluster, who="user:olga", token="ops", event="change", what="threshold = 0.61")
     assert line in json_lines(comove("audit", "--cluster", operator).stdout)
+
+
+def test_a_named_token_gets_every_nodes_status_until_it_is_revoked(cluster, tmp_path):
+    file = client_file(cluster, tmp_path, create_token(cluster, "probe", "--rights", "operate"))
+    comove("status", "--cluster", file, "--wait", 60, "--expect", "up")
+    cluster.run("tokens", "revoke", "probe")
+    wait_for(lambda: "revoked" in comove("status", "--cluster", file, check=False).stderr)
 
 
 def test_a_revocation_outlasts_failovers_and_a_restore_names_what_it_may_undo(tmp_path):

@@ -3,9 +3,11 @@
 import { reasonOf } from "./data/api.js";
 import { Inquiries } from "./data/inquiries.js";
 import { Navigation } from "./data/navigation.js";
+import { RiskWatch } from "./data/risk-watch.js";
 import { Study } from "./data/study.js";
 import { FeedSymbols } from "./data/symbols.js";
 import { heirOf, recentRises } from "./model/crowds.js";
+import { labelOf } from "./model/list-views.js";
 import { holds, whereIs } from "./model/members.js";
 import { LINKED_ID_LENGTH, formatPlace } from "./model/place.js";
 import { anyCase } from "./model/spelling.js";
@@ -17,10 +19,14 @@ import { showFooter } from "./ui/footer.js";
 import { GroupPanel } from "./ui/group-panel.js";
 import { GroupTable } from "./ui/group-table.js";
 import { bindKeys } from "./ui/keys.js";
+import { LastTogether } from "./ui/last-together.js";
 import { ListEditor } from "./ui/list-editor.js";
 import { Memory, recall } from "./ui/memory.js";
 import { PositionsPanel } from "./ui/positions-panel.js";
+import { showPreview } from "./ui/preview.js";
+import { showRanking } from "./ui/ranking-panel.js";
 import { RelatedPanel } from "./ui/related-panel.js";
+import { bindRiskDesk } from "./ui/risk-desk.js";
 import { SearchBox } from "./ui/search-box.js";
 import { showStatus } from "./ui/status-bar.js";
 import { toggleTheme } from "./ui/theme.js";
@@ -29,7 +35,7 @@ import { ViewFinder } from "./ui/view-finder.js";
 import { WatchList } from "./ui/watch-list.js";
 
 /** @import { Api } from "./data/api.js" */
-/** @import { Cluster, GroupEvent, Result, View } from "./data/types.js" */
+/** @import { Cluster, GroupEvent, Result } from "./data/types.js" */
 /** @import { Alert } from "./model/alerts.js" */
 /** @import { Directory } from "./model/members.js" */
 /** @import { Place } from "./model/place.js" */
@@ -57,6 +63,7 @@ export class Screen {
   #isSignedOut = false;
   #positions;
   #alerts;
+  #inbox;
   #memory;
   #watched = new WatchList({
     find: (symbol) => this.#find(symbol),
@@ -66,6 +73,7 @@ export class Screen {
     () => this.draw(),
     (asked) => this.#learn({ asked }),
   );
+  #lastTogether = new LastTogether(({ to, group }) => this.#goToGroup({ at: to, group }));
   #related = new RelatedPanel((asked) => this.#learn({ asked }));
   #search = new SearchBox((symbol) => this.#find(symbol));
   #table = new GroupTable((id) => this.#choose(id));
@@ -133,7 +141,7 @@ export class Screen {
     // Back leads to a place that the user chose, which no crowd may take over.
     addEventListener("popstate", () => (this.#crowd = null), { capture: true });
     this.#bindButtons();
-    this.#bindLists();
+    this.#inbox = this.#bindBooks(this.#bindLists());
     this.#bindKeys();
     this.draw();
   }
@@ -148,6 +156,7 @@ export class Screen {
     this.#navigation.close();
     this.#source.inquiries.close();
     this.#source.study.close();
+    this.#source.watch.close();
     history.replaceState(null, "", location.pathname);
     this.#source = this.#connect(api, cluster);
     this.#opensLargest = true;
@@ -167,7 +176,7 @@ export class Screen {
   /** @returns {void} */
   draw() {
     if (this.#source.rewinds !== this.#navigation.rewinds) this.#forgetAnswers();
-    const { cluster, study, symbols, inquiries } = this.#source;
+    const { cluster, study, symbols, inquiries, watch } = this.#source;
     const { place, events, live } = this.#navigation;
     const scene = this.#scene;
     const { result } = scene;
@@ -200,9 +209,13 @@ export class Screen {
     const newIds = recentRises(events.events, result)
       .filter(({ kind }) => view?.emerging || kind === "formed")
       .map(({ id }) => id);
+    showPreview(inquiries.preview, scene, view, live.range?.last);
     this.#table.show(scene, place.group, newIds, context);
     this.#related.show(inquiries.related, scene, place.group, context);
     this.#group.show(study, scene, place.group, context);
+    this.#lastTogether.show(inquiries.lastSpell, study.findings);
+    showRanking(inquiries.ranking, scene, watch.hasBooks ? place.group : undefined, cluster);
+    this.#inbox.show();
     this.#events.show(events, scene, cluster.step, view);
     this.#search.show(scene, context);
     inquiries.follow(live.scene, scene);
@@ -235,7 +248,8 @@ export class Screen {
     const navigation = new Navigation(api, cluster, draw);
     const [study, symbols] = [new Study(api, draw), new FeedSymbols(api, draw)];
     const inquiries = new Inquiries(api, cluster, draw);
-    return { api, cluster, navigation, study, symbols, inquiries, rewinds: 0 };
+    const watch = new RiskWatch(api.risk, draw);
+    return { api, cluster, navigation, study, symbols, inquiries, watch, rewinds: 0 };
   }
 
   /** What was read before the log lost versions may be of those. */
@@ -263,11 +277,11 @@ export class Screen {
       saved: (id) => this.#showView(id),
       dropped: (id) => {
         const { cluster } = this.#source;
-        const isDropped = (/** @type {View} */ view) => view.id === id;
-        if (cluster.views.find(isDropped)?.name === this.#navigation.place.view) {
+        // The stream may already have taken it out of the cluster's views.
+        if (labelOf(id, cluster) === labelOf(this.#navigation.place.view, cluster)) {
           this.#showView(cluster.views[0].name);
         }
-        cluster.views = cluster.views.filter((view) => !isDropped(view));
+        cluster.views = cluster.views.filter((view) => view.id !== id);
         this.toast("Dropped the view. Links to its history go on working.");
         this.draw();
       },
@@ -279,6 +293,20 @@ export class Screen {
       (id) => editor.open(id),
     );
     byId("edit-list").onclick = () => editor.open(this.#navigation.place.view);
+    return editor;
+  }
+
+  /** @param {ListEditor} editor */
+  #bindBooks(editor) {
+    byId("rank-by").onchange = () => this.draw();
+    return bindRiskDesk({
+      source: () => {
+        const [{ books, holdings }, { desktop }] = [this.#positions, this.#alerts.preferences];
+        return { ...this.#source, context: this.#context, books, holdings, desktop };
+      },
+      newList: (name, symbols) => editor.propose(name, symbols),
+      visit: (place) => this.#goToGroup(place),
+    });
   }
 
   #bindKeys() {
@@ -292,10 +320,12 @@ export class Screen {
       "/": () => this.#search.focus(),
       "?": press("show-help"),
       a: press("show-preferences"),
+      b: press("show-books"),
       c: press("copy-link"),
       d: press("download"),
       f: press("show-lists"),
       g: () => this.#time.focus(),
+      i: press("show-inbox"),
       l: press("go-live"),
       p: press("load-positions"),
       t: press("theme"),

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync, readdirSync } from "node:fs";
 import { test } from "node:test";
 
+import "./old-node.js";
 import { anyCase } from "../public/model/spelling.js";
 import { booksOf } from "../public/positions/book.js";
 import { BY_SECTIONS, BY_SIGNS, COMMA, LABELS, NONE } from "../public/positions/columns.js";
@@ -94,6 +95,7 @@ const BOOKS = {
   "currency-heading": [{ ...SIGN, currency: "Instrument Ccy" }, 1000, 1000],
   "cut-off-export": [SIGN, 90_240, 90_240],
   "desks-and-firm": [OUT, 39_500, 138_880],
+  "desks-by-name": [OUT, 57_650, 157_030],
   "french-sides": [{ amount: "Valeur", ...sides("Sens", ["Achat"], ["Vente"]) }, 58_234, 136_394],
   "german-subtotals": [{ symbol: "Kürzel", amount: "Kurswert", ...SIGN }, 76_269.5, 131_470.5],
   "holdings-then-trades": [{ amount: "Total Value", ...SIGN }, 90_240, 90_240],
@@ -132,6 +134,7 @@ const BOOKS = {
   "total-after-cash": [{ other: "out" }, 1_050_000, 2_150_000],
   "total-betrays-the-side": [sides("DR/CR", ["DR"], ["CR"]), 62_640, 117_840],
   "total-for-each-symbol": [OUT, 300_000, 1_700_000],
+  "total-of-absent-books": [{ "total-books": "out" }, 600, 1400],
   "two-dates": [{ ...SIGN, repeats: "last" }, 1650, 1650],
   "two-dates-two-books": [{ ...SIGN, only: "Date", kept: "2027-01-05" }, 770, 1430],
   "two-heading-rows": [SIGN, 150_000, 150_000],

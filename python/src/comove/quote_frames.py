@@ -9,7 +9,6 @@ reads it as it does any file. So keyword arguments are that program's flags: `st
 import json
 import os
 import re
-import subprocess
 import tempfile
 import warnings
 from collections.abc import Iterable
@@ -20,13 +19,12 @@ from comove.error import Error
 from comove.feed import Feed
 from comove.frame_text import write_frames
 from comove.outbox import Totals
+from comove.program import Program, as_keywords, run_program
 from comove.result_frames import groups_frame
 from comove.values import Cursor
 
 if TYPE_CHECKING:
     from pandas import DataFrame
-
-Program = str | os.PathLike[str]
 
 _ROUTINE = re.compile(
     r"read \d|results have|the newest result|\[.*\] \[info\]|  (time from|a wide table|prices from|"
@@ -91,16 +89,10 @@ def _run(
     with tempfile.TemporaryDirectory(prefix="comove-") as folder:
         file = Path(folder) / ".csv"  # With no name, which would be taken for a symbol.
         flags = {"separator": ",", "time_column": write_frames(pieces, file)} | flags
-        try:
-            # Its log is read here, so a level that was meant for a terminal must not thin it.
-            done = subprocess.run([binary, command, file, *_arguments(flags)], capture_output=True,
-                                  env=os.environ | {"SPDLOG_LEVEL": "info"})
-        except FileNotFoundError:
-            raise Error(f"DataFrames are read by the comove program, and {os.fspath(binary)!r} was "
-                        "not found: install it, or give its path as `binary`") from None
+        done = run_program(binary, [command, file], flags)
     report = done.stderr.decode(errors="replace").replace(str(file), "frame").splitlines()
     if done.returncode != 0:
-        text = _as_keywords(report)
+        text = as_keywords(report)
         # `feed` prints its totals once it has read the frame and reached the cluster.
         has_begun = command == "feed" and (done.stdout or "no gateway takes quotes (" in text)
         is_refused = done.returncode > 0 and (not has_begun or "Nothing was sent" in text)
@@ -108,21 +100,5 @@ def _run(
     if any("the line is left open for the rest" in line for line in report):
         raise Error("a signal stopped `comove feed` part-way; the same call sends the rest")
     if remarks := [line.strip() for line in report if not _ROUTINE.match(line)]:
-        warnings.warn(_as_keywords(remarks), stacklevel=3)
+        warnings.warn(as_keywords(remarks), stacklevel=3)
     return done.stdout
-
-
-def _arguments(flags: dict[str, object]) -> list[str]:
-    return [
-        f"--{key.rstrip('_').replace('_', '-')}={value}"
-        for key, given in flags.items()
-        for value in (given if isinstance(given, list | tuple) else [given])
-        if value is not None
-    ]
-
-
-def _as_keywords(lines: list[str]) -> str:
-    text = "\n".join(lines)
-    if flag := re.search(r"--([a-z][a-z-]+)", text):
-        text += f"\nIn Python, {flag[0]} is the keyword {flag[1].replace('-', '_')}=."
-    return text

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
+#include "wire/long_columns.hpp"
 
 namespace comove {
 namespace {
@@ -81,14 +82,14 @@ void Outbox::end() {
 
 void Outbox::cut() {
   if (filling_.empty()) return;
-  wire::Message message;
-  wire::Batch& batch = *message.mutable_feed()->mutable_batch();
+  wire::Batch batch;
   batch.set_first(added_ - filling_.size() + 1);
   *batch.mutable_quotes() = to_columns(filling_);
   if (twin_) twin_->cut(batch);
   write_changes(std::exchange(marks_at_last_cut_, marks_), marks_, batch);
   batch.set_cursor(marks_.cursor);
-  batches_.push_back({added_, table_, table_->size(), marks_, wire::encode(message)});
+  batches_.push_back(
+      {added_, table_, table_->size(), marks_, wire::encode_batch(std::move(batch))});
   filling_.clear();
 }
 

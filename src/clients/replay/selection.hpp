@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "comove/settings.pb.h"
 
 namespace comove {
+
+class Tape;
 
 /// Which windows of a file or a log to look at, and how.
 struct Selection {
@@ -26,6 +29,9 @@ struct Selection {
   bool has_every_mover = false;
   /// If not 0, windows before `from` are given too: at least those of this many places.
   std::uint32_t lead_in = 0;
+
+  /// If set, it is shown the whole market's tape just before each window is given.
+  std::function<void(const Tape&)> on_tape;
 
   /// Any that is set replaces the recorded setting.
   std::optional<std::uint32_t> threshold_e4;

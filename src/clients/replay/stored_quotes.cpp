@@ -10,7 +10,8 @@ namespace comove {
 
 void StoredQuotes::start(const Archive::RecordsStart& start) {
   if (names_ != Names::kUsedEarly) {
-    names_ = start.is_whole && !start.is_after_damage ? Names::kConfirmed : Names::kAwaitSeal;
+    const bool is_origin = start.is_whole && start.sealed == Version{};
+    names_ = is_origin && !start.is_after_damage ? Names::kConfirmed : Names::kAwaitSeal;
     if (start.is_after_loss) names_ = Names::kInLoss;
   } else if (start.is_after_loss || !start.is_after_damage) {
     // Damage hides no seal from a gateway, which has read the next one or given no table.

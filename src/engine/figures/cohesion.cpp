@@ -74,7 +74,8 @@ Cohesion measure(std::span<const Vertex> members, const MemberSeries& series, st
   double squares = 0;
   for (std::size_t t = 0; t < window.length(); ++t) {
     if (t >= first && t < first + width) continue;
-    all.returns[t] -= level + all.market * frame.market_direction(window.places()[t]);
+    all.returns[t] -=
+        all.market == 0 ? level : level + all.market * frame.market_direction(window.places()[t]);
     squares += all.returns[t] * all.returns[t];
   }
   // The variance of the sum is the sum of all the correlations, each member's own 1 included.
@@ -160,11 +161,16 @@ Cohesion cohesion_of(std::span<const Vertex> members, const MemberSeries& series
   // An opening bell rings on for a few steps. Any group loses much without its five loudest in a
   // short window, so it must lose nearly all.
   const Stretch echo{step.width + 3, 0.5, 1.0 / 3};
-  if (2 * step.width < window.length()) {
+  // Most groups have no place so loud that a stretch of such would reach its share.
+  const auto may_rest_on = [&, all = dot(whole.together, whole.together)](const Stretch& stretch) {
+    const double loud = 0.99 * stretch.least_share * all / static_cast<double>(stretch.width);
+    return std::ranges::any_of(whole.together, [loud](double x) { return x * x >= loud; });
+  };
+  if (2 * step.width < window.length() && may_rest_on(step)) {
     whole.rests_on = rests_on(step, members, series, whole, crew);
     if (!whole.rests_on) whole.rests_on = rests_on(step_and_next, members, series, whole, crew);
   }
-  if (!whole.rests_on && 4 * echo.width <= window.length()) {
+  if (!whole.rests_on && 4 * echo.width <= window.length() && may_rest_on(echo)) {
     whole.rests_on = rests_on(echo, members, series, whole, crew);
   }
   return whole;

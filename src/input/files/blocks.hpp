@@ -7,6 +7,7 @@
 #include <string>
 
 #include "files/input.hpp"
+#include "files/json_rows.hpp"
 #include "files/layout.hpp"
 #include "files/read_options.hpp"
 #include "files/read_report.hpp"
@@ -40,6 +41,7 @@ class BlockReader {
   ReadOptions open_lobster(const std::string& book);
   std::shared_ptr<const Symbology> symbology_beside(const std::string& file);
   void read_rows(std::string& text, bool is_start);
+  void convert_json(std::string& text);
   void judge_last_row(std::string& text);
   void join_lobster_rows(std::string& text);
 
@@ -51,6 +53,7 @@ class BlockReader {
   bool file_ended_ = true;
   /// The start of a row that the last block did not finish.
   std::string carried_;
+  std::optional<JsonRows> json_;
   /// While a LOBSTER message file is open: its book file.
   std::optional<LineReader> book_;
   /// The list of ids that was last looked for, which serves a whole folder.

@@ -41,7 +41,10 @@ class Extents {
   [[nodiscard]] Handle read(const std::string& view, Archive::Each<Extent> each,
                             Archive::Done done);
 
-  void forget() { known_.clear(); }
+  void forget() {
+    known_.clear();
+    beginnings_.clear();
+  }
 
  private:
   class Reading;
@@ -66,6 +69,8 @@ class Extents {
   Env& env_;
   Archive& archive_;
   std::map<std::string, Known> known_;
+  /// Each view's very first result. It may be only in the archive, which can be down.
+  std::map<std::string, Version> beginnings_;
   std::map<std::string, Pending> pending_;
 };
 

@@ -89,14 +89,20 @@ std::string describe_gap(const Gap& gap, const std::string& view) {
 
 std::string range_json(const Range& range, std::span<const Gap> gaps, const char* key,
                        boost::json::array items) {
-  boost::json::object answer{{"view", documents::name_of(range.view)},
-                             {"from", count(range.from)},
-                             {"to", count(range.to)}};
-  answer["gaps"] = screen::array_of(gaps, [](const Gap& gap) {
+  const auto describe = [](const Gap& gap) {
     return boost::json::object{{"from", count(gap.from)},
                                {"to", count(gap.to)},
                                {"cause", documents::history_cause(gap.cause)}};
-  });
+  };
+  return range_json(range, screen::array_of(gaps, describe), key, std::move(items));
+}
+
+std::string range_json(const Range& range, boost::json::array gaps, const char* key,
+                       boost::json::array items) {
+  boost::json::object answer{{"view", documents::name_of(range.view)},
+                             {"from", count(range.from)},
+                             {"to", count(range.to)}};
+  answer["gaps"] = std::move(gaps);
   answer[key] = std::move(items);
   return screen::compact(answer);
 }

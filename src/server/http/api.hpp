@@ -5,9 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "history/history.hpp"
+#include "history/event_index.hpp"
 #include "http/access.hpp"
 #include "http/message.hpp"
+#include "http/risk/risk_api.hpp"
 #include "http/sessions.hpp"
 #include "http/view_finder.hpp"
 #include "http/views.hpp"
@@ -34,14 +35,20 @@ class Api {
     users::Caller who;
   };
 
-  Api(Env& env, const Cluster& cluster, const NodeSpec& spec, const publisher::Outlook& publisher);
+  /// `disk`, if given, is for the index of groups.
+  Api(Env& env, const Cluster& cluster, const NodeSpec& spec, const publisher::Outlook& publisher,
+      Disk* disk = nullptr);
   Api(const Api&) = delete;
   Api& operator=(const Api&) = delete;
   ~Api() = default;
 
   void handle(const Request& request, Caller caller);
 
+  risk::Service::Status alerting() { return risk_.status(); }
+
  private:
+  /// handle(), once any token that the request shows can be judged.
+  void answer(const Request& request, Caller caller);
   /// Answers what strangers may ask. For the rest it finds out who asks, and checks the route's
   /// rule.
   void admit(const Request& request, Caller& caller);
@@ -58,6 +65,7 @@ class Api {
   history::Subject subject_of(const Target& target, const Choice& choice, Version last) const;
   void route_live(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
+  void route_spells(const Target& target, const history::Subject& subject, const Caller& caller);
   void route_related(const Target& target, const history::Subject& subject, const Caller& caller);
   Response describe_cluster(const users::Caller& who) const;
   void add_headers(Response& response, std::string_view origin) const;
@@ -69,9 +77,13 @@ class Api {
   Access access_;
   Sessions sessions_;
   history::History history_;
+  history::IndexFiles index_files_;
+  history::SpellIndex spells_;
+  history::EventIndex events_;
   history::Answer names_;
   Views views_;
   ViewFinder finder_;
+  RiskApi risk_;
 };
 
 }  // namespace comove::http

@@ -7,9 +7,11 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
+#include <exception>
 #include <numbers>
 #include <thread>
 
+#include "base/error.hpp"
 #include "http/exchange.hpp"
 #include "system/open_files.hpp"
 #include "system/scheduling.hpp"
@@ -25,6 +27,7 @@ constexpr unsigned kMaxThreads = 4;
 
 /// How soon a history query that is under way learns of a change. A request always begins afresh.
 constexpr Duration kRefreshPeriod = 100ms;
+constexpr Duration kReportPeriod = 700ms;
 
 /// A connection that has been accepted, and that belongs to no thread yet.
 class Caller {
@@ -66,7 +69,7 @@ class Caller {
 class Server::Parts {
  public:
   Parts(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
-        Limits limits)
+        Limits limits, Disk* disk)
       : node_env_(env),
         env_(cluster.credentials),
         max_connections_(reserve_sockets(limits.connections)),
@@ -82,11 +85,18 @@ class Server::Parts {
     for (unsigned number = 0; number < threads; ++number) {
       threads_.emplace_back(outlook_.board(), CoreShare{number, threads});
     }
-    api_.emplace(env_, cluster, spec, outlook_);
+    api_.emplace(env_, cluster, spec, outlook_, disk);
     refreshing_ = env_.every(kRefreshPeriod, [this] { outlook_.refresh(); });
     listener_ = listen_tcp(env_.io(), {spec.address.host, spec.http_port},
                            [this](Socket socket) { admit(std::move(socket)); });
     following_ = publisher.follow([this] { wake_all(); });
+    reporting_ = env_.every(kReportPeriod, [this, &publisher, alive = std::weak_ptr(following_)] {
+      node_env_.post([&env = node_env_, &publisher, alive, status = api_->alerting()] {
+        if (!alive.expired()) publisher.set_note(status.text);
+        env.metrics().set("failing_destinations", status.failing_destinations);
+        env.metrics().set("undelivered_alerts", status.undelivered_alerts);
+      });
+    });
     watchlist_->set_bell([&env, &publisher, alive = std::weak_ptr(following_)] {
       env.post([&publisher, alive] {
         if (!alive.expired()) publisher.take_watches();
@@ -95,7 +105,12 @@ class Server::Parts {
     thread_ = std::jthread{[this] {
       pthread_setname_np(pthread_self(), "requests");
       wait_for_turns();
-      env_.run();
+      try {
+        env_.run();
+      } catch (const Error&) {
+        // It ends the node, as one on the node's own thread does.
+        node_env_.post([error = std::current_exception()] { std::rethrow_exception(error); });
+      }
     }};
   }
   Parts(Parts&&) = delete;
@@ -154,16 +169,17 @@ class Server::Parts {
   /// After the threads, to which it answers.
   std::optional<Api> api_;
   Handle refreshing_;
+  Handle reporting_;
   Handle listener_;
   Handle following_;
   std::jthread thread_;
 };
 
 Server::Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
-               Limits limits) {
+               Limits limits, Disk* disk) {
   invariant(!cluster.credentials.secured() || env.server_tls() != nullptr,
             "a secured publisher has the cluster's key");
-  parts_ = std::make_unique<Parts>(env, cluster, spec, publisher, limits);
+  parts_ = std::make_unique<Parts>(env, cluster, spec, publisher, limits, disk);
 }
 
 Server::~Server() = default;

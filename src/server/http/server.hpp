@@ -23,9 +23,10 @@ struct Limits {
 /// given by reference outlives it.
 class Server {
  public:
-  /// Throws Error if the port cannot be had or the cluster's names are malformed.
+  /// Throws Error if the port cannot be had or the cluster's names are malformed. `disk`, if given,
+  /// is for the index of groups.
   Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
-         Limits limits = {});
+         Limits limits = {}, Disk* disk = nullptr);
   ~Server();
 
  private:

@@ -36,7 +36,7 @@ Response in_words(Status status, const std::string& reason) {
 }  // namespace
 
 Sessions::Sessions(Env& env, const Cluster& cluster, Access& access)
-    : env_(env), cluster_(cluster), access_(access) {
+    : cluster_(cluster), access_(access) {
   if (const std::string& file = cluster.credentials.sign_on_file; !file.empty()) {
     sign_on_.emplace(env, access.registry().keys(), file);
   }
@@ -90,10 +90,7 @@ void Sessions::sign_out(const Request& request, const Respond& respond) {
     if (!found.caller.session.empty()) ending.push_back(std::move(found.caller));
   }
   if (ending.empty()) return respond(answer(true));
-  access_.registry().sign_out(ending, [=, this, who = ending.front()](bool is_stored) {
-    if (is_stored) access_.registry().audit(who, Event::kSignOut, "");
-    respond(answer(is_stored));
-  });
+  access_.registry().sign_out(ending, [=](bool is_stored) { respond(answer(is_stored)); });
 }
 
 users::SignOn& Sessions::sign_on() {
@@ -152,7 +149,8 @@ Response Sessions::turn_away(const users::Caller& caller, const std::string& rea
 }
 
 std::string Sessions::cookie_for(const users::Caller& session) const {
-  return cookie(access_.cookie_name(), access_.ticket(session), session.until - env_.wall_clock());
+  return cookie(access_.cookie_name(), access_.ticket(session),
+                session.until - access_.registry().now());
 }
 
 }  // namespace comove::http

@@ -24,12 +24,6 @@ using users::Action;
 /// Long enough for an election, and shorter than a client waits for a stream.
 constexpr Duration kConfirmPatience = 2s;
 
-/// The id that a view of this name has if it is the caller's.
-std::string own_id(const users::Caller& who, std::string_view name) {
-  if (who.name == users::kAnyone) return std::string{name};
-  return fmt::format("{}{}{}", name, kOwnerMark, who.name);
-}
-
 users::Thing thing_of(const wire::ListView& list) {
   return {users::Thing::Kind::kView, list.owner(), {list.shares().begin(), list.shares().end()}};
 }
@@ -56,34 +50,6 @@ bool matches(const wire::ListView& list, const std::string& search) {
          has(boost::algorithm::to_upper_copy(search));
 }
 
-std::vector<std::string> tags_of(const Request& request, Field field) {
-  std::vector<std::string> tags;
-  for (std::string_view tag : split(request, field, ',')) {
-    if (tag.starts_with('"')) tag.remove_prefix(1);
-    if (tag.ends_with('"')) tag.remove_suffix(1);
-    tags.emplace_back(tag);
-  }
-  return tags;
-}
-
-bool holds(const std::vector<std::string>& if_match, const Views::Found& found) {
-  const auto fits = [&](const std::string& tag) {
-    return found.list && (tag == "*" || tag == std::to_string(found.revision));
-  };
-  return if_match.empty() || std::ranges::any_of(if_match, fits);
-}
-
-Response changed(std::string_view name) {
-  return error_response(Status::precondition_failed,
-                        fmt::format("view {} is not as you expect; read it again", name),
-                        "changed");
-}
-
-Response only_readable(std::string_view name) {
-  return error_response(Status::forbidden,
-                        fmt::format("you may read view {}, but not change it", name));
-}
-
 Response not_a_list(std::string_view name) {
   return error_response(
       Status::conflict,
@@ -91,24 +57,6 @@ Response not_a_list(std::string_view name) {
                   "changes; a list view needs another name",
                   name),
       "name taken");
-}
-
-Response no_content() {
-  Response response;
-  response.result(Status::no_content);
-  return response;
-}
-
-Response undecided() {
-  return error_response(Status::service_unavailable,
-                        "the log has not confirmed the change, which may or may not have been "
-                        "made; send it again");
-}
-
-Response too_often(std::string_view limit, std::string_view reason) {
-  Response response = limit_response(Status::too_many_requests, limit, reason);
-  response.set(Field::retry_after, "1");
-  return response;
 }
 
 Response refused(const lists::Refusal& refusal) {
@@ -130,9 +78,10 @@ Response no_such_view(std::string_view view) {
 }
 
 Response starting() {
-  return error_response(Status::service_unavailable,
-                        "this publisher has yet to read the settings from the log; try again",
-                        "starting");
+  return error_response(
+      Status::service_unavailable,
+      "this publisher is starting, or cannot reach most gateways; try again, or try another",
+      "starting");
 }
 
 Views::Views(Env& env, const Cluster& cluster, std::string name,
@@ -168,11 +117,12 @@ void Views::confirm() {
     for (const auto& next : all) next(is_current);
   };
   confirming_ = catalog_->confirm(settle);
-  patience_ = env_.after(publisher_.has_quorum() ? kConfirmPatience : 0s, [=] { settle(false); });
+  const bool may_come = publisher_.has_quorum() || env_.now() < starting_until_;
+  patience_ = env_.after(may_come ? kConfirmPatience : 0s, [=] { settle(false); });
 }
 
 std::optional<Views::Found> Views::find(const users::Caller& who, std::string_view name) const {
-  Found found{name_of(name) == name ? own_id(who, name) : std::string{name}};
+  Found found{id_meant(who, name)};
   if (!wire::is_name(name_of(name)) || found.id.size() > lists::kMaxNameBytes) return {};
   users::Thing thing{users::Thing::Kind::kView};
   if (const auto known = views_.find(found.id); known != views_.end()) {
@@ -194,8 +144,7 @@ void Views::answer_when_current(const users::Caller& who, const Respond& respond
                                 std::function<std::optional<Response>()> make) {
   when_current([=, this, make = std::move(make), is_in_doubt = who.is_in_doubt](bool is_current) {
     if (!is_current || is_in_doubt || publisher_.settings() == nullptr) {
-      return respond(error_response(Status::service_unavailable,
-                                    "this publisher cannot reach most gateways; try another"));
+      return respond(cut_off());
     }
     if (std::optional<Response> response = make()) respond(std::move(*response));
   });
@@ -229,9 +178,7 @@ Response Views::describe(const users::Caller& who, const wire::ListView& list,
   json::object fields = describe_view(list, entry, *publisher_.settings());
   fields["may_manage"] = users::may(who, Action::kManage, thing_of(list));
   fields["symbols"] = screen::array_of(list.symbols());
-  Response response = json_response(screen::compact(fields), status);
-  response.set(Field::etag, fmt::format("\"{}\"", entry.revision()));
-  return response;
+  return tagged(fields, entry.revision(), status);
 }
 
 void Views::handle(const Request& request, std::string_view name, const users::Caller& who,
@@ -244,19 +191,10 @@ void Views::handle(const Request& request, std::string_view name, const users::C
                                                                       : no_such_view(name);
     });
   }
-  if (!wire::is_name(name_of(name))) {
-    throw Error("the name of a view is 1 to 64 letters, digits, dots, dashes and underscores");
-  }
-  if (name_of(name) == "." || name_of(name) == "..") {
-    throw Error("no URL can name a view {}; choose another name", name_of(name));
-  }
+  require_name("view", name);
   const auto change = std::make_shared<Change>(Change{who, std::string{name}});
   if (request.method() == Verb::put) change->body = parse_view(request.body());
-  change->if_match = tags_of(request, Field::if_match);
-  change->only_creates = request.count(Field::if_none_match) > 0;
-  if (change->only_creates && (request[Field::if_none_match] != "*" || !change->body)) {
-    throw Error("If-None-Match goes with a PUT, and must be *");
-  }
+  change->preconditions = Preconditions{request};
   change->respond = respond;
   change->deadline = env_.now() + CatalogClient::kPatience;
   answer_when_current(who, respond, [this, change] { return enqueue(std::move(*change)); });
@@ -302,7 +240,7 @@ std::optional<Response> Views::put(const Change& change) {
   wanted.mutable_view()->set_name(found->id);
   if (found->list) {
     if (!users::may(who, Action::kManage, thing_of(*found->list))) {
-      return only_readable(change.name);
+      return only_readable("view", change.name);
     }
     wanted.set_owner(found->list->owner());
     if (!change.body->states_shares) *wanted.mutable_shares() = found->list->shares();
@@ -315,15 +253,13 @@ std::optional<Response> Views::put(const Change& change) {
                                        found->id, wanted.shares().empty() ? "" : ", shared with ",
                                        fmt::join(wanted.shares(), ", "));
   auto verdict =
-      lists::admit(std::move(wanted), catalog_->copy(), *publisher_.settings(), env_.wall_clock());
+      lists::admit(std::move(wanted), catalog_->copy(), *publisher_.settings(), registry_.now());
   auto* admitted = std::get_if<wire::CatalogChange>(&verdict);
   // It may be a repeat, whose first try has itself spoiled the condition.
   if (admitted != nullptr && admitted->writes().empty()) {
     return describe(who, *found->list, *entry_of(found->id));
   }
-  if (!holds(change.if_match, *found) || (change.only_creates && found->list)) {
-    return changed(change.name);
-  }
+  if (!change.preconditions.hold(found->revision)) return changed("view", change.name);
   if (admitted == nullptr) return refused(std::get<lists::Refusal>(verdict));
 
   const std::string key = lists::kViewPrefix + found->id;
@@ -348,9 +284,9 @@ std::optional<Response> Views::drop(const Change& change) {
   }
   if (!found || !found->list) return no_content();
   if (!users::may(change.who, Action::kManage, thing_of(*found->list))) {
-    return only_readable(change.name);
+    return only_readable("view", change.name);
   }
-  if (!holds(change.if_match, *found)) return changed(change.name);
+  if (!change.preconditions.hold(found->revision)) return changed("view", change.name);
   commit(lists::drop(found->id, catalog_->copy()), "deleted view " + found->id,
          [](std::uint64_t) { return no_content(); });
   return {};
@@ -359,18 +295,15 @@ std::optional<Response> Views::drop(const Change& change) {
 void Views::commit(wire::CatalogChange change, const std::string& what,
                    const std::function<Response(std::uint64_t)>& made) {
   using Outcome = wire::CatalogOutcome;
+  registry_.audit_within(change, changes_.front().who, what);
   committing_ = catalog_->change(std::move(change), [=, this](const Outcome& outcome) {
     committing_.reset();
     const Respond& respond = changes_.front().respond;
-    const users::Caller& who = changes_.front().who;
     if (outcome.verdict() == Outcome::MADE) {
-      registry_.audit(who, users::Event::kChange, what,
-                      [respond, response = made(outcome.revision())](bool) { respond(response); });
+      respond(made(outcome.revision()));
     } else if (outcome.verdict() == Outcome::FULL) {
-      respond(limit_response(Status::too_many_requests, "catalog",
-                             "the cluster holds all the lists that it can; drop some views"));
+      respond(catalog_full());
     } else if (outcome.verdict() != Outcome::CONFLICT) {
-      registry_.audit(who, users::Event::kChange, "may have " + what);
       respond(undecided());
     }
     if (outcome.verdict() != Outcome::CONFLICT) changes_.pop_front();

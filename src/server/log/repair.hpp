@@ -16,7 +16,7 @@ namespace comove::log {
 /// before the oldest segment.
 class Repairer {
  public:
-  Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers);
+  Repairer(Env& env, Store& store, Reader& reader, Peers& peers);
 
   /// Serves a peer's repair.
   void receive(std::size_t peer, const wire::LogFetch& fetch);
@@ -43,7 +43,6 @@ class Repairer {
   void write(Entries entries);
 
   Env& env_;
-  const Config& config_;
   Store& store_;
   Reader& reader_;
   Peers& peers_;
@@ -57,6 +56,7 @@ class Repairer {
   /// Until when a failed repair is not tried again, by the last index of its segment.
   std::map<Index, Instant> postponed_;
   Instant next_start_ask_{};
+  bool has_warned_ = false;
   Handle read_;
   std::vector<Handle> serving_;
   Handle timer_;

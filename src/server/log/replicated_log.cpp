@@ -7,6 +7,8 @@
 
 #include "base/error.hpp"
 #include "log/applier.hpp"
+#include "log/archive/archiver.hpp"
+#include "log/archive/joined_reader.hpp"
 #include "log/history_repair.hpp"
 #include "log/raft/holdings.hpp"
 #include "log/raft/member.hpp"
@@ -34,17 +36,22 @@ class Log final : public ReplicatedLog {
         store_(env, config_, [this] { flushed(); }),
         start_record_(env, config_, store_),
         reader_(env, store_),
+        joined_(env, store_, reader_),
         peers_(env, config_, store_.members(), peer_handlers()),
         member_(env, config_, store_, reader_, peers_, [this] { return holdings(); }),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
-        repairer_(env, config_, store_, reader_, peers_),
+        repairer_(env, store_, reader_, peers_),
         history_repairer_(env, config_, store_, reader_, peers_,
                           std::bind_front(&Log::last_word, this)),
         retainer_(env, config_, store_),
         ticker_(env.every(config_.election_timeout / Member::kTicksPerTimeout, [this] { tick(); })),
         checkpoint_asker_(env.every(kCheckpointAskPeriod, [this] { ask_for_checkpoint(); })) {
     wake();
+  }
+
+  ~Log() override {
+    if (blobs_) blobs_->store().interrupt();
   }
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override {
@@ -87,6 +94,25 @@ class Log final : public ReplicatedLog {
     store_.checkpoints().save(std::move(checkpoint));
   }
 
+  void note_archive(const std::string& encoded) override {
+    std::optional<wire::ArchiveState> state;
+    invariant(encoded.empty() || state.emplace().ParseFromString(encoded),
+              "a logged state of the archive parses");
+    const std::optional<wire::ArchiveState>& former = store_.archived();
+    if (!state || !former || state->plan().url() != former->plan().url() ||
+        state->plan().region() != former->plan().region()) {
+      if (blobs_) std::exchange(blobs_, nullptr)->store().interrupt();
+    }
+    if (state && !blobs_) {
+      blobs_ = std::make_shared<archive::Blobs>(
+          config_.open_store(state->plan().url(), state->plan().region()));
+    }
+    store_.note_archived(std::move(state));
+    joined_.note_change(blobs_);
+    if (archiver_) return archiver_->note_change(blobs_);
+    archiver_.emplace(env_, config_, store_, reader_, archiver_handlers(), blobs_);
+  }
+
   Handle read(Index first, Index last, std::size_t max_bytes, ReadCallback callback,
               Losses losses) override {
     using enum Selection::Kind;
@@ -105,13 +131,23 @@ class Log final : public ReplicatedLog {
                   std::move(callback));
   }
 
+  Handle seek(Mark mark, SeekCallback callback) override {
+    // Releases up to 0.4.0 gave no key to an entry without a stream.
+    if (era_at(store_.eras(), reach_of(store_).first) == wire::era_of(kOrigin.term)) mark.key = 0;
+    return joined_.seek(mark, std::move(callback));
+  }
+
   std::optional<std::int64_t> first_key(std::string_view stream) const override {
-    return reader_.first_key(stream);
+    return store_.joins_archive() ? 0 : reader_.first_key(stream);
   }
 
   std::vector<std::size_t> keepers(bool only_marked) const override {
-    const wire::LogHoldings own = describe_holdings(store_, config_);
+    const wire::LogHoldings own = holdings();
     std::vector<std::size_t> ranks = peers_.ranks();
+    // It has been refilled, and has yet to apply what the others know of the archive.
+    if (store_.archived() && store_.archived()->released() != 0 && !store_.joins_archive()) {
+      return ranks;
+    }
     std::erase_if(ranks, [&](std::size_t peer) {
       const wire::LogHoldings* held = last_word(peer);
       return held == nullptr || (only_marked ? covers_marks : covers_entries)(own, *held);
@@ -192,6 +228,7 @@ class Log final : public ReplicatedLog {
   void stand_in(const wire::Roster& roster) override { learn(roster); }
 
   Status status() const override {
+    const Reach reach = reach_of(store_);
     return {.no_log = member_.founding_obstacle(),
             .seated = store_.members().is_seated(),
             .votes = store_.members().votes(config_.rank),
@@ -200,13 +237,13 @@ class Log final : public ReplicatedLog {
             .leading = told_reign_.has_value(),
             .leader = member_.leader(),
             .term = store_.vote().term,
-            .first = store_.base().index + 1,
-            .first_kept = store_.first_kept(),
-            .first_marked = store_.first_marked(),
+            .first = reach.first,
+            .first_kept = reach.first_kept,
+            .first_marked = reach.first_marked,
             .is_blank = store_.is_blank(),
-            .whole = store_.base() == kOrigin,
-            .keeps_oldest = store_.first_kept() == kOrigin.index + 1,
-            .all_marks = store_.first_marked() == kOrigin.index + 1,
+            .whole = reach.first == kOrigin.index + 1,
+            .keeps_oldest = reach.first_kept == kOrigin.index + 1,
+            .all_marks = reach.first_marked == kOrigin.index + 1,
             .has_lost_start = start_record_.has_lost_start(),
             .copying_history = history_repairer_.is_copying(),
             .applied = applier_.applied(),
@@ -216,6 +253,7 @@ class Log final : public ReplicatedLog {
             .is_blocked = applier_.is_blocked(),
             .damaged_segments = count_damage(),
             .disk_error = member_.disk_error(),
+            .archive_error = archiver_ ? archiver_->error() : "",
             .dispute = peers_.dispute()};
   }
 
@@ -239,8 +277,7 @@ class Log final : public ReplicatedLog {
     const std::set<Index>& damaged = store_.archive().damaged();
     // Without limits, a log that starts late has lost its start.
     const bool lacks_start =
-        start_record_.has_lost_start() ||
-        (config_.retention.keeps_all() && roster().seats_size() > 1 && store_.base() != kOrigin);
+        start_record_.has_lost_start() || (roster().seats_size() > 1 && store_.lacks_start());
     return store_.lacks_end() || damaged.upper_bound(known) != damaged.end() ||
            (lacks_start && store_.base().index > known);
   }
@@ -257,10 +294,32 @@ class Log final : public ReplicatedLog {
 
   wire::LogHoldings holdings() const {
     wire::LogHoldings held = describe_holdings(store_, config_);
+    if (store_.joins_archive()) {
+      const Reach reach = reach_of(store_);
+      held.set_first(reach.first);
+      held.set_first_kept(reach.first_kept);
+      held.set_first_marked(reach.first_marked);
+    }
     held.set_is_copying(history_repairer_.is_copying());
     held.set_is_damaged(!store_.archive().damaged().empty() || !store_.history().damaged().empty());
     held.set_is_checked(scrubber_.has_checked());
     return held;
+  }
+
+  archive::Archiver::Handlers archiver_handlers() {
+    const auto peers = [this]() -> std::optional<std::vector<wire::LogHoldings>> {
+      std::vector<wire::LogHoldings> all;
+      for (const std::size_t peer : peers_.ranks()) {
+        if (last_word(peer) == nullptr) return {};
+        all.push_back(*last_word(peer));
+      }
+      return all;
+    };
+    return {
+        .peers = peers,
+        .is_current = [this] { return identity() != 0 && !catching_up_ && member_.leader(); },
+        .end_of_hole = std::bind_front(&HistoryRepairer::end_of_lasting_hole, &history_repairer_),
+        .propose = [this](const std::string& state) { listener_.on_archived(state); }};
   }
 
   Peers::Handlers peer_handlers() {
@@ -328,7 +387,7 @@ class Log final : public ReplicatedLog {
   void tick() {
     // A leader refills a follower only from beyond a damaged entry. If the other replicas have
     // thinned that entry away, it stays damaged, so one of them had better lead.
-    const bool can_ship = config_.retention.keeps_all() || store_.archive().unrepaired().empty();
+    const bool can_ship = store_.keeps_all() || store_.archive().unrepaired().empty();
     if (member_.wants_check()) scrubber_.hurry();
     member_.tick(can_ship && !applier_.is_blocked() && lag() <= kMaxLagEntries);
     applier_.retry();
@@ -354,7 +413,8 @@ class Log final : public ReplicatedLog {
       throw StartAgain("log: {}", halt.empty() ? "this gateway goes over to a new log" : halt);
     }
     store_.flush();
-    retainer_.poll();
+    // Until then it may not know that the log has an archive.
+    if (applier_.applied() >= store_.checkpoints().latest()->index()) retainer_.poll();
     start_record_.poll();
     member_.pump();
     if (told_reign_ && told_reign_ != member_.reign()) {
@@ -370,7 +430,7 @@ class Log final : public ReplicatedLog {
       pending_bytes_ -= pending_.front().bytes;
       env_.metrics().time("log_commit", env_.now() - pending_.front().since);
     }
-    catching_up_ = !member_.known_committed() || lag() > (catching_up_ ? 0 : kMaxLagEntries);
+    catching_up_ = catching_up_ ? !is_level() : lag() > kMaxLagEntries;
     if (!told_reign_ && member_.reign() && readable() >= *member_.reign()) {
       told_reign_ = member_.reign();
       listener_.on_leadership(true);
@@ -412,6 +472,13 @@ class Log final : public ReplicatedLog {
     return std::max(member_.known_committed().value_or(0), readable()) - readable();
   }
 
+  /// A new leader does not know how far the log is committed until an entry of its own term is. If
+  /// it has just started, it may name far less than replicas had applied before.
+  bool is_level() const {
+    return member_.known_committed() && lag() == 0 &&
+           store_.position(readable()).term == store_.vote().term;
+  }
+
   bool wants_checkpoint() const {
     const Index applied = applier_.applied();
     return !told_reign_ &&
@@ -445,7 +512,7 @@ class Log final : public ReplicatedLog {
         callback({.error = "this replica is still copying the log"});
       });
     }
-    return reader_.select(std::move(selection), [callback = std::move(callback)](Found found) {
+    return joined_.select(std::move(selection), [callback = std::move(callback)](Found found) {
       ReadResult result{
           .more = found.more, .error = std::move(found.error), .damage_ends = found.damage_ends};
       for (const Entry& entry : found.entries) {
@@ -462,6 +529,8 @@ class Log final : public ReplicatedLog {
   Store store_;
   StartRecord start_record_;
   Reader reader_;
+  std::shared_ptr<archive::Blobs> blobs_;
+  archive::JoinedReader joined_;
   Peers peers_;
   Member member_;
   Applier applier_;
@@ -469,6 +538,7 @@ class Log final : public ReplicatedLog {
   Repairer repairer_;
   HistoryRepairer history_repairer_;
   Retainer retainer_;
+  std::optional<archive::Archiver> archiver_;
   /// The reign that the listener believes in.
   std::optional<Index> told_reign_;
   std::deque<Pending> pending_;

@@ -25,6 +25,7 @@ Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Rol
       identity_(std::move(identity)),
       expiry_(find_expiry(cluster.credentials)) {
   identity_.set_name(spec.name);
+  wire::state_formats(cluster.formats, identity_);
   listener_ = env.listen(spec.address, [this](auto link) { greet(std::move(link)); });
   warn_of_expiry();
   expiry_reminder_ = env.every(24h, [this] { warn_of_expiry(); });
@@ -46,10 +47,21 @@ wire::NodeStatus Reception::status() const {
 void Reception::greet(std::unique_ptr<Link> link) {
   if (strangers_.size() == kMaxStrangers) strangers_.erase(strangers_.begin());
   const std::uint64_t ticket = next_ticket_++;
-  link->set_handlers({[this, ticket](wire::Message& first) { admit(ticket, first); },
+  link->set_handlers({[this, ticket](wire::Message& first) { hear(ticket, first); },
                       [this, ticket](std::string_view) { strangers_.erase(ticket); }});
   strangers_[ticket] = {std::move(link),
                         env_.after(kHelloTimeout, [this, ticket] { strangers_.erase(ticket); })};
+}
+
+void Reception::hear(std::uint64_t ticket, const wire::Message& first) {
+  if (!is_gateway_ || !registry_.may_be_new(first.hello().token())) return admit(ticket, first);
+  strangers_.at(ticket).link->set_paused(true);
+  registry_.catch_up([this, ticket, first] {
+    const auto stranger = strangers_.find(ticket);
+    if (stranger == strangers_.end()) return;
+    stranger->second.link->set_paused(false);
+    admit(ticket, first);
+  });
 }
 
 void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
@@ -68,12 +80,10 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
     if (is_client) link->expect_client();
     // Between nodes, only the calls that an operator's command could make are worth auditing.
     if (cluster_.credentials.secured() && need_of(hello.purpose()) != users::Action::kActAsNode) {
-      link = make_guarded_link(registry_, role_, std::move(link), *caller);
+      link = make_guarded_link(env_, registry_, role_, std::move(link), *caller);
     }
     if (hello.purpose() == wire::Hello::STATUS) {
-      wire::Message answer;
-      *answer.mutable_status() = status();
-      link->send(answer);
+      tell_status(*link, *caller);
       keep_visitor(ticket, std::move(link));
     } else if (hello.purpose() == wire::Hello::CLOCK) {
       keep_visitor(ticket, std::move(link));
@@ -126,6 +136,16 @@ std::optional<users::Caller> Reception::check(const wire::Message& first, const 
     throw Error("a caller's name is 1 to 64 letters, digits, dots, dashes or underscores");
   }
   return found.caller;
+}
+
+void Reception::tell_status(Link& link, const users::Caller& caller) const {
+  wire::Message message;
+  if (!caller.token.empty()) {
+    message.mutable_hello()->set_token(registry_.keys().status_pass(caller, registry_.now()));
+    link.send(message);
+  }
+  *message.mutable_status() = status();
+  link.send(message);
 }
 
 Handle Reception::take_seat(const users::Caller& caller) const {

@@ -31,8 +31,8 @@ std::string_view shortened(std::string_view text) {
 
 }  // namespace
 
-AuditTrail::AuditTrail(Env& env, CatalogClient& catalog, std::string node)
-    : env_(env), catalog_(catalog), node_(std::move(node)) {}
+AuditTrail::AuditTrail(Env& env, CatalogClient& catalog, std::string node, Clock clock)
+    : env_(env), catalog_(catalog), node_(std::move(node)), clock_(std::move(clock)) {}
 
 void AuditTrail::record(const Caller& caller, Event event, std::string_view what,
                         std::function<void(bool)> then) {
@@ -50,7 +50,25 @@ void AuditTrail::add(const Caller& caller, Event event, std::string_view what, s
     if (!minute_) minute_ = env_.after(1min, [this] { end_minute(); });
     return;
   }
-  const absl::Time now = absl::FromUnixNanos(count(env_.wall_clock()));
+  waiting_.push_back(line_of(caller, event, what, times));
+  if (!sending_) send();
+}
+
+void AuditTrail::attach(wire::CatalogChange& change, const Caller& caller, Event event,
+                        std::string_view what) const {
+  add_entry(change, line_of(caller, event, what, 1));
+}
+
+void AuditTrail::add_entry(wire::CatalogChange& change, std::string lines) const {
+  wire::CatalogEntry& entry = *change.add_writes();
+  entry.set_key(fmt::format("{}{:016x}", kAuditPrefix, env_.entropy()));
+  entry.set_removed(true);
+  entry.set_value(std::move(lines));
+}
+
+std::string AuditTrail::line_of(const Caller& caller, Event event, std::string_view what,
+                                std::size_t times) const {
+  const absl::Time now = absl::FromUnixNanos(count(clock_()));
   boost::json::object line{
       {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", now, absl::UTCTimeZone())},
       {"who", caller.name.empty() ? boost::json::value() : boost::json::value(caller.name)},
@@ -59,8 +77,7 @@ void AuditTrail::add(const Caller& caller, Event event, std::string_view what, s
       {"node", node_}};
   if (!caller.token.empty()) line["token"] = caller.token;
   if (times > 1) line["count"] = times;
-  waiting_.push_back(boost::json::serialize(line) + "\n");
-  if (!sending_) send();
+  return boost::json::serialize(line) + "\n";
 }
 
 void AuditTrail::end_minute() {
@@ -79,17 +96,15 @@ void AuditTrail::send() {
   if (sent_lines_ == 0) {
     sent_lines_ = std::min(waiting_.size(), kMaxChangeLines);
     sent_.Clear();
-    wire::CatalogEntry& entry = *sent_.add_writes();
-    entry.set_key(fmt::format("{}{:016x}", kAuditPrefix, env_.entropy()));
-    entry.set_expires_ns(1);
-    for (std::size_t i = 0; i < sent_lines_; ++i) *entry.mutable_value() += waiting_[i];
+    std::string lines;
+    for (std::size_t i = 0; i < sent_lines_; ++i) lines += waiting_[i];
+    add_entry(sent_, std::move(lines));
   }
   sending_ = catalog_.change(sent_, [this](const auto& outcome) { take(outcome); });
 }
 
 void AuditTrail::take(const wire::CatalogOutcome& outcome) {
-  // A change that a full catalog turns down is in the log all the same.
-  const bool is_logged = outcome.verdict() != wire::CatalogOutcome::UNKNOWN;
+  const bool is_logged = outcome.verdict() == wire::CatalogOutcome::MADE;
   if (is_logged) {
     waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(sent_lines_));
     written_ += std::exchange(sent_lines_, 0);

@@ -17,8 +17,8 @@ namespace comove::users {
 
 enum class Event : std::uint8_t { kSignIn, kSignOut, kRefusal, kChange, kExport };
 
-/// Writes who did what into the log, as JSON lines. They travel as entries of the catalog that
-/// expire at once, so they stay in the log's history and take no memory.
+/// Writes who did what into the log, as JSON lines. They travel in changes to the catalog, as
+/// entries under kAuditPrefix.
 ///
 /// Changes are always written. Of each other event a caller gets a number of lines a minute, and
 /// then one that counts the rest. All strangers are one caller, with a single line.
@@ -28,13 +28,22 @@ class AuditTrail {
   /// While the log cannot be reached, further events are only counted.
   static constexpr std::size_t kMaxWaiting = 10'000;
 
-  AuditTrail(Env& env, CatalogClient& catalog, std::string node);
+  using Clock = std::function<UnixNanos()>;
+
+  AuditTrail(Env& env, CatalogClient& catalog, std::string node, Clock clock);
 
   /// `then` is told whether the line is in the log. If it is not, the trail goes on trying.
   void record(const Caller& caller, Event event, std::string_view what,
               std::function<void(bool)> then = {});
 
+  /// Puts the line into the change itself, so that the log has both or neither.
+  void attach(wire::CatalogChange& change, const Caller& caller, Event event,
+              std::string_view what) const;
+
  private:
+  std::string line_of(const Caller& caller, Event event, std::string_view what,
+                      std::size_t times) const;
+  void add_entry(wire::CatalogChange& change, std::string lines) const;
   void add(const Caller& caller, Event event, std::string_view what, std::size_t times);
   void end_minute();
   void send();
@@ -43,6 +52,7 @@ class AuditTrail {
   Env& env_;
   CatalogClient& catalog_;
   std::string node_;
+  Clock clock_;
   /// In this minute, by the caller's name.
   std::map<std::pair<std::string, Event>, std::size_t> counts_;
   std::map<Event, std::size_t> lost_;

@@ -75,6 +75,16 @@ TEST_P(BriefElection, DoesNotDoubleTheWaitForASilentSource) {
   EXPECT_LE(worst_delay_ms(1, 18), 1500 + 30 + 250);
 }
 
+TEST_P(BriefElection, DoesNotDoubleItBesideAQuietLine) {
+  play({.line = "near", .lag = 20ms, .every = 5s, .from = 3s});
+  play({.line = "far", .lag = 900ms, .until = 9250ms});
+  run_until(std::chrono::milliseconds{GetParam()});
+  change_leader(now + 30ms);
+  run_until(20s);
+  EXPECT_THAT(step(10).missing_lines(), ElementsAre("far"));
+  EXPECT_LE(worst_delay_ms(10, 11), 1500 + 30 + 250);
+}
+
 INSTANTIATE_TEST_SUITE_P(At, BriefElection, testing::Range(10'090, 12'600, 200));
 
 TEST_F(Waits, ALineGetsAsLongAgainAsTheLogHadNoLeader) {
@@ -84,6 +94,15 @@ TEST_F(Waits, ALineGetsAsLongAgainAsTheLogHadNoLeader) {
   change_leader(11'400ms);
   run_until(15s);
   EXPECT_TRUE(names_no_line());
+}
+
+TEST_F(Waits, SoDoesOneThatHadQuotesToSendAgainBesideAQuietLine) {
+  play({.line = "near", .lag = 20ms, .every = 5s, .from = 3s});
+  play({.line = "far", .lag = 900ms, .pause = {10'500ms, 12'200ms}});
+  run_until(10'400ms);
+  change_leader(11'400ms);
+  run_until(15s);
+  EXPECT_THAT(step(10).missing_lines(), ElementsAre());
 }
 
 TEST_F(Waits, ASecondElectionDoesNotCutShortTheWaitAfterAnOutage) {

@@ -49,6 +49,8 @@ const KNOWN_SIDES = Object.entries({
 const MOST_SIDE_WORDS = 12;
 const ROWS_NAMED = 4;
 /** These are tickers too. */
+const TOTAL_BOOK =
+  /(?<![a-z\d])(?:totals?|subtotal|sum|all|overall|consolidated|combined|aggregate|firm|firmwide)(?![a-z\d])/i;
 const SUMMARY_WORD = /^(?:cash|usd|net|total|sum)$/i;
 const DERIVATIVE = /^(?:(?:equity |stock )?(?:put|call|option|warrant)s?|opt)$/i;
 
@@ -98,6 +100,10 @@ export class Reading {
     this.#applySides();
     const sums = findSums(this.entries.filter(({ amount }) => amount));
     this.#askAbout("sums", "Sums", "Equal to a sum of its symbol's rows", (one) => sums.has(one));
+    const hasBooks = new Set(this.entries.map(({ book }) => book)).size > 1;
+    this.#askAbout("total-books", "Total books", "Its book is named as a total", (one) => {
+      return hasBooks && !sums.has(one) && TOTAL_BOOK.test(one.book);
+    });
     const totals = findTotals(this.entries.filter(({ amount }) => amount));
     this.#askAbout("totals", "Totals", "Equal to a sum of other rows", (one) => totals.has(one));
     this.#askAboutRepeats();

@@ -1,7 +1,7 @@
 import { CHANGED, isRefusal, reasonOf } from "../data/api.js";
 import { counted, whole } from "../model/format.js";
 import { BLANK, FLAGS, NUMBERS, definitionOf } from "../model/list-views.js";
-import { labelOf, readList, withChanges } from "../model/list-views.js";
+import { labelOf, readList, sharesIn, withChanges } from "../model/list-views.js";
 import { formatList, parseList } from "../model/symbol-list.js";
 import { byId, part, reconcile, setText } from "./dom.js";
 
@@ -99,6 +99,13 @@ export class ListEditor {
     this.#dialog.showModal();
   }
 
+  /** @type {(name: string, symbols: string[]) => Promise<void>} Opens it for a new view of these. */
+  async propose(name, symbols) {
+    await this.open();
+    field("name").value = name;
+    this.#add(symbols);
+  }
+
   get #opened() {
     return this.#view ? definitionOf(this.#view) : BLANK;
   }
@@ -168,10 +175,9 @@ export class ListEditor {
   #wanted() {
     const number = (/** @type {string} */ name) =>
       field(name).value ? field(name).valueAsNumber : undefined;
-    const shares = field("shares").value.split("\n");
     return {
       symbols: this.#list().symbols,
-      shares: shares.map((share) => share.trim()).filter(Boolean),
+      shares: sharesIn(field("shares").value),
       threshold: number("threshold"),
       window: number("window"),
       horizon: number("horizon") ?? 1,

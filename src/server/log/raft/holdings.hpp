@@ -4,6 +4,14 @@
 
 namespace comove::log {
 
+/// Where a replica's reads can start, with the archive's help. The names are as in Status.
+struct Reach {
+  Index first = 0;
+  Index first_kept = 0;
+  Index first_marked = 0;
+};
+Reach reach_of(const Store& store);
+
 /// All but what the repairs and the scrub know.
 wire::LogHoldings describe_holdings(const Store& store, const Config& config);
 

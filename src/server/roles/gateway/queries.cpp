@@ -258,19 +258,21 @@ bool is_private(const log::Record& stored) {
   return record.has_catalog() || record.has_lists() || record.has_past_definition();
 }
 
-/// Only the audit trail is wanted of them, and the rest may be private.
+/// Only a node may ask for other keys than those of the audit trail.
 Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
-  const auto add = [](log::Record& stored, wire::Page& page) {
+  const std::string prefix{query.with_private() && !query.view().empty() ? query.view()
+                                                                         : kAuditPrefix};
+  const auto add = [prefix](log::Record& stored, wire::Page& page) {
     page.set_next(stored.key + 1);
     wire::CatalogChange change;
-    wire::CatalogChange audited;
+    wire::CatalogChange wanted;
     invariant(change.ParseFromString(parse(stored).catalog()), "a change to the catalog parses");
     for (const wire::CatalogEntry& entry : change.writes()) {
-      if (entry.key().starts_with(kAuditPrefix)) *audited.add_writes() = entry;
+      if (entry.key().starts_with(prefix)) *wanted.add_writes() = entry;
     }
     wire::Record record;
-    record.set_catalog(audited.SerializeAsString());
-    if (!audited.writes().empty()) page.add_records(record.SerializeAsString());
+    record.set_catalog(wanted.SerializeAsString());
+    if (!wanted.writes().empty()) page.add_records(record.SerializeAsString());
   };
   return log.read_marked(kCatalogStream, query.from(), query.to(), page_bytes(query),
                          paged(add, reply));
@@ -383,6 +385,19 @@ Handle decline(const std::string& reason, const Reply& reply) {
   return reply_now(page, reply);
 }
 
+/// A quote that counts for a version is no older than the version before, or follows its seal.
+Handle position(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+                const Reply& reply) {
+  const auto done = [first = log.status().first, reply](log::Index found,
+                                                        const std::string& error) {
+    wire::Page page;
+    page.set_error(error);
+    if (found > first) page.mutable_summary()->set_first_position(found);
+    reply(page);
+  };
+  return log.seek({kStepStream, query.from() - ledger.settings().step_s()}, done);
+}
+
 /// Answers from what this replica has applied.
 Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
             const Reply& send) {
@@ -468,6 +483,7 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
             : "the gateway is catching up");
     return reply_now(page, reply);
   }
+  if (query.kind() == wire::Query::POSITION) return position(query, log, committed, reply);
   const std::int64_t known = known_until(query, status, committed);
   if (query.to() <= known) return read(query, log, committed, reply);
   if (status.leading) return read_confirmed(query, log, committed, reply);

@@ -70,6 +70,14 @@ UnixNanos newest_arrival(const Ledger& ledger) {
   return newest;
 }
 
+/// Whether each running line that the last step did not lack has shown that it is still there.
+bool have_all_spoken(const Ledger& ledger, const std::map<std::string, LineWatch>& watches) {
+  return std::ranges::all_of(ledger.lines(), [&](const auto& entry) {
+    const auto& [name, line] = entry;
+    return line.ended() || line.misses() > 0 || !watches.at(name).closed_at();
+  });
+}
+
 }  // namespace
 
 bool Sealer::is_full(const Ledger& ledger) {
@@ -92,6 +100,11 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   if (!inherited_until_) inherited_until_ = std::min(newest_arrival(ledger), clock);
   // Waits run from when the clock passes too, or a line with a fast clock would shut out the rest.
   const Front front = observe_lines(ledger, now, clock);
+  // Idleness is not stored. If no line had anything to send again, the lull was no outage.
+  if (now < leading_since_ + kHiccup && newest_arrival(ledger) <= *inherited_until_ &&
+      have_all_spoken(ledger, watches_)) {
+    inherited_until_ = clock - (now - leading_since_);
+  }
   const Version closed = version_at(clock, settings);
   const Version frontier = std::min(front.passed, closed);
   // A delayed feed that is quiet gets a version for each empty window, as a timely one does.

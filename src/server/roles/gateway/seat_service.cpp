@@ -25,6 +25,8 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
     log_.found(request.founding());
   } else if (request.has_stand_in()) {
     log_.stand_in(request.stand_in());
+  } else if (request.format() != 0) {
+    obstacle = upgrade_(request.format());
   } else if (request.has_seat()) {
     obstacle = log_.seat(request.rank(), {request.seat().name(), address_of(request.seat())});
   }
@@ -32,6 +34,7 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   gateway_.describe(status);
   wire::SeatReport report = log_.report();
   report.set_ready(status.ready());
+  report.set_active_format(status.active_format());
   report.set_obstacle(obstacle);
   return report;
 }

@@ -67,7 +67,7 @@ void Audience::take(BulletinPtr bulletin, Instant now) {
   }
   for (Row& row : rows_) {
     // Results of list views come in many bulletins, each of which is news to few rows.
-    const bool is_redone = row.watch && bulletin->find(*row.watch) != bulletin_->find(*row.watch);
+    const bool is_redone = row.watch && bulletin->in_slot(row.slot) != bulletin_->in_slot(row.slot);
     if (row.watch && !is_redone && !has_ticked) continue;
     const Instant deadline = now + (row.spare ? kPatience : 0s);
     const Channel* before = channel_of(row, *bulletin_);

@@ -43,6 +43,8 @@ struct ListTopic : Topic {
   lists::Definition definition;
   /// The catalog's revision when that was read, or 0 before then.
   std::uint64_t revision = 0;
+  /// Whether the results from before the watch have been read, as far as they will be.
+  bool has_past = false;
 };
 
 /// Its topic takes no more results. It is empty if the view was removed before we knew it.
@@ -82,6 +84,10 @@ struct Bulletin {
   const Topic* find(std::string_view view) const;
   /// Null until the publisher has taken the watch up.
   const ListTopic* find(const Watch& watch) const;
+  /// Of whichever watch has it. The topic itself is not fetched from memory.
+  const ListTopic* in_slot(std::size_t slot) const {
+    return slot < lists.size() ? lists[slot].get() : nullptr;
+  }
   /// Null unless it has been removed, and the gateways remember that.
   const RemovedView* find_removed(std::string_view view) const;
 

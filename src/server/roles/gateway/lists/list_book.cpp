@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <utility>
 
@@ -31,7 +32,7 @@ std::int64_t ListBook::first_key(std::int64_t version) {
          kKeysPerSecond;
 }
 
-ListBook::ListBook(std::string_view saved, const Catalog& catalog) {
+ListBook::ListBook(std::string_view saved, const Catalog& catalog) : revision_(catalog.revision()) {
   wire::ListBookState state;
   invariant(state.ParseFromArray(saved.data(), static_cast<int>(saved.size())) &&
                 state.open_size() == state.sealed_at_ns_size(),
@@ -60,7 +61,10 @@ std::string ListBook::save() const {
 }
 
 void ListBook::add(const wire::CatalogUpdate& update) {
+  static const std::array<std::string, 3> kPrefixes{lists::kViewPrefix, lists::kPlacePrefix,
+                                                    lists::kJudgePrefix};
   for (const wire::CatalogEntry& entry : update.entries()) {
+    if (starts_with_any(entry.key(), kPrefixes)) revision_ = update.revision();
     if (!entry.key().starts_with(lists::kViewPrefix)) continue;
     const std::string view = entry.key().substr(lists::kViewPrefix.size());
     if (const auto list = entry.removed() ? nullptr : lists::definition_in(&entry)) {
@@ -80,7 +84,7 @@ void ListBook::add(const wire::Step& step) {
 }
 
 void ListBook::add_batch(const std::string& serialized) {
-  wire::ListBatch batch;
+  thread_local wire::ListBatch batch;  // It keeps its memory.
   invariant(batch.ParseFromString(serialized), "a batch of results parses");
   ++key_;
   for (const wire::ListResult& result : batch.results()) {

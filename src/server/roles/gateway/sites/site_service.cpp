@@ -24,6 +24,7 @@ void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello)
   const auto caller =
       callers_.insert(callers_.end(), {std::move(link), {.line = line_of_site(hello.site())}});
   caller->heard_at = env_.now();
+  caller->came_while_gone = is_gone(committed_, caller->session.line);
   caller->link->set_max_frame_bytes(wire::kMaxClientFrameBytes);
   caller->link->set_handlers({
       .on_message = [this, caller](wire::Message& message) { receive(*caller, message.site()); },
@@ -38,6 +39,10 @@ void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
   }
   caller.heard_at = env_.now();
   if (leader_ == nullptr) return;
+  // What the site had sent before it knew must not bring it back.
+  if (!caller.came_while_gone && is_gone(leader_->ledger(), caller.session.line)) {
+    throw Error("this site has been called gone");
+  }
   if (message.has_prices()) {
     caller.resting = env_.after(0s, [this, &caller] {
       caller.resting.reset();
@@ -117,8 +122,9 @@ void SiteService::acknowledge(Caller& caller) {
   const News news{.number = site.number(),
                   .settings_serial = committed_.settings_serial(),
                   .others = leader_->beside(caller.session.line),
-                  .log = site.log(),
-                  .lost_lines = {site.lost_lines().begin(), site.lost_lines().end()}};
+                  .log = is_gone(committed_, caller.session.line) ? kGoneLog : site.log(),
+                  .lost_lines = {site.lost_lines().begin(), site.lost_lines().end()},
+                  .format = committed_.format()};
   if (std::exchange(caller.told, news) == news) return;
   wire::Message message;
   wire::SiteReceipt& receipt = *message.mutable_site()->mutable_receipt();
@@ -129,6 +135,7 @@ void SiteService::acknowledge(Caller& caller) {
   receipt.set_others_timely(news.others.is_timely);
   receipt.set_others_backlog_ns(count(news.others.backlog_since));
   receipt.set_sealed(count(news.others.sealed));
+  receipt.set_format(news.format);
   receipt.set_log(news.log);
   *receipt.mutable_lost_lines() = site.lost_lines();
   receipt.set_spread_after(count(leader_->spread_after()));

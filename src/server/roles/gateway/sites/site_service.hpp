@@ -44,6 +44,7 @@ class SiteService {
     Sealer::Elsewhere others;
     wire::LogIdentity log = 0;
     std::vector<std::string> lost_lines;
+    std::uint32_t format = 0;
     bool operator==(const News&) const = default;
   };
   /// All that claims depend on: the ledger's serial of them, and the sites that are retired.
@@ -53,6 +54,7 @@ class SiteService {
     Leader::Session session;                 ///< Only its line is set.
     std::optional<News> told;                ///< In its last receipt of this leadership.
     std::optional<ClaimsBasis> told_claims;  ///< The same for claims.
+    bool came_while_gone = false;
     bool paused = false;
     Instant heard_at;
     /// Set from a part to the next turn of the loop, so that a backlog does not hold up the log.

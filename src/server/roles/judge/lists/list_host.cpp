@@ -30,8 +30,7 @@ void ListHost::take(const std::vector<std::string>& keys) {
     wire::ListPlace place;
     const bool is_here = entry != nullptr && place.ParseFromString(entry->value()) &&
                          std::ranges::count(place.judges(), self_.name) > 0;
-    if (is_here || views_->has(name))
-      views_->update(name, lists::find_view(catalog, name), is_here);
+    if (is_here || views_->has(name)) views_->update(name, lists::find_view(catalog, name), place);
   }
 }
 

@@ -31,7 +31,7 @@ class PlacedViews {
   PlacedViews(Env& env, const Cluster& cluster, const NodeSpec& self);
 
   /// Takes what the catalog says of a view. `list` is null if there is no such view.
-  void update(const std::string& name, lists::Definition list, bool is_placed_here);
+  void update(const std::string& name, lists::Definition list, const wire::ListPlace& place);
 
   /// Has the leader move all its views to other judges.
   void leave();
@@ -51,6 +51,9 @@ class PlacedViews {
     lists::Definition list;
     /// The log's last result, or only its version and next id. Null until that is known.
     ResultPtr last;
+    /// Gives it whole, if it is at hand but has not been unpacked.
+    std::function<wire::Result()> read_last;
+    bool is_standby = false;
     ListWorker* worker = nullptr;
     Instant reads_until;
     /// Each follows the one before, and the first follows `last`.
@@ -63,10 +66,10 @@ class PlacedViews {
   void take_step(const wire::Step& step, bool more);
   void restart_steps();
   void forget_results();
-  bool take_last(const wire::ListResult& stored);
+  void take_last(const wire::ListResult& stored, const lists::Definition& list);
   void take_result(const wire::Result& result);
   void take_drafts(std::vector<ListWorker::Draft>& drafts);
-  void take_leader(std::uint64_t term);
+  void take_leader(std::uint64_t term, Instant pulsed_at);
   void start_from_last(const std::string& name, View& view);
   void drop(const std::string& name);
   void offer(View& view);
@@ -85,6 +88,7 @@ class PlacedViews {
   Handle offering_;
   std::uint64_t term_ = 0;
   Instant leader_heard_at_ = env_.now();
+  Instant leader_near_at_ = env_.now();
   ListWorker small_;
   ListWorker large_;
   ListFollower results_;
