@@ -14,3 +14,6 @@ The manual now states the rule.
 prices that differ from their quotes. Counting at the last part was weighed too, but leaves the first parts unnamed if the site is then lost. `late_quotes` is now the number of quotes in the site's versions that were not whole in time.
 
 **Test.** `tests/sim/sites/parts_test.cpp` shows the counts, and that both steps name the line.
+
+**Last.** If only the last part was late, that rule counted 16,484 quotes where 100 were late. The number is known only when the first part is late, and so all are. Any other late part now
+names its lines as missing, and adds nothing to `late_quotes`. Counting its prices would be right for one line with a quote a symbol, and would blame timely lines at any other site.

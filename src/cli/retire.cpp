@@ -31,7 +31,13 @@ UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& 
   // As history, the new run sends no heartbeat, so it passes no version.
   Feed feed(std::move(cluster), {.line = name, .history = true, .existing = true}, {}, kPatience);
   const UnixNanos reached = feed.stored_time();
-  feed.send(std::span<const Quote>{}, cursor);
+  try {
+    feed.send(std::span<const Quote>{}, cursor);
+  } catch (const Error&) {
+    // An idle site that is heard meanwhile ends the run itself, and so is back already. If the run
+    // has failed instead, finish() says why.
+    if (!feed.has_ended()) throw;
+  }
   feed.finish();
   return reached;
 }
@@ -57,7 +63,9 @@ UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name) {
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   if (options.line.starts_with(line_of_site(""))) {
-    end_line(cluster, {}, options.line, options.gone ? kGoneCursor : "");
+    // An empty cursor would leave an earlier --gone in force.
+    end_line(cluster, {}, options.line, options.gone ? kGoneCursor : "away");
+    if (options.gone) return fmt::print("Other logs may now take the names of {}.\n", options.line);
     fmt::print("Line {} is not waited for until the site is back, with its old log or a new one.\n",
                options.line);
     return;

@@ -37,10 +37,14 @@ def edit(page):
 
 
 def test_a_pasted_list_is_created_changed_and_dropped(page, market):
+    def unmatched():
+        """Nothing, until the page has read the feed's symbols."""
+        paste(page, "\ufeffTicker\r\n" + ", ".join(BANKS).lower() + f"\r\n{MARKUP}x")
+        return page.text("#list-editor .unmatched")
+
     page.open(market)
     begin(page, "default")
-    paste(page, "\ufeffTicker\r\n" + ", ".join(BANKS).lower() + f"\r\n{MARKUP}x")
-    assert page.text("#list-editor .unmatched") == f"1 not seen in the feed: {MARKUP}x"
+    assert wait_for(unmatched) == f"1 not seen in the feed: {MARKUP}x"
     page.element("#list-save").click()
     page.await_text("#list-editor .error", "whole-market view")
     page.element("#list-name").send_keys("-banks")
@@ -97,3 +101,6 @@ def test_a_view_is_found_among_more_than_are_shown(page, market):
     page.await_text("#views [aria-pressed=true]", "desk54")
     page.await_text("#notices", "OWN54")
     assert "Settings" not in page.text("#notices")
+    market.run("views", "create", "k", "--symbols", "XOM,CVX,COP,LAST")
+    page.press("f", "k", Keys.ENTER)
+    page.await_text("#notices", "LAST")

@@ -14,6 +14,11 @@ from support.small_market import start_feed
 
 IN_ENERGY = "#group-rows tr:first-child :is(.net, .gross)"
 BLOCKED = {"profile.default_content_setting_values.cookies": 2}
+COUNT_WRITES = """
+    const { setItem } = Storage.prototype;
+    window.writes = 0;
+    Storage.prototype.setItem = function (...item) { ++writes; setItem.apply(this, item); };
+"""
 
 # As release 0.3.0 stored it.
 VERSION_1 = {
@@ -129,7 +134,9 @@ def test_remember_ticked_in_an_empty_tab_keeps_the_positions_of_another(market, 
     watch(page, "PG")
     first, _ = page.new_tab()
     page.open(market)
+    page.run(COUNT_WRITES)
     toggle_remember(page)
+    assert page.run("return writes") == 1, "a second could undo what the first tab has added"
     page.go_to_tab(first)
     wait_for(page.element("#remember").is_selected)
     reload(page)

@@ -30,12 +30,12 @@ def test_heavy_tails_are_no_news(tmp_path, window):
     assert kinds_of(tmp_path, returns, window) == []
 
 
-@pytest.mark.parametrize("window, raised", [(300, True), (100, False)])
+@pytest.mark.parametrize("window, raised", [(300, 5), (100, 0)])
 def test_a_long_horizon_needs_a_long_window_for_break_ups(tmp_path, window, raised):
     returns = noise(1100, 50)
     for first in range(0, 40, 8):
         link(returns, slice(first, first + 8), 0.95, until=600)
-    assert ("broke_up" in kinds_of(tmp_path, returns, window, horizon=10)) == raised
+    assert kinds_of(tmp_path, returns, window, horizon=10).count("broke_up") == raised
 
 
 def test_each_view_says_whether_it_raises_break_ups(tmp_path):

@@ -11,7 +11,8 @@ from support.planned import PlannedCluster
 def test_a_site_is_retired_at_the_main_log_though_sites_share_every_name(tmp_path):
     with LocalCluster(tmp_path, "--site", "east=*", "--site", "west=*") as cluster:
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
-        assert "until the site is back" in cluster.run("retire", "site.east").stdout
+        for _ in range(150):  # Now and then the idle site ends the command's run first.
+            assert "until the site is back" in cluster.run("retire", "site.east").stdout
 
 
 def next_missing_lines(cluster):

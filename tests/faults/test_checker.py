@@ -122,10 +122,12 @@ def leave_a_crowd_screen_without_a_version(record):
 
 def deliver_late_unmarked(record):
     delivery(record)["at"] += 2.2
+    delivery(record)["message"]["late"] = False
 
 
 def deliver_late_unmarked_to_the_crowd(record):
     crowd_lines(record)[0]["arrival_ns"] += 2_200_000_000
+    crowd_lines(record)[0]["late"] = False
 
 
 def deliver_before_the_close(record):
@@ -288,6 +290,14 @@ def give_up_on_a_line_at_once(record):
 def give_up_on_a_line_that_is_moving(record):
     change_the_seal(record, middle(record) - 1)
     change_the_seal(record, middle(record), ["probe"], sealed_ms=1000)
+    # The true run may have stalled just then, so one quote is sent and acknowledged at that time.
+    moved = middle(record) + 0.85
+    quote = next(quote for quote in record.events["sent"] if quote["at"] >= moved)
+    quote["at"] = moved
+    for receipt in record.events["receipt"]:
+        if receipt["through"] >= quote["number"]:
+            receipt["at"] = moved
+            break
 
 
 def leave_out_the_load_unannounced(record):
@@ -393,6 +403,7 @@ def leave_out_early_groups(record):
 
 def deliver_early_groups_late_unmarked(record):
     early(record, "result")["at"] += 3
+    early(record, "result")["message"]["late"] = False
 
 
 def dispute_a_group(record):
@@ -597,7 +608,7 @@ def test_no_outage_excuses_a_false_age(record, falsify):
 
 
 def test_neither_slow_reading_nor_a_restart_makes_an_age_false(record):
-    deliver_late_unmarked_to_the_crowd(record)
+    crowd_lines(record)[0]["arrival_ns"] += 2_200_000_000
     hide_from_the_crowd_that_the_publisher_was_behind(record, since_s=0.01)
     assert not breaches_of_timeliness_in_an_outage(record)
 

@@ -15,7 +15,7 @@ const never = () => new Promise(() => {});
 
 function openPage(context, api = {}) {
   const page = { now: 0, socket: undefined };
-  context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  context.mock.timers.enable();
   context.mock.method(performance, "now", () => page.now);
   Object.assign(globalThis, {
     location: new URL("http://desk.test/prefix/"),

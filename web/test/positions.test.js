@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync, readdirSync } from "node:fs";
 import { test } from "node:test";
 
+import "./old-node.js";
 import { anyCase } from "../public/model/spelling.js";
 import { booksOf } from "../public/positions/book.js";
 import { BY_SECTIONS, BY_SIGNS, COMMA, LABELS, NONE } from "../public/positions/columns.js";

@@ -45,13 +45,13 @@ class LineOwners : public testing::Test {
   }
 
   /// As `comove retire site.east --gone`.
-  void call_east_gone() {
+  void call_east_gone(std::string_view cursor = kGoneCursor) {
     SiteProducer& command =
         sites.run({.options = {.line = "site.east", .history = true, .existing = true},
                    .stays_past = true,
                    .log = "",
                    .machine = "remover"});
-    command.client().send({}, kGoneCursor);
+    command.client().send({}, cursor);
     command.end();
     sites.world.run_for(2s);
   }
@@ -111,6 +111,19 @@ TEST_F(LineOwners, ALineStaysAtASiteThatNoLongerListsIt) {
   EXPECT_EQ(offer("east-1", "east").stored_cursor(), "1");
 }
 
+TEST_F(LineOwners, ASiteThatHasNeverHadALineTakesNoneBehindACutOnceRestarted) {
+  sites.cut_off("east");
+  give_lines("east", {"east", "east-*"});
+  const FeedClient& client = offer("east-1", "east");
+  EXPECT_EQ(client.acked(), 0U);
+  EXPECT_THAT(client.trouble(), HasSubstr("site east is new"));
+  expect_refused("east-1", "", "site east");
+  sites.world.network().heal();
+  sites.world.run_for(2s);
+  EXPECT_TRUE(takes("east-1", "east"));
+  EXPECT_THAT(split_lines(), testing::IsEmpty());
+}
+
 TEST_F(LineOwners, OneThatOpensBehindACutIsRefusedByAllOtherLogs) {
   ASSERT_TRUE(takes("east", "east"));
   sites.cut_off("east");
@@ -167,6 +180,21 @@ TEST_F(LineOwners, ASiteThatIsCalledGoneKeepsOnlyItsKnownLines) {
   sites.cut_off("east");
   sites.retire("site.east", "");
   expect_refused("bats", "", "site east");
+}
+
+TEST_F(LineOwners, AGoneSiteIsNotTakenBackUnaskedWithALineThatAnotherLogHas) {
+  give_lines("east", {"*"});
+  sites.cut_off("east");
+  ASSERT_TRUE(takes("nyse", "east"));
+  call_east_gone();
+  ASSERT_TRUE(takes("nyse", ""));
+  sites.world.network().heal();
+  sites.world.run_for(5s);
+  const FeedClient& client = offer("nyse", "east");
+  EXPECT_EQ(client.acked(), 0U);
+  EXPECT_THAT(client.trouble(), HasSubstr("another log has taken its line \"nyse\""));
+  call_east_gone("away");
+  EXPECT_TRUE(takes("bats", "east"));
 }
 
 TEST_F(LineOwners, ARestoredMainLogLearnsThemAgain) {

@@ -9,19 +9,20 @@ namespace {
 
 constexpr std::size_t kQuotes = kMaxPackedNames + 100;
 
-void send_two_late_parts(SiteWorld& sites) {
+/// Without the cut, only the second part is late.
+void send_two_late_parts(SiteWorld& sites, bool is_cut = true) {
   sites.produce("home");
   SiteProducer& east = sites.produce("east");
   sites.world.run_for(8s);
   east.quoting = false;
   sites.world.run_for(6s);
   sites.run_to_next_close(100ms);
-  sites.cut_off("east");
+  if (is_cut) sites.cut_off("east");
   for (std::size_t i = 0; i < kQuotes; ++i) {
     east.send(sites.world.true_time() - i * 1us, fmt::format("east/many-{}", i));
   }
   east.end();
-  sites.world.run_for(4s);
+  if (is_cut) sites.world.run_for(4s);
 
   bool holds_last_part = true;
   sites.world.network().inspector = [&](const auto&, const auto&, const wire::Message& message) {
@@ -44,6 +45,16 @@ TEST(SiteParts, EachStepThatTakesInALatePartNamesItsLines) {
     if (const auto late = report_of(step, "east").late_quotes()) counts.push_back(late);
   }
   EXPECT_THAT(counts, testing::ElementsAre(kQuotes));
+  EXPECT_THAT(missing(sites.steps().rbegin()->second), testing::Contains("east"));
+  expect_promises(sites);
+}
+
+TEST(SiteParts, NoTimelyQuoteCountsAsLateWithTheLastPart) {
+  SiteWorld sites(1);
+  send_two_late_parts(sites, false);
+  std::uint64_t late = 0;
+  for (const auto& [version, step] : sites.steps()) late += report_of(step, "east").late_quotes();
+  EXPECT_EQ(late, 0);
   EXPECT_THAT(missing(sites.steps().rbegin()->second), testing::Contains("east"));
   expect_promises(sites);
 }

@@ -136,7 +136,6 @@ class Audit {
     sites_[batch.line()].add(part, counted, std::move(symbols));
     const Version version = to_version(part.version());
     const auto begun = begun_.try_emplace({batch.line(), version}, counted).first;
-    if (begun->second == version) begun->second = counted;
     if (begun->second != counted) first_late_[{batch.line(), version, counted}] = begun->second;
     if (part.closes()) begun_.erase(begun);
   }
@@ -164,8 +163,9 @@ class Audit {
     }
   }
 
-  /// The step that must count a late quote: the one that takes it in, or the first that took in a
-  /// late part of its version. Each window that holds the quote must then name its line.
+  /// The step that must count a late quote: the one that takes it in, or the one that took in the
+  /// first part of its version, if that was late. Each window that holds the quote must then name
+  /// its line.
   Version check_counter(const Counted& quote) {
     const auto first = first_late_.find({line_of_site(quote.site), quote.at_site, *quote.version});
     if (first == first_late_.end()) return *quote.version;
@@ -184,7 +184,8 @@ class Audit {
       require(steps_.contains(*counted.version), "faithful: version {} has quotes and no step",
               count(*counted.version));
       if (*counted.version == first_version(quote.time, {}, 1s)) continue;
-      late_lines[check_counter(counted)].insert(counted.line);
+      const Version counter = check_counter(counted);
+      if (counter != first_version(quote.time, {}, 1s)) late_lines[counter].insert(counted.line);
       ++verdict.late[counted.line];
     }
     for (const auto& [version, sealed] : steps_) {
@@ -230,7 +231,7 @@ class Audit {
   std::map<Version, Sealed> steps_;
   std::map<std::string, SiteVersions> sites_;
   std::map<std::string, std::int64_t> numbers_;
-  /// For a site's version whose last part has yet to come, the step that took its first late one.
+  /// For a site's version whose last part has yet to come, the step that took its first one.
   std::map<std::pair<std::string, Version>, Version> begun_;
   /// The same, by the site, its version and a further step that took a part of that.
   std::map<std::tuple<std::string, Version, Version>, Version> first_late_;

@@ -40,7 +40,7 @@ TEST_F(Archives, OneThatIsCutAnywhereLosesNoQuote) {
     SCOPED_TRACE(ending);
     const std::string bytes = packed(ending);
     ASSERT_EQ(read(write("q", bytes)).size(), 10);
-    for (std::size_t size = 0; size < bytes.size(); size += ending == "tar" ? 128 : 5) {
+    for (std::size_t size = 0; size < bytes.size(); size += ending == "tar" ? 32 : 1) {
       expect_whole_or_refused(bytes.substr(0, size), 10, size);
     }
   }

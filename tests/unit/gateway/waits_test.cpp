@@ -75,6 +75,16 @@ TEST_P(BriefElection, DoesNotDoubleTheWaitForASilentSource) {
   EXPECT_LE(worst_delay_ms(1, 18), 1500 + 30 + 250);
 }
 
+TEST_P(BriefElection, DoesNotDoubleItBesideAQuietLine) {
+  play({.line = "near", .lag = 20ms, .every = 5s, .from = 3s});
+  play({.line = "far", .lag = 900ms, .until = 9250ms});
+  run_until(std::chrono::milliseconds{GetParam()});
+  change_leader(now + 30ms);
+  run_until(20s);
+  EXPECT_THAT(step(10).missing_lines(), ElementsAre("far"));
+  EXPECT_LE(worst_delay_ms(10, 11), 1500 + 30 + 250);
+}
+
 INSTANTIATE_TEST_SUITE_P(At, BriefElection, testing::Range(10'090, 12'600, 200));
 
 TEST_F(Waits, ALineGetsAsLongAgainAsTheLogHadNoLeader) {
@@ -86,6 +96,15 @@ TEST_F(Waits, ALineGetsAsLongAgainAsTheLogHadNoLeader) {
   EXPECT_TRUE(names_no_line());
 }
 
+TEST_F(Waits, SoDoesOneThatHadQuotesToSendAgainBesideAQuietLine) {
+  play({.line = "near", .lag = 20ms, .every = 5s, .from = 3s});
+  play({.line = "far", .lag = 900ms, .pause = {10'500ms, 12'200ms}});
+  run_until(10'400ms);
+  change_leader(11'400ms);
+  run_until(15s);
+  EXPECT_THAT(step(10).missing_lines(), ElementsAre());
+}
+
 TEST_F(Waits, ASecondElectionDoesNotCutShortTheWaitAfterAnOutage) {
   play({.line = "near", .lag = 20ms});
   play({.line = "far", .lag = 900ms, .pause = {10'400ms, 14'200ms}});
@@ -95,6 +114,33 @@ TEST_F(Waits, ASecondElectionDoesNotCutShortTheWaitAfterAnOutage) {
   change_leader(13'130ms);
   run_until(20s);
   EXPECT_TRUE(names_no_line());
+}
+
+/// Two sources stall together. One then sends all at once. The other catches up at twice the speed
+/// of the clock, and says after each quote that it is idle.
+class Recovery : public Waits {
+ protected:
+  void catch_up_until(Duration end) {
+    play({.line = "quick", .pause = {9700ms, 13'200ms}});
+    play({.line = "slow", .until = 9700ms});
+    for (Duration stamp = 9700ms; stamp < end; stamp += 50ms) {
+      const Duration due = std::max(stamp, 13'200ms + (stamp - 9700ms) / 2);
+      agenda.emplace(due, [this, stamp] { quote("slow", stamp); });
+    }
+    run_until(25s);
+  }
+};
+
+TEST_F(Recovery, GoesOnThoughTheClientIsIdleBetweenBatches) {
+  catch_up_until(30s);
+  EXPECT_TRUE(names_no_line());
+  EXPECT_EQ(late("slow"), 0U);
+}
+
+TEST_F(Recovery, EndsWhenTheSourceHasStopped) {
+  catch_up_until(11'700ms);
+  EXPECT_THAT(step(12).missing_lines(), ElementsAre("slow"));
+  EXPECT_LE(to_time(step(12).sealed_at_ns()), kT + 14'200ms + kMaxLag + 20ms);
 }
 
 TEST_F(Waits, TheAgeOfAClosedMarketsLastRowIsNoLag) {

@@ -132,7 +132,8 @@ TEST(Limits, LongAnswersAreRefusedWhileTooMuchIsUnread) {
   EXPECT_EQ(site.get("/v1/cluster").result(), Status::ok);
 
   hoarder.close();
-  EXPECT_EQ(site.get("/v1/cluster").result(), Status::ok);
+  const Instant give_up = site.env.now() + site.limits.patience / 2;
+  while (long_answer() != Status::ok) ASSERT_LT(site.env.now(), give_up);
   // An answer that has been read holds nothing.
   for (int again = 0; again < 10; ++again) EXPECT_EQ(long_answer(), Status::ok);
 }
@@ -143,9 +144,13 @@ TEST(Limits, HistoryQueriesBeyondTheCapsAreRefusedAndLiveOnesAreNot) {
   site.publish(to_version(1000));
   site.log.mute = true;
   std::list<Transport> waiting;
+  const auto is_answered = [](Transport& one) { return one.socket().available() > 0; };
   const auto fill_up_to = [&](std::size_t most, std::string_view target) {
-    while (waiting.size() < most) waiting.push_back(ask(site, target));
+    // Several threads read requests, in any order. Only a refusal shows that the rest have places.
+    while (waiting.size() <= most) waiting.push_back(ask(site, target));
+    site.run_until([&] { return std::ranges::any_of(waiting, is_answered); });
     EXPECT_EQ(site.get("/v1/cluster").result(), Status::ok);
+    EXPECT_EQ(waiting.remove_if(is_answered), 1);
     const Response refused = site.get(target);
     EXPECT_EQ(refused.result(), Status::service_unavailable);
     EXPECT_EQ(refused[Field::retry_after], "1");
@@ -159,10 +164,7 @@ TEST(Limits, HistoryQueriesBeyondTheCapsAreRefusedAndLiveOnesAreNot) {
   EXPECT_EQ(live.socket().available(), 0);  // It has a place, and waits for the log.
 
   site.log.mute = false;
-  site.run_until([&] {
-    return std::ranges::all_of(waiting,
-                               [](Transport& one) { return one.socket().available() > 0; });
-  });
+  site.run_until([&] { return std::ranges::all_of(waiting, is_answered); });
   EXPECT_EQ(site.get("/v1/results").result(), Status::ok);
 }
 

@@ -22,6 +22,7 @@ import { store, stored } from "./storage.js";
 
 /** The number is the version of the format. Holdings of version 1 lack `nets`, and were netted. */
 const [KEY, KEY_1] = ["comove-interests-2", "comove-interests-1"];
+const NO_ROOM = "The browser has no room to remember so many positions.";
 
 /** @returns {Kept | null} What was kept before a sign-out is erased instead. */
 export function recall() {
@@ -93,9 +94,10 @@ export class Memory {
     this.#box.onchange = () => {
       const isWanted = this.#box.checked;
       const own = current();
+      // Other tabs answer the first write at once, and a second would undo what they have added.
       if (!isWanted) forget();
-      else if (!recall() && !keep(own)) keep({ ...own, holdings: null });
-      if (isWanted) this.replaceHoldings(null, own.holdings);
+      else if (recall()) this.replaceHoldings(null, own.holdings);
+      else if (!keep(own) && keep({ ...own, holdings: null })) tell(NO_ROOM);
       this.show(isWanted);
     };
     addEventListener("storage", () => {
@@ -143,7 +145,7 @@ export class Memory {
     if (!keep({ ...kept, holdings })) {
       // Older positions must not come back as if they were these.
       keep({ ...kept, holdings: others });
-      this.#tell("The browser has no room to remember so many positions.");
+      this.#tell(NO_ROOM);
     } else if (others) {
       this.#tell(`These positions are now remembered, in place of another tab's ${others.name}.`);
     }

@@ -10,6 +10,7 @@ import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.j
 
 const SHOWN = 50;
 const PAUSE_MS = 150;
+const RETRY_MS = 1000;
 
 /** The dialog that finds a list view among many. */
 export class ViewFinder {
@@ -62,15 +63,20 @@ export class ViewFinder {
     const { api, cluster } = this.#source();
     const [search, mine] = [this.#search.value.trim(), this.#mine.checked];
     try {
-      const { views, total } = await api.views(search, mine, SHOWN);
+      let { views, total } = await api.views(search, mine, SHOWN);
+      // The one of that very name may be any of them.
+      if (this.#opensFirst && total > SHOWN)
+        ({ views, total } = await api.views(search, mine, total));
       if (search !== this.#search.value.trim() || !this.#dialog.open) return;
-      const isMeant = (/** @type {ListView} */ { id }) => labelOf(id, cluster) === search;
-      views.sort((a, b) => Number(isMeant(b)) - Number(isMeant(a)));
-      const more = total > views.length ? `, of which ${whole(views.length)} are shown` : "";
-      this.#show(views, `${counted(total, "list view")}${more}.`);
+      const fit = (/** @type {ListView} */ { id, name }) =>
+        Number(labelOf(id, cluster) === search) + Number(name === search);
+      views.sort((a, b) => fit(b) - fit(a));
+      const more = total > SHOWN ? `, of which ${whole(SHOWN)} are shown` : "";
+      this.#show(views.slice(0, SHOWN), `${counted(total, "list view")}${more}.`);
       if (this.#opensFirst && total > 0) this.#leave(() => this.#open(views[0].id));
     } catch (error) {
       this.#show([], `The views cannot be read: ${reasonOf(error)}.`);
+      setTimeout(() => this.#dialog.open && this.#loading.soon(), RETRY_MS);
     }
   }
 

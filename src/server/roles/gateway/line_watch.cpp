@@ -128,7 +128,9 @@ LineWatch::State LineWatch::classify(const wire::LineState& line, const wire::Se
   if (is_untried(line) && now < tried_since_ + kStallPatience) return State::kStarting;
   if (lag_of(line) <= lag_limit(settings) || is_said_timely_) return State::kTimely;
   if (is_lag_outlived(line)) return State::kTimely;
-  return is_gaining_ && !idle_ && line.misses() == 0 ? State::kRecovering : State::kBehind;
+  // A client says that it is idle between any two batches, so only a lasting pause ends a recovery.
+  const bool has_stopped = idle_ && now > moved_at_ + lag_limit(settings);
+  return is_gaining_ && !has_stopped && line.misses() == 0 ? State::kRecovering : State::kBehind;
 }
 
 }  // namespace comove

@@ -70,6 +70,14 @@ UnixNanos newest_arrival(const Ledger& ledger) {
   return newest;
 }
 
+/// Whether each running line that the last step did not lack has shown that it is still there.
+bool have_all_spoken(const Ledger& ledger, const std::map<std::string, LineWatch>& watches) {
+  return std::ranges::all_of(ledger.lines(), [&](const auto& entry) {
+    const auto& [name, line] = entry;
+    return line.ended() || line.misses() > 0 || !watches.at(name).closed_at();
+  });
+}
+
 }  // namespace
 
 bool Sealer::is_full(const Ledger& ledger) {
@@ -92,12 +100,18 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   if (!inherited_until_) inherited_until_ = std::min(newest_arrival(ledger), clock);
   // Waits run from when the clock passes too, or a line with a fast clock would shut out the rest.
   const Front front = observe_lines(ledger, now, clock);
+  // Idleness is not stored. If no line had anything to send again, the lull was no outage.
+  if (now < leading_since_ + kHiccup && newest_arrival(ledger) <= *inherited_until_ &&
+      have_all_spoken(ledger, watches_)) {
+    inherited_until_ = clock - (now - leading_since_);
+  }
   const Version closed = version_at(clock, settings);
   const Version frontier = std::min(front.passed, closed);
   // A delayed feed that is quiet gets a version for each empty window, as a timely one does.
   const UnixNanos present = front.passed_idle && !timely_since_ ? *front.passed_idle : clock;
   const std::optional<Version> version = next_version(ledger, frontier, present);
   if (!version) {
+    hold_ = {};
     if (front.passed <= closed) return {};
     return {.wait = closed + wire::step_of(settings) - clock};
   }
@@ -111,6 +125,7 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   note_joiners(ledger, *version, now);
   Instant due = wait_for_newcomers(ledger, window.after(held_until_, settings));
   Seal seal = review_lines(ledger, window, now, due);
+  hold_ = {*version, std::max(due, now)};
   if (due > now && !is_overfull(ledger)) return {.wait = due - now};
 
   // A site has no results to wait for. The main log paces its history.
@@ -179,6 +194,8 @@ Sealer::Seal Sealer::review_lines(const Ledger& ledger, const Window& window, In
       due = std::max(due, wait_for_word(line, ledger.sealed(), own));
     }
     if (watch.passed() >= own.version) continue;
+    if (is_held_at(line, own.version))
+      due = std::max(due, wait_for_word(line, ledger.sealed(), own));
     if (!is_unheard && is_missing(line, watch, settings, own.version, now)) {
       seal.missing_lines.push_back(name);
     }
@@ -384,6 +401,13 @@ bool Sealer::lacks_word(const wire::LineState& line, const Window& window) {
          (window.is_old ? window.passed_at : window.closed_at);
 }
 
+/// Only a site knows how long its lines are due to be waited for, and all their prices wait with
+/// it.
+bool Sealer::is_held_at(const wire::LineState& line, Version version) const {
+  const auto word = words_.find(line.name());
+  return word != words_.end() && word->second.holds != Version{} && word->second.holds <= version;
+}
+
 /// The wait is long enough for the site to elect a leader, unless all its gateways are silent.
 Instant Sealer::wait_for_word(const wire::LineState& site, Version sealed,
                               const Window& window) const {
@@ -416,7 +440,8 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
                                   const Window& window) const {
   const LineWatch& watch = watches_.at(line.name());
   const Duration limit = lag_limit(ledger.settings());
-  const bool was_missing = line.misses() > 0;
+  // At a site, a version that the main log has sealed has gone without the line already.
+  const bool was_missing = line.misses() > 0 || window.version <= elsewhere_.sealed;
   // That line cannot become timely again, and so end this wait, while it is not read.
   if (starves_a_line_ && was_missing && reached_time(line) < ledger.sealed()) return kNoWait;
   // A line is not blamed for a silence that it shared with every other line, or with the gateway.

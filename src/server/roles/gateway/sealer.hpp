@@ -28,8 +28,8 @@ class Sealer {
  public:
   /// A line that has missed this many seals in a row is not waited for until it is back.
   static constexpr std::uint32_t kMissesTolerated = 2;
-  /// A site waits for its lines by these same rules, so it is waited for this much longer than they
-  /// would be: time for it to commit its seal, and for the prices to cross an ocean.
+  /// A site is waited for as long as it says that it waits for its own lines. Failing that, it gets
+  /// this much more than a line: time to commit its seal, and for the prices to cross an ocean.
   static constexpr Duration kSiteMargin = 300ms;
   /// An empty window that closed longer ago than this is sealed as part of a range.
   static constexpr Duration kLiveEmptyAge = 2s;
@@ -100,15 +100,23 @@ class Sealer {
     watch(line, settings, now).note_said_timely(is_timely);
   }
 
-  /// The log holds all that the site had stored when its clock showed `time`.
-  void note_word(const std::string& site_line, UnixNanos time) {
-    words_[site_line] = {time};
+  /// The log holds all that the site had sealed when its clock showed `time`. `holds` is what
+  /// held() gave there.
+  void note_word(const std::string& site_line, UnixNanos time, Version holds) {
+    words_[site_line] = {time, holds};
     note_open(site_line);
   }
 
   /// A part of the site has come in time, so its word may be behind further ones.
   void note_part(const std::string& site_line, Instant now) {
-    words_[site_line] = {words_[site_line].time, now};
+    Word& word = words_[site_line];
+    word.part_at = now;
+    word.lost_at.reset();
+  }
+
+  /// The version that is next, if it has been passed and is yet to be sealed. Otherwise 0.
+  Version held(Instant now) const {
+    return now <= hold_.until + kHiccup ? hold_.version : Version{};
   }
 
   /// As in wire::SitePulse.
@@ -174,8 +182,14 @@ class Sealer {
   /// When a site last said how it stands, and since when it has been out of reach.
   struct Word {
     UnixNanos time;
+    Version holds;
     Instant part_at;  ///< When a part has last come since.
     std::optional<Instant> lost_at;
+  };
+  /// The version that the last decision was about, and when it is due.
+  struct Hold {
+    Version version;
+    Instant until;
   };
   /// How many declared lines have passed the version that is next, and when a further one last did.
   struct Joiners {
@@ -201,6 +215,7 @@ class Sealer {
   Instant wait_for_newcomers(const Ledger& ledger, const Window& window) const;
   Instant wait_for_declared(const wire::LineState& line, const Window& window) const;
   bool lacks_word(const wire::LineState& line, const Window& window);
+  bool is_held_at(const wire::LineState& line, Version version) const;
   Instant wait_for_word(const wire::LineState& site, Version sealed, const Window& window) const;
   Instant wait_for_line(const wire::LineState& line, const Ledger& ledger,
                         const Window& window) const;
@@ -236,6 +251,7 @@ class Sealer {
   /// The main log's newest version at the last of those starts.
   Version sealed_before_backlog_;
   Joiners joiners_;
+  Hold hold_;
   std::optional<Gathering> gathering_;
   Elsewhere elsewhere_;
   std::deque<Passage> passages_;

@@ -292,6 +292,7 @@ std::optional<wire::SitePulse> Leader::pulse(UnixNanos clock) const {
   wire::SitePulse pulse;
   pulse.set_after(ledger_.site().number());
   pulse.set_at_ns(count(clock));
+  pulse.set_holds(count(sealer_.held(now)));
   *pulse.mutable_lines() = describe_lines(ledger_, sealer_.watches(), book.sealed());
   Version empty_until =
       book.first_open() ? *book.first_open() - wire::step_of(book.settings()) : Version::max();
@@ -408,7 +409,7 @@ void Leader::take(const std::string& site_line, const wire::SitePulse& pulse) {
     line = ledger_.find_line(site_line);
   }
   if (is_current) {
-    sealer_.note_word(site_line, to_time(pulse.at_ns()));
+    sealer_.note_word(site_line, to_time(pulse.at_ns()), to_version(pulse.holds()));
     const Version passed = to_version(pulse.left_passed());
     if (passed <= *clock + wire::step_of(ledger_.settings())) sealer_.note_left_passed(passed);
   }

@@ -174,6 +174,15 @@ bool is_gone(const Ledger& ledger, const std::string& site_line) {
   return line != nullptr && line->site().retired() && line->cursor() == kGoneCursor;
 }
 
+std::string line_in_two_logs(const Ledger& ledger, const wire::LineClaims& told) {
+  for (const std::string& name : names_in(ledger.lines())) {
+    if (std::ranges::binary_search(told.names(), name) && !has_left(ledger.lines(), name)) {
+      return name;
+    }
+  }
+  return {};
+}
+
 void require_valid(const wire::LineClaims& claims) {
   if (!std::ranges::all_of(claims.names(), wire::is_name) ||
       !std::ranges::is_sorted(claims.names())) {

@@ -17,6 +17,7 @@
 #include "cluster/cluster.hpp"
 #include "comove/site.pb.h"
 #include "roles/gateway/ledger.hpp"
+#include "wire/log_identity.hpp"
 
 namespace comove {
 
@@ -41,6 +42,12 @@ inline constexpr std::string_view kGoneCursor = "gone";
 
 /// Until then it keeps its entries, retired or not, since it may be taking lines behind a cut.
 bool is_gone(const Ledger& ledger, const std::string& site_line);
+
+/// A receipt names this log to a site that is gone.
+inline constexpr wire::LogIdentity kGoneLog = 1;
+
+/// A line of the site's that another log has had too, by what the site is `told`. Empty if none.
+std::string line_in_two_logs(const Ledger& ledger, const wire::LineClaims& told);
 
 /// Throws Error unless all names are valid and in order.
 void require_valid(const wire::LineClaims& claims);

@@ -27,24 +27,24 @@ wire::SiteNote* last_note(wire::SiteState& site, const std::string& line) {
   return found == notes.rend() ? nullptr : &*found;
 }
 
-/// The version was sealed without this part, so all the version's quotes count as late, once. A
-/// later step that takes in more of their prices has no quotes to count, and names their lines.
+/// The version was sealed without this part. If that is its first, all its quotes count as late. A
+/// site does not know how many of them a further part stands for, so that names their lines.
 void note_late_part(wire::LineState& state, const wire::SitePart& part, Version sealed) {
   wire::SiteState& site = *state.mutable_site();
-  const bool is_counted = site.late_version() == part.version();
+  const bool is_further = site.late_version() == part.version();
   site.set_late_version(part.version());
   for (const wire::SiteLine& line : part.lines().lines()) {
     if (line.quotes() == 0) continue;
     wire::SiteNote* note = last_note(site, line.name());
     if (note == nullptr || note->until() != 0) {
-      if (is_counted) {
+      if (is_further) {
         add_loss(state, line.name(), sealed, sealed + std::chrono::seconds{part.step_s()});
         continue;
       }
       note = site.add_notes();
       note->set_line(line.name());
     }
-    if (!is_counted) note->set_late_quotes(note->late_quotes() + line.quotes());
+    if (!is_further) note->set_late_quotes(note->late_quotes() + line.quotes());
   }
 }
 
@@ -186,6 +186,8 @@ void take_from_site(wire::LineState& line, const wire::QuotesRecord& record, Ver
     note_late_part(line, part, sealed);
   } else if (part.closes()) {
     note_version(site, part);
+  } else {
+    site.set_late_version(part.version());  // The rest of it may be.
   }
 }
 

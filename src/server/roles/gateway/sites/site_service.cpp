@@ -24,6 +24,7 @@ void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello)
   const auto caller =
       callers_.insert(callers_.end(), {std::move(link), {.line = line_of_site(hello.site())}});
   caller->heard_at = env_.now();
+  caller->came_while_gone = is_gone(committed_, caller->session.line);
   caller->link->set_max_frame_bytes(wire::kMaxClientFrameBytes);
   caller->link->set_handlers({
       .on_message = [this, caller](wire::Message& message) { receive(*caller, message.site()); },
@@ -38,6 +39,10 @@ void SiteService::receive(Caller& caller, const wire::SiteMessage& message) {
   }
   caller.heard_at = env_.now();
   if (leader_ == nullptr) return;
+  // What the site had sent before it knew must not bring it back.
+  if (!caller.came_while_gone && is_gone(leader_->ledger(), caller.session.line)) {
+    throw Error("this site has been called gone");
+  }
   if (message.has_prices()) {
     caller.resting = env_.after(0s, [this, &caller] {
       caller.resting.reset();
@@ -117,7 +122,7 @@ void SiteService::acknowledge(Caller& caller) {
   const News news{.number = site.number(),
                   .settings_serial = committed_.settings_serial(),
                   .others = leader_->beside(caller.session.line),
-                  .log = site.log(),
+                  .log = is_gone(committed_, caller.session.line) ? kGoneLog : site.log(),
                   .lost_lines = {site.lost_lines().begin(), site.lost_lines().end()}};
   if (std::exchange(caller.told, news) == news) return;
   wire::Message message;

@@ -103,6 +103,11 @@ void SiteUplink::retarget() {
   const std::optional<Target> before = std::exchange(target_, std::nullopt);
   if (newest != receipts_.end()) {
     known_as_ = newest->second.log();
+    if (known_as_ == kGoneLog) {
+      const auto told = claims_.find(newest->first);
+      disputed_line_ = told != claims_.end() ? line_in_two_logs(committed_, told->second) : "";
+      if (disputed_line_.empty()) known_as_ = 0;
+    }
     passed_up_ = newest->second.number();
     if (!is_refused()) target_ = {newest->first, newest->second.term()};
   }
@@ -185,6 +190,12 @@ void SiteUplink::send_pulse(std::optional<wire::SitePulse> said) {
 }
 
 std::string SiteUplink::obstacle() const {
+  if (known_as_ == kGoneLog) {
+    return fmt::format(
+        "site {} was called gone, and another log has taken its line \"{}\", so quotes may be in "
+        "both. Stop its gateways, or accept that by `comove retire {}` without --gone",
+        cluster_.site, disputed_line_, line_of_site(cluster_.site));
+  }
   if (is_refused()) {
     return fmt::format("site {} has the log {}, but the main log knows it as {}: {}", cluster_.site,
                        wire::format_identity(log_.origin()), wire::format_identity(known_as_),
