@@ -156,11 +156,17 @@ struct OpenLog {
 /// Prints the headings, and a row for each split. Only logs with a split have the column for that,
 /// and it returns whether these do.
 bool print_opening(const std::list<OpenLog>& logs) {
+  // Such a split of a site's has counted for no result, and never will.
+  const auto is_too_late = [&](const wire::Split& split) {
+    return std::ranges::any_of(logs.front().summary.last_prices(), [&](const auto& last) {
+      return last.time_ns() >= split.time_ns() && last.symbol() == split.symbol();
+    });
+  };
   Splits known;
   std::string rows;
   for (const OpenLog& log : logs) {
     for (const wire::Split& split : log.summary.splits()) {
-      if (known.has(split)) continue;
+      if (known.find(split) != nullptr || (!log.site.empty() && is_too_late(split))) continue;
       known.put(split);
       rows += fmt::format("{},{},0,0,,{}:{}\n", split.time_ns(), csv_cell(split.symbol()),
                           split.shares(), split.per());

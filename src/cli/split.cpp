@@ -24,17 +24,22 @@ struct Options {
   std::int64_t at = 0;
 };
 
+wire::SplitReceipt announce(const Cluster& log, const wire::Split& split, auto... patience) {
+  wire::SplitReceipt receipt = announce_splits(log, {split}, patience...).front();
+  if (!receipt.refusal().empty()) throw Error("{}", receipt.refusal());
+  return receipt;
+}
+
 void run(const Options& options) {
   wire::Split split = to_wire(parse_split(options.symbol, to_version(options.at), options.ratio));
   split.set_replaces(true);
   const Cluster cluster = load_cluster(options.cluster);
-  const std::string refusal = announce_splits(cluster, {split}).front().refusal();
-  if (!refusal.empty()) throw Error("{}", refusal);
+  split.set_stated_ns(announce(cluster, split).stated_ns());
   fmt::print("The log has {}.\n", to_string(split));
   // A site keeps its quotes when the main log is restored, so it must keep their splits too.
   for (const Site& site : cluster.sites) {
     try {
-      announce_splits(cluster.at_site(site.name), {split}, kSitePatience);
+      announce(cluster.at_site(site.name), split, kSitePatience);
     } catch (const Error& error) {
       spdlog::warn("the split counts, but site {} has no copy for a restore of the main log: {}",
                    site.name, error.what());

@@ -128,3 +128,25 @@ def test_a_site_brings_its_splits_back_to_a_restored_main_log(tmp_path, by_comma
         cluster.founds = True
         cluster.start()
         check_last_window(cluster, tmp_path)
+
+
+def test_an_export_states_no_split_that_only_a_site_has_and_no_result_used(tmp_path):
+    flags = ["--searchers", 1, "--site", "east", *DAILY, *WINDOW]
+    with LocalCluster(tmp_path / "data", *flags) as cluster:
+        cluster.run("feed", closes(tmp_path / "a.csv", range(25), 25, 2))
+        cluster.stop()
+        shutil.copytree(cluster.folder / "gateway-1", tmp_path / "backup")
+        cluster.start()
+        split(cluster, 25, "2:1")
+        cluster.stop()
+        for gateway in list(cluster.folder.glob("gateway-*")):
+            shutil.rmtree(gateway)
+        (tmp_path / "backup").rename(cluster.folder / "gateway-1")
+        cluster.founds = True
+        cluster.start()
+        cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), "--jumps", "keep")
+        (tmp_path / "export.csv").write_text(cluster.run("export", "quotes").stdout)
+        export = ["export", "correlations", *on_day(50)]
+        replayed = comove(*export, tmp_path / "export.csv", *DAILY, *WINDOW, "--jumps", "keep")
+        assert cluster.run(*export).stdout == replayed.stdout
+        assert "2:1" not in (tmp_path / "export.csv").read_text()

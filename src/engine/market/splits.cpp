@@ -13,7 +13,7 @@ namespace comove {
 namespace {
 
 constexpr std::int64_t kMaxShares = 1'000'000'000'000;
-/// What the encoding takes at most beside the symbol.
+/// What a split counts for beside its symbol. A replay depends on it.
 constexpr std::size_t kBytesPerSplit = 32;
 /// How long a thinly quoted line may take to see a split that another has announced.
 constexpr std::int64_t kRecentNs = std::chrono::nanoseconds{std::chrono::days{30}}.count();
@@ -22,6 +22,10 @@ constexpr std::int64_t kRecentNs = std::chrono::nanoseconds{std::chrono::days{30
 bool is_same_large_ratio(const wire::Split& a, const wire::Split& b) {
   return __int128_t{a.shares()} * b.per() == __int128_t{b.shares()} * a.per() &&
          std::max(a.shares(), a.per()) >= 2 * std::min(a.shares(), a.per());
+}
+
+bool go_alike(const wire::Split& a, const wire::Split& b) {
+  return (a.shares() <=> a.per()) == (b.shares() <=> b.per());
 }
 
 }  // namespace
@@ -80,7 +84,13 @@ const wire::Split* Splits::find(const wire::Split& like) const {
 
 bool Splits::has(const wire::Split& split) const {
   const wire::Split* known = find(split);
-  return known != nullptr && (!split.replaces() || is_same_ratio(*known, split));
+  return known != nullptr && known->stated_ns() >= split.stated_ns() &&
+         (!split.replaces() || is_same_ratio(*known, split));
+}
+
+bool Splits::has_one_like(const wire::Split& split) const {
+  return std::ranges::any_of(between(split.symbol(), split.time_ns() - kRecentNs, split.time_ns()),
+                             [&](const wire::Split& known) { return go_alike(known, split); });
 }
 
 void Splits::put(wire::Split split) {
@@ -123,8 +133,7 @@ std::int64_t Splits::restate(const std::string& symbol, const Tick& earlier,
   for (const wire::Split& split : between(symbol, -1, later.time_ns)) {
     if (split.shares() == split.per()) continue;
     const wire::Split* const last = std::exchange(previous, &split);
-    const bool repeats = last != nullptr &&
-                         (last->shares() < last->per()) == (split.shares() < split.per()) &&
+    const bool repeats = last != nullptr && go_alike(*last, split) &&
                          (last->time_ns() > recent_ns || is_same_large_ratio(*last, split));
     if (split.time_ns() <= earlier.time_ns || (repeats && last->time_ns() > earlier.time_ns))
       continue;

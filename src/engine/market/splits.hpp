@@ -43,6 +43,8 @@ class Splits {
   const wire::Split* find(const wire::Split& like) const;
   /// Whether put() would change nothing.
   bool has(const wire::Split& split) const;
+  /// Whether it may be a recent one that another line has found later.
+  bool has_one_like(const wire::Split& split) const;
   bool is_full() const { return bytes_ >= kMaxBytes; }
   void put(wire::Split split);
 

@@ -64,14 +64,14 @@ TEST_F(SiteAbsence, ALineThatHadEndedIsNamedBesideOneThatRuns) {
   expect_missing({"east", "east-2", "site.east"});
 }
 
-TEST_F(SiteAbsence, ABacklogThatWaitsAtItsSiteIsNamed) {
+TEST_F(SiteAbsence, ABacklogForSealedVersionsDoesNotWaitAtItsSite) {
   sites.world.run_for(5s);
-  // The site holds its old windows for the declared line, which never comes.
+  // The declared line never comes. A site that waited for it would hold the live quotes too.
   sites.run({.options = {.line = "east-2", .history = true}, .history = 10s});
   sites.world.run_for(4s);
-  EXPECT_THAT(missing(sites.steps().rbegin()->second), testing::Contains("east-2"));
+  expect_timely(sites, sites.now() - 1s, sites.now() - 1s, 400ms, {"east"});
   sites.world.run_for(5s);
-  expect_promises(sites);
+  EXPECT_THAT(expect_promises(sites), ElementsAre(Key("east-2")));
 }
 
 TEST_F(SiteAbsence, ANewLeaderOfTheMainLogNamesItToo) {

@@ -8,12 +8,12 @@ namespace {
 
 class SiteSplits : public testing::TestWithParam<int> {
  protected:
-  void quote(UnixNanos time, std::int64_t price) {
+  void quote(UnixNanos time, std::int64_t price, const std::string& log = "east") {
     Machine& machine = sites.world.machine("producer");
     machine.boot([&](Env& env) {
-      auto client = std::make_shared<FeedClient>(env, sites.cluster.at_site("east"),
-                                                 FeedOptions{.line = "east", .history = true},
-                                                 FeedClient::Handlers{});
+      auto client = std::make_shared<FeedClient>(
+          env, sites.cluster.at_site(log),
+          FeedOptions{.line = log.empty() ? "home" : log, .history = true}, FeedClient::Handlers{});
       const Price both{price * Price::kOne};
       const Quote one{time, client->symbol("A"), both, both};
       client->send({&one, 1});
@@ -38,6 +38,25 @@ class SiteSplits : public testing::TestWithParam<int> {
     sites.world.run_for(5s);
     machine.kill();
     ASSERT_TRUE(is_confirmed);
+  }
+
+  /// As `comove split`.
+  void state(std::string_view ratio) {
+    wire::Split split = to_wire(parse_split("A", start + 1s, ratio));
+    split.set_replaces(true);
+    for (const char* log : {"", "east"}) {
+      Machine& machine = sites.world.machine("operator");
+      std::weak_ptr<SplitSender> sender;
+      machine.boot([&](Env& env) {
+        auto made = std::make_shared<SplitSender>(env, sites.cluster.at_site(log),
+                                                  std::vector{split}, [] {});
+        sender = made;
+        return made;
+      });
+      sites.world.run_for(1s);
+      if (*log == 0) split.set_stated_ns(sender.lock()->receipts().at(0).stated_ns());
+      machine.kill();
+    }
   }
 
   /// The check: all the moves that the main log has sealed, which its records must give again.
@@ -76,6 +95,47 @@ TEST_P(UnannouncedSplit, IsAMoveThatTheCheckSees) {
   EXPECT_THAT(moves(), testing::ElementsAre(step_return(400, 101)));
 }
 
+using SplitOfTwoLogs = SiteSplits;
+
+TEST_P(SplitOfTwoLogs, ItsCorrectionOutlastsARestoreOfTheMainLog) {
+  quote(start, 400);
+  state("2:1");
+  const SiteWorld::Backup backup = sites.back_up("");
+  state("4:1");
+  quote(start + 1s, 101);
+  sites.restore("", backup);
+  sites.world.run_for(15s);
+  EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));
+}
+
+TEST_P(SplitOfTwoLogs, ACorrectionThatTheSiteMissedIsNotUndoneByIt) {
+  quote(start, 400);
+  state("2:1");
+  sites.world.network().inspector = [](const auto&, const std::string& to, wire::Message& message) {
+    return !message.feed().has_split() || !to.starts_with("east");
+  };
+  state("4:1");
+  quote(start + 1s, 101);
+  EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));
+}
+
+TEST_P(SplitOfTwoLogs, OneThatComesTooLateForTheMainLogNamesTheSitesLine) {
+  quote(start, 400);
+  quote(start + 1s, 101, "");
+  announce();
+  quote(start + 2s, 102);
+  EXPECT_THAT(missing(sites.steps().at(start + 3s)), testing::Contains("east"));
+}
+
+TEST_P(SplitOfTwoLogs, OneThatBothHaveNamesNoLine) {
+  quote(start, 400);
+  state("4:1");
+  quote(start + 1s, 101, "");
+  quote(start + 2s, 102);
+  EXPECT_THAT(missing(sites.steps().at(start + 3s)), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SplitOfTwoLogs, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, SiteSplits, testing::Range(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, UnannouncedSplit, testing::Values(1));
 

@@ -143,6 +143,14 @@ TEST_F(Recovery, EndsWhenTheSourceHasStopped) {
   EXPECT_LE(to_time(step(12).sealed_at_ns()), kT + 14'200ms + kMaxLag + 20ms);
 }
 
+TEST_F(Waits, ALineOutOfOrderIsNamedThoughItHasAQuoteBeyondTheClose) {
+  play({.line = "orderly"});
+  play({.line = "merged", .jitter = 1s, .pause = {10'200ms, 14s}, .alive_until = 10'200ms});
+  run_until(16s);
+  ASSERT_GT(late("merged"), 0U);
+  EXPECT_THAT(step(10).missing_lines(), ElementsAre("merged"));
+}
+
 TEST_F(Waits, TheAgeOfAClosedMarketsLastRowIsNoLag) {
   play({.line = "open", .lag = 3s, .from = -3s});
   agenda.emplace(5s, [this] {

@@ -40,10 +40,9 @@ std::optional<Version> next_version(const Ledger& ledger, Version frontier, Unix
 }
 
 /// Whether a version that is sealed before the line has passed it must name the line. It need not
-/// if the line has quotes beyond it, or is idle and has never had any.
-bool is_missing(const wire::LineState& line, const LineWatch& watch, const wire::Settings& settings,
-                Version version, Instant now) {
-  if (line.ended() || reached_version(line, settings) >= version) return false;
+/// if the line has ended, or is idle and has never had a quote.
+bool is_missing(const wire::LineState& line, const LineWatch& watch, Version version, Instant now) {
+  if (line.ended()) return false;
   return !watch.is_idle_at(version, now) || reached_time(line) != UnixNanos{};
 }
 
@@ -125,6 +124,8 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   note_joiners(ledger, *version, now);
   Instant due = wait_for_newcomers(ledger, window.after(held_until_, settings));
   Seal seal = review_lines(ledger, window, now, due);
+  // At a site, nothing can come in time for a version that the main log has sealed.
+  if (*version <= elsewhere_.sealed) due = kNoWait;
   hold_ = {*version, std::max(due, now)};
   if (due > now && !is_overfull(ledger)) return {.wait = due - now};
 
@@ -196,7 +197,7 @@ Sealer::Seal Sealer::review_lines(const Ledger& ledger, const Window& window, In
     if (watch.passed() >= own.version) continue;
     if (is_held_at(line, own.version))
       due = std::max(due, wait_for_word(line, ledger.sealed(), own));
-    if (!is_unheard && is_missing(line, watch, settings, own.version, now)) {
+    if (!is_unheard && is_missing(line, watch, own.version, now)) {
       seal.missing_lines.push_back(name);
     }
     due = std::max(due, wait_for_line(line, ledger, own) + (line.has_site() ? kSiteMargin : 0s));
@@ -440,8 +441,7 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
                                   const Window& window) const {
   const LineWatch& watch = watches_.at(line.name());
   const Duration limit = lag_limit(ledger.settings());
-  // At a site, a version that the main log has sealed has gone without the line already.
-  const bool was_missing = line.misses() > 0 || window.version <= elsewhere_.sealed;
+  const bool was_missing = line.misses() > 0;
   // That line cannot become timely again, and so end this wait, while it is not read.
   if (starves_a_line_ && was_missing && reached_time(line) < ledger.sealed()) return kNoWait;
   // A line is not blamed for a silence that it shared with every other line, or with the gateway.

@@ -152,6 +152,15 @@ bool has_started_empty(const wire::SiteState& site, const wire::SitePulse& pulse
   return site.log() == 0 && !site.retired() && site.number() != 0 && pulse.after() == 0;
 }
 
+/// Another log's line may have brought a price from after the split, which then made a false move.
+bool loses_a_split(const PriceBook& book, const wire::SitePart& part) {
+  const Splits& known = book.splits();
+  return std::ranges::any_of(part.splits(), [&](const wire::Split& split) {
+    return known.find(split) == nullptr && split.shares() != split.per() &&
+           !known.has_one_like(split) && (book.is_late(split) || known.is_full());
+  });
+}
+
 /// Parts that are sealed unheard count on from a random number, so that one which the main log has
 /// lies among theirs only if it is theirs.
 void number_part(wire::SitePart& part, const SiteBook& site, std::optional<std::int64_t> passed_up,
@@ -467,7 +476,8 @@ void Leader::store_from_site(const std::string& site_line, wire::SitePart part,
   const Version version = to_version(part.version());
   const bool is_misjudged = part.max_spread_e4() != 0 && version > ledger_.sealed() &&
                             part.max_spread_e4() != ledger_.book().spreads().at(version);
-  part.set_differs(is_misjudged || !logged.refusals().empty());
+  part.set_differs(is_misjudged || !logged.refusals().empty() ||
+                   loses_a_split(ledger_.book(), part));
   part.set_behind(line->site().number() - part.previous());
   *logged.mutable_site() = std::move(part);
   ledger_.apply(logged, quotes);
