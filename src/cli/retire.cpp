@@ -42,7 +42,13 @@ UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& 
     feed.finish();
     throw Error("line \"{}\" has ended, but keeps its cursor, which no restore had voided", name);
   }
-  feed.send(std::span<const Quote>{}, cursor.value_or(""));
+  try {
+    feed.send(std::span<const Quote>{}, cursor.value_or(""));
+  } catch (const Error&) {
+    // An idle site that is heard meanwhile ends the run itself, and so is back already. If the run
+    // has failed instead, finish() says why.
+    if (!feed.has_ended()) throw;
+  }
   feed.finish();
   return reached;
 }
@@ -70,8 +76,9 @@ void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   if (options.line.starts_with(line_of_site(""))) {
     if (options.cursor) throw Error("--cursor is for a producer's line, and this is a site");
-    end_line(cluster, {}, options.line,
-             options.gone ? std::optional<std::string>(kGoneCursor) : std::nullopt);
+    // An empty cursor would leave an earlier --gone in force.
+    end_line(cluster, {}, options.line, std::string(options.gone ? kGoneCursor : "away"));
+    if (options.gone) return fmt::print("Other logs may now take the names of {}.\n", options.line);
     fmt::print("Line {} is not waited for until the site is back, with its old log or a new one.\n",
                options.line);
     return;
