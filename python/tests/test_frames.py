@@ -39,8 +39,8 @@ def long_form(wide):
     return wide.rename_axis(index="ts", columns="symbol").stack().rename("price").reset_index()
 
 
-def replay(frame):
-    return comove.replay(frame, binary=BINARY, **SETTINGS)
+def replay(frame, **flags):
+    return comove.replay(frame, binary=BINARY, **SETTINGS, **flags)
 
 
 def cluster_for_bars(folder):
@@ -318,6 +318,35 @@ def test_a_frame_is_read_by_the_clusters_settings(tmp_path):
                 comove.send_frame(feed, split.drop(range(10, 40)))
             comove.send_frame(feed, wide)
     assert feed.totals().acked == 50
+
+
+@pytest.mark.filterwarnings("ignore:.*rescaled by")
+@pytest.mark.parametrize("cut", [0, 20, 30])
+def test_a_frames_split_goes_into_the_log_and_its_prices_stay(tmp_path, cut):
+    days = pd.date_range("2025-03-10", periods=40)
+    frame = pd.DataFrame({"date": days, "symbol": "A", "close": [100] * 30 + [25] * 10})
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--step", 86400) as cluster:
+        with comove.Feed(cluster.file, history=True) as feed:
+            for part in (frame[:cut], frame[cut:]):
+                comove.send_frame(feed, part, jumps="rescale", binary=BINARY)
+        rows = list(csv.DictReader(cluster.run("export", "quotes").stdout.splitlines()))
+    assert [(int(row["ts"]), row["split"]) for row in rows if row["split"]] == [
+        (days[30].value, "4:1")]
+    assert [float(row["bid"]) for row in rows if not row["split"]] == frame.close.tolist()
+
+
+@pytest.mark.parametrize("kind", [list, set, pd.Index, pd.Series, np.array, iter])
+def test_replay_looks_at_just_the_symbols_that_are_given(kind):
+    chosen = ["BRK B", *CROWD[:4]]
+    groups = replay(closes().rename(columns={"V": "BRK B"}), symbols=kind(chosen))
+    assert sorted(groups.members[groups["size"].idxmax()]) == sorted(chosen)
+
+
+def test_replay_says_if_symbols_are_lacking():
+    with pytest.raises(comove.FrameError, match="has 0"):
+        replay(closes(), symbols=[])
+    with pytest.warns(UserWarning, match="no price in the frame: NONE"):
+        replay(closes(), symbols=[*CROWD, "NONE"])
 
 
 def test_a_quote_that_the_cluster_refuses_is_no_frame_error(tmp_path):

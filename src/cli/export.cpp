@@ -13,6 +13,7 @@
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "files/price_text.hpp"
+#include "files/time_text.hpp"
 #include "market/prices.hpp"
 #include "market/splits.hpp"
 #include "replay/site_versions.hpp"
@@ -161,6 +162,9 @@ bool print_opening(const std::list<OpenLog>& logs) {
   for (const OpenLog& log : logs) {
     for (const wire::Split& split : log.summary.splits()) {
       if (known.has(split)) continue;
+      // Earlier releases took such a mistyped time, which no reader of files does.
+      const UnixNanos time = to_time(split.time_ns());
+      if (time < kEarliestRealTime || time >= kEndOfRealTime) continue;
       known.put(split);
       rows += fmt::format("{},{},0,0,,{}:{}\n", split.time_ns(), csv_cell(split.symbol()),
                           split.shares(), split.per());

@@ -14,6 +14,7 @@
 #include "cli/read_flags.hpp"
 #include "cli/send.hpp"
 #include "cli/version_flag.hpp"
+#include "client/result_watch.hpp"
 #include "cluster/cluster_file.hpp"
 #include "feeding/followed_file.hpp"
 #include "feeding/log_head.hpp"
@@ -128,11 +129,13 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
 void feed(FeedFlags& flags) {
   const Cluster cluster = load_cluster(flags.send.cluster);
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
-  flags.read.takes_splits = true;
+  flags.read.takes_splits = flags.read.has_sequel = true;
   fit_to(flags.read, head.settings());
   feeding::Schedule schedule = schedule_for(flags, head);
-  if (head.version() != 0 && !flags.live_from) {
-    flags.read.earlier_prices = [&] { return feeding::read_last_prices(cluster); };
+  if (!flags.live_from && (head.version() != 0 || ResultWatch::is_allowed(cluster))) {
+    flags.read.earlier_prices = [&] {
+      return feeding::read_last_prices(cluster, flags.send.line_name());
+    };
   }
   if (flags.follow) return follow(flags, cluster, head, schedule);
   flags.read.may_be_unfinished = true;

@@ -5,12 +5,18 @@
 #include <iostream>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/read_flags.hpp"
+#include "client/split_sender.hpp"
+#include "cluster/cluster_file.hpp"
+#include "feeding/log_head.hpp"
 #include "files/quote_file.hpp"
 #include "files/quote_writer.hpp"
+#include "market/splits.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::cli {
@@ -22,6 +28,8 @@ struct Options {
   std::optional<std::uint32_t> max_gap;
   std::optional<double> max_spread;
   bool packed = false;
+  std::string cluster;
+  std::string line = "default";
   ReadOptions read;
 };
 
@@ -46,6 +54,25 @@ void write_packed(QuoteSource& source) {
   if (!std::cout.flush()) throw Error("cannot write to standard output");
 }
 
+/// For a caller that sends the quotes itself: they stay as they trade, and the log gets the splits.
+std::unique_ptr<QuoteFile> open_for_log(Options& options) {
+  const Cluster cluster = load_cluster(options.cluster);
+  options.read.takes_splits = options.read.has_sequel = true;
+  options.read.in_order = false;
+  options.read.earlier_prices = [cluster, line = options.line] {
+    return feeding::read_last_prices(cluster, line);
+  };
+  auto quotes = open_quote_file(options.file, options.read);
+  std::vector<wire::Split> splits;
+  for (const ShareSplit& split : quotes->splits()) splits.push_back(to_wire(split));
+  if (splits.empty()) return quotes;
+  for (const auto& receipt : announce_splits(cluster.for_line(options.line), std::move(splits))) {
+    if (receipt.refusal().empty()) continue;
+    throw Error("{}. Give --jumps keep to send the prices without their splits", receipt.refusal());
+  }
+  return quotes;
+}
+
 void read(Options& options) {
   wire::Settings settings = wire::default_settings();
   settings.set_step_s(options.step_s);
@@ -53,7 +80,8 @@ void read(Options& options) {
   if (options.max_spread) settings.set_max_spread_e4(std::lround(*options.max_spread * 1e4));
   wire::validate(settings);
   fit_to(options.read, settings);
-  const auto quotes = open_quote_file(options.file, options.read);
+  const auto quotes =
+      options.cluster.empty() ? open_quote_file(options.file, options.read) : open_for_log(options);
   if (options.packed) {
     write_packed(*quotes);
   } else {
@@ -77,6 +105,10 @@ void add_read(CLI::App& app) {
       ->check(CLI::Range(0.0, 100.0));
   command.add_flag("--packed", options->packed,
                    "Print the binary form that the Python client takes");
+  command.add_option("--cluster", options->cluster, "Announce splits there, and scale no price")
+      ->needs("--packed");
+  command.add_option("--line", options->line, "The line that will send the quotes [default]")
+      ->needs("--cluster");
   add_read_flags(command, options->read);
   command.callback([options] { read(*options); });
 }

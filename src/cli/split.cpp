@@ -8,6 +8,7 @@
 #include "cli/version_flag.hpp"
 #include "client/split_sender.hpp"
 #include "cluster/cluster_file.hpp"
+#include "files/time_text.hpp"
 #include "market/splits.hpp"
 
 namespace comove::cli {
@@ -15,7 +16,6 @@ namespace {
 
 constexpr Duration kSitePatience = 10s;
 /// Nanoseconds reach no further.
-constexpr std::int64_t kLastSecond = 9'000'000'000;
 
 struct Options {
   std::string cluster;
@@ -25,6 +25,13 @@ struct Options {
 };
 
 void run(const Options& options) {
+  using std::chrono::floor;
+  const Version at = to_version(options.at);
+  if (at < floor<std::chrono::seconds>(kEarliestRealTime) ||
+      at >= floor<std::chrono::seconds>(kEndOfRealTime)) {
+    throw Error(
+        "--at must be a Unix second or a time from 1971 to 2099, such as 2024-06-10T00:00Z");
+  }
   wire::Split split = to_wire(parse_split(options.symbol, to_version(options.at), options.ratio));
   split.set_replaces(true);
   const Cluster cluster = load_cluster(options.cluster);
@@ -52,8 +59,7 @@ void add_split(CLI::App& app) {
       ->required();
   command.add_option("--at", options->at, "Prices stamped from this time on are of the new shares")
       ->required()
-      ->transform(second_or_time())
-      ->check(CLI::Range(std::int64_t{1}, kLastSecond));
+      ->transform(second_or_time());
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
   command.callback([options] { run(*options); });
 }

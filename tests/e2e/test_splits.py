@@ -85,6 +85,44 @@ def test_a_late_or_malformed_split_is_refused_with_its_reason(cluster, tmp_path)
     assert cluster.run("export", "quotes").stdout.startswith("ts,symbol,bid,ask,version\n")
 
 
+def test_a_split_at_a_mistyped_time_is_refused(cluster):
+    for at in ("20240610", "2204-06-10T00:00Z"):
+        assert "1971 to 2099" in cluster.run("split", "A", "2:1", "--at", at, check=False).stderr
+
+
+def test_a_withdrawn_split_is_not_called_taken_out(cluster, tmp_path):
+    for ratio in ("10:1", "1:1"):
+        split(cluster, 25, ratio)
+    path = closes(tmp_path / "a.csv", range(50), 25, 2)
+    done = cluster.run("feed", path, *RESCALE, check=False)
+    assert done.returncode == 1 and "has been withdrawn" in done.stderr
+    split(cluster, 25, "2:1")
+    cluster.run("feed", path, *RESCALE)
+    check_last_window(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("stored", [1, 25])
+def test_a_split_follows_the_last_stored_bar_though_that_is_not_sealed(cluster, tmp_path, stored):
+    old = closes(tmp_path / "old.csv", range(stored), stored, 2)
+    feed = cluster.spawn("feed", old, "--follow")
+    wait_for(lambda: cluster.run("export", "quotes").stdout.count("\n") == 1 + 2 * stored)
+    feed.terminate()
+    feed.wait(60)
+    cluster.run("feed", closes(tmp_path / "adjusted.csv", range(50)), "--after", "stored", *RESCALE)
+    fed = cluster.run("export", "correlations", *on_day(50))
+    right = comove("export", "correlations", *on_day(50), tmp_path / "adjusted.csv", *DAILY, *WINDOW)
+    assert correlation(fed) == pytest.approx(correlation(right), abs=1e-4)
+
+
+def test_a_split_that_no_price_follows_holds_for_the_next_file(cluster, tmp_path):
+    first = closes(tmp_path / "a.csv", range(25), 25, 1.5)
+    first.write_text(f"{first.read_text()}{date(25)},A,,1.5\n")
+    assert "after its last price" in cluster.run("feed", first, check=False).stderr
+    cluster.run("feed", first, *RESCALE)
+    cluster.run("feed", closes(tmp_path / "b.csv", range(25, 50)))
+    check_last_window(cluster, tmp_path, 1.5)
+
+
 @pytest.mark.parametrize("way", ["file", "followed"])
 def test_an_export_brings_its_splits_to_another_cluster(cluster, tmp_path, way):
     with LocalCluster(tmp_path / "first", "--searchers", 1, *DAILY, *WINDOW) as first:

@@ -6,7 +6,7 @@ import { anyCase } from "../public/model/spelling.js";
 import { booksOf } from "../public/positions/book.js";
 import { BY_SECTIONS, BY_SIGNS, COMMA, LABELS, NONE } from "../public/positions/columns.js";
 import { POINT, SYMBOLS_TOO, propose } from "../public/positions/columns.js";
-import { hasUnreadableSigns, layoutOf, withLayout } from "../public/positions/draft.js";
+import { hasUnreadableSigns, layoutOf, recall, withLayout } from "../public/positions/draft.js";
 import { parseNumber } from "../public/positions/numbers.js";
 import { Reading } from "../public/positions/reading.js";
 import { readSheets } from "../public/positions/sheet.js";
@@ -92,7 +92,7 @@ const BOOKS = {
   "cash-fund": [SIGN, 150_000, 150_000],
   "combined-book-first": [OUT, 40_550, 139_930],
   "currency-heading": [{ ...SIGN, currency: "Instrument Ccy" }, 1000, 1000],
-  "cut-off-export": [SIGN, 90_240, 90_240],
+  "cut-off-export": [{ ...SIGN, footing: "rows" }, 90_240, 90_240],
   "desks-and-firm": [OUT, 39_500, 138_880],
   "french-sides": [{ amount: "Valeur", ...sides("Sens", ["Achat"], ["Vente"]) }, 58_234, 136_394],
   "german-subtotals": [{ symbol: "Kürzel", amount: "Kurswert", ...SIGN }, 76_269.5, 131_470.5],
@@ -158,6 +158,8 @@ const TOLD = [
   [{ other: "out" }, `${PLAIN}/Cash,5000/Net,20000`],
   [{ other: "in" }, "Symbol,Value/NET,80000/CVX,-65000"],
   [{ totals: "out" }, `${PLAIN}/ALL,15000`],
+  [{ footing: "rows" }, `${PLAIN}/Grand Total,1`],
+  [{ footing: "rows" }, "Book,Symbol,Value/A,XOM,80000/A,CVX,-65000/Total,,90000"],
   [{ sums: "in" }, "Book,Symbol,Value/A,XOM,40000/B,XOM,40000/A,CVX,-65000"],
   [OUT, "Book,Symbol,Value/A,XOM,50000/Firm,XOM,80000/B,XOM,30000/A,CVX,-65000"],
   [{ repeats: "both" }, "Symbol,Value/XOM,80000/XOM,-65000"],
@@ -230,9 +232,76 @@ test("a layout keeps its columns and sides, and nothing about one file's rows", 
   assert.notEqual(key(text), key("Value,Symbol\n1,XOM"));
   const draft = { encoding: "utf-8", answers: { sums: "in", "side:V": "short" } };
   assert.deepEqual(withLayout({}, { ...draft, sheets: readSheets(text) }, { side: 2 }), {
-    [key(text)]: { encoding: "utf-8", picked: { side: 2 }, answers: { "side:V": "short" } },
+    [key(text)]: {
+      encoding: "utf-8",
+      picked: { side: 2 },
+      answers: { "side:V": "short" },
+      seen: {},
+    },
   });
   assert.deepEqual(withLayout({}, { ...draft, sheets: readSheets("XOM,1\nKO,2") }, {}), {});
+});
+
+/** What a file waits for in a browser in which each of the files before it was confirmed. */
+function waitsAfter(files, picked) {
+  let [layouts, waits] = [{}, []];
+  for (const file of files) {
+    const sheets = readSheets(file.replaceAll("/", "\n"));
+    const draft = recall({ sheets, western: sheets }, layouts);
+    const sheet = sheets[draft.table ?? 0];
+    waits = [...propose(sheet, draft.picked).open.keys()];
+    if (draft.table === undefined && sheets.length > 1) waits = ["table"];
+    layouts = withLayout(layouts, draft, propose(sheet, { ...draft.picked, ...picked }).choices);
+  }
+  return waits;
+}
+
+const LONGS = "Symbol,Value/XOM,80000/CVX,65000";
+const TYPED = "As of 4 Jan/Symbol,Name,Type,Qty,Value/XOM,Exxon,Kauf,8,80/CVX,Chevron,Kauf,6,65";
+const PRICED = "Symbol,Ccy,Value/XOM,USD,80/CVX,USD,65";
+for (const [first, picked, next, waits] of [
+  [LONGS, {}, `${LONGS}/KO,5`, []],
+  [LONGS, {}, `${LONGS}/Ticker,Market Value/KO,5`, ["table"]],
+  [LONGS, {}, `${LONGS}/Short positions/KO,5`, ["side"]],
+  [LONGS, {}, `${LONGS}/USD,-9/Short positions/KO,5`, ["side"]],
+  [LONGS, {}, `${LONGS}/KO,$5/PG,¥700`, ["currency"]],
+  ["Symbol;Value/XOM;80/CVX;65", {}, "Symbol;Value/XOM;950.000", ["decimals"]],
+  ["Symbol;Value/XOM;80.000", { decimals: COMMA }, "Symbol;Value/XOM;950.000", []],
+  [TYPED, SIGN, `${TYPED.replace("4 Jan", "1 Feb")}/KO,Cola,Kauf,1,5`, []],
+  [TYPED, SIGN, `${TYPED}/Leerverkäufe/KO,Cola,Kauf,1,5`, ["side"]],
+  [TYPED, SIGN, `${TYPED}/KO,Cola,Verkauf,1,5`, ["side"]],
+  [TYPED, SIGN, `${TYPED}/KO,Cola,Kauf,-1,5`, ["side"]],
+  [TYPED, SIGN, `${TYPED}/PG,Procter,Kauf,pending,halted/KO,Cola,Kauf,1,5`, ["table"]],
+  [PRICED, SIGN, `${PRICED}/KO,JPY,700`, ["currency"]],
+]) {
+  test(`after ${first}, ${next} waits for ${waits.join() || "nothing"}`, () => {
+    for (const key of waits) assert.ok(waitsAfter([first, next], picked).includes(key));
+    if (waits.length === 0) assert.deepEqual(waitsAfter([first, next], picked), []);
+    assert.deepEqual(waitsAfter([first, next, next], picked), []);
+  });
+}
+
+test("counting what the feed lacks counts no total", () => {
+  const text = "Book,Symbol,Value\nA,XOM,500\nA,CVX,300\nA,BRK B,100\n";
+  assert.deepEqual(money(`${text}Total,,900`, { unmatched: "in" }), [900, 900]);
+  assert.deepEqual(read(`${text}Total,,900`, { unmatched: "in", unnamed: "in" }).waits, ["totals"]);
+  assert.deepEqual(read(`${text},Firm,900`, { unmatched: "in" }).waits, ["totals"]);
+});
+
+test("what matches no instrument is sized, without the file's total", () => {
+  const { reading } = read("Symbol,Value\nXOM,25\nBRK B,-50\nSPAXX**,25\nTotal,100");
+  assert.equal(reading.unmatchedSize, "Their gross is 75 (75% of the whole).");
+});
+
+test("shorts with their own column of names never count under the longs' symbols", () => {
+  const said = { symbol: 0, amount: 1, shorts: 3 };
+  for (const rows of ["XOM,80,CVX,60\nKO,5,PG,7", "XOM,80,BRK B,60\nKO,5,,"]) {
+    const { reading } = read(`Ticker,Value,Sold,Proceeds\n${rows}`, said);
+    assert.match(reading.error, /symbols of their own, under “Sold”/);
+    assert.ok(!reading.isSettled);
+  }
+  const both = "Ticker,Name,Long,Short\nXOM,Exxon,80,60\nKO,Cola,5,7";
+  assert.deepEqual(money(both, { amount: 2, shorts: 3, repeats: "both" }), [18, 152]);
 });
 
 for (const [content, message] of [

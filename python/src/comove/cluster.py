@@ -55,6 +55,8 @@ class Cluster:
     sites: tuple[Site, ...] = ()
     zones: Mapping[str, str] = field(default_factory=dict, hash=False)
     """By host. The hosts of a zone may fail together."""
+    file: str = field(default="", compare=False)
+    """The one that it was loaded from, if any."""
 
     @staticmethod
     def load(path: str | os.PathLike[str]) -> "Cluster":
@@ -76,6 +78,7 @@ class Cluster:
                 sites=tuple(_read_site(document, table) for table in document.get("sites", ())),
                 zones={host: table["name"]
                        for table in document.get("zones", ()) for host in table["hosts"]},
+                file=str(file.absolute()),
             )
         except KeyError as key:
             raise Error(f"{file}: the key {key} is missing") from None

@@ -66,6 +66,7 @@ class Feed:
         if not cluster.gateways:
             raise Error("the cluster has no gateway")
         self._line = Line(cluster, line, history or every_version, every_version, twin)
+        self._place: dict[str, object] = {"cluster": whole.file, "line": line}
         self._inbox, self._outbox = self._line.inbox, self._line.outbox
         self._callers = threading.RLock()
         self._process = os.getpid()
@@ -118,6 +119,10 @@ class Feed:
             known = head.settings
             flags |= {"max_gap": known.max_gap, "max_spread": known.max_spread_e4 / 10_000}
         return flags
+
+    def place_flags(self) -> dict[str, object]:
+        """The cluster's file and the line, as the program's flags."""
+        return self._place
 
     def send(
         self,

@@ -3,9 +3,10 @@
 Nothing here decides what a frame means. It is written out as it stands, and the comove program
 reads it as it does any file. So keyword arguments are that program's flags: `step=60`,
 `price_column="last"`, `trading_time=False`. A word that Python reserves takes an underscore, as in
-`from_`, and a list repeats its flag.
+`from_`, and a list or other collection repeats its flag.
 """
 
+import csv
 import json
 import os
 import re
@@ -21,6 +22,7 @@ from comove.feed import Feed
 from comove.frame_text import write_frames
 from comove.outbox import Totals
 from comove.result_frames import groups_frame
+from comove.symbol_list import Symbols, symbols_of
 from comove.values import Cursor
 
 if TYPE_CHECKING:
@@ -55,6 +57,12 @@ def send_frame(
 
     if frame.empty:
         return feed.send_many([], [], cursor=cursor)
+    if flags.get("jumps") == "rescale":
+        # The log gets the splits, and the frame is compared with what the line has stored.
+        flags |= feed.place_flags()
+        if not flags["cluster"]:
+            raise FrameError('jumps="rescale" needs a Feed whose cluster comes from a cluster file')
+        feed.flush()
     with feed.holding_quotes():
         flags |= feed.reading_flags() | {"packed": True}
         packed = _run(binary, "read", [frame], flags)
@@ -78,9 +86,26 @@ def feed_frames(
     return Totals(totals["sent"], totals["acked"], totals["refused"])
 
 
-def replay(frame: "DataFrame", *, binary: Program = "comove", **flags: object) -> "DataFrame":
-    """The groups that `comove replay` finds in a frame, as fetch_groups() gives them."""
-    lines = _run(binary, "replay", [frame], flags | {"json": True}).splitlines()
+def replay(
+    frame: "DataFrame",
+    *,
+    symbols: Symbols | None = None,
+    binary: Program = "comove",
+    **flags: object,
+) -> "DataFrame":
+    """The groups that `comove replay` finds in a frame, as fetch_groups() gives them. With
+    `symbols` it looks at those alone, and warns of any that the frame lacks."""
+    with tempfile.TemporaryDirectory(prefix="comove-") as folder:
+        if symbols is not None:
+            listed = symbols_of(symbols)
+            if more := flags.get("symbols_file"):
+                listed += symbols_of(Path(str(more)))
+            flags["symbols_file"] = file = Path(folder) / "symbols.csv"
+            with file.open("w", encoding="utf-8", newline="") as text:
+                csv.writer(text, quoting=csv.QUOTE_ALL).writerows(zip(["symbol", *listed]))
+        lines = _run(binary, "replay", [frame], flags | {"json": True}).splitlines()
+    if lines and (unknown := json.loads(lines[-1]).get("unknown_symbols")):
+        warnings.warn(f"these symbols have no price in the frame: {', '.join(unknown)}", stacklevel=2)
     return groups_frame(map(json.loads, lines))
 
 
@@ -116,7 +141,8 @@ def _arguments(flags: dict[str, object]) -> list[str]:
     return [
         f"--{key.rstrip('_').replace('_', '-')}={value}"
         for key, given in flags.items()
-        for value in (given if isinstance(given, list | tuple) else [given])
+        for value in (given if isinstance(given, Iterable) and not isinstance(given, str)
+                      else [given])
         if value is not None
     ]
 

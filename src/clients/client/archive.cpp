@@ -103,13 +103,15 @@ Dialer::Handlers Archive::handlers_for(std::size_t gateway) {
   return {.on_message = on_message, .on_close = on_close};
 }
 
-Handle Archive::summary(Each<wire::Summary> each, Done done, bool last_prices) {
+Handle Archive::summary(Each<wire::Summary> each, Done done, bool last_prices,
+                        std::string_view line) {
   const auto unpack = [each = std::move(each)](wire::Page& page, Request&) {
     *page.mutable_summary()->mutable_place() = page.place();
     each(*page.mutable_summary());
   };
   wire::Query query = make_query(wire::Query::SUMMARY, {}, {}, {});
   query.set_last_prices(last_prices);
+  query.set_line(std::string{line});
   return start(std::move(query), unpack, std::move(done));
 }
 

@@ -43,7 +43,8 @@ class Archive {
   void do_without_absent_gateways() { waits_for_keepers_ = false; }
 
   /// The settings, the newest version, the extent of the log and its table of symbols.
-  [[nodiscard]] Handle summary(Each<wire::Summary> each, Done done, bool last_prices = false);
+  [[nodiscard]] Handle summary(Each<wire::Summary> each, Done done, bool last_prices = false,
+                               std::string_view line = {});
 
   /// Later queries fail if the log no longer has all that it had at `summary`.
   void keep_to(const wire::Summary& summary) { kept_to_ = summary.place(); }

@@ -19,11 +19,12 @@ void await_query(SystemEnv& env, const std::function<Handle(Archive::Done)>& sta
   if (failure) throw Error("{}", failure->what());
 }
 
-wire::Summary read_summary(SystemEnv& env, Archive& archive, bool last_prices) {
+wire::Summary read_summary(SystemEnv& env, Archive& archive, bool last_prices,
+                           std::string_view line) {
   wire::Summary summary;
   await_query(env, [&](Archive::Done done) {
     return archive.summary([&](wire::Summary& answer) { summary.Swap(&answer); }, std::move(done),
-                           last_prices);
+                           last_prices, line);
   });
   return summary;
 }

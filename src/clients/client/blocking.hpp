@@ -12,7 +12,8 @@ namespace comove {
 /// Runs `env` until the archive query that `start` begins is done.
 void await_query(SystemEnv& env, const std::function<Handle(Archive::Done)>& start);
 
-wire::Summary read_summary(SystemEnv& env, Archive& archive, bool last_prices = false);
+wire::Summary read_summary(SystemEnv& env, Archive& archive, bool last_prices = false,
+                           std::string_view line = {});
 
 /// Has the log record `settings`, and returns where it stood then: they apply from the version
 /// after. Needs the node token, if the cluster has one.

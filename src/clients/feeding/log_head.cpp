@@ -50,17 +50,31 @@ wire::Head read_log_head(const Cluster& cluster, std::string_view line) {
   }
 }
 
-std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster) try {
-  if (!ResultWatch::is_allowed(cluster)) throw Error("that needs the view token");
-  SystemEnv env{cluster.credentials};
-  Archive archive{env, cluster, "feed"};
-  const wire::Summary summary = read_summary(env, archive, true);
+std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster,
+                                                     std::string_view line) {
+  wire::Summary all;
+  const auto read = [&](const Cluster& log) {
+    try {
+      if (!ResultWatch::is_allowed(log)) throw Error("that needs the view token");
+      SystemEnv env{log.credentials};
+      Archive archive{env, log, "feed"};
+      all.MergeFrom(read_summary(env, archive, true, line));
+    } catch (const Error& error) {
+      spdlog::warn("these quotes are not checked against {}'s last prices: {}",
+                   log.site.empty() ? "the cluster" : "site " + log.site, error.what());
+    }
+  };
+  read(cluster);
+  if (const Cluster own = cluster.for_line(line); !own.site.empty()) read(own);
+
   std::map<std::string, EarlierPrice> prices;
-  for (const wire::Summary::LastPrice& last : summary.last_prices()) {
-    prices[last.symbol()] = {to_time(last.time_ns()),
-                             static_cast<double>(last.bid_plus_ask()) / (2 * Price::kOne)};
+  all.mutable_last_prices()->MergeFrom(all.open_prices());
+  for (const wire::Summary::LastPrice& last : all.last_prices()) {
+    EarlierPrice& known = prices[last.symbol()];
+    if (to_time(last.time_ns()) < known.time) continue;
+    known = {to_time(last.time_ns()), static_cast<double>(last.bid_plus_ask()) / (2 * Price::kOne)};
   }
-  for (const wire::Split& split : summary.splits()) {
+  for (const wire::Split& split : all.splits()) {
     const auto last = prices.find(split.symbol());
     const UnixNanos time = to_time(split.time_ns());
     if (last == prices.end() || time <= last->second.time || split.shares() == split.per())
@@ -68,9 +82,6 @@ std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster) try
     last->second.split_at = std::min(last->second.split_at, time);
   }
   return prices;
-} catch (const Error& error) {
-  spdlog::warn("these quotes are not checked against the cluster's last prices: {}", error.what());
-  return {};
 }
 
 }  // namespace comove::feeding

@@ -17,8 +17,9 @@ wire::Head read_log_head(const Cluster& cluster, Duration patience = 30s);
 /// of the site's log, since the site takes quotes all the same.
 wire::Head read_log_head(const Cluster& cluster, std::string_view line);
 
-/// The last price of each of the cluster's instruments. Empty, with a warning, if the log cannot be
-/// read: that takes the view token, and a site takes quotes while the main log is out of reach.
-std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster);
+/// The last price of each of the cluster's instruments that is sealed, or is stored from as far as
+/// the line has come. A log that cannot be read is left out, with a warning: that takes the view
+/// token, and a site takes quotes while the main log is out of reach.
+std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster, std::string_view line);
 
 }  // namespace comove::feeding

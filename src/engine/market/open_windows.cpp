@@ -146,6 +146,19 @@ std::vector<Tick> OpenWindows::peek(Version version) const {
   return ticks;
 }
 
+std::vector<Tick> OpenWindows::newest(std::int64_t until_ns) const {
+  std::vector<Tick> ticks(places_.size());
+  const auto offer = [&](const Tick& tick) {
+    Tick& known = ticks[index(tick.symbol)];
+    if (known.time_ns <= tick.time_ns && tick.time_ns <= until_ns) known = tick;
+  };
+  for (const auto& [version, window] : windows_) std::ranges::for_each(window.displaced, offer);
+  for (std::uint32_t i = 0; i < places_.size(); ++i) {
+    if (places_[i].version != kEmpty) offer(places_[i].tick(SymbolId{i}));
+  }
+  return ticks;
+}
+
 /// Empties the window. The ticks that were still in their places come last, being the newest.
 std::vector<Tick> OpenWindows::drain(Version version, Window& window) {
   auto [ticks, size] = std::exchange(window, {});

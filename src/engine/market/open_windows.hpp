@@ -65,6 +65,9 @@ class OpenWindows {
   /// The same ticks in the same order, which stay.
   std::vector<Tick> peek(Version version) const;
 
+  /// By symbol: its latest tick up to that time, with price 0 if it has none that is usable.
+  std::vector<Tick> newest(std::int64_t until_ns) const;
+
   std::optional<Version> first() const;
   /// The newest version that has a tick, or 0.
   Version last() const { return windows_.empty() ? Version{} : windows_.rbegin()->first; }

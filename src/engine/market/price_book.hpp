@@ -79,6 +79,8 @@ class PriceBook {
 
   /// The prices that count for a version that is not sealed.
   std::vector<Tick> open_ticks(Version version) const { return open_.peek(version); }
+  /// As OpenWindows::newest().
+  std::vector<Tick> newest_open(std::int64_t until_ns) const { return open_.newest(until_ns); }
 
   /// The newest sealed version, or 0.
   Version sealed() const { return sealed_; }

@@ -13,22 +13,49 @@ void BarCheck::apply(std::vector<Quote>& rows, Census& census) {
   last_.resize(census.symbol_of().size());
   std::size_t kept = 0;
   for (const Quote& row : rows) {
-    if (row.bid.nanos > 0 && row.ask.nanos > 0) {
-      if (census.kind_of(row.symbol) != RowKind::kQuote && !take(row, census)) continue;
-      jumps_.take(row, middle_of(row), census);
+    if (row.time > held_until_) release(census);
+    if (census.kind_of(row.symbol) == RowKind::kQuote) {
+      jumps_.take(row, row.time, census);
+    } else if (row.bid.nanos > 0 && row.ask.nanos > 0) {
+      if (!take(row, census)) continue;
+      hold(row, census);
     }
     rows[kept++] = row;
   }
   rows.resize(kept);
+  // Such rows are handed out at once.
+  if (options_.in_order && options_.jumps != JumpRule::kRescale) release(census);
+}
+
+bool BarCheck::is_daily(const Quote& bar, const Census& census) const {
+  return census.kind_of(bar.symbol) == RowKind::kDailyBar && options_.step >= 24h;
+}
+
+void BarCheck::hold(const Quote& bar, const Census& census) {
+  const UnixNanos until =
+      is_daily(bar, census) ? floor<std::chrono::days>(bar.time) + 24h - 1ns : bar.time;
+  held_until_ = held_.empty() ? until : std::max(held_until_, until);
+  std::size_t& place = last_[index(bar.symbol)].held;
+  if (place < held_.size() && held_[place].bar.symbol == bar.symbol &&
+      (is_daily(bar, census) || held_[place].bar.time == bar.time)) {
+    held_[place].bar = bar;
+  } else {
+    place = held_.size();
+    held_.push_back({bar, bar.time});
+  }
+}
+
+void BarCheck::release(Census& census) {
+  for (const auto& [bar, since] : held_) jumps_.take(bar, since, census);
+  held_.clear();
 }
 
 bool BarCheck::take(const Quote& bar, Census& census) {
   const RowKind kind = census.kind_of(bar.symbol);
   Last& last = last_[index(bar.symbol)];
   const double price = middle_of(bar);
-  const bool is_repeat = kind == RowKind::kDailyBar && options_.step >= 24h
-                             ? last.time >= floor<std::chrono::days>(bar.time)
-                             : last.time == bar.time;
+  const bool is_repeat = is_daily(bar, census) ? last.time >= floor<std::chrono::days>(bar.time)
+                                               : last.time == bar.time;
   const bool is_tick = kind == RowKind::kTickOrBar && options_.repeats == RepeatRule::kAsk &&
                        !is_jump(last.price, price, 1.1);
   if (is_repeat && !is_tick && price != last.price && options_.repeats != RepeatRule::kLast) {
@@ -42,11 +69,12 @@ bool BarCheck::take(const Quote& bar, Census& census) {
   if (kind == RowKind::kDailyBar) take_date(last, bar, census);
   if (kind == RowKind::kBar && !options_.bar_seconds) shifts_.take(bar, price);
   if (kind == RowKind::kDailyBar && !options_.next_day_from) check_hour(last, bar, census);
-  last = {bar.time, price};
+  last = {bar.time, price, last.held};
   return true;
 }
 
-void BarCheck::finish(Census& census) const {
+void BarCheck::finish(Census& census) {
+  release(census);
   jumps_.finish(census);
   shifts_.finish(census);
   if (!pause_note_.empty()) census.report().note(pause_note_);

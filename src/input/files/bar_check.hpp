@@ -22,7 +22,7 @@ class BarCheck {
   void apply(std::vector<Quote>& rows, Census& census);
 
   /// Makes the checks that need all the rows. Only then can rescale() be given them.
-  void finish(Census& census) const;
+  void finish(Census& census);
   void rescale(std::vector<Quote>& rows) const { jumps_.rescale(rows); }
 
  private:
@@ -30,15 +30,28 @@ class BarCheck {
   struct Last {
     UnixNanos time = UnixNanos::min();
     double price = 0;
+    std::size_t held = 0;  ///< Its place in held_, if it is still there.
+  };
+
+  /// A bar that a repeat may yet replace, with the time of the first of them.
+  struct Held {
+    Quote bar;
+    UnixNanos since;
   };
 
   /// Returns whether the bar counts.
   bool take(const Quote& bar, Census& census);
+  bool is_daily(const Quote& bar, const Census& census) const;
+  /// Only the bar that counts is checked for a jump, so each waits until no repeat can come.
+  void hold(const Quote& bar, const Census& census);
+  void release(Census& census);
   void take_date(const Last& last, const Quote& bar, const Census& census);
   void check_hour(const Last& last, const Quote& bar, const Census& census);
 
   const ReadOptions& options_;
   std::vector<Last> last_;
+  std::vector<Held> held_;
+  UnixNanos held_until_;
   /// The first daily bar of the latest date.
   Quote opening_;
   /// The last date before that one which has a bar.

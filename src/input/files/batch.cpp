@@ -105,6 +105,7 @@ class BatchParser {
     prices_.clear();
     for (const Layout::Series& series : layout_.series) {
       prices_.push_back(price_in(cells, series.bid));
+      take_split(cells, *time, series);
     }
     for (std::size_t i = 0; i < prices_.size(); ++i) {
       if (prices_[i].status == PriceStatus::kMissing) {
@@ -112,7 +113,7 @@ class BatchParser {
         continue;
       }
       if (!column_listings_[i]) column_listings_[i] = listing_of(layout_.series[i].symbol, "");
-      take(cells, *time, *column_listings_[i], prices_[i], prices_[i]);
+      take(*time, *column_listings_[i], prices_[i], prices_[i]);
     }
   }
 
@@ -135,6 +136,7 @@ class BatchParser {
       return;
     }
     const Layout::Series& series = layout_.series.front();
+    take_split(cells, time, series);
     PriceCell bid = price_in(cells, series.bid);
     PriceCell ask = series.ask == series.bid ? bid : price_in(cells, series.ask);
     if ((bid.price.nanos == 0 || ask.price.nanos == 0) && !fill_sides(cells, bid, ask)) {
@@ -144,19 +146,34 @@ class BatchParser {
     if (symbol.empty()) {
       return skip(Skip::kNoSymbol);
     }
-    take(cells, time, listing_of(symbol, layout_.venue ? cells[*layout_.venue] : ""), bid, ask);
+    take(time, listing_of(symbol, layout_.venue ? cells[*layout_.venue] : ""), bid, ask);
   }
 
-  void take(Cells cells, UnixNanos time, SymbolId listing, PriceCell bid, PriceCell ask) {
+  /// A row whose ratio is skipped would hide a split, so that is not for --skip-bad-rows.
+  void take_split(Cells cells, UnixNanos time, const Layout::Series& series) {
+    if (!series.split) return;
+    double ratio = 0;
+    try {
+      ratio = split_ratio(cells[*series.split], layout_.price_style.decimal_mark);
+    } catch (const Error& error) {
+      return refuse(
+          fmt::format("under {}: {}, or give --ignore-column {} if the column holds no splits",
+                      shown(layout_.headings[*series.split]), error.what(),
+                      layout_.is_wide ? std::to_string(*series.split + 1)
+                                      : shown(layout_.name_of(*series.split))));
+    }
+    if (ratio == 0) return;
+    const std::string_view symbol = layout_.symbol ? symbol_of(cells, time) : series.symbol;
+    if (!symbol.empty()) batch_.splits.push_back({std::string{symbol}, time, ratio});
+  }
+
+  void take(UnixNanos time, SymbolId listing, PriceCell bid, PriceCell ask) {
     if (const PriceStatus status = std::max(bid.status, ask.status);
         status != PriceStatus::kPrice) {
       return count_fault(listing,
                          status == PriceStatus::kHuge ? PriceFault::kHuge : PriceFault::kTiny);
     }
     const Quote quote{time, listing, bid.price, ask.price};
-    if (const double ratio = layout_.split ? split_ratio(cells[*layout_.split]) : 0; ratio != 0) {
-      batch_.splits.emplace_back(quote, ratio);
-    }
     if (layout_.may_hold_closes() || layout_.calendar || !times_.seen().saw_absolute) {
       Batch::Listing& own = batch_.listings[index(listing)];
       const auto before = std::exchange(own.closing, time);

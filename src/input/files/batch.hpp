@@ -16,6 +16,13 @@ namespace comove {
 /// The line, and the cause and remedy, of what shows that rows are not as they were read.
 using Misreading = std::pair<std::uint64_t, std::string>;
 
+struct StatedSplit {
+  std::string symbol;
+  UnixNanos time;
+  /// As split_ratio().
+  double ratio = 0;
+};
+
 /// What one block of a file's rows holds. Blocks are parsed apart from each other, so its listings'
 /// numbers are its own and its lines count from 1.
 struct Batch {
@@ -60,8 +67,8 @@ struct Batch {
   std::uint64_t open = 0;
   std::uint64_t crossed = 0;
   BarLength bars;
-  /// The rows that state a split, with its ratio.
-  std::vector<std::pair<Quote, double>> splits;
+  /// What the cells of a column of ratios state, whether or not their rows have a price.
+  std::vector<StatedSplit> splits;
   /// Those that have rows of their own.
   std::vector<ShareSplit> split_rows;
   TimeEvidence times;

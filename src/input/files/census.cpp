@@ -16,7 +16,7 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
   are_exports_ &= layout.origin == Origin::kLog;
   if (layout.kind != RowKind::kQuote)
     (layout.is_stamped_at_end ? ended_file_ : started_file_) = layout.file;
-  may_split_ |= layout.split.has_value();
+  may_split_ |= layout.states_splits() || layout.may_be_bars;
   ++report_.files;
   named_files_.add_words(layout);
   for (const std::string& note : layout.notes) {
@@ -167,7 +167,7 @@ void Census::renumber(const Layout& layout, Batch& batch) {
   ids.reserve(batch.listings.size());
   for (const Batch::Listing& listing : batch.listings) {
     const SymbolId symbol = symbol_of_[index(ids.emplace_back(enter(listing)))];
-    kinds_[index(ids.back())] = layout.kind;
+    kinds_[index(ids.back())] = {layout.kind, layout.may_be_bars};
     Health& health = health_[index(symbol)];
     health.has_price |= listing.has_price;
     for (std::size_t fault = 0; fault < kPriceFaults; ++fault) {
@@ -228,9 +228,7 @@ void Census::check_eve() const {
 
 /// Keeps what only rows in other batches can give a meaning to.
 void Census::count_bars(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids) {
-  for (const auto& [row, ratio] : batch.splits) {
-    splits_[{ids[index(row.symbol)], count(row.time)}] = ratio;
-  }
+  for (const StatedSplit& split : batch.splits) stated_[split.symbol][split.time] = split.ratio;
   if (batch.bars.bars() == 0) return;
   BarLength& bars = layout.is_snapshot ? snapshots_ : bars_;
   bars.add(batch.bars);
@@ -241,11 +239,6 @@ void Census::count_bars(const Layout& layout, const Batch& batch, std::span<cons
     const auto before = std::exchange(last_bars_[index(ids[i])], listing.closing);
     if (before) bars.add_gap(*listing.opening - *before);
   }
-}
-
-double Census::split_at(const Quote& row) const {
-  const auto found = splits_.find({row.symbol, count(row.time)});
-  return found == splits_.end() ? 0 : found->second;
 }
 
 SymbolId Census::enter(const Batch::Listing& listing) {

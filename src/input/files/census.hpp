@@ -50,12 +50,14 @@ class Census {
   bool has_parts() const { return has_parts_; }
   /// Whether the rows need a BarCheck.
   bool has_bars() const { return !ended_file_.empty() || !started_file_.empty() || may_split_; }
-  /// The ratio of the split that the row states, or 0.
-  double split_at(const Quote& row) const;
+  /// By symbol and time: the ratios that the input states, and that no check has taken away.
+  std::map<std::string, std::map<UnixNanos, double>>& stated_splits() { return stated_; }
   /// As QuoteSource::splits().
   std::span<const ShareSplit> splits() const { return found_splits_; }
   void add_split(ShareSplit split) { found_splits_.push_back(std::move(split)); }
-  RowKind kind_of(SymbolId listing) const { return kinds_[index(listing)]; }
+  RowKind kind_of(SymbolId listing) const { return kinds_[index(listing)].kind; }
+  /// As Layout::may_be_bars.
+  bool may_be_bars(SymbolId listing) const { return kinds_[index(listing)].may_be_bars; }
   const std::string& name_of(SymbolId listing) const {
     return symbols_[index(symbol_of_[index(listing)])];
   }
@@ -73,6 +75,11 @@ class Census {
   struct Health {
     bool has_price = false;
     std::bitset<kPriceFaults> faults;
+  };
+
+  struct Kind {
+    RowKind kind = RowKind::kQuote;
+    bool may_be_bars = false;
   };
 
   /// What is judged when a file ends.
@@ -113,7 +120,7 @@ class Census {
   std::vector<std::string> symbols_;
   std::vector<Health> health_;  ///< By symbol.
   std::vector<SymbolId> symbol_of_;
-  std::vector<RowKind> kinds_;  ///< By listing.
+  std::vector<Kind> kinds_;  ///< By listing.
   absl::flat_hash_map<std::string, SymbolId> symbol_ids_;
   absl::flat_hash_map<std::string, SymbolId> listing_ids_;
   NamedFiles named_files_;
@@ -134,7 +141,7 @@ class Census {
   /// By listing: the time of its last row in a batch of bars.
   std::vector<std::optional<UnixNanos>> last_bars_;
   bool may_split_ = false;
-  absl::flat_hash_map<std::pair<SymbolId, std::int64_t>, double> splits_;
+  std::map<std::string, std::map<UnixNanos, double>> stated_;
   std::vector<ShareSplit> found_splits_;
   /// A file of bars that are stamped with their end, and one of other bars, if there is any.
   std::string ended_file_;

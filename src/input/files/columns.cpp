@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -75,16 +76,35 @@ double rough_price(std::string_view cell, char usual_mark) try {
   return 0;
 }
 
-double split_ratio(std::string_view cell) {
-  const std::size_t mark = cell.find_first_of(":/");
-  const double shares = rough_price(cell.substr(0, mark));
-  const double per = mark == cell.npos ? 1 : rough_price(cell.substr(mark + 1));
-  if (shares <= 0 || per <= 0) return 0;
-  const double ratio = std::max(shares / per, per / shares);
-  if (ratio <= 1.2) return 0;
+double split_ratio(std::string_view cell, char usual_mark) {
+  if (cell == "1" || cell == "0" || is_missing(cell)) return 0;
+  const std::string text =
+      absl::StrReplaceAll(absl::AsciiStrToLower(std::string{cell}),
+                          {{"-for-", ":"}, {"for", ":"}, {"/", ":"}, {" ", ""}});
+  if (text == "false" || text == "no" || text == "n") return 0;
+  const std::size_t mark = text.find(':');
+  const std::string above = text.substr(0, mark);
+  const std::string below = mark == text.npos ? "1" : text.substr(mark + 1);
+  const double shares = rough_price(above, usual_mark);
+  const double per = rough_price(below, usual_mark);
+  const bool is_zero = has_digit(above) && above.find_first_not_of("0.,") == above.npos;
+  if (is_zero) return 0;
+  if (shares <= 0 || per <= 0) {
+    throw Error("{} is not a split's ratio; write new shares for old, as 1.5 or 3:2", shown(cell));
+  }
+  const double size = std::max(shares / per, per / shares);
+  if (size <= 1.2) return 0;
   // One for twelve is written as 0.083333, and two for three as 0.6667.
-  const double halves = std::round(2 * ratio) / 2;
-  return std::abs(halves / ratio - 1) < 1e-3 ? halves : ratio;
+  const double halves = std::round(2 * size) / 2;
+  const double exact = std::abs(halves / size - 1) < 1e-3 ? halves : size;
+  return shares > per ? exact : 1 / exact;
+}
+
+bool holds_splits(const Header& header, std::size_t column) {
+  const auto is_label = [&](const Row& row) {
+    return is_among(heading_key(row[column]), {headings::kDataSet});
+  };
+  return std::ranges::none_of(header.sample, is_label);
 }
 
 }  // namespace comove

@@ -38,8 +38,11 @@ FoundColumn find_only_column(const Header& header, std::string_view flag, const 
 /// A cell's price with either decimal mark, or 0. It serves to judge a sample, never for a quote.
 double rough_price(std::string_view cell, char usual_mark = '.');
 
-/// The ratio of the split that a cell states, as in 1.5, 0.1 or 3:2, turned to be over 1. It is 0
-/// if there is none, or one too small to tell from a day's move.
-double split_ratio(std::string_view cell);
+/// The new shares for one old that a cell states, as in 1.5, 0.1 or 3:2. It is 0 if there is no
+/// split, or one too small to tell from a day's move. Throws Error if the cell cannot be read.
+double split_ratio(std::string_view cell, char usual_mark);
+
+/// False for a column that is headed as splits, and divides the rows into sets for a model.
+bool holds_splits(const Header& header, std::size_t column);
 
 }  // namespace comove

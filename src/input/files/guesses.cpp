@@ -8,7 +8,6 @@
 #include "files/columns.hpp"
 #include "files/csv.hpp"
 #include "files/headings.hpp"
-#include "files/jump_check.hpp"
 
 namespace comove {
 namespace {
@@ -40,14 +39,13 @@ Guesses::Guesses(const Layout& layout, const Header& header, const ReadOptions& 
 
 std::optional<Guesses::Doubt> Guesses::check(std::string_view rows) {
   CsvRows csv{rows, layout_.separator};
-  while ((is_mark_open_ || adjusted_ || layout_.split || rows_ < kTellingRows) && csv.next()) {
+  while ((is_mark_open_ || adjusted_ || rows_ < kTellingRows) && csv.next()) {
     const Cells cells = csv.cells();
     if (cells.size() < layout_.headings.size()) continue;
     if (!layout_.wants(cells)) continue;
     try {
       check_decimal_mark(cells);
       check_adjusted(cells);
-      check_split(cells);
       if (rows_++ >= kTellingRows) continue;
       check_sides(cells);
       check_bars(cells);
@@ -78,18 +76,6 @@ void Guesses::check_adjusted(Cells cells) const {
   throw Error(
       "this row has a price under {0}, and the first had none; give --price-column {0} or {1}",
       shown(layout_.headings[*adjusted_]), shown(layout_.headings[layout_.series[0].bid]));
-}
-
-void Guesses::check_split(Cells cells) {
-  if (!layout_.split || options_.jumps == JumpRule::kRescale) return;
-  const Layout::Series& series = layout_.series.front();
-  const double price = rough_price(cells[series.bid], layout_.price_style.decimal_mark);
-  if (price <= 0) return;
-  const std::string symbol{layout_.symbol ? cells[*layout_.symbol] : series.symbol};
-  const double before = std::exchange(last_prices_[symbol], price);
-  if (follows_split(before, price, split_ratio(cells[*layout_.split]))) {
-    throw Error("{}", describe_split(symbol));
-  }
 }
 
 void Guesses::check_sides(Cells cells) {

@@ -33,7 +33,6 @@ class Guesses {
   void check_adjusted(Cells cells) const;
   void check_sides(Cells cells);
   void check_bars(Cells cells);
-  void check_split(Cells cells);
 
   const Layout& layout_;
   ReadOptions options_;
@@ -49,7 +48,6 @@ class Guesses {
   TimeParser times_;
   BarLength bars_;
   std::map<std::string, UnixNanos> last_bars_;
-  std::map<std::string, double> last_prices_;
 };
 
 }  // namespace comove

@@ -52,7 +52,8 @@ bool names_time(const Row& row, const ReadOptions& options) {
 /// Whether every heading after the first is the likes of Close or Volume.
 bool is_field_row(const Row& row) {
   const auto is_field = [](const std::string& key) {
-    return is_among(key, {headings::kAdjusted, headings::kPrice, headings::kOther});
+    return is_among(key,
+                    {headings::kAdjusted, headings::kPrice, headings::kSplit, headings::kOther});
   };
   const Row keys = keys_of(row);
   return keys.size() > 1 && std::count_if(keys.begin() + 1, keys.end(), is_field) * 2 >=

@@ -68,8 +68,12 @@ inline constexpr auto kPrice =
                                      "tradeprice", "close", "closeprice", "closelast"});
 
 /// How many new shares a row's split gives for one.
-inline constexpr auto kSplit = std::to_array<std::string_view>(
-    {"splitratio", "splitfactor", "splitcoefficient", "stocksplits", "split", "splits"});
+inline constexpr auto kSplit =
+    std::to_array<std::string_view>({"splitratio", "splitfactor", "splitcoefficient", "stocksplits",
+                                     "stocksplit", "split", "splits"});
+/// Cells, not headings: what else is written under "split".
+inline constexpr auto kDataSet = std::to_array<std::string_view>(
+    {"train", "training", "dev", "val", "valid", "validation", "test", "testing", "holdout"});
 
 /// Whose quote a row is.
 inline constexpr auto kVenue =

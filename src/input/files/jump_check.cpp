@@ -5,8 +5,10 @@
 #include <numeric>
 #include <utility>
 
+#include "files/best_quotes.hpp"
 #include "files/csv.hpp"
 #include "files/unclear_bar.hpp"
+#include "market/prices.hpp"
 
 namespace comove {
 namespace {
@@ -21,11 +23,36 @@ constexpr double kMostRescaled = 1e9;
 
 double log_size(double ratio) { return std::abs(std::log(ratio)); }
 
-}  // namespace
+/// What is left of a change of price once a split of `ratio` new shares for one is taken out.
+double rest_of(double change, double ratio) { return log_size(change * ratio); }
 
-bool follows_split(double from, double to, double ratio) {
-  return from > 0 && to > 0 && ratio > 1 &&
-         std::abs(log_size(to / from) - std::log(ratio)) < std::log(ratio) / 2;
+/// Whether the split explains more of the change than it leaves, and leaves no jump of its own.
+bool follows_split(double change, double ratio) {
+  const double rest = rest_of(change, ratio);
+  return rest < log_size(change) && rest < std::max(log_size(ratio) / 2, std::log(kLeastJump));
+}
+
+/// Of the ratios that are stated after one time and up to another, the one that fits the change
+/// best, or all together if they do. It is 0 if none is stated.
+double stated_ratio(const std::map<UnixNanos, double>& stated, UnixNanos after, UnixNanos until,
+                    double change) {
+  std::vector<double> ratios;
+  double all = 1;
+  for (auto next = stated.upper_bound(after); next != stated.end() && next->first <= until;
+       ++next) {
+    all *= ratios.emplace_back(next->second);
+  }
+  if (ratios.empty()) return 0;
+  ratios.push_back(all);
+  return std::ranges::min(ratios, {}, [&](double ratio) {
+    return std::min(rest_of(change, ratio), rest_of(change, 1 / ratio));
+  });
+}
+
+double round_ratio(double change) {
+  const auto distance = [&](double round) { return std::abs(std::log(round) - log_size(change)); };
+  const double factor = std::ranges::min(kRoundFactors, {}, distance);
+  return change < 1 ? factor : 1 / factor;
 }
 
 std::string describe_split(std::string_view symbol) {
@@ -34,6 +61,8 @@ std::string describe_split(std::string_view symbol) {
       "give --jumps keep to count the split as a move, or --jumps rescale to take it out",
       shown(symbol));
 }
+
+}  // namespace
 
 long double JumpCheck::Series::scale_at(UnixNanos time) const {
   long double scale = 1;
@@ -44,80 +73,181 @@ long double JumpCheck::Series::scale_at(UnixNanos time) const {
   return scale;
 }
 
-JumpCheck::Series& JumpCheck::series_of(const Quote& row, double price, const Census& census) {
-  if (series_.empty() && options_.earlier_prices && options_.jumps != JumpRule::kKeep) {
+bool JumpCheck::follows_jumps(const ReadOptions& options) {
+  // At a shorter step a split lies in a night, which makes no return.
+  return options.jumps == JumpRule::kRescale ||
+         (options.jumps == JumpRule::kAsk && options.step > 1h);
+}
+
+/// It is 0 for a row that moves no price. One that leaves a side unchanged has that of the other.
+double JumpCheck::price_of(const Quote& row, const Census& census) const {
+  Quote whole = row;
+  if (row.bid == kUnchanged) whole.bid = row.ask;
+  if (row.ask == kUnchanged) whole.ask = row.bid;
+  const bool counts = census.kind_of(row.symbol) == RowKind::kQuote
+                          ? is_usable(whole, options_.max_spread_e4)
+                          : whole.bid.nanos > 0 && whole.ask.nanos > 0;
+  return counts ? middle_of(whole) : 0;
+}
+
+void JumpCheck::load_earlier() {
+  if (earlier_) return;
+  earlier_.emplace();
+  if (options_.earlier_prices && options_.jumps != JumpRule::kKeep) {
     earlier_ = options_.earlier_prices();
   }
+}
+
+JumpCheck::Series& JumpCheck::series_of(const Quote& row, double price, Census& census) {
+  load_earlier();
   series_.resize(census.symbol_of().size());
   Series& series = series_[index(row.symbol)];
   if (series.stretches.empty()) {
     series.stretches.push_back({.least = price});
-    const auto found = earlier_.find(census.name_of(row.symbol));
-    if (found != earlier_.end()) series.earlier = found->second;
+    const auto found = earlier_->find(census.name_of(row.symbol));
+    if (found != earlier_->end()) series.earlier = found->second;
   }
   return series;
 }
 
-void JumpCheck::take(const Quote& row, double price, Census& census) {
+void JumpCheck::take(const Quote& row, UnixNanos since, Census& census) {
+  const double price = price_of(row, census);
+  if (price == 0) return;
   Series& series = series_of(row, price, census);
   const bool is_sequel = series.earlier && row.time > series.earlier->time;
   if (is_sequel) series.last = *std::exchange(series.earlier, std::nullopt);
-  if (row.time < series.last.split_at) take_jump(series, row, price, is_sequel, census);
-  series.last = {row.time, price};
+  if (series.last.price != 0 && row.time == series.last.time) {
+    return take_repeat(series, row, price, census);
+  }
+  if (series.last.price != 0 && row.time < series.last.split_at) {
+    take_change(series, {row, since, series.last, price, is_sequel}, census);
+  }
+  series.before_last = std::exchange(series.last, {row.time, price});
   Stretch& stretch = series.stretches.back();
   stretch.least = std::min(stretch.least, price);
   stretch.most = std::max(stretch.most, price);
 }
 
-void JumpCheck::take_next(const Quote& row, Census& census) {
+/// The later of two rows with one time counts. The first cannot be taken back, and a log keeps one
+/// split for a symbol and time.
+void JumpCheck::take_repeat(Series& series, const Quote& row, double price, Census& census) {
+  if (series.stretches.back().from != row.time) {
+    if (series.before_last.price != 0 && row.time < series.before_last.split_at) {
+      take_change(series, {row, row.time, series.before_last, price, false}, census);
+    }
+  } else if (is_jump(series.last.price, price, std::sqrt(kLeastJump))) {
+    throw UnclearBar(
+        row, census, {},
+        fmt::format("{} has the prices {} and {} at {}, and the first was taken for a split; leave "
+                    "out the wrong row, and if the split has been sent, withdraw it with `comove "
+                    "split`",
+                    shown(census.name_of(row.symbol)), series.last.price, price, in_utc(row.time)));
+  }
+  series.last.price = price;
+}
+
+void JumpCheck::take_next(const Batch& row, Census& census) {
   is_stream_ = true;
-  if (row.bid.nanos <= 0 || row.ask.nanos <= 0) return;
-  const Series& series = series_of(row, middle_of(row), census);
-  if (row.time > series.earlier.value_or(series.last).time) take(row, middle_of(row), census);
+  for (const Quote& quote : row.quotes) {
+    const double price = price_of(quote, census);
+    if (price == 0) continue;
+    const Series& series = series_of(quote, price, census);
+    if (series.earlier ? quote.time > series.earlier->time : quote.time >= series.last.time) {
+      take(quote, quote.time, census);
+    }
+  }
+  if (row.quotes.empty()) {
+    for (const StatedSplit& split : row.splits) check_late_split(split, census);
+  }
+}
+
+/// A split with a row of its own may come after the price that follows it, which has been sent.
+void JumpCheck::check_late_split(const StatedSplit& split, Census& census) const {
+  for (std::size_t listing = 0; listing < series_.size(); ++listing) {
+    const Series& series = series_[listing];
+    const EarlierPrice& from = series.before_last;
+    if (from.price != 0 && from.time < split.time && split.time <= series.last.time &&
+        series.last.time < from.split_at && series.stretches.back().from != series.last.time &&
+        census.name_of(static_cast<SymbolId>(listing)) == split.symbol &&
+        follows_split(series.last.price / from.price, split.ratio)) {
+      throw Error(
+          "the split of {} comes after the price that follows it; announce it with `comove split` "
+          "and give --jumps keep, and have splits written ahead of their prices",
+          shown(split.symbol));
+    }
+  }
+}
+
+bool JumpCheck::is_unstated_jump(const Change& change, const Census& census) const {
+  using std::chrono::days;
+  if (!is_jump(change.from.price, change.price, kLeastJump)) return false;
+  if (is_stream_ && !follows_jumps(options_)) return false;
+  if (census.kind_of(change.row.symbol) != RowKind::kQuote) return true;
+  // If they are ticks after all, an odd print within a day is no cause to stop.
+  return census.may_be_bars(change.row.symbol) &&
+         (options_.jumps == JumpRule::kRescale || options_.step < 24h ||
+          change.from.time < std::chrono::floor<days>(change.row.time));
 }
 
 /// At a short step, returns are clamped and none spans a night, so few jumps can spoil a graph.
-bool JumpCheck::can_spoil(const EarlierPrice& from, const Quote& row, double price) const {
-  const bool is_return = row.time - from.time <= options_.max_gap * options_.step;
-  return options_.step > 1h || (is_return && is_jump(from.price, price, 3));
+bool JumpCheck::can_spoil(const Change& change) const {
+  const bool is_return = change.row.time - change.from.time <= options_.max_gap * options_.step;
+  return options_.step > 1h || (is_return && is_jump(change.from.price, change.price, 3));
 }
 
-/// Returns what it does to the earlier prices. `ratio` is the one that the row states, or 0.
-long double JumpCheck::take_split(const Quote& row, double change, double ratio,
-                                  Census& census) const {
+void JumpCheck::add_split(const std::string& symbol, UnixNanos time, double ratio,
+                          Census& census) const {
+  if (!options_.takes_splits) return;
   constexpr std::int64_t kParts = 1'000'000;
-  const auto distance = [&](double round) { return std::abs(std::log(round) - log_size(change)); };
-  const long double factor = ratio != 0 ? ratio : std::ranges::min(kRoundFactors, {}, distance);
-  const std::int64_t parts = std::llround(std::min<long double>(factor, kParts) * kParts);
+  const double size = std::min<double>(std::max(ratio, 1 / ratio), kParts);
+  const std::int64_t parts = std::llround(size * kParts);
   const std::int64_t common = std::gcd(parts, kParts);
   // A stream's first rows fix how far its bars move, which is never past the next row.
-  const UnixNanos time = row.time + (is_stream_ ? 0s : census.bar_delay());
-  ShareSplit split{census.name_of(row.symbol), time, parts / common, kParts / common};
-  if (change > 1) std::swap(split.shares, split.per);
-  if (options_.takes_splits) census.add_split(std::move(split));
-  return change > 1 ? factor : 1 / factor;
+  ShareSplit split{symbol, time + (is_stream_ ? 0s : census.bar_delay()), parts / common,
+                   kParts / common};
+  if (ratio < 1) std::swap(split.shares, split.per);
+  census.add_split(std::move(split));
 }
 
-void JumpCheck::take_jump(Series& series, const Quote& row, double price, bool is_sequel,
-                          Census& census) {
-  const double before = series.last.price;
-  const double ratio = census.split_at(row);
-  const bool is_stated = follows_split(before, price, ratio);
-  const bool is_bar = census.kind_of(row.symbol) != RowKind::kQuote;
-  if (!is_stated && !(is_bar && is_jump(before, price, kLeastJump))) return;
+void JumpCheck::take_change(Series& series, const Change& change, Census& census) {
+  const Quote& row = change.row;
   const std::string& symbol = census.name_of(row.symbol);
-  std::string what =
-      fmt::format("{} jumps from {}{} to {} at {}", shown(symbol), before,
-                  is_sequel ? ", its last price in the cluster," : "", price, in_utc(row.time));
+  const double moved = change.price / change.from.price;
+  double ratio = 0;
+  if (const auto stated = census.stated_splits().find(symbol);
+      stated != census.stated_splits().end()) {
+    ratio = stated_ratio(stated->second, change.from.time, row.time, moved);
+    if (is_stream_) {  // It has no end.
+      stated->second.erase(stated->second.begin(), stated->second.upper_bound(change.from.time));
+    }
+  }
+  // Some vendors write old shares for new. Only a jump proves that.
+  const bool is_inverse = ratio != 0 && rest_of(moved, 1 / ratio) < log_size(ratio) / 2;
+  if (is_inverse && is_jump(change.from.price, change.price, kLeastJump)) {
+    ratio = 1 / ratio;
+  } else if (is_inverse && rest_of(moved, 1 / ratio) < log_size(ratio) / 4) {
+    throw UnclearBar(
+        row, census, {},
+        fmt::format("{} has a split of {:g} new shares for one here, and its price goes the other "
+                    "way, from {} to {}; write the ratio as new shares for old, or give --jumps "
+                    "keep if the prices are adjusted",
+                    shown(symbol), ratio, change.from.price, change.price));
+  }
+  const bool is_stated = ratio != 0 && follows_split(moved, ratio);
+  if (!is_stated && !is_unstated_jump(change, census)) return;
+  std::string what = fmt::format("{} jumps from {}{} to {} at {}", shown(symbol), change.from.price,
+                                 change.is_sequel ? ", its last price in the cluster," : "",
+                                 change.price, in_utc(row.time));
   if (options_.jumps == JumpRule::kRescale) {
-    const long double factor = take_split(row, price / before, is_stated ? ratio : 0, census);
-    series.stretches.push_back({row.time, factor, price});
-    what +=
-        fmt::format(", and its earlier prices were rescaled by {:g}", std::max(factor, 1 / factor));
-  } else if (is_stated && !is_sequel) {
+    if (!is_stated) ratio = round_ratio(moved);
+    add_split(symbol, change.since, ratio, census);
+    const long double size = std::max(ratio, 1 / ratio);
+    series.stretches.push_back({change.since, ratio < 1 ? size : 1 / size, change.price});
+    what += fmt::format(", and its earlier prices were rescaled by {:g}", size);
+  } else if (is_stated && !change.is_sequel) {
     throw UnclearBar(row, census, {}, describe_split(symbol));
   } else if (options_.jumps == JumpRule::kAsk) {
-    if (can_spoil(series.last, row, price)) {
+    if (is_stated || can_spoil(change)) {
       throw UnclearBar(row, census, {},
                        what +
                            "; give --jumps rescale if such jumps are splits or changes of unit, "
@@ -130,7 +260,37 @@ void JumpCheck::take_jump(Series& series, const Quote& row, double price, bool i
   census.report().note(is_named ? what : "and so do further bars");
 }
 
-void JumpCheck::finish(Census& census) const {
+/// A split that no price follows in this input would be lost before the next is fed.
+void JumpCheck::take_trailing_splits(Census& census) {
+  if (census.stated_splits().empty() || !options_.has_sequel) return;
+  load_earlier();
+  std::map<std::string, EarlierPrice> lasts = *earlier_;
+  for (std::size_t listing = 0; listing < series_.size(); ++listing) {
+    const EarlierPrice& own = series_[listing].last;
+    if (own.price == 0) continue;
+    EarlierPrice& last = lasts[census.name_of(static_cast<SymbolId>(listing))];
+    if (last.time < own.time)
+      last = {own.time, own.price, last.split_at > own.time ? last.split_at : UnixNanos::max()};
+  }
+  for (const auto& [symbol, stated] : census.stated_splits()) {
+    const auto last = lasts.find(symbol);
+    if (last == lasts.end() || last->second.split_at != UnixNanos::max()) continue;
+    const auto split = stated.upper_bound(last->second.time);
+    if (split == stated.end()) continue;
+    const std::string what =
+        fmt::format("{} splits at {}, after its last price", shown(symbol), in_utc(split->first));
+    if (options_.jumps != JumpRule::kRescale) {
+      throw Error(
+          "{}; give --jumps rescale if its next prices will be as they trade, or --jumps keep",
+          what);
+    }
+    add_split(symbol, split->first, split->second, census);
+    census.report().note(what);
+  }
+}
+
+void JumpCheck::finish(Census& census) {
+  take_trailing_splits(census);
   if (options_.jumps != JumpRule::kRescale || options_.takes_splits) return;
   for (std::size_t listing = 0; listing < series_.size(); ++listing) {
     check_range(series_[listing], census.name_of(static_cast<SymbolId>(listing)));
@@ -162,10 +322,10 @@ void JumpCheck::check_range(const Series& series, const std::string& symbol) con
 
 void JumpCheck::rescale(std::vector<Quote>& rows) const {
   for (Quote& row : rows) {
-    if (index(row.symbol) >= series_.size() || row.bid.nanos <= 0 || row.ask.nanos <= 0) continue;
+    if (index(row.symbol) >= series_.size()) continue;
     const long double scale = series_[index(row.symbol)].scale_at(row.time);
     for (Price* side : {&row.bid, &row.ask}) {
-      side->nanos = std::llround(std::min(side->nanos * scale, 2e18L));
+      if (side->nanos > 0) side->nanos = std::llround(std::min(side->nanos * scale, 2e18L));
     }
   }
 }

@@ -10,12 +10,6 @@
 
 namespace comove {
 
-/// Whether a price has changed by about `ratio`, which is over 1, in either direction.
-bool follows_split(double from, double to, double ratio);
-
-/// The cause and remedies for a price that follows the split which its row states.
-std::string describe_split(std::string_view symbol);
-
 /// Follows each symbol's prices in time order, and finds its splits: the jumps of bars, and the
 /// changes that a column of ratios explains. It gives them to the census, or throws UnclearBar
 /// unless the options say what to do.
@@ -24,14 +18,18 @@ class JumpCheck {
   /// `options` must outlive this.
   explicit JumpCheck(const ReadOptions& options) : options_(options) {}
 
-  /// Takes a row with its price, and notes any jump in the census's report.
-  void take(const Quote& row, double price, Census& census);
+  /// Whether a stream's bars are checked for jumps that no ratio explains.
+  static bool follows_jumps(const ReadOptions& options);
 
-  /// For a stream, in place of take(). It passes over a row that steps back.
-  void take_next(const Quote& row, Census& census);
+  /// Takes a row, and notes any jump in the census's report. `since` is its time, or that of the
+  /// first row that it replaces.
+  void take(const Quote& row, UnixNanos since, Census& census);
+
+  /// For a stream's row, in place of take(). It passes over a quote that steps back.
+  void take_next(const Batch& row, Census& census);
 
   /// Comes after the last row, and before rescale().
-  void finish(Census& census) const;
+  void finish(Census& census);
 
   /// Takes the splits out of the prices before them, so that the newest stay as they trade.
   void rescale(std::vector<Quote>& rows) const;
@@ -48,6 +46,8 @@ class JumpCheck {
 
   struct Series {
     EarlierPrice last;
+    /// The last price of an earlier time than that one's.
+    EarlierPrice before_last;
     std::vector<Stretch> stretches;
     /// The price from before this input, until a row follows it.
     std::optional<EarlierPrice> earlier;
@@ -55,14 +55,30 @@ class JumpCheck {
     long double scale_at(UnixNanos time) const;
   };
 
-  Series& series_of(const Quote& row, double price, const Census& census);
-  bool can_spoil(const EarlierPrice& from, const Quote& row, double price) const;
-  void take_jump(Series& series, const Quote& row, double price, bool is_sequel, Census& census);
-  long double take_split(const Quote& row, double change, double ratio, Census& census) const;
+  /// A change of price, from `from` to the row's.
+  struct Change {
+    const Quote& row;
+    UnixNanos since;
+    EarlierPrice from;
+    double price;
+    /// It starts from the price before this input.
+    bool is_sequel;
+  };
+
+  double price_of(const Quote& row, const Census& census) const;
+  Series& series_of(const Quote& row, double price, Census& census);
+  void load_earlier();
+  void take_repeat(Series& series, const Quote& row, double price, Census& census);
+  void check_late_split(const StatedSplit& split, Census& census) const;
+  bool is_unstated_jump(const Change& change, const Census& census) const;
+  bool can_spoil(const Change& change) const;
+  void take_change(Series& series, const Change& change, Census& census);
+  void add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census) const;
+  void take_trailing_splits(Census& census);
   void check_range(const Series& series, const std::string& symbol) const;
 
   const ReadOptions& options_;
-  std::map<std::string, EarlierPrice> earlier_;
+  std::optional<std::map<std::string, EarlierPrice>> earlier_;
   /// By listing.
   std::vector<Series> series_;
   std::size_t jumps_ = 0;

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/error.hpp"
@@ -212,10 +213,6 @@ void choose_long_columns(Layout& layout, const Header& header, const ReadOptions
   layout.holds_closes = is_adjusted || price == "c" || price.find("close") != std::string::npos;
   choose_symbol(layout, header, options);
   layout.has_split_rows = has_split_rows(header);
-  if (series.bid == series.ask && !is_adjusted && options.price_column.empty() &&
-      options.jumps != JumpRule::kKeep) {
-    layout.split = find_heading(header.keys, headings::kSplit);
-  }
 
   const auto heading = [&](std::size_t column) { return shown(header.headings[column]); };
   const std::string other_symbol = options.symbol.empty() ? "the file's name" : "--symbol";
@@ -230,6 +227,27 @@ void choose_long_columns(Layout& layout, const Header& header, const ReadOptions
       layout.notes.back() += fmt::format(" (or give --price-column {})", heading(*other));
     }
     choose_parts(layout, header, options);
+  }
+}
+
+/// Gives each series whose prices are not headed as adjusted its column of ratios, if it has one.
+void choose_splits(Layout& layout, const Header& header, const std::set<FoundColumn>& ignored) {
+  const bool has_fields = !header.fields.empty();
+  if (layout.has_split_rows || (layout.is_wide && !has_fields)) return;
+  const Row& keys = has_fields ? header.fields : header.keys;
+  // By the symbol that heads the column, or for all rows.
+  std::map<std::string_view, std::size_t> columns;
+  for (const std::string_view key : headings::kSplit) {
+    for (std::size_t column = 0; column < keys.size(); ++column) {
+      if (keys[column] != key || ignored.contains(column) || !holds_splits(header, column))
+        continue;
+      columns.emplace(has_fields ? std::string_view{header.headings[column]} : "", column);
+    }
+  }
+  for (Layout::Series& series : layout.series) {
+    const auto found = columns.find(has_fields ? std::string_view{series.symbol} : "");
+    if (found == columns.end() || found->second == series.bid) continue;
+    if (keys[series.bid].find("adj") == std::string::npos) series.split = found->second;
   }
 }
 
@@ -329,6 +347,7 @@ Layout choose_layout(std::string_view file, bool is_member, const Header& header
     choose_long_columns(layout, header, options);
     if (layout.origin == Origin::kOther) choose_unread(layout, header, options, ignored);
   }
+  if (options.jumps != JumpRule::kKeep) choose_splits(layout, header, ignored);
   choose_times(layout, header, options);
   layout.price_style = choose_price_style(layout, header, options);
   if (layout.is_wide && header.fields.empty() && options.shape == Shape::kDetect) {

@@ -33,6 +33,8 @@ struct Layout {
     std::size_t ask = 0;
     /// Unless the layout has a symbol column.
     std::string symbol;
+    /// A column of split ratios, beside prices that may not have been adjusted for them.
+    std::optional<std::size_t> split;
   };
 
   /// What an unread column says in the sample of a file that is named for its symbol.
@@ -78,12 +80,12 @@ struct Layout {
   std::optional<std::size_t> trade;
   /// If it is still kDetect, a missing side is taken as withdrawn for as long as few are missing.
   MissingSide missing_side = MissingSide::kDetect;
-  /// A column of split ratios, beside prices that may not have been adjusted for them.
-  std::optional<std::size_t> split;
   /// It is the export of a log with splits, each in a row of its own that fills the last column.
   bool has_split_rows = false;
 
   RowKind kind = RowKind::kQuote;
+  /// The rows are read as quotes, and a jump between two of them counts as a bar's does.
+  bool may_be_bars = false;
   /// The prices are the closes of bars, and so were not known at the bars' start.
   bool holds_closes = false;
   /// A wide table with one time. Only the gaps to the other files can show that it holds closes.
@@ -99,6 +101,10 @@ struct Layout {
   /// The column's heading, or else its number, as a flag takes it.
   std::string name_of(std::size_t column) const {
     return headings[column].empty() ? std::to_string(column + 1) : headings[column];
+  }
+
+  bool states_splits() const {
+    return std::ranges::any_of(series, [](const Series& one) { return one.split.has_value(); });
   }
 
   bool may_hold_closes() const { return holds_closes || is_snapshot; }

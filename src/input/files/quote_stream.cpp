@@ -110,9 +110,8 @@ class QuoteStream::Reader {
         layout_ = choose_layout(name_, false, *header, options_);
         guesses_.emplace(*layout_, *header, given_);
         census_.start_file(*layout_, header->lines);
-        // At a shorter step a split lies in a night, which makes no return.
-        const bool asks = options_.step > 1h && options_.jumps == JumpRule::kAsk;
-        if (census_.has_bars() && (asks || options_.jumps == JumpRule::kRescale)) {
+        if (census_.has_bars() &&
+            (JumpCheck::follows_jumps(options_) || layout_->states_splits())) {
           jumps_.emplace(options_);
         }
         opening_.emplace(*layout_, text.substr(0, header->bytes), options_);
@@ -170,19 +169,18 @@ class QuoteStream::Reader {
   }
 
   void take(std::string_view rows, Batch& batch) {
-    if (!jumps_) batch.splits.clear();  // Guesses has checked them, and a stream has no end.
     census_.take(*layout_, batch);
     census_.check_sides();
     const std::uint64_t line = std::exchange(lines_, lines_ + batch.lines) + 1;
-    if (jumps_) check_jumps(batch.quotes, line);
+    if (jumps_) check_jumps(batch, line);
     stages_.apply(batch.quotes, census_);
     opening_->add(rows);
     if (check_row_) check_row_(rows, line, batch.quotes.size());
     quotes_.insert(quotes_.end(), batch.quotes.begin(), batch.quotes.end());
   }
 
-  void check_jumps(std::span<const Quote> row, std::uint64_t line) try {
-    for (const Quote& bar : row) jumps_->take_next(bar, census_);
+  void check_jumps(const Batch& row, std::uint64_t line) try {
+    jumps_->take_next(row, census_);
   } catch (const Error& error) {
     throw Error("{}:{}: {}", name_, line, error.what());
   }

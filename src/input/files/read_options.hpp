@@ -87,6 +87,8 @@ struct ReadOptions {
   JumpRule jumps = JumpRule::kAsk;
   /// The caller applies QuoteSource::splits(), so kRescale leaves the prices as they are written.
   bool takes_splits = false;
+  /// The quotes go to a log, where those of another input may follow them.
+  bool has_sequel = false;
   /// Gives the last price of each symbol that is already stored where these quotes are going. It is
   /// called once, if there are bars to check. May be empty.
   std::function<std::map<std::string, EarlierPrice>()> earlier_prices;

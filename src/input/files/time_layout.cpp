@@ -349,6 +349,11 @@ void choose_times(Layout& layout, const Header& header, const ReadOptions& optio
     const bool may_repeat = is_local || (gap > 0s && gap < 1min);
     layout.kind = are_daily ? RowKind::kDailyBar : may_repeat ? RowKind::kTickOrBar : RowKind::kBar;
   }
+  // One day's rows, or a stream's first, cannot show that they are daily.
+  layout.may_be_bars =
+      layout.kind == RowKind::kQuote && layout.origin != Origin::kLog && !layout.has_parts() &&
+      ((layout.calendar && options.step == 24h && sample.one_a_day) || options.bar_seconds > 0 ||
+       (options.jumps == JumpRule::kRescale && gap >= 1min));
   // No bar starts in the last second of a minute.
   const auto ends_minute = [](Stamp stamp) { return stamp.time.time_since_epoch() % 1min >= 59s; };
   const std::string& key = header.keys[layout.time];

@@ -18,7 +18,7 @@ using written::Cursor;
 constexpr std::int64_t kSecond = 1'000'000'000;
 /// 23:59:59.999 without its punctuation, taken for seconds.
 constexpr Duration kLargestClock = 235'959'999s;
-constexpr sys_days kEndOfTime{std::chrono::year{2100} / 1 / 1};
+constexpr sys_days kEndOfTime = std::chrono::floor<std::chrono::days>(kEndOfRealTime);
 
 /// The unit in which `count` falls between 1973 and 5138. Only one does.
 std::int64_t unit_by_size(std::uint64_t count) {

@@ -18,6 +18,7 @@ namespace comove {
 /// Recorders write the epoch, in their own zone, where they have no time.
 inline constexpr UnixNanos kEarliestRealTime =
     std::chrono::sys_days{std::chrono::year{1971} / 1 / 1};
+inline constexpr UnixNanos kEndOfRealTime = std::chrono::sys_days{std::chrono::year{2100} / 1 / 1};
 
 inline constexpr std::string_view kUnclearHour =
     "as the clocks change, and the rows' order does not settle it; export the times in UTC, or "

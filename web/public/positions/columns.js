@@ -5,6 +5,7 @@ import { currencyOf, isAmbiguous, isNumber, markOf, signOf } from "./numbers.js"
 
 /** @import { Kind } from "./headings.js" */
 /** @import { Sheet } from "./sheet.js" */
+/** @import { Row } from "./table.js" */
 
 /**
  * @typedef {object} Choices Columns count from 0. Browsers store these names and numbers.
@@ -32,6 +33,10 @@ export const [LABELS, SYMBOLS_TOO] = [0, 1];
 
 /** Each is offered once the one before it is taken. */
 export const FACTORS = /** @type {const} */ (["factor", "factor2", "factor3"]);
+
+const SHORT = /\bshorts?\b(?![ -]term)|\bsold\b|\bsell\b/i;
+const DATE_WORD =
+  /^(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?|oct|nov|dec|(?:septem|octo|novem|decem)ber|(?:mon|tues|wednes|thurs|fri|satur|sun)day|[ap]m)$/;
 
 /**
  * @param {Sheet} sheet
@@ -96,16 +101,72 @@ export function propose({ headings, rows, titles, separator }, picked) {
   const used = [choices.symbol, choices.book, choices.shorts, ...money];
   const hasRemarks = titles.length > 0 || rows.some(({ cells }) => !cells[choices.amount]);
   const hasMore = headings.some((_, at) => !used.includes(at));
-  const isOpen = choices.shorts === NONE && (hasMore || (hasRemarks && !isSigned(choices.amount)));
+  const namesShorts = remarksOf({ titles, rows }, choices).some((text) => SHORT.test(text));
+  const isOpen =
+    choices.shorts === NONE &&
+    (hasMore || namesShorts || (hasRemarks && !isSigned(choices.amount)));
   const [side = NONE, another] = of("side");
   const asksSide = (side === NONE && isOpen) || another !== undefined;
   offer("side", side, asksSide && "What marks a short? Check the totals.");
 
-  // The first number that allows only one decimal mark decides for the whole file.
-  const numbers = [...money, ...FACTORS.map((role) => choices[role])].flatMap(cellsOf);
+  const { mark, unclear } = decimalsOf({ rows, separator }, choices);
+  const question = unclear && `Does ${unclear} hold thousands or decimals?`;
+  offer("decimals", mark === "," ? COMMA : POINT, question);
+  return { choices, open };
+}
+
+/**
+ * What the rows hold that bears on a choice. One that was confirmed for a layout holds for a later
+ * file only if that has no grounds which the user has not seen.
+ * @param {Sheet} sheet
+ * @param {Choices} choices
+ * @returns {Partial<Record<Role, string[]>>}
+ */
+export function groundsOf(sheet, choices) {
+  const { headings, rows } = sheet;
+  const cellsOf = (/** @type {number} */ at) => rows.flatMap(({ cells }) => cells[at] || []);
+  const { mark, unclear } = decimalsOf(sheet, choices);
+  const paid = choices.price === NONE ? choices.amount : choices.price;
+  const currencies = [...headings.keys()].flatMap((at) => {
+    if (at === paid) return cellsOf(at).map(currencyOf);
+    return headings[at].kind === "currency" ? cellsOf(at) : [];
+  });
+  const used = [choices.symbol, choices.book, choices.amount, choices.price];
+  const labels = [...headings.keys()].flatMap((at) => {
+    if (used.includes(at)) return [];
+    const isLoneMinus = (/** @type {Row} */ { cells }) =>
+      signOf(cells[at] ?? "") === -1 && signOf(cells[choices.amount] ?? "") === 1;
+    if (headings[at].kind === "shares" && rows.some(isLoneMinus)) return [`${at} −`];
+    // A column of names has a new word with each new holding, and one of kinds has not.
+    const words = cellsOf(at).flatMap((cell) => (!isNumber(cell) && wordsIn(cell)) || []);
+    const areKinds = new Set(words).size <= Math.max(2, words.length / 2);
+    return words.filter((word) => areKinds || SHORT.test(word)).map((word) => `${at} ${word}`);
+  });
+  const remarks = remarksOf(sheet, choices).flatMap((text) => wordsIn(text) || []);
+  return {
+    decimals: [mark ?? (unclear ? "unclear" : "")].filter(Boolean),
+    currency: choices.currency === NONE ? currencies.filter(Boolean) : [],
+    side: choices.side === NONE && choices.shorts === NONE ? [...remarks, ...labels] : [],
+  };
+}
+
+/** @type {(text: string) => string} Without the figures and dates that each day's file has anew. */
+const wordsIn = (text) =>
+  (text.toLowerCase().match(/\p{L}+/gu) ?? []).filter((word) => !DATE_WORD.test(word)).join(" ");
+
+/** @type {(sheet: Pick<Sheet, "titles" | "rows">, choices: Choices) => string[]} */
+const remarksOf = ({ titles, rows }, { amount }) =>
+  [...titles, ...rows.filter(({ cells }) => !cells[amount])].map(({ cells }) => cells.join(" "));
+
+/**
+ * The first number that allows only one decimal mark decides for the whole file.
+ * @param {Pick<Sheet, "rows" | "separator">} sheet
+ * @param {Choices} choices
+ */
+function decimalsOf({ rows, separator }, choices) {
+  const columns = [choices.amount, choices.price, ...FACTORS.map((role) => choices[role])];
+  const numbers = columns.flatMap((at) => rows.flatMap(({ cells }) => cells[at] || []));
   const telling = numbers.find(markOf);
   const unclear = !telling && separator !== "," && numbers.filter(isNumber).find(isAmbiguous);
-  const mark = telling && markOf(telling) === "," ? COMMA : POINT;
-  offer("decimals", mark, unclear && `Does ${unclear} hold thousands or decimals?`);
-  return { choices, open };
+  return { mark: telling ? markOf(telling) : null, unclear };
 }

@@ -1,10 +1,11 @@
 // A file on its way to being used: its tables, and what the user has said of them.
 
+import { groundsOf } from "./columns.js";
 import { unitsIn } from "./headings.js";
 import { UNREADABLE, currencyOf, signOf } from "./numbers.js";
 import { readSheets } from "./sheet.js";
 
-/** @import { Choices } from "./columns.js" */
+/** @import { Choices, Role } from "./columns.js" */
 /** @import { Answers, Ticks } from "./reading.js" */
 /** @import { Sheet } from "./sheet.js" */
 
@@ -23,9 +24,16 @@ import { readSheets } from "./sheet.js";
  * @typedef {Source & {file: File, loaded: number, sheets: Sheet[], western: Sheet[]}} Draft
  */
 
-/** @typedef {Record<string, Pick<Source, "encoding" | "picked" | "answers">>} Layouts By their keys. */
+/**
+ * `seen` is what stood in the files that were confirmed so: the grounds of each choice, and their
+ * other tables. Release 0.6.0 stored none.
+ * @typedef {Pick<Source, "encoding" | "picked" | "answers"> & {seen?: Seen}} Layout
+ */
+/** @typedef {Partial<Record<Role | "table", string[]>>} Seen */
+/** @typedef {Record<string, Layout>} Layouts By their keys. */
 
 const MAX_LAYOUTS = 100;
+const MAX_SEEN = 100;
 
 /**
  * Tables have one layout if they have the same separator, headings and titles that speak of a unit.
@@ -43,32 +51,66 @@ export function layoutOf({ separator, headings, titles }) {
 export function withLayout(layouts, { sheets, table = 0, encoding, answers }, picked) {
   if (sheets[table].bare) return layouts;
   const sides = Object.entries(answers).filter(([key]) => key.startsWith("side:"));
-  const layout = { encoding, picked, answers: Object.fromEntries(sides) };
   const key = layoutOf(sheets[table]);
+  const before = layouts[key];
+  const isAlike =
+    JSON.stringify(Object.entries(before?.picked ?? {}).sort()) ===
+    JSON.stringify(Object.entries(picked).sort());
+  const seen = seenIn(sheets, table, picked).flatMap(([role, now]) => {
+    const all = new Set([...now, ...((isAlike && before.seen?.[role]) || [])]);
+    return all.size > 0 ? [[role, [...all].slice(0, MAX_SEEN)]] : [];
+  });
+  const layout = {
+    encoding,
+    picked,
+    answers: Object.fromEntries(sides),
+    seen: Object.fromEntries(seen),
+  };
   const others = Object.entries(layouts).filter(([other]) => other !== key);
   return Object.fromEntries([...others, [key, layout]].slice(-MAX_LAYOUTS));
+}
+
+/** @type {(sheets: Sheet[], table: number, choices: Choices) => [keyof Seen, string[]][]} */
+function seenIn(sheets, table, choices) {
+  const others = sheets.filter((_, at) => at !== table).map(layoutOf);
+  const seen = { ...groundsOf(sheets[table], choices), table: others };
+  return /** @type {[keyof Seen, string[]][]} */ (Object.entries(seen));
 }
 
 /**
  * Throws FileError if the file is not a table.
  * @param {File} file
  * @param {Layouts} layouts
- * @returns {Promise<Omit<Draft, "bytes" | "loaded">>} With the columns of its layout, if confirmed.
+ * @returns {Promise<Omit<Draft, "bytes" | "loaded">>}
  */
 export async function begin(file, layouts) {
   const decoded = await decode(file, "utf-8");
-  const { sheets, western } = decoded;
+  return { ...decoded, ...recall(decoded, layouts), ticks: {} };
+}
+
+/**
+ * The choices that were confirmed for the file's layout, but for those on which it has news.
+ * @param {Pick<Draft, "sheets" | "western">} decoded
+ * @param {Layouts} layouts
+ * @returns {Pick<Draft, "encoding" | "sheets" | "table" | "picked" | "answers">}
+ */
+export function recall({ sheets, western }, layouts) {
+  const fresh = { encoding: "utf-8", sheets, picked: {}, answers: {} };
   const known = [...sheets.keys()].flatMap((table) => {
     const [plain, other] = [sheets, western].map(
       (some) => some[table] && layouts[layoutOf(some[table])],
     );
     return plain || other ? [{ table, ...(plain ?? other) }] : [];
   });
-  if (known.length !== 1) return { ...decoded, picked: {}, answers: {}, ticks: {} };
-  if (sheets === western || known[0].encoding === "utf-8") {
-    return { ...known[0], ...decoded, ticks: {} };
-  }
-  return { ...decoded, ...known[0], sheets: western, ticks: {} };
+  if (known.length !== 1) return fresh;
+  const [{ table, encoding, picked, answers, seen }] = known;
+  const read = sheets === western || encoding === "utf-8" ? fresh : { encoding, sheets: western };
+  const news = seenIn(read.sheets, table, /** @type {Choices} */ (picked))
+    .filter(([role, now]) => now.some((ground) => !seen?.[role]?.includes(ground)))
+    .map(([role]) => /** @type {string} */ (role));
+  if (news.includes("table")) return fresh;
+  const held = Object.entries(picked).filter(([role]) => !news.includes(role));
+  return { ...read, table, picked: Object.fromEntries(held), answers };
 }
 
 /**

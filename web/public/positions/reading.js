@@ -1,10 +1,12 @@
 // Turns a sheet's rows into positions under the chosen columns. A row counts by itself only if it is
 // the one plain row of an instrument in its book. Any other counts only if the user says so.
 
-import { counted, signed, whole } from "../model/format.js";
+import { counted, percent, signed, whole } from "../model/format.js";
 import { groupBy } from "../model/group-by.js";
+import { NONE } from "./columns.js";
 import { entriesOf } from "./entries.js";
-import { findSums, findTotals } from "./sums.js";
+import { isNumber } from "./numbers.js";
+import { addsUp, findSums, findTotals } from "./sums.js";
 
 /** @import { KeyOf } from "../model/spelling.js" */
 /** @import { Choices } from "./columns.js" */
@@ -50,6 +52,8 @@ const MOST_SIDE_WORDS = 12;
 const ROWS_NAMED = 4;
 /** These are tickers too. */
 const SUMMARY_WORD = /^(?:cash|usd|net|total|sum)$/i;
+const TOTAL_LABEL =
+  /^(?:(?:grand|sub)[ -]?)?totals?\b|\btotals?:?$|^(?:gesamt|(?:zwischen)?summe)/i;
 const DERIVATIVE = /^(?:(?:equity |stock )?(?:put|call|option|warrant)s?|opt)$/i;
 
 export class Reading {
@@ -61,6 +65,8 @@ export class Reading {
   entries;
   /** @type {string[]} The symbols with money that were left out for matching no instrument. */
   unmatched = [];
+  /** How much they are, as a sentence, or "". */
+  unmatchedSize = "";
   /** Whether a symbol's longs and shorts in one book offset each other. */
   nets = true;
   /** Why no answers could make the reading right, or "". */
@@ -79,14 +85,18 @@ export class Reading {
   constructor(sheet, choices, { answers, ticks }, { carried, keyOf }) {
     [this.#answers, this.#ticks] = [answers, ticks];
     this.entries = entriesOf(sheet, choices, keyOf);
+    const all = this.entries;
+    this.#refuseNamesOfShorts(sheet, choices, (text) => carried?.has(keyOf(text)));
     this.#drop(({ id }) => ticks[id] === false, "unticked");
     this.#keepOnly();
     const isKnown = (/** @type {Entry} */ { key }) => carried?.has(key);
     this.#drop((one) => !one.symbol && !one.amount && !one.fault, "no position");
     this.#drop((one) => one.isRemark && !isKnown(one), "no position");
     const before = this.entries;
+    this.#askAbout("unnamed", "No symbol", "No symbol", (one) => !one.symbol, "out");
+    const isStranger = (/** @type {Entry} */ one) => one.symbol && !isKnown(one);
     const remark = carried ? "No instrument matches" : "The feed's symbols are not known yet";
-    this.#askAbout("unmatched", "No instrument", remark, (one) => !isKnown(one), "out");
+    this.#askAbout("unmatched", "No instrument", remark, isStranger, "out");
     const kept = new Set(this.entries);
     const gone = before.filter((one) => !kept.has(one) && one.symbol && one.amount);
     this.unmatched = [...new Set(gone.map(({ symbol }) => symbol))];
@@ -101,6 +111,10 @@ export class Reading {
     const totals = findTotals(this.entries.filter(({ amount }) => amount));
     this.#askAbout("totals", "Totals", "Equal to a sum of other rows", (one) => totals.has(one));
     this.#askAboutRepeats();
+    const isTotal = (/** @type {Entry} */ one) =>
+      !isKnown(one) && (one.symbol ? [one.symbol] : one.cells).some((c) => TOTAL_LABEL.test(c));
+    this.#askAboutFootings(all, isTotal);
+    this.#sizeUp(gone.filter((one) => !isTotal(one)));
   }
 
   get isSettled() {
@@ -176,6 +190,57 @@ export class Reading {
     }
   }
 
+  /**
+   * Such shorts would count under the symbols of the longs beside them.
+   * @type {(sheet: Sheet, choices: Choices, isCarried: (text: string) => unknown) => void}
+   */
+  #refuseNamesOfShorts({ headings, rows }, { symbol, amount, shorts }, isCarried) {
+    if (shorts === NONE || shorts === amount) return;
+    const has = (/** @type {string[]} */ cells, /** @type {number} */ at) =>
+      /[1-9]/.test(cells[at] ?? "");
+    const held = rows.map(({ cells }) => cells).filter((cells) => has(cells, shorts));
+    if (!held.some((cells) => has(cells, amount) || !cells[symbol])) return;
+    const names = headings.find(({ kind }, at) => {
+      if (at === symbol || !["symbol", "other"].includes(kind)) return false;
+      const texts = held.flatMap((cells) => (cells[at] !== cells[symbol] && cells[at]) || []);
+      const isBeside = (at - amount) * (at - shorts) < 0 && !texts.some(isNumber);
+      return new Set(isBeside ? texts : texts.filter(isCarried)).size * 2 > held.length;
+    });
+    if (!names) return;
+    this.error = `The shorts have symbols of their own, under “${names.text}”. Put them below the longs, or give both tables the same headings.`;
+  }
+
+  /**
+   * A total that no rows come to shows that some are missing, or that they are misread.
+   * @type {(all: Entry[], isTotal: (entry: Entry) => boolean) => void}
+   */
+  #askAboutFootings(all, isTotal) {
+    const held = all.filter(({ amount }) => amount);
+    const plain = held.filter((one) => !isTotal(one));
+    const without = (/** @type {string[]} */ ...reasons) =>
+      plain.filter(({ id }) => !reasons.includes(this.reasons.get(id) ?? ""));
+    const once = ["sums", "totals", "repeats", "not chosen", "no symbol"];
+    const lists = [this.entries, plain, without(...once), without(...once, "no instrument")];
+    const odd = held.find(
+      (one) => isTotal(one) && !this.#ticks[one.id] && !lists.some((list) => addsUp(one, list)),
+    );
+    if (!odd) return;
+    const question = `No rows add up to ${nameRows([odd])}. The file may be cut off.`;
+    const options = [["rows", "Go by the rows"]];
+    this.#ask({ key: "footing", label: "File's total", options, question });
+  }
+
+  /** @param {Entry[]} rows Those that match no instrument. Currencies are never added. */
+  #sizeUp(rows) {
+    const sizes = [...groupBy(rows, ({ currency }) => currency)].map(([currency, own]) => {
+      const gross = grossOf(own);
+      const rest = grossOf(this.entries.filter((one) => one.currency === currency));
+      const size = `${whole(gross)} ${currency}`.trim();
+      return `${size} (${percent(gross / (gross + rest))} of the whole)`;
+    });
+    if (sizes.length > 0) this.unmatchedSize = `Their gross is ${sizes.join(" and ")}.`;
+  }
+
   /** They may be lots, which add up, or several dates or lists, which do not. */
   #askAboutRepeats() {
     const held = this.entries.filter(({ amount }) => amount);
@@ -192,6 +257,9 @@ export class Reading {
   }
 }
 
+/** @type {(rows: Entry[]) => number} */
+const grossOf = (rows) => rows.reduce((sum, { amount }) => sum + Math.abs(amount), 0);
+
 /** @param {Entry[]} rows The largest are named, since they matter most. */
 function nameRows(rows) {
   const largest = rows.toSorted((a, b) => Math.abs(b.amount) - Math.abs(a.amount));
@@ -199,6 +267,6 @@ function nameRows(rows) {
     return `line ${line} (${[symbol, amount && signed(amount, whole)].filter(Boolean).join(" ")})`;
   });
   if (rows.length <= ROWS_NAMED) return named.join(", ");
-  const gross = whole(rows.reduce((sum, { amount }) => sum + Math.abs(amount), 0));
+  const gross = whole(grossOf(rows));
   return `${named.join(", ")} and ${whole(rows.length - ROWS_NAMED)} more, gross ${gross} in all`;
 }

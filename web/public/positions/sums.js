@@ -35,7 +35,7 @@ export function findSums(rows) {
 }
 
 /**
- * Those that sum other symbols of their book. A total may be spelled like a ticker, as ALL is.
+ * Those that sum other symbols of their book, or of all. A total may be spelled like a ticker, as ALL is.
  * @template {Part} Row
  * @param {Row[]} rows In the file's order.
  * @returns {Set<Row>}
@@ -43,10 +43,41 @@ export function findSums(rows) {
 export function findTotals(rows) {
   /** @type {Set<Row>} */
   const totals = new Set();
-  for (const list of groupBy(rows, ({ book }) => book).values()) {
+  const books = groupBy(rows, ({ book }) => book);
+  for (const list of books.values()) {
     if (!sweep(list, totals, 2)) sweep(list.toReversed(), totals, 2);
   }
+  // The total of all books is in none of them, and so looks like a book of one row.
+  const grand = new Set(totals);
+  if (!sweep(rows, grand, 2)) sweep(rows.toReversed(), grand, 2);
+  for (const row of grand) if (books.get(row.book)?.length === 1) totals.add(row);
   return totals;
+}
+
+/**
+ * Whether a stretch of the rows next to a total, or those of its book, come to it in some way: net,
+ * gross, or the longs or the shorts alone.
+ * @param {Part & {line: number}} total
+ * @param {(Part & {line: number})[]} rows In the file's order.
+ */
+export function addsUp(total, rows) {
+  const reaches = (/** @type {Part[]} */ some, /** @type {number} */ from, step = 1) => {
+    let [long, short] = [0, 0];
+    for (let at = from; at >= 0 && at < some.length; at += step) {
+      if (some[at].amount > 0) long += some[at].amount;
+      else short -= some[at].amount;
+      const sums = [long, short, long + short, Math.abs(long - short)];
+      const count = Math.abs(at - from) + 1;
+      if (sums.some((sum) => isNear(Math.abs(total.amount), sum, count))) return true;
+    }
+    return false;
+  };
+  const above = rows.findLastIndex(({ line }) => line < total.line);
+  if (reaches(rows, above, -1) || reaches(rows, above + 1) || reaches(rows, 0)) return true;
+  return reaches(
+    rows.filter(({ book }) => book === total.book),
+    0,
+  );
 }
 
 /**

@@ -23,6 +23,7 @@ import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.j
  * @property {Position[]} positions
  * @property {boolean} nets Whether a symbol's longs and shorts in one book offset each other.
  * @property {string[]} [unmatched] The symbols that were left out for matching no instrument.
+ * @property {string} [unmatchedSize] How much they are.
  * @property {Source} [source] Without it, the file cannot be read anew after a reload.
  */
 
@@ -265,10 +266,18 @@ export class PositionsDialog {
 
     this.#outcome = undefined;
     if (reading?.isSettled && fields.every(({ value }) => value !== undefined)) {
-      const { positions, nets, unmatched } = reading;
+      const { positions, nets, unmatched, unmatchedSize } = reading;
       const meaning = meaningOf(sheet, choices, reading);
       const source = { bytes, encoding, table, picked: choices, answers, ticks };
-      const holdings = { name: file.name, loaded, meaning, positions, nets, unmatched };
+      const holdings = {
+        name: file.name,
+        loaded,
+        meaning,
+        positions,
+        nets,
+        unmatched,
+        unmatchedSize,
+      };
       this.#outcome = {
         holdings: { ...holdings, source: bytes ? source : undefined },
         layouts: withLayout(this.layouts, draft, choices),

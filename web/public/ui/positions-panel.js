@@ -112,6 +112,7 @@ export class PositionsPanel {
         unmatched: [
           unmatchedText(book ? [book] : [], carried),
           uncountedText(this.holdings?.unmatched ?? [], carried, this.#keyOf),
+          this.holdings?.unmatchedSize ?? "",
         ]
           .join(" ")
           .trim(),

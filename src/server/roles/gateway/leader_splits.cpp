@@ -12,6 +12,14 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
     return receipt;
   }
   const PriceBook& book = ledger_.book();
+  if (const wire::Split* withdrawn = book.splits().find(split);
+      withdrawn != nullptr && withdrawn->shares() == withdrawn->per() && !split.replaces() &&
+      split.shares() != split.per()) {
+    receipt.set_is_late(book.is_late(split));
+    receipt.set_refusal(to_string(split) +
+                        " has been withdrawn, and only `comove split` can announce it again");
+    return receipt;
+  }
   if (book.splits().has(split)) return receipt;
   if (book.is_late(split)) {
     receipt.set_is_late(true);

@@ -55,14 +55,23 @@ Handle summary(const wire::Query& query, const log::Status& status, const Ledger
   wire::Summary& summary = *page.mutable_summary();
   *summary.mutable_head() = ledger.head();
   for (const std::string& name : ledger.book().symbols().names()) summary.add_symbols(name);
-  for (const auto& [tick, seen] : ledger.book().listings().all()) {
-    if (!query.last_prices() || tick.price == 0) continue;
-    wire::Summary::LastPrice& last = *summary.add_last_prices();
-    last.set_symbol(ledger.book().symbols().name(tick.symbol));
-    last.set_time_ns(tick.time_ns);
-    last.set_bid_plus_ask(tick.price);
+  if (query.last_prices()) {
+    const auto add = [&](const Tick& tick, auto& prices) {
+      if (tick.price == 0) return;
+      wire::Summary::LastPrice& last = *prices.Add();
+      last.set_symbol(ledger.book().symbols().name(tick.symbol));
+      last.set_time_ns(tick.time_ns);
+      last.set_bid_plus_ask(tick.price);
+    };
+    for (const auto& [tick, seen] : ledger.book().listings().all())
+      add(tick, *summary.mutable_last_prices());
+    if (!query.line().empty()) {
+      const wire::Floor floor = ledger.lines().floor_of(query.line(), ledger.sealed());
+      for (const Tick& tick : ledger.book().newest_open(floor.time_ns()))
+        add(tick, *summary.mutable_open_prices());
+    }
+    ledger.book().splits().save(*summary.mutable_splits());
   }
-  if (query.last_prices()) ledger.book().splits().save(*summary.mutable_splits());
   summary.set_first_position(status.first);
   summary.set_last_position(status.applied);
   return reply_now(page, reply);
