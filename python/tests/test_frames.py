@@ -320,15 +320,15 @@ def test_a_frame_is_read_by_the_clusters_settings(tmp_path):
     assert feed.totals().acked == 50
 
 
-@pytest.mark.filterwarnings("ignore:.*rescaled by")
 @pytest.mark.parametrize("cut", [0, 20, 30])
 def test_a_frames_split_goes_into_the_log_and_its_prices_stay(tmp_path, cut):
     days = pd.date_range("2025-03-10", periods=40)
     frame = pd.DataFrame({"date": days, "symbol": "A", "close": [100] * 30 + [25] * 10})
     with LocalCluster(tmp_path / "data", "--searchers", 1, "--step", 86400) as cluster:
         with comove.Feed(cluster.file, history=True) as feed:
-            for part in (frame[:cut], frame[cut:]):
-                comove.send_frame(feed, part, jumps="rescale", binary=BINARY)
+            comove.send_frame(feed, frame[:cut], jumps="rescale", binary=BINARY)
+            with pytest.warns(UserWarning, match="rescaled by 4"):
+                comove.send_frame(feed, frame[cut:], jumps="rescale", binary=BINARY)
         rows = list(csv.DictReader(cluster.run("export", "quotes").stdout.splitlines()))
     assert [(int(row["ts"]), row["split"]) for row in rows if row["split"]] == [
         (days[30].value, "4:1")]

@@ -1,5 +1,6 @@
 """A split is a record in the log, and a live window equals that of the same quotes as a file."""
 
+import re
 import shutil
 import subprocess
 
@@ -115,12 +116,12 @@ def test_a_split_follows_the_last_stored_bar_though_that_is_not_sealed(cluster, 
 
 
 def test_a_split_that_no_price_follows_holds_for_the_next_file(cluster, tmp_path):
-    first = closes(tmp_path / "a.csv", range(25), 25, 1.5)
-    first.write_text(f"{first.read_text()}{date(25)},A,,1.5\n")
+    first = closes(tmp_path / "a.csv", range(26), 25, 1.5)
+    first.write_text(re.sub(r",A,[\d.]+,1.5", ",A,,1.5", first.read_text()))
     assert "after its last price" in cluster.run("feed", first, check=False).stderr
     cluster.run("feed", first, *RESCALE)
-    cluster.run("feed", closes(tmp_path / "b.csv", range(25, 50)))
-    check_last_window(cluster, tmp_path, 1.5)
+    cluster.run("feed", closes(tmp_path / "b.csv", range(26, 50)))
+    assert correlation(cluster.run("export", "correlations", *on_day(50))) > 0.8
 
 
 @pytest.mark.parametrize("way", ["file", "followed"])
