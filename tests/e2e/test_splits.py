@@ -109,9 +109,10 @@ def test_a_split_follows_the_last_stored_bar_though_that_is_not_sealed(cluster, 
     wait_for(lambda: cluster.run("export", "quotes").stdout.count("\n") == 1 + 2 * stored)
     feed.terminate()
     feed.wait(60)
-    cluster.run("feed", closes(tmp_path / "adjusted.csv", range(50)), "--after", "stored", *RESCALE)
+    adjusted = closes(tmp_path / "adjusted.csv", range(50))
+    cluster.run("feed", adjusted, "--after", "stored", *RESCALE)
     fed = cluster.run("export", "correlations", *on_day(50))
-    right = comove("export", "correlations", *on_day(50), tmp_path / "adjusted.csv", *DAILY, *WINDOW)
+    right = comove("export", "correlations", *on_day(50), adjusted, *DAILY, *WINDOW)
     assert correlation(fed) == pytest.approx(correlation(right), abs=1e-4)
 
 

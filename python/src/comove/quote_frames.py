@@ -105,7 +105,8 @@ def replay(
                 csv.writer(text, quoting=csv.QUOTE_ALL).writerows(zip(["symbol", *listed]))
         lines = _run(binary, "replay", [frame], flags | {"json": True}).splitlines()
     if lines and (unknown := json.loads(lines[-1]).get("unknown_symbols")):
-        warnings.warn(f"these symbols have no price in the frame: {', '.join(unknown)}", stacklevel=2)
+        warnings.warn(f"some symbols have no price in the frame: {', '.join(unknown)}",
+                      stacklevel=2)
     return groups_frame(map(json.loads, lines))
 
 
