@@ -12,9 +12,10 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
     return receipt;
   }
   const PriceBook& book = ledger_.book();
-  if (const wire::Split* withdrawn = book.splits().find(split);
-      withdrawn != nullptr && withdrawn->shares() == withdrawn->per() && !split.replaces() &&
-      split.shares() != split.per()) {
+  const wire::Split* known = book.splits().find(split);
+  if (known != nullptr) receipt.set_stated_ns(known->stated_ns());
+  if (known != nullptr && known->shares() == known->per() && !is_same_ratio(*known, split) &&
+      !split.replaces()) {
     receipt.set_is_late(book.is_late(split));
     receipt.set_refusal(to_string(split) +
                         " has been withdrawn, and only `comove split` can announce it again");
@@ -32,6 +33,11 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
   } else {
     wire::Record record;
     *record.mutable_split() = split;
+    if (split.replaces() && ledger_.settings().site().empty()) {
+      const std::int64_t clock_ns = count(clock_.latest().value_or(UnixNanos{}));
+      receipt.set_stated_ns(std::max(clock_ns, receipt.stated_ns() + 1));
+      record.mutable_split()->set_stated_ns(receipt.stated_ns());
+    }
     apply_and_append(record);
   }
   return receipt;
@@ -40,7 +46,9 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
 bool Leader::has_committed(const wire::Split& split, const Ledger& committed) const {
   const wire::Split* stored =
       committed.is_started() ? committed.book().splits().find(split) : nullptr;
-  return stored != nullptr && is_same_ratio(*stored, *ledger_.book().splits().find(split));
+  const wire::Split* taken = ledger_.book().splits().find(split);
+  return stored != nullptr && is_same_ratio(*stored, *taken) &&
+         stored->stated_ns() == taken->stated_ns();
 }
 
 }  // namespace comove
