@@ -65,6 +65,11 @@ def test_an_index_of_arrow_dates_is_the_time(tmp_path):
     assert written(frame.set_axis(dates), tmp_path) == written(frame, tmp_path)
 
 
+def test_an_index_of_days_stays_the_date_if_only_some_times_have_a_fraction(tmp_path):
+    times = ["2025-01-06T09:30:00", "2025-01-06T09:30:01.500000", "2025-01-06T09:30:03"]
+    assert written(pd.DataFrame({"time": times, **LONG}, DAYS[[0, 0, 0]]), tmp_path)[0] is None
+
+
 @pytest.mark.parametrize("options", [{}, {"dtype_backend": "pyarrow"}])
 def test_a_time_beyond_the_range_of_nanoseconds_does_not_wrap_around(options, tmp_path):
     frame = pd.DataFrame({"ts": [datetime.datetime(2609, 7, 28, 9, 30)], "AAA": [1.5]})

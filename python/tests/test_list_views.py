@@ -35,6 +35,10 @@ def first_result(messages):
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case["name"])
 def test_a_list_is_read_as_people_paste_or_save_it(case, tmp_path):
+    if "refusal" in case:
+        with pytest.raises(comove.Error, match=case["refusal"]):
+            symbols_of(case["text"])
+        return
     assert symbols_of(case["text"]) == case["symbols"]
     for encoding in ("utf-8", "utf-16"):
         (tmp_path / "list").write_bytes(case["text"].encode(encoding))

@@ -1,17 +1,22 @@
 #include "cli/symbol_list.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <iconv.h>
 
 #include <algorithm>
-#include <array>
+#include <cstdint>
+#include <numeric>
+#include <regex>
 #include <span>
 #include <vector>
 
 #include "base/error.hpp"
+#include "base/quote.hpp"
 #include "cluster/small_file.hpp"
+#include "files/csv.hpp"
 
 namespace comove::cli {
 namespace {
@@ -20,27 +25,103 @@ using Cells = std::vector<std::string>;
 using Lines = std::span<const std::string_view>;
 
 constexpr std::string_view kSeparators = ",;\t|";
-constexpr auto kHeadings = std::to_array<std::string_view>(
-    {"symbol", "symbols", "ticker", "tickers", "ticker symbol", "ticker symbols", "ticker_symbol",
-     "ticker_symbols", "tickersymbol", "tickersymbols", "instrument", "instruments", "security",
-     "securities"});
-constexpr auto kShortHeadings = std::to_array<std::string_view>(
-    {"sym", "code", "codes", "stock", "stocks", "name", "names", "ric"});
+constexpr std::size_t kMaxHeadingLength = 40;
+constexpr std::size_t kMaxTitleRows = 50;
 
-bool is_heading(std::string_view cell) {
-  return std::ranges::count(kHeadings, absl::AsciiStrToLower(std::string{cell})) > 0;
+/// How surely a cell heads symbols. One of names heads them only if they look like symbols.
+enum Rank : std::uint8_t { kNone, kNames, kCodes, kQualified, kPlain };
+
+/// Only short cells are tried, since std::regex recurses on each character.
+bool fits(const std::string& cell, const std::regex& form) {
+  return cell.size() <= kMaxHeadingLength && std::regex_match(cell, form);
 }
 
-/// These count only in the first row, and not in capitals, since SYM is a symbol.
-bool is_short_heading(std::string cell) {
-  if (!cell.empty()) cell[0] = absl::ascii_tolower(cell[0]);
-  return std::ranges::count(kShortHeadings, cell) > 0;
+bool is_plain_heading(const std::string& cell) {
+  static const std::regex form{"(ticker[ _]?)?symbols?|tickers?", std::regex::icase};
+  return fits(cell, form);
+}
+
+Rank rank_of(const std::string& cell, bool is_in_first_row = false) {
+  struct Heading {
+    Rank rank;
+    std::regex form;
+    /// It counts only in the first row, and not in capitals, since SYM is a symbol.
+    bool is_short = false;
+  };
+  const auto any_case = [](const char* form) { return std::regex{form, std::regex::icase}; };
+  static const std::vector<Heading> headings{
+      {kQualified,
+       any_case("(([a-z]+[ _.-]){0,2}ticker|([a-z]+[ _.-]){0,2}[a-z]*symbol)( ?[(/].*)?")},
+      {kQualified, std::regex{"[A-Za-z]+[a-z]Ticker"}},
+      {kQualified, any_case("(asx|local|scrip|security|share|stock|trading)[ _]code")},
+      {kCodes, any_case("instruments?")},
+      {kNames, any_case("security|securities")},
+      {kCodes, std::regex{"[Ss]ym|[Cc]odes?|[Rr]ic"}, true},
+      {kNames, std::regex{"[Ss]tocks?|[Nn]ames?"}, true}};
+  if (is_plain_heading(cell)) return kPlain;
+  for (const auto& [rank, form, is_short] : headings) {
+    if ((is_in_first_row || !is_short) && fits(cell, form)) return rank;
+  }
+  return kNone;
+}
+
+bool is_figure(const std::string& cell) {
+  static const std::regex form{"[-+($]*[0-9][0-9.,]*[)%]?"};
+  return fits(cell, form);
+}
+
+/// What a table has in place of a symbol.
+bool is_no_symbol(const std::string& cell) {
+  static const std::regex form{"-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?"};
+  return fits(cell.substr(0, kMaxHeadingLength), form);
+}
+
+bool has_lower_case(std::string_view cell) {
+  return std::ranges::any_of(cell, absl::ascii_islower);
 }
 
 bool is_in_capitals(const std::string& cell) {
-  return std::ranges::any_of(cell, absl::ascii_isupper) &&
-         std::ranges::none_of(cell, absl::ascii_islower);
+  return std::ranges::any_of(cell, absl::ascii_isupper) && !has_lower_case(cell);
 }
+
+bool is_plain_symbol(const std::string& cell) {
+  return is_in_capitals(cell) && cell.find(' ') == std::string::npos;
+}
+
+bool may_be_symbol(const std::string& cell) {
+  static const std::regex form{"(?!(long|short|buy|sell)$)[a-z.]{1,5}"};
+  return fits(cell, form);
+}
+
+bool is_name(const std::string& cell) {
+  const bool is_word = absl::ascii_isupper(cell[0]) && absl::ascii_islower(cell[1]);
+  return (is_word || cell.find(' ') != std::string::npos) &&
+         !absl::AsciiStrToLower(cell).ends_with(" equity");
+}
+
+/// Symbols with spaces look like BRK B, brk b or XOM US Equity.
+bool is_prose(const std::string& cell) {
+  const Cells words = absl::StrSplit(cell, ' ', absl::SkipEmpty());
+  if (words.size() < 2 || words.size() > 4) return words.size() > 4;
+  const std::string last = absl::AsciiStrToLower(words.back());
+  return has_lower_case(words[0]) && last != "equity" &&
+         !(last.size() == 1 && absl::ascii_isalpha(last[0]));
+}
+
+Error no_symbol(std::string_view cell) {
+  return Error("{} is not a symbol; remove its line", shown(cell));
+}
+
+Error no_heading(std::string_view line) {
+  return Error("no heading in {} is that of symbols; head their column Symbol", shown(line));
+}
+
+void refuse_prose(const Cells& cells) {
+  const auto prose = std::ranges::find_if(cells, is_prose);
+  if (prose != cells.end()) throw no_symbol(*prose);
+}
+
+std::size_t count_filled(const Cells& row) { return row.size() - std::ranges::count(row, ""); }
 
 std::string_view trimmed(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(" \n"), text.size()));
@@ -74,50 +155,161 @@ Cells cells_of(std::string_view line, std::string_view separators = kSeparators)
   return cells;
 }
 
-Cells column_of(Lines lines, std::size_t column, std::string_view separators = kSeparators) {
-  Cells cells;
-  for (const std::string_view line : lines) {
-    const Cells row = cells_of(line, separators);
-    if (column < row.size()) cells.push_back(row[column]);
+/// The columns that every row has, and that are not empty.
+std::vector<Cells> columns_of(const std::vector<Cells>& rows) {
+  std::vector<Cells> columns(std::ranges::min(rows, {}, &Cells::size).size());
+  for (const Cells& row : rows) {
+    for (std::size_t at = 0; at < columns.size(); ++at) columns[at].push_back(row[at]);
   }
-  return cells;
+  std::erase_if(columns, [](const Cells& cells) { return count_filled(cells) == 0; });
+  return columns;
+}
+
+/// The symbols of a table with no headings, or none if the rows are no table.
+Cells from_bare_table(const std::vector<Cells>& columns, std::string_view first_line) {
+  Cells symbols;
+  std::size_t most = 0;
+  std::vector<const Cells*> others;
+  for (const Cells& cells : columns) {
+    if (has_lower_case(cells[0]) && std::all_of(cells.begin() + 1, cells.end(), is_figure)) {
+      throw no_heading(first_line);
+    }
+    if (std::ranges::none_of(cells, is_in_capitals)) others.push_back(&cells);
+    if (!std::ranges::all_of(cells, is_in_capitals)) continue;
+    const std::size_t plain =
+        std::ranges::count_if(std::set(cells.begin(), cells.end()), is_plain_symbol);
+    if (symbols.empty() || plain > most) std::tie(symbols, most) = std::tie(cells, plain);
+  }
+  bool is_unclear = false;
+  for (const Cells* cells : others) {
+    if (!symbols.empty() && !std::ranges::all_of(*cells, may_be_symbol)) return symbols;
+    is_unclear |= !symbols.empty() || std::ranges::all_of(*cells, is_figure);
+  }
+  if (!is_unclear) return {};
+  throw Error(
+      "{} may be a row of a table, or several symbols; head the column of symbols Symbol, or give "
+      "each its own line",
+      shown(first_line));
 }
 
 Cells without_heading(Lines lines) {
-  Cells all;
-  std::vector<std::size_t> capitals;  // For each column that every row has.
-  for (const std::string_view line : lines) {
-    const Cells row = cells_of(line);
-    if (all.empty() || row.size() < capitals.size()) capitals.resize(row.size());
-    for (std::size_t at = 0; at < capitals.size(); ++at) {
-      capitals[at] += is_in_capitals(row[at]) ? 1 : 0;
-    }
-    all.insert(all.end(), row.begin(), row.end());
+  std::vector<Cells> rows;
+  for (const std::string_view line : lines) rows.push_back(cells_of(line));
+  if (rows.size() == 1 && rows[0][0] == trimmed(lines[0])) return absl::StrSplit(rows[0][0], ' ');
+  if (const auto columns = rows.size() > 1 ? columns_of(rows) : std::vector<Cells>{};
+      columns.size() > 1) {
+    if (Cells symbols = from_bare_table(columns, lines[0]); !symbols.empty()) return symbols;
   }
-  if (lines.size() == 1 && all[0] == trimmed(lines[0])) return absl::StrSplit(all[0], ' ');
-  const auto symbols = std::ranges::find(capitals, lines.size());
-  const bool is_table =
-      lines.size() > 1 && symbols != capitals.end() && std::ranges::count(capitals, 0) > 0;
-  return is_table ? column_of(lines, symbols - capitals.begin()) : all;
+  Cells all;
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    if (trimmed(lines[at]).find_first_of("\"'") != 0) refuse_prose(rows[at]);
+    all.insert(all.end(), rows[at].begin(), rows[at].end());
+  }
+  return all;
 }
 
-Cells symbols_in(Lines lines) {
-  for (std::size_t at = 0; at < lines.size(); ++at) {
-    Cells row = cells_of(lines[at]);
-    auto heading = std::ranges::find_if(row, is_heading);
-    if (heading == row.end() && at == 0) heading = std::ranges::find_if(row, is_short_heading);
-    if (heading == row.end()) continue;
-    if (row.size() == 1) return without_heading(lines.subspan(at + 1));
-    if (lines.size() == 1) {
-      row.erase(heading);
-      return row;
-    }
-    std::string used{kSeparators};
-    std::erase_if(used, [&](char each) { return lines[at].find(each) == std::string_view::npos; });
-    return column_of(lines.subspan(at + 1), heading - row.begin(),
-                     used.empty() ? kSeparators : used);
+/// A quoted cell may hold line ends. A mark that no later line closes is an ordinary character.
+Cells join_quoted(Lines lines) {
+  const auto is_odd = [](std::string_view line) { return std::ranges::count(line, '"') % 2 != 0; };
+  Cells joined;
+  for (auto line = lines.begin(); line != lines.end(); ++line) {
+    const std::string bare = absl::StrReplaceAll(joined.emplace_back(*line), {{R"("")", ""}});
+    const std::size_t mark = bare.rfind('"');
+    if (!is_odd(*line) || (mark != 0 && kSeparators.find(bare[mark - 1]) == kSeparators.npos))
+      continue;
+    const auto end = std::find_if(line + 1, lines.end(), is_odd);
+    while (end != lines.end() && line != end) (joined.back() += ' ') += *++line;
   }
-  return without_heading(lines);
+  return joined;
+}
+
+struct Column {
+  std::string heading;
+  /// By row.
+  Cells cells;
+  Cells symbols;
+  int weight = 0;
+};
+
+/// Its weight is 0 if it holds no symbols.
+Column weigh_column(const Cells& headings, std::size_t at, Rank rank,
+                    const std::vector<Cells>& rows) {
+  Column column{headings[at]};
+  if (rank == kNone) return column;
+  for (const Cells& row : rows) {
+    const std::string cell = at < row.size() ? row[at] : "";
+    const bool is_note =
+        is_prose(row[0]) && (row.size() < headings.size() || count_filled(row) == 1);
+    column.cells.push_back(is_note && !is_plain_symbol(cell) ? "" : cell);
+    if (!is_no_symbol(column.cells.back())) column.symbols.push_back(cell);
+  }
+  const Cells& symbols = column.symbols;
+  if (rank == kNames && std::ranges::count_if(symbols, is_name) * 2 > std::ssize(symbols))
+    return column;
+  // A fund's own ticker is the same in all its holdings' rows.
+  const bool varies = std::ranges::adjacent_find(symbols, std::not_equal_to{}) != symbols.end();
+  column.weight = rank + (varies ? kPlain : kNone);
+  return column;
+}
+
+Cells from_table(std::string_view head, bool is_first, Lines lines) {
+  const Cells headings = cells_of(head);
+  std::string used{kSeparators};
+  std::erase_if(used, [&](char each) { return head.find(each) == std::string_view::npos; });
+  std::vector<Cells> rows;
+  for (const std::string& line : join_quoted(lines)) {
+    rows.push_back(cells_of(line, used.empty() ? kSeparators : used));
+  }
+  std::erase(rows, headings);
+  std::vector<Column> columns;
+  columns.reserve(headings.size());
+  for (std::size_t at = 0; at < headings.size(); ++at) {
+    columns.push_back(weigh_column(headings, at, rank_of(headings[at], is_first), rows));
+  }
+  const Column& best = *std::ranges::max_element(columns, {}, &Column::weight);
+  if (best.weight == 0) throw no_heading(head);
+  for (const Column& other : columns) {
+    if (other.weight < best.weight) continue;
+    const std::size_t unlike =
+        std::inner_product(other.cells.begin(), other.cells.end(), best.cells.begin(),
+                           std::size_t{0}, std::plus{}, std::not_equal_to{});
+    if (unlike * 2 <= rows.size()) continue;
+    throw Error("both {} and {} may hold the symbols; head the right column Symbol",
+                shown(best.heading), shown(other.heading));
+  }
+  for (const Cells& row : rows) {
+    if (std::ranges::none_of(row, is_plain_heading)) continue;
+    throw Error("another table starts at {}; leave only one", shown(absl::StrJoin(row, ",")));
+  }
+  refuse_prose(best.symbols);
+  return best.symbols;
+}
+
+/// The headings are the widest row that surely has one, since a title may have one too.
+Cells symbols_in(Lines lines) {
+  std::size_t top = 0;
+  std::size_t top_weight = 0;
+  for (std::size_t at = 0; at < std::min(lines.size(), kMaxTitleRows); ++at) {
+    const Cells row = cells_of(lines[at]);
+    Rank rank = kNone;
+    for (const std::string& cell : row) rank = std::max(rank, rank_of(cell, at == 0));
+    const std::size_t weight = rank >= kQualified ? 1 + count_filled(row) : std::min(rank, kNames);
+    if (weight > top_weight) std::tie(top, top_weight) = std::tie(at, weight);
+  }
+  if (top_weight == 0) return without_heading(lines);
+  Cells above;
+  for (const std::string_view line : lines.first(top)) {
+    std::ranges::move(cells_of(line), std::back_inserter(above));
+  }
+  std::erase(above, "");
+  if (above.size() > 1 && std::ranges::all_of(above, is_plain_symbol)) {
+    throw Error("there are symbols above the heading {}; remove it", shown(lines[top]));
+  }
+  Cells row = cells_of(lines[top]);
+  if (row.size() == 1) return without_heading(lines.subspan(top + 1));
+  if (lines.size() > 1) return from_table(lines[top], top == 0, lines.subspan(top + 1));
+  std::erase_if(row, [](const std::string& cell) { return rank_of(cell, true) != kNone; });
+  return row;
 }
 
 std::string from_utf16(std::string wide, const std::string& path) {
@@ -147,7 +339,7 @@ std::set<std::string> parse_symbol_list(std::string_view text) {
   text = trimmed(plain);
   if (text.starts_with('[') && text.ends_with(']')) text = text.substr(1, text.size() - 2);
   if (const std::size_t colon = text.find(':');
-      colon < text.size() && is_heading(text.substr(0, colon))) {
+      colon < text.size() && rank_of(std::string{text.substr(0, colon)}) != kNone) {
     text.remove_prefix(colon + 1);
   }
   const Cells all = absl::StrSplit(std::string{text}, '\n');
@@ -159,6 +351,9 @@ std::set<std::string> parse_symbol_list(std::string_view text) {
   const Cells found = symbols_in(lines);
   std::set<std::string> symbols{found.begin(), found.end()};
   symbols.erase("");
+  for (const std::string& symbol : symbols) {
+    if (symbol.size() > kMaxSymbolBytes) throw no_symbol(symbol);
+  }
   return symbols;
 }
 

@@ -82,7 +82,12 @@ def test_lists_are_read_as_people_save_them(cluster, tmp_path):
     views(cluster, *create)
     for case, encoding in [*((case, "utf-8") for case in CASES), (CASES[0], "utf-16")]:
         file.write_bytes(case["text"].encode(encoding))
-        view = views(cluster, "change", "pasted", "--symbols-file", file, "--add", ",".join(BANKS))
+        change = ["change", "pasted", "--symbols-file", file, "--add", ",".join(BANKS)]
+        if "refusal" in case:
+            done = cluster.run("views", *change, check=False)
+            assert done.returncode == 1 and case["refusal"] in done.stderr, case["name"]
+            continue
+        view = views(cluster, *change)
         assert view["symbols"] == sorted(case["symbols"] + BANKS), case["name"]
 
 

@@ -9,8 +9,9 @@ import { formatList, parseList } from "../public/model/symbol-list.js";
 
 const CASES = new URL("../../tests/traces/lists/cases.json", import.meta.url);
 
-for (const { name, text, symbols } of JSON.parse(readFileSync(CASES, "utf8"))) {
+for (const { name, text, symbols, refusal } of JSON.parse(readFileSync(CASES, "utf8"))) {
   test(`a list: ${name}`, () => {
+    if (refusal) return assert.throws(() => parseList(text), { message: new RegExp(refusal) });
     assert.deepEqual(parseList(text), symbols);
     assert.deepEqual(parseList(formatList(symbols)), symbols);
   });

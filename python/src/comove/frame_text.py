@@ -87,12 +87,15 @@ def _is_within(column: Any, days: Any) -> bool:
                      if 10**9 <= column.min() / unit <= column.max() / unit < 4 * 10**9), None)
         if unit is None:
             return True
-        times = pandas.to_datetime(column.astype("float64") / unit, unit="s", utc=True)
-    elif column.dtype.kind == "M" or re.search(r"\d[-/]\d+[-/]\d", str(column.iloc[0])):
-        times = pandas.to_datetime(column, utc=True, errors="coerce")
+        times = pandas.to_datetime(column.to_numpy("float64") / unit, unit="s", utc=True)
+    elif column.dtype.kind == "M":
+        times = pandas.DatetimeIndex(column)
+    elif re.search(r"\d[-/]\d+[-/]\d", str(column.iloc[0])):
+        # Since pandas 2, all texts of one call must have the first one's format.
+        times = [pandas.to_datetime(cell, utc=True, errors="coerce") for cell in column]
     else:
         return True
-    hours = (pandas.DatetimeIndex(times).tz_convert(None) - days).total_seconds() / 3600
+    hours = (pandas.to_datetime(times, utc=True).tz_convert(None) - days).total_seconds() / 3600
     return bool(((-24 < hours) & (hours < 36)).all())  # The days may be those of any zone.
 
 

@@ -1,10 +1,12 @@
 """Lists of symbols as people paste or save them. docs/clients.md has the rules."""
 
 import codecs
+import operator
 import os
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from comove.error import Error
 
@@ -12,14 +14,29 @@ Symbols = str | os.PathLike[str] | Iterable[str]
 """Pasted text, the Path of a file, or the symbols themselves."""
 
 SEPARATORS = ",;\t|"
-PLAIN = str.maketrans("“”‘’\u00a0\r", "\"\"'' \n", "\ufeff\u200b")
-HEADING = re.compile(r"(ticker[ _]?)?symbols?|tickers?|instruments?|security|securities", re.I)
-SHORT_HEADING = re.compile(r"[Ss]ym|[Cc]odes?|[Ss]tocks?|[Nn]ames?|[Rr]ic")
+TIDY = str.maketrans("“”‘’\u00a0\r", "\"\"'' \n", "\ufeff\u200b")
+MAX_SYMBOL_BYTES, MAX_HEADING_LENGTH, MAX_TITLE_ROWS = 64, 40, 50
+
+NONE, NAMES, CODES, QUALIFIED, PLAIN = range(5)
+"""How surely a cell heads symbols. One of names heads them only if they look like symbols."""
+PLAIN_HEADING = "(?i)(ticker[ _]?)?symbols?|tickers?"
+HEADINGS = [
+    (PLAIN, PLAIN_HEADING),
+    (QUALIFIED, "(?i)(([a-z]+[ _.-]){0,2}ticker|([a-z]+[ _.-]){0,2}[a-z]*symbol)( ?[(/].*)?"),
+    (QUALIFIED, "[A-Za-z]+[a-z]Ticker"),
+    (QUALIFIED, "(?i)(asx|local|scrip|security|share|stock|trading)[ _]code"),
+    (CODES, "(?i)instruments?"),
+    (NAMES, "(?i)security|securities"),
+]
+SHORT_HEADINGS = [(CODES, "[Ss]ym|[Cc]odes?|[Rr]ic"), (NAMES, "[Ss]tocks?|[Nn]ames?")]
 """These count only in the first row, and not in capitals, since SYM is a symbol."""
+FIGURE = re.compile("[-+($]*[0-9][0-9.,]*[)%]?")
+NO_SYMBOL = re.compile("-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?")
+"""What a table has in place of a symbol."""
 
 
 def symbols_of(given: Symbols) -> list[str]:
-    """Sorted, and each once."""
+    """Sorted, and each once. Raises Error if a text has no sure reading."""
     if isinstance(given, os.PathLike):
         data = Path(given).read_bytes()
         is_wide = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
@@ -34,36 +51,120 @@ def symbols_of(given: Symbols) -> list[str]:
 
 
 def _parse(text: str) -> list[str]:
-    text = text.translate(PLAIN).strip(" \n")
+    text = text.translate(TIDY).strip(" \n")
     if text.startswith("[") and text.endswith("]"):
         text = text[1:-1]
     label, colon, rest = text.partition(":")
-    if colon and HEADING.fullmatch(label):
+    if colon and _rank(label) > NONE:
         text = rest
     lines = [line for line in text.split("\n") if any(_cells(line)) and not line.startswith("# ")]
-    for at, line in enumerate(lines):
-        row = _cells(line)
-        for heading in (HEADING, SHORT_HEADING) if at == 0 else (HEADING,):
-            for column, cell in enumerate(row):
-                if not heading.fullmatch(cell):
-                    continue
-                if len(row) == 1:
-                    return _without_heading(lines[at + 1:])
-                if len(lines) == 1:
-                    return row[:column] + row[column + 1:]
-                used = "".join(filter(line.__contains__, SEPARATORS)) or SEPARATORS
-                return _column([_cells(below, used) for below in lines[at + 1:]], column)
-    return _without_heading(lines)
+    symbols = _symbols_in(lines)
+    for symbol in symbols:
+        if len(symbol.encode()) > MAX_SYMBOL_BYTES:
+            raise _no_symbol(symbol)
+    return symbols
+
+
+def _rank(cell: str, is_in_first_row: bool = False) -> int:
+    if len(cell) > MAX_HEADING_LENGTH:
+        return NONE
+    forms = HEADINGS + SHORT_HEADINGS if is_in_first_row else HEADINGS
+    return next((rank for rank, form in forms if re.fullmatch(form, cell, re.ASCII)), NONE)
+
+
+def _symbols_in(lines: list[str]) -> list[str]:
+    """The headings are the widest row that surely has one, since a title may have one too."""
+    def weight(at: int) -> int:
+        row = _cells(lines[at])
+        rank = max(_rank(cell, at == 0) for cell in row)
+        return 1 + sum(map(bool, row)) if rank >= QUALIFIED else min(rank, 1)
+
+    top = max(range(min(len(lines), MAX_TITLE_ROWS)), key=weight, default=None)
+    if top is None or weight(top) == 0:
+        return _without_heading(lines)
+    row = _cells(lines[top])
+    above = [cell for line in lines[:top] for cell in _cells(line) if cell]
+    if len(above) > 1 and all(map(_is_plain_symbol, above)):
+        raise Error(f"there are symbols above the heading {_shown(lines[top])}; remove it")
+    if len(row) == 1:
+        return _without_heading(lines[top + 1:])
+    if len(lines) == 1:
+        return [cell for cell in row if _rank(cell, True) == NONE]
+    return _from_table(lines[top], top == 0, lines[top + 1:])
+
+
+class _Column(NamedTuple):
+    heading: str
+    cells: list[str]
+    symbols: list[str]
+    weight: int
+
+
+def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
+    headings = _cells(head)
+    used = "".join(filter(head.__contains__, SEPARATORS)) or SEPARATORS
+    rows = [row for line in _join_quoted(lines) if (row := _cells(line, used)) != headings]
+
+    def cell_in(row: list[str], at: int) -> str:
+        cell = row[at] if at < len(row) else ""
+        is_note = _is_prose(row[0]) and (len(row) < len(headings) or sum(map(bool, row)) == 1)
+        return "" if is_note and not _is_plain_symbol(cell) else cell
+
+    columns = []
+    for at, heading in enumerate(headings):
+        if (rank := _rank(heading, is_first)) == NONE:
+            continue
+        cells = [cell_in(row, at) for row in rows]
+        symbols = [cell for cell in cells if not NO_SYMBOL.fullmatch(cell)]
+        if rank > NAMES or sum(map(_is_name, symbols)) * 2 <= len(symbols):
+            # A fund's own ticker is the same in all its holdings' rows.
+            columns.append(_Column(heading, cells, symbols, rank + PLAIN * (len({*symbols}) > 1)))
+    if not columns:
+        raise _no_heading(head)
+    best, *others = sorted(columns, key=lambda column: -column.weight)
+    for other in others:
+        unlike = sum(map(operator.ne, other.cells, best.cells))
+        if other.weight == best.weight and unlike * 2 > len(rows):
+            raise Error(f"both {_shown(best.heading)} and {_shown(other.heading)} may hold the "
+                        "symbols; head the right column Symbol")
+    for row in rows:
+        if any(re.fullmatch(PLAIN_HEADING, cell, re.ASCII) for cell in row):
+            raise Error(f"another table starts at {_shown(','.join(row))}; leave only one")
+    _refuse_prose(best.symbols)
+    return best.symbols
+
+
+def _join_quoted(lines: list[str]) -> Iterator[str]:
+    """A quoted cell may hold line ends. A mark that no later line closes is ordinary."""
+    at = 0
+    while at < len(lines):
+        end = at
+        if lines[at].count('"') % 2 and re.search('(^|[,;\t|])"[^"]*$', lines[at].replace('""', "")):
+            end = next((end for end in range(at + 1, len(lines)) if lines[end].count('"') % 2), at)
+        yield " ".join(lines[at:end + 1])
+        at = end + 1
 
 
 def _without_heading(lines: list[str]) -> list[str]:
     rows = [_cells(line) for line in lines]
     if rows == [[line.strip(" ")] for line in lines[:1]]:
         return [word for line in lines for word in line.split(" ")]
-    width = min(map(len, rows)) if len(rows) > 1 else 0
-    capitals = [sum(map(_is_in_capitals, _column(rows, column))) for column in range(width)]
-    if 0 in capitals and len(rows) in capitals:
-        return _column(rows, capitals.index(len(rows)))
+    columns = [cells for cells in zip(*rows) if any(cells)] if len(rows) > 1 else []
+    if len(columns) > 1:
+        for first, *rest in columns:
+            if re.search("[a-z]", first) and all(map(FIGURE.fullmatch, rest)):
+                raise _no_heading(lines[0])
+        symbols = max((cells for cells in columns if all(map(_is_in_capitals, cells))),
+                      key=lambda cells: len({*filter(_is_plain_symbol, cells)}), default=None)
+        others = [cells for cells in columns if not any(map(_is_in_capitals, cells))]
+        if symbols and not all(_may_be_symbol(cell) for cells in others for cell in cells):
+            return list(symbols)
+        if any(symbols or all(map(FIGURE.fullmatch, cells)) for cells in others):
+            raise Error(f"{_shown(lines[0])} may be a row of a table, or several symbols; head the "
+                        "column of symbols Symbol, or give each its own line")
+    for line, row in zip(lines, rows):
+        if not line.lstrip(" ").startswith(('"', "'")):
+            _refuse_prose(row)
     return [cell for row in rows for cell in row]
 
 
@@ -71,8 +172,41 @@ def _is_in_capitals(cell: str) -> bool:
     return bool(re.search("[A-Z]", cell)) and not re.search("[a-z]", cell)
 
 
-def _column(rows: list[list[str]], column: int) -> list[str]:
-    return [row[column] for row in rows if column < len(row)]
+def _is_plain_symbol(cell: str) -> bool:
+    return _is_in_capitals(cell) and " " not in cell
+
+
+def _may_be_symbol(cell: str) -> bool:
+    return bool(re.fullmatch("[a-z.]{1,5}", cell)) and cell not in ("long", "short", "buy", "sell")
+
+
+def _is_name(cell: str) -> bool:
+    return bool(re.search("^[A-Z][a-z]| ", cell)) and not cell.lower().endswith(" equity")
+
+
+def _is_prose(cell: str) -> bool:
+    """Symbols with spaces look like BRK B, brk b or XOM US Equity."""
+    words = [word for word in cell.split(" ") if word]
+    if len(words) < 2 or len(words) > 4:
+        return len(words) > 4
+    return bool(re.search("[a-z]", words[0])) and not re.fullmatch("(?ai)[a-z]|equity", words[-1])
+
+
+def _refuse_prose(cells: list[str]) -> None:
+    if prose := next(filter(_is_prose, cells), None):
+        raise _no_symbol(prose)
+
+
+def _shown(text: str) -> str:
+    return f'"{text[:60]}{"..." * (len(text) > 60)}"'
+
+
+def _no_symbol(cell: str) -> Error:
+    return Error(f"{_shown(cell)} is not a symbol; remove its line")
+
+
+def _no_heading(line: str) -> Error:
+    return Error(f"no heading in {_shown(line)} is that of symbols; head their column Symbol")
 
 
 def _cells(line: str, separators: str = SEPARATORS) -> list[str]:

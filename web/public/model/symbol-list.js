@@ -1,11 +1,34 @@
 // Lists of symbols as people paste or save them. docs/clients.md has the rules.
 
 const SEPARATORS = ",;\t|";
-const HEADING = /^((ticker[ _]?)?symbols?|tickers?|instruments?|security|securities)$/i;
-/** These count only in the first row, and not in capitals, since SYM is a symbol. */
-const SHORT_HEADING = /^([Ss]ym|[Cc]odes?|[Ss]tocks?|[Nn]ames?|[Rr]ic)$/;
+const MAX_SYMBOL_BYTES = 64;
+const MAX_HEADING_LENGTH = 40;
+const MAX_TITLE_ROWS = 50;
+
+/** How surely a cell heads symbols. One of names heads them only if they look like symbols. */
+const [NONE, NAMES, CODES, QUALIFIED, PLAIN] = [0, 1, 2, 3, 4];
+const PLAIN_HEADING = /^((ticker[ _]?)?symbols?|tickers?)$/i;
+/** @type {[number, RegExp, boolean?][]} With whether it counts only in the first row. */
+const HEADINGS = [
+  [PLAIN, PLAIN_HEADING],
+  [QUALIFIED, /^(([a-z]+[ _.-]){0,2}ticker|([a-z]+[ _.-]){0,2}[a-z]*symbol)( ?[(/].*)?$/i],
+  [QUALIFIED, /^[A-Za-z]+[a-z]Ticker$/],
+  [QUALIFIED, /^(asx|local|scrip|security|share|stock|trading)[ _]code$/i],
+  [CODES, /^instruments?$/i],
+  [NAMES, /^(security|securities)$/i],
+  // Not in capitals, since SYM is a symbol.
+  [CODES, /^([Ss]ym|[Cc]odes?|[Rr]ic)$/, true],
+  [NAMES, /^([Ss]tocks?|[Nn]ames?)$/, true],
+];
+const FIGURE = /^[-+($]*[0-9][0-9.,]*[)%]?$/;
+/** What a table has in place of a symbol. */
+const NO_SYMBOL = /^(-*|[Nn]\/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?)$/;
+
+/** A text that has no sure reading as a list. The message is for the user. */
+export class ListError extends Error {}
 
 /**
+ * Throws ListError.
  * @param {string} text
  * @returns {string[]} Sorted, and each once.
  */
@@ -17,11 +40,14 @@ export function parseList(text) {
     .replaceAll("\u00a0", " ")
     .replaceAll("\r", "\n")
     .replace(/^[ \n]*\[([^]*)\][ \n]*$/, "$1")
-    .replace(/^[ \n]*([^:]*):/, (all, label) => (HEADING.test(label) ? "" : all));
+    .replace(/^[ \n]*([^:]*):/, (all, label) => (rankOf(label) > NONE ? "" : all));
   const lines = plain
     .split("\n")
     .filter((line) => cellsOf(line).some(Boolean) && !line.startsWith("# "));
-  return [...new Set(symbolsIn(lines))].filter(Boolean).sort();
+  const symbols = [...new Set(symbolsIn(lines))].filter(Boolean).sort();
+  const long = symbols.find((one) => new TextEncoder().encode(one).length > MAX_SYMBOL_BYTES);
+  if (long) throw noSymbol(long);
+  return symbols;
 }
 
 /**
@@ -32,37 +58,144 @@ export function formatList(symbols) {
   const lines = symbols.map((one) =>
     /^[\w.-]+$/.test(one) ? one : `"${one.replaceAll('"', '""')}"`,
   );
-  const hasHeading = symbols.some((one) => HEADING.test(one) || SHORT_HEADING.test(one));
+  const hasHeading = symbols.some((one) => rankOf(one, true) > NONE);
   return (hasHeading ? ["Symbol", ...lines] : lines).join("\n");
 }
 
-/** @param {string[]} lines */
+/** @param {string} cell */
+function rankOf(cell, isInFirstRow = false) {
+  if (cell.length > MAX_HEADING_LENGTH) return NONE;
+  const found = HEADINGS.find(([, form, first]) => (isInFirstRow || !first) && form.test(cell));
+  return found?.[0] ?? NONE;
+}
+
+/**
+ * The headings are the widest row that surely has one, since a title may have one too.
+ * @param {string[]} lines
+ */
 function symbolsIn(lines) {
-  for (const [at, line] of lines.entries()) {
+  let [top, topWeight] = [-1, 0];
+  for (const [at, line] of lines.slice(0, MAX_TITLE_ROWS).entries()) {
     const row = cellsOf(line);
-    let column = row.findIndex((cell) => HEADING.test(cell));
-    if (column < 0 && at === 0) column = row.findIndex((cell) => SHORT_HEADING.test(cell));
-    if (column < 0) continue;
-    const below = lines.slice(at + 1);
-    if (row.length === 1) return withoutHeading(below);
-    if (lines.length === 1) return row.filter((_, other) => other !== column);
-    const used = [...SEPARATORS].filter((one) => line.includes(one)).join("") || SEPARATORS;
-    return below.map((other) => cellsOf(other, used)[column]);
+    const rank = row.reduce((most, cell) => Math.max(most, rankOf(cell, at === 0)), NONE);
+    const weight = rank >= QUALIFIED ? 1 + row.filter(Boolean).length : Math.min(rank, 1);
+    if (weight > topWeight) [top, topWeight] = [at, weight];
   }
-  return withoutHeading(lines);
+  if (top < 0) return withoutHeading(lines);
+  const row = cellsOf(lines[top]);
+  const above = lines.slice(0, top).map((line) => cellsOf(line).filter(Boolean));
+  if (above.flat().length > 1 && above.flat().every(isPlainSymbol)) {
+    throw new ListError(`there are symbols above the heading ${shown(lines[top])}; remove it`);
+  }
+  const below = lines.slice(top + 1);
+  if (row.length === 1) return withoutHeading(below);
+  if (lines.length === 1) return row.filter((cell) => rankOf(cell, true) === NONE);
+  return fromTable(lines[top], top === 0, below);
+}
+
+/** @type {(head: string, isFirst: boolean, lines: string[]) => string[]} */
+function fromTable(head, isFirst, lines) {
+  const headings = cellsOf(head);
+  const used = [...SEPARATORS].filter((one) => head.includes(one)).join("") || SEPARATORS;
+  const rows = joinQuoted(lines).map((line) => cellsOf(line, used));
+  const isNote = (/** @type {string[]} */ row) =>
+    isProse(row[0]) && (row.length < headings.length || row.filter(Boolean).length === 1);
+  const holdings = rows.filter((row) => row.join() !== headings.join());
+  const columns = headings.flatMap((heading, at) => {
+    const rank = rankOf(heading, isFirst);
+    if (rank === NONE) return [];
+    const cells = holdings.map((row) => (isNote(row) && !isPlainSymbol(row[at]) ? "" : row[at]));
+    const symbols = cells.filter((cell) => cell && !NO_SYMBOL.test(cell));
+    const names = symbols.filter((cell) => /^[A-Z][a-z]| /.test(cell) && !/ equity$/i.test(cell));
+    if (rank === NAMES && names.length * 2 > symbols.length) return [];
+    // A fund's own ticker is the same in all its holdings' rows.
+    return [{ heading, cells, symbols, weight: rank + (new Set(symbols).size > 1 ? PLAIN : 0) }];
+  });
+  if (columns.length === 0) throw noHeading(head);
+  const [best, ...others] = columns.sort((a, b) => b.weight - a.weight);
+  for (const { heading, cells, weight } of others) {
+    const unlike = cells.filter((cell, at) => cell !== best.cells[at]).length;
+    if (weight < best.weight || unlike * 2 <= cells.length) continue;
+    const both = `${shown(best.heading)} and ${shown(heading)}`;
+    throw new ListError(`both ${both} may hold the symbols; head the right column Symbol`);
+  }
+  const other = holdings.find((row) => row.some((cell) => PLAIN_HEADING.test(cell)));
+  if (other) throw new ListError(`another table starts at ${shown(other.join())}; leave only one`);
+  const prose = best.symbols.find(isProse);
+  if (prose) throw noSymbol(prose);
+  return best.symbols;
+}
+
+/**
+ * A quoted cell may hold line ends. A mark that no later line closes is an ordinary character.
+ * @param {string[]} lines
+ */
+function joinQuoted(lines) {
+  const isOdd = (/** @type {string} */ line) => line.split('"').length % 2 === 0;
+  const joined = [];
+  for (let at = 0; at < lines.length; ++at) {
+    const opens = isOdd(lines[at]) && /(^|[,;\t|])"[^"]*$/.test(lines[at].replaceAll('""', ""));
+    const end = opens ? lines.findIndex((line, other) => other > at && isOdd(line)) : -1;
+    joined.push(lines.slice(at, Math.max(at, end) + 1).join(" "));
+    at = Math.max(at, end);
+  }
+  return joined;
 }
 
 /** @param {string[]} lines */
 function withoutHeading(lines) {
   const rows = lines.map((line) => cellsOf(line));
   if (rows.length === 1 && rows[0][0] === lines[0].trim()) return lines[0].split(" ");
-  const isInCapitals = (/** @type {string} */ cell) => /[A-Z]/.test(cell) && !/[a-z]/.test(cell);
   const columns = (rows.length > 1 ? rows[0] : [])
     .map((_, column) => rows.map((row) => row[column]))
-    .filter((cells) => cells.every((cell) => cell !== undefined));
-  const isTable = columns.some((cells) => !cells.some(isInCapitals));
-  return (isTable && columns.find((cells) => cells.every(isInCapitals))) || rows.flat();
+    .filter((cells) => cells.every((cell) => cell !== undefined) && cells.some(Boolean));
+  const isFigure = (/** @type {string} */ cell) => FIGURE.test(cell);
+  if (columns.length > 1) {
+    const isHeaded = (/** @type {string[]} */ [first, ...rest]) =>
+      /[a-z]/.test(first) && rest.every(isFigure);
+    if (columns.some(isHeaded)) throw noHeading(lines[0]);
+    const count = (/** @type {string[]} */ cells) => new Set(cells.filter(isPlainSymbol)).size;
+    const [symbols] = columns
+      .filter((cells) => cells.every(isInCapitals))
+      .sort((a, b) => count(b) - count(a));
+    const others = columns.filter((cells) => !cells.some(isInCapitals));
+    const mayBeSymbols = (/** @type {string[]} */ cells) =>
+      cells.every((cell) => /^[a-z.]{1,5}$/.test(cell) && !/^(long|short|buy|sell)$/.test(cell));
+    if (symbols && !others.every(mayBeSymbols)) return symbols;
+    if (symbols ? others.length > 0 : others.some((cells) => cells.every(isFigure))) {
+      throw new ListError(
+        `${shown(lines[0])} may be a row of a table, or several symbols; head the column of symbols Symbol, or give each its own line`,
+      );
+    }
+  }
+  const bare = rows.flatMap((row, at) => (/["']/.test(lines[at].trim()[0]) ? [] : row));
+  const prose = bare.find(isProse);
+  if (prose) throw noSymbol(prose);
+  return rows.flat();
 }
+
+/** @type {(cell: string) => boolean} */
+const isInCapitals = (cell) => /[A-Z]/.test(cell) && !/[a-z]/.test(cell);
+
+/** @type {(cell?: string) => boolean} */
+const isPlainSymbol = (cell = "") => isInCapitals(cell) && !cell.includes(" ");
+
+/** Symbols with spaces look like BRK B, brk b or XOM US Equity. */
+function isProse(cell = "") {
+  const words = cell.split(" ").filter(Boolean);
+  if (words.length > 4) return true;
+  return words.length > 1 && /[a-z]/.test(words[0]) && !/ ([a-z]|equity)$/i.test(cell);
+}
+
+/** @type {(text: string) => string} */
+const shown = (text) => `"${text.slice(0, 60)}${text.length > 60 ? "..." : ""}"`;
+
+/** @type {(cell: string) => ListError} */
+const noSymbol = (cell) => new ListError(`${shown(cell)} is not a symbol; remove its line`);
+
+/** @type {(line: string) => ListError} */
+const noHeading = (line) =>
+  new ListError(`no heading in ${shown(line)} is that of symbols; head their column Symbol`);
 
 /** @param {string} line */
 function cellsOf(line, separators = SEPARATORS) {

@@ -2,7 +2,7 @@ import { CHANGED, isRefusal, reasonOf } from "../data/api.js";
 import { counted, whole } from "../model/format.js";
 import { BLANK, FLAGS, NUMBERS, definitionOf } from "../model/list-views.js";
 import { labelOf, readList, withChanges } from "../model/list-views.js";
-import { formatList, parseList } from "../model/symbol-list.js";
+import { ListError, formatList, parseList } from "../model/symbol-list.js";
 import { byId, part, reconcile, setText } from "./dom.js";
 
 /** @import { Api } from "../data/api.js" */
@@ -127,7 +127,7 @@ export class ListEditor {
     );
     select.hidden = sources.length === 1;
     select.onchange = () => {
-      this.#add(sources[select.selectedIndex].symbols);
+      this.#add(() => sources[select.selectedIndex].symbols);
       select.selectedIndex = 0;
     };
   }
@@ -142,26 +142,41 @@ export class ListEditor {
       reader.onloadend = resolve;
       reader.readAsText(file);
     });
-    const symbols = parseList(String(reader.result ?? ""));
-    if (symbols.length === 0 || symbols.some((symbol) => /[\ufffd\p{Cc}]/u.test(symbol))) {
-      return this.#complain(`${file.name} is no list of symbols. Save it as CSV in UTF-8.`);
-    }
-    this.#complain("");
-    this.#add(symbols);
+    const text = String(reader.result ?? "");
+    this.#add(() => {
+      const symbols = parseList(text);
+      if (symbols.length > 0 && !symbols.some((one) => /[\ufffd\p{Cc}]/u.test(one))) return symbols;
+      throw new ListError(`${file.name} is no list of symbols. Save it as CSV in UTF-8`);
+    });
   }
 
-  /** @param {string[]} symbols */
-  #add(symbols) {
-    this.#text.value = formatList([...this.#list().symbols, ...symbols]);
-    this.#text.value = formatList(this.#list().symbols);
+  /** @param {() => string[]} read It may throw ListError. */
+  #add(read) {
+    try {
+      this.#text.value = formatList([...this.#list().symbols, ...read()]);
+      this.#text.value = formatList(this.#list().symbols);
+      this.#complain("");
+    } catch (error) {
+      if (!(error instanceof ListError)) throw error;
+      this.#complain(`Nothing was added: ${error.message}.`);
+    }
     this.#preview();
   }
 
   #preview() {
-    const { symbols, unknown } = this.#list();
-    setText(part(this.#dialog, "count"), counted(symbols.length, "symbol"));
-    const text = `${whole(unknown.length)} not seen in the feed: ${unknown.join(", ")}`;
-    setText(part(this.#dialog, "unmatched"), unknown.length > 0 ? text : "");
+    let [count, remark] = ["", ""];
+    try {
+      const { symbols, unknown } = this.#list();
+      count = counted(symbols.length, "symbol");
+      if (unknown.length > 0) {
+        remark = `${whole(unknown.length)} not seen in the feed: ${unknown.join(", ")}`;
+      }
+    } catch (error) {
+      if (!(error instanceof ListError)) throw error;
+      remark = `This cannot be read as a list: ${error.message}.`;
+    }
+    setText(part(this.#dialog, "count"), count);
+    setText(part(this.#dialog, "unmatched"), remark);
   }
 
   /** @returns {Definition} */
