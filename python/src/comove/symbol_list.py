@@ -30,6 +30,7 @@ HEADINGS = [
 ]
 SHORT_HEADINGS = [(CODES, "[Ss]ym|[Cc]odes?|[Rr]ic"), (NAMES, "[Ss]tocks?|[Nn]ames?")]
 """These count only in the first row, and not in capitals, since SYM is a symbol."""
+OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
 FIGURE = re.compile("[-+($]*[0-9][0-9.,]*[)%]?")
 NO_SYMBOL = re.compile("-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?")
 """What a table has in place of a symbol."""
@@ -139,7 +140,7 @@ def _join_quoted(lines: list[str]) -> Iterator[str]:
     at = 0
     while at < len(lines):
         end = at
-        if lines[at].count('"') % 2 and re.search('(^|[,;\t|])"[^"]*$', lines[at].replace('""', "")):
+        if lines[at].count('"') % 2 and OPEN_CELL.search(lines[at].replace('""', "")):
             end = next((end for end in range(at + 1, len(lines)) if lines[end].count('"') % 2), at)
         yield " ".join(lines[at:end + 1])
         at = end + 1
