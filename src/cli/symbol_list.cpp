@@ -293,7 +293,8 @@ Cells symbols_in(Lines lines) {
     const Cells row = cells_of(lines[at]);
     Rank rank = kNone;
     for (const std::string& cell : row) rank = std::max(rank, rank_of(cell, at == 0));
-    const std::size_t weight = rank >= kQualified ? 1 + count_filled(row) : std::min(rank, kNames);
+    const std::size_t weight =
+        rank >= kQualified ? 1 + count_filled(row) : (rank != kNone ? 1U : 0U);
     if (weight > top_weight) std::tie(top, top_weight) = std::tie(at, weight);
   }
   if (top_weight == 0) return without_heading(lines);
