@@ -14,6 +14,13 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
   const PriceBook& book = ledger_.book();
   const wire::Split* known = book.splits().find(split);
   if (known != nullptr) receipt.set_stated_ns(known->stated_ns());
+  if (known != nullptr && known->shares() == known->per() && !is_same_ratio(*known, split) &&
+      !split.replaces()) {
+    receipt.set_is_late(book.is_late(split));
+    receipt.set_refusal(to_string(split) +
+                        " has been withdrawn, and only `comove split` can announce it again");
+    return receipt;
+  }
   if (book.splits().has(split)) return receipt;
   if (book.is_late(split)) {
     receipt.set_is_late(true);
