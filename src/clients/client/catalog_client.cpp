@@ -11,6 +11,11 @@ namespace {
 
 constexpr Duration kRetryPeriod = 150ms;
 
+/// Whether it answers a Follow. Any other update is one change's, and has its outcome.
+bool is_greeting(const wire::CatalogUpdate& update) {
+  return update.is_whole() || update.outcomes().empty();
+}
+
 }  // namespace
 
 CatalogClient::CatalogClient(Env& env, const Cluster& cluster, std::string_view name,
@@ -24,12 +29,18 @@ CatalogClient::CatalogClient(Env& env, const Cluster& cluster, std::string_view 
 
 Dialer::Handlers CatalogClient::add_gateway(std::size_t rank) {
   Gateway* gateway = &gateways_.emplace_back();
-  return {.on_open = [this, rank] { follow(rank); },
-          .on_message =
-              [this, gateway](wire::Message& message) {
-                receive(*gateway, wire::catalog_message(message));
-              },
-          .on_close = [gateway](std::string_view) { *gateway = {}; }};
+  return {
+      .on_open = [this, rank] { follow(rank); },
+      .on_message =
+          [this, rank](wire::Message& message) { receive(rank, wire::catalog_message(message)); },
+      .on_close =
+          [this, gateway](std::string_view) {
+            if (std::exchange(*gateway, {}).log == 0 || !is_doubted_) return;
+            // Its word may have kept the others' from being taken.
+            for (std::size_t other = 0; other < gateways_.size(); ++other) {
+              if (gateways_[other].log != 0) follow(other);
+            }
+          }};
 }
 
 void CatalogClient::follow(std::size_t rank) {
@@ -41,30 +52,50 @@ void CatalogClient::follow(std::size_t rank) {
     message.mutable_follow()->set_log(log_);
     message.mutable_follow()->set_revision(copy_.revision());
   }
+  gateways_[rank].owes_greeting = true;
   dialers_[rank].send(wire::encode(message));
 }
 
-void CatalogClient::receive(Gateway& gateway, const wire::CatalogMessage& message) {
+void CatalogClient::receive(std::size_t rank, const wire::CatalogMessage& message) {
   const std::string before = std::exchange(history_, dialers_.history());
   if (!before.empty() && before != history_) {
     is_doubted_ = true;
-    for (std::size_t rank = 0; rank < gateways_.size(); ++rank) follow(rank);
+    for (std::size_t each = 0; each < gateways_.size(); ++each) follow(each);
   }
-  if (message.has_probe()) gateway.probe = std::max(gateway.probe, message.probe());
-  if (message.has_update()) {
-    const wire::CatalogUpdate& update = message.update();
-    gateway.log = update.log();
-    gateway.revision = update.revision();
-    // The dialers admit another log only if it was restored from this one.
-    const bool goes_on = update.log() == log_ && !is_doubted_;
-    if (goes_on ? update.revision() > copy_.revision() : update.is_whole()) {
-      is_doubted_ = false;
-      log_ = update.log();
-      const std::vector<std::string> keys = copy_.take(update);
-      if (on_change_ && (update.is_whole() || !keys.empty())) on_change_(keys);
-    }
-  }
+  gateways_[rank].probe = std::max(gateways_[rank].probe, message.probe());
+  if (message.has_update()) receive(rank, message.update());
   settle();
+}
+
+void CatalogClient::receive(std::size_t rank, const wire::CatalogUpdate& update) {
+  Gateway& gateway = gateways_[rank];
+  gateway.log = update.log();
+  gateway.revision = update.revision();
+  if (is_greeting(update)) gateway.owes_greeting = false;
+  if (can_take(update)) {
+    is_doubted_ = false;
+    log_ = update.log();
+    const std::vector<std::string> keys = copy_.take(update);
+    if (on_change_ && (update.is_whole() || !keys.empty())) on_change_(keys);
+  } else if (update.log() == log_ && !update.is_whole() && !gateway.owes_greeting &&
+             (is_doubted_ || update.revision() > copy_.revision())) {
+    follow(rank);
+  }
+}
+
+bool CatalogClient::can_take(const wire::CatalogUpdate& update) const {
+  // The dialers admit another log only if it was restored from this one.
+  if (update.log() != log_) return update.is_whole();
+  if (!update.is_whole()) {
+    return !is_doubted_ && !is_greeting(update) && update.revision() == copy_.revision() + 1;
+  }
+  if (!is_doubted_) return update.revision() > copy_.revision();
+  // Gateways that have less than the copy may only be behind, unless most are heard and all agree.
+  const auto has_more = [&](const Gateway& gateway) {
+    return gateway.log == log_ && gateway.revision > update.revision();
+  };
+  return update.revision() >= copy_.revision() ||
+         (most([](const Gateway&) { return true; }) && std::ranges::none_of(gateways_, has_more));
 }
 
 Handle CatalogClient::change(wire::CatalogChange change,
@@ -135,14 +166,17 @@ void CatalogClient::settle() {
 
 std::optional<wire::CatalogOutcome> CatalogClient::outcome_of(std::uint64_t serial,
                                                               const Request& request) const {
+  const auto has_confirmed = [&](const Gateway& gateway) {
+    return gateway.probe >= serial && gateway.revision <= copy_.revision();
+  };
   wire::CatalogOutcome outcome;
   if (request.change) {
     const wire::CatalogOutcome* known = copy_.outcome_of(request.change->id());
-    if (known != nullptr &&
+    if (known != nullptr && !is_doubted_ &&
         most([&](const auto& it) { return it.revision >= known->revision(); })) {
       return *known;
     }
-  } else if (most([&](const Gateway& gateway) { return gateway.probe >= serial; })) {
+  } else if (!is_doubted_ && most(has_confirmed)) {
     outcome.set_verdict(wire::CatalogOutcome::MADE);
     return outcome;
   }
@@ -151,7 +185,7 @@ std::optional<wire::CatalogOutcome> CatalogClient::outcome_of(std::uint64_t seri
 
 bool CatalogClient::most(const std::function<bool(const Gateway&)>& test) const {
   const auto passes = [&](const Gateway& gateway) { return gateway.log == log_ && test(gateway); };
-  return !is_doubted_ && 2 * std::ranges::count_if(gateways_, passes) > std::ssize(gateways_);
+  return 2 * std::ranges::count_if(gateways_, passes) > std::ssize(gateways_);
 }
 
 }  // namespace comove

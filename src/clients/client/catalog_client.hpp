@@ -20,7 +20,8 @@ namespace comove {
 /// linked to every gateway, and takes each update from whichever is first.
 ///
 /// A change counts as made once most gateways have applied it, and confirm() hears from most of
-/// them. So a node that confirms has every change that any node had been told was made.
+/// them. So a node that confirms has every change that any node had been told was made. The copy
+/// skips no change, and loses one that was made only if the log has lost its end.
 ///
 /// No callback runs inside the call that set it up, and none may destroy the client.
 class CatalogClient {
@@ -54,6 +55,7 @@ class CatalogClient {
     std::uint64_t revision = 0;  ///< The newest that it has applied, in the copy's log.
     std::uint64_t probe = 0;     ///< The newest that it has sent back.
     std::uint64_t log = 0;
+    bool owes_greeting = false;
   };
 
   /// A change, or else a confirmation.
@@ -67,7 +69,9 @@ class CatalogClient {
 
   Dialer::Handlers add_gateway(std::size_t rank);
   void follow(std::size_t rank);
-  void receive(Gateway& gateway, const wire::CatalogMessage& message);
+  void receive(std::size_t rank, const wire::CatalogMessage& message);
+  void receive(std::size_t rank, const wire::CatalogUpdate& update);
+  bool can_take(const wire::CatalogUpdate& update) const;
   Handle start(Request request);
   void send(std::uint64_t serial, Request& request);
   void retry();

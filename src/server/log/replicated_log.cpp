@@ -370,7 +370,7 @@ class Log final : public ReplicatedLog {
       pending_bytes_ -= pending_.front().bytes;
       env_.metrics().time("log_commit", env_.now() - pending_.front().since);
     }
-    catching_up_ = !member_.known_committed() || lag() > (catching_up_ ? 0 : kMaxLagEntries);
+    catching_up_ = catching_up_ ? !is_level() : lag() > kMaxLagEntries;
     if (!told_reign_ && member_.reign() && readable() >= *member_.reign()) {
       told_reign_ = member_.reign();
       listener_.on_leadership(true);
@@ -410,6 +410,13 @@ class Log final : public ReplicatedLog {
 
   Index lag() const {
     return std::max(member_.known_committed().value_or(0), readable()) - readable();
+  }
+
+  /// A new leader does not know how far the log is committed until an entry of its own term is. If
+  /// it has just started, it may name far less than replicas had applied before.
+  bool is_level() const {
+    return member_.known_committed() && lag() == 0 &&
+           store_.position(readable()).term == store_.vote().term;
   }
 
   bool wants_checkpoint() const {

@@ -116,6 +116,106 @@ TEST_P(Counted, EachChangeIsMadeOnceAndSeenByWhoeverConfirms) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, Counted, sim::seeds(6));
 
+/// Adds an entry every 20 ms, and checks that its copy never loses or skips one.
+struct Collector {
+  Collector(Env& env, const Cluster& cluster)
+      : client(env, cluster, "collector", {"n/"}, [this](const auto&) { check(); }),
+        ticker(env.every(20ms, [this, &env] {
+          tries.push_back(
+              client.change(write(fmt::format("n/{}", env.entropy()), ""), [](auto&) {}));
+          if (tries.size() > 3) tries.pop_front();
+        })) {}
+
+  void check() {
+    const std::uint64_t now = client.copy().revision();
+    went_back += now < std::exchange(revision, now);
+    has_skipped |= std::cmp_less(std::ranges::distance(client.copy().starting_with("n/")), now);
+  }
+
+  std::uint64_t revision = 0;
+  int went_back = 0;
+  bool has_skipped = false;
+  CatalogClient client;
+  std::deque<Handle> tries;
+  Handle ticker;
+};
+
+class Blackouts : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Blackouts, NeitherSetACopyBackNorLeaveAHoleInIt) {
+  Rig rig(GetParam());
+  sim::World& world = rig.world;
+  const auto& collector = rig.start<Collector>("a", world.machine("a"), rig.cluster);
+  std::map<std::pair<std::string, std::string>, Duration> distances;
+  world.network().conditions.distance = [&](const std::string& from, const std::string& to) {
+    const Duration drawn = world.random().chance(0.3) ? world.between(0ms, 150ms) : 0ms;
+    return distances.try_emplace({from, to}, drawn).first->second;
+  };
+  for (int round = 0; round < 6; ++round) {
+    world.run_for(world.between(3s, 5s));
+    distances.clear();
+    for (const char* gateway : {"g1", "g2", "g3"}) {
+      world.machine(gateway).lose_power();
+      world.after(world.between(0s, 1s), [&world, gateway] { world.machine(gateway).reboot(); });
+    }
+  }
+  world.network().conditions.distance = {};
+  world.run_for(5s);
+  const std::uint64_t revision = collector.revision;
+  EXPECT_TRUE(world.run_until([&] { return collector.revision > revision; }, 5s));
+  EXPECT_EQ(collector.went_back, 0);
+  EXPECT_FALSE(collector.has_skipped);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Blackouts, sim::seeds(8));
+INSTANTIATE_TEST_SUITE_P(OnlyTheLeaderIsLevel, Blackouts, testing::Values(69, 87));
+
+void make(Rig& rig, CatalogClient& client, const std::string& value) {
+  std::optional<Outcome> outcome;
+  const Handle trying = client.change(write("n", value), [&](const auto& it) { outcome = it; });
+  ASSERT_TRUE(rig.world.run_until([&] { return outcome.has_value(); }, 10s));
+  ASSERT_EQ(outcome->verdict(), Outcome::MADE);
+}
+
+CatalogClient& follow(Rig& rig, const std::string& host) {
+  return rig.start<CatalogClient>(host, rig.world.machine(host), rig.cluster, host,
+                                  std::vector<std::string>{"n"}, CatalogClient::OnChange{});
+}
+
+TEST(Catalog, ANodeThatStartsAfterABlackoutIsGivenNoOldCopy) {
+  Rig rig(1);
+  rig.world.run_for(5s);
+  make(rig, follow(rig, "a"), "made");
+  for (const auto& [name, gateway] : rig.gateways) rig.world.machine(name).lose_power();
+  // The new leader's first entry takes a while to be committed.
+  rig.world.network().conditions.distance = [](const std::string& from, const std::string& to) {
+    return from[0] == 'g' && to[0] == 'g' ? 40ms : 0ms;
+  };
+  for (const auto& [name, gateway] : rig.gateways) rig.world.machine(name).reboot();
+  const CatalogClient& fresh = follow(rig, "b");
+  ASSERT_TRUE(rig.world.run_until([&] { return fresh.has_copy(); }, 10s));
+  EXPECT_NE(fresh.copy().find("n"), nullptr);
+}
+
+TEST(Catalog, ACopyGoesBackWithTheDisksOfAllGateways) {
+  Rig rig(1);
+  CatalogClient& client = follow(rig, "a");
+  make(rig, client, "old");
+  rig.world.run_for(1s);
+  const auto disk = [&](const std::string& name) -> auto& {
+    return rig.world.machine(name).sim_disk();
+  };
+  std::map<std::string, sim::DiskImage> backups;
+  for (const auto& [name, gateway] : rig.gateways) backups[name] = disk(name).durable_image();
+  make(rig, client, "new");
+  for (const auto& [name, backup] : backups) {
+    rig.world.machine(name).kill();
+    disk(name).restore(backup);
+    rig.world.machine(name).reboot();
+  }
+  EXPECT_TRUE(rig.world.run_until([&] { return client.copy().find("n")->value() == "old"; }, 10s));
+}
+
 TEST(CatalogSabotage, ANodeThatDoesNotConfirmIsCaughtReadingAnOldCopy) {
   EXPECT_GT(count_under_faults(1, false).stale_reads, 0);
 }
