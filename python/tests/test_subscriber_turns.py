@@ -132,3 +132,38 @@ def test_views_on_one_connection_resume_and_go_stale_each_by_itself():
     assert [(view, type(message)) for view, message in shown] == [
         ("a", comove.Result), (shared, comove.Result), ("a", comove.Stale)]
     assert f"views=a,b%40user%3Aann&after={VERSION}," in connections[0].path
+
+
+def test_a_turn_spent_on_a_skip_counts_towards_the_age_of_the_result_behind_it():
+    outgoing = queue.Queue()
+    outgoing.put(result(VERSION + 1200, step=600))
+    with publisher(outgoing) as (cluster, _):
+        with contextlib.closing(comove.subscribe(cluster, "a", after=VERSION)) as messages:
+            next(each for each in messages if isinstance(each, comove.Skipped))
+            time.sleep(2.1)
+            behind = next(messages)
+    assert behind.late and behind.age_ms >= 2100
+
+
+def test_a_view_that_stops_is_called_stale_while_others_keep_the_caller_busy(monkeypatch):
+    async def run(reader, link):
+        async def say(view, message):
+            await reader._news.put(lambda: reader._deliver(link, view, parse_message(message)))
+
+        reader.serving.add(link)
+        await reader._tell_all(Tracker.dialing, link, time.monotonic())
+        await say("a", result(VERSION, step=600))
+        await say("a", {"type": "stale", "last_version": VERSION, "reason": "view not in force"})
+        for turn in range(100):
+            await say("b", result(VERSION + turn, view="b"))
+        await asyncio.sleep(3600)
+
+    monkeypatch.setattr(subscriber._Reader, "run", run)
+    cluster = comove.Cluster(publishers=(comove.Address("127.0.0.1", 1),))
+    with contextlib.closing(comove.subscribe_many(cluster, ["a", "b"])) as messages:
+        for view, message in messages:
+            if isinstance(message, comove.Stale) and view == "a":
+                break
+            assert getattr(message, "version", 0) < VERSION + 99
+            time.sleep(0.05)
+    assert message.reason == "view not in force"

@@ -22,7 +22,7 @@ from comove.loop import iterate
 from comove.messages import Groups, GroupsFirstMessage, Heartbeat, Message, Stale, parse_message
 from comove.publishers import Publishers
 from comove.rotation import Rotation
-from comove.tracker import MAX_SILENCE_S, Incoming, Tracker
+from comove.tracker import MAX_SILENCE_S, Incoming, Tracker, aged
 from comove.websocket import Declined, Socket, open_socket
 
 LINKS = 2
@@ -156,6 +156,7 @@ async def _listen(
     readers = [_Reader(cluster, batch, after, groups_first, news) for batch in _batches(views)]
     links = [asyncio.create_task(reader.run(link))
              for reader in readers for link in range(min(LINKS, len(cluster.publishers)))]
+    checked = time.monotonic()
     try:
         while not (ended := [link for link in links if link.done()]):
             try:
@@ -164,11 +165,18 @@ async def _listen(
             except TimeoutError:
                 shown = [each for reader in readers for each in reader.check()]
             else:
-                # Links that fail again and again can keep the queue from ever being idle.
-                unserved = (reader for reader in readers if not reader.serving)
-                shown = tell_trackers() or [each for reader in unserved for each in reader.check()]
-            for each in shown:
-                yield each
+                shown = tell_trackers() or []
+                # Other views, or links that fail again and again, can keep the queue busy for good.
+                if time.monotonic() >= checked + CHECK_PERIOD_S:
+                    checked = time.monotonic()
+                    shown += [each for reader in readers for each in reader.check(is_busy=True)]
+            judged = time.monotonic()
+            for place, (view, message) in enumerate(shown):
+                # The caller has had a turn since, for each message before this one.
+                if place > 0 and isinstance(message, Groups):
+                    yield view, aged(message, time.monotonic() - judged)
+                else:
+                    yield view, message
         ended[0].result()
     finally:
         # A socket that is being closed may swallow a cancellation.
@@ -210,9 +218,10 @@ class _Reader:
         self._refusers: set[Address] = set()
         self._news = news
 
-    def check(self) -> list[Tagged]:
-        now = time.monotonic()
-        return [(view, each) for view, one in self._trackers.items() for each in one.check(now)]
+    def check(self, *, is_busy: bool = False) -> list[Tagged]:
+        now, is_behind = time.monotonic(), is_busy and bool(self.serving)
+        return [(view, each) for view, tracker in self._trackers.items()
+                for each in tracker.check(now, is_behind=is_behind)]
 
     async def run(self, link: int) -> None:
         """Keeps one link, to a publisher that no other link has."""

@@ -16,6 +16,13 @@ Incoming = GroupsFirstMessage | Heartbeat
 Shown = list[GroupsFirstMessage]
 
 
+def aged(result: Groups, seconds: float) -> Groups:
+    """The result as it is that much later."""
+    # A float of today's Unix time is exact only to a microsecond, so the rest is noise.
+    age_ms = math.ceil(round(result.age_ms + seconds * 1000, 3))
+    return replace(result, age_ms=age_ms, late=result.late or age_ms > LATE_AFTER_MS)
+
+
 @dataclass
 class _Link:
     dialed: float
@@ -102,24 +109,28 @@ class Tracker:
                 state.asked = None
         return []
 
-    def check(self, now: float) -> Shown:
-        """Gives a Stale when the stream stops being current, and when it learns another reason."""
+    def check(self, now: float, *, is_behind: bool = False) -> Shown:
+        """Gives a Stale when the stream stops being current, and when it learns another reason.
+
+        If we are behind, what has not come may only be unread, so just the publishers' word counts.
+        """
+        silence_s = math.inf if is_behind else MAX_SILENCE_S
         reasons = [
             link.stale for _, link in sorted(self._links.items())
-            if not link.astray and now - link.heard <= MAX_SILENCE_S
+            if not link.astray and link.heard > -math.inf and now - link.heard <= silence_s
         ]
         # A publisher that has a quorum knows more than one that has none.
         told = min(filter(None, reasons), key=lambda reason: reason == "no quorum", default="")
         guess = "no new version" if reasons else "no publisher"
         reason = told or ("held up" if now < self._held_until else guess)
-        unheard = now - self._heard > MAX_SILENCE_S
+        unheard = now - self._heard > silence_s
         if self._stale:
             # Links come and go while we are stale, so our own guess is not repeated.
             is_news = reason != self._stale and (bool(told) or unheard)
         else:
             # One stale publisher says nothing about a result that another has only just delivered.
             refused = bool(told) and all(reasons) and now >= self._trusted_until
-            is_news = refused or unheard or now > self._fresh_until
+            is_news = refused or unheard or (now > self._fresh_until and not is_behind)
         if not is_news:
             return []
         self._stale = reason
@@ -145,9 +156,7 @@ class Tracker:
             self._awaited.append(result.version)
         if len(self._awaited) > MAX_AWAITED:
             gap.insert(0, Graph(self._awaited.popleft(), not_kept=True))
-        # A float of today's Unix time is exact only to a microsecond, so the rest is noise.
-        age_ms = math.ceil(round(age_s * 1000, 3))
-        return [*gap, replace(result, age_ms=age_ms, late=result.late or age_ms > LATE_AFTER_MS)]
+        return [*gap, aged(result, age_s - stated_s)]
 
     def _take_graph(self, graph: Graph, now: float) -> Shown:
         """Gives up on the earlier graphs that every publisher has passed over."""

@@ -238,7 +238,13 @@ void Client::receive(std::size_t link, std::string_view text) {
   if (handlers_.on_arrival && !is_settings) {
     handlers_.on_arrival(link, options_.publishers[slot.publisher], text, message);
   }
-  for (const Message& shown : merger_.receive(link, std::move(message), env_.now())) {
+  const Instant judged = env_.now();
+  for (Message& shown : merger_.receive(link, std::move(message), judged)) {
+    // The handler may have taken long over the skip before a result.
+    if (shown.type == Message::Type::kResult) {
+      shown.age += env_.now() - judged;
+      shown.late = shown.age > kLateAfter;
+    }
     handlers_.on_message(shown);
   }
   if (merger_.is_astray(link)) {

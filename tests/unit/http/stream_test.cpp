@@ -59,6 +59,36 @@ TEST_P(StreamTest, ACrowdReceivesEveryWindow) {
 
 INSTANTIATE_TEST_SUITE_P(, StreamTest, testing::Values(std::tuple{false, 1}, std::tuple{true, 2}));
 
+TEST(Stream, TheTimeThatAClientSpendsOnASkipCountsTowardsTheResultBehindIt) {
+  Site site{false};
+  site.publish(to_version(1002));
+  const std::string result = site.publisher().outlook().latest("default").json;
+  boost::asio::io_context io;
+  boost::asio::ip::tcp::acceptor acceptor{io, {boost::asio::ip::address_v4::loopback(), 0}};
+  std::optional<Message> shown;
+  Duration turn{};
+  const auto note = [&](const Message& message) {
+    if (message.type == Message::Type::kResult) shown = message;
+    if (message.type != Message::Type::kSkipped) return;
+    std::this_thread::sleep_for(turn = 1s);
+  };
+  const screen::Client client{
+      site.env,
+      site.cluster,
+      {.after = to_version(1000), .publishers = {{"127.0.0.1", acceptor.local_endpoint().port()}}},
+      {.on_message = note}};
+  // This publisher announces no skip, so the client does.
+  boost::beast::websocket::stream<Transport::Socket> publisher{io};
+  site.meanwhile([&] {
+    acceptor.accept(publisher.next_layer());
+    publisher.accept();
+    publisher.write(boost::asio::buffer(result));
+  });
+  site.run_until([&] { return shown.has_value(); });
+  EXPECT_EQ(turn, 1s);
+  EXPECT_GE(shown.value().age, screen::decode(result).age + turn);
+}
+
 TEST(Stream, AScreenThatStopsReadingIsToldWhatItMissedAndHoldsUpNobody) {
   Site site{false};
   Transport transport = site.connect();
