@@ -1,5 +1,6 @@
 #include "users/id_token.hpp"
 
+#include <absl/strings/match.h>
 #include <cjose/cjose.h>
 
 #include <algorithm>
@@ -84,8 +85,10 @@ void check_claims(const json::object& claims, const SignOnFile& file, std::strin
     throw Error("the ID token has expired or is not valid yet; check the clocks");
   }
   if (text_in(claims, "nonce") != nonce) throw Error("the ID token is of another sign-in");
-  if (file.user_claim == "email" && claims.contains("email_verified") &&
-      claims.at("email_verified") != true) {
+  // Some providers write it as text.
+  const json::value* verified = claims.if_contains("email_verified");
+  if (file.user_claim == "email" && verified != nullptr && *verified != true &&
+      !absl::EqualsIgnoreCase(text_in(claims, "email_verified"), "true")) {
     throw Error("the provider has not verified this email address");
   }
 }

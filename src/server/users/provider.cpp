@@ -38,12 +38,19 @@ std::string ask(const SignOnFile& file, const std::string& url, const std::strin
   };
   std::string body;
   set(CURLOPT_URL, url.c_str());
-  set(CURLOPT_PROTOCOLS_STR, file.issuer.starts_with("https") ? "https" : "http");
+  const bool is_tls = file.issuer.starts_with("https");
+  set(CURLOPT_PROTOCOLS_STR, is_tls ? "https" : "http");
+  set(CURLOPT_USERAGENT, "comove");
   set(CURLOPT_NOSIGNAL, 1L);
   set(CURLOPT_TIMEOUT_MS, kPatienceMs);
   set(CURLOPT_WRITEFUNCTION, append);
   set(CURLOPT_WRITEDATA, &body);
-  if (!file.authority.empty()) set(CURLOPT_CAINFO, file.authority.c_str());
+  if (!file.authority.empty()) {
+    set(CURLOPT_CAINFO, file.authority.c_str());
+    set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));  // Or the system's would count too.
+  }
+  // The client's secret must not go to a proxy in the clear.
+  if (!is_tls) set(CURLOPT_PROXY, "");
   if (!form.empty()) {
     set(CURLOPT_USERNAME, encoded(file.client_id).c_str());
     set(CURLOPT_PASSWORD, encoded(file.client_secret).c_str());

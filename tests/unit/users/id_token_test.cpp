@@ -89,6 +89,19 @@ TEST_F(IdToken, IsRefusedIfExpiredOrMeantForAnother) {
   EXPECT_THAT(with("sub", ""), HasSubstr("claim sub"));
 }
 
+TEST_F(IdToken, MaySayInTextWhetherAnEmailAddressIsVerified) {
+  file_.user_claim = "email";
+  const auto with = [&](const boost::json::value& verified) {
+    boost::json::object changes{{"email", "ann@example.com"}};
+    changes["email_verified"] = verified;
+    return refusal(sign(key_, claims(changes)));
+  };
+  EXPECT_EQ(with("true"), "accepted user:ann@example.com");
+  EXPECT_EQ(with(true), "accepted user:ann@example.com");
+  EXPECT_THAT(with("false"), HasSubstr("not verified"));
+  EXPECT_THAT(with(false), HasSubstr("not verified"));
+}
+
 TEST_F(IdToken, IsRefusedUnlessTheProviderHasSignedIt) {
   const auto part = [](const std::string& text) { return absl::WebSafeBase64Escape(text); };
   const std::string good = sign(key_, claims());
