@@ -9,6 +9,7 @@ from support.page import Page
 from support.planned import PlannedCluster
 from support.proxy import nginx
 from support.small_market import start_feed
+from support.users import create_token
 
 
 @pytest.fixture(scope="module")
@@ -18,9 +19,9 @@ def secured(tmp_path_factory):
         yield cluster
 
 
-def sign_in(page, cluster):
+def sign_in(page, cluster, token=None):
     wait_for(page.element("#token").is_displayed)
-    page.press(cluster.credential("view.token"), Keys.ENTER)
+    page.press(token or cluster.credential("view.token"), Keys.ENTER)
     page.await_text("#members", "XOM")
 
 
@@ -59,3 +60,20 @@ def test_a_page_under_an_alias_outlives_its_own_publisher(secured, tmp_path):
         assert page.faults() == []
     finally:
         page.driver.quit()
+
+
+@pytest.mark.parametrize("ending", ["sign-out", "revocation"])
+def test_a_session_ends_on_the_page_while_its_own_publisher_is_paused(secured, page, ending):
+    first = secured.nodes("publisher")[0]
+    token = create_token(secured, ending)
+    page.driver.get(f"https://{first['host']}:{secured.port}/")
+    sign_in(page, secured, token)
+    with frozen([first]):
+        if ending == "sign-out":
+            page.element("#sign-out").click()
+        else:
+            secured.run("tokens", "revoke", ending)
+        page.await_text("#facts", "Signed out")
+        assert "XOM" not in page.text("body")
+    wait_for(lambda: page.texts("#sign-in[open]"))
+    assert ending == "revocation" or not page.driver.get_cookies()

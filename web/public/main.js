@@ -1,7 +1,7 @@
 // Signs in if need be, starts the screen, and keeps its ticket current. If another cluster takes
 // this one's address, it starts the screen again on that one.
 
-import { Api, OTHER_CLUSTER, SIGNED_OUT, askSession } from "./data/api.js";
+import { Api, OTHER_CLUSTER, SIGNED_OUT, askSession, reachHome } from "./data/api.js";
 import { originsOf, reasonOf, signIn } from "./data/api.js";
 import { Paced } from "./data/paced.js";
 import { Session } from "./data/session.js";
@@ -23,13 +23,32 @@ let running;
 let isReplaced = false;
 /** @type {string | null} From this tab's last sign-in. It serves where the cookie is refused. */
 let ticket = null;
-// Loading the page anew leaves nothing of the session: no ticket, stream, result or position.
 const session = new Session(
-  () => running?.cluster,
-  () => location.reload(),
+  () => running,
+  () => leave(),
 );
+const emptyBody = document.body.cloneNode(true);
+let hasLeft = false;
+
+/**
+ * Loading the page anew leaves nothing of the session: no ticket, stream, result or position. That
+ * needs the page's own publisher, so the page is emptied first.
+ * @param {string | null} [signedOut] As for reachHome().
+ */
+async function leave(signedOut) {
+  if (hasLeft) return;
+  hasLeft = true;
+  running?.screen.close();
+  running = undefined;
+  document.body.replaceWith(emptyBody);
+  document.title = "comove";
+  setText(byId("facts"), "Signed out. Waiting for the publisher at this address.");
+  await reachHome(signedOut);
+  location.reload();
+}
 
 async function refresh() {
+  if (hasLeft) return;
   try {
     if (running && !isReplaced) await renew(running);
     else await start();
@@ -37,7 +56,7 @@ async function refresh() {
     signInDialog.close();
     running?.screen.setSignedOut(false);
   } catch (error) {
-    if (!running && !signInDialog.open) {
+    if (!running && !signInDialog.open && !hasLeft) {
       setText(byId("facts"), `Cannot start: ${reasonOf(error)}. Trying again.`);
     }
     refreshing.soon();
@@ -48,7 +67,7 @@ async function refresh() {
 async function renew({ api, cluster }) {
   const now = await api.cluster();
   // What the screen holds may be private to the user before.
-  if (now.user !== cluster.user) location.reload();
+  if (now.user !== cluster.user) leave();
   cluster.ticket = now.ticket;
 }
 
@@ -76,20 +95,20 @@ byId("sign-out").onclick = async () => {
     forget();
     const others = running ? originsOf(running.cluster).slice(1) : [];
     if (others.some((other) => new URL(other).hostname === location.hostname)) forgetOnHost();
-    location.reload();
+    leave(running?.cluster.ticket);
   } catch {
     running?.screen.toast("You are still signed in: the cluster does not answer.");
   }
 };
 
 function askForToken() {
-  if (signInDialog.open) return;
+  if (signInDialog.open || hasLeft) return;
   const again =
     "The cluster no longer accepts this sign-in: its token has changed, or its time is up.";
   setText(byId("sign-in-error"), running ? again : "");
   signInDialog.showModal();
   running?.screen.setSignedOut(true);
-  session.check(running?.cluster);
+  session.check();
   askSession().then((answer) => (byId("sign-on").hidden = !answer?.sign_on));
 }
 

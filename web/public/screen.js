@@ -55,6 +55,7 @@ export class Screen {
   /** @type {Partial<Place> | null} That crowd as it was, until it has been found live. */
   #crowdAsItWas = null;
   #isSignedOut = false;
+  #isClosed = false;
   #positions;
   #alerts;
   #memory;
@@ -145,9 +146,7 @@ export class Screen {
    * @param {Directory} directory
    */
   moveTo(api, cluster, directory) {
-    this.#navigation.close();
-    this.#source.inquiries.close();
-    this.#source.study.close();
+    this.#disconnect();
     history.replaceState(null, "", location.pathname);
     this.#source = this.#connect(api, cluster);
     this.#opensLargest = true;
@@ -158,6 +157,18 @@ export class Screen {
     this.toast("Another cluster now answers at this address. The screen has started again on it.");
   }
 
+  /** It reads and draws nothing more. */
+  close() {
+    this.#isClosed = true;
+    this.#disconnect();
+  }
+
+  #disconnect() {
+    this.#navigation.close();
+    this.#source.inquiries.close();
+    this.#source.study.close();
+  }
+
   /** @param {boolean} isSignedOut */
   setSignedOut(isSignedOut) {
     this.#isSignedOut = isSignedOut;
@@ -166,6 +177,7 @@ export class Screen {
 
   /** @returns {void} */
   draw() {
+    if (this.#isClosed) return;
     if (this.#source.rewinds !== this.#navigation.rewinds) this.#forgetAnswers();
     const { cluster, study, symbols, inquiries } = this.#source;
     const { place, events, live } = this.#navigation;

@@ -74,15 +74,27 @@ export async function signIn(token) {
   return (await response.json()).ticket ?? "";
 }
 
-/**
- * @param {string} [ticket]
- * @returns {Promise<{sign_on: boolean, ended: boolean} | null>} Null if the page's own publisher
- *   does not answer.
- */
-export function askSession(ticket) {
-  return fetch("v1/session", { headers: bearing(ticket), signal: AbortSignal.timeout(PATIENCE_MS) })
+/** @returns {Promise<{sign_on: boolean} | null>} Null if the page's own publisher does not answer. */
+export function askSession() {
+  return fetch("v1/session", { signal: AbortSignal.timeout(PATIENCE_MS) })
     .then((response) => response.json())
     .catch(() => null);
+}
+
+/**
+ * Resolves once the page can be loaded anew.
+ * @param {string | null} [signedOut] The ticket of a sign-out, whose cookie only the page's own
+ *   publisher can remove.
+ */
+export async function reachHome(signedOut) {
+  const request = signedOut ? { method: "DELETE", headers: bearing(signedOut) } : {};
+  for (;;) {
+    const signal = AbortSignal.timeout(PATIENCE_MS);
+    const url = signedOut ? "v1/session" : ".";
+    const response = await fetch(url, { ...request, signal }).catch(() => null);
+    if (response && response.status < 500) return;
+    await new Promise((resolve) => setTimeout(resolve, HEDGE_MS));
+  }
 }
 
 /**
@@ -91,17 +103,6 @@ export function askSession(ticket) {
  */
 function bearing(secret) {
   return secret ? { Authorization: `Bearer ${secret}` } : {};
-}
-
-/** @param {string | null | undefined} ticket */
-export async function signOut(ticket) {
-  const signal = AbortSignal.timeout(PATIENCE_MS);
-  const response = await fetch("v1/session", {
-    method: "DELETE",
-    headers: bearing(ticket),
-    signal,
-  });
-  if (!response.ok) throw new Refusal(response.status, {});
 }
 
 /**
@@ -129,6 +130,15 @@ export class Api {
     if (!this.#cluster) this.#origins = originsOf(cluster);
     this.ticket = secretOf(cluster);
     return (this.#cluster = cluster);
+  }
+
+  /** @returns {Promise<boolean>} Whether the session has been signed out or revoked. */
+  async hasEnded() {
+    return (await this.#json("/v1/session")).ended;
+  }
+
+  async signOut() {
+    await this.#request("/v1/session", {}, { method: "DELETE" }, true);
   }
 
   /** @returns {Promise<Instrument[]>} */
@@ -282,10 +292,11 @@ export class Api {
   /**
    * @param {string} path
    * @param {Query} query
-   * @param {Change} [change] It goes to one publisher at a time, and is safe to repeat.
+   * @param {Change} [change] It is safe to repeat.
+   * @param {boolean} isHedged Otherwise it goes to one publisher at a time.
    * @returns {Promise<Blob>}
    */
-  #request(path, query, change) {
+  #request(path, query, change, isHedged = !change) {
     const waiting = [...new Set([this.#current, ...this.#origins])];
     const done = new AbortController();
     let [asking, hedgeMs] = [0, HEDGE_MS];
@@ -299,7 +310,7 @@ export class Api {
         clearTimeout(timer);
         const origin = waiting.shift();
         if (!origin) return;
-        if (!change) timer = setTimeout(askNext, hedgeMs);
+        if (isHedged) timer = setTimeout(askNext, hedgeMs);
         [asking, hedgeMs] = [asking + 1, 2 * hedgeMs];
         const outcome = await this.#ask(new URL(origin + path), query, done.signal, change);
         asking -= 1;

@@ -1,8 +1,7 @@
 // Ends a tab's session when the user signs out in another, or the operator revokes it. The tab
 // would get nothing new, but would go on showing what it has.
 
-import { askSession, signOut } from "./api.js";
-
+/** @import { Api } from "./api.js" */
 /** @import { Cluster } from "./types.js" */
 
 const CHECK_MS = 4000;
@@ -10,29 +9,29 @@ const CHECK_MS = 4000;
 export class Session {
   /** It reaches the tabs of this address at once. */
   #tabs = openChannel();
-  #cluster;
+  #running;
   #ended;
 
   /**
-   * @param {() => Cluster | undefined} cluster
+   * @param {() => {api: Api, cluster: Cluster} | undefined} running
    * @param {() => void} ended
    */
-  constructor(cluster, ended) {
-    this.#cluster = cluster;
+  constructor(running, ended) {
+    this.#running = running;
     this.#ended = ended;
     if (this.#tabs) this.#tabs.onmessage = ended;
-    setInterval(() => this.check(cluster()), CHECK_MS);
+    setInterval(() => this.check(), CHECK_MS);
   }
 
-  /** Throws if the publisher does not answer. */
+  /** Throws if no publisher can store it. */
   async signOut() {
-    await signOut(this.#cluster()?.ticket);
+    await this.#running()?.api.signOut();
     this.#tabs?.postMessage("signed out");
   }
 
-  /** @param {Cluster | undefined} cluster */
-  async check(cluster) {
-    if (cluster?.ticket && (await askSession(cluster.ticket))?.ended) this.#ended();
+  async check() {
+    const running = this.#running();
+    if (running?.cluster.ticket && (await running.api.hasEnded().catch(() => false))) this.#ended();
   }
 }
 
