@@ -23,16 +23,15 @@ A node that hears nothing cannot tell a quiet log from a cut link. So it asks mo
 everything would have turned each loss of quorum into a sign-in dialog on every screen.
 
 Gateways were first to read their own ledger. But a site's have no catalog, and a deposed leader's is old without its knowing. They now use the
-publishers' `Registry`, and start it at the first named token, so a cluster that has none sends nothing new.
+publishers' `Registry`, from their start: waiting for the first named token [locked out a site's](bugs/234-cut-off-site-locks-out-a-token.md).
 
 Reception checks each message against one table, in which whatever is not listed is for nodes. Leaving the checks to the services had already
 gone wrong once: the feed service took "not the feed token" to mean "a node", which every named token would have passed.
 
 ## The trail
 
-Entries that stay in the catalog would fill its 32 MB in days. The lines go as entries that expire at once, and `comove audit` reads the
-logged changes. A line cannot be in the change that it describes: the log does not say whether a change's conditions held, so it
-would report changes that were never made. The line follows the change, and the answer waits for it. A crash between the two loses the line.
+Entries that stay in the catalog would fill its 32 MB in days. The lines go as entries that are written as removed, and `comove audit` reads the
+logged changes. A line first followed its change, and is now [inside it](bugs/audit-line-apart-from-its-change.md).
 
 ## A mistake on the way
 

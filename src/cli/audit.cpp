@@ -15,7 +15,7 @@ void run(const std::string& cluster_file) {
     throw Error("this cluster is open to everyone on its machine, so it has no audit trail");
   }
   SystemEnv env(cluster.credentials);
-  read_audit_trail(env, cluster, [](std::string_view lines) { fmt::print("{}", lines); });
+  for (const std::string& line : read_audit_trail(env, cluster)) fmt::print("{}\n", line);
 }
 
 }  // namespace

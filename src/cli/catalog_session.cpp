@@ -3,15 +3,14 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
 #include <vector>
 
 #include "base/error.hpp"
-#include "catalog/audit.hpp"
 #include "client/blocking.hpp"
 #include "users/audit_trail.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
+#include "users/trail_reader.hpp"
 
 namespace comove::cli {
 namespace {
@@ -29,7 +28,7 @@ Cluster with_node_token(const Cluster& cluster) {
 }
 
 void record(SystemEnv& env, CatalogClient& catalog, const std::string& what) {
-  users::AuditTrail trail(env, catalog, std::string(kName));
+  users::AuditTrail trail(env, catalog, std::string(kName), [&] { return env.wall_clock(); });
   trail.record({.name = std::string(users::kNodeFile)}, users::Event::kChange, what,
                [&](bool is_logged) {
                  if (!is_logged) spdlog::warn("this change may be missing from the audit trail");
@@ -53,7 +52,9 @@ CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster)
   if (!is_current) throw Error("most gateways do not answer; `comove status` says why");
 }
 
-void CatalogSession::change(const wire::CatalogChange& change, const std::string& what) {
+void CatalogSession::change(wire::CatalogChange change, const std::string& what) {
+  const users::Caller who{.name = std::string(users::kNodeFile)};
+  users::attach_audit(env_, change, {env_.wall_clock(), kName, who, users::Event::kChange, what});
   auto verdict = wire::CatalogOutcome::UNKNOWN;
   const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
     verdict = outcome.verdict();
@@ -62,7 +63,7 @@ void CatalogSession::change(const wire::CatalogChange& change, const std::string
   env_.run();
   switch (verdict) {
     case wire::CatalogOutcome::MADE:
-      return record(env_, catalog_, what);
+      return;
     case wire::CatalogOutcome::CONFLICT:
       throw Error("the tokens were changed meanwhile; run this again");
     case wire::CatalogOutcome::FULL:
@@ -72,21 +73,14 @@ void CatalogSession::change(const wire::CatalogChange& change, const std::string
   }
 }
 
-void read_audit_trail(SystemEnv& env, const Cluster& cluster, const EachLines& each) {
+std::vector<std::string> read_audit_trail(SystemEnv& env, const Cluster& cluster) {
   Archive archive(env, cluster, "audit");
-  // A node that could not tell whether its lines were stored has sent them again.
-  std::set<std::string> seen;
-  const auto take = [&](wire::Record& record) {
-    wire::CatalogChange change;
-    if (!change.ParseFromString(record.catalog())) throw Error("a gateway sent a malformed record");
-    for (const wire::CatalogEntry& entry : change.writes()) {
-      if (entry.key().starts_with(kAuditPrefix) && seen.insert(entry.key()).second) {
-        each(entry.value());
-      }
-    }
-  };
+  users::TrailReader trail;
+  const auto take = [&](wire::Record& record) { trail.take(record); };
   await_query(env,
               [&](Archive::Done done) { return archive.catalog_changes(take, std::move(done)); });
+  for (const std::string& gap : trail.gaps()) spdlog::warn("{}", gap);
+  return std::move(trail).lines();
 }
 
 void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what) {

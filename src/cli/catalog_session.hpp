@@ -1,19 +1,15 @@
 #pragma once
 
-#include <functional>
 #include <string>
-#include <string_view>
+#include <vector>
 
 #include "client/catalog_client.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::cli {
 
-/// Is given one or more whole lines.
-using EachLines = std::function<void(std::string_view)>;
-
-/// Reads it from the oldest line on. Throws Error.
-void read_audit_trail(SystemEnv& env, const Cluster& cluster, const EachLines& each);
+/// Its lines, oldest first. It warns of any part that the log no longer has. Throws Error.
+std::vector<std::string> read_audit_trail(SystemEnv& env, const Cluster& cluster);
 
 /// An operator's hold on the named tokens and the sessions. Its calls block, and throw Error.
 class CatalogSession {
@@ -23,10 +19,10 @@ class CatalogSession {
 
   const Catalog& copy() const { return catalog_.copy(); }
 
-  /// Makes the change, and then writes `what` into the audit trail.
-  void change(const wire::CatalogChange& change, const std::string& what);
+  /// Makes the change, together with the line `what` of the audit trail.
+  void change(wire::CatalogChange change, const std::string& what);
 
-  void read_trail(const EachLines& each) { read_audit_trail(env_, cluster_, each); }
+  std::vector<std::string> read_trail() { return read_audit_trail(env_, cluster_); }
 
  private:
   SystemEnv& env_;

@@ -132,11 +132,14 @@ void run(const Options& options, const Cluster& whole, bool& is_double) {
   identity.set_under_up(is_share_locked(share, spec.address.host) ||
                         is_share_locked(share, spec.address.host + "-" + spec.site));
   Reception reception(env, cluster, spec, *role, identity);
-  const Handle monitor =
-      serve_monitor(env, cluster, spec, metrics, [&] { return reception.status(); });
+  users::Registry& registry = reception.registry();
+  registry.keep_audit_in(env.disk(), "unsent-audit");
+  const Handle monitor = serve_monitor(
+      env, cluster, spec, metrics, [&] { return reception.status(); },
+      [&] { registry.audit({}, users::Event::kRefusal, "GET /metrics"); });
   std::optional<http::Server> screens;
   if (auto* publisher = dynamic_cast<Publisher*>(role.get())) {
-    screens.emplace(env, cluster, spec, *publisher);
+    screens.emplace(env, cluster, spec, *publisher, http::Limits{}, &env.disk());
   }
   const Handle watch = watch_for_double(env, cluster, spec, identity.boot(), is_double);
   const Handle trimming = give_back_freed_memory(env, spec.role);
@@ -144,7 +147,12 @@ void run(const Options& options, const Cluster& whole, bool& is_double) {
   Handle deadline;
   const Handle interrupt = env.on_interrupt([&] {
     deadline = env.after(kLeaveTimeout, [&] { env.stop(); });
-    role->leave([&] { env.stop(); });
+    const auto done = [&env, parts = std::make_shared<int>(screens ? 3 : 2)] {
+      if (--*parts == 0) env.stop();
+    };
+    registry.flush_audit(done);
+    if (screens) screens->flush_audit(done);
+    role->leave(done);
   });
   env.run();
 }

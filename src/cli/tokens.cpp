@@ -95,11 +95,8 @@ void list(const Options& /*options*/, CatalogSession& session, UnixNanos now) {
 /// A misspelt name would leave its user signed in.
 void require_known(const std::string& user, CatalogSession& session) {
   const std::string field = R"("who":)" + boost::json::serialize(boost::json::string_view(user));
-  bool is_known = false;
-  session.read_trail([&](std::string_view lines) {
-    is_known = is_known || lines.find(field) != std::string_view::npos;
-  });
-  if (is_known) return;
+  const auto names_user = [&](const std::string& line) { return line.find(field) < line.size(); };
+  if (std::ranges::any_of(session.read_trail(), names_user)) return;
   throw Error(
       "any sessions of {} have ended, but that name has no token and is not in the audit trail; "
       "check its spelling with `comove audit`",

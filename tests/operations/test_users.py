@@ -143,6 +143,30 @@ def test_a_split_and_a_csv_file_are_in_the_trail(cluster, tmp_path):
     audited(cluster, who="token:clerk", event="export", what="GET /v1/results")
 
 
+def test_wrong_tokens_and_sessions_are_in_the_trail_whatever_their_path(tmp_path):
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        first, second = publishers(cluster)[:2]
+        ask(cluster, "POST", "/v1/session", "wrong", first, Origin="https://desk.test")
+        audited(cluster, event="refusal", what="POST /v1/session")
+        ask(cluster, "GET", "/v1/session", "wrong", second)
+        audited(cluster, event="refusal", what="GET /v1/session")
+        judge = cluster.nodes("judge")[0]
+        ask(cluster, "GET", "/metrics", "wrong", f"https://{judge['host']}:{judge['metrics_port']}")
+        audited(cluster, event="refusal", what="GET /metrics", node=judge["name"])
+        token = create_token(cluster, "robot")
+        wait_for(lambda: json.loads(ask(cluster, "GET", "/v1/cluster", token).body).get("ticket"))
+        audited(cluster, event="sign_in", who="token:robot")
+
+        for _ in range(9):
+            assert ask(cluster, "GET", "/v1/latest", "wrong", first).status == 401
+        cluster.stop()
+        cluster.start()
+        publisher = audited(cluster, what="POST /v1/session")["node"]
+        wait_for(lambda: 10 == sum(
+            line.get("count", 1) for line in json_lines(cluster.run("audit").stdout)
+            if (line["event"], line["node"]) == ("refusal", publisher)))
+
+
 def test_a_token_expires(cluster):
     token = create_token(cluster, "brief", "--days", 1e-6)
     await_status(cluster, 401, token)

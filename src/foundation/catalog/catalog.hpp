@@ -32,6 +32,9 @@ class Catalog {
   /// Throws Error if the change may not be logged.
   static void validate(const wire::CatalogChange& change);
 
+  /// The verdict that the change would get if it came next.
+  wire::CatalogOutcome::Verdict decide(const wire::CatalogChange& change) const;
+
   /// Decides a logged change, and returns its effect. `sealed` is the log's newest version.
   wire::CatalogUpdate apply(const wire::CatalogChange& change, Version sealed);
 
@@ -50,7 +53,6 @@ class Catalog {
   const wire::CatalogOutcome* outcome_of(std::uint64_t id) const;
 
  private:
-  wire::CatalogOutcome::Verdict decide(const wire::CatalogChange& change) const;
   bool holds(const wire::CatalogChange::Condition& condition) const;
   void write(const wire::CatalogEntry& entry);
 

@@ -102,44 +102,70 @@ std::vector<users::Finding> Access::findings(const Request& request) const {
   return found;
 }
 
-users::Caller Access::authenticate(const Request& request) {
+bool Access::is_unsure_of(const Request& request) const {
+  const auto is_unsure = [this](std::string_view secret) { return registry_.is_unsure_of(secret); };
+  return std::ranges::any_of(shown_secrets(request), is_unsure) ||
+         std::ranges::any_of(cookies(request, cookie_name_), is_unsure);
+}
+
+void Access::audit_secrets(const Request& request) {
+  const std::vector<users::Finding> found = findings(request);
+  const auto is_wrong = [](const users::Finding& each) {
+    return each.verdict == Verdict::kUnknown || each.verdict == Verdict::kEnded;
+  };
+  if (!found.empty() && std::ranges::all_of(found, is_wrong)) {
+    registry_.audit({}, users::Event::kRefusal, describe(request));
+  }
+}
+
+users::Caller Access::authenticate(const Request& request) const {
   const std::vector<users::Finding> found = findings(request);
   const auto first = std::ranges::find(found, Verdict::kValid, &users::Finding::verdict);
   if (first != found.end()) {
     // A token goes on with the session of its own cookie, so that one sign-out ends every tab's.
     const users::Caller& last = found.back().caller;
-    users::Caller caller = first->caller;
-    if (caller.session.empty() && !last.session.empty() && last.name == caller.name &&
-        last.token_key == caller.token_key) {
-      caller.session = last.session;
-      return registry_.with_session(caller);
-    }
-    return caller;
+    const bool goes_on = first->caller.session.empty() && !last.session.empty() &&
+                         last.name == first->caller.name &&
+                         last.token_key == first->caller.token_key;
+    return goes_on ? last : first->caller;
   }
   if (std::ranges::count(found, Verdict::kUndecided, &users::Finding::verdict) > 0) {
-    throw Refusal(Status::service_unavailable,
-                  "this publisher cannot check named tokens until it reaches the log; try again");
+    throw cannot_check();
   }
-  if (!found.empty()) registry_.audit({}, users::Event::kRefusal, describe(request));
   throw Refusal(Status::unauthorized,
                 "{}sign in, or send the cluster's view token or a named token as Authorization: "
                 "Bearer",
                 found.empty() ? "" : "the credential is wrong, revoked or expired; ");
 }
 
+users::Caller Access::begin_session(const users::Caller& caller, std::string_view how,
+                                    Duration length) {
+  const std::optional<users::Caller> session = registry_.with_session(caller, length);
+  if (!session) {
+    throw Refusal(Status::service_unavailable,
+                  "this publisher signs nobody in until it reaches the log; try again");
+  }
+  if (ticket(*session).size() > kMaxTicketBytes) {
+    throw Refusal(Status::forbidden,
+                  "you are in too many groups; have the provider send only comove's");
+  }
+  registry_.audit(*session, users::Event::kSignIn, how);
+  return *session;
+}
+
+Refusal cannot_check() {
+  return Refusal(Status::service_unavailable,
+                 "this publisher cannot check named tokens or sessions until it reaches the log; "
+                 "try again");
+}
+
 void require(const users::Caller& caller, users::Action action) {
   if (may(caller, action)) return;
-  users::Caller confirmed = caller;
-  confirmed.is_in_doubt = false;
-  if (may(confirmed, action)) {
+  if (cannot_tell(caller, action)) {
     throw Refusal(Status::service_unavailable,
                   "this publisher is cut off from the log, so it serves nothing private");
   }
   throw Refusal(Status::forbidden, "{}", refusal_of(action));
-}
-
-std::string Access::ticket(const users::Caller& caller) const {
-  return registry_.keys().ticket(caller.session.empty() ? registry_.with_session(caller) : caller);
 }
 
 std::vector<std::string_view> cookies(const Request& request, const std::string& name) {

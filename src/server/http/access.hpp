@@ -24,6 +24,9 @@ class Access {
   /// having no other way to put a secret in that request.
   static constexpr std::string_view kProtocol = "comove";
 
+  /// The head of the answer that sets the cookie must fit the 4 KiB that proxies usually allow.
+  static constexpr std::size_t kMaxTicketBytes = 2800;
+
   Access(Env& env, const Cluster& cluster, const std::string& node);
 
   users::Registry& registry() { return registry_; }
@@ -37,11 +40,22 @@ class Access {
   /// What each secret in the request stands for, the cookie's last.
   std::vector<users::Finding> findings(const Request& request) const;
 
-  /// The holder of the first that is valid. Throws Refusal if there is none.
-  users::Caller authenticate(const Request& request);
+  /// Whether one of them might be found otherwise once the registry has caught up.
+  bool is_unsure_of(const Request& request) const;
 
-  /// Of the caller's session, or else of a new one.
-  std::string ticket(const users::Caller& caller) const;
+  /// Puts the request into the audit trail if it has secrets, and each is wrong or has ended.
+  void audit_secrets(const Request& request);
+
+  /// The holder of the first that is valid. Throws Refusal if there is none.
+  users::Caller authenticate(const Request& request) const;
+
+  /// Begins a session, or the caller's own again, and audits that with `how`. Every session begins
+  /// here. Throws Refusal if that cannot be done now, or if the ticket would not fit a cookie.
+  users::Caller begin_session(const users::Caller& caller, std::string_view how,
+                              Duration length = users::kMaxSessionLength);
+
+  /// The caller has a session.
+  std::string ticket(const users::Caller& caller) const { return registry_.keys().ticket(caller); }
 
   /// What stands in for a ticket in a cluster without credentials. It is signed with the id.
   std::string pass() const { return registry_.keys().sign("pass"); }
@@ -67,6 +81,9 @@ class Access {
   std::vector<std::string> origins_;
   std::string page_policy_;
 };
+
+/// For a request whose credential cannot be checked now.
+Refusal cannot_check();
 
 /// Throws Refusal unless the caller may do that.
 void require(const users::Caller& caller, users::Action action);

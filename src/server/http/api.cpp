@@ -10,6 +10,7 @@
 #include "history/related.hpp"
 #include "http/assets.hpp"
 #include "http/routes.hpp"
+#include "http/view_rights.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
 #include "wire/settings.hpp"
@@ -173,6 +174,29 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
       finder_(env, views_, history_, publisher) {}
 
 void Api::handle(const Request& request, Caller caller) {
+  if (!must_catch_up(request)) return answer(request, std::move(caller));
+  access_.registry().catch_up([this, request, caller = std::move(caller)] {
+    publisher_.refresh();
+    answer(request, caller);
+  });
+}
+
+bool Api::must_catch_up(const Request& request) {
+  const std::string_view target = request.target();
+  const std::string_view path = target.substr(0, target.find('?'));
+  if (!cluster_.credentials.secured() || !path.starts_with("/v1/")) return false;
+  if (access_.is_unsure_of(request)) return true;
+  if (path == "/v1/cluster") {
+    // It does without a ticket, rather than keep programs waiting through an outage.
+    const std::vector<users::Finding> found = access_.findings(request);
+    return !access_.registry().is_in_doubt() && std::ranges::any_of(found, [](const auto& each) {
+      return each.verdict == users::Verdict::kValid && each.caller.session.empty();
+    });
+  }
+  return path == "/v1/signed-on" || (path == "/v1/session" && request.method() == Verb::post);
+}
+
+void Api::answer(const Request& request, Caller caller) {
   const auto respond_to = [this, to = caller](std::string_view origin) {
     return [this, respond = to.respond, has_room = to.has_room,
             origin = std::string{origin}](Response response) {
@@ -190,6 +214,7 @@ void Api::handle(const Request& request, Caller caller) {
     access_.check_host(request);
     // The screen's files are public, and a preflight cannot show a secret.
     if (request.method() != Verb::options && Target{request.target()}.path().starts_with("/v1/")) {
+      access_.audit_secrets(request);
       access_.check_origin(request);
     }
     caller.respond = respond_to(request[Field::origin]);
@@ -243,6 +268,31 @@ void Api::audit_answer(const Request& request, Caller& caller) {
   };
 }
 
+void Api::guard_answer(const Choice& choice, Caller& caller) {
+  if (!choice.watch || caller.who.is_unlimited) return;
+  const auto judge = [this, choice, respond = caller.respond, asker = caller.who](
+                         bool is_current, Response response) {
+    users::Caller who = asker;
+    const bool holds = access_.registry().confirm(who);
+    const std::optional<Views::Found> found = views_.find(who, choice.view);
+    if (is_current && holds && found && found->hidden_until <= choice.hidden_until) {
+      return respond(std::move(response));
+    }
+    const bool is_unshared = is_current && holds && !found && !who.is_in_doubt;
+    respond(is_unshared ? no_such_view(choice.asked)
+                        : error_response(Status::service_unavailable,
+                                         "this publisher cannot tell whether you may still read "
+                                         "this view; try again"));
+  };
+  caller.respond = [this, judge, is_shared = choice.hidden_until != Version{}](Response response) {
+    if (!is_shared) return judge(true, std::move(response));
+    // The answer may hold results that came after the share was looked at.
+    views_.when_current([judge, response = std::move(response)](bool is_current) mutable {
+      judge(is_current, std::move(response));
+    });
+  };
+}
+
 void Api::route(const Request& request, const Target& target, const Caller& caller) {
   const Route route = route_of(target);
   if (route == Route::kInstruments) {
@@ -277,7 +327,9 @@ void Api::route(const Request& request, const Target& target, const Caller& call
     return route_chosen(target, {{names[0]}}, caller);
   }
   const auto go_on = [=, this](const std::vector<Choice>& choices) {
-    refuse_errors(caller, [&] { route_chosen(target, choices, caller); });
+    Caller guarded = caller;
+    if (route != Route::kStream) guard_answer(choices.front(), guarded);
+    refuse_errors(caller, [&] { route_chosen(target, choices, guarded); });
   };
   finder_.find({caller.who, std::move(names), route != Route::kStream, go_on, caller.respond});
 }
@@ -354,7 +406,20 @@ void Api::open_stream(const Target& target, const std::vector<Choice>& choices,
   publisher::Subscriptions subscriptions;
   std::vector<std::string> lists;
   for (const Choice& choice : choices) {
+    if (choice.watch) lists.push_back(choice.view);
+  }
+  const auto allows = [this, lists](const users::Caller& who) {
+    return std::ranges::all_of(lists,
+                               [&](const auto& id) { return views_.find(who, id).has_value(); });
+  };
+  // The watch lasts for as long as a subscription holds this.
+  const auto who = std::make_shared<const users::Caller>(caller.who);
+  const users::Registry::Lease lease = access_.registry().watch(who, *who, allows, caller.hang_up);
+  for (const Choice& choice : choices) {
     const std::size_t place = subscriptions.size();
+    const auto readable = [who, id = choice.view](const wire::ListView* list) {
+      return readable_after(*who, id, list);
+    };
     subscriptions.push_back(
         publisher_.subscribe({.view = choice.asked,
                               .after = after[place],
@@ -365,16 +430,11 @@ void Api::open_stream(const Target& target, const std::vector<Choice>& choices,
                               .graphs_after = graphs_after[place],
                               .watch = choice.watch,
                               .revision = choice.revision,
-                              .hidden_until = choice.hidden_until,
+                              .readable_after = readable,
+                              .lease = lease,
                               .is_tagged = !target.text("views").empty(),
                               .heartbeats = place == 0}));
-    if (choice.watch) lists.push_back(choice.view);
   }
-  const auto allows = [this, lists](const users::Caller& who) {
-    return std::ranges::all_of(lists,
-                               [&](const auto& id) { return views_.find(who, id).has_value(); });
-  };
-  access_.registry().watch(subscriptions.front(), caller.who, allows, caller.hang_up);
   caller.stream(subscriptions);
 }
 
@@ -437,7 +497,7 @@ void Api::route_related(const Target& target, const Subject& subject, const Call
      : history_.related(subject, version, symbol, limit, reply_to(caller));
 }
 
-Response Api::describe_cluster(const users::Caller& who) const {
+Response Api::describe_cluster(const users::Caller& who) {
   boost::json::object fields{{"id", cluster_.id},
                              {"publisher", access_.publishers()[cluster_.rank(spec_)]},
                              {"publishers", screen::array_of(access_.publishers())},
@@ -447,7 +507,11 @@ Response Api::describe_cluster(const users::Caller& who) const {
     zones.emplace_back(node->zone);
   }
   if (cluster_.credentials.secured()) {
-    fields["ticket"] = access_.ticket(who);
+    if (!who.session.empty()) {
+      fields["ticket"] = access_.ticket(who);
+    } else if (!who.is_in_doubt) {
+      fields["ticket"] = access_.ticket(access_.begin_session(who, "by token, at /v1/cluster"));
+    }
     fields["user"] = who.name;
   } else {
     fields["pass"] = access_.pass();
@@ -458,7 +522,8 @@ Response Api::describe_cluster(const users::Caller& who) const {
 
 void Api::add_headers(Response& response, std::string_view origin) const {
   response.set(Field::cache_control, "no-store");
-  response.set("Content-Security-Policy", access_.page_policy());
+  // It grows with the publishers, and a head that sets a cookie has no room to spare.
+  if (!response.body().empty()) response.set("Content-Security-Policy", access_.page_policy());
   response.set("Cross-Origin-Resource-Policy", "same-origin");
   response.set("Referrer-Policy", "same-origin");
   response.set("X-Content-Type-Options", "nosniff");

@@ -41,12 +41,20 @@ class Api {
 
   void handle(const Request& request, Caller caller);
 
+  users::Registry& registry() { return access_.registry(); }
+
  private:
+  /// Whether a credential in the request is to be checked, or a session begun, by a newer catalog.
+  bool must_catch_up(const Request& request);
+  /// handle(), once there is no more to wait for.
+  void answer(const Request& request, Caller caller);
   /// Answers what strangers may ask. For the rest it finds out who asks, and checks the route's
   /// rule.
   void admit(const Request& request, Caller& caller);
   /// Has the answer go into the audit trail if it is a refusal, or that of a change or an export.
   void audit_answer(const Request& request, Caller& caller);
+  /// Has the answer given only if the caller may then still read as much of the list view.
+  void guard_answer(const Choice& choice, Caller& caller);
   /// It is cut when the caller's credential ends, or it may no longer read one of the views.
   void open_stream(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   void route(const Request& request, const Target& target, const Caller& caller);
@@ -59,7 +67,7 @@ class Api {
   void route_live(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
   void route_related(const Target& target, const history::Subject& subject, const Caller& caller);
-  Response describe_cluster(const users::Caller& who) const;
+  Response describe_cluster(const users::Caller& who);
   void add_headers(Response& response, std::string_view origin) const;
 
   Env& env_;

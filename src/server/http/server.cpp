@@ -66,7 +66,7 @@ class Caller {
 class Server::Parts {
  public:
   Parts(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
-        Limits limits)
+        Limits limits, Disk* disk)
       : node_env_(env),
         env_(cluster.credentials),
         max_connections_(reserve_sockets(limits.connections)),
@@ -83,6 +83,7 @@ class Server::Parts {
       threads_.emplace_back(outlook_.board(), CoreShare{number, threads});
     }
     api_.emplace(env_, cluster, spec, outlook_);
+    if (disk != nullptr) api_->registry().keep_audit_in(*disk, "unsent-audit-of-http");
     refreshing_ = env_.every(kRefreshPeriod, [this] { outlook_.refresh(); });
     listener_ = listen_tcp(env_.io(), {spec.address.host, spec.http_port},
                            [this](Socket socket) { admit(std::move(socket)); });
@@ -102,6 +103,12 @@ class Server::Parts {
   ~Parts() {
     watchlist_->set_bell({});
     env_.stop();
+  }
+
+  void flush_audit(std::function<void()> then) {
+    env_.post([this, then = std::move(then)] {
+      api_->registry().flush_audit([this, then] { node_env_.post(then); });
+    });
   }
 
  private:
@@ -160,12 +167,14 @@ class Server::Parts {
 };
 
 Server::Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
-               Limits limits) {
+               Limits limits, Disk* disk) {
   invariant(!cluster.credentials.secured() || env.server_tls() != nullptr,
             "a secured publisher has the cluster's key");
-  parts_ = std::make_unique<Parts>(env, cluster, spec, publisher, limits);
+  parts_ = std::make_unique<Parts>(env, cluster, spec, publisher, limits, disk);
 }
 
 Server::~Server() = default;
+
+void Server::flush_audit(std::function<void()> then) { parts_->flush_audit(std::move(then)); }
 
 }  // namespace comove::http

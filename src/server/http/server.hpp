@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 
 #include "cluster/cluster.hpp"
@@ -23,10 +24,14 @@ struct Limits {
 /// given by reference outlives it.
 class Server {
  public:
-  /// Throws Error if the port cannot be had or the cluster's names are malformed.
+  /// Throws Error if the port cannot be had or the cluster's names are malformed. Lines of the
+  /// audit trail that the log lacks at the end are kept on `disk`, if there is one.
   Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
-         Limits limits = {});
+         Limits limits = {}, Disk* disk = nullptr);
   ~Server();
+
+  /// As users::Registry::flush_audit(). `then` runs on the node's thread.
+  void flush_audit(std::function<void()> then);
 
  private:
   class Parts;

@@ -11,9 +11,6 @@ namespace {
 using users::Event;
 using users::Verdict;
 
-/// Browsers drop a longer cookie without a word.
-constexpr std::size_t kMaxCookieBytes = 4096;
-
 std::string cookie(std::string_view name, std::string_view value, Duration life,
                    std::string_view same_site = "Strict") {
   return fmt::format("{}={}; Max-Age={}; Path=/; Secure; HttpOnly; SameSite={}", name, value,
@@ -36,9 +33,9 @@ Response in_words(Status status, const std::string& reason) {
 }  // namespace
 
 Sessions::Sessions(Env& env, const Cluster& cluster, Access& access)
-    : env_(env), cluster_(cluster), access_(access) {
+    : cluster_(cluster), access_(access) {
   if (const std::string& file = cluster.credentials.sign_on_file; !file.empty()) {
-    sign_on_.emplace(env, access.registry().keys(), file);
+    sign_on_.emplace(env, access.registry(), file);
   }
 }
 
@@ -51,6 +48,12 @@ void Sessions::handle(const Request& request, const Respond& respond) {
 Response Sessions::describe_caller(const Request& request) const {
   const std::vector<users::Finding> findings = access_.findings(request);
   const auto valid = std::ranges::find(findings, Verdict::kValid, &users::Finding::verdict);
+  // Another publisher may know that the credential has ended.
+  if (valid != findings.end()
+          ? valid->caller.is_revocable() && valid->caller.is_in_doubt
+          : std::ranges::count(findings, Verdict::kUndecided, &users::Finding::verdict) > 0) {
+    throw cannot_check();
+  }
   boost::json::object fields{
       {"sign_on", sign_on_.has_value()},
       {"ended", !findings.empty() && findings.front().verdict == Verdict::kEnded},
@@ -66,13 +69,19 @@ Response Sessions::describe_caller(const Request& request) const {
 
 Response Sessions::sign_in(const Request& request) {
   if (!cluster_.credentials.secured()) return empty(Status::no_content);
+  const std::vector<users::Finding> findings = access_.findings(request);
   users::Caller caller = access_.authenticate(request);
   if (!may(caller, users::Action::kRead)) {
     access_.registry().audit(caller, Event::kRefusal, describe(request));
     return error_response(Status::forbidden, refusal_of(users::Action::kRead));
   }
-  if (caller.session.empty()) caller = access_.registry().with_session(caller);
-  access_.registry().audit(caller, Event::kSignIn, "by token");
+  // A token begins its cookie's session again. A ticket cannot prolong its own.
+  users::Caller shown =
+      std::ranges::find(findings, Verdict::kValid, &users::Finding::verdict)->caller;
+  if (shown.session.empty()) {
+    shown.session = caller.session;
+    caller = access_.begin_session(shown, "by token");
+  }
   return empty(Status::no_content, cookie_for(caller));
 }
 
@@ -90,10 +99,7 @@ void Sessions::sign_out(const Request& request, const Respond& respond) {
     if (!found.caller.session.empty()) ending.push_back(std::move(found.caller));
   }
   if (ending.empty()) return respond(answer(true));
-  access_.registry().sign_out(ending, [=, this, who = ending.front()](bool is_stored) {
-    if (is_stored) access_.registry().audit(who, Event::kSignOut, "");
-    respond(answer(is_stored));
-  });
+  access_.registry().sign_out(ending, [=](bool is_stored) { respond(answer(is_stored)); });
 }
 
 users::SignOn& Sessions::sign_on() {
@@ -133,14 +139,14 @@ Response Sessions::admit(const users::SignOn::Arrival& arrival) {
     return turn_away(arrival.user,
                      arrival.user.name + " lacks the right read, which the operator can give");
   }
-  const users::Caller user =
-      access_.registry().with_session(arrival.user, sign_on_->session_length());
-  const std::string signed_in = cookie_for(user);
-  if (signed_in.size() > kMaxCookieBytes) {
-    return turn_away(user, "you are in too many groups; have the provider send only comove's");
+  users::Caller user;
+  try {
+    user = access_.begin_session(arrival.user, "by single sign-on", sign_on_->session_length());
+  } catch (const Refusal& refusal) {
+    return refusal.status() == Status::forbidden ? turn_away(arrival.user, refusal.what())
+                                                 : in_words(refusal.status(), refusal.what());
   }
-  access_.registry().audit(user, Event::kSignIn, "by single sign-on");
-  Response response = empty(Status::see_other, signed_in);
+  Response response = empty(Status::see_other, cookie_for(user));
   response.insert(Field::set_cookie, cookie(attempt_cookie(), "", 0s, "Lax"));
   response.set(Field::location, "../" + arrival.back);
   return response;
@@ -152,7 +158,8 @@ Response Sessions::turn_away(const users::Caller& caller, const std::string& rea
 }
 
 std::string Sessions::cookie_for(const users::Caller& session) const {
-  return cookie(access_.cookie_name(), access_.ticket(session), session.until - env_.wall_clock());
+  return cookie(access_.cookie_name(), access_.ticket(session),
+                session.until - access_.registry().now());
 }
 
 }  // namespace comove::http

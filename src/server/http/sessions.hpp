@@ -35,7 +35,6 @@ class Sessions {
   std::string attempt_cookie() const { return access_.cookie_name() + "-sign-on"; }
   users::SignOn& sign_on();
 
-  Env& env_;
   const Cluster& cluster_;
   Access& access_;
   std::optional<users::SignOn> sign_on_;

@@ -9,6 +9,7 @@
 
 #include "admission/list_admission.hpp"
 #include "documents/documents.hpp"
+#include "http/view_rights.hpp"
 #include "screen/json.hpp"
 #include "users/keyring.hpp"
 #include "wire/settings.hpp"
@@ -28,24 +29,6 @@ constexpr Duration kConfirmPatience = 2s;
 std::string own_id(const users::Caller& who, std::string_view name) {
   if (who.name == users::kAnyone) return std::string{name};
   return fmt::format("{}{}{}", name, kOwnerMark, who.name);
-}
-
-users::Thing thing_of(const wire::ListView& list) {
-  return {users::Thing::Kind::kView, list.owner(), {list.shares().begin(), list.shares().end()}};
-}
-
-/// The earliest of the caller's shares counts.
-Version hidden_until(const users::Caller& who, const wire::ListView& list) {
-  users::Thing thing{users::Thing::Kind::kView, list.owner()};
-  if (users::may(who, Action::kRead, thing)) return {};
-  Version until = Version::max();
-  for (int place = 0; place < list.shares_size(); ++place) {
-    thing.shares = {list.shares(place)};
-    if (users::may(who, Action::kRead, thing)) {
-      until = std::min(until, to_version(list.shared_after(place)));
-    }
-  }
-  return until;
 }
 
 bool matches(const wire::ListView& list, const std::string& search) {
@@ -174,16 +157,14 @@ void Views::confirm() {
 std::optional<Views::Found> Views::find(const users::Caller& who, std::string_view name) const {
   Found found{name_of(name) == name ? own_id(who, name) : std::string{name}};
   if (!wire::is_name(name_of(name)) || found.id.size() > lists::kMaxNameBytes) return {};
-  users::Thing thing{users::Thing::Kind::kView};
   if (const auto known = views_.find(found.id); known != views_.end()) {
     found.list = known->second;
     found.revision = entry_of(found.id)->revision();
-    found.hidden_until = hidden_until(who, *found.list);
-    thing = thing_of(*found.list);
-  } else if (const std::size_t mark = found.id.find(kOwnerMark); mark != std::string::npos) {
-    thing.owner = found.id.substr(mark + 1);
   }
-  return users::may(who, Action::kRead, thing) ? std::optional{std::move(found)} : std::nullopt;
+  const std::optional<Version> after = readable_after(who, found.id, found.list.get());
+  if (!after) return {};
+  found.hidden_until = *after;
+  return found;
 }
 
 const wire::CatalogEntry* Views::entry_of(const std::string& id) const {
@@ -359,18 +340,16 @@ std::optional<Response> Views::drop(const Change& change) {
 void Views::commit(wire::CatalogChange change, const std::string& what,
                    const std::function<Response(std::uint64_t)>& made) {
   using Outcome = wire::CatalogOutcome;
+  registry_.audit_in(change, changes_.front().who, users::Event::kChange, what);
   committing_ = catalog_->change(std::move(change), [=, this](const Outcome& outcome) {
     committing_.reset();
     const Respond& respond = changes_.front().respond;
-    const users::Caller& who = changes_.front().who;
     if (outcome.verdict() == Outcome::MADE) {
-      registry_.audit(who, users::Event::kChange, what,
-                      [respond, response = made(outcome.revision())](bool) { respond(response); });
+      respond(made(outcome.revision()));
     } else if (outcome.verdict() == Outcome::FULL) {
       respond(limit_response(Status::too_many_requests, "catalog",
                              "the cluster holds all the lists that it can; drop some views"));
     } else if (outcome.verdict() != Outcome::CONFLICT) {
-      registry_.audit(who, users::Event::kChange, "may have " + what);
       respond(undecided());
     }
     if (outcome.verdict() != Outcome::CONFLICT) changes_.pop_front();

@@ -79,10 +79,11 @@ Response respond(http::status code, std::string body) {
 class Server {
  public:
   Server(SystemEnv& env, const Cluster& cluster, const Address& address, PrometheusMetrics& metrics,
-         std::function<wire::NodeStatus()> status)
+         std::function<wire::NodeStatus()> status, std::function<void()> on_wrong_token)
       : cluster_(cluster),
         metrics_(metrics),
         status_(std::move(status)),
+        on_wrong_token_(std::move(on_wrong_token)),
         listener_(listen_tcp(env.io(), address, [this, &env](tcp::socket socket) {
           accept(std::move(socket), env.server_tls());
         })) {}
@@ -128,6 +129,7 @@ class Server {
                      "no page may read this; use the address in the cluster file\n");
     }
     if (may_view(request)) return respond(http::status::ok, metrics_.scrape(status_()));
+    if (request.count(http::field::authorization) > 0) on_wrong_token_();
     Response refusal = respond(http::status::unauthorized, "send the view token as a bearer\n");
     refusal.set(http::field::www_authenticate, "Bearer");
     return refusal;
@@ -144,6 +146,7 @@ class Server {
   const Cluster& cluster_;
   PrometheusMetrics& metrics_;
   std::function<wire::NodeStatus()> status_;
+  std::function<void()> on_wrong_token_;
   std::deque<std::weak_ptr<Call>> calls_;
   Handle listener_;
 };
@@ -151,10 +154,11 @@ class Server {
 }  // namespace
 
 Handle serve_monitor(SystemEnv& env, const Cluster& cluster, const NodeSpec& node,
-                     PrometheusMetrics& metrics, std::function<wire::NodeStatus()> status) {
+                     PrometheusMetrics& metrics, std::function<wire::NodeStatus()> status,
+                     std::function<void()> on_wrong_token) {
   if (node.metrics_port == 0) return {};
   return std::make_shared<Server>(env, cluster, Address{node.address.host, node.metrics_port},
-                                  metrics, std::move(status));
+                                  metrics, std::move(status), std::move(on_wrong_token));
 }
 
 }  // namespace comove

@@ -20,8 +20,10 @@ inline constexpr Duration kMonitorTimeout = 5s;
 ///     GET /metrics   Prometheus text
 ///
 /// In a secured cluster the port speaks TLS, and /metrics needs the view token as a bearer token.
+/// `on_wrong_token` is told of each request that shows another.
 [[nodiscard]] Handle serve_monitor(SystemEnv& env, const Cluster& cluster, const NodeSpec& node,
                                    PrometheusMetrics& metrics,
-                                   std::function<wire::NodeStatus()> status);
+                                   std::function<wire::NodeStatus()> status,
+                                   std::function<void()> on_wrong_token);
 
 }  // namespace comove

@@ -36,7 +36,7 @@ struct Guard {
     if (caller.is_revocable() && !registry.confirm(caller)) throw Error("{}", kEnded);
     const Need need = need_of(message);
     if (may(caller, need.action, need.thing)) return true;
-    if (caller.is_in_doubt && need.action != users::Action::kFeed) {
+    if (cannot_tell(caller, need.action, need.thing)) {
       refuse(message, "this gateway cannot tell now whether the token still holds");
     } else {
       audit(Event::kRefusal, std::string(refusal_of(need.action)));

@@ -25,6 +25,8 @@ Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Rol
       identity_(std::move(identity)),
       expiry_(find_expiry(cluster.credentials)) {
   identity_.set_name(spec.name);
+  // A site needs its copy most when it can no longer get one.
+  if (is_gateway_) registry_.follow();
   listener_ = env.listen(spec.address, [this](auto link) { greet(std::move(link)); });
   warn_of_expiry();
   expiry_reminder_ = env.every(24h, [this] { warn_of_expiry(); });
@@ -46,10 +48,21 @@ wire::NodeStatus Reception::status() const {
 void Reception::greet(std::unique_ptr<Link> link) {
   if (strangers_.size() == kMaxStrangers) strangers_.erase(strangers_.begin());
   const std::uint64_t ticket = next_ticket_++;
-  link->set_handlers({[this, ticket](wire::Message& first) { admit(ticket, first); },
+  link->set_handlers({[this, ticket](wire::Message& first) { hear(ticket, first); },
                       [this, ticket](std::string_view) { strangers_.erase(ticket); }});
   strangers_[ticket] = {std::move(link),
                         env_.after(kHelloTimeout, [this, ticket] { strangers_.erase(ticket); })};
+}
+
+void Reception::hear(std::uint64_t ticket, const wire::Message& first) {
+  if (!is_gateway_ || !registry_.is_unsure_of(first.hello().token())) return admit(ticket, first);
+  strangers_.at(ticket).link->set_paused(true);
+  registry_.catch_up([this, ticket, first] {
+    const auto stranger = strangers_.find(ticket);
+    if (stranger == strangers_.end()) return;
+    stranger->second.link->set_paused(false);
+    admit(ticket, first);
+  });
 }
 
 void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
@@ -101,21 +114,19 @@ std::optional<users::Caller> Reception::check(const wire::Message& first, const 
   users::Finding found = registry_.identify(hello.token());
   if (found.verdict == users::Verdict::kUndecided || found.caller.is_revocable()) {
     if (!is_gateway_) throw Error("only gateways and publishers' HTTP ports take named tokens");
-    registry_.follow();
-    if (found.verdict == users::Verdict::kUndecided || !registry_.has_copy()) return std::nullopt;
+    if (found.verdict == users::Verdict::kUndecided) return std::nullopt;
   }
   // Nothing private is served here, and a token file cannot be revoked. What a named token may do
   // while it is in doubt is decided for each message.
   found.caller.is_in_doubt = false;
-  if (const users::Action need = need_of(hello.purpose()); !may(found.caller, need)) {
+  if (!may_call(found.caller, hello.purpose())) {
+    const users::Action need = need_of(hello.purpose());
     const bool is_lapsed =
         found.caller.name.empty() && hello.token().starts_with(users::kTokenMark);
     const std::string_view reason =
         is_lapsed ? "the token is wrong, has been revoked, or has expired" : refusal_of(need);
-    if (is_gateway_) {
-      registry_.audit(found.caller, users::Event::kRefusal,
-                      fmt::format("{} (from {})", reason, peer));
-    }
+    registry_.audit(found.caller, users::Event::kRefusal,
+                    fmt::format("{} (from {})", reason, peer));
     throw Error("{}", reason);
   }
   if (hello.cluster_id() != cluster_.log_id()) {

@@ -32,6 +32,7 @@ class Reception {
             wire::NodeStatus identity = {});
 
   wire::NodeStatus status() const;
+  users::Registry& registry() { return registry_; }
 
  private:
   struct Stranger {
@@ -41,6 +42,8 @@ class Reception {
 
   void warn_of_expiry() const;
   void greet(std::unique_ptr<Link> link);
+  /// Admits the caller, at once unless its token may be newer than our copy of the catalog.
+  void hear(std::uint64_t ticket, const wire::Message& first);
   void admit(std::uint64_t ticket, const wire::Message& first);
   /// Nothing if the caller's token cannot be checked yet.
   std::optional<users::Caller> check(const wire::Message& first, const std::string& peer);

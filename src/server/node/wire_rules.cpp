@@ -41,6 +41,12 @@ Action need_of(wire::Hello::Purpose purpose) {
   }
 }
 
+bool may_call(const users::Caller& caller, wire::Hello::Purpose purpose) {
+  // The audit trail is read on a reader's link, where each query has its own need.
+  return may(caller, need_of(purpose)) ||
+         (purpose == wire::Hello::READ && may(caller, Action::kOperate));
+}
+
 Need need_of(const wire::Message& message) {
   const wire::FeedMessage& feed = message.feed();
   if (feed.has_open()) return {Action::kFeed, {Thing::Kind::kLine, feed.open().line()}};

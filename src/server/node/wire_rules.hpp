@@ -12,6 +12,7 @@ struct Need {
 };
 
 users::Action need_of(wire::Hello::Purpose purpose);
+bool may_call(const users::Caller& caller, wire::Hello::Purpose purpose);
 
 /// Of a message after the Hello.
 Need need_of(const wire::Message& message);

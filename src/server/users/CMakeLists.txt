@@ -1,3 +1,3 @@
 comove_library(users PUBLIC comove::client comove::cluster
   PRIVATE absl::strings absl::time Boost::json Boost::url CURL::libcurl OpenSSL::Crypto PkgConfig::cjose
-          tomlplusplus::tomlplusplus)
+          PkgConfig::zstd tomlplusplus::tomlplusplus)

@@ -1,5 +1,7 @@
 #include "users/audit_trail.hpp"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
 #include <algorithm>
@@ -7,6 +9,7 @@
 #include <boost/json/object.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "base/error.hpp"
 #include "base/text.hpp"
 #include "catalog/audit.hpp"
 
@@ -18,6 +21,7 @@ constexpr auto kEventNames =
 constexpr std::size_t kMaxWhatBytes = 2048;
 constexpr std::size_t kMaxChangeLines = 100;
 constexpr Duration kRetryPause = 1s;
+constexpr std::string_view kLost = "not recorded, because the log could not be reached";
 
 std::size_t lines_for(const std::string& name) {
   return name.empty() ? 1 : AuditTrail::kLinesAMinute;
@@ -29,10 +33,39 @@ std::string_view shortened(std::string_view text) {
   return text;
 }
 
+std::string text_of(const AuditLine& line) {
+  const Caller& caller = line.caller;
+  boost::json::object fields{
+      {"time", audit_time(line.time)},
+      {"who", caller.name.empty() ? boost::json::value() : boost::json::value(caller.name)},
+      {"event", kEventNames.at(static_cast<std::size_t>(line.event))},
+      {"what", shortened(line.what)},
+      {"node", line.node}};
+  if (!caller.token.empty()) fields["token"] = caller.token;
+  if (line.times > 1) fields["count"] = line.times;
+  return boost::json::serialize(fields) + "\n";
+}
+
+void add_entry(Env& env, wire::CatalogChange& change, std::string lines) {
+  wire::CatalogEntry& entry = *change.add_writes();
+  entry.set_key(fmt::format("{}{:016x}", kAuditPrefix, env.entropy()));
+  entry.set_removed(true);
+  entry.set_value(std::move(lines));
+}
+
 }  // namespace
 
-AuditTrail::AuditTrail(Env& env, CatalogClient& catalog, std::string node)
-    : env_(env), catalog_(catalog), node_(std::move(node)) {}
+std::string audit_time(UnixNanos time) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixNanos(count(time)),
+                          absl::UTCTimeZone());
+}
+
+void attach_audit(Env& env, wire::CatalogChange& change, const AuditLine& line) {
+  add_entry(env, change, text_of(line));
+}
+
+AuditTrail::AuditTrail(Env& env, CatalogClient& catalog, std::string node, Clock clock)
+    : env_(env), catalog_(catalog), node_(std::move(node)), clock_(std::move(clock)) {}
 
 void AuditTrail::record(const Caller& caller, Event event, std::string_view what,
                         std::function<void(bool)> then) {
@@ -40,33 +73,61 @@ void AuditTrail::record(const Caller& caller, Event event, std::string_view what
   if (event == Event::kChange || ++counts_[{caller.name, event}] <= lines_for(caller.name)) {
     add(caller, event, what, 1);
   }
-  if (then && waiting_.empty()) return then(true);
-  if (then) listeners_.emplace_back(written_ + waiting_.size(), std::move(then));
+  if (then) await_waiting(std::move(then));
+}
+
+void AuditTrail::flush(std::function<void(bool)> then) {
+  end_minute();
+  await_waiting(std::move(then));
+}
+
+void AuditTrail::await_waiting(std::function<void(bool)> then) {
+  if (waiting_.empty()) return then(true);
+  listeners_.emplace_back(written_ + waiting_.size(), std::move(then));
+}
+
+// The first entry is the one under way, which keeps its key. The second has the other lines.
+std::string AuditTrail::unsent() {
+  end_minute();
+  for (const auto& [event, times] : std::exchange(lost_, {})) {
+    waiting_.push_back(text_of({clock_(), node_, {}, event, kLost, times}));
+  }
+  if (waiting_.empty()) return {};
+  if (sent_lines_ == 0) send();
+  wire::CatalogChange kept = sent_;
+  add_entry(env_, kept,
+            absl::StrJoin(waiting_.begin() + static_cast<std::ptrdiff_t>(sent_lines_),
+                          waiting_.end(), ""));
+  return kept.SerializeAsString();
+}
+
+void AuditTrail::resume(const std::string& unsent) {
+  wire::CatalogChange kept;
+  if (!kept.ParseFromString(unsent) || kept.writes_size() != 2) throw Error("it is damaged");
+  for (const wire::CatalogEntry& entry : kept.writes()) {
+    sent_lines_ = waiting_.size();
+    for (const auto line : absl::StrSplit(entry.value(), '\n', absl::SkipEmpty())) {
+      waiting_.push_back(std::string(line) + "\n");
+    }
+  }
+  *sent_.add_writes() = kept.writes(0);
+  send();
 }
 
 void AuditTrail::add(const Caller& caller, Event event, std::string_view what, std::size_t times) {
-  if (waiting_.size() == kMaxWaiting) {
+  if (waiting_.size() >= kMaxWaiting) {
     lost_[event] += times;
     if (!minute_) minute_ = env_.after(1min, [this] { end_minute(); });
     return;
   }
-  const absl::Time now = absl::FromUnixNanos(count(env_.wall_clock()));
-  boost::json::object line{
-      {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", now, absl::UTCTimeZone())},
-      {"who", caller.name.empty() ? boost::json::value() : boost::json::value(caller.name)},
-      {"event", kEventNames.at(static_cast<std::size_t>(event))},
-      {"what", shortened(what)},
-      {"node", node_}};
-  if (!caller.token.empty()) line["token"] = caller.token;
-  if (times > 1) line["count"] = times;
-  waiting_.push_back(boost::json::serialize(line) + "\n");
+  waiting_.push_back(text_of({clock_(), node_, caller, event, what, times}));
   if (!sending_) send();
 }
 
 void AuditTrail::end_minute() {
   minute_.reset();
   for (const auto& [event, times] : std::exchange(lost_, {})) {
-    add({}, event, "not recorded, because the log could not be reached", times);
+    add({}, event, kLost, times);
   }
   for (const auto& [key, times] : std::exchange(counts_, {})) {
     const auto& [name, event] = key;
@@ -79,17 +140,15 @@ void AuditTrail::send() {
   if (sent_lines_ == 0) {
     sent_lines_ = std::min(waiting_.size(), kMaxChangeLines);
     sent_.Clear();
-    wire::CatalogEntry& entry = *sent_.add_writes();
-    entry.set_key(fmt::format("{}{:016x}", kAuditPrefix, env_.entropy()));
-    entry.set_expires_ns(1);
-    for (std::size_t i = 0; i < sent_lines_; ++i) *entry.mutable_value() += waiting_[i];
+    std::string lines;
+    for (std::size_t i = 0; i < sent_lines_; ++i) lines += waiting_[i];
+    add_entry(env_, sent_, std::move(lines));
   }
   sending_ = catalog_.change(sent_, [this](const auto& outcome) { take(outcome); });
 }
 
 void AuditTrail::take(const wire::CatalogOutcome& outcome) {
-  // A change that a full catalog turns down is in the log all the same.
-  const bool is_logged = outcome.verdict() != wire::CatalogOutcome::UNKNOWN;
+  const bool is_logged = outcome.verdict() == wire::CatalogOutcome::MADE;
   if (is_logged) {
     waiting_.erase(waiting_.begin(), waiting_.begin() + static_cast<std::ptrdiff_t>(sent_lines_));
     written_ += std::exchange(sent_lines_, 0);

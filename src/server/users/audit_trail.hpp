@@ -17,8 +17,22 @@ namespace comove::users {
 
 enum class Event : std::uint8_t { kSignIn, kSignOut, kRefusal, kChange, kExport };
 
-/// Writes who did what into the log, as JSON lines. They travel as entries of the catalog that
-/// expire at once, so they stay in the log's history and take no memory.
+struct AuditLine {
+  UnixNanos time;
+  std::string_view node;
+  const Caller& caller;
+  Event event = Event::kChange;
+  std::string_view what;
+  std::size_t times = 1;
+};
+
+/// As a line has it.
+std::string audit_time(UnixNanos time);
+
+/// Puts the line into the change that it describes, so that the log has both or neither.
+void attach_audit(Env& env, wire::CatalogChange& change, const AuditLine& line);
+
+/// Writes who did what into the log, as JSON lines, for events that are no change to the catalog.
 ///
 /// Changes are always written. Of each other event a caller gets a number of lines a minute, and
 /// then one that counts the rest. All strangers are one caller, with a single line.
@@ -28,13 +42,25 @@ class AuditTrail {
   /// While the log cannot be reached, further events are only counted.
   static constexpr std::size_t kMaxWaiting = 10'000;
 
-  AuditTrail(Env& env, CatalogClient& catalog, std::string node);
+  using Clock = std::function<UnixNanos()>;
+
+  AuditTrail(Env& env, CatalogClient& catalog, std::string node, Clock clock);
 
   /// `then` is told whether the line is in the log. If it is not, the trail goes on trying.
   void record(const Caller& caller, Event event, std::string_view what,
               std::function<void(bool)> then = {});
 
+  /// Writes the counts now. `then` is told whether all so far is in the log.
+  void flush(std::function<void(bool)> then);
+
+  /// What the log may lack, with the counts, for resume() after a restart. Empty if that is
+  /// nothing.
+  std::string unsent();
+  /// Call it before any line is recorded.
+  void resume(const std::string& unsent);
+
  private:
+  void await_waiting(std::function<void(bool)> then);
   void add(const Caller& caller, Event event, std::string_view what, std::size_t times);
   void end_minute();
   void send();
@@ -43,6 +69,7 @@ class AuditTrail {
   Env& env_;
   CatalogClient& catalog_;
   std::string node_;
+  Clock clock_;
   /// In this minute, by the caller's name.
   std::map<std::pair<std::string, Event>, std::size_t> counts_;
   std::map<Event, std::size_t> lost_;

@@ -1,8 +1,10 @@
 #include "users/entries.hpp"
 
 #include <absl/strings/escaping.h>
+#include <zstd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -20,6 +22,21 @@ constexpr std::string_view kAllSessions = "*";
 
 std::string ended_key(std::string_view name, std::string_view session) {
   return fmt::format("{}{}/{}", kEndedPrefix, name, session);
+}
+
+/// Those that end all of the caller's sessions. Each may be null.
+std::array<const wire::CatalogEntry*, 2> endings_of(const Caller& caller, const Catalog& catalog) {
+  return {catalog.find(ended_key(caller.name, kAllSessions)),
+          catalog.find(ended_key("", kAllSessions))};
+}
+
+/// The bytes are signed, so a node has packed them.
+std::string unpack(const std::string& packed) {
+  std::string bytes(ZSTD_getFrameContentSize(packed.data(), packed.size()), '\0');
+  const std::size_t size =
+      ZSTD_decompress(bytes.data(), bytes.size(), packed.data(), packed.size());
+  invariant(size == bytes.size(), "a signed grant unpacks");
+  return bytes;
 }
 
 void add_ending(wire::CatalogChange& change, const std::string& key, UnixNanos now) {
@@ -50,9 +67,19 @@ std::string grant_of(const Caller& caller) {
   return grant.SerializeAsString();
 }
 
+std::string packed_grant_of(const Caller& caller) {
+  const std::string plain = grant_of(caller);
+  std::string packed(ZSTD_compressBound(plain.size()), '\0');
+  packed.resize(ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), 1));
+  wire::Grant grant;
+  grant.set_packed(packed);
+  return packed.size() < plain.size() ? grant.SerializeAsString() : plain;
+}
+
 std::optional<Caller> caller_in(const std::string& grant) try {
   wire::Grant read;
   if (!read.ParseFromString(grant)) return std::nullopt;
+  if (!read.packed().empty()) return caller_in(unpack(read.packed()));
   Caller caller{.name = read.name(),
                 .teams = {read.teams().begin(), read.teams().end()},
                 .lines = {read.lines().begin(), read.lines().end()},
@@ -130,17 +157,24 @@ void end_sessions(wire::CatalogChange& change, std::string_view name, UnixNanos 
   add_ending(change, ended_key(name, kAllSessions), now);
 }
 
+void date_session(Caller& caller, const Catalog& catalog) {
+  caller.revision = catalog.revision();
+  caller.since = {};
+  for (const wire::CatalogEntry* ending : endings_of(caller, catalog)) {
+    if (ending != nullptr) caller.since = std::max(caller.since, to_time(ending->written_ns() + 1));
+  }
+}
+
 bool has_ended(const Caller& caller, const Catalog& catalog) {
   if (!caller.token.empty() && catalog.find(caller.token_key) == nullptr) return true;
   if (caller.session.empty()) return false;
-  // Clocks may differ, and a restore sets revisions back, so either order is enough.
+  // Clocks may be set back, and a restore sets revisions back, so either order is enough.
   const auto began_before = [&](const wire::CatalogEntry* ending) {
     return ending != nullptr &&
            (caller.revision < ending->revision() || count(caller.since) <= ending->written_ns());
   };
   return catalog.find(ended_key(caller.name, caller.session)) != nullptr ||
-         began_before(catalog.find(ended_key(caller.name, kAllSessions))) ||
-         began_before(catalog.find(ended_key("", kAllSessions)));
+         std::ranges::any_of(endings_of(caller, catalog), began_before);
 }
 
 }  // namespace comove::users

@@ -26,6 +26,8 @@ std::string token_key(std::string_view secret);
 
 /// A Grant's bytes, and back.
 std::string grant_of(const Caller& caller);
+/// The same, packed so that a cookie has room for many teams.
+std::string packed_grant_of(const Caller& caller);
 std::optional<Caller> caller_in(const std::string& grant);
 
 /// Throws Error, naming `what`, unless this can be the name of a team or a line.
@@ -46,6 +48,8 @@ void end_session(wire::CatalogChange& change, const Caller& caller, const Catalo
 /// Ends each session that `name` has begun so far. An empty name means everyone's.
 void end_sessions(wire::CatalogChange& change, std::string_view name, UnixNanos now);
 
+/// Puts the caller's session after every ending that the catalog has, and before any other.
+void date_session(Caller& caller, const Catalog& catalog);
 bool has_ended(const Caller& caller, const Catalog& catalog);
 
 }  // namespace comove::users

@@ -46,18 +46,23 @@ Finding Keyring::identify(std::string_view secret, const Catalog* catalog, UnixN
   std::optional<Caller> caller;
   if (secret.starts_with(kTokenMark)) {
     if (catalog == nullptr) return {Verdict::kUndecided};
-    if (const auto* entry = catalog->find(token_key(secret))) caller = caller_in(entry->value());
+    const wire::CatalogEntry* entry = catalog->find(token_key(secret));
+    if (entry == nullptr) return {.may_be_new = true};
+    caller = caller_in(entry->value());
   } else if (const auto grant = unseal("ticket", secret)) {
     caller = caller_in(*grant);
   }
   if (!caller) return {};
   const Verdict verdict = verdict_on(*caller, catalog, now);
-  return {verdict, verdict == Verdict::kValid ? std::move(*caller) : Caller{}};
+  if (verdict == Verdict::kValid) return {verdict, std::move(*caller)};
+  // A session of a token may have begun at a node that knows more.
+  return {.verdict = verdict,
+          .may_be_new = verdict == Verdict::kEnded && caller->revision > catalog->revision()};
 }
 
 std::string Keyring::ticket(const Caller& caller) const {
   invariant(!caller.session.empty() && !caller.is_unlimited, "a ticket is a limited session's");
-  return seal("ticket", grant_of(caller));
+  return seal("ticket", packed_grant_of(caller));
 }
 
 std::string Keyring::sign(std::string_view text) const {
@@ -85,8 +90,9 @@ std::optional<std::string> Keyring::unseal(std::string_view purpose,
 }
 
 Verdict verdict_on(const Caller& caller, const Catalog* catalog, UnixNanos now) {
+  if (!caller.is_revocable()) return Verdict::kValid;
+  if (catalog == nullptr) return Verdict::kUndecided;
   if (now >= caller.until) return Verdict::kUnknown;
-  if (catalog == nullptr) return caller.token.empty() ? Verdict::kValid : Verdict::kUndecided;
   return has_ended(caller, *catalog) ? Verdict::kEnded : Verdict::kValid;
 }
 

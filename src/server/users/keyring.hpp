@@ -26,7 +26,7 @@ inline constexpr std::string_view kAnyone = "anyone";
 enum class Verdict : std::uint8_t {
   /// Wrong, or expired.
   kUnknown,
-  /// It may be a named token, which cannot be checked without the catalog.
+  /// It may be a named token or a ticket, which cannot be checked without the catalog.
   kUndecided,
   /// Signed out, or revoked.
   kEnded,
@@ -37,6 +37,8 @@ struct Finding {
   Verdict verdict = Verdict::kUnknown;
   /// A stranger, unless the verdict is kValid.
   Caller caller;
+  /// A newer catalog might make it valid.
+  bool may_be_new = false;
 };
 
 /// Tells whom a secret stands for. A secret is a token file's, a named token or a ticket.

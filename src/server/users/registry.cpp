@@ -1,8 +1,12 @@
 #include "users/registry.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <set>
 #include <utility>
 
+#include "base/error.hpp"
 #include "cluster/credentials.hpp"
 #include "users/entries.hpp"
 
@@ -15,8 +19,9 @@ constexpr std::size_t kSessionBytes = 12;
 }  // namespace
 
 struct Registry::Links {
-  Links(Env& env, const Cluster& main, const std::string& node)
-      : catalog(env, main, node, {kTokenPrefix, kEndedPrefix}, {}), trail(env, catalog, node) {}
+  Links(Env& env, const Cluster& main, const std::string& node, AuditTrail::Clock clock)
+      : catalog(env, main, node, {kTokenPrefix, kEndedPrefix}, {}),
+        trail(env, catalog, node, std::move(clock)) {}
 
   CatalogClient catalog;
   AuditTrail trail;
@@ -25,17 +30,54 @@ struct Registry::Links {
 Registry::Registry(Env& env, const Cluster& cluster, std::string node)
     : env_(env), cluster_(cluster), node_(std::move(node)), keys_(cluster) {}
 
-Registry::~Registry() = default;
+Registry::~Registry() {
+  const std::string unsent = disk_ != nullptr && links_ ? links_->trail.unsent() : "";
+  if (unsent.empty()) return;
+  try {
+    const std::unique_ptr<File> file = disk_->create(audit_file_);
+    file->write(0, unsent);
+    file->sync();
+    disk_->sync_names();
+  } catch (const Error& error) {
+    spdlog::warn("the newest lines of the audit trail are lost: {}", error.what());
+  }
+}
+
+void Registry::keep_audit_in(Disk& disk, std::string file) {
+  disk_ = &disk;
+  audit_file_ = std::move(file);
+  if (std::ranges::count(disk.list(), audit_file_) == 0) return;
+  try {
+    const std::unique_ptr<File> kept = disk.open(audit_file_);
+    links().trail.resume(kept->read(0, kept->size()));
+    disk.remove(audit_file_);
+  } catch (const Error& error) {
+    spdlog::warn("cannot take the audit trail's lines from {}: {}", audit_file_, error.what());
+  }
+}
+
+void Registry::flush_audit(std::function<void()> then) {
+  if (!links_) return then();
+  links_->trail.flush([then = std::move(then)](bool) { then(); });
+}
 
 Registry::Links& Registry::links() {
-  if (!links_) links_ = std::make_unique<Links>(env_, cluster_.at_site(""), node_);
+  if (!links_) {
+    links_ = std::make_unique<Links>(env_, cluster_.at_site(""), node_, [this] { return now(); });
+  }
   return *links_;
 }
 
 void Registry::follow() {
   if (confirming_ || !cluster_.credentials.secured()) return;
+  clock_.emplace(env_, cluster_.addresses(RoleKind::kGateway),
+                 cluster_.hello(node_, wire::Hello::CLOCK));
   confirming_ = env_.every(kConfirmPeriod, [this] { ask_for_confirmation(); });
   ask_for_confirmation();
+}
+
+UnixNanos Registry::now() const {
+  return (clock_ ? clock_->earliest() : std::nullopt).value_or(env_.wall_clock());
 }
 
 void Registry::ask_for_confirmation() {
@@ -44,35 +86,65 @@ void Registry::ask_for_confirmation() {
   confirmations_.push_back(links().catalog.confirm([](bool) {}));
 }
 
-const Catalog* Registry::copy() const {
-  return links_ && links_->catalog.has_copy() ? &links_->catalog.copy() : nullptr;
+std::optional<Instant> Registry::confirmed_at() const {
+  return clock_ && clock_->earliest() ? links_->catalog.confirmed_at() : std::nullopt;
 }
 
+// A copy that most gateways have never confirmed may be from one that lags behind what this node
+// knew before it restarted.
+const Catalog* Registry::copy() const { return confirmed_at() ? &links_->catalog.copy() : nullptr; }
+
 bool Registry::is_in_doubt() const {
-  const auto confirmed = links_ ? links_->catalog.confirmed_at() : std::nullopt;
+  const std::optional<Instant> confirmed = confirmed_at();
   return !confirmed || env_.now() - *confirmed > kMaxAge;
 }
 
 Finding Registry::identify(std::string_view secret) const {
-  Finding found = keys_.identify(secret, copy(), env_.wall_clock());
+  Finding found = keys_.identify(secret, copy(), now());
   found.caller.is_in_doubt = !found.caller.is_unlimited && is_in_doubt();
-  // The token may be newer than our copy.
-  if (found.verdict == Verdict::kUnknown && secret.starts_with(kTokenMark) && is_in_doubt()) {
-    found.verdict = Verdict::kUndecided;
-  }
+  if (found.may_be_new && is_in_doubt()) found.verdict = Verdict::kUndecided;
   return found;
+}
+
+bool Registry::is_unsure_of(std::string_view secret) const {
+  const Finding found = identify(secret);
+  return found.may_be_new || found.verdict == Verdict::kUndecided;
+}
+
+void Registry::catch_up(std::function<void()> then) {
+  waiting_.push_back(std::move(then));
+  if (!giving_up_) begin_catching_up();
+}
+
+void Registry::begin_catching_up() {
+  catching_up_ = std::exchange(waiting_, {});
+  giving_up_ = env_.after(kMaxAge, [this] { end_catching_up(); });
+  ask_to_catch_up();
+}
+
+void Registry::ask_to_catch_up() {
+  asking_ = links().catalog.confirm(
+      [this](bool) { copy() != nullptr ? end_catching_up() : ask_to_catch_up(); });
+}
+
+void Registry::end_catching_up() {
+  const auto served = std::exchange(catching_up_, {});
+  asking_.reset();
+  giving_up_.reset();
+  if (!waiting_.empty()) begin_catching_up();
+  for (const auto& then : served) then();
 }
 
 bool Registry::confirm(Caller& caller) const {
   caller.is_in_doubt = !caller.is_unlimited && is_in_doubt();
-  return verdict_on(caller, copy(), env_.wall_clock()) == Verdict::kValid;
+  return verdict_on(caller, copy(), now()) == Verdict::kValid;
 }
 
-Caller Registry::with_session(Caller caller, Duration length) const {
+std::optional<Caller> Registry::with_session(Caller caller, Duration length) const {
+  if (is_in_doubt()) return std::nullopt;
   if (caller.session.empty()) caller.session = random_hex(kSessionBytes);
-  caller.since = env_.wall_clock();
-  caller.revision = copy() != nullptr ? copy()->revision() : 0;
-  caller.until = std::min(caller.until, caller.since + length);
+  date_session(caller, *copy());
+  caller.until = std::min(caller.until, now() + length);
   caller.rights.erase(Right::kFeed);
   caller.lines.clear();
   return caller;
@@ -81,8 +153,11 @@ Caller Registry::with_session(Caller caller, Duration length) const {
 void Registry::sign_out(std::span<const Caller> callers, std::function<void(bool)> done) {
   wire::CatalogChange change;
   CatalogClient& catalog = links().catalog;
+  std::set<std::string_view> sessions;
   for (const Caller& caller : callers) {
-    end_session(change, caller, catalog.copy(), env_.wall_clock());
+    if (!sessions.insert(caller.session).second) continue;
+    end_session(change, caller, catalog.copy(), now());
+    audit_in(change, caller, Event::kSignOut, "");
   }
   const auto slot = sign_outs_.emplace(sign_outs_.end());
   *slot = catalog.change(change, [this, slot, done = std::move(done)](const auto& outcome) {
@@ -91,17 +166,27 @@ void Registry::sign_out(std::span<const Caller> callers, std::function<void(bool
   });
 }
 
-void Registry::watch(std::weak_ptr<const void> alive, Caller caller,
-                     std::function<bool(const Caller&)> allows, std::function<void()> cut) {
-  if (caller.is_unlimited) return;
+Registry::Lease Registry::watch(std::weak_ptr<const void> alive, Caller caller,
+                                std::function<bool(const Caller&)> allows,
+                                std::function<void()> cut) {
+  if (caller.is_unlimited) return nullptr;
   watches_.push_back({std::move(alive), std::move(caller), std::move(allows), std::move(cut)});
+  renew(watches_.back());
   if (!checking_) checking_ = env_.every(kCheckPeriod, [this] { check_watches(); });
+  return watches_.back().lease;
+}
+
+bool Registry::renew(Watch& watch) const {
+  const bool holds = confirm(watch.caller) && watch.allows(watch.caller);
+  const std::optional<Instant> confirmed = confirmed_at();
+  *watch.lease = holds && confirmed ? *confirmed + kLeaseLength : Instant{};
+  return holds;
 }
 
 void Registry::check_watches() {
   std::erase_if(watches_, [this](Watch& watch) {
     if (watch.alive.expired()) return true;
-    if (confirm(watch.caller) && watch.allows(watch.caller)) return false;
+    if (renew(watch)) return false;
     watch.cut();
     return true;
   });
@@ -115,6 +200,12 @@ void Registry::audit(const Caller& caller, Event event, std::string_view what,
   } else if (then) {
     then(true);
   }
+}
+
+void Registry::audit_in(wire::CatalogChange& change, const Caller& caller, Event event,
+                        std::string_view what) const {
+  if (!cluster_.credentials.secured()) return;
+  attach_audit(env_, change, {now(), node_, caller, event, what});
 }
 
 }  // namespace comove::users

@@ -1,5 +1,6 @@
 #include "users/rights.hpp"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -22,8 +23,13 @@ std::string_view whom_of(std::string_view share) {
   return share.substr(share.starts_with(kManage) ? kManage.size() : 0);
 }
 
+bool has_kind(std::string_view whom) {
+  return whom.starts_with("user:") || whom.starts_with("token:") || whom.starts_with(kTeam);
+}
+
 bool may_manage(const Caller& caller, const Thing& thing) {
-  if (thing.kind == Thing::Kind::kView && caller.rights.contains(Right::kManageAllViews)) {
+  if (thing.kind == Thing::Kind::kView && caller.rights.contains(Right::kManageAllViews) &&
+      caller.rights.contains(Right::kCreate)) {
     return true;
   }
   return thing.owner == caller.name || std::ranges::any_of(thing.shares, [&](const auto& share) {
@@ -82,6 +88,12 @@ bool may(const Caller& caller, Action action, const Thing& thing) {
   return false;
 }
 
+bool cannot_tell(const Caller& caller, Action action, const Thing& thing) {
+  Caller confirmed = caller;
+  confirmed.is_in_doubt = false;
+  return !may(caller, action, thing) && may(confirmed, action, thing);
+}
+
 std::string_view refusal_of(Action action) {
   switch (action) {
     case Action::kAskStatus:
@@ -113,14 +125,21 @@ bool is_among(const Caller& caller, std::string_view whom) {
 
 void require_share(std::string_view share) {
   const std::string_view whom = whom_of(share);
-  const bool is_named =
-      (whom.starts_with("user:") || whom.starts_with("token:") || whom.starts_with(kTeam)) &&
-      whom.find(':') + 1 < whom.size();
+  const bool is_named = has_kind(whom) && whom.find(':') + 1 < whom.size();
   if (share.size() > kMaxShareBytes || !is_printable(share) || (!is_named && whom != kEveryone)) {
     throw Error(
         "a share is user:NAME, token:NAME, team:NAME or everyone, in at most {} bytes; put manage: "
         "before it to allow changes",
         kMaxShareBytes);
+  }
+  // Only a team's name may have a comma.
+  const std::vector<std::string> words = absl::StrSplit(std::string(whom), absl::ByAnyChar(",; "));
+  const auto is_share = [](std::string_view word) { return has_kind(whom_of(word)); };
+  if (std::any_of(words.begin() + 1, words.end(), is_share) ||
+      (!whom.starts_with(kTeam) && whom.find(',') < whom.size()) || whom.ends_with(' ') ||
+      whom[whom.find(':') + 1] == ' ') {
+    throw Error("\"{}\" names nobody; give each share by itself, with no space round the name",
+                share);
   }
 }
 

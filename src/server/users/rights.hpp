@@ -44,7 +44,7 @@ struct Caller {
   std::string token;
   std::string token_key;
   std::string session;
-  /// When it began, by the clock and by the catalog.
+  /// When it began, by the log's clock and by the catalog.
   UnixNanos since{};
   std::uint64_t revision = 0;
   UnixNanos until = UnixNanos::max();
@@ -82,6 +82,9 @@ struct Thing {
 /// The one decision, for publishers and gateways alike. A thing that the caller may not read is to
 /// be treated as if it did not exist.
 bool may(const Caller& caller, Action action, const Thing& thing = {});
+
+/// Whether may() says no only because this node is in doubt. That is no refusal.
+bool cannot_tell(const Caller& caller, Action action, const Thing& thing = {});
 
 /// Tells a caller that may not do this what it would need.
 std::string_view refusal_of(Action action);

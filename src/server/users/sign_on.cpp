@@ -16,9 +16,9 @@ namespace {
 
 constexpr std::size_t kLanes = 4;
 constexpr std::size_t kSecretBytes = 16;
-/// Together they fit a cookie.
+/// With them, or the second and a ticket, an answer's head fits the 4 KiB that proxies allow.
 constexpr std::size_t kMaxRedirectBytes = 512;
-constexpr std::size_t kMaxBackBytes = 2000;
+constexpr std::size_t kMaxBackBytes = 800;
 constexpr Duration kDiscoveryLife = 10min;
 
 /// What proves that the steps of one sign-in belong together. Only nodes can work them out.
@@ -51,13 +51,13 @@ wire::SignOnAttempt attempt_from(std::string_view page, UnixNanos now) {
 
 }  // namespace
 
-SignOn::SignOn(Env& env, const Keyring& keys, const std::string& path)
-    : env_(env), keys_(keys), file_(load_sign_on(path)) {
+SignOn::SignOn(Env& env, const Registry& registry, const std::string& path)
+    : env_(env), registry_(registry), keys_(registry.keys()), file_(load_sign_on(path)) {
   while (lanes_.size() < kLanes) lanes_.push_back(env.make_lane("sign-on"));
 }
 
 void SignOn::begin(std::string_view page, std::function<void(const Start&)> done) {
-  const wire::SignOnAttempt attempt = attempt_from(page, env_.wall_clock());
+  const wire::SignOnAttempt attempt = attempt_from(page, registry_.now());
   const auto send = [this, attempt, done = std::move(done)](const std::string& error) {
     if (!error.empty()) return done({.error = error});
     const Proofs proofs(keys_, attempt);
@@ -80,7 +80,7 @@ void SignOn::begin(std::string_view page, std::function<void(const Start&)> done
 void SignOn::finish(std::string_view attempt, std::string_view state, std::string code,
                     std::function<void(const Arrival&)> done) {
   wire::SignOnAttempt begun;
-  const UnixNanos now = env_.wall_clock();
+  const UnixNanos now = registry_.now();
   const bool is_ours = begun.ParseFromString(keys_.unseal("sign-on", attempt).value_or(""));
   const Proofs proofs(keys_, begun);
   if (!is_ours || begun.until_ns() < count(now) || !is_same_secret(state, proofs.state)) {

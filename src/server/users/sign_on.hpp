@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "runtime/env.hpp"
+#include "users/registry.hpp"
 #include "users/sign_on_file.hpp"
 
 namespace comove::users {
@@ -37,7 +38,7 @@ class SignOn {
   };
 
   /// Throws Error if the file is wrong. The references outlive this.
-  SignOn(Env& env, const Keyring& keys, const std::string& path);
+  SignOn(Env& env, const Registry& registry, const std::string& path);
 
   Duration session_length() const { return file_.session_length; }
 
@@ -54,6 +55,7 @@ class SignOn {
                      std::function<void(const std::string&)> done);
 
   Env& env_;
+  const Registry& registry_;
   const Keyring& keys_;
   SignOnFile file_;
   std::shared_ptr<const Endpoints> endpoints_;

@@ -3,6 +3,7 @@
 #include "sim/gateway/rig.hpp"
 #include "sim/world/seeds.hpp"
 #include "users/entries.hpp"
+#include "users/trail_reader.hpp"
 
 namespace comove {
 namespace {
@@ -13,9 +14,10 @@ using Words = std::set<std::string>;
 /// A secured cluster, and an operator who makes and revokes tokens.
 class Firm : public Rig {
  public:
-  explicit Firm(std::uint64_t seed)
+  explicit Firm(std::uint64_t seed, const std::function<void(Cluster&)>& adjust = {})
       : Rig(seed,
-            [](Cluster& made) {
+            [&](Cluster& made) {
+              if (adjust) adjust(made);
               made.credentials = {
                   .authority = "a", .node_token = "n", .feed_token = "f", .view_token = "v"};
             }),
@@ -47,6 +49,18 @@ class Firm : public Rig {
     make(change);
   }
 
+  users::Registry& start_registry(const std::string& host) {
+    auto& registry = start<users::Registry>(host, world.machine(host), cluster, host);
+    registry.follow();
+    return registry;
+  }
+
+  void end_all_sessions() {
+    wire::CatalogChange change;
+    users::end_sessions(change, "", world.true_time());
+    make(change);
+  }
+
   /// Whether the leader lets this token make the call and send the message, if there is one.
   bool admits(const std::string& token, wire::Hello::Purpose purpose,
               const wire::Message& message = {}) {
@@ -70,15 +84,17 @@ class Firm : public Rig {
     return !is_refused;
   }
 
-  std::string trail() {
-    std::string lines;
+  users::TrailReader read_trail() {
+    users::TrailReader reader;
     const auto records = query<wire::Record>(
         [](Archive& archive, auto each, auto done) { return archive.catalog_changes(each, done); });
-    for (const wire::Record& record : records.value()) {
-      wire::CatalogChange change;
-      change.ParseFromString(record.catalog());
-      for (const auto& entry : change.writes()) lines += entry.value();
-    }
+    for (const wire::Record& record : records.value()) reader.take(record);
+    return reader;
+  }
+
+  std::string trail() {
+    std::string lines;
+    for (const std::string& line : read_trail().lines()) lines += line + "\n";
     return lines;
   }
 
@@ -157,6 +173,8 @@ TEST(Users, EachKindOfCredentialMayMakeTheseCallsAndNoOthers) {
   EXPECT_EQ(allowed(firm.create("d", {Right::kFeed}, {"own"})), own_line);
   EXPECT_EQ(allowed(firm.create("e", {Right::kRead, Right::kOperate})),
             (reading + Words{"PROPOSE", "archive 7", "CATALOG_CHANGES"}));
+  EXPECT_EQ(allowed(firm.create("i", {Right::kOperate})),
+            (any + Words{"READ", "PROPOSE", "archive 7", "CATALOG_CHANGES"}));
   EXPECT_EQ(allowed(firm.create("g", {Right::kReadAllBooks})), any);
   const users::Caller ann{.name = "user:ann", .rights = {Right::kRead}, .session = "1"};
   EXPECT_EQ(allowed(users::Keyring(firm.cluster).ticket(ann)), reading);
@@ -204,6 +222,144 @@ TEST(Users, ARevocationEndsAProducersRun) {
   firm.revoke(own.credentials.feed_token);
   firm.world.run_for(2s);
   EXPECT_THAT(producer.outcome, testing::HasSubstr("revoked"));
+}
+
+const users::Caller kAnn{.name = "user:ann", .rights = {Right::kRead}};
+
+TEST(Users, ANodeThatRestartsWithoutTheLogTakesNoTicketAndBeginsNoSession) {
+  Firm firm(1);
+  auto& first = firm.start_registry("p");
+  firm.world.run_for(1s);
+  const std::string ticket = first.keys().ticket(first.with_session(kAnn, 1h).value());
+  firm.end_all_sessions();
+  firm.world.network().isolate("q");
+  auto& restarted = firm.start_registry("q");
+  firm.world.run_for(3s);
+  EXPECT_EQ(first.identify(ticket).verdict, users::Verdict::kEnded);
+  EXPECT_EQ(restarted.identify(ticket).verdict, users::Verdict::kUndecided);
+  EXPECT_EQ(restarted.identify("v").verdict, users::Verdict::kValid);
+  EXPECT_FALSE(restarted.with_session(kAnn, 1h));
+}
+
+TEST(Users, AnEndingEndsJustTheEarlierSessionsWhateverAPublishersClockSays) {
+  for (const Duration error : {-2400h, 0h, 2400h}) {
+    Firm firm(1);
+    firm.world.machine("p").conditions.clock_error = error;
+    auto& registry = firm.start_registry("p");
+    const auto& other = firm.start_registry("q");
+    firm.end_all_sessions();
+    std::string ticket;
+    registry.catch_up(
+        [&] { ticket = registry.keys().ticket(registry.with_session(kAnn, 1h).value()); });
+    firm.world.run_for(1s);
+    EXPECT_EQ(registry.identify(ticket).verdict, users::Verdict::kValid);
+    EXPECT_EQ(other.identify(ticket).verdict, users::Verdict::kValid);
+    firm.end_all_sessions();
+    firm.world.run_for(1s);
+    EXPECT_EQ(other.identify(ticket).verdict, users::Verdict::kEnded);
+  }
+}
+
+TEST(Users, ATokenHoldsAtADistantNodeAsSoonAsItIsMade) {
+  Firm firm(1);
+  firm.world.network().conditions.distance = [](const std::string& from, const std::string& to) {
+    return from == "p" || to == "p" ? 150ms : 0ms;
+  };
+  auto& registry = firm.start_registry("p");
+  firm.world.run_for(3s);
+  const std::string token = firm.create("a", {Right::kRead});
+  ASSERT_TRUE(registry.is_unsure_of(token));
+  std::optional<users::Verdict> verdict;
+  registry.catch_up([&] { verdict = registry.identify(token).verdict; });
+  firm.world.run_for(1s);
+  EXPECT_EQ(verdict, users::Verdict::kValid);
+}
+
+TEST(Users, AGatewayThatIsCutOffKnowsATokenThatHadNotCalledBefore) {
+  Firm firm(1);
+  wire::Hello hello = firm.cluster.hello("caller", wire::Hello::STATUS);
+  hello.set_token(firm.create("a", {Right::kFeed}));
+  firm.world.run_for(1s);
+  for (const char* other : {"g2", "g3"}) firm.world.machine(other).lose_power();
+  firm.world.run_for(3s);
+  bool is_admitted = false;
+  const Dialer dialer(firm.world.machine("reader"), {{"g1", 1}}, hello,
+                      {.on_message = [&](wire::Message& it) { is_admitted |= it.has_status(); }});
+  EXPECT_TRUE(firm.world.run_until([&] { return is_admitted; }, 5s));
+}
+
+TEST(Users, TheTrailHasALineForEachChangeThatIsMadeAndForNoOther) {
+  Firm firm(1);
+  std::vector<Handle> tries;
+  for (const std::string what : {"made", "beaten"}) {
+    wire::CatalogChange change;
+    users::add_token(change, {.name = "token:a", .token = "a"}, firm.catalog.copy());
+    users::attach_audit(firm.world.machine("operator"), change, {.caller = kAnn, .what = what});
+    tries.push_back(firm.catalog.change(change, [](const auto&) {}));
+  }
+  firm.world.run_for(1s);
+  EXPECT_THAT(firm.trail(), testing::AllOf(testing::HasSubstr("made"),
+                                           testing::Not(testing::HasSubstr("beaten"))));
+}
+
+TEST(Users, TheTrailIsOldestFirstThoughANodeHeldItsLines) {
+  Firm firm(1);
+  auto& held = firm.start_registry("p");
+  auto& prompt = firm.start_registry("q");
+  firm.world.network().isolate("p");
+  held.audit(kAnn, users::Event::kExport, "earlier");
+  firm.world.run_for(1s);
+  prompt.audit(kAnn, users::Event::kExport, "later");
+  firm.world.run_for(1s);
+  firm.world.network().heal();
+  firm.world.run_for(10s);
+  EXPECT_THAT(firm.read_trail().lines(),
+              testing::ElementsAre(testing::HasSubstr("earlier"), testing::HasSubstr("later")));
+  EXPECT_THAT(firm.read_trail().gaps(), testing::IsEmpty());
+}
+
+TEST(Users, AReadOfTheTrailSaysWhatRetentionHasCut) {
+  Firm firm(1, [](Cluster& cluster) {
+    cluster.settings.set_step_s(60);
+    cluster.settings.set_window(5);
+    cluster.tuning.election_timeout = 1500ms;
+    cluster.tuning.retention_bytes = 1;
+  });
+  firm.end_all_sessions();
+  Producer& producer = firm.produce("a", {});
+  firm.world.run_for(1s);
+  producer.ticker.reset();
+  firm.world.run_for(18min);
+  EXPECT_THAT(firm.read_trail().gaps(), testing::ElementsAre(testing::EndsWith("until now")));
+  firm.end_all_sessions();
+  EXPECT_THAT(firm.read_trail().gaps(), testing::ElementsAre(testing::HasSubstr("until 20")));
+}
+
+TEST(Users, AnOrderlyStopLosesNoLineOrCountEvenWithoutTheLog) {
+  for (const bool is_cut_off : {false, true}) {
+    Firm firm(1);
+    Env& env = firm.world.machine("p");
+    firm.world.machine("p").boot([](Env&) { return std::make_shared<char>(); });
+    std::optional<users::Registry> registry;
+    const auto start = [&] {
+      registry.emplace(env, firm.cluster, "p");
+      registry->keep_audit_in(env.disk(), "audit");
+    };
+    start();
+    if (is_cut_off) firm.world.network().isolate("p");
+    for (int i = 0; i < 150; ++i) registry->audit(kAnn, users::Event::kExport, "csv");
+    registry->flush_audit([] {});
+    firm.world.run_for(1s);
+    registry.reset();
+    if (is_cut_off) {
+      firm.world.network().heal();
+      start();
+      firm.world.run_for(5s);
+    }
+    const std::string trail = firm.trail();
+    EXPECT_EQ(std::ranges::count(trail, '\n'), 121);
+    EXPECT_THAT(trail, testing::HasSubstr(R"("count":30)"));
+  }
 }
 
 /// How long a publisher goes on serving a private view after the token's revocation, under a

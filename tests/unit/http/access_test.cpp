@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/beast/http/write.hpp>
 #include <boost/json.hpp>
+#include <sstream>
 
 #include "http/routes.hpp"
 #include "unit/http/site.hpp"
@@ -150,6 +152,53 @@ TEST(Access, ABrowserSignsInOnceAndCanReachEveryPublisher) {
   EXPECT_EQ(opened[Field::sec_websocket_protocol], "comove");
 }
 
+TEST(Access, AnAnswerIsWithheldIfItsShareEndsWhileItIsRead) {
+  Site site{true};
+  wire::ListView list;
+  list.set_owner("user:bob");
+  list.add_shares("user:ann");
+  site.log.define("own@user:bob", false, list);
+  site.log.decide_list(site.now(), "own@user:bob");
+  list.clear_shares();
+  const Version next = site.now() + 1000s;
+  bool is_changed = false;
+  site.log.on_query = [&](const wire::Query& query) {
+    if (query.kind() != wire::Query::RESULTS || query.from() != count(next)) return;
+    if (std::exchange(is_changed, true)) return;
+    site.log.define("own@user:bob", false, list);
+    site.log.decide_list(next, "own@user:bob");
+  };
+  const std::string target = fmt::format("/v1/results/{}?view=own@user:bob", count(next));
+  const std::string ann = header("Authorization", "Bearer " + ticket_for(site.cluster, next));
+  Response response;
+  for (int tries = 0; !is_changed && tries < 100; ++tries) response = site.get(target, ann);
+  ASSERT_TRUE(is_changed);
+  EXPECT_THAT(response.body(), testing::Not(HasSubstr("S0")));
+}
+
+TEST(Access, TheAnswerThatSignsInAUserWithManyTeamsPassesAProxy) {
+  Site site{true};
+  for (const std::size_t bytes : {8, 36, 90}) {
+    users::Caller ann{.name = "user:ann@example.com",
+                      .rights = {users::Right::kRead},
+                      .session = "1",
+                      .until = site.now() + 1h};
+    while (ann.teams.size() < 2500 / bytes) ann.teams.push_back(random_hex(bytes / 2));
+    const users::Keyring keys{site.cluster};
+    const Catalog catalog;
+    const std::string ticket = keys.ticket(ann);
+    EXPECT_LE(ticket.size(), Access::kMaxTicketBytes);
+    EXPECT_EQ(keys.identify(ticket, &catalog, site.now()).caller.teams, ann.teams);
+    const Response response = site.send("POST /v1/session HTTP/1.1\r\nHost: 127.0.0.1\r\n" +
+                                        header("Authorization", "Bearer " + ticket) + "\r\n");
+    ASSERT_EQ(response.result(), Status::no_content);
+    std::ostringstream head;
+    head << response.base();
+    // The redirect after a single sign-on also has an address, and removes a cookie.
+    EXPECT_LE(head.str().size() - ticket.size() + Access::kMaxTicketBytes + 950, 4096);
+  }
+}
+
 TEST(Access, SubprotocolsMayComeInSeveralHeaders) {
   Site site{true};
   const std::string ticket = "ticket." + ticket_for(site.cluster, site.now() + 1h);
@@ -166,7 +215,8 @@ TEST(Access, SubprotocolsMayComeInSeveralHeaders) {
 TEST(Access, ATicketExpiresAndCannotBeExtended) {
   const Cluster cluster{.credentials = {.authority = "set", .view_token = "secret"}};
   const auto check = [&](const std::string& ticket, std::int64_t now) {
-    return users::Keyring{cluster}.identify(ticket, nullptr, to_version(now));
+    const Catalog catalog;
+    return users::Keyring{cluster}.identify(ticket, &catalog, to_version(now));
   };
   const std::string ticket = ticket_for(cluster, to_version(2000));
   const std::string longer = ticket_for(cluster, to_version(9000));

@@ -15,6 +15,7 @@
 #include "http/server.hpp"
 #include "unit/publisher/fake_log.hpp"
 #include "unit/system/held_port.hpp"
+#include "users/keyring.hpp"
 
 namespace comove::http {
 
@@ -56,6 +57,7 @@ class Site {
     start(0);
     start(1);
     run_until([this] { return has_heard(0) && has_heard(1); });
+    if (secured) await_registries();
   }
 
   void start(std::size_t number) { nodes_[number].emplace(*this, cluster.nodes[1 + number]); }
@@ -146,6 +148,17 @@ class Site {
     Publisher publisher;
     Server server;
   };
+
+  /// Until then they can check only token files.
+  void await_registries() {
+    for (std::size_t number = 0; number < nodes_.size(); ++number) {
+      const std::string ticket = users::Keyring{cluster}.ticket({.name = "probe", .session = "1"});
+      const std::string header = "Authorization: Bearer " + ticket + "\r\n";
+      for (int tries = 0; get("/v1/session", header, number).result() != Status::ok; ++tries) {
+        ASSERT_LT(tries, 1000);
+      }
+    }
+  }
 
   void await_publishers(const std::function<bool(Publisher&)>& holds) {
     run_until([&] {

@@ -42,8 +42,8 @@ class FakeLog final : public Role {
   }
 
   /// Makes a list view of the symbols S0 to S2, or with `is_dropped` drops it.
-  void define(const std::string& view, bool is_dropped = false) {
-    wire::ListView list;
+  /// `list` has any other fields.
+  void define(const std::string& view, bool is_dropped = false, wire::ListView list = {}) {
     list.mutable_view()->set_name(view);
     for (const char* symbol : {"S0", "S1", "S2"}) list.add_symbols(symbol);
     wire::CatalogChange change;
@@ -139,6 +139,8 @@ class FakeLog final : public Role {
   std::vector<wire::Step> steps;
   std::vector<wire::Result> endings;
   std::map<std::string, std::set<Link*>> followed_lists;
+  /// Called before a query is answered.
+  std::function<void(const wire::Query&)> on_query;
   int queries = 0;
   /// The ids of those, which a repeated query shares.
   std::set<std::uint64_t> asked;
@@ -147,6 +149,8 @@ class FakeLog final : public Role {
   /// Queries are counted and not answered.
   bool mute = false;
   bool greets = true;
+  /// Changes to the catalog are made, but its followers are not told.
+  bool withholds_changes = false;
   /// A new follower is greeted with at most this many results.
   std::size_t remembered = 64;
 
@@ -199,10 +203,12 @@ class FakeLog final : public Role {
     wire::CatalogMessage message;
     *message.mutable_update() = catalog_.apply(change, {});
     message.mutable_update()->set_log(1);
+    if (withholds_changes) return;
     for (Link* follower : catalog_followers_) follower->send(wire::encode(message));
   }
 
   void answer(Link& caller, const wire::Query& query) {
+    if (on_query) on_query(query);
     ++queries;
     asked.insert(query.id());
     if (mute) return;

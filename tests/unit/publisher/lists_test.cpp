@@ -80,6 +80,45 @@ TEST_F(ListsTest, AViewWithoutResultsAndADroppedOneSayWhyTheyAreStale) {
   EXPECT_EQ(screen.take(), "no result yet; 3; view not in force; ");
 }
 
+/// A reader with whom only the view's first definition is shared.
+class FormerReaderTest : public ListsTest {
+ protected:
+  FormerReaderTest() {
+    compute_to(1);
+    watch({.readable_after =
+               [](const wire::ListView* list) {
+                 return list != nullptr && list->definition() == 1 ? std::optional(to_version(1))
+                                                                   : std::nullopt;
+               },
+           .lease = lease});
+    EXPECT_EQ(screen.take(), "1; ");
+  }
+
+  std::shared_ptr<std::atomic<Instant>> lease =
+      std::make_shared<std::atomic<Instant>>(Instant::max());
+};
+
+TEST_F(FormerReaderTest, IsSentNoResultOfTheNextDefinition) {
+  log->define("mine");
+  compute_to(2);
+  EXPECT_EQ(screen.take(), "");
+  EXPECT_TRUE(screen.subscription->is_unfounded());
+}
+
+TEST_F(FormerReaderTest, IsSentNoResultThatOvertakesItsDefinition) {
+  log->withholds_changes = true;
+  log->define("mine");
+  compute_to(2);
+  EXPECT_EQ(screen.take(), "");
+}
+
+TEST_F(FormerReaderTest, IsSentNothingOnceItsCredentialHasGoneUnchecked) {
+  *lease = host.now();
+  compute_to(2);
+  EXPECT_EQ(screen.take(), "");
+  EXPECT_TRUE(screen.subscription->is_unfounded());
+}
+
 TEST_F(ListsTest, AMessageOnASharedConnectionSaysWhichViewItIsFor) {
   compute_to(1);
   const auto subscription = publisher->outlook().subscribe(

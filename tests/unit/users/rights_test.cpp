@@ -52,6 +52,21 @@ TEST(Rights, AShareNamesSomeone) {
   EXPECT_NO_THROW(require_share("manage:team:Équipe 1"));
 }
 
+TEST(Rights, SeveralSharesAreNotTakenForOne) {
+  for (const char* share : {"user:bob, team:risk", "team:a manage:team:b", "user:a,b", "user: a"}) {
+    EXPECT_THROW(require_share(share), Error) << share;
+  }
+  EXPECT_NO_THROW(require_share("team:CN=Risk, OU=London"));
+}
+
+TEST(Rights, ManagingAllViewsNeedsTheRightToCreate) {
+  Caller admin = trader("ada", "it");
+  admin.rights.insert(Right::kManageAllViews);
+  EXPECT_TRUE(may(admin, Action::kRead, {Thing::Kind::kView, "user:ann"}));
+  admin.rights.erase(Right::kCreate);
+  EXPECT_FALSE(may(admin, Action::kRead, {Thing::Kind::kView, "user:ann"}));
+}
+
 TEST(Tickets, OnlyThisClustersNodesCanMakeOne) {
   const Cluster cluster{.credentials = {.authority = "a", .node_token = "n", .view_token = "v"}};
   Cluster reader = cluster;
@@ -59,7 +74,8 @@ TEST(Tickets, OnlyThisClustersNodesCanMakeOne) {
   Caller ann = trader("ann", "energy");
   ann.session = "1";
   const auto verdict = [&](const std::string& ticket) {
-    return Keyring(cluster).identify(ticket, nullptr, {}).verdict;
+    const Catalog catalog;
+    return Keyring(cluster).identify(ticket, &catalog, {}).verdict;
   };
   EXPECT_EQ(verdict(Keyring(cluster).ticket(ann)), Verdict::kValid);
   EXPECT_EQ(verdict(Keyring(reader).ticket(ann)), Verdict::kUnknown);

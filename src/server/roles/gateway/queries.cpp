@@ -258,9 +258,16 @@ bool is_private(const log::Record& stored) {
   return record.has_catalog() || record.has_lists() || record.has_past_definition();
 }
 
-/// Only the audit trail is wanted of them, and the rest may be private.
-Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
-  const auto add = [](log::Record& stored, wire::Page& page) {
+/// Only the audit trail is wanted of them, and the rest may be private. Each gives its time, and as
+/// `seen` the revision before it, so a reader can tell what is missing. One with no time ends them.
+Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+                       const Reply& reply) {
+  const auto put = [](const wire::CatalogChange& change, wire::Page& page) {
+    wire::Record record;
+    record.set_catalog(change.SerializeAsString());
+    page.add_records(record.SerializeAsString());
+  };
+  const auto add = [put](log::Record& stored, wire::Page& page) {
     page.set_next(stored.key + 1);
     wire::CatalogChange change;
     wire::CatalogChange audited;
@@ -268,12 +275,18 @@ Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const 
     for (const wire::CatalogEntry& entry : change.writes()) {
       if (entry.key().starts_with(kAuditPrefix)) *audited.add_writes() = entry;
     }
-    wire::Record record;
-    record.set_catalog(audited.SerializeAsString());
-    if (!audited.writes().empty()) page.add_records(record.SerializeAsString());
+    audited.set_seen(stored.key - 1);
+    audited.set_time_ns(std::max<std::int64_t>(change.time_ns(), 1));
+    put(audited, page);
+  };
+  wire::CatalogChange end;
+  end.set_seen(std::min<std::uint64_t>(query.to(), ledger.catalog().revision()));
+  const auto finish = [put, end, reply](wire::Page& page) {
+    if (page.next() == 0 && page.error().empty()) put(end, page);
+    reply(page);
   };
   return log.read_marked(kCatalogStream, query.from(), query.to(), page_bytes(query),
-                         paged(add, reply));
+                         paged(add, finish));
 }
 
 /// Reads one page of records. One whose quotes are to be named ends where entries are lost.
@@ -418,7 +431,7 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
     case wire::Query::RECORDS:
       return records(query, log, ledger, reply);
     case wire::Query::CATALOG_CHANGES:
-      return catalog_changes(query, log, reply);
+      return catalog_changes(query, log, ledger, reply);
     default:
       return summary(query, log.status(), ledger, reply);
   }

@@ -43,6 +43,8 @@ struct ListTopic : Topic {
   lists::Definition definition;
   /// The catalog's revision when that was read, or 0 before then.
   std::uint64_t revision = 0;
+  /// The definition of its newest result. Results may come before the catalog's change does.
+  std::uint64_t result_definition = 0;
 };
 
 /// Its topic takes no more results. It is empty if the view was removed before we knew it.

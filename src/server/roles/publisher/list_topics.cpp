@@ -72,6 +72,7 @@ ListTopic* ListTopics::edit(const std::string& view) {
 
 void ListTopics::empty(ListTopic& topic) {
   topic.serial = ++topics_made_;
+  topic.result_definition = 0;
   topic.channel = std::make_shared<const Channel>(step_);
   topic.outlines = std::make_shared<Outlines>(kKeptOutlines);
 }
@@ -99,6 +100,7 @@ void ListTopics::publish(const wire::Result& result) {
   // A list view's result states all that its outline needs.
   channel->add(result, moment, topic->outlines->add(result, cluster_.settings));
   topic->channel = channel;
+  topic->result_definition = result.definition();
   if (!channel->is_current(moment)) return issue_soon();
   env_.metrics().time("list_close_to_screens", *moment.latest - to_version(result.version()));
   ++unissued_ < kResultsInBulletin ? issue_soon() : issue_now();

@@ -91,6 +91,15 @@ std::optional<Outgoing> Subscription::notice(const Bulletin& bulletin, const wir
   return Outgoing{screen::compact(fields)};
 }
 
+std::optional<Version> Subscription::readable_after(const ListTopic& topic, Instant now) {
+  if (wish_.lease && now >= wish_.lease->load()) return {};
+  if (!judged_ || *judged_ != topic.definition) {
+    judged_.emplace(topic.definition);
+    readable_after_ = wish_.readable_after(topic.definition.get());
+  }
+  return readable_after_;
+}
+
 std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const Moment& moment) {
   const bool may_be_loading = moment.now < loaded_by_ && bulletin.has_quorum;
   const ListTopic* topic = topic_in(bulletin) != nullptr ? bulletin.find(*wish_.watch) : nullptr;
@@ -98,11 +107,20 @@ std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const 
   if (topic == nullptr || !bulletin.settings) {
     return may_be_loading ? std::nullopt : stale(bulletin, &nothing, moment);
   }
+  const std::optional<Version> after = readable_after(*topic, moment.now);
+  if (!after) {
+    unfounded_ = true;
+    return {};
+  }
   if (auto message = notice(bulletin, topic->definition.get())) return message;
   const Channel& channel = *topic->channel;
+  // The change that brought a newer definition may have ended the share too.
+  if (*after != Version{} && topic->result_definition > topic->definition->definition()) {
+    return channel.is_current(moment) ? std::nullopt : stale(bulletin, &channel, moment);
+  }
   if (may_be_loading && channel.newest() == Version{}) return {};
   const std::chrono::seconds step = wire::step_of(*bulletin.settings);
-  if (const Version hidden = wire::floor_version(wish_.hidden_until, step); hidden != Version{}) {
+  if (const Version hidden = wire::floor_version(*after, step); hidden != Version{}) {
     if (channel.newest_shown() <= hidden) return stale(bulletin, &nothing, moment);
     if (cursor_.covered && *cursor_.covered < hidden) {
       return skip_to(cursor_, hidden, step,

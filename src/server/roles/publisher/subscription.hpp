@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -36,8 +38,12 @@ struct Wish {
   /// topic has that revision of the catalog.
   WatchPtr watch;
   std::uint64_t revision = 1;
-  /// The screen may be shown only later results.
-  Version hidden_until;
+  /// Given the list view's definition, or null once it is dropped: the screen may be shown only the
+  /// results after this version, or none. It is called on the screen's thread.
+  std::function<std::optional<Version>(const wire::ListView*)> readable_after =
+      [](const wire::ListView*) { return Version{}; };
+  /// If there is one, the screen is shown nothing of a list view from that time on.
+  std::shared_ptr<const std::atomic<Instant>> lease;
   /// Where views share a connection, each message says which it is for, and only the first view
   /// sends heartbeats.
   bool is_tagged = false;
@@ -72,9 +78,9 @@ class Subscription {
   /// The screen has asked for the time. A later next() answers.
   void probe() { probed_ = true; }
 
-  /// Whether it began before the settings were known, and next() has found that they lack its view.
-  /// The screen should be made to ask again, so that it can be refused if there never was such a
-  /// view.
+  /// Whether next() has found that the screen may no longer read its view, or that the settings,
+  /// which were not known when it began, lack that view. The screen should be made to ask again, so
+  /// that it can be refused.
   bool is_unfounded() const { return unfounded_; }
 
  private:
@@ -84,6 +90,8 @@ class Subscription {
   const Topic* topic_in(const Bulletin& bulletin) const;
   /// `list` is the definition of the stream's list view, if it has one.
   std::optional<Outgoing> notice(const Bulletin& bulletin, const wire::ListView* list = nullptr);
+  /// As Wish::readable_after, by the topic's definition as it is now.
+  std::optional<Version> readable_after(const ListTopic& topic, Instant now);
   std::optional<Outgoing> list_news(const Bulletin& bulletin, const Moment& moment);
   /// The next result or skip of a channel whose view is no longer in force.
   std::optional<Outgoing> last_news(const Channel& channel, const Moment& moment);
@@ -97,6 +105,9 @@ class Subscription {
   /// The serial of its topic, or 0. That of a removed view is kept until we have had its results.
   std::uint64_t topic_ = 0;
   Channel::Cursor cursor_;
+  /// The definition that the wish was last asked about, and its answer.
+  std::optional<lists::Definition> judged_;
+  std::optional<Version> readable_after_;
   /// Until then a list view may be loading, which is no reason to call it stale.
   Instant loaded_by_;
   Instant last_sent_;
