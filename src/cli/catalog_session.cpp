@@ -27,34 +27,26 @@ Cluster with_node_token(const Cluster& cluster) {
   return cluster;
 }
 
-void record(SystemEnv& env, CatalogClient& catalog, const std::string& what) {
-  users::AuditTrail trail(env, catalog, std::string(kName), [&] { return env.wall_clock(); });
-  trail.record({.name = std::string(users::kNodeFile)}, users::Event::kChange, what,
-               [&](bool is_logged) {
-                 if (!is_logged) spdlog::warn("this change may be missing from the audit trail");
-                 env.stop();
-               });
-  env.run();
-}
-
 }  // namespace
 
 CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster)
     : env_(env),
       cluster_(with_node_token(cluster)),
-      catalog_(env, cluster_, kName, {users::kTokenPrefix}, {}) {
-  bool is_current = false;
-  const Handle asking = catalog_.confirm([&](bool confirmed) {
-    is_current = confirmed;
-    env.stop();
+      catalog_(env, cluster_, kName, {users::kTokenPrefix}, {}),
+      clock_(env, cluster_.addresses(RoleKind::kGateway),
+             cluster_.hello(kName, wire::Hello::CLOCK)) {
+  const auto is_current = [this] { return catalog_.confirmed_at() && clock_.earliest(); };
+  const Handle asking = catalog_.confirm([](bool) {});
+  const Handle waiting = env.every(1ms, [&, until = env.now() + CatalogClient::kPatience] {
+    if (is_current() || env.now() > until) env.stop();
   });
   env.run();
-  if (!is_current) throw Error("most gateways do not answer; `comove status` says why");
+  if (!is_current()) throw Error("most gateways do not answer; `comove status` says why");
 }
 
 void CatalogSession::change(wire::CatalogChange change, const std::string& what) {
   const users::Caller who{.name = std::string(users::kNodeFile)};
-  users::attach_audit(env_, change, {env_.wall_clock(), kName, who, users::Event::kChange, what});
+  users::attach_audit(env_, change, {now(), kName, who, users::Event::kChange, what});
   auto verdict = wire::CatalogOutcome::UNKNOWN;
   const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
     verdict = outcome.verdict();
@@ -85,8 +77,11 @@ std::vector<std::string> read_audit_trail(SystemEnv& env, const Cluster& cluster
 
 void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what) {
   if (!cluster.credentials.secured()) return;
-  CatalogClient catalog(env, cluster, kName, {users::kTokenPrefix}, {});
-  record(env, catalog, what);
+  try {
+    CatalogSession(env, cluster).change({}, what);
+  } catch (const Error&) {
+    spdlog::warn("this change may be missing from the audit trail");
+  }
 }
 
 std::string note_restore(SystemEnv& env, const Cluster& cluster) {

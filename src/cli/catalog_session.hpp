@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/catalog_client.hpp"
+#include "runtime/cluster_clock.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::cli {
@@ -14,10 +15,13 @@ std::vector<std::string> read_audit_trail(SystemEnv& env, const Cluster& cluster
 /// An operator's hold on the named tokens and the sessions. Its calls block, and throw Error.
 class CatalogSession {
  public:
-  /// Waits for a current copy.
+  /// Waits for a current copy, and for the cluster's time.
   CatalogSession(SystemEnv& env, const Cluster& cluster);
 
   const Catalog& copy() const { return catalog_.copy(); }
+
+  /// The cluster's time, by which entries expire. This machine's may be wrong.
+  UnixNanos now() const { return clock_.earliest().value(); }
 
   /// Makes the change, together with the line `what` of the audit trail.
   void change(wire::CatalogChange change, const std::string& what);
@@ -28,6 +32,7 @@ class CatalogSession {
   SystemEnv& env_;
   Cluster cluster_;
   CatalogClient catalog_;
+  ClusterClock clock_;
 };
 
 /// Writes a change that an operator has made into the audit trail, if the cluster has one.

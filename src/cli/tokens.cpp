@@ -127,7 +127,7 @@ void run(const Options& options, const auto& work) {
   const Cluster cluster = load_cluster(options.cluster);
   SystemEnv env(cluster.credentials);
   CatalogSession session(env, cluster);
-  work(options, session, env.wall_clock());
+  work(options, session, session.now());
 }
 
 }  // namespace

@@ -5,12 +5,15 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
+from e2e.test_feeding_whole import SLOW_CLOCK
 from support.cluster import comove, json_lines, wait_for
 from support.planned import PlannedCluster
 from support.small_market import start_feed
@@ -165,6 +168,30 @@ def test_wrong_tokens_and_sessions_are_in_the_trail_whatever_their_path(tmp_path
         wait_for(lambda: 10 == sum(
             line.get("count", 1) for line in json_lines(cluster.run("audit").stdout)
             if (line["event"], line["node"]) == ("refusal", publisher)))
+
+
+def test_wrong_clocks_neither_undo_a_revocation_nor_lock_an_owner_out(tmp_path):
+    def clock(shift):
+        shim = tmp_path / ("slow.so" if shift.startswith("-") else "fast.so")
+        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim],
+                       input=SLOW_CLOCK.replace("-= 600", shift).encode(), check=True)
+        return mock.patch.dict(os.environ, LD_PRELOAD=str(shim))
+
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        token = create_token(cluster, "ann", "--rights", "read,create")
+        _, ticket = sign_in(cluster, token)
+        with clock("-= 30 * 86400"):
+            cluster.run("tokens", "revoke", "--all-sessions")
+        create_token(cluster, "later")
+        await_status(cluster, 401, ticket)
+
+        cluster.stop_machine(cluster.HOSTS[1])
+        with clock("+= 3600"):
+            cluster.start_machine(cluster.HOSTS[1])
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        for address, symbols in zip(publishers(cluster), (["A", "B", "C"], ["A", "B"])):
+            request = (cluster, "PUT", "/v1/views/own", token, address, {"symbols": symbols})
+            assert wait_for(lambda: (got := ask(*request)).status != 503 and got).status < 300
 
 
 def test_a_token_expires(cluster):

@@ -296,7 +296,7 @@ std::optional<Response> Views::put(const Change& change) {
                                        found->id, wanted.shares().empty() ? "" : ", shared with ",
                                        fmt::join(wanted.shares(), ", "));
   auto verdict =
-      lists::admit(std::move(wanted), catalog_->copy(), *publisher_.settings(), env_.wall_clock());
+      lists::admit(std::move(wanted), catalog_->copy(), *publisher_.settings(), registry_.now());
   auto* admitted = std::get_if<wire::CatalogChange>(&verdict);
   // It may be a repeat, whose first try has itself spoiled the condition.
   if (admitted != nullptr && admitted->writes().empty()) {

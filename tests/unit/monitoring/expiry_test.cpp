@@ -22,7 +22,7 @@ wire::NodeStatus status_with(Duration left) {
   sim::Machine& machine = world.machine("judge");
   machine.boot([&](Env& env) {
     machine.conditions.clock_error = expiry - left - env.wall_clock();
-    status = Reception(env, cluster, {.name = "judge", .address = {"judge", 1}}, role).status();
+    status = Reception(env, cluster, {"judge", RoleKind::kJudge, {"judge", 1}}, role).status();
     return nullptr;
   });
   world.run_for(1ms);
