@@ -175,7 +175,7 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
 
 void Api::handle(const Request& request, Caller caller) {
   if (!must_catch_up(request)) return answer(request, std::move(caller));
-  access_.registry().catch_up([this, request, caller = std::move(caller)] {
+  access_.registry().catch_up([this, request = request, caller = std::move(caller)] {
     publisher_.refresh();
     answer(request, caller);
   });
