@@ -329,7 +329,7 @@ TEST(Users, AReadOfTheTrailSaysWhatRetentionHasCut) {
   Producer& producer = firm.produce("a", {});
   firm.world.run_for(1s);
   producer.ticker.reset();
-  firm.world.run_for(18min);
+  firm.world.run_for(24min);  // Two segments are closed by their age.
   EXPECT_THAT(firm.read_trail().gaps(), testing::ElementsAre(testing::EndsWith("until now")));
   firm.end_all_sessions();
   EXPECT_THAT(firm.read_trail().gaps(), testing::ElementsAre(testing::HasSubstr("until 20")));
