@@ -241,8 +241,8 @@ void GatewayChange::found(bool forced) {
   std::string held;
   repeat([&]() -> std::string {
     try {
-      held =
-          describe_held(CatalogSession(env_, cluster_, held_prefixes()).copy(), env_.wall_clock());
+      const CatalogSession session(env_, cluster_, held_prefixes());
+      held = describe_held(session.copy(), session.now());
       return {};
     } catch (const Error& error) {
       return error.what();

@@ -5,12 +5,15 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
+from e2e.test_feeding_whole import SLOW_CLOCK
 from support.cluster import comove, json_lines, wait_for
 from support.planned import PlannedCluster
 from support.small_market import start_feed
@@ -141,6 +144,54 @@ def test_a_split_and_a_csv_file_are_in_the_trail(cluster, tmp_path):
     audited(cluster, who="token:clerk", event="change", what="split of KO")
     wait_for(lambda: ask(cluster, "GET", "/v1/results?format=csv", token).status == 200)
     audited(cluster, who="token:clerk", event="export", what="GET /v1/results")
+
+
+def test_wrong_tokens_and_sessions_are_in_the_trail_whatever_their_path(tmp_path):
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        first, second = publishers(cluster)[:2]
+        ask(cluster, "POST", "/v1/session", "wrong", first, Origin="https://desk.test")
+        audited(cluster, event="refusal", what="POST /v1/session")
+        ask(cluster, "GET", "/v1/session", "wrong", second)
+        audited(cluster, event="refusal", what="GET /v1/session")
+        judge = cluster.nodes("judge")[0]
+        ask(cluster, "GET", "/metrics", "wrong", f"https://{judge['host']}:{judge['metrics_port']}")
+        audited(cluster, event="refusal", what="GET /metrics", node=judge["name"])
+        token = create_token(cluster, "robot")
+        wait_for(lambda: json.loads(ask(cluster, "GET", "/v1/cluster", token).body).get("ticket"))
+        audited(cluster, event="sign_in", who="token:robot")
+
+        for _ in range(9):
+            assert ask(cluster, "GET", "/v1/latest", "wrong", first).status == 401
+        cluster.stop()
+        cluster.start()
+        publisher = audited(cluster, what="POST /v1/session")["node"]
+        wait_for(lambda: 10 == sum(
+            line.get("count", 1) for line in json_lines(cluster.run("audit").stdout)
+            if (line["event"], line["node"]) == ("refusal", publisher)))
+
+
+def test_wrong_clocks_neither_undo_a_revocation_nor_lock_an_owner_out(tmp_path):
+    def clock(shift):
+        shim = tmp_path / ("slow.so" if shift.startswith("-") else "fast.so")
+        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim],
+                       input=SLOW_CLOCK.replace("-= 600", shift).encode(), check=True)
+        return mock.patch.dict(os.environ, LD_PRELOAD=str(shim))
+
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        token = create_token(cluster, "ann", "--rights", "read,create")
+        _, ticket = sign_in(cluster, token)
+        with clock("-= 30 * 86400"):
+            cluster.run("tokens", "revoke", "--all-sessions")
+        create_token(cluster, "later")
+        await_status(cluster, 401, ticket)
+
+        cluster.stop_machine(cluster.HOSTS[1])
+        with clock("+= 3600"):
+            cluster.start_machine(cluster.HOSTS[1])
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        for address, symbols in zip(publishers(cluster), (["A", "B", "C"], ["A", "B"])):
+            request = (cluster, "PUT", "/v1/views/own", token, address, {"symbols": symbols})
+            assert wait_for(lambda: (got := ask(*request)).status != 503 and got).status < 300
 
 
 def test_a_token_expires(cluster):
