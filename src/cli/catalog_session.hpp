@@ -1,43 +1,41 @@
 #pragma once
 
-#include <functional>
 #include <string>
-#include <string_view>
+#include <vector>
 
 #include "client/catalog_client.hpp"
+#include "runtime/cluster_clock.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::cli {
 
-/// Is given one or more whole lines.
-using EachLines = std::function<void(std::string_view)>;
-
-/// Reads it from the oldest line on. Throws Error.
-void read_audit_trail(SystemEnv& env, const Cluster& cluster, const EachLines& each);
+/// Its lines, oldest first. It warns of any part that the log no longer has. Throws Error.
+std::vector<std::string> read_audit_trail(SystemEnv& env, const Cluster& cluster);
 
 /// An operator's hold on the named tokens and the sessions. Its calls block, and throw Error.
 class CatalogSession {
  public:
-  /// Waits for a current copy.
-  CatalogSession(SystemEnv& env, const Cluster& cluster);
+  /// Waits for a current copy of the entries that start with these, and for the cluster's time.
+  CatalogSession(SystemEnv& env, const Cluster& cluster, std::vector<std::string> prefixes);
 
   const Catalog& copy() const { return catalog_.copy(); }
 
-  /// Makes the change, and then writes `what` into the audit trail.
-  void change(const wire::CatalogChange& change, const std::string& what);
+  /// The cluster's time, by which entries expire. This machine's may be wrong.
+  UnixNanos now() const { return clock_.earliest().value(); }
 
-  void read_trail(const EachLines& each) { read_audit_trail(env_, cluster_, each); }
+  /// Makes the change, together with the line `what` of the audit trail.
+  void change(wire::CatalogChange change, const std::string& what);
+
+  std::vector<std::string> read_trail() { return read_audit_trail(env_, cluster_); }
 
  private:
   SystemEnv& env_;
   Cluster cluster_;
   CatalogClient catalog_;
+  ClusterClock clock_;
 };
 
 /// Writes a change that an operator has made into the audit trail, if the cluster has one.
 void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what);
-
-/// Audits a restore of the main log, and returns what the operator has to know of revocations.
-std::string note_restore(SystemEnv& env, const Cluster& cluster);
 
 }  // namespace comove::cli

@@ -13,6 +13,7 @@
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "files/price_text.hpp"
+#include "files/time_text.hpp"
 #include "market/prices.hpp"
 #include "market/splits.hpp"
 #include "replay/site_versions.hpp"
@@ -156,11 +157,20 @@ struct OpenLog {
 /// Prints the headings, and a row for each split. Only logs with a split have the column for that,
 /// and it returns whether these do.
 bool print_opening(const std::list<OpenLog>& logs) {
+  // Such a split of a site's has counted for no result, and never will.
+  const auto is_too_late = [&](const wire::Split& split) {
+    return std::ranges::any_of(logs.front().summary.last_prices(), [&](const auto& last) {
+      return last.time_ns() >= split.time_ns() && last.symbol() == split.symbol();
+    });
+  };
   Splits known;
   std::string rows;
   for (const OpenLog& log : logs) {
     for (const wire::Split& split : log.summary.splits()) {
-      if (known.has(split)) continue;
+      if (known.find(split) != nullptr || (!log.site.empty() && is_too_late(split))) continue;
+      // Earlier releases took such a mistyped time, which no reader of files does.
+      const UnixNanos time = to_time(split.time_ns());
+      if (time < kEarliestRealTime || time >= kEndOfRealTime) continue;
       known.put(split);
       rows += fmt::format("{},{},0,0,,{}:{}\n", split.time_ns(), csv_cell(split.symbol()),
                           split.shares(), split.per());
