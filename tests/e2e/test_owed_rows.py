@@ -207,3 +207,16 @@ def test_a_file_on_standard_input_is_checked_for_a_writer(cluster, tmp_path):
         print(text(HEADER, rows(0, 5)).rstrip(), end="", file=writer, flush=True)
         done = subprocess.run([BINARY, "feed", "-", "--cluster", cluster.file], stdin=reader)
     assert done.returncode == 1 and numbers(cluster) == [*range(4)]
+
+
+@pytest.mark.parametrize("other, flags", [(rows(-5, 0), ()), (rows(-5, 0), AFTER_STORED),
+                                          (rows(0, 5) + rows(6, 15), ())])
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_run_that_sends_nothing_leaves_its_line_as_it_was(cluster, tmp_path, is_open, other, flags):
+    """The end of a line would close its last window, whose rest the next run may bring."""
+    file = write(tmp_path, rows(0, 10))
+    follow_until(cluster, file, 10) if is_open else feed(cluster, file)
+    cluster.run("feed", write(tmp_path, other, "other.csv"), *flags, check=False)
+    assert numbers(cluster) == [*range(10)]
+    (leader,) = wait_for(lambda: [node for node in cluster.nodes() if node.get("leader")])
+    assert bool(leader.get("lines")) == is_open

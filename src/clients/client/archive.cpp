@@ -103,13 +103,15 @@ Dialer::Handlers Archive::handlers_for(std::size_t gateway) {
   return {.on_message = on_message, .on_close = on_close};
 }
 
-Handle Archive::summary(Each<wire::Summary> each, Done done, bool last_prices) {
+Handle Archive::summary(Each<wire::Summary> each, Done done, bool last_prices,
+                        std::string_view line) {
   const auto unpack = [each = std::move(each)](wire::Page& page, Request&) {
     *page.mutable_summary()->mutable_place() = page.place();
     each(*page.mutable_summary());
   };
   wire::Query query = make_query(wire::Query::SUMMARY, {}, {}, {});
   query.set_last_prices(last_prices);
+  query.set_line(std::string{line});
   return start(std::move(query), unpack, std::move(done));
 }
 
@@ -322,9 +324,9 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
 
 /// Damage is passed over only once every gateway has said that it cannot do better.
 void Archive::decide(Request& request) {
-  if (request.late.size() == gateways_.size()) return take(request, std::move(request.best));
+  if (request.late.size() >= gateways_.keepers()) return take(request, std::move(request.best));
   if (!request.is_damaged || !request.query.all_symbols() ||
-      request.resumes.size() < gateways_.size()) {
+      request.resumes.size() < gateways_.keepers()) {
     return move_on(request);
   }
   const std::int64_t resume = std::ranges::min(std::views::values(request.resumes));

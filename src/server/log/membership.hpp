@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "log/entry.hpp"
 #include "wire/roster.hpp"
@@ -17,8 +18,6 @@ namespace comove::log {
 using Voters = std::bitset<wire::kMaxSeats>;
 
 Voters voters_of(const wire::Roster& roster);
-/// Those of the voters whose votes and acknowledgements count.
-Voters present_voters_of(const wire::Roster& roster);
 
 /// What a replica's disk says of the membership.
 struct MembersRecord {
@@ -30,6 +29,8 @@ struct MembersRecord {
   std::string halt;
   /// It is from before logs had identities.
   bool predates_lineage = false;
+  /// It was made a founder of a restored log, and has had no entry since.
+  bool awaits_leader = false;
 
   bool operator==(const MembersRecord&) const = default;
 };
@@ -79,6 +80,8 @@ class Membership {
 
   std::size_t seats() const { return roster().seats_size(); }
   const wire::Seat& seat(std::size_t rank) const { return roster().seats(static_cast<int>(rank)); }
+  /// Of those of `ranks` that have a seat.
+  std::vector<std::string> names(Voters ranks) const;
 
   /// Whether the roster has this process in its seat. One that has not takes no part in the log.
   bool is_seated() const {
@@ -104,16 +107,20 @@ class Membership {
 
   /// Those whose majority elects and commits.
   Voters voters() const { return voters_of(newest()); }
-  /// Those who may be part of that majority. The other voters are away.
-  Voters present_voters() const { return present_voters_of(newest()); }
-  bool votes(std::size_t rank) const { return rank < wire::kMaxSeats && present_voters()[rank]; }
-  bool is_away(std::size_t rank) const { return !votes(rank) && voters()[rank]; }
+  bool votes(std::size_t rank) const { return rank < wire::kMaxSeats && voters()[rank]; }
 
   /// As ReplicatedLog::found(). `is_blank` says that the disk has no entry and no checkpoint.
   void found(const wire::Roster& roster, bool is_blank);
 
   /// The peers have answered, so a list that came from the Config was no slip, and is stored.
-  void confirm() { record_ = {.roster = roster_, .is_refilling = is_refilling()}; }
+  void confirm() {
+    record_ = {.roster = roster_, .is_refilling = is_refilling(), .awaits_leader = awaits_leader()};
+  }
+  bool awaits_leader() const { return record_.awaits_leader; }
+  /// An entry has come, and goes to the disk after this news.
+  void note_led() { record_.awaits_leader = false; }
+  /// This process has seen the restored log begin, so nobody has put a copy of it on the disk.
+  bool runs_since_founding() const { return runs_since_founding_; }
   /// The disk has all that this replica may once have promised.
   void note_refilled() { record_.is_refilling = false; }
 
@@ -150,6 +157,7 @@ class Membership {
   /// The last change in the log, until it is committed.
   Entry change_;
   bool retired_ = false;
+  bool runs_since_founding_ = false;
 };
 
 }  // namespace comove::log

@@ -77,7 +77,9 @@ class Log final : public ReplicatedLog {
     invariant(state.size() <= kMaxCheckpointBytes, "a checkpoint is within its bound");
     wire::LogCheckpoint checkpoint;
     checkpoint.set_index(index);
-    if (index >= store_.cache_base() && index <= store_.committed()) {
+    if (const auto& latest = *store_.checkpoints().latest(); index == latest.index()) {
+      checkpoint.set_term(latest.term());
+    } else if (index >= store_.cache_base() && index <= store_.committed()) {
       checkpoint.set_term(store_.position(index).term);
     }
     checkpoint.set_state(std::move(state));
@@ -172,8 +174,11 @@ class Log final : public ReplicatedLog {
     report.set_is_blank(store_.is_blank());
     report.set_is_member(members.obstacle().empty() && !members.is_ending() &&
                          members.is_seated() && !members.is_refilling());
-    report.set_is_checked(scrubber_.has_checked());
-    report.set_is_damaged(has_new_damage());
+    // One that is about to start again does not show the log that it will have.
+    report.set_is_checked(scrubber_.has_checked() && !members.is_ending());
+    report.set_awaits_leader(members.awaits_leader());
+    report.set_runs_since_founding(members.runs_since_founding());
+    describe_entries(report);
     report.set_last_term(store_.end().term);
     report.set_last_index(store_.end().index);
     return report;
@@ -199,6 +204,10 @@ class Log final : public ReplicatedLog {
             .catching_up = catching_up_,
             .leading = told_reign_.has_value(),
             .leader = member_.leader(),
+            .is_heard = member_.is_heard(),
+            .voters = store_.members().names(store_.members().voters()),
+            .unheard = store_.members().names(member_.unheard()),
+            .excused = store_.members().names(member_.excused()),
             .term = store_.vote().term,
             .first = store_.base().index + 1,
             .first_kept = store_.first_kept(),
@@ -233,16 +242,31 @@ class Log final : public ReplicatedLog {
     std::function<void(bool)> callback;
   };
 
-  /// Whether it lacks entries, other than those that the log was founded without.
-  bool has_new_damage() const {
-    const Index known = roster().lineage().damaged_through();
-    const std::set<Index>& damaged = store_.archive().damaged();
-    // Without limits, a log that starts late has lost its start.
-    const bool lacks_start =
-        start_record_.has_lost_start() ||
-        (config_.retention.keeps_all() && roster().seats_size() > 1 && store_.base() != kOrigin);
-    return store_.lacks_end() || damaged.upper_bound(known) != damaged.end() ||
-           (lacks_start && store_.base().index > known);
+  /// What the log was founded without does not count as lacking.
+  void describe_entries(wire::SeatReport& report) const {
+    const auto span = [](Index after, Index last) {
+      wire::SeatReport::Entries entries;
+      entries.set_after(after);
+      entries.set_last(last);
+      return entries;
+    };
+    const auto lack = [&](Index after, Index last) {
+      const Index known = roster().lineage().damaged_through();
+      if (last > std::max(after, known)) *report.add_lacking() = span(after, last);
+    };
+    const Archive& archive = store_.archive();
+    Index sound_after = archive.base().index;
+    lack(archive.first_owed() - 1, sound_after);
+    for (const Index last : archive.damaged()) {
+      const Index after = archive.find(last)->name.after.index;
+      lack(after, last);
+      *report.add_sound() = span(std::exchange(sound_after, last), after);
+    }
+    *report.add_sound() = span(sound_after, store_.committed());
+    lack(store_.last().index, store_.end().index);
+    if (store_.end() == store_.last()) {
+      *report.mutable_tail() = span(store_.committed(), store_.last().index);
+    }
   }
 
   std::size_t count_damage() const {
@@ -370,7 +394,7 @@ class Log final : public ReplicatedLog {
       pending_bytes_ -= pending_.front().bytes;
       env_.metrics().time("log_commit", env_.now() - pending_.front().since);
     }
-    catching_up_ = !member_.known_committed() || lag() > (catching_up_ ? 0 : kMaxLagEntries);
+    catching_up_ = catching_up_ ? !is_level() : lag() > kMaxLagEntries;
     if (!told_reign_ && member_.reign() && readable() >= *member_.reign()) {
       told_reign_ = member_.reign();
       listener_.on_leadership(true);
@@ -410,6 +434,13 @@ class Log final : public ReplicatedLog {
 
   Index lag() const {
     return std::max(member_.known_committed().value_or(0), readable()) - readable();
+  }
+
+  /// A new leader does not know how far the log is committed until an entry of its own term is. If
+  /// it has just started, it may name far less than replicas had applied before.
+  bool is_level() const {
+    return member_.known_committed() && lag() == 0 &&
+           store_.position(readable()).term == store_.vote().term;
   }
 
   bool wants_checkpoint() const {

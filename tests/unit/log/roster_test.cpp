@@ -6,6 +6,7 @@
 #include "comove/log_files.pb.h"
 #include "log/storage/store.hpp"
 #include "sim/world/world.hpp"
+#include "wire/frame.hpp"
 
 namespace comove::log {
 namespace {
@@ -59,6 +60,18 @@ TEST(Roster, AChangeCountsFromWhenItIsAppendedUntilItIsOverwritten) {
   EXPECT_FALSE(members.votes(3));
 }
 
+TEST(Roster, FitsAHelloAfterAnyNumberOfRestores) {
+  wire::SeatReport report;
+  *report.mutable_sender() = make_seat("a", {"a", 1});
+  *report.mutable_roster() = first_roster(three(), 1);
+  for (std::uint64_t lot = 2; lot < 2000; lot += 2) {
+    *report.mutable_roster() = wire::plan_founding({&report, 1}, lot);
+    ASSERT_TRUE(wire::descends_from(report.roster().lineage(), lot - 1));
+  }
+  EXPECT_EQ(wire::origin_of(report.roster().lineage()), 1U);
+  EXPECT_LT(report.roster().ByteSizeLong(), wire::kMaxHelloBytes / 3);
+}
+
 TEST(Roster, AChangeOfTheLogThatWasRestoredIsVoid) {
   const Config config = three();
   wire::Roster restored = first_roster(config, 3);
@@ -69,6 +82,22 @@ TEST(Roster, AChangeOfTheLogThatWasRestoredIsVoid) {
   EXPECT_FALSE(members.is_changing());
   members.commit(5);
   EXPECT_EQ(members.seats(), 3U);
+}
+
+/// Release 0.6.0 raised the serial for each excuse.
+TEST(Roster, ALogWhoseSeatsNeverChangedHandsMovesWithItsFileWhateverItsSerial) {
+  wire::Roster stored = first_roster(three(), 1);
+  stored.set_serial(2);
+  Config moved = three();
+  for (Replica& replica : moved.replicas) replica.address.port += 100;
+  Membership members(moved, {.roster = std::make_shared<const wire::Roster>(stored)});
+  EXPECT_TRUE(members.is_seated());
+  EXPECT_EQ(members.roster().serial(), 2U);
+
+  stored.set_serial(3);
+  members.put(make_entry(5, 2, stored));
+  members.commit(5);
+  EXPECT_TRUE(members.is_seated());
 }
 
 TEST(Roster, OneOfANewerFormatIsRefusedAtStartUp) {

@@ -44,6 +44,7 @@ void raise_floor(wire::LineState& line, const wire::QuotesRecord& record,
   const bool is_behind =
       record.has_twin() && record.has_places() && record.places().through() < record.through();
   floor.set_since_cursor(is_behind ? wire::Floor::QUOTES : wire::Floor::NOTHING);
+  floor.clear_cursor_is_void();
   line.mutable_earlier_floor()->set_since_cursor(wire::Floor::NOTHING);
   if (floor.twins() != 0) floor.mutable_before_twins()->set_since_cursor(wire::Floor::NOTHING);
 }
