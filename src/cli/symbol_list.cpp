@@ -116,9 +116,14 @@ Error no_heading(std::string_view line) {
   return Error("no heading in {} is that of symbols; head their column Symbol", shown(line));
 }
 
-void refuse_prose(const Cells& cells) {
-  const auto prose = std::ranges::find_if(cells, is_prose);
-  if (prose != cells.end()) throw no_symbol(*prose);
+/// A feed may have such a symbol as Crude Oil.
+void refuse_sentences(const Cells& cells) {
+  static const std::regex form{"[A-Z].* [a-z]{2}.*"};
+  for (const std::string& cell : cells) {
+    if (!is_prose(cell)) continue;
+    if (std::ranges::count(cell, ' ') > 3 || fits(cell.substr(0, kMaxHeadingLength), form))
+      throw no_symbol(cell);
+  }
 }
 
 std::size_t count_filled(const Cells& row) { return row.size() - std::ranges::count(row, ""); }
@@ -202,7 +207,7 @@ Cells without_heading(Lines lines) {
   }
   Cells all;
   for (std::size_t at = 0; at < rows.size(); ++at) {
-    if (trimmed(lines[at]).find_first_of("\"'") != 0) refuse_prose(rows[at]);
+    if (trimmed(lines[at]).find_first_of("\"'") != 0) refuse_sentences(rows[at]);
     all.insert(all.end(), rows[at].begin(), rows[at].end());
   }
   return all;
@@ -281,7 +286,7 @@ Cells from_table(std::string_view head, bool is_first, Lines lines) {
     if (std::ranges::none_of(row, is_plain_heading)) continue;
     throw Error("another table starts at {}; leave only one", shown(absl::StrJoin(row, ",")));
   }
-  refuse_prose(best.symbols);
+  refuse_sentences(best.symbols);
   return best.symbols;
 }
 
@@ -310,7 +315,7 @@ Cells symbols_in(Lines lines) {
   if (row.size() == 1) return without_heading(lines.subspan(top + 1));
   if (lines.size() > 1) return from_table(lines[top], top == 0, lines.subspan(top + 1));
   std::erase_if(row, [](const std::string& cell) { return rank_of(cell, true) != kNone; });
-  return row;
+  return std::ranges::all_of(row, is_name) ? Cells{} : row;
 }
 
 std::string from_utf16(std::string wide, const std::string& path) {
@@ -347,7 +352,7 @@ std::set<std::string> parse_symbol_list(std::string_view text) {
   std::vector<std::string_view> lines;
   for (const std::string& line : all) {
     const bool is_empty = std::ranges::all_of(cells_of(line), &std::string::empty);
-    if (!is_empty && !line.starts_with("# ")) lines.push_back(line);
+    if (!is_empty && !line.starts_with("# ") && !line.starts_with("```")) lines.push_back(line);
   }
   const Cells found = symbols_in(lines);
   std::set<std::string> symbols{found.begin(), found.end()};

@@ -58,7 +58,8 @@ def _parse(text: str) -> list[str]:
     label, colon, rest = text.partition(":")
     if colon and _rank(label) > NONE:
         text = rest
-    lines = [line for line in text.split("\n") if any(_cells(line)) and not line.startswith("# ")]
+    lines = [line for line in text.split("\n")
+             if any(_cells(line)) and not line.startswith(("# ", "```"))]
     symbols = _symbols_in(lines)
     for symbol in symbols:
         if len(symbol.encode()) > MAX_SYMBOL_BYTES:
@@ -89,9 +90,10 @@ def _symbols_in(lines: list[str]) -> list[str]:
         raise Error(f"there are symbols above the heading {_shown(lines[top])}; remove it")
     if len(row) == 1:
         return _without_heading(lines[top + 1:])
-    if len(lines) == 1:
-        return [cell for cell in row if _rank(cell, True) == NONE]
-    return _from_table(lines[top], top == 0, lines[top + 1:])
+    if len(lines) > 1:
+        return _from_table(lines[top], top == 0, lines[top + 1:])
+    rest = [cell for cell in row if _rank(cell, True) == NONE]
+    return [] if all(map(_is_name, rest)) else rest
 
 
 class _Column(NamedTuple):
@@ -131,7 +133,7 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
     for row in rows:
         if any(re.fullmatch(PLAIN_HEADING, cell, re.ASCII) for cell in row):
             raise Error(f"another table starts at {_shown(','.join(row))}; leave only one")
-    _refuse_prose(best.symbols)
+    _refuse_sentences(best.symbols)
     return best.symbols
 
 
@@ -165,7 +167,7 @@ def _without_heading(lines: list[str]) -> list[str]:
                         "column of symbols Symbol, or give each its own line")
     for line, row in zip(lines, rows):
         if not line.lstrip(" ").startswith(('"', "'")):
-            _refuse_prose(row)
+            _refuse_sentences(row)
     return [cell for row in rows for cell in row]
 
 
@@ -193,9 +195,11 @@ def _is_prose(cell: str) -> bool:
     return bool(re.search("[a-z]", words[0])) and not re.fullmatch("(?ai)[a-z]|equity", words[-1])
 
 
-def _refuse_prose(cells: list[str]) -> None:
-    if prose := next(filter(_is_prose, cells), None):
-        raise _no_symbol(prose)
+def _refuse_sentences(cells: list[str]) -> None:
+    """A feed may have such a symbol as Crude Oil."""
+    for cell in filter(_is_prose, cells):
+        if cell.count(" ") > 3 or re.match("[A-Z].* [a-z]{2}", cell):
+            raise _no_symbol(cell)
 
 
 def _shown(text: str) -> str:

@@ -43,7 +43,7 @@ export function parseList(text) {
     .replace(/^[ \n]*([^:]*):/, (all, label) => (rankOf(label) > NONE ? "" : all));
   const lines = plain
     .split("\n")
-    .filter((line) => cellsOf(line).some(Boolean) && !line.startsWith("# "));
+    .filter((line) => cellsOf(line).some(Boolean) && !/^(# |```)/.test(line));
   const symbols = [...new Set(symbolsIn(lines))].filter(Boolean).sort();
   const long = symbols.find((one) => new TextEncoder().encode(one).length > MAX_SYMBOL_BYTES);
   if (long) throw noSymbol(long);
@@ -89,8 +89,9 @@ function symbolsIn(lines) {
   }
   const below = lines.slice(top + 1);
   if (row.length === 1) return withoutHeading(below);
-  if (lines.length === 1) return row.filter((cell) => rankOf(cell, true) === NONE);
-  return fromTable(lines[top], top === 0, below);
+  if (lines.length > 1) return fromTable(lines[top], top === 0, below);
+  const rest = row.filter((cell) => rankOf(cell, true) === NONE);
+  return rest.every(isName) ? [] : rest;
 }
 
 /** @type {(head: string, isFirst: boolean, lines: string[]) => string[]} */
@@ -106,8 +107,7 @@ function fromTable(head, isFirst, lines) {
     if (rank === NONE) return [];
     const cells = holdings.map((row) => (isNote(row) && !isPlainSymbol(row[at]) ? "" : row[at]));
     const symbols = cells.filter((cell) => cell && !NO_SYMBOL.test(cell));
-    const names = symbols.filter((cell) => /^[A-Z][a-z]| /.test(cell) && !/ equity$/i.test(cell));
-    if (rank === NAMES && names.length * 2 > symbols.length) return [];
+    if (rank === NAMES && symbols.filter(isName).length * 2 > symbols.length) return [];
     // A fund's own ticker is the same in all its holdings' rows.
     return [{ heading, cells, symbols, weight: rank + (new Set(symbols).size > 1 ? PLAIN : 0) }];
   });
@@ -121,7 +121,7 @@ function fromTable(head, isFirst, lines) {
   }
   const other = holdings.find((row) => row.some((cell) => PLAIN_HEADING.test(cell)));
   if (other) throw new ListError(`another table starts at ${shown(other.join())}; leave only one`);
-  const prose = best.symbols.find(isProse);
+  const prose = best.symbols.find(isSentence);
   if (prose) throw noSymbol(prose);
   return best.symbols;
 }
@@ -169,7 +169,7 @@ function withoutHeading(lines) {
     }
   }
   const bare = rows.flatMap((row, at) => (/["']/.test(lines[at].trim()[0]) ? [] : row));
-  const prose = bare.find(isProse);
+  const prose = bare.find(isSentence);
   if (prose) throw noSymbol(prose);
   return rows.flat();
 }
@@ -186,6 +186,13 @@ function isProse(cell = "") {
   if (words.length > 4) return true;
   return words.length > 1 && /[a-z]/.test(words[0]) && !/ ([a-z]|equity)$/i.test(cell);
 }
+
+/** @type {(cell: string) => boolean} A feed may have such a symbol as Crude Oil. */
+const isSentence = (cell) =>
+  isProse(cell) && (cell.split(" ").length > 4 || /^[A-Z].* [a-z]{2}/.test(cell));
+
+/** @type {(cell: string) => boolean} */
+const isName = (cell) => /^[A-Z][a-z]| /.test(cell) && !/ equity$/i.test(cell);
 
 /** @type {(text: string) => string} */
 const shown = (text) => `"${text.slice(0, 60)}${text.length > 60 ? "..." : ""}"`;
