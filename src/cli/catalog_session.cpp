@@ -3,15 +3,14 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
 #include <vector>
 
 #include "base/error.hpp"
-#include "catalog/audit.hpp"
 #include "client/blocking.hpp"
 #include "users/audit_trail.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
+#include "users/trail_reader.hpp"
 
 namespace comove::cli {
 namespace {
@@ -28,32 +27,27 @@ Cluster with_node_token(const Cluster& cluster) {
   return cluster;
 }
 
-void record(SystemEnv& env, CatalogClient& catalog, const std::string& what) {
-  users::AuditTrail trail(env, catalog, std::string(kName));
-  trail.record({.name = std::string(users::kNodeFile)}, users::Event::kChange, what,
-               [&](bool is_logged) {
-                 if (!is_logged) spdlog::warn("this change may be missing from the audit trail");
-                 env.stop();
-               });
-  env.run();
-}
-
 }  // namespace
 
-CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster)
+CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster,
+                               std::vector<std::string> prefixes)
     : env_(env),
       cluster_(with_node_token(cluster)),
-      catalog_(env, cluster_, kName, {users::kTokenPrefix}, {}) {
-  bool is_current = false;
-  const Handle asking = catalog_.confirm([&](bool confirmed) {
-    is_current = confirmed;
-    env.stop();
+      catalog_(env, cluster_, kName, std::move(prefixes), {}),
+      clock_(env, cluster_.addresses(RoleKind::kGateway),
+             cluster_.hello(kName, wire::Hello::CLOCK)) {
+  const auto is_current = [this] { return catalog_.confirmed_at() && clock_.earliest(); };
+  const Handle asking = catalog_.confirm([](bool) {});
+  const Handle waiting = env.every(1ms, [&, until = env.now() + CatalogClient::kPatience] {
+    if (is_current() || env.now() > until) env.stop();
   });
   env.run();
-  if (!is_current) throw Error("most gateways do not answer; `comove status` says why");
+  if (!is_current()) throw Error("most gateways do not answer; `comove status` says why");
 }
 
-void CatalogSession::change(const wire::CatalogChange& change, const std::string& what) {
+void CatalogSession::change(wire::CatalogChange change, const std::string& what) {
+  const users::Caller who{.name = std::string(users::kNodeFile)};
+  users::attach_audit(env_, change, {now(), kName, who, users::Event::kChange, what});
   auto verdict = wire::CatalogOutcome::UNKNOWN;
   const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
     verdict = outcome.verdict();
@@ -62,7 +56,7 @@ void CatalogSession::change(const wire::CatalogChange& change, const std::string
   env_.run();
   switch (verdict) {
     case wire::CatalogOutcome::MADE:
-      return record(env_, catalog_, what);
+      return;
     case wire::CatalogOutcome::CONFLICT:
       throw Error("the tokens were changed meanwhile; run this again");
     case wire::CatalogOutcome::FULL:
@@ -72,48 +66,23 @@ void CatalogSession::change(const wire::CatalogChange& change, const std::string
   }
 }
 
-void read_audit_trail(SystemEnv& env, const Cluster& cluster, const EachLines& each) {
+std::vector<std::string> read_audit_trail(SystemEnv& env, const Cluster& cluster) {
   Archive archive(env, cluster, "audit");
-  // A node that could not tell whether its lines were stored has sent them again.
-  std::set<std::string> seen;
-  const auto take = [&](wire::Record& record) {
-    wire::CatalogChange change;
-    if (!change.ParseFromString(record.catalog())) throw Error("a gateway sent a malformed record");
-    for (const wire::CatalogEntry& entry : change.writes()) {
-      if (entry.key().starts_with(kAuditPrefix) && seen.insert(entry.key()).second) {
-        each(entry.value());
-      }
-    }
-  };
+  users::TrailReader trail;
+  const auto take = [&](wire::Record& record) { trail.take(record); };
   await_query(env,
               [&](Archive::Done done) { return archive.catalog_changes(take, std::move(done)); });
+  for (const std::string& gap : trail.gaps()) spdlog::warn("{}", gap);
+  return std::move(trail).lines();
 }
 
 void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what) {
   if (!cluster.credentials.secured()) return;
-  CatalogClient catalog(env, cluster, kName, {users::kTokenPrefix}, {});
-  record(env, catalog, what);
-}
-
-std::string note_restore(SystemEnv& env, const Cluster& cluster) {
-  audit_change(env, cluster, "restored the log, so the trail may lack the lines just before this");
-  std::string tokens = "those that `comove tokens` lists";
   try {
-    const CatalogSession session(env, cluster);
-    std::vector<std::string> names;
-    for (const auto& holder : users::named_tokens(session.copy(), env.wall_clock())) {
-      names.push_back(holder.token);
-    }
-    tokens = names.empty() ? "none" : fmt::to_string(fmt::join(names, ", "));
-  } catch (const Error& error) {
-    spdlog::warn("cannot list the named tokens: {}", error.what());
+    CatalogSession(env, cluster, {users::kTokenPrefix}).change({}, what);
+  } catch (const Error&) {
+    spdlog::warn("this change may be missing from the audit trail");
   }
-  return fmt::format(
-      "Any revocation or sign-out that came after the log's last entry is undone. Named tokens "
-      "that may have been revoked, and now hold: {}. Revoke those again, and end every session "
-      "with `comove tokens revoke --all-sessions`. Views too are shared as they were then, even "
-      "if they have been deleted since: ask their owners to check.",
-      tokens);
 }
 
 }  // namespace comove::cli

@@ -26,11 +26,17 @@ class Catalog {
   static constexpr std::size_t kMaxChangeBytes = 2 << 20;
   /// A change that would make the entries larger than this is not made.
   static constexpr std::size_t kMaxBytes = 32 << 20;
+  /// Each change by which a restored log withholds access writes this, and is made however full the
+  /// catalog is. It adds a few hundred bytes for each token or view.
+  static constexpr std::string_view kRestoredKey = "restored";
   /// How many changes' outcomes are kept, to tell a repeated change from a new one.
   static constexpr std::size_t kOutcomes = 4096;
 
   /// Throws Error if the change may not be logged.
   static void validate(const wire::CatalogChange& change);
+
+  /// The verdict that the change would get if it came next.
+  wire::CatalogOutcome::Verdict decide(const wire::CatalogChange& change) const;
 
   /// Decides a logged change, and returns its effect. `sealed` is the log's newest version.
   wire::CatalogUpdate apply(const wire::CatalogChange& change, Version sealed);
@@ -50,7 +56,6 @@ class Catalog {
   const wire::CatalogOutcome* outcome_of(std::uint64_t id) const;
 
  private:
-  wire::CatalogOutcome::Verdict decide(const wire::CatalogChange& change) const;
   bool holds(const wire::CatalogChange::Condition& condition) const;
   void write(const wire::CatalogEntry& entry);
 

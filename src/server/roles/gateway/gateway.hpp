@@ -16,6 +16,7 @@
 #include "roles/gateway/lists/list_service.hpp"
 #include "roles/gateway/proposal_box.hpp"
 #include "roles/gateway/read_service.hpp"
+#include "roles/gateway/restored_access.hpp"
 #include "roles/gateway/seat_service.hpp"
 #include "roles/gateway/sites/site_service.hpp"
 #include "roles/gateway/sites/uplink.hpp"
@@ -68,6 +69,8 @@ class Gateway : public Role, private log::Listener {
   Ledger committed_;
   log::Index applied_ = 0;
   log::Index checkpointed_ = 0;
+  /// The key of the site's mark in that checkpoint, if this process has saved it.
+  std::optional<std::int64_t> site_kept_from_;
   /// The oldest step that retention must keep. Empty until a seal has been applied.
   std::optional<log::Mark> keep_from_;
   std::unique_ptr<log::ReplicatedLog> log_;
@@ -78,6 +81,7 @@ class Gateway : public Role, private log::Listener {
   std::optional<Leader> leader_;
   ProposalBox proposals_;
   StallWatch stalls_;
+  RestoredAccess restored_access_;
   CatalogService catalog_;
   ListService lists_;
   SeatService seats_;
