@@ -7,6 +7,7 @@ from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 from support import LocalCluster, comove, wait_for
+from support.made_market import link, noise, prices_of, write_quotes
 from support.small_market import BANKS, ENERGY, START, write_prices
 
 FEBRUARY_11_AT_15_30 = 1644611400
@@ -34,6 +35,20 @@ def test_a_screen_that_waits_for_a_file_ends_on_its_newest_version(page, tmp_pat
         page.press(Keys.LEFT)
         wait_for(lambda: page.version() == newest - 1)
         page.await_text("#members", "XOM")
+
+
+def test_a_break_up_and_a_first_version_say_what_is_on_show(page, tmp_path):
+    returns = noise(420, 60)
+    link(returns, slice(0, 20), 0.95, since=150, until=280)
+    flags = ["--searchers", 1, "--window", 60, "--min-moves", 10]
+    with LocalCluster(tmp_path / "cluster", *flags) as cluster:
+        cluster.run("feed", write_quotes(tmp_path / "quotes.csv", prices_of(returns)))
+        page.visit(cluster)
+        wait_for(lambda: page.texts("#events [data-kind=broke_up]"))
+        page.element("#events [data-kind=broke_up] button").click()
+        assert "before the event of" in page.text("#toast")
+        page.visit(cluster, f"?at={browsable(cluster)['first']}")
+        page.await_text("#notices", "No price has moved in this window.")
 
 
 def test_a_chart_over_midnight_has_dates(page, tmp_path):

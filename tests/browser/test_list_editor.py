@@ -2,6 +2,7 @@
 
 import json
 
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
@@ -69,6 +70,52 @@ def test_a_pasted_list_is_created_changed_and_dropped(page, market):
         page.element("#list-drop").click()
     wait_for(lambda: page.texts("#views button") == ["default", "strict"])
     assert stored(market, "default-banks")["cause"] == "no such view"
+
+
+def test_a_list_gets_the_feeds_spelling_on_a_page_that_has_no_result(page, market):
+    wait_for(market.latest)
+    page.visit(market, "?view=nosuch")
+    page.await_text("#notices", "no view")
+    begin(page, "..")
+    paste(page, "jpm, c\nwfc, gs")
+    page.element("#list-save").click()
+    page.await_text("#list-editor .error", "choose another name")
+    page.element("#list-name").send_keys("lower")
+    paste(page, "JPM, c\nWFC, gs")
+    assert "may be a row of a table, or several symbols" in page.text("#list-editor .unmatched")
+    paste(page, "jpm, c\nwfc, gs")
+    save(page)
+    assert stored(market, "..lower")["symbols"] == ["C", "GS", "JPM", "WFC"]
+
+
+def test_a_list_says_what_it_is_and_what_is_not_in_it(page, market):
+    unknown = [f"UNKNOWN{number}" for number in range(20)]
+    market.run("views", "create", "sparse", "--symbols", ",".join(BANKS + unknown))
+    page.set_viewport(1280, 800)
+    page.open(market, "?view=sparse")
+    page.await_text("#notices", "UNKNOWN1")
+    assert page.element("#facts").size["width"] > 400
+    page.press("/", "XOM", Keys.ENTER)
+    page.await_text("#related .empty", "XOM is not in this list.")
+
+
+def test_a_drop_takes_a_second_click_and_leaves_the_view(page, market):
+    market.run("views", "create", "doomed", "--symbols", ",".join(BANKS))
+    page.open(market, "?view=doomed")
+    edit(page)
+    ActionChains(page.driver).double_click(page.element("#list-drop")).perform()
+    page.await_versions(2)
+    assert page.text("#list-drop") == "Really drop it" and stored(market, "doomed")["symbols"]
+    # The stream tells of the drop before its answer comes.
+    page.run("""const plain = fetch;
+        const told = () => !document.getElementById("views").textContent.includes("doomed");
+        window.fetch = async (url, options) => {
+          const answer = await plain(url, { ...options, signal: undefined });
+          while (options?.method === "DELETE" && !told()) await new Promise((go) => setTimeout(go, 50));
+          return answer;
+        };""")
+    page.element("#list-drop").click()
+    page.await_text("#views [aria-pressed=true]", "default")
 
 
 def test_only_the_names_of_a_book_are_sent_and_only_when_it_is_saved(page, market):

@@ -3,13 +3,13 @@
 import pytest
 from selenium.webdriver.common.keys import Keys
 
-from support import wait_for
+from support import comove, wait_for
 from support.cluster import frozen
 from support.page import Page
 from support.planned import PlannedCluster
 from support.proxy import nginx
-from support.small_market import start_feed
-from support.users import create_token
+from support.small_market import ENERGY, start_feed
+from support.users import client_file, create_token
 
 
 @pytest.fixture(scope="module")
@@ -77,3 +77,24 @@ def test_a_session_ends_on_the_page_while_its_own_publisher_is_paused(secured, p
         assert "XOM" not in page.text("body")
     wait_for(lambda: page.texts("#sign-in[open]"))
     assert ending == "revocation" or not page.driver.get_cookies()
+
+
+@pytest.mark.parametrize("ending", ["unshared", "signed-out"])
+def test_nothing_of_a_private_view_stays_on_the_page(secured, page, tmp_path, ending):
+    ann, bob = (create_token(secured, f"{name}-{ending}", "--user", name, "--rights", "read,create")
+                for name in ("ann", "bob"))
+    as_ann = ["--cluster", client_file(secured, tmp_path / "ann", ann)]
+    name = f"secret-{ending}"
+    comove("views", "create", name, "--symbols", ",".join(ENERGY), "--share", "user:bob", *as_ann)
+    host = secured.nodes("publisher")[0]["host"]
+    page.driver.get(f"https://{host}:{secured.port}/?view={name}@user:ann")
+    sign_in(page, secured, bob)
+    page.await_text("#views [aria-pressed=true]", name)
+    if ending == "unshared":
+        comove("views", "change", name, "--unshare", "user:bob", *as_ann)
+    else:
+        page.element("#sign-out").click()
+        wait_for(lambda: page.run("return document.getElementById('sign-in')?.open"))
+        sign_in(page, secured)
+    page.await_text("#views [aria-pressed=true]", "default")
+    assert name not in page.run("return location.href + document.documentElement.outerHTML")

@@ -42,6 +42,8 @@ async function leave(signedOut) {
   running = undefined;
   document.body.replaceWith(emptyBody);
   document.title = "comove";
+  // The address may name a private view, and the next user may be another.
+  history.replaceState(null, "", location.pathname);
   setText(byId("facts"), "Signed out. Waiting for the publisher at this address.");
   await reachHome(signedOut);
   location.reload();

@@ -6,6 +6,8 @@ import { Navigation } from "./data/navigation.js";
 import { Study } from "./data/study.js";
 import { FeedSymbols } from "./data/symbols.js";
 import { heirOf, recentRises } from "./model/crowds.js";
+import { clock, moment } from "./model/format.js";
+import { labelOf } from "./model/list-views.js";
 import { holds, whereIs } from "./model/members.js";
 import { LINKED_ID_LENGTH, formatPlace } from "./model/place.js";
 import { anyCase } from "./model/spelling.js";
@@ -29,7 +31,7 @@ import { ViewFinder } from "./ui/view-finder.js";
 import { WatchList } from "./ui/watch-list.js";
 
 /** @import { Api } from "./data/api.js" */
-/** @import { Cluster, GroupEvent, Result, View } from "./data/types.js" */
+/** @import { Cluster, GroupEvent, Result } from "./data/types.js" */
 /** @import { Alert } from "./model/alerts.js" */
 /** @import { Directory } from "./model/members.js" */
 /** @import { Place } from "./model/place.js" */
@@ -70,7 +72,7 @@ export class Screen {
   #related = new RelatedPanel((asked) => this.#learn({ asked }));
   #search = new SearchBox((symbol) => this.#find(symbol));
   #table = new GroupTable((id) => this.#choose(id));
-  #events = new EventList(({ listed_at, id }) => this.#goToGroup({ at: listed_at, group: id }));
+  #events = new EventList((event) => this.#visitEvent(event));
   #time = new TimeControls({
     step: (steps) => this.#navigation.step(steps),
     jump: (at) => this.#navigation.go({ at }, "earlier"),
@@ -178,6 +180,7 @@ export class Screen {
   /** @returns {void} */
   draw() {
     if (this.#isClosed) return;
+    if (this.#navigation.live.isWithdrawn) return this.#leaveWithdrawnView();
     if (this.#source.rewinds !== this.#navigation.rewinds) this.#forgetAnswers();
     const { cluster, study, symbols, inquiries } = this.#source;
     const { place, events, live } = this.#navigation;
@@ -260,6 +263,16 @@ export class Screen {
     source.rewinds = source.navigation.rewinds;
   }
 
+  #leaveWithdrawnView() {
+    const { cluster } = this.#source;
+    const { view } = this.#navigation.place;
+    cluster.views = cluster.views.filter(({ name, id }) => !id || name !== view);
+    this.#alerts.forget(view);
+    [this.#opensLargest, this.#crowd] = [true, null];
+    this.#navigation.replace({ view: cluster.views[0].name });
+    this.toast("The list view that was on show is no longer yours to see.");
+  }
+
   #bindButtons() {
     onItem(byId("views"), "click", (view) => this.#showView(view));
     byId("close-group").onclick = () => this.#choose(undefined);
@@ -272,14 +285,15 @@ export class Screen {
   #bindLists() {
     const editor = new ListEditor({
       source: () => ({ ...this.#source, context: this.#context, books: this.#positions.books }),
+      learnSymbols: () => this.#source.symbols.require(),
       saved: (id) => this.#showView(id),
       dropped: (id) => {
         const { cluster } = this.#source;
-        const isDropped = (/** @type {View} */ view) => view.id === id;
-        if (cluster.views.find(isDropped)?.name === this.#navigation.place.view) {
+        // The stream may have told of the drop already, so the view need not be among those known.
+        if ([id, labelOf(id, cluster)].includes(this.#navigation.place.view)) {
           this.#showView(cluster.views[0].name);
         }
-        cluster.views = cluster.views.filter((view) => !isDropped(view));
+        cluster.views = cluster.views.filter((view) => view.id !== id);
         this.toast("Dropped the view. Links to its history go on working.");
         this.draw();
       },
@@ -372,6 +386,14 @@ export class Screen {
     const { result } = this.#navigation.live.scene;
     const isListed = result?.view === view && result.groups.some((group) => group.id === id);
     this.#goToGroup({ view, at: isListed ? undefined : version, group: id });
+  }
+
+  /** @param {GroupEvent} event */
+  #visitEvent({ version, listed_at, id }) {
+    this.#goToGroup({ at: listed_at, group: id });
+    if (listed_at === undefined || listed_at >= version) return;
+    const [then, now] = [moment(listed_at, version), clock(version)];
+    this.toast(`This is #${id} as it was listed at ${then}, before the event of ${now}.`);
   }
 
   /**

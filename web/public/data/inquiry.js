@@ -12,7 +12,7 @@ const MAX_AGE_STEPS = 10;
  * @template Subject, Answer
  */
 export class Inquiry {
-  /** @type {{result: Result, answer?: Answer, cause?: string} | null} */
+  /** @type {{result: Result, answer?: Answer, cause?: string, reason?: string} | null} */
   #outcome = null;
   /** Why the last attempt failed, or "". */
   problem = "";
@@ -80,6 +80,6 @@ export class Inquiry {
 
 /** @param {unknown} error Thrown again if asking again could help. */
 function causeOf(error) {
-  if (isRefusal(error, NOT_FOUND) && error.code !== "not yet") return { cause: error.code };
-  throw error;
+  if (!isRefusal(error, NOT_FOUND) || error.code === "not yet") throw error;
+  return { cause: error.code, reason: error.message };
 }

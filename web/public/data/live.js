@@ -23,6 +23,8 @@ export class Live {
   scene = { sizes: new Sizes() };
   /** @type {Range | undefined} */
   range;
+  /** It is a list view that this page has been shown, and may no longer read. */
+  isWithdrawn = false;
   #api;
   #cluster;
   #changed;
@@ -40,6 +42,7 @@ export class Live {
   #resettledAt = -Infinity;
   /** @type {string | undefined} It changes whenever the log may have lost versions. */
   #log;
+  #isList;
 
   /**
    * @param {Api} api
@@ -56,6 +59,7 @@ export class Live {
     this.#cluster = cluster;
     this.#changed = changed;
     this.#rewound = rewound;
+    this.#isList = cluster.views.some(({ name, id }) => id && name === view);
     this.#stream = new Stream(cluster, view, (message) => this.#take(message), after);
     this.#ranging.now();
   }
@@ -154,6 +158,7 @@ export class Live {
     this.#log = log || this.#log;
     const isOwn = (/** @type {View} */ { name }) => name === this.view;
     const [before, own] = [this.#cluster.views.find(isOwn), views.find(isOwn)];
+    this.#isList ||= !!own?.id;
     // Of the list views, a stream tells only of its own.
     const lists = this.#cluster.views.filter(
       (view) => view.id && (view === before || view.id !== own?.id),
@@ -190,6 +195,8 @@ export class Live {
       if (this.scene.stale && this.#stream.resumes(this.range)) this.scene.stale = undefined;
     } catch (error) {
       if (!isRefusal(error, NOT_FOUND)) return;
+      this.range = undefined;
+      this.isWithdrawn ||= this.#isList;
       this.scene.problem = `This cluster has no view “${this.view}”. Choose one above.`;
     }
     this.#changed();

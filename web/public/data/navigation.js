@@ -98,6 +98,15 @@ export class Navigation {
     this.#enter(to, side, meanwhile);
   }
 
+  /**
+   * A move that leaves no way back.
+   * @param {Place} place
+   */
+  replace(place) {
+    history.replaceState(null, "", formatPlace(place));
+    this.#enter(place);
+  }
+
   /** @param {number | undefined} group */
   open(group) {
     this.#group = group;

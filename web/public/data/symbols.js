@@ -45,9 +45,15 @@ export class FeedSymbols {
     this.#loading.soon();
   }
 
+  /** Reads them if no result has been on show to prompt that. */
+  async require() {
+    if (!this.known) await this.#load();
+  }
+
   async #load() {
     try {
-      this.#know(await this.#api.symbols());
+      const symbols = await this.#api.symbols();
+      if (symbols.length > 0) this.#know(symbols);
       this.#changed();
     } catch {
       this.#readAt = -Infinity;

@@ -110,7 +110,8 @@ export function whereIs(symbol, { result, stale, pending }, carried, keyOf = any
   const was = stale ? "was " : "";
   if (id !== undefined) return { id, text: `${was}in #${id}` };
   const isAbsent = carried && !carried.has(keyOf(symbol));
-  return { text: isAbsent ? "not seen in the feed" : `${was}in no group` };
+  const none = `${was}in no group${result.definition ? " of this list" : ""}`;
+  return { text: isAbsent ? "not seen in the feed" : none };
 }
 
 /**

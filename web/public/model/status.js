@@ -94,7 +94,10 @@ export function noticesOf(scene) {
   // The farm does not search a list view.
   const unsearched =
     !result.definition && (scene.history ? result.searchers === 0 : scene.unsearched);
-  const still = (result.unmoved_steps ?? 0) * result.step;
+  // A window may reach back to before the first quote.
+  const { unmoved_steps = 0, window = Infinity, step } = result;
+  const still =
+    unmoved_steps >= window ? "in this window" : `for ${duration(unmoved_steps * step)}`;
   return Object.entries({
     History: scene.history && historyText(result, scene),
     Late: !scene.history && result.late && lateText(result, scene.joined),
@@ -102,7 +105,7 @@ export function noticesOf(scene) {
     "Missing feed": sentence("Sealed without", result.missing_lines),
     "Late quotes": sentence("This window is affected by", lateQuotes),
     "Silent feed": sentence("No usable quotes from", result.silent_lines),
-    "Still prices": isStill(result) && `No price has moved for ${duration(still)}.`,
+    "Still prices": isStill(result) && `No price has moved ${still}.`,
     "Graph missing": lacksGraph(scene) && "These groups are true, but new ones may be missed.",
     "No searchers": unsearched && !lacksGraph(scene) && "New groups may have been missed.",
     "Warming up": result.warming_up && "Much of the window has no price moves.",

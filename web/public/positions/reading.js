@@ -50,6 +50,8 @@ const KNOWN_SIDES = Object.entries({
 });
 const MOST_SIDE_WORDS = 12;
 const ROWS_NAMED = 4;
+/** Each may take a pass over all rows, so only the last so many are. */
+const TOTALS_CHECKED = 100;
 /** These are tickers too. */
 const SUMMARY_WORD = /^(?:cash|usd|net|total|sum)$/i;
 const TOTAL_LABEL =
@@ -221,9 +223,10 @@ export class Reading {
       plain.filter(({ id }) => !reasons.includes(this.reasons.get(id) ?? ""));
     const once = ["sums", "totals", "repeats", "not chosen", "no symbol"];
     const lists = [this.entries, plain, without(...once), without(...once, "no instrument")];
-    const odd = held.find(
-      (one) => isTotal(one) && !this.#ticks[one.id] && !lists.some((list) => addsUp(one, list)),
-    );
+    const odd = held
+      .filter(isTotal)
+      .slice(-TOTALS_CHECKED)
+      .find((one) => !this.#ticks[one.id] && !lists.some((list) => addsUp(one, list)));
     if (!odd) return;
     const question = `No rows add up to ${nameRows([odd])}. The file may be cut off.`;
     const options = [["rows", "Go by the rows"]];

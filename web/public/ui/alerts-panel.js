@@ -73,6 +73,12 @@ export class AlertsPanel {
     this.#show([]);
   }
 
+  /** @param {string} view */
+  forget(view) {
+    this.#alerts.delete(view);
+    this.#show(this.#shown.filter((alert) => alert.view !== view));
+  }
+
   /** For when the zone of their times has changed. */
   redraw() {
     this.#show(this.#shown);

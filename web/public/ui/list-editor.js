@@ -14,6 +14,7 @@ import { byId, part, reconcile, setText } from "./dom.js";
 /**
  * @typedef {object} Host
  * @property {() => {api: Api, cluster: Cluster, context: Context, books: Book[]}} source
+ * @property {() => Promise<void>} learnSymbols The feed's, which spell those that are typed.
  * @property {(id: string) => void} saved
  * @property {(id: string) => void} dropped
  * @property {(text: string) => void} tell
@@ -43,11 +44,13 @@ export class ListEditor {
       event.preventDefault();
       this.#send(() => this.#save());
     };
-    byId("list-drop").onclick = () => {
+    byId("list-drop").onclick = ({ detail }) => {
+      if (detail > 1) return; // The rest of a double click confirms nothing.
       if (this.#dropping) return this.#send(() => this.#drop());
       this.#dropping = true;
       setText(byId("list-drop"), "Really drop it");
     };
+    byId("list-drop").onkeydown = ({ repeat }) => !repeat;
     byId("list-cancel").onclick = () => this.#dialog.close();
     byId("list-pick").onclick = () => picker.click();
     picker.onchange = async () => {
@@ -97,6 +100,8 @@ export class ListEditor {
     this.#offerSources();
     this.#preview();
     this.#dialog.showModal();
+    await this.#host.learnSymbols();
+    this.#preview();
   }
 
   get #opened() {
@@ -197,10 +202,13 @@ export class ListEditor {
   }
 
   async #save() {
+    await this.#host.learnSymbols();
     const { api } = this.#host.source();
     const [opened, wanted] = [this.#opened, this.#wanted()];
     let view = this.#view;
     const name = view?.id ?? field("name").value;
+    if (/^\.\.?$/.test(name))
+      throw new Error(`no URL can name a view ${name}; choose another name`);
     for (let races = 0; ; ++races) {
       try {
         const body = view ? withChanges(opened, wanted, definitionOf(view)) : wanted;

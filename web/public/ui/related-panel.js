@@ -80,9 +80,11 @@ export class RelatedPanel {
 
 /**
  * @param {string} name
- * @param {{answer?: Related, cause?: string}} outcome
+ * @param {{answer?: Related, cause?: string, reason?: string}} outcome
  */
-function remarkOn(name, { answer, cause = "" }) {
+function remarkOn(name, { answer, cause = "", reason = "" }) {
+  // The API has one cause for both.
+  if (reason.includes("not in the view's list")) return `${name} is not in this list.`;
   if (cause === "no moves") return `${name} did not move in this window, or is not in the feed.`;
   if (!answer) return `Not known for this version: ${causeText(cause)}.`;
   return answer.with.length + answer.against.length > 0 ? "" : "Nothing correlates with it.";
