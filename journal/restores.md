@@ -29,3 +29,17 @@ What is left is on the safe side: after a restart of most gateways, the command 
 
 The move may take several changes, so the mark that ends it is in the last, with the audit line. These changes are made even in a full catalog,
 or a restored cluster could never serve anyone. Held shares count only while their view has the revision of the hold.
+
+## What is still open: copies that are started with no command
+
+A single gateway's backup, or copies on most gateways, run as they are. They acknowledge quotes into a history that lacks later ones, and
+grant the access that they had, until `found --restore`. A copy has the same bytes as the folder had after an orderly stop, so no rule on its
+contents can tell the two apart. Only something outside the folder can:
+
+| Option | Why not |
+|---|---|
+| Store the folder's inode and birth time | A snapshot of the disk keeps both. Network and overlay file systems may change them at a remount, which would stop a whole sound cluster. Moving folders to new disks would become a restore. |
+| A command at every start | No cluster would come back from a power cut by itself. |
+| Nodes that ran on refuse an earlier place | They notice, and producers stop. But they are often restarted with the gateways. |
+
+`test_a_single_gateways_backup_does_not_run_until_it_is_restored` is expected to fail.

@@ -23,19 +23,23 @@ LostSteps::LostSteps(log::ReplicatedLog& log, const Ledger& committed)
   if (head.history_from() != 0) {
     needed_from_ = std::min(needed_from_, to_version(head.history_from()));
   }
-  read(0);
+  next_ = 0;
+  read();
 }
 
-void LostSteps::read(log::Index from) {
+void LostSteps::read() {
   reading_ = log_.read_marked(kStepStream, count(needed_from_), count(sealed_), kPageBytes,
-                              std::bind_front(&LostSteps::take, this), from);
+                              std::bind_front(&LostSteps::take, this), *next_);
 }
 
 void LostSteps::take(const log::ReadResult& result) {
   const Handle finished = std::move(reading_);
-  // Later damage is for the peers to repair.
+  if (!result.error.empty() && result.damage_ends == 0) return;  // It is tried again.
+  next_.reset();
   if (result.damage_ends != 0) {
-    return result.damage_ends <= damaged_through_ + 1 ? read(result.damage_ends) : void();
+    // Later damage is for the peers to repair.
+    if (result.damage_ends <= damaged_through_ + 1) next_ = result.damage_ends;
+    return;
   }
   for (const log::Record& record : result.records) {
     wire::Record parsed;
@@ -45,12 +49,17 @@ void LostSteps::take(const log::ReadResult& result) {
     last_read_ = to_version(parsed.seal().version());
     if (record.index > damaged_through_) return;
   }
-  if (result.more) return read(result.records.back().index + 1);
-  if (last_read_ < sealed_) last_lost_ = sealed_;
+  if (result.more) {
+    next_ = result.records.back().index + 1;
+    read();
+  } else if (last_read_ < sealed_) {
+    last_lost_ = sealed_;
+  }
 }
 
 std::optional<bool> LostSteps::spoil_window(const Ledger& ledger) {
-  if (reading_) return std::nullopt;
+  if (next_ && !reading_) read();
+  if (next_) return std::nullopt;
   // A step that is not in turn ends every debt, so the first is never in turn.
   if (last_lost_ && ledger.sealed() > sealed_ && ledger.book().reaches_from() > *last_lost_) {
     last_lost_.reset();

@@ -19,7 +19,7 @@ class LostSteps {
   std::optional<bool> spoil_window(const Ledger& ledger);
 
  private:
-  void read(log::Index from);
+  void read();
   void take(const log::ReadResult& result);
 
   log::ReplicatedLog& log_;
@@ -30,6 +30,8 @@ class LostSteps {
   /// The newest step that has been read, and the newest that is missing.
   Version last_read_;
   std::optional<Version> last_lost_;
+  /// Where the next page starts, until the search is over.
+  std::optional<log::Index> next_;
   Handle reading_;
 };
 
