@@ -42,4 +42,4 @@ contents can tell the two apart. Only something outside the folder can:
 | A command at every start | No cluster would come back from a power cut by itself. |
 | Nodes that ran on refuse an earlier place | They notice, and producers stop. But they are often restarted with the gateways. |
 
-`test_a_single_gateways_backup_does_not_run_until_it_is_restored` is expected to fail.
+The test in `tests/bugs/test_unrestored_copy.py` is expected to fail.

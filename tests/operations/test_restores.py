@@ -11,7 +11,6 @@ import sys
 
 import pytest
 
-from operations.test_procedures import send
 from operations.test_users import await_status, sign_in
 from support import BINARY, json_lines, wait_for
 from support.nodes import NodeCluster
@@ -171,20 +170,3 @@ def test_nodes_and_producers_that_run_on_follow_a_restore_onto_a_single_gateway(
         wait_for(lambda: (result := cluster.latest()) and result["groups"])
         cluster.run("views", "create", "energy", "--symbols", ",".join(ENERGY))
         wait_for(lambda: cluster.latest("energy"))
-
-
-@pytest.mark.xfail(strict=True, reason="nothing in a folder tells that it is an older copy")
-def test_a_single_gateways_backup_does_not_run_until_it_is_restored(tmp_path):
-    with NodeCluster(tmp_path, gateway=1) as cluster:
-        folder, backup = tmp_path / "gateway-1", tmp_path / "backup"
-        cluster.stop_nodes("gateway-1")
-        shutil.copytree(folder, backup)
-        cluster.start_nodes("gateway-1")
-        send(cluster, "ACKNOWLEDGED")
-        cluster.stop_nodes("gateway-1")
-        shutil.rmtree(folder)
-        backup.rename(folder)
-        cluster.start_nodes("gateway-1")
-        settled = {"ready", "no log"}
-        state = wait_for(lambda: settled & {cluster.node("gateway-1")["state"]})
-        assert state == {"no log"}
