@@ -10,4 +10,7 @@
 
 **Test.** `tests/sim/log/excuse_test.cpp`, `OneWhoseDiskIsFullIsExcusedWithOneThatIsDead`, and the second sabotage in `progress_test.cpp`.
 
-**Cost.** None. An idle gateway notices a full disk only at its next check, within 5 s, and a disk that hangs counts as sound for as long.
+**Cost.** A gateway with zones checks its room twice a second. A disk that hangs counts as sound for 5 s.
+
+The first fix had no such check. A gateway that was sent no entries noticed its full disk only after 5 s, and a restart in that time stopped the log.
+The simulator found that in 5 of its first 2,000 new seeds.

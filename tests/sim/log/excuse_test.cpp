@@ -79,6 +79,14 @@ TEST_P(InZones, OneWhoseDiskIsFullIsExcusedWithOneThatIsDead) {
   disk.faults = {};
 }
 
+TEST_P(InZones, ItIsExcusedAsSoonIfNothingIsWrittenToIt) {
+  cluster.machine(away[0]).lose_power();
+  sim::Disk& disk = cluster.disk(away[1]);
+  disk.faults.capacity_bytes -= disk.free_bytes();
+  EXPECT_TRUE(come_to_excuse(2));
+  disk.faults = {};
+}
+
 TEST_P(InZones, ALeaderWhoseMajorityHasAFullDiskHandsOverToOneThatHearsSoundOnes) {
   for (const std::size_t rank : {leader, near[0]}) separate_from_the_two(rank);
   sim::Disk& disk = cluster.disk(near[0]);

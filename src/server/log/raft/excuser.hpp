@@ -32,6 +32,9 @@ class Excuser {
 
   void fill(wire::LogAnswer& answer) const;
 
+  /// Whether anybody may be excused.
+  bool has_zones() const { return has_zones_; }
+
  private:
   bool is_agreed() const;
   Voters sound_for(Voters circle) const;

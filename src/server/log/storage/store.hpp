@@ -119,6 +119,8 @@ class Store {
 
   /// Re-reads the vote, roster and checkpoint files, and rewrites them if they are damaged.
   void scrub_small_files();
+  /// Has the next flush find out whether entries could be stored, even if there are none.
+  void check_room() { checks_tail_ = true; }
 
   /// Why the last batch failed, or empty.
   const std::string& error() const { return error_; }
