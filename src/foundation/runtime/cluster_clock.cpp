@@ -1,6 +1,7 @@
 #include "runtime/cluster_clock.hpp"
 
 #include <algorithm>
+#include <span>
 
 namespace comove {
 namespace {
@@ -52,9 +53,11 @@ void ClusterClock::record(std::deque<Offset>& recent, const wire::ClockProbe& an
   recent.push_back({wall - env_.now().time_since_epoch(), wall - Duration{answer.sent_ns()}});
   if (recent.size() > kRecentAnswers) recent.pop_front();
 
+  seats_ = std::max<std::size_t>(seats_, answer.seats());
+  const std::size_t seated = seats_ == 0 ? answers_.size() : std::min(seats_, answers_.size());
   std::vector<Duration> lows;
   std::vector<Duration> highs;
-  for (const std::deque<Offset>& each : answers_) {
+  for (const std::deque<Offset>& each : std::span(answers_).first(seated)) {
     if (each.empty() || (gateways_.keepers() == 1 && &each != &recent)) continue;
     // Older answers narrow the newest, back to one that contradicts it: there the clock jumped.
     Offset offset = each.back();
@@ -67,7 +70,7 @@ void ClusterClock::record(std::deque<Offset>& recent, const wire::ClockProbe& an
   }
 
   // Whatever the unheard clocks say, a majority is at or above one bound and at or below the other.
-  const std::size_t majority = gateways_.keepers() / 2 + 1;
+  const std::size_t majority = std::min(gateways_.keepers(), seated) / 2 + 1;
   if (lows.size() < majority) return;
   std::ranges::sort(lows, std::greater{});
   std::ranges::sort(highs);

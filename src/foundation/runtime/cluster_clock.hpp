@@ -39,6 +39,8 @@ class ClusterClock {
   Env& env_;
   /// The latest answers of each gateway.
   std::vector<std::deque<Offset>> answers_;
+  /// The most that any has said its log has, or 0. The file lists new ones before they have a seat.
+  std::size_t seats_ = 0;
   GatewayDialers gateways_;
   std::optional<Offset> median_;
   Handle timer_;

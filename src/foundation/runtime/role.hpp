@@ -26,6 +26,9 @@ class Role {
   /// caller is told, and is told again whenever the pointer changes.
   virtual std::shared_ptr<const wire::Roster> roster() const { return nullptr; }
 
+  /// How many gateways keep the log that this one speaks for. Otherwise 0.
+  virtual std::size_t seats() const { return 0; }
+
   /// The log that this gateway speaks for, from before it says anything of it. It never changes.
   virtual std::optional<wire::LogTag> log_tag() const { return std::nullopt; }
 

@@ -86,6 +86,7 @@ class AdmittedLink final : public Link {
     wire::Message reply;
     reply.mutable_clock_probe()->set_sent_ns(probe.clock_probe().sent_ns());
     reply.mutable_clock_probe()->set_wall_ns(count(env_.wall_clock()));
+    reply.mutable_clock_probe()->set_seats(role_.seats());
     send(reply);
   }
 

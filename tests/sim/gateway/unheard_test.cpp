@@ -1,3 +1,4 @@
+// Gateways that the cluster file lists, and that the log cannot count on.
 #include <gmock/gmock.h>
 
 #include "sim/gateway/rig.hpp"
@@ -26,6 +27,17 @@ TEST(Status, AGatewayThatHearsTheLeaderIsNotReadyUnlessTheLeaderHearsIt) {
 
   rig.world.network().inspector = nullptr;
   EXPECT_TRUE(rig.world.run_until([&] { return status_of(mute).ready(); }, 3s));
+}
+
+TEST(ClusterTime, TakesNoMajorityOfGatewaysThatHaveYetToBeAdded) {
+  Rig rig(1);
+  rig.world.run_for(1s);
+  rig.world.machine("g3").kill();
+  std::vector<Address> listed = rig.cluster.addresses(RoleKind::kGateway);
+  listed.insert(listed.end(), {{"g4", 1}, {"g5", 1}});
+  const ClusterClock clock(rig.world.machine("client"), listed,
+                           rig.cluster.hello("client", wire::Hello::READ));
+  EXPECT_TRUE(rig.world.run_until([&] { return clock.latest().has_value(); }, 2s));
 }
 
 }  // namespace

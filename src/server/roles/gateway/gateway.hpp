@@ -39,6 +39,7 @@ class Gateway : public Role, private log::Listener {
   void describe(wire::NodeStatus& status) const override;
 
   log::SharedRoster roster() const override;
+  std::size_t seats() const override;
   std::optional<wire::LogTag> log_tag() const override;
 
   /// For simulations, in place of `comove gateways`.
