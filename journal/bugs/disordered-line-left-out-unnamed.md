@@ -8,6 +8,8 @@
 
 **Fix.** One rule: a running line that has not passed a version is named in it.
 
-**Cost.** A line whose lag and disorder add up to over 1.5 s is now named as missing beside a timely one, also in versions that turn out to lack nothing.
+The tester then found a second way in. A sole line passed whatever it had reached after 4 s of silence, even if it was its producer that stood still. That now takes 4 s of `idle`.
 
-**Test.** `ALineOutOfOrderIsNamedThoughItHasAQuoteBeyondTheClose` in `tests/unit/gateway/waits_test.cpp`.
+**Cost.** A producer that speaks the protocol itself, and never says `idle`, leaves its last window open until its next quote or its end. A line whose lag and disorder add up to over 1.5 s is now named as missing beside a timely one, also in versions that turn out to lack nothing.
+
+**Tests.** `ALineOutOfOrderIsNamedThoughItHasAQuoteBeyondTheClose` and `ASoleLineOutOfOrderLosesNothingByAPauseOfItsProducer` in `tests/unit/gateway/waits_test.cpp`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "screen/json.hpp"
+#include "wire/timeliness.hpp"
 
 namespace comove::crowd {
 
@@ -15,7 +16,7 @@ void Tally::add_shown(const screen::Message& message, UnixNanos arrival) {
     if (const auto decided = decided_ms(message)) {
       delivery_.add(to_millis(arrival - message.to) - *decided);
     }
-    late_ += message.late ? 1 : 0;
+    late_ += message.late || arrival - message.to > wire::kLateAfter ? 1 : 0;
     if (!message.graph_pending) whole_latency_.add(to_millis(arrival - message.to));
   } else if (message.type == Type::kGraph && measures(message.to)) {
     graphs_missing_ += message.graph_missing ? 1 : 0;

@@ -39,6 +39,13 @@ TEST(Tally, WindowsThatNeverCameAreInfinitelyLate) {
   EXPECT_TRUE(report.at("latency_ms").at("p99").is_null());
 }
 
+TEST(Tally, AResultThatIsReadLateIsLateWhateverItSays) {
+  Tally tally{kSpan};
+  add_result(tally, 100, 2s);
+  add_result(tally, 101, 2001ms);
+  EXPECT_EQ(boost::json::parse(tally.to_json(1, 0s)).at("late"), 1);
+}
+
 TEST(Tally, CountsVersionsWhoseGroupsDifferBetweenThreads) {
   Tally first{kSpan};
   Tally second{kSpan};

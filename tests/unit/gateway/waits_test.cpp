@@ -151,6 +151,14 @@ TEST_F(Waits, ALineOutOfOrderIsNamedThoughItHasAQuoteBeyondTheClose) {
   EXPECT_THAT(step(10).missing_lines(), ElementsAre("merged"));
 }
 
+TEST_F(Waits, ASoleLineOutOfOrderLosesNothingByAPauseOfItsProducer) {
+  play({.line = "merged", .jitter = 1s, .pause = {10'200ms, 17s}, .alive_until = 10'200ms});
+  run_until(5s);
+  const std::uint64_t while_learning = late("merged");
+  run_until(20s);
+  EXPECT_EQ(late("merged"), while_learning);
+}
+
 TEST_F(Waits, TheAgeOfAClosedMarketsLastRowIsNoLag) {
   play({.line = "open", .lag = 3s, .from = -3s});
   agenda.emplace(5s, [this] {

@@ -43,8 +43,9 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
   }
   state_ = classify(line, settings, now);
 
-  // After a long silence, no quote that is out of order is still on its way.
-  const bool is_silent = now >= moved_at_ + kStallPatience;
+  // After a long silence, no quote that is out of order is still on its way, unless it is the
+  // producer that stands still.
+  const bool is_silent = idle_ && idle_->at >= moved_at_ + kStallPatience;
   passed_ = is_silent ? reached_version(line, settings) : passed_version(line, settings);
   if (idle_ && state_ != State::kStarting && state_ != State::kEnded) {
     const UnixNanos time = idle_time(line, settings, idle_->clock, is_lag_outlived(line));
