@@ -9,6 +9,8 @@
 **Fix.** One rule: a running line that has not passed a version is named in it.
 
 The tester then found a second way in. A sole line passed whatever it had reached after 4 s of silence, even if it was its producer that stood still. That now takes 4 s of `idle`.
+The script still failed, by a third. If the first quote after the pause was one of the slower venue's, it moved neither the line's time nor its lag, and was too late to count as a delay.
+So the line seemed to flow as usual, and the clock cleared all that it had reached. A batch that is later than the line's usual delay now clears nothing.
 
 **Cost.** A producer that speaks the protocol itself, and never says `idle`, leaves its last window open until its next quote or its end. A line whose lag and disorder add up to over 1.5 s is now named as missing beside a timely one, also in versions that turn out to lack nothing.
 

@@ -129,10 +129,13 @@ void learn_habits(wire::LineTiming& timing, const wire::QuotesRecord& record, Sp
 /// While a line flows as usual, a quote that is older than its longest delay is not coming. On a
 /// line with jitter, the clock shows that sooner than the newest quote does. Quotes that come later
 /// than usual may be the start of a burst, which is given kMargin to end.
-void learn_clearance(wire::LineState& line, Duration delay_before, UnixNanos arrived) {
+void learn_clearance(wire::LineState& line, Duration delay_before, UnixNanos arrived,
+                     UnixNanos oldest) {
   wire::LineTiming& timing = *line.mutable_timing();
   const Duration delay = longest_delay(line);
-  if (delay > delay_before || delay <= lag_of(line)) timing.set_delay_grew_ns(count(arrived));
+  if (delay > delay_before || delay <= lag_of(line) || delay < arrived - oldest) {
+    timing.set_delay_grew_ns(count(arrived));
+  }
   if (arrived < to_time(timing.delay_grew_ns()) + kMargin) return;
   const std::int64_t cleared_ns = std::min(timing.newest_ns(), count(arrived - delay));
   timing.set_cleared_ns(std::max(timing.cleared_ns(), cleared_ns));
@@ -181,7 +184,7 @@ void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
   const UnixNanos from = has_history ? quotes.front().time : to_time(record.reached_ns());
   const bool starts = line.moves() == 0 || record.twin().starts();
   if (starts && arrived - from > kMaxLag) timing.set_backlog_ns(record.arrived_ns());
-  if (!span.is_empty()) learn_clearance(line, delay_before, arrived);
+  if (!span.is_empty()) learn_clearance(line, delay_before, arrived, span.oldest);
   line.set_moves(line.moves() + 1);
   line.clear_refused_until_ns();
 }
