@@ -12,6 +12,10 @@ The tester then found a second way in. A sole line passed whatever it had reache
 The script still failed, by a third. If the first quote after the pause was one of the slower venue's, it moved neither the line's time nor its lag, and was too late to count as a delay.
 So the line seemed to flow as usual, and the clock cleared all that it had reached. A batch that is later than the line's usual delay now clears nothing.
 
-**Cost.** A producer that speaks the protocol itself, and never says `idle`, leaves its last window open until its next quote or its end. A line whose lag and disorder add up to over 1.5 s is now named as missing beside a timely one, also in versions that turn out to lack nothing.
+A model that tested these fixes found two more. After a pause of 0.7 s, a batch of the faster venue was within the usual delay, and cleared the window. The log now records when a line's last batch came,
+and one that follows a pause clears nothing. And a client that wakes may say `idle` before its caller has handed it the backlog. So after half a second of silence, `idle` counts only from 250 ms later.
+Counting the whole 4 s anew would have delayed every quiet line by that after each hiccup.
 
-**Tests.** `ALineOutOfOrderIsNamedThoughItHasAQuoteBeyondTheClose` and `ASoleLineOutOfOrderLosesNothingByAPauseOfItsProducer` in `tests/unit/gateway/waits_test.cpp`.
+**Cost.** A disordered line whose batches are over 40 ms apart is waited for by its lag and its disorder together, and no longer by its delay alone. A producer that speaks the protocol itself, and never says `idle`, leaves its last window open until its next quote or its end. A line whose lag and disorder add up to over 1.5 s is now named as missing beside a timely one, also in versions that turn out to lack nothing.
+
+**Tests.** `PausedProducer`, `ALineOutOfOrderIsNamedThoughItHasAQuoteBeyondTheClose` and `ASoleLineOutOfOrderLosesNothingByAPauseOfItsProducer` in `tests/unit/gateway/waits_test.cpp`.

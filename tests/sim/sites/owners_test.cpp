@@ -197,6 +197,30 @@ TEST_F(LineOwners, AGoneSiteIsNotTakenBackUnaskedWithALineThatAnotherLogHas) {
   EXPECT_TRUE(takes("bats", "east"));
 }
 
+TEST_F(LineOwners, NorIsItOnceItsGatewaysHaveRestarted) {
+  give_lines("east", {"*"});
+  sites.cut_off("east");
+  ASSERT_TRUE(takes("nyse", "east"));
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).kill();
+  call_east_gone();
+  ASSERT_TRUE(takes("nyse", ""));
+  sites.world.network().heal();
+  sites.world.run_for(2s);
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).reboot();
+  sites.world.run_for(5s);
+  EXPECT_THAT(offer("nyse", "east").trouble(), HasSubstr("another log has taken its line"));
+}
+
+TEST_F(LineOwners, AGoneSiteThatSharesNoLineIsTakenBack) {
+  ASSERT_TRUE(takes("east", "east"));
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).kill();
+  call_east_gone();
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).reboot();
+  sites.world.run_for(5s);
+  EXPECT_TRUE(takes("east-1", "east"));
+  for (const std::string& host : sites.hosts("east")) EXPECT_TRUE(sites.status(host).ready());
+}
+
 TEST_F(LineOwners, ARestoredMainLogLearnsThemAgain) {
   const SiteWorld::Backup backup = sites.back_up("");
   give_lines("east", {"nyse"});

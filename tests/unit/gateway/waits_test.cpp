@@ -159,6 +159,32 @@ TEST_F(Waits, ASoleLineOutOfOrderLosesNothingByAPauseOfItsProducer) {
   EXPECT_EQ(late("merged"), while_learning);
 }
 
+/// One line has two venues, of which the second is a second behind. Its producer is paused for the
+/// parameter's milliseconds, and on waking says `idle` before it is handed what has piled up.
+class PausedProducer : public Waits, public testing::WithParamInterface<int> {};
+
+TEST_P(PausedProducer, LosesNoQuoteOfItsSlowerVenue) {
+  open("merged");
+  const Duration wakes = 10'550ms + std::chrono::milliseconds{GetParam()};
+  const auto arrival = [&](Duration due) {
+    return due < 10'550ms || due > wakes + 5ms ? due : wakes + 5ms;
+  };
+  for (Duration due = 0s; due < 25s; due += 10ms) {
+    agenda.emplace(arrival(due), [this, due] { quote("merged", due); });
+    agenda.emplace(arrival(due + 1ms), [this, due] { quote("merged", due - 1s); });
+  }
+  idle("merged", 5ms, 10'550ms);
+  idle("merged", wakes, 25s);
+  run_until(9s);
+  const std::uint64_t while_learning = late("merged");
+  run_until(24s);
+  EXPECT_EQ(late("merged"), while_learning);
+  EXPECT_GE(ledger.sealed(), kT + 22s);
+}
+
+INSTANTIATE_TEST_SUITE_P(For, PausedProducer,
+                         testing::Values(100, 450, 700, 1300, 2500, 5000, 8000));
+
 TEST_F(Waits, TheAgeOfAClosedMarketsLastRowIsNoLag) {
   play({.line = "open", .lag = 3s, .from = -3s});
   agenda.emplace(5s, [this] {

@@ -128,12 +128,15 @@ void learn_habits(wire::LineTiming& timing, const wire::QuotesRecord& record, Sp
 
 /// While a line flows as usual, a quote that is older than its longest delay is not coming. On a
 /// line with jitter, the clock shows that sooner than the newest quote does. Quotes that come later
-/// than usual may be the start of a burst, which is given kMargin to end.
+/// than usual, or after a pause, may be the start of a burst, which is given kMargin to end.
 void learn_clearance(wire::LineState& line, Duration delay_before, UnixNanos arrived,
                      UnixNanos oldest) {
   wire::LineTiming& timing = *line.mutable_timing();
   const Duration delay = longest_delay(line);
-  if (delay > delay_before || delay <= lag_of(line) || delay < arrived - oldest) {
+  const bool follows_a_pause = arrived > to_time(timing.arrived_ns()) + kMargin;
+  timing.set_arrived_ns(count(arrived));
+  if (follows_a_pause || delay > delay_before || delay <= lag_of(line) ||
+      delay < arrived - oldest) {
     timing.set_delay_grew_ns(count(arrived));
   }
   if (arrived < to_time(timing.delay_grew_ns()) + kMargin) return;

@@ -34,6 +34,8 @@ LineWatch::LineWatch(const wire::LineState& line, Instant now)
 void LineWatch::observe(const wire::LineState& line, const wire::Settings& settings, Instant now) {
   invariant(line.run() == run_ && line.moves() >= moves_, "a watch follows one run forwards");
   if (std::exchange(moves_, line.moves()) != line.moves()) {
+    if (woke_at_ && now >= *woke_at_ + kCaution) woke_at_.reset();
+    note_sign_of_life(now);
     moved_at_ = now;
     idle_.reset();
     closed_at_.reset();
@@ -54,8 +56,16 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
   }
 }
 
+/// A producer or a leader that wakes from a pause may see `idle` before the quotes that piled up.
+void LineWatch::note_sign_of_life(Instant now) {
+  if (!woke_at_ && alive_at_ && now > *alive_at_ + kHiccup) woke_at_ = now;
+  alive_at_ = now;
+}
+
 void LineWatch::note_idle(Instant now, UnixNanos clock) {
-  idle_ = {now, clock};
+  note_sign_of_life(now);
+  if (woke_at_ && now >= *woke_at_ + kCaution) woke_at_.reset();
+  if (!woke_at_) idle_ = {now, clock};
   closed_at_.reset();
   holds_ = 0;
 }

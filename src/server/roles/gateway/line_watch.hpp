@@ -105,6 +105,7 @@ class LineWatch {
     bool is_beaten_by(const Mark& later) const;
   };
 
+  void note_sign_of_life(Instant now);
   void measure_gain(const wire::LineState& line, const wire::Settings& settings, Instant now);
   bool is_lag_outlived(const wire::LineState& line) const;
   State classify(const wire::LineState& line, const wire::Settings& settings, Instant now) const;
@@ -115,6 +116,8 @@ class LineWatch {
   Instant tried_since_;       ///< When it opened, or the first of the brief runs just before it.
   std::optional<Idle> idle_;  ///< Only if it came after the last move.
   std::optional<Instant> closed_at_;
+  std::optional<Instant> alive_at_;  ///< When this leader last had a batch of it, or `idle`.
+  std::optional<Instant> woke_at_;   ///< When a silence ended, until `idle` counts again.
   Instant held_until_ = Instant::min();
   std::size_t holds_ =
       0;  ///< Since it was last heard, or the greatest number while it has no link.

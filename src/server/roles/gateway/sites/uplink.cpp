@@ -60,7 +60,7 @@ void SiteUplink::set_leader(Leader* leader) {
   confirming_.reset();
   has_taken_claims_ = false;
   claimed_at_.reset();
-  inform_leader();
+  retarget();
   // A version may have been waiting for a pulse all through the election.
   if (leader_ != nullptr) ticker_ = env_.after(0s, [this] { tick(); });
 }
@@ -103,11 +103,8 @@ void SiteUplink::retarget() {
   const std::optional<Target> before = std::exchange(target_, std::nullopt);
   if (newest != receipts_.end()) {
     known_as_ = newest->second.log();
-    if (known_as_ == kGoneLog) {
-      const auto told = claims_.find(newest->first);
-      disputed_line_ = told != claims_.end() ? line_in_two_logs(committed_, told->second) : "";
-      if (disputed_line_.empty()) known_as_ = 0;
-    }
+    // Only the leader is sure to know all the site's lines. The others wait until it is taken back.
+    if (known_as_ == kGoneLog && leader_ != nullptr && disputed_line().empty()) known_as_ = 0;
     passed_up_ = newest->second.number();
     if (!is_refused()) target_ = {newest->first, newest->second.term()};
   }
@@ -189,12 +186,24 @@ void SiteUplink::send_pulse(std::optional<wire::SitePulse> said) {
   gateways_[target_->gateway].send(message);
 }
 
+std::string SiteUplink::disputed_line() const {
+  for (const auto& [gateway, told] : claims_) {
+    std::string line = line_in_two_logs(leader_ != nullptr ? leader_->ledger() : committed_, told);
+    if (!line.empty()) return line;
+  }
+  return {};
+}
+
 std::string SiteUplink::obstacle() const {
   if (known_as_ == kGoneLog) {
+    const std::string line = disputed_line();
+    if (line.empty()) {
+      return fmt::format("site {} was called gone, and is yet to be taken back", cluster_.site);
+    }
     return fmt::format(
         "site {} was called gone, and another log has taken its line \"{}\", so quotes may be in "
         "both. Stop its gateways, or accept that by `comove retire {}` without --gone",
-        cluster_.site, disputed_line_, line_of_site(cluster_.site));
+        cluster_.site, line, line_of_site(cluster_.site));
   }
   if (is_refused()) {
     return fmt::format("site {} has the log {}, but the main log knows it as {}: {}", cluster_.site,

@@ -75,6 +75,8 @@ class SiteUplink {
   void inform_leader();
   bool may_give_up_on_gap();
   bool is_refused() const;
+  /// A line that another log has had too, which keeps a site that is gone from coming back.
+  std::string disputed_line() const;
   bool has_room() const;
 
   Env& env_;
@@ -99,8 +101,6 @@ class SiteUplink {
   Instant level_at_;  ///< When the main log last had all that the site had committed.
   /// As the main log has last said: which log of this site it knows, and up to which part.
   wire::LogIdentity known_as_ = 0;
-  /// While that is kGoneLog: the line that keeps the site from coming back.
-  std::string disputed_line_;
   std::optional<std::int64_t> passed_up_;
   std::string trouble_ = "no gateway has answered";
 
