@@ -16,6 +16,9 @@ A model that tested these fixes found two more. After a pause of 0.7 s, a batch 
 and one that follows a pause clears nothing. And a client that wakes may say `idle` before its caller has handed it the backlog. So after half a second of silence, `idle` counts only from 250 ms later.
 Counting the whole 4 s anew would have delayed every quiet line by that after each hiccup.
 
-**Cost.** A disordered line whose batches are over 40 ms apart is waited for by its lag and its disorder together, and no longer by its delay alone. A producer that speaks the protocol itself, and never says `idle`, leaves its last window open until its next quote or its end. A line whose lag and disorder add up to over 1.5 s is now named as missing beside a timely one, also in versions that turn out to lack nothing.
+Taking any 40 ms for a pause failed `LoseNoQuoteWhenQuotesAreFewAndJitterIsWide` by 8 ms, since a sparse line's usual gaps are longer. A pause is now 40 ms beyond two of those.
+A shorter hold-up of a sparse line cannot be told from its usual flow.
+
+**Cost.** One stored field. A producer that speaks the protocol itself, and never says `idle`, leaves its last window open until its next quote or its end. A line whose lag and disorder add up to over 1.5 s is now named as missing beside a timely one, also in versions that turn out to lack nothing.
 
 **Tests.** `PausedProducer`, `ALineOutOfOrderIsNamedThoughItHasAQuoteBeyondTheClose` and `ASoleLineOutOfOrderLosesNothingByAPauseOfItsProducer` in `tests/unit/gateway/waits_test.cpp`.

@@ -133,7 +133,8 @@ void learn_clearance(wire::LineState& line, Duration delay_before, UnixNanos arr
                      UnixNanos oldest) {
   wire::LineTiming& timing = *line.mutable_timing();
   const Duration delay = longest_delay(line);
-  const bool follows_a_pause = arrived > to_time(timing.arrived_ns()) + kMargin;
+  const bool follows_a_pause =
+      arrived > to_time(timing.arrived_ns() + 2 * timing.gap_ns()) + kMargin;
   timing.set_arrived_ns(count(arrived));
   if (follows_a_pause || delay > delay_before || delay <= lag_of(line) ||
       delay < arrived - oldest) {
