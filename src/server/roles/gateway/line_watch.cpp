@@ -34,6 +34,8 @@ LineWatch::LineWatch(const wire::LineState& line, Instant now)
 void LineWatch::observe(const wire::LineState& line, const wire::Settings& settings, Instant now) {
   invariant(line.run() == run_ && line.moves() >= moves_, "a watch follows one run forwards");
   if (std::exchange(moves_, line.moves()) != line.moves()) {
+    if (woke_at_ && now >= *woke_at_ + kCaution) woke_at_.reset();
+    note_sign_of_life(now);
     moved_at_ = now;
     idle_.reset();
     closed_at_.reset();
@@ -43,8 +45,9 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
   }
   state_ = classify(line, settings, now);
 
-  // After a long silence, no quote that is out of order is still on its way.
-  const bool is_silent = now >= moved_at_ + kStallPatience;
+  // After a long silence, no quote that is out of order is still on its way, unless it is the
+  // producer that stands still.
+  const bool is_silent = idle_ && idle_->at >= moved_at_ + kStallPatience;
   passed_ = is_silent ? reached_version(line, settings) : passed_version(line, settings);
   if (idle_ && state_ != State::kStarting && state_ != State::kEnded) {
     const UnixNanos time = idle_time(line, settings, idle_->clock, is_lag_outlived(line));
@@ -53,8 +56,16 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
   }
 }
 
+/// A producer or a leader that wakes from a pause may see `idle` before the quotes that piled up.
+void LineWatch::note_sign_of_life(Instant now) {
+  if (!woke_at_ && alive_at_ && now > *alive_at_ + kHiccup) woke_at_ = now;
+  alive_at_ = now;
+}
+
 void LineWatch::note_idle(Instant now, UnixNanos clock) {
-  idle_ = {now, clock};
+  note_sign_of_life(now);
+  if (woke_at_ && now >= *woke_at_ + kCaution) woke_at_.reset();
+  if (!woke_at_) idle_ = {now, clock};
   closed_at_.reset();
   holds_ = 0;
 }
