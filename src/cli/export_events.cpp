@@ -35,6 +35,11 @@ Version find_start(SystemEnv& env, Archive& archive, const Options& options,
         options.view, to_version(options.from), [&](wire::Result& result) { first = result; },
         std::move(done));
   });
+  if (first && first->version() > options.to && first->follows() >= options.from &&
+      first->follows() != 0) {
+    throw Error("the results of view {} in that range are deleted; the next is of version {}",
+                options.view, first->version());
+  }
   if (!first || first->version() > options.to) {
     throw Error(
         "the log has no result of view {} in that range; `comove settings` lists the "
@@ -61,8 +66,14 @@ void export_events(Options options) {
 
   events::Recent recent{1};
   std::optional<std::int64_t> last_unknown;
+  std::optional<std::int64_t> last_deleted;
+  std::int64_t newest = 0;
   const auto print = [&](const wire::Result& result) {
     const documents::KnownEvents& events = recent.add(result, settings).events;
+    if (result.follows() > newest && result.follows() >= options.from) {
+      last_deleted = result.follows();
+    }
+    newest = result.version();
     if (result.version() < options.from) return;
     if (!events) {
       last_unknown = result.version();
@@ -77,7 +88,10 @@ void export_events(Options options) {
   });
   if (last_unknown) {
     spdlog::warn("events up to version {} may be lacking: results that they depend on are deleted",
-                 *last_unknown);
+                 std::max(*last_unknown, last_deleted.value_or(0)));
+  } else if (last_deleted) {
+    spdlog::warn("events up to version {} may be lacking: their results are deleted",
+                 *last_deleted);
   }
 }
 

@@ -161,6 +161,11 @@ Handle Archive::definition(std::string_view view, std::uint64_t id, Each<std::st
   return start(std::move(query), unpack, std::move(done));
 }
 
+Handle Archive::ending(std::string_view view, Each<wire::Result> each, Done done) {
+  return start_results(make_query(wire::Query::ENDING, {}, {}, view), std::move(each),
+                       std::move(done));
+}
+
 Handle Archive::start_results(wire::Query query, Each<wire::Result> each, Done done) {
   query.set_groups_first(results_ == Results::kGroupsFirst);
   const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {

@@ -70,6 +70,13 @@ class Archive {
   [[nodiscard]] Handle definition(std::string_view view, std::uint64_t id, Each<std::string> each,
                                   Done done);
 
+  /// One result without groups, whose `gaps` and `follows` explain why the list view has none from
+  /// its last until that `version`, which may be 0. Its `definition` is the view's newest, or 0.
+  [[nodiscard]] Handle ending(std::string_view view, Each<wire::Result> each, Done done);
+
+  /// Whether it has the token that list views need.
+  bool reads_lists() const { return is_node_; }
+
   /// Where the records of a query start. It comes with their first page, so it is true of them even
   /// if retention is moving the start of the log.
   struct RecordsStart {

@@ -30,8 +30,7 @@ wire::Summary read_summary(SystemEnv& env, Archive& archive, bool last_prices) {
 
 wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::Settings& settings) {
   Archive archive(env, cluster, "settings");
-  wire::Head before = read_summary(env, archive).head();
-  if (before.settings().SerializeAsString() == settings.SerializeAsString()) return before;
+  const wire::Head before = read_summary(env, archive).head();
   if (settings.step_s() != before.settings().step_s()) {
     throw Error("the step is {} s for the life of this cluster: another step needs a new cluster",
                 before.settings().step_s());
@@ -41,6 +40,7 @@ wire::Head change_settings(SystemEnv& env, const Cluster& cluster, const wire::S
   follow.mutable_archive()->mutable_follow();
   wire::Message proposal;
   *proposal.mutable_archive()->mutable_settings() = settings;
+  proposal.mutable_archive()->set_replaces_serial(before.settings_serial());
   std::optional<wire::Head> after;
   std::string refusal;
   std::string trouble = "no gateway leads";

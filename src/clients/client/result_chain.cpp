@@ -79,8 +79,11 @@ void ResultChain::fetch(std::chrono::seconds step) {
     asked_until_ = to;
     release(step);
   };
-  fetch_ = archive_.results(
-      result.view(), from, to, [this](wire::Result& older) { hold(std::move(older)); }, done);
+  // The name may have been that of a view of the other kind, whose results are of another chain.
+  const auto each = [this, is_of_list = result.definition() != 0](wire::Result& older) {
+    if ((older.definition() != 0) == is_of_list) hold(std::move(older));
+  };
+  fetch_ = archive_.results(result.view(), from, to, each, done);
 }
 
 /// The log makes results final in order, so one that a later one has overtaken was left out.

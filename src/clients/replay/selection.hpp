@@ -19,7 +19,7 @@ struct Selection {
   std::string view;
   /// If there are any, the view is over these alone, as a list view is. Sorted, each once.
   std::vector<std::string> symbols;
-  /// A cluster's list view, which stands in for the recorded views.
+  /// A cluster's list view, which is looked at in place of the recorded views.
   std::optional<wire::View> list_view;
 
   /// Gives a slot to every instrument that has moved, even if it has too few moves for an edge.
@@ -41,12 +41,17 @@ struct Selection {
   std::optional<std::uint32_t> min_size;
 
   /// Whether a recorded step's slots, and how far back it reaches, may not suit these settings.
-  bool changes_reach() const {
-    return horizon || emerging || window || trading_time || min_moves || list_view;
-  }
+  bool changes_reach() const { return horizon || emerging || window || trading_time || min_moves; }
 
   /// Throws Error if the result is invalid.
   wire::Settings applied_to(wire::Settings settings) const;
+
+  /// `list_view` as it is to be looked at under those settings.
+  wire::View list_view_in(const wire::Settings& settings) const;
+
+ private:
+  /// Returns whether `window` is left to be the cluster's.
+  bool alter(wire::View& chosen) const;
 };
 
 }  // namespace comove

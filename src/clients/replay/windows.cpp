@@ -3,12 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <utility>
 
 #include "base/error.hpp"
 #include "client/blocking.hpp"
 #include "comove/list_view.pb.h"
+#include "lists/cost.hpp"
 #include "market/reslotter.hpp"
 #include "market/stepper.hpp"
 #include "system/system_env.hpp"
@@ -27,8 +29,12 @@ class Selector {
     if (!selection.symbols.empty()) list_.emplace(selection.symbols);
   }
 
-  /// For recorded steps, whose slots were given out under the recorded settings.
-  void reslot() { reslotter_.emplace(); }
+  /// For recorded steps, whose slots and reach were worked out under the recorded settings. A list
+  /// needs no slots.
+  void reslot() {
+    is_refitted_ = true;
+    if (selection_.symbols.empty()) reslotter_.emplace();
+  }
 
   /// Returns whether later steps are wanted. `book` is the one that sealed it, if that is at hand.
   bool take(wire::Step& step, const PriceBook* book = nullptr) {
@@ -68,6 +74,14 @@ class Selector {
   }
 
   void require_found() const {
+    if (beyond_reach_) {
+      const std::string reason = fmt::format(
+          "up to version {}, view {} looks further back than the cluster's list_reach was; "
+          "--window replays it with a longer reach",
+          count(*beyond_reach_), selection_.view);
+      if (!found_) throw Error("{}", reason);
+      spdlog::warn("versions are left out: {}", reason);
+    }
     if (found_) return;
     if (is_cut_ || is_dropped_) {
       throw Error("retention has dropped part of the window of every version asked for");
@@ -91,26 +105,35 @@ class Selector {
       if (selection_.has_every_mover) for_slots.set_min_moves(1);
       step = reslotter_->apply(step, for_slots, book);
     }
+    if (is_refitted_) step.clear_reaches_from();
     *step.mutable_settings() = settings;
     list_ ? tape_.absorb(step) : tape_.push(step);
   }
 
-  /// Null if the step has no such view.
+  /// Null if the step has no such view, or its settings have no room for the list view.
   WindowPtr open() {
     const wire::Settings& settings = tape_.settings();
-    const bool is_first = selection_.view.empty() || selection_.list_view;
-    const wire::View* found = is_first ? &settings.views(0) : find_view(settings, selection_.view);
+    if (selection_.list_view) {
+      const wire::View view = selection_.list_view_in(settings);
+      if (lists::is_within_reach(view, settings)) return open_list(view);
+      if (tape_.version() >= selection_.from) beyond_reach_ = tape_.version();
+      return nullptr;
+    }
+    const wire::View* found =
+        selection_.view.empty() ? &settings.views(0) : find_view(settings, selection_.view);
     if (found == nullptr) return nullptr;
-    if (!list_) return tape_.window(found->name());
-    wire::View view = *found;
-    if (selection_.list_view) view.set_name(selection_.view);
-    const Track::Shape kind = MarketReturns::kind_of(view, settings);
+    return list_ ? open_list(*found) : tape_.window(found->name());
+  }
+
+  WindowPtr open_list(const wire::View& view) {
+    const Track::Shape kind = MarketReturns::kind_of(view, tape_.settings());
     if (!market_ || market_->kind() != kind) market_.emplace(kind);
     return list_->follow(tape_, view, view.market_neutral() ? &*market_ : nullptr);
   }
 
   const Selection& selection_;
   const EachWindow& each_;
+  bool is_refitted_ = false;
   std::optional<Reslotter> reslotter_;
   Tape tape_;
   std::optional<ListTape> list_;
@@ -121,6 +144,8 @@ class Selector {
   bool is_dropped_ = false;
   bool in_range_ = false;
   bool found_ = false;
+  /// The last selected version whose settings kept fewer steps than the list view looks back.
+  std::optional<Version> beyond_reach_;
   std::optional<Version> before_;
   std::optional<Version> after_;
 };
@@ -151,36 +176,25 @@ class LogReader {
     archive_.keep_to(summary_);
   }
 
-  /// If the selection names a list view, gives it the definition of that view's last result up to
-  /// its end. So a replay shows what one definition makes of the past, even from before it was
-  /// made.
+  /// If the selection names a list view, gives it the definition that the name had at its end. So a
+  /// replay shows what one definition makes of the past, even from before it was made.
   void find_list_view(Selection& selection) {
-    if (selection.view.empty() || find_view(summary_.head().settings(), selection.view)) return;
-    std::uint64_t id = 0;
-    const auto take = [&](const wire::Result& result) { id = result.definition(); };
+    if (selection.view.empty() || !archive_.reads_lists()) return;
     const Version to = std::min(selection.to, to_version(summary_.head().version()));
+    bool is_of_market = false;
     await_query(env_, [&](Archive::Done done) {
-      return archive_.newest_result(selection.view, to, take, std::move(done));
+      const auto take = [&](const wire::Step& step) {
+        is_of_market = find_view(step.settings(), selection.view) != nullptr;
+      };
+      return archive_.first_step(to, take, std::move(done));
     });
-    if (id == 0) {
-      await_query(env_, [&](Archive::Done done) {
-        return archive_.first_result(selection.view, to, take, std::move(done));
-      });
+    const std::optional<wire::ListView> list =
+        is_of_market ? std::nullopt : definition_at(selection.view, to);
+    if (!list) return;
+    selection.list_view = list->view();
+    if (selection.symbols.empty()) {
+      selection.symbols = {list->symbols().begin(), list->symbols().end()};
     }
-    if (id == 0) return;
-    wire::ListView list;
-    await_query(env_, [&](Archive::Done done) {
-      return archive_.definition(
-          selection.view, id, [&](const std::string& bytes) { list.ParseFromString(bytes); },
-          std::move(done));
-    });
-    if (list.symbols().empty()) {
-      throw Error("the log no longer has the definition of view \"{}\"; give it with --symbols",
-                  selection.view);
-    }
-    selection.list_view = list.view();
-    if (selection.symbols.empty())
-      selection.symbols = {list.symbols().begin(), list.symbols().end()};
   }
 
   /// Recomputes the steps from the quotes. If retention has dropped the oldest of those, or
@@ -241,6 +255,48 @@ class LogReader {
   }
 
  private:
+  /// The one that its result has, or else the one in force. While the view was not in force, that
+  /// of its last result, or else its first. Empty if that is not of a list view.
+  std::optional<wire::ListView> definition_at(const std::string& view, Version version) {
+    const auto read = [&](const auto& ask) {
+      wire::Result found;
+      await_query(env_, [&](Archive::Done done) {
+        return ask([&](wire::Result& result) { found = std::move(result); }, std::move(done));
+      });
+      return found;
+    };
+    const wire::Result last =
+        read(std::bind_front(&Archive::newest_result, &archive_, view, version));
+    if (last.version() == count(version)) return read_definition(view, last.definition());
+    std::uint64_t next =
+        read(std::bind_front(&Archive::first_result, &archive_, view, version)).definition();
+    if (next == 0) next = read(std::bind_front(&Archive::ending, &archive_, view)).definition();
+    std::optional<wire::ListView> list = read_definition(view, next);
+    const auto is_later = [&] { return list->defined_after() >= count(version); };
+    while (list && is_later() && list->replaces() != 0) {
+      list = read_definition(view, list->replaces());
+    }
+    const bool goes_by_last =
+        last.version() != 0 &&
+        (!list || is_later() || (last.definition() == 0 && list->defined_after() < last.version()));
+    return goes_by_last ? read_definition(view, last.definition()) : list;
+  }
+
+  std::optional<wire::ListView> read_definition(const std::string& view, std::uint64_t id) {
+    if (id == 0) return std::nullopt;
+    wire::ListView list;
+    await_query(env_, [&](Archive::Done done) {
+      return archive_.definition(
+          view, id, [&](const std::string& bytes) { list.ParseFromString(bytes); },
+          std::move(done));
+    });
+    if (list.symbols().empty()) {
+      throw Error("the log no longer has the definition of view \"{}\"; give it with --symbols",
+                  view);
+    }
+    return list;
+  }
+
   /// Reads the seals after `reached`, which the selector has taken.
   void read_rest(std::string_view reason, Version reached, Selector& selector) {
     spdlog::warn("{}, so after version {} this replay uses the returns in the log's seals", reason,

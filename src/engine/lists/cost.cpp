@@ -49,9 +49,9 @@ void add_window(Sum& sum, const wire::View& view, double names, double places, d
 }  // namespace
 
 /// The factors are fitted to bench/lists/odd_views.sh, on a busy machine with AVX-512.
-Cost estimate_cost(const wire::ListView& list, const wire::Settings& settings) {
-  const wire::View view = resolve(list, settings);
-  const auto names = static_cast<double>(list.symbols_size());
+Cost estimate_cost(const wire::View& own, std::size_t symbols, const wire::Settings& settings) {
+  const wire::View view = resolve(own, settings);
+  const auto names = static_cast<double>(symbols);
   const double places = wire::window_of(view, settings);
   Sum sum;
   add_window(sum, view, names, places, view.threshold_e4() / 1e4);
@@ -73,6 +73,10 @@ Cost estimate_cost(const wire::ListView& list, const wire::Settings& settings) {
   return {micros(sum.before), micros(sum.after), static_cast<std::size_t>(sum.bytes)};
 }
 
+bool is_within_reach(const wire::View& view, const wire::Settings& settings) {
+  return wire::reach(view, settings) <= wire::reach(settings);
+}
+
 void check_view(const wire::ListView& list, const wire::Settings& settings) {
   const auto& symbols = list.symbols();
   if (symbols.empty() || std::cmp_greater(symbols.size(), kMaxSymbols)) {
@@ -84,11 +88,11 @@ void check_view(const wire::ListView& list, const wire::Settings& settings) {
   }
   const wire::View view = resolve(list, settings);
   wire::validate_shape(view);
-  if (const std::uint32_t reach = wire::reach(view, settings); reach > wire::reach(settings)) {
+  if (!is_within_reach(view, settings)) {
     throw Error(
         "the view looks back {} steps, and the cluster keeps {}; shorten its window or horizon, or "
         "have an operator raise list_reach",
-        reach, wire::reach(settings));
+        wire::reach(view, settings), wire::reach(settings));
   }
 }
 

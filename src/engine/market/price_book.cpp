@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "market/trail.hpp"
+#include "wire/rules.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -291,6 +292,7 @@ wire::Step PriceBook::begin_step(Version version) const {
   wire::Step step;
   step.set_version(count(version));
   step.set_previous(count(sealed_));
+  step.set_rules(wire::kRules);
   *step.mutable_settings() = settings_;
   step.mutable_settings()->set_max_spread_e4(spreads_.at(version));
   return step;

@@ -3,17 +3,14 @@
 #include <algorithm>
 #include <cstdint>
 #include <ranges>
+#include <utility>
 
 #include "base/error.hpp"
+#include "wire/quiet.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 namespace {
-
-bool was_quiet(const wire::Step& stored, std::size_t slot) {
-  const std::string& bits = stored.quiet();
-  return slot / 8 < bits.size() && (bits[slot / 8] >> slot % 8 & 1) != 0;
-}
 
 bool is_quiet_in(const PriceBook& book, const std::string& name) {
   const std::optional<SymbolId> symbol = book.symbols().find(name);
@@ -48,7 +45,7 @@ wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& sett
   if (!stored.has_instruments()) {
     step.set_instruments(stored.returns_size());
     step.set_no_quotes(std::ranges::all_of(std::views::iota(0, stored.returns_size()),
-                                           [&](int slot) { return was_quiet(stored, slot); }));
+                                           [&](int slot) { return wire::is_quiet(stored, slot); }));
   }
   const std::vector<Move> moves = read_moves(stored);
   universe_.advance(step, moves, symbols_.names());
@@ -108,22 +105,18 @@ std::vector<Move> Reslotter::read_moves(const wire::Step& stored) {
   return moves;
 }
 
-/// Where a step does not say which instruments without a slot are quiet, any may have been quoted.
-/// None is then called quiet, until a step says so again.
 void Reslotter::follow_quiet(const wire::Step& stored, std::span<const Move> moves) {
-  if (!stored.has_quiet_turns()) is_quiet_.assign(symbols_.size(), stored.no_quotes());
   is_quiet_.resize(symbols_.size());
   for (const Move& move : moves) is_quiet_[index(move.symbol)] = false;
-  const auto mark = [this](const auto& names, bool is_quiet) {
-    for (const std::string& name : names) {
-      if (const auto symbol = symbols_.find(name)) is_quiet_[index(*symbol)] = is_quiet;
-    }
+  const auto find = [this](const std::string& name) {
+    const std::optional<SymbolId> symbol = symbols_.find(name);
+    return symbol ? std::optional{index(*symbol)} : std::nullopt;
   };
-  mark(stored.quiet_turns().woke(), false);
-  mark(stored.quiet_turns().fell(), true);
+  wire::follow_quiet_turns(stored, std::exchange(max_gap_, stored.settings().max_gap()), is_quiet_,
+                           find);
   for (std::size_t slot = 0; slot < stored_slots_.size(); ++slot) {
     if (stored_slots_[slot] == kVacant) continue;
-    is_quiet_[index(stored_slots_[slot])] = was_quiet(stored, slot);
+    is_quiet_[index(stored_slots_[slot])] = wire::is_quiet(stored, slot);
   }
 }
 

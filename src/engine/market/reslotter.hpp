@@ -37,6 +37,7 @@ class Reslotter {
   Universe universe_;
   std::vector<SymbolId> stored_slots_;
   std::vector<bool> is_quiet_;  ///< By symbol.
+  std::uint32_t max_gap_ = 0;   ///< The last stored step's.
   std::optional<Version> last_;
 };
 

@@ -27,14 +27,10 @@ std::size_t count_moves(const Slice& slice, std::size_t most) {
   return std::min(moves, most);
 }
 
-bool has_bit(const std::string& bits, Vertex v) {
-  return v / 8 < bits.size() && ((bits[v / 8] >> (v % 8)) & 1) != 0;
-}
-
 }  // namespace
 
 ListTape::ListTape(std::vector<std::string> symbols)
-    : keys_{0}, market_columns_(symbols.size(), kNoColumn), market_slots_(symbols.size()) {
+    : keys_{0}, market_columns_(symbols.size(), kNoColumn) {
   auto own = std::make_shared<Symbols>();
   for (const std::string& symbol : symbols) {
     own->columns.push_back(static_cast<Column>(keys_.size()));
@@ -85,9 +81,7 @@ void ListTape::prepare() {
 
 void ListTape::find_symbols(const Tape& tape) {
   const Columns& columns = tape.columns_;
-  if (column_changes_ == columns.changes() && market_symbols_ == tape.symbols_) return;
-  column_changes_ = columns.changes();
-  market_symbols_ = tape.symbols_;
+  if (std::exchange(column_changes_, columns.changes()) == columns.changes()) return;
   unknown_.clear();
   for (Vertex v = 0; v < market_columns_.size(); ++v) {
     Column& column = market_columns_[v];
@@ -95,7 +89,6 @@ void ListTape::find_symbols(const Tape& tape) {
       column = columns.find(symbols_->names[v]);
     }
     if (column == kNoColumn) unknown_.push_back(v);
-    market_slots_[v] = tape.slot_of(column);
   }
 }
 
@@ -110,7 +103,7 @@ bool ListTape::can_move_on(const Tape& tape, const wire::View& view) const {
 
 /// Returns Window::before().
 std::vector<Place> ListTape::start_afresh(const Tape& tape, const wire::View& view,
-                                          const MarketReturns* market) {
+                                          MarketReturns* market) {
   const wire::Settings& settings = tape.settings();
   const std::size_t own = wire::reach(view, settings);
   const std::size_t reach =
@@ -183,7 +176,7 @@ bool ListTape::trades(const Slice& part, const Slice& whole) const {
 }
 
 /// Takes the tape's entry at that index, of whose returns `part` is the list's.
-void ListTape::take(const Tape& tape, std::size_t at, SlicePtr part, const MarketReturns* market) {
+void ListTape::take(const Tape& tape, std::size_t at, SlicePtr part, MarketReturns* market) {
   const TapeEntry& entry = tape.entries_[at];
   if (!positions_.empty()) {
     passed_over_ = add_jumps(passed_over_, part_of(tape.entries_[at - 1].passed_over));
@@ -200,7 +193,7 @@ void ListTape::take(const Tape& tape, std::size_t at, SlicePtr part, const Marke
   entries_.push_back({.version = entry.version,
                       .returns = std::move(part),
                       .gaps = add_jumps({}, std::move(changes)),
-                      .market = market != nullptr ? market->at(at) : 0});
+                      .market = market != nullptr ? market->at(tape, at) : 0});
   ++position_;
   if (recent_) recent_->slide(entries_, entries_.size() - 1, keys_);
   if (earlier_) earlier_->slide(entries_, entries_.size() - 1, keys_);
@@ -232,18 +225,10 @@ std::shared_ptr<const wire::Step> ListTape::narrow_step(const Tape& tape,
   step->mutable_settings()->clear_views();
   *step->mutable_settings()->add_views() = view;
 
-  // Of one that holds no slot in the market, only its moves tell.
-  const auto lately = std::views::reverse(entries_) | std::views::take(whole.settings().max_gap());
   std::string& quiet = *step->mutable_quiet();
-  quiet.resize((market_slots_.size() + 7) / 8);
-  for (Vertex v = 0; v < market_slots_.size(); ++v) {
-    const auto moved = [&](const TapeEntry& at) {
-      return (*at.returns)[symbols_->columns[v]] != 0;
-    };
-    const Vertex slot = market_slots_[v];
-    if (slot != kHasNoSlot
-            ? has_bit(whole.quiet(), slot)
-            : market_columns_[v] == kNoColumn || std::ranges::none_of(lately, moved)) {
+  quiet.resize((market_columns_.size() + 7) / 8);
+  for (Vertex v = 0; v < market_columns_.size(); ++v) {
+    if (tape.is_quiet(market_columns_[v])) {
       quiet[v / 8] = static_cast<char>(quiet[v / 8] | 1 << v % 8);
     }
   }

@@ -40,13 +40,12 @@ class ListTape {
  private:
   void find_symbols(const Tape& tape);
   bool can_move_on(const Tape& tape, const wire::View& view) const;
-  std::vector<Place> start_afresh(const Tape& tape, const wire::View& view,
-                                  const MarketReturns* market);
+  std::vector<Place> start_afresh(const Tape& tape, const wire::View& view, MarketReturns* market);
   std::size_t count_spanned() const;
   SlicePtr part_of(const Slice& slice) const;
   std::vector<Jump> part_of(const Jumps& jumps) const;
   bool trades(const Slice& part, const Slice& whole) const;
-  void take(const Tape& tape, std::size_t at, SlicePtr part, const MarketReturns* market);
+  void take(const Tape& tape, std::size_t at, SlicePtr part, MarketReturns* market);
   void set_passed_over(Jumps jumps);
   std::shared_ptr<const wire::Step> narrow_step(const Tape& tape, const wire::View& view) const;
 
@@ -55,12 +54,11 @@ class ListTape {
   std::vector<std::uint64_t> keys_;
   std::vector<std::uint64_t> sorted_keys_;
 
-  /// By slot: the symbol's column and slot in the market. Then what they were found from.
+  /// By slot: the symbol's column in the market. Then the state of the columns that it was found
+  /// in.
   std::vector<Column> market_columns_;
-  std::vector<Vertex> market_slots_;
   std::vector<Vertex> unknown_;
   std::optional<std::uint64_t> column_changes_;
-  std::shared_ptr<const Symbols> market_symbols_;
 
   /// As many as the view reaches. The last of them have been taken from the tape, at `positions_`.
   std::deque<TapeEntry> entries_;

@@ -21,8 +21,23 @@ void MarketReturns::follow(const Tape& tape) {
     returns_.push_back(track_->places().back().market);
   }
   while (returns_.size() > size) returns_.pop_front();
+  if (lag > 0) oldest_.clear();
   epoch_ = tape.epoch_;
   position_ = tape.position_;
+}
+
+std::int64_t MarketReturns::at(const Tape& tape, std::size_t entry) {
+  if (entry + 1 >= kind_.horizon) return returns_[entry];
+  if (tape.step_->rules() == 0) return 0;
+  const std::scoped_lock lock(mutex_);
+  if (oldest_.empty()) {
+    Track::Shape start = kind_;
+    start.length = kind_.horizon - 1;
+    start.lag = tape.entries_.size() - start.length;
+    const Track track(start, tape.entries_, tape.columns_.keys());
+    for (const Place& place : track.places()) oldest_.push_back(place.market);
+  }
+  return oldest_[entry];
 }
 
 }  // namespace comove

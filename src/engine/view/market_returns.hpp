@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "view/tape.hpp"
 
@@ -22,10 +23,9 @@ class MarketReturns {
   /// Catches up with the tape, which is always the same one. Several threads may call it at once.
   void follow(const Tape& tape);
 
-  /// At the tape's entry of that index. 0 if the tape lacks part of its horizon.
-  std::int64_t at(std::size_t entry) const {
-    return entry + 1 < kind_.horizon ? 0 : returns_[entry];
-  }
+  /// At the entry of that index in the tape that it has caught up with. Returns beyond the tape's
+  /// reach count as 0, as they do in a list's own series. Several threads may call it at once.
+  std::int64_t at(const Tape& tape, std::size_t entry);
 
  private:
   Track::Shape kind_;
@@ -33,6 +33,8 @@ class MarketReturns {
   /// It has no slots, and serves only to make places.
   std::optional<Track> track_;
   std::deque<std::int64_t> returns_;
+  /// In place of the oldest of those, whose horizons the tape has let go of. Made when needed.
+  std::vector<std::int64_t> oldest_;
   /// The tape's, when it was last followed.
   std::uint64_t epoch_ = 0;
   std::uint64_t position_ = 0;

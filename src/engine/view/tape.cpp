@@ -11,6 +11,8 @@
 #include "view/digest.hpp"
 #include "view/moves.hpp"
 #include "view/vectorised.hpp"
+#include "wire/quiet.hpp"
+#include "wire/rules.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -39,6 +41,7 @@ std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   head->set_left_out(step.left_out());
   head->set_in_turn(step.in_turn());
   head->set_after_hours(step.after_hours());
+  head->set_rules(step.rules());
   return head;
 }
 
@@ -90,6 +93,7 @@ void Tape::absorb(const wire::Step& step) {
   }
   assign_slots(step);
   SlicePtr slice = make_slice(step);
+  follow_quiet(step);
   note_arrival(step, !slice->is_zero());
   take_places(step, std::move(slice));
   if (to_version(step.reaches_from()) > unseen_until_) unseen_ = 0;
@@ -145,6 +149,9 @@ WindowPtr Tape::window(std::string_view view) const {
 }
 
 void Tape::check(const wire::Step& step) const {
+  if (step.rules() > wire::kRules) {
+    throw Error("a later release sealed version {}: upgrade this program", step.version());
+  }
   wire::validate(step.settings());
   const std::int64_t version = step.version();
   if (version <= (step_ ? step_->version() : -kMaxVersion) || version >= kMaxVersion ||
@@ -185,7 +192,11 @@ void Tape::assign_slots(const wire::Step& step) {
   const auto assign = [&](Vertex slot, const std::string& name) {
     if (symbols->names[slot] == name) return;
     const auto slot_hash = [&] { return mix(symbols->keys[slot] * (2 * slot + 1)); };
-    if (symbols->columns[slot] != kNoColumn) vacated.push_back(symbols->columns[slot]);
+    if (symbols->columns[slot] != kNoColumn) {
+      vacated.push_back(symbols->columns[slot]);
+      is_quiet_.resize(columns_.keys().size());
+      is_quiet_[index(vacated.back())] = step_ && wire::is_quiet(*step_, slot);
+    }
     if (slot_of(symbols->columns[slot]) == slot) slots_[index(symbols->columns[slot])] = kHasNoSlot;
     symbols->hash ^= slot_hash();
     symbols->names[slot] = name;
@@ -219,14 +230,30 @@ SlicePtr Tape::make_slice(const wire::Step& step) {
   for (const std::int32_t* value = step.returns().data(); const Column column : symbols_->columns) {
     returns[index(column)] = *value++;
   }
+  is_quiet_.resize(returns.size());
   for (int i = 0; i < step.unslotted_returns_size(); ++i) {
     returns[index(unslotted[i])] = step.unslotted_returns(i);
+    is_quiet_[index(unslotted[i])] = false;
   }
   returns[index(kNoColumn)] = 0;
   SlicePtr slice = Slice::make(std::move(returns), columns_.keys());
   columns_.hold(*slice);
   for (const Column column : unslotted) columns_.release(column);
   return slice;
+}
+
+void Tape::follow_quiet(const wire::Step& step) {
+  const auto find = [this](const std::string& name) {
+    const Column column = columns_.find(name);
+    return column != kNoColumn ? std::optional{index(column)} : std::nullopt;
+  };
+  wire::follow_quiet_turns(step, step_ ? step_->settings().max_gap() : 0, is_quiet_, find);
+}
+
+bool Tape::is_quiet(Column column) const {
+  const Vertex slot = slot_of(column);
+  if (slot != kHasNoSlot) return wire::is_quiet(*step_, slot);
+  return column == kNoColumn || is_quiet_[index(column)];
 }
 
 /// Gives the step and the empty versions before it their places, if they take any.

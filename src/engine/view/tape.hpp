@@ -74,10 +74,14 @@ class Tape {
     return index(column) < slots_.size() ? slots_[index(column)] : kHasNoSlot;
   }
 
+  /// As Window::quiet(), with or without a slot.
+  bool is_quiet(Column column) const;
+
   void check(const wire::Step& step) const;
   void forget();
   void assign_slots(const wire::Step& step);
   SlicePtr make_slice(const wire::Step& step);
+  void follow_quiet(const wire::Step& step);
   void take_places(const wire::Step& step, SlicePtr slice);
   void pass_over(const Slice& slice, std::vector<Jump> changes);
   void append(TapeEntry entry);
@@ -97,6 +101,8 @@ class Tape {
   std::shared_ptr<const Symbols> symbols_ = std::make_shared<Symbols>();
   /// By column.
   std::vector<Vertex> slots_;
+  /// By column, for those that hold no slot.
+  std::vector<bool> is_quiet_;
   /// A copy of the symbols, for the next step that changes a holder.
   std::optional<Symbols> spare_symbols_;
   /// Oldest first: wire::reach() of them.

@@ -46,8 +46,7 @@ std::uint64_t stable_hash(std::string_view text, std::uint64_t seed) {
   return hash ^ (hash >> 32);
 }
 
-wire::View resolve(const wire::ListView& list, const wire::Settings& settings) {
-  wire::View view = list.view();
+wire::View resolve(wire::View view, const wire::Settings& settings) {
   if (view.threshold_e4() == 0) view.set_threshold_e4(settings.views(0).threshold_e4());
   if (view.horizon() == 0) view.set_horizon(1);
   return view;

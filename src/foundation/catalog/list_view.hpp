@@ -19,6 +19,7 @@ inline const std::string kViewPrefix = "view/";
 inline const std::string kPlacePrefix = "place/";
 inline const std::string kJudgePrefix = "judge/";
 inline const std::string kRatePrefix = "rate/";
+inline const std::string kFencePrefix = "view-fence/";
 
 inline constexpr std::size_t kMaxViews = 4096;
 inline constexpr std::size_t kMaxSymbols = 10'000;
@@ -48,7 +49,11 @@ inline double time_for_a_version_us(const wire::ListJudge& judge) {
 std::uint64_t stable_hash(std::string_view text, std::uint64_t seed = 0);
 
 /// The view with what it leaves to the cluster filled in.
-wire::View resolve(const wire::ListView& list, const wire::Settings& settings);
+wire::View resolve(wire::View view, const wire::Settings& settings);
+
+inline wire::View resolve(const wire::ListView& list, const wire::Settings& settings) {
+  return resolve(list.view(), settings);
+}
 
 /// `result` has been named, and its symbols are all in the list.
 wire::ListResult pack(wire::Result result, const wire::ListView& list);

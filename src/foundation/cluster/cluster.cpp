@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "base/quote.hpp"
 #include "cluster/footprint.hpp"
+#include "wire/rules.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -154,6 +155,7 @@ wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) 
   const bool writes = purpose == wire::Hello::REPLICA || purpose == wire::Hello::PROPOSE ||
                       purpose == wire::Hello::CATALOG || purpose == wire::Hello::LISTS;
   greeting.set_protocol(writes ? wire::kWritersProtocol : wire::kProtocol);
+  greeting.set_rules(wire::kRules);
   greeting.set_cluster_id(log_id());
   greeting.set_name(std::string(name));
   greeting.set_purpose(purpose);

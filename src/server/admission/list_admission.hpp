@@ -12,7 +12,8 @@
 namespace comove::lists {
 
 /// The catalog that admit() is given must follow these.
-inline const std::vector<std::string> kAdmissionPrefixes{kViewPrefix, kJudgePrefix, kRatePrefix};
+inline const std::vector<std::string> kAdmissionPrefixes{kViewPrefix, kJudgePrefix, kRatePrefix,
+                                                         kFencePrefix};
 
 struct Refusal {
   enum class Kind {
@@ -38,5 +39,18 @@ std::variant<wire::CatalogChange, Refusal> admit(wire::ListView wanted, const Ca
 
 /// The change that drops the view, on condition that it is as in `catalog`.
 wire::CatalogChange drop(const std::string& name, const Catalog& catalog);
+
+/// Makes the change void if another request for that view is made first, even one that changes
+/// nothing or that is undone again. So a change that is held up on its way cannot undo a later one.
+void fence(wire::CatalogChange& change, const std::string& name, const Catalog& catalog,
+           const wire::Settings& settings);
+
+/// Whether the change was fenced under other settings than these, and so has to be decided again.
+bool is_outdated(const wire::CatalogChange& change, const wire::Settings& settings);
+
+/// Throws Error if the views would outgrow the judges under the `wanted` settings. Those that make
+/// them no dearer pass, also while the cluster is short of judges.
+void require_room(const Catalog& catalog, const wire::Settings& present,
+                  const wire::Settings& wanted);
 
 }  // namespace comove::lists

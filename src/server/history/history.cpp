@@ -383,9 +383,19 @@ void History::read_gaps(QueryRef query, const Range& range, const std::function<
   for (const OutlinePtr& outline : query->outlines) {
     lineages->push_back(*outline);
   }
-  const auto find = [=, this] {
-    query->gaps = find_gaps(range, *lineages);
-    read_forgotten(query, range, next);
+  const auto find = [=, this, ending = std::make_shared<std::optional<events::Lineage>>()] {
+    const auto explain = [=, this] {
+      Range whole = range;
+      if (*ending) whole.ending = *ending;
+      query->gaps = find_gaps(whole, *lineages);
+      read_forgotten(query, range, next);
+    };
+    // A list view that is in force has been so since its last result, if that is of its definition.
+    const bool is_explained = range.floor(range.to) <= range.last ||
+                              (range.list && range.last >= to_version(range.list->defined_after()));
+    if (!range.is_list || is_explained) return explain();
+    const auto take = [ending](wire::Result& found) { *ending = events::Lineage::of(found); };
+    query->reading = archive_.ending(range.view, take, then(query, explain));
   };
   if (range.to >= range.last ||
       (!lineages->empty() && lineages->back().version == range.floor(range.to))) {

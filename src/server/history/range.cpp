@@ -46,7 +46,7 @@ void explain_by_step(const wire::Step& step, const Subject& subject, Gap& forgot
     gaps.push_back({std::exchange(forgotten.from, to + subject.step), to, cause});
   };
   if (step.previous() != 0) cover(step.previous(), Gap::Cause::kNotKept);
-  if (wire::find_view(step.settings(), subject.view) == nullptr) {
+  if (!subject.is_list && wire::find_view(step.settings(), subject.view) == nullptr) {
     cover(step.version(), Gap::Cause::kViewAbsent);
   }
   cover(step.version() - subject.step.count(), Gap::Cause::kNoQuotes);

@@ -251,7 +251,7 @@ void Api::route(const Request& request, const Target& target, const Caller& call
   if (route == Route::kViews) return views_.list(target, caller.who, caller.respond);
   if (route == Route::kView) {
     if (!only_reads(request)) require(caller.who, users::Action::kCreate);
-    return views_.handle(request, view_in(target), caller.who, caller.respond);
+    return views_.handle(request, view_in(target), caller.who, caller.respond, caller.is_waiting);
   }
   if (route == Route::kStream && !boost::beast::websocket::is_upgrade(request)) {
     throw Refusal(Status::upgrade_required, "/v1/stream is a WebSocket; for GET see /v1/latest");

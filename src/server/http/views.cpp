@@ -235,7 +235,7 @@ Response Views::describe(const users::Caller& who, const wire::ListView& list,
 }
 
 void Views::handle(const Request& request, std::string_view name, const users::Caller& who,
-                   const Respond& respond) {
+                   const Respond& respond, std::function<bool()> is_waiting) {
   if (request.method() != Verb::put && request.method() != Verb::delete_) {
     return answer_when_current(who, respond, [=, this, name = std::string{name}] {
       const std::optional<Found> found = find(who, name);
@@ -258,6 +258,7 @@ void Views::handle(const Request& request, std::string_view name, const users::C
     throw Error("If-None-Match goes with a PUT, and must be *");
   }
   change->respond = respond;
+  change->is_waiting = std::move(is_waiting);
   change->deadline = env_.now() + CatalogClient::kPatience;
   answer_when_current(who, respond, [this, change] { return enqueue(std::move(*change)); });
 }
@@ -278,7 +279,9 @@ void Views::make_changes() {
     const Change& change = changes_.front();
     std::optional<Response> response;
     try {
-      if (env_.now() > change.deadline || publisher_.settings() == nullptr) {
+      // A caller that has hung up may have gone on to other changes, at another publisher.
+      if (env_.now() > change.deadline || !change.is_waiting() ||
+          publisher_.settings() == nullptr) {
         response = undecided();
       } else {
         response = change.body ? put(change) : drop(change);
@@ -319,7 +322,9 @@ std::optional<Response> Views::put(const Change& change) {
   auto* admitted = std::get_if<wire::CatalogChange>(&verdict);
   // It may be a repeat, whose first try has itself spoiled the condition.
   if (admitted != nullptr && admitted->writes().empty()) {
-    return describe(who, *found->list, *entry_of(found->id));
+    commit(std::move(*admitted), found->id, {},
+           [as_is = describe(who, *found->list, *entry_of(found->id))](auto) { return as_is; });
+    return {};
   }
   if (!holds(change.if_match, *found) || (change.only_creates && found->list)) {
     return changed(change.name);
@@ -337,7 +342,7 @@ std::optional<Response> Views::put(const Change& change) {
     entry.set_sealed(newest != nullptr ? newest->sealed() : 0);
     return describe(who, *lists::definition_in(&entry), entry, status);
   };
-  commit(std::move(*admitted), what, std::move(made));
+  commit(std::move(*admitted), found->id, what, std::move(made));
   return {};
 }
 
@@ -346,31 +351,38 @@ std::optional<Response> Views::drop(const Change& change) {
   if ((!found || !found->list) && wire::find_view(*publisher_.settings(), change.name) != nullptr) {
     return not_a_list(change.name);
   }
-  if (!found || !found->list) return no_content();
+  if (!found) return no_content();
+  const auto made = [](std::uint64_t) { return no_content(); };
+  if (!found->list) {
+    commit({}, found->id, {}, made);
+    return {};
+  }
   if (!users::may(change.who, Action::kManage, thing_of(*found->list))) {
     return only_readable(change.name);
   }
   if (!holds(change.if_match, *found)) return changed(change.name);
-  commit(lists::drop(found->id, catalog_->copy()), "deleted view " + found->id,
-         [](std::uint64_t) { return no_content(); });
+  commit(lists::drop(found->id, catalog_->copy()), found->id, "deleted view " + found->id, made);
   return {};
 }
 
-void Views::commit(wire::CatalogChange change, const std::string& what,
+void Views::commit(wire::CatalogChange change, const std::string& id, const std::string& what,
                    const std::function<Response(std::uint64_t)>& made) {
   using Outcome = wire::CatalogOutcome;
+  lists::fence(change, id, catalog_->copy(), *publisher_.settings());
   committing_ = catalog_->change(std::move(change), [=, this](const Outcome& outcome) {
     committing_.reset();
     const Respond& respond = changes_.front().respond;
     const users::Caller& who = changes_.front().who;
-    if (outcome.verdict() == Outcome::MADE) {
+    if (outcome.verdict() == Outcome::MADE && what.empty()) {
+      respond(made(outcome.revision()));
+    } else if (outcome.verdict() == Outcome::MADE) {
       registry_.audit(who, users::Event::kChange, what,
                       [respond, response = made(outcome.revision())](bool) { respond(response); });
     } else if (outcome.verdict() == Outcome::FULL) {
       respond(limit_response(Status::too_many_requests, "catalog",
                              "the cluster holds all the lists that it can; drop some views"));
     } else if (outcome.verdict() != Outcome::CONFLICT) {
-      registry_.audit(who, users::Event::kChange, "may have " + what);
+      if (!what.empty()) registry_.audit(who, users::Event::kChange, "may have " + what);
       respond(undecided());
     }
     if (outcome.verdict() != Outcome::CONFLICT) changes_.pop_front();

@@ -49,7 +49,7 @@ class Views {
   /// The publisher knows the settings. Throws Error for a bad request.
   void list(const Target& target, const users::Caller& who, const Respond& respond);
   void handle(const Request& request, std::string_view name, const users::Caller& who,
-              const Respond& respond);
+              const Respond& respond, std::function<bool()> is_waiting);
 
  private:
   struct Change {
@@ -60,6 +60,8 @@ class Views {
     std::vector<std::string> if_match;
     bool only_creates = false;
     Respond respond;
+    /// Whether its caller still awaits the answer.
+    std::function<bool()> is_waiting;
     Instant deadline;
   };
 
@@ -76,8 +78,8 @@ class Views {
   /// Each answers the first change, or else sends it to the log and gives nothing.
   std::optional<Response> put(const Change& change);
   std::optional<Response> drop(const Change& change);
-  /// `what` is for the audit trail.
-  void commit(wire::CatalogChange change, const std::string& what,
+  /// `what` is for the audit trail, and is empty if the view stays as it is.
+  void commit(wire::CatalogChange change, const std::string& id, const std::string& what,
               const std::function<Response(std::uint64_t revision)>& made);
 
   Env& env_;

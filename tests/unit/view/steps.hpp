@@ -7,6 +7,7 @@
 
 #include "base/random.hpp"
 #include "comove/step.pb.h"
+#include "wire/rules.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::test {
@@ -43,6 +44,7 @@ struct Steps {
     wire::Step step;
     step.set_previous(made.empty() ? 0 : version);
     step.set_version(version += (empty + 1) * settings.step_s());
+    step.set_rules(wire::kRules);
     *step.mutable_settings() = settings;
     step.mutable_returns()->Assign(returns.begin(), returns.end());
     for (std::size_t v = made.empty() ? 0 : made.back().returns_size(); v < returns.size(); ++v) {

@@ -204,6 +204,20 @@ Handle newest_result(const wire::Query& query, log::ReplicatedLog& log, const Le
       });
 }
 
+/// For a name that a list view and a view of the whole market have had in turn.
+Handle shared_results(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+                      const Reply& reply) {
+  return in_two_stages(
+      [&](const Reply& next) { return list_queries::read(query, log, ledger, next); },
+      [query, &log, &ledger, reply](wire::Page& of_list) {
+        const auto read = query.kind() == wire::Query::RESULTS ? results : newest_result;
+        return read(query, log, ledger, [query, of_list, reply](wire::Page& page) {
+          list_queries::merge(query, page, of_list);
+          reply(page);
+        });
+      });
+}
+
 /// Turns a page of records into an error, if there is one.
 void note_failure(wire::Page& page, const std::string& error, log::Index damage_ends) {
   if (error.empty()) return;
@@ -329,6 +343,10 @@ Handle records(const wire::Query& query, log::ReplicatedLog& log, const Ledger& 
 /// The last `to` for which a replica knows the whole answer without asking the others.
 std::int64_t known_until(const wire::Query& query, const log::Status& status,
                          const Ledger& ledger) {
+  if (list_queries::is_shared(query, ledger)) {
+    return std::max(list_queries::known_until(query, ledger),
+                    count(ledger.results().last_final(query.view())));
+  }
   if (list_queries::concerns(query, ledger)) return list_queries::known_until(query, ledger);
   switch (query.kind()) {
     case wire::Query::SUMMARY:
@@ -365,7 +383,8 @@ std::int64_t late_start(const wire::Query& query, const log::ReplicatedLog& log,
   };
   bool is_late = false;
   if (list_queries::concerns(query, ledger)) {
-    is_late = list_queries::starts_late(query, log, ledger);
+    is_late = list_queries::starts_late(query, log, ledger) ||
+              (list_queries::is_shared(query, ledger) && lacks(query.from()));
   } else if (needs_quotes) {
     is_late = std::cmp_less(query.from(), records.first);
   } else if (query.kind() == wire::Query::NEWEST_RESULT) {
@@ -407,6 +426,7 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
     }
     send(page);
   };
+  if (list_queries::is_shared(query, ledger)) return shared_results(query, log, ledger, reply);
   if (list_queries::concerns(query, ledger)) return list_queries::read(query, log, ledger, reply);
   switch (query.kind()) {
     case wire::Query::STEPS:

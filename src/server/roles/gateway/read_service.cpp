@@ -6,10 +6,17 @@
 #include "base/error.hpp"
 #include "roles/gateway/queries.hpp"
 #include "wire/result.hpp"
+#include "wire/rules.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 namespace {
+
+constexpr const char* kMisreadsSteps =
+    "this program is older than the cluster, and would make wrong windows of its steps: upgrade it";
+constexpr const char* kClearsSettings =
+    "this program is older than the cluster, and would clear settings that it does not know: "
+    "upgrade it";
 
 wire::Frame encode_result(wire::Result result) {
   wire::Message message;
@@ -23,11 +30,12 @@ bool takes(const wire::Follow& follow, bool is_whole) {
 
 }  // namespace
 
-void ReadService::accept(std::unique_ptr<Link>&& link, bool may_propose, bool is_urgent) {
+void ReadService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello, bool is_urgent) {
+  const bool may_propose = hello.purpose() == wire::Hello::PROPOSE;
   if (readers_.size() == kMaxReaders)
     throw Error("this gateway has {} readers already", kMaxReaders);
   const auto reader = readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
-                                      {std::move(link), may_propose});
+                                      {std::move(link), may_propose, hello.rules() < wire::kRules});
   reader->link->set_max_frame_bytes(may_propose ? wire::kMaxResultBytes : wire::kMaxHelloBytes);
   reader->link->set_handlers({
       .on_message =
@@ -39,6 +47,7 @@ void ReadService::accept(std::unique_ptr<Link>&& link, bool may_propose, bool is
 void ReadService::receive(Reader& reader, wire::ArchiveMessage& message) {
   if (message.has_query()) return query(reader, message.query());
   if (message.has_follow()) {
+    if (reader.is_outdated && message.follow().steps()) throw Error("{}", kMisreadsSteps);
     reader.follow = message.follow();
     reader.greeted = false;
     return greet(reader);
@@ -47,7 +56,11 @@ void ReadService::receive(Reader& reader, wire::ArchiveMessage& message) {
     throw Error("a reader may send only Follow, Query and proposals");
   }
   if (!reader.may_propose) throw Error("proposing results or settings needs the node token");
-  propose_(message);
+  if (reader.is_outdated && message.has_settings()) {
+    message.set_refusal(kClearsSettings);
+  } else {
+    propose_(message);
+  }
   if (!message.has_refusal()) return;
   wire::Message answer;
   *answer.mutable_archive() = std::move(message);
@@ -70,10 +83,17 @@ void ReadService::query(Reader& reader, const wire::Query& query) {
     reader.queries.erase(std::uint64_t{id});
   };
   if (reader.queries.contains(query.id())) return;
+  const auto decline = [&](const char* reason) {
+    wire::Page page;
+    page.set_error(reason);
+    reply(page);
+  };
+  // One step makes no window, and tells any reader whether the log is still the same.
+  if (reader.is_outdated && query.kind() == wire::Query::STEPS && !query.only_first()) {
+    return decline(kMisreadsSteps);
+  }
   if (reader.queries.size() == kMaxQueries) {
-    wire::Page busy;
-    busy.set_error("the gateway is busy with this reader's other queries");
-    return reply(busy);
+    return decline("the gateway is busy with this reader's other queries");
   }
   // The reply gives the place back, also if it comes at once.
   reader.queries[query.id()] = nullptr;

@@ -47,7 +47,7 @@ class ReadService {
   void set_doubt(std::function<std::string()> doubt) { doubt_ = std::move(doubt); }
 
   /// A reader that `is_urgent` is sent each record before the others are.
-  void accept(std::unique_ptr<Link>&& link, bool may_propose, bool is_urgent);
+  void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello, bool is_urgent);
 
   /// Passes on a committed record. A seal or an early result is left as it was, and may be
   /// applied to the ledger afterwards. Any other record must have been applied already.
@@ -63,6 +63,8 @@ class ReadService {
   struct Reader {
     std::unique_ptr<Link> link;
     bool may_propose = false;
+    /// It does not know wire::kRules.
+    bool is_outdated = false;
     std::optional<wire::Follow> follow;
     bool greeted = false;
     std::map<std::uint64_t, Handle> queries;

@@ -41,7 +41,9 @@ struct ListTopic : Topic {
   std::uint64_t watch = 0;
   /// Null unless it is in force.
   lists::Definition definition;
-  /// The catalog's revision when that was read, or 0 before then.
+  /// Once it is not, and the log has been asked: explains the versions after its last result.
+  std::optional<events::Lineage> ending;
+  /// The catalog's revision when the definition was read, or 0 before then.
   std::uint64_t revision = 0;
 };
 

@@ -49,6 +49,7 @@ void ListTopics::drop_idle() {
   for (const WatchPtr& watch : state_.watchlist->take_idle(env_.now())) {
     state_.lists[watch->slot].reset();
     slots_.erase(watch->view);
+    endings_.erase(watch->view);
     follower_->unfollow(watch->view);
   }
 }
@@ -80,8 +81,22 @@ void ListTopics::define(const std::string& view) {
   if (ListTopic* topic = edit(view)) {
     topic->definition = lists::find_view(catalog_->copy(), view);
     topic->revision = catalog_->copy().revision();
+    topic->ending.reset();
+    endings_.erase(view);
+    if (!topic->definition) read_ending(view);
     issue_soon();
   }
+}
+
+void ListTopics::read_ending(const std::string& view) {
+  const auto ending = std::make_shared<events::Lineage>();
+  const auto take = [ending](const wire::Result& found) { *ending = events::Lineage::of(found); };
+  const auto done = [=, this](const std::optional<Error>& error) {
+    if (error) return read_ending(view);
+    edit(view)->ending = *ending;
+    issue_soon();
+  };
+  endings_[view] = follower_->archive().ending(view, take, done);
 }
 
 void ListTopics::redefine(const std::vector<std::string>& keys) {

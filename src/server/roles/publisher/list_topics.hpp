@@ -45,6 +45,7 @@ class ListTopics {
   ListTopic* edit(const std::string& view);
   void empty(ListTopic& topic);
   void define(const std::string& view);
+  void read_ending(const std::string& view);
   void redefine(const std::vector<std::string>& keys);
   void forget_results();
   void publish(const wire::Result& result);
@@ -66,6 +67,8 @@ class ListTopics {
   Handle issuing_;
   std::optional<CatalogClient> catalog_;
   std::optional<ListFollower> follower_;
+  /// The queries for the endings of the views that are not in force.
+  std::map<std::string, Handle> endings_;
 };
 
 }  // namespace comove::publisher

@@ -25,7 +25,10 @@ Outlines::Known Outlines::between(Version from, Version to) const {
   if (kept.empty() || to > kept.back()->version) return {.unknown_to = to};
   const auto first = std::ranges::lower_bound(kept, from, {}, &events::Outline::version);
   const auto end = std::ranges::upper_bound(first, kept.end(), to, {}, &events::Outline::version);
-  return {{first, end}, std::min(to, kept.front()->follows)};
+  // A list view may have had the name before.
+  Version unknown_to = kept.front()->follows;
+  for (const auto& run : kept.front()->losses) unknown_to = std::max(unknown_to, run.until);
+  return {{first, end}, std::min({to, unknown_to, kept.front()->version - 1s})};
 }
 
 }  // namespace comove::publisher

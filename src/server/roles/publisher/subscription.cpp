@@ -110,8 +110,13 @@ std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const 
     }
   }
   if (!topic->definition) {
-    auto message = last_news(channel, moment);
-    return message ? message : stale(bulletin, nullptr, moment);
+    if (auto message = last_news(channel, moment)) return message;
+    if (!topic->ending) {
+      const bool waits = may_be_loading || channel.is_current(moment);
+      return waits ? std::nullopt : stale(bulletin, &channel, moment);
+    }
+    auto skipped = skip_to_end(*topic->ending, step);
+    return skipped ? skipped : stale(bulletin, nullptr, moment);
   }
   if (!channel.is_current(moment)) return stale(bulletin, &channel, moment);
   told_stale_.reset();

@@ -3,7 +3,9 @@
 #include <set>
 #include <utility>
 
+#include "admission/list_admission.hpp"
 #include "roles/gateway/leader.hpp"
+#include "roles/gateway/lists/list_queries.hpp"
 
 namespace comove {
 namespace {
@@ -12,22 +14,9 @@ namespace {
 constexpr std::size_t kMaxTurnBytes = 1 << 20;
 
 void explain_gaps(wire::ListResult& result, const Ledger& ledger) {
-  wire::Result lineage;
-  lineage.set_version(result.version());
-  lineage.set_follows(result.follows());
-  ledger.gaps().explain(lineage);
+  wire::Result lineage = list_queries::lineage_of(result.view(), result.version(), ledger);
   result.set_forgotten_until(lineage.forgotten_until());
   result.mutable_gaps()->Swap(lineage.mutable_gaps());
-  const std::int64_t before = result.version() - ledger.settings().step_s();
-  const bool was_absent =
-      result.follows() == 0 || ledger.lists().chain(result.view()).was_dropped();
-  if (!was_absent || before <= result.follows()) return;
-  result.clear_gaps();
-  result.clear_forgotten_until();
-  wire::Gap& absence = *result.add_gaps();
-  absence.set_after(result.follows());
-  absence.set_until(before);
-  absence.set_absent_view(result.view());
 }
 
 }  // namespace
@@ -55,6 +44,12 @@ void Leader::propose(std::vector<wire::ListResult> proposals) {
     record.set_lists(batch.SerializeAsString());
     append_for_lists(record, stream);
   }
+}
+
+/// Its sender then gets a conflict, and decides again.
+void Leader::void_if_outdated(wire::CatalogChange& change) const {
+  if (!lists::is_outdated(change, ledger_.settings())) return;
+  change.add_conditions()->set_revision(1);  // No entry has an empty key.
 }
 
 /// Retention drops the oldest records first, so a definition that is logged after its last result

@@ -16,6 +16,10 @@ namespace {
 constexpr std::uint64_t kStreams = 32;
 constexpr std::int64_t kKeysPerSecond = 1 << 16;
 
+bool is_dropped(const ListBook::Chain& chain) {
+  return !chain.absences().empty() && chain.absences().rbegin()->until() == 0;
+}
+
 }  // namespace
 
 std::string ListBook::stream_of(std::string_view view) {
@@ -42,8 +46,16 @@ ListBook::ListBook(std::string_view saved, const Catalog& catalog) {
   }
   key_ = state.key();
   forgotten_until_ = state.forgotten_until();
+  // Format 5 does not say when a view was dropped, so its last result stands for that.
+  for (auto& [view, chain] : chains_) {
+    if (chain.was_dropped()) chain.add_absences()->set_after(chain.last());
+    chain.clear_was_dropped();
+  }
   for (const auto& [key, entry] : catalog.starting_with(lists::kViewPrefix)) {
-    if (const auto list = lists::definition_in(&entry)) definitions_[list->view().name()] = list;
+    const auto list = lists::definition_in(&entry);
+    if (!list) continue;
+    definitions_[list->view().name()] = list;
+    begin_life(list->view().name(), entry.sealed());
   }
 }
 
@@ -65,13 +77,40 @@ void ListBook::add(const wire::CatalogUpdate& update) {
     const std::string view = entry.key().substr(lists::kViewPrefix.size());
     if (const auto list = entry.removed() ? nullptr : lists::definition_in(&entry)) {
       definitions_[view] = list;
-      continue;
-    }
-    definitions_.erase(view);
-    if (const auto chain = chains_.find(view); chain != chains_.end()) {
-      chain->second.set_was_dropped(true);
+      begin_life(view, entry.sealed());
+    } else if (definitions_.erase(view) > 0) {
+      end_life(view, entry.sealed());
     }
   }
+}
+
+/// A new chain is of a view that has never been in force.
+ListBook::Chain& ListBook::chain_of(const std::string& view) {
+  if (const auto found = chains_.find(view); found != chains_.end()) return found->second;
+  if (chains_.size() >= kMaxChains) forget_a_chain();
+  Chain& chain = chains_[view];
+  chain.set_view(view);
+  chain.add_absences();
+  return chain;
+}
+
+/// The view has its present definition after that version. It may have been in force already.
+void ListBook::begin_life(const std::string& view, std::int64_t sealed) {
+  Chain& chain = chain_of(view);
+  chain.set_definition(definitions_.at(view)->definition());
+  if (!is_dropped(chain)) return;
+  wire::Gap& absence = *chain.mutable_absences()->rbegin();
+  absence.set_until(sealed);
+  if (absence.after() >= sealed) chain.mutable_absences()->RemoveLast();
+}
+
+void ListBook::end_life(const std::string& view, std::int64_t sealed) {
+  auto& absences = *chain_of(view).mutable_absences();
+  if (!absences.empty() && absences.rbegin()->until() == sealed) {
+    return absences.rbegin()->clear_until();
+  }
+  if (absences.size() == kMaxAbsences) absences.DeleteSubrange(0, 1);
+  absences.Add()->set_after(sealed);
 }
 
 void ListBook::add(const wire::Step& step) {
@@ -85,17 +124,64 @@ void ListBook::add_batch(const std::string& serialized) {
   ++key_;
   for (const wire::ListResult& result : batch.results()) {
     key_ = std::max(key_, first_key(result.version()));
-    const auto [entry, is_new] = chains_.try_emplace(result.view());
-    Chain& chain = entry->second;
-    if (is_new) {
-      chain.set_view(result.view());
-      chain.set_first(result.version());
-    }
+    Chain& chain = chain_of(result.view());
+    if (chain.first() == 0) chain.set_first(result.version());
     chain.set_last(result.version());
     chain.set_next_group_id(result.next_group_id());
-    chain.set_was_dropped(false);
-    if (chains_.size() > kMaxChains) forget_a_chain();
+    auto& absences = *chain.mutable_absences();
+    const auto is_later = [&](const wire::Gap& gap) { return gap.until() > result.version(); };
+    absences.erase(absences.begin(), std::find_if(absences.begin(), absences.end(), is_later));
   }
+}
+
+void ListBook::explain(wire::Result& result, std::int64_t step_s) const {
+  auto& gaps = *result.mutable_gaps();
+  for (wire::Gap absence : chain(result.view()).absences()) {
+    absence.set_after(std::max(absence.after(), result.follows()));
+    absence.set_until(std::min(absence.until(), result.version() - step_s));
+    if (absence.after() >= absence.until()) continue;
+    const auto is_within = [&](const wire::Gap& gap) {
+      return absence.after() <= std::max(gap.after(), result.follows()) &&
+             gap.until() <= absence.until();
+    };
+    gaps.erase(std::remove_if(gaps.begin(), gaps.end(), is_within), gaps.end());
+    if (absence.after() == result.follows() && result.forgotten_until() <= absence.until()) {
+      result.clear_forgotten_until();
+    }
+    absence.set_absent_view(result.view());
+    *gaps.Add() = std::move(absence);
+  }
+}
+
+void ListBook::explain_former_life(wire::Result& result) const {
+  const Chain& list = chain(result.view());
+  if (!is_dropped(list) || list.absences().rbegin()->after() <= result.follows()) return;
+  auto& gaps = *result.mutable_gaps();
+  const auto own = std::ranges::find(gaps, result.view(), &wire::Gap::absent_view);
+  if (own == gaps.end()) return;
+  const wire::Gap whole = *own;
+  gaps.erase(own);
+  const auto add = [&](std::int64_t after, std::int64_t until, bool has_results) {
+    after = std::max(after, whole.after());
+    if (after >= until) return;
+    wire::Gap& gap = *gaps.Add();
+    gap.set_after(after);
+    gap.set_until(until);
+    has_results ? gap.set_lost(true) : gap.set_absent_view(result.view());
+  };
+  const std::int64_t before_first = list.first() - result.step_s();
+  add(0, before_first, false);
+  add(before_first, list.last(), true);
+  for (const wire::Gap& gap : list.absences()) {
+    add(gap.after(), gap.until() != 0 ? gap.until() : whole.until(), false);
+  }
+}
+
+std::int64_t ListBook::settled_before(std::string_view view, std::int64_t step_s) const {
+  const Chain& known = chain(view);
+  if (known.absences().empty()) return 0;
+  const wire::Gap& last = *known.absences().rbegin();
+  return is_dropped(known) ? last.after() + step_s : std::min(last.until() + step_s, open_from());
 }
 
 void ListBook::forget_a_chain() {

@@ -23,7 +23,10 @@ class ListBook {
   /// Beyond this many chains, those of the views that were dropped first are forgotten. Their
   /// results can still be read by range.
   static constexpr std::size_t kMaxChains = 2 * lists::kMaxViews;
-  static constexpr std::size_t kMaxBytes = (kMaxChains + 1) * (lists::kMaxNameBytes + 64);
+  /// A view that is dropped more often without a result counts as in force in its oldest absences.
+  static constexpr int kMaxAbsences = 16;
+  static constexpr std::size_t kMaxBytes =
+      (kMaxChains + 1) * (lists::kMaxNameBytes + 80 + std::size_t{kMaxAbsences} * 16);
 
   /// Views share streams: one each would take a record for each result, and one for all would make
   /// a view's history as slow to read as everyone's.
@@ -46,6 +49,17 @@ class ListBook {
   /// last result. So the first one wins.
   bool takes(const wire::ListResult& proposal) const;
 
+  /// Adds the view's absences to a result whose `gaps` are the market's since its `follows`.
+  void explain(wire::Result& result, std::int64_t step_s) const;
+
+  /// For a result of the whole market: takes out of its absences the time in which a list view had
+  /// its name, as far as that view's own results do not tell of it.
+  void explain_former_life(wire::Result& result) const;
+
+  /// The first version after the view's last result that it may yet get a result for, or that it
+  /// was dropped for. 0 if it has been in force ever since, or is not known.
+  std::int64_t settled_before(std::string_view view, std::int64_t step_s) const;
+
   /// How many of the open versions come after the last result of the slowest view.
   std::size_t lag() const;
 
@@ -55,7 +69,7 @@ class ListBook {
   const Definitions& definitions() const { return definitions_; }
   /// Null unless the view is in force.
   lists::Definition definition(std::string_view view) const;
-  /// Empty if the view has had no result, or has been forgotten.
+  /// Empty if there never was such a view, or it has been forgotten.
   const Chain& chain(std::string_view view) const;
 
   std::int64_t open_from() const { return open_.empty() ? 0 : open_.front().version; }
@@ -69,6 +83,9 @@ class ListBook {
     std::int64_t sealed_at_ns = 0;
   };
 
+  Chain& chain_of(const std::string& view);
+  void begin_life(const std::string& view, std::int64_t sealed);
+  void end_life(const std::string& view, std::int64_t sealed);
   void forget_a_chain();
 
   Definitions definitions_;

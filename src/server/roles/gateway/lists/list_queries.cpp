@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -18,6 +19,10 @@ constexpr std::size_t kReadBytes = 256 << 10;
 /// A page ends after this many bytes of packed results, or this many reads.
 constexpr std::size_t kPageBytes = 32 << 10;
 constexpr int kPageReads = 16;
+
+bool asks_for_results(const wire::Query& query) {
+  return query.kind() == wire::Query::RESULTS || query.kind() == wire::Query::NEWEST_RESULT;
+}
 
 /// The first version from `from` on that the view may have a result of.
 std::int64_t first_possible(std::int64_t from, const wire::Query& query, const ListBook& book) {
@@ -39,6 +44,7 @@ class Reading {
   void start() {
     const std::int64_t last = last_possible(query_, ledger_.lists());
     if (query_.kind() == wire::Query::DEFINITION) return find_definition(query_.from());
+    if (query_.kind() == wire::Query::ENDING) return tell_ending();
     if (query_.kind() == wire::Query::RESULTS) {
       return search(query_.from(), std::min(query_.to(), last));
     }
@@ -52,6 +58,14 @@ class Reading {
     wire::ListResult result;
     std::int64_t decided_at_ns = 0;
   };
+
+  void tell_ending() {
+    const std::string& view = query_.view();
+    const std::int64_t version = ledger_.lists().settled_before(view, ledger_.settings().step_s());
+    wire::Result& ending = *page_.add_results() = lineage_of(view, version, ledger_);
+    ending.set_definition(ledger_.lists().chain(view).definition());
+    finish();
+  }
 
   void search(std::int64_t from, std::int64_t to) {
     from_ = first_possible(from, query_, ledger_.lists());
@@ -167,21 +181,57 @@ class Reading {
 
 }  // namespace
 
+wire::Result lineage_of(const std::string& view, std::int64_t version, const Ledger& ledger) {
+  wire::Result lineage;
+  lineage.set_version(version);
+  lineage.set_follows(ledger.lists().chain(view).last());
+  // While it has no name, the absences of a view of the whole market are left out.
+  ledger.gaps().explain(lineage);
+  lineage.set_view(view);
+  ledger.lists().explain(lineage, ledger.settings().step_s());
+  return lineage;
+}
+
 bool concerns(const wire::Query& query, const Ledger& ledger) {
   if (!query.with_private()) return false;
-  if (query.kind() == wire::Query::DEFINITION) return true;
-  if (query.kind() != wire::Query::RESULTS && query.kind() != wire::Query::NEWEST_RESULT) {
-    return false;
-  }
+  if (query.kind() == wire::Query::DEFINITION || query.kind() == wire::Query::ENDING) return true;
+  if (!asks_for_results(query)) return false;
   const std::string& view = query.view();
+  if (ledger.lists().chain(view).last() != 0) return true;
   return wire::find_view(ledger.settings(), view) == nullptr &&
-         (ledger.lists().definition(view) ||
-          to_version(last_possible(query, ledger.lists())) > Version{}) &&
-         (ledger.lists().chain(view).last() != 0 || ledger.results().last(view) == Version{});
+         ledger.results().last(view) == Version{} &&
+         (ledger.lists().definition(view) || ledger.lists().forgotten_until() != 0);
+}
+
+bool is_shared(const wire::Query& query, const Ledger& ledger) {
+  return asks_for_results(query) && concerns(query, ledger) &&
+         ledger.results().last(query.view()) != Version{};
+}
+
+void merge(const wire::Query& query, wire::Page& page, wire::Page other) {
+  if (!other.error().empty()) page = other;
+  if (!page.error().empty()) return;
+  if (page.next() == 0 || (other.next() != 0 && other.next() < page.next())) {
+    page.set_next(other.next());
+  }
+  std::map<std::int64_t, wire::Result> found;
+  for (wire::Page* each : {&page, &other}) {
+    for (wire::Result& result : *each->mutable_results()) {
+      const std::int64_t version = result.version();
+      if (page.next() == 0 || version < page.next()) found.try_emplace(version, std::move(result));
+    }
+  }
+  page.clear_results();
+  for (auto& [version, result] : found) {
+    if (query.kind() == wire::Query::NEWEST_RESULT) page.clear_results();
+    *page.add_results() = std::move(result);
+    if (query.only_first()) break;
+  }
 }
 
 std::int64_t known_until(const wire::Query& query, const Ledger& ledger) {
-  if (query.kind() != wire::Query::DEFINITION) return ledger.lists().chain(query.view()).last();
+  if (query.kind() == wire::Query::ENDING) return -1;
+  if (asks_for_results(query)) return ledger.lists().chain(query.view()).last();
   return static_cast<std::int64_t>(ledger.catalog().revision());
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <string>
 
 #include "comove/archive.pb.h"
 #include "log/replicated_log.hpp"
@@ -11,8 +12,17 @@
 
 namespace comove::list_queries {
 
-/// Whether the functions below are to answer it.
+/// What a result of that version would say of those since the view's last.
+wire::Result lineage_of(const std::string& view, std::int64_t version, const Ledger& ledger);
+
+/// Whether the functions below are to answer it, alone or as the next says.
 bool concerns(const wire::Query& query, const Ledger& ledger);
+
+/// Whether a view of the whole market has results under the same name, at other versions.
+bool is_shared(const wire::Query& query, const Ledger& ledger);
+
+/// Makes one page of the two that answer such a query.
+void merge(const wire::Query& query, wire::Page& page, wire::Page other);
 
 /// The last `to` for which this replica knows the whole answer.
 std::int64_t known_until(const wire::Query& query, const Ledger& ledger);

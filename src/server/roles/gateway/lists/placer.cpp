@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "lists/cost.hpp"
 #include "roles/gateway/lists/placement.hpp"
 
 namespace comove {
@@ -120,7 +121,7 @@ void Placer::write_places(const Ledger& ledger, Instant now, int max_moves,
     const auto measured = measured_us_.find(name);
     placement::View& view = views.emplace_back();
     view.time_us = measured != measured_us_.end() ? measured->second : list->cost_us();
-    view.memory_bytes = static_cast<double>(list->memory_bytes());
+    view.memory_bytes = static_cast<double>(lists::estimate_cost(*list, ledger.settings()).bytes);
     const wire::CatalogEntry* entry = ledger.catalog().find(lists::kPlacePrefix + name);
     if (entry == nullptr || !place.ParseFromString(entry->value())) continue;
     for (const std::string& judge : place.judges()) {

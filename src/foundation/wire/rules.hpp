@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace comove::wire {
+
+/// Numbers what steps and settings mean. It rises whenever a program that does not know a change
+/// would make other windows of the same steps, or would clear a setting. Gateways give such a
+/// program no steps, and take no settings from it.
+///
+/// 0: in a list's window, the market's return is 0 where part of its horizon is beyond the reach.
+/// 1: it is the sum of the rest there, as the list's own returns are.
+inline constexpr std::uint32_t kRules = 1;
+
+}  // namespace comove::wire
