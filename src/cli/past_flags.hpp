@@ -29,6 +29,9 @@ class PastFlags {
     selection_.lead_in = lead_in;
   }
 
+  /// See Selection::lead_in.
+  void lead_in(std::uint32_t places) { selection_.lead_in = places; }
+
   bool reads_cluster() const { return !cluster_.empty(); }
 
   /// As read_windows(). What was read from a file is reported on standard error.

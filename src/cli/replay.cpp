@@ -1,6 +1,8 @@
 #include <algorithm>
+#include <deque>
 #include <iostream>
 #include <memory>
+#include <utility>
 
 #include "base/cores.hpp"
 #include "base/error.hpp"
@@ -16,6 +18,9 @@
 
 namespace comove::cli {
 namespace {
+
+/// So many results before the first that is printed are worked out for the sake of its events.
+constexpr std::size_t kLeadIn = events::kEventLookbackSteps + 1;
 
 struct Options {
   PastFlags past;
@@ -34,11 +39,20 @@ class Printer {
  public:
   explicit Printer(const Options& options) : options_(options) {}
 
-  void print(const wire::Result& result) {
+  /// The first result is not the view's first, so some after it cannot tell their events.
+  void begin_after(std::int64_t version) { first_follows_ = version; }
+
+  /// The last result that was printed without its events, or 0.
+  std::int64_t last_unknown() const { return last_unknown_; }
+
+  void print(wire::Result result) {
+    if (result.follows() == 0) result.set_follows(first_follows_);
     // A replayed result states its own `groups` and `min_size`, so only the step is needed here.
     wire::Settings settings;
     settings.set_step_s(result.step_s());
     const documents::KnownEvents& events = recent_.add(result, settings).events;
+    if (result.version() < options_.from) return;
+    if (!events) last_unknown_ = result.version();
     if (!options_.events) {
       const std::string json = documents::result_json(result, events);
       std::cout << (options_.json ? json + "\n" : screen::to_text(screen::decode(json)));
@@ -52,7 +66,9 @@ class Printer {
 
  private:
   const Options& options_;
-  events::Recent recent_{events::kEventLookbackSteps + 1};
+  events::Recent recent_{kLeadIn};
+  std::int64_t first_follows_ = 0;
+  std::int64_t last_unknown_ = 0;
 };
 
 void run(Options options) {
@@ -68,14 +84,35 @@ void run(Options options) {
   std::int64_t majority = 0;
   Printer printer(options);
   Pipeline pipeline(options.pipeline, [&](const wire::Result& result) {
+    printer.print(result);
+    if (result.version() < options.from) return;
     notice = result.notice();
     majority += result.notice().empty() ? -1 : 1;
-    printer.print(result);
   });
+  const bool has_from = options.from != count(Version::min());
+  if (has_from) options.past.lead_in(kLeadIn);
+  std::deque<WindowPtr> due;
+  bool has_begun = !has_from;
+  const auto take = [&](const WindowPtr& window) {
+    if (count(window->version()) < options.from) {
+      if (!window->is_closed()) due.push_back(window);
+      if (due.size() > kLeadIn) due.pop_front();
+      return;
+    }
+    due.push_back(window);
+    if (!std::exchange(has_begun, true) && due.size() <= kLeadIn) {
+      printer.begin_after(due.front()->step().previous());
+    }
+    for (; !due.empty(); due.pop_front()) pipeline.push(due.front());
+  };
   options.past.read(to_version(options.from), to_version(options.to),
-                    options.stored_returns ? LogReturns::kStored : LogReturns::kRecomputed,
-                    [&](const WindowPtr& window) { pipeline.push(window); });
+                    options.stored_returns ? LogReturns::kStored : LogReturns::kRecomputed, take);
   pipeline.finish();
+  if (options.events && printer.last_unknown() != 0) {
+    fmt::print(stderr,
+               "comove: events up to version {} may be lacking: the windows before are gone\n",
+               printer.last_unknown());
+  }
   if (majority > 0 && !notice.empty()) fmt::print(stderr, "comove: {}\n", notice);
 }
 

@@ -121,6 +121,17 @@ def test_history_outlives_its_quotes(tmp_path, market):
     assert START <= int(dropped) < int(rest.partition("\n")[0].rpartition(",")[2])
 
 
+def test_an_export_of_a_list_views_events_says_that_results_are_deleted(tmp_path, market):
+    with LocalCluster(tmp_path / "data", *FLAGS) as cluster:
+        cluster.run("views", "create", "mine", "--symbols", "A,B,C")
+        fill(cluster, tmp_path, market)
+        export = ["export", "events", "--view", "mine", "--from", START]
+        assert cluster.run(*export).stderr == ""
+        restart_with(cluster, "retention_bytes", 1)
+        wait_until_one_segment_is_left(cluster)
+        assert "results are deleted" in cluster.run(*export).stderr
+
+
 def test_a_replay_has_only_whole_windows_and_goes_on_after_a_longer_one(tmp_path, market):
     # The market's first returns start from the thin market's last prices, so both are replayed.
     fed = tmp_path / "fed"

@@ -1,4 +1,4 @@
-"""One version of a list view, in clock time."""
+"""One version of a list view."""
 
 from dataclasses import replace
 
@@ -26,6 +26,25 @@ def narrowed(returns, symbols):
     }
     names = [returns.symbols[column] for column in kept]
     return replace(returns, symbols=names, joined=returns.joined[kept], **tables)
+
+
+def within_reach(returns, oldest):
+    """As a cluster has them whose reach begins with that version."""
+    tables = {
+        name: {version: row for version, row in getattr(returns, name).items() if version >= oldest}
+        for name in ("by_version", "changes")
+    }
+    return replace(returns, **tables)
+
+
+def with_own_hours(own, whole):
+    """A list's returns, with the versions in which it does not trade taken as closed."""
+    needed = min(-(-len(own.symbols) // 50), 20)
+    closed = {
+        version for version, row in own.by_version.items()
+        if np.count_nonzero(row) < min(needed, np.count_nonzero(whole.by_version[version]))
+    }
+    return replace(own, after_hours=own.after_hours | closed)
 
 
 def has_clique(adjacent, size):
@@ -56,9 +75,13 @@ def has_clique(adjacent, size):
 
 class ListWindow(Window):
     def __init__(self, returns, version, view, symbols, lag=0):
-        Series.__init__(self, narrowed(returns, symbols), version, view, lag)
+        Series.__init__(self, with_own_hours(narrowed(returns, symbols), returns), version, view, lag)
         if view.market_neutral:
-            self.market = Series(returns, version, view, lag).market
+            first = next((place for place in self.places if place is not None), version)
+            span = (version - first) // returns.rules.step + 1
+            whole = Series(returns, version, replace(view, window=span))
+            market = dict(zip(whole.places, whole.market)) | {None: 0}
+            self.market = np.array([market[place] for place in self.places], np.int64)
         self._find_edges()
         self.parts = [self]
         if view.emerging:

@@ -239,18 +239,25 @@ class LogReader {
     const Version from =
         std::clamp(selection.from, Version{}, to_version(summary_.head().version()));
     std::optional<Version> start;
-    read_steps(from, [&](const wire::Step& step) {
-      const wire::Settings settings = selection.applied_to(step.settings());
-      if (step.reaches_from() != 0 && !selection.changes_reach() && selection.lead_in == 0) {
-        start = to_version(step.reaches_from());
-      } else {
-        // In trading time, only the steps themselves can tell how many take a place.
-        const Version first = from - selection.lead_in * wire::step_of(settings);
-        start = settings.trading_time() ? Version{}
-                                        : std::max(Version{}, window_start(first, settings));
-      }
-      return false;
-    });
+    // Each turn goes back by one reach, until the places that it has passed cover the lead-in.
+    std::int64_t wanted = selection.lead_in;
+    for (bool goes_on = true; std::exchange(goes_on, false);) {
+      read_steps(start.value_or(from), [&](const wire::Step& step) {
+        const wire::Settings settings = selection.applied_to(step.settings());
+        if (step.reaches_from() != 0 && !selection.changes_reach() && !selection.has_every_mover) {
+          const Version earlier = to_version(step.reaches_from());
+          goes_on = wanted > 0 && (!start || earlier < *start);
+          wanted -= wire::reach(settings) - 1;
+          start = std::min(earlier, start.value_or(earlier));
+        } else {
+          // In trading time, only the steps themselves can tell how many take a place.
+          const Version first = start.value_or(from) - selection.lead_in * wire::step_of(settings);
+          start = settings.trading_time() ? Version{}
+                                          : std::max(Version{}, window_start(first, settings));
+        }
+        return false;
+      });
+    }
     if (start) read_steps(*start, [&](wire::Step& step) { return selector.take(step); });
   }
 

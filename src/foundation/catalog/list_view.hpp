@@ -29,6 +29,10 @@ inline constexpr std::size_t kMaxPackedBytes = 256 << 10;
 /// Only this many of the newest versions can get results, so a search of the log has an end.
 inline constexpr std::size_t kOpenVersions = 32;
 
+/// The cluster knows a user's list view by its id, which is its name, this mark and its owner.
+inline constexpr char kOwnerMark = '@';
+inline std::string_view name_of(std::string_view id) { return id.substr(0, id.find(kOwnerMark)); }
+
 using Definition = std::shared_ptr<const wire::ListView>;
 
 /// The entry's view, with its `definition` set. Null for no entry, or one that holds no such view.

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "comove/list_view.pb.h"
+#include "catalog/list_view.hpp"
 #include "comove/result.pb.h"
 #include "comove/settings.pb.h"
 #include "events/outline.hpp"
@@ -41,11 +41,8 @@ class Fields {
 /// What Fields::whole() would give, for a result that never had another form.
 std::string whole_fields(const wire::Result& result, const KnownEvents& events);
 
-/// The cluster knows a user's list view by its id, which is its name, this mark and its owner.
-inline constexpr char kOwnerMark = '@';
-inline std::string_view name_of(std::string_view view) {
-  return view.substr(0, view.find(kOwnerMark));
-}
+using lists::kOwnerMark;
+using lists::name_of;
 
 /// With a `base`, it is for a lean stream whose previous result had that version.
 std::string groups_key(Version base = {});

@@ -1,4 +1,5 @@
 #include "sim/gateway/rig.hpp"
+#include "wire/rules.hpp"
 
 namespace comove {
 namespace {
@@ -164,6 +165,78 @@ TEST(Archive, IsNotMisledByALeaderThatWasDeposedWhilePaused) {
     });
     EXPECT_EQ(found.value().size(), 1U) << "seed " << seed;
   }
+}
+
+/// A caller with a link to the leader, which keeps the last refusal or error that it was given.
+struct Operator {
+  Operator(Rig& rig_in, std::uint32_t rules)
+      : rig(rig_in),
+        dialer(rig.world.machine("watcher"), {{rig.leader(), 1}}, hello(rules),
+               {.on_message =
+                    [this](wire::Message& message) {
+                      refusal = message.archive().refusal() + message.archive().page().error();
+                    },
+                .on_close = [this](std::string_view reason) { refusal = reason; }}) {
+    rig.world.run_for(100ms);
+  }
+
+  wire::Hello hello(std::uint32_t rules) const {
+    wire::Hello greeting = rig.cluster.hello("test", wire::Hello::PROPOSE);
+    greeting.set_rules(rules);
+    return greeting;
+  }
+
+  std::string ask(const std::function<void(wire::ArchiveMessage&)>& fill) {
+    refusal.clear();
+    wire::Message message;
+    fill(*message.mutable_archive());
+    dialer.send(message);
+    rig.world.run_for(500ms);
+    return refusal;
+  }
+
+  std::string apply(std::uint32_t window, std::uint64_t replaces) {
+    return ask([&](wire::ArchiveMessage& message) {
+      (*message.mutable_settings() = rig.cluster.settings).set_window(window);
+      message.set_replaces_serial(replaces);
+    });
+  }
+
+  Rig& rig;
+  std::string refusal;
+  Dialer dialer;
+};
+
+TEST(Settings, ARequestThatWasHeldUpDoesNotUndoALaterOne) {
+  Rig rig(4);
+  const Watcher& watcher = rig.watch("watcher");
+  Operator caller(rig, wire::kRules);
+  EXPECT_EQ(caller.apply(60, 1), "");
+  EXPECT_EQ(caller.apply(60, 1), "") << "a repeat";
+  EXPECT_THAT(caller.apply(40, 1), testing::HasSubstr("meanwhile"));
+  EXPECT_EQ(caller.apply(60, 2), "") << "it changes nothing, and still counts";
+  EXPECT_THAT(caller.apply(40, 2), testing::HasSubstr("meanwhile"));
+  EXPECT_EQ(watcher.follower.settings()->window(), 60U);
+}
+
+TEST(OlderProgram, IsGivenNoStepsAndChangesNoSettings) {
+  Rig rig(4);
+  rig.produce("a", {});
+  const Watcher& watcher = rig.watch("watcher");
+  rig.world.run_for(3s);
+  Operator old(rig, 0);
+  const auto read = [&](wire::Query::Kind kind) {
+    return old.ask([&](wire::ArchiveMessage& message) {
+      message.mutable_query()->set_kind(kind);
+      message.mutable_query()->set_to(watcher.steps.back().version());
+    });
+  };
+  EXPECT_THAT(old.apply(60, 0), testing::HasSubstr("upgrade"));
+  EXPECT_EQ(watcher.follower.settings()->window(), 30U);
+  EXPECT_EQ(read(wire::Query::RESULTS), "");
+  EXPECT_THAT(read(wire::Query::STEPS), testing::HasSubstr("upgrade"));
+  EXPECT_THAT(old.ask([](auto& message) { message.mutable_follow()->set_steps(true); }),
+              testing::HasSubstr("upgrade"));
 }
 
 TEST(Settings, AChangeRidesInTheStepsFromOneVersionOn) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/error.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::lists {
@@ -68,6 +69,47 @@ TEST(Admission, CountsTheRoomThatIsLeftAfterLosingAZone) {
   EXPECT_EQ(Firm({"a", "b", "c"}).fill("room"), one_judge);
   EXPECT_NEAR(Firm({"a", "a", "b", "b", "c", "c"}).fill("room"), 2 * one_judge, 1);
   EXPECT_NEAR(Firm({"a", "a", "a", "a", "a"}).fill("room"), 2 * one_judge, 1);
+}
+
+TEST(Admission, CountsWhatTheViewsInheritFromTheSettings) {
+  Firm firm({"a"});
+  const wire::Settings longer = firm.settings;
+  const int fit_the_longer = Firm({"a"}).fill("room");
+  firm.settings.set_window(30);
+  ASSERT_GT(firm.fill("room"), fit_the_longer + 1);
+  EXPECT_THROW(require_room(firm.catalog, firm.settings, longer), Error);
+  EXPECT_NO_THROW(require_room(firm.catalog, longer, longer));
+  EXPECT_NO_THROW(require_room(firm.catalog, longer, firm.settings));
+
+  for (int view = fit_the_longer; firm.catalog.find(fmt::format("view/{}", view)); ++view) {
+    ASSERT_TRUE(firm.make(drop(std::to_string(view), firm.catalog)));
+  }
+  EXPECT_NO_THROW(require_room(firm.catalog, firm.settings, longer));
+  firm.settings = longer;
+  EXPECT_EQ(firm.put(list_of("one more", 2000)), "room");
+}
+
+TEST(Admission, AChangeThatWasHeldUpDoesNotUndoALaterOne) {
+  Firm firm;
+  const auto fenced = [&](wire::CatalogChange change) {
+    fence(change, "v", firm.catalog, firm.settings);
+    return change;
+  };
+  const auto creation = [&] {
+    return fenced(std::get<0>(admit(list_of("v", 3), firm.catalog, firm.settings, firm.now)));
+  };
+  wire::CatalogChange held_up = creation();
+  ASSERT_TRUE(firm.make(creation()));
+  ASSERT_TRUE(firm.make(fenced(drop("v", firm.catalog))));
+  EXPECT_FALSE(firm.make(held_up));
+
+  held_up = creation();
+  ASSERT_TRUE(firm.make(fenced({})));
+  EXPECT_FALSE(firm.make(held_up));
+
+  EXPECT_FALSE(is_outdated(held_up, firm.settings));
+  firm.settings.set_window(3000);
+  EXPECT_TRUE(is_outdated(held_up, firm.settings));
 }
 
 TEST(Admission, LeavesRoomForOtherOwnersAndAlwaysLetsAViewShrink) {

@@ -23,7 +23,7 @@ struct Books : testing::Test {
     entry.set_key(lists::kViewPrefix + name);
     entry.set_value(list.SerializeAsString());
     entry.set_removed(removed);
-    book.add(catalog.apply(change, {}));
+    book.add(catalog.apply(change, sealed));
   }
 
   void seal(std::int64_t version) {
@@ -31,6 +31,7 @@ struct Books : testing::Test {
     step.set_version(version);
     step.set_sealed_at_ns(version);
     book.add(step);
+    sealed = to_version(version);
   }
 
   wire::ListResult proposal(const std::string& name, std::int64_t version) const {
@@ -47,6 +48,7 @@ struct Books : testing::Test {
     book.add_batch(batch.SerializeAsString());
   }
 
+  Version sealed;
   Catalog catalog;
   ListBook book;
 };
@@ -78,6 +80,76 @@ TEST_F(Books, StayWithinTheirBudgetAndForgetOnlyDroppedViews) {
   EXPECT_LE(book.save().size(), ListBook::kMaxBytes);
   EXPECT_EQ(book.forgotten_until(), 100);
   for (const auto& [name, list] : book.definitions()) ASSERT_EQ(book.chain(name).last(), 100);
+}
+
+std::string gaps_of(const wire::Result& result) {
+  std::string text;
+  for (const wire::Gap& gap : result.gaps()) {
+    text += fmt::format("{} {}-{}; ", gap.lost() ? "lost" : "absent", gap.after(), gap.until());
+  }
+  return text;
+}
+
+TEST_F(Books, KnowWhenAViewWasInForceWhateverResultsItHad) {
+  const auto gaps_before = [this](std::int64_t version) {
+    wire::Result result;
+    result.set_view("a");
+    result.set_version(version);
+    result.set_follows(book.chain("a").last());
+    ListBook(book.save(), catalog).explain(result, 1);
+    return gaps_of(result);
+  };
+  define("a");
+  seal(105);
+  EXPECT_EQ(gaps_before(105), "absent 0-100; ");
+  commit(proposal("a", 105));
+  EXPECT_EQ(book.settled_before("a", 1), 0);
+  seal(110);
+  define("a", 0, true);
+  EXPECT_EQ(book.settled_before("a", 1), 111);
+  seal(120);
+  define("a");
+  seal(125);
+  define("a", 0, true);
+  define("a");
+  seal(130);
+  EXPECT_EQ(gaps_before(130), "absent 110-120; ");
+  commit(proposal("a", 130));
+  EXPECT_EQ(gaps_before(140), "");
+}
+
+TEST_F(Books, TellAViewOfTheMarketWhenAListHadItsName) {
+  define("a");
+  commit(proposal("a", 101));
+  commit(proposal("a", 105));
+  seal(110);
+  define("a", 0, true);
+  wire::Result first;
+  first.set_view("a");
+  first.set_version(121);
+  first.set_step_s(1);
+  first.add_gaps()->set_absent_view("a");
+  first.mutable_gaps(0)->set_until(120);
+  book.explain_former_life(first);
+  EXPECT_EQ(gaps_of(first), "absent 0-100; lost 100-105; absent 110-120; ");
+}
+
+TEST_F(Books, HoldHistoryBackUntilANewDefinitionHasAResult) {
+  define("a");
+  EXPECT_EQ(book.lag(), lists::kOpenVersions);
+  commit(proposal("a", 100));
+  EXPECT_EQ(book.lag(), 0);
+  seal(101);
+  commit(proposal("a", 101));
+  seal(102);
+  EXPECT_EQ(book.lag(), 1);
+  define("a", 50);
+  EXPECT_EQ(book.lag(), lists::kOpenVersions);
+}
+
+TEST_F(Books, RefuseSettingsThatTakeTheNameOfAUsersView) {
+  define("default@user:ann");
+  EXPECT_THROW(book.require_fit(wire::default_settings()), Error);
 }
 
 TEST_F(Books, RefuseSettingsThatTakeAViewsStepsOrItsName) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/error.hpp"
 #include "lists/list_graph.hpp"
 #include "measure/stripe.hpp"
 #include "unit/list_engine/lists.hpp"
@@ -178,6 +179,62 @@ TEST(ListTape, GivesTheSameWindowsWheneverItStarted) {
       running.list.prepare();
     }
   }
+}
+
+/// The market's returns at the places of a closed list whose window starts where the reach does.
+std::vector<std::int64_t> market_at_the_edge(std::uint32_t rules) {
+  wire::Settings settings = settings_for({true, 3}, 4, 5000);
+  settings.set_trading_time(true);
+  settings.set_list_reach(10);
+  Steps steps{settings};
+  Tape tape;
+  Follower follower(names_of(0, 2));
+  for (int t = 1; t <= 16; ++t) {
+    const int own = t <= 10 ? t : 0;
+    wire::Step step = steps.next({own, own, 100 * t});
+    step.set_rules(rules);
+    tape.absorb(step);
+    follower.window(tape);
+  }
+  std::vector<std::int64_t> market;
+  for (const Place& place : follower.last->places()) market.push_back(place.market);
+  return market;
+}
+
+TEST(ListTape, TheMarketCountsTheSameReturnsAsTheListAtTheEdgeOfTheReach) {
+  EXPECT_EQ(market_at_the_edge(wire::kRules),
+            (std::vector<std::int64_t>{102 * 7, 102 * 15, 102 * 24, 102 * 27}));
+}
+
+TEST(ListTape, StepsOfEarlierRulesKeepTheirWindowsAndThoseOfLaterOnesAreRefused) {
+  EXPECT_EQ(market_at_the_edge(0), (std::vector<std::int64_t>{0, 0, 102 * 24, 102 * 27}));
+  EXPECT_THROW(market_at_the_edge(wire::kRules + 1), Error);
+}
+
+TEST(ListTape, ASymbolWithoutASlotIsQuietOnlyWhileTheStepsSaySo) {
+  Steps steps{settings_for({}, 40, 5000)};
+  Tape tape;
+  Follower follower({"THIN"});
+  const auto is_quiet_after = [&](const auto& fill) {
+    wire::Step step = steps.next({1});
+    step.mutable_quiet_turns();
+    fill(step);
+    tape.absorb(step);
+    return follower.window(tape)->quiet(0);
+  };
+  const auto falls = [](wire::Step& step) { step.mutable_quiet_turns()->add_fell("THIN"); };
+  EXPECT_FALSE(is_quiet_after([](wire::Step& step) {
+    step.add_unslotted_symbols("THIN");
+    step.add_unslotted_returns(5);
+  }));
+  for (int t = 0; t < 15; ++t) EXPECT_FALSE(is_quiet_after([](auto&) {}));
+  EXPECT_TRUE(is_quiet_after(falls));
+  EXPECT_TRUE(is_quiet_after([](auto&) {}));
+  EXPECT_FALSE(is_quiet_after([](auto& step) { step.mutable_quiet_turns()->add_woke("THIN"); }));
+  EXPECT_TRUE(is_quiet_after(falls));
+  EXPECT_FALSE(is_quiet_after([](auto& step) { step.clear_quiet_turns(); }));
+  EXPECT_TRUE(is_quiet_after(falls));
+  EXPECT_FALSE(is_quiet_after([](auto& step) { step.mutable_settings()->set_max_gap(99); }));
 }
 
 TEST(ListTape, KeepsItsOwnHours) {

@@ -206,12 +206,20 @@ bool ListBook::takes(const wire::ListResult& proposal) const {
 
 std::size_t ListBook::lag() const {
   std::int64_t least = std::numeric_limits<std::int64_t>::max();
-  for (const auto& [view, list] : definitions_) least = std::min(least, chain(view).last());
+  for (const auto& [view, list] : definitions_) {
+    const std::int64_t last = chain(view).last();
+    if (last <= list->defined_after() && !open_.empty() && last < open_.back().version) {
+      return lists::kOpenVersions;
+    }
+    least = std::min(least, last);
+  }
   return open_.end() - std::ranges::upper_bound(open_, least, {}, &Open::version);
 }
 
 void ListBook::require_fit(const wire::Settings& settings) const {
-  for (const auto& [name, list] : definitions_) {
+  for (const auto& [id, list] : definitions_) {
+    // Its owner asks for it by its name, and would be given the other view.
+    const std::string_view name = lists::name_of(id);
     if (wire::find_view(settings, name) != nullptr) {
       throw Error("a list view is named \"{}\"; choose another name", name);
     }

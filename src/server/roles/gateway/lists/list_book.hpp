@@ -60,7 +60,8 @@ class ListBook {
   /// was dropped for. 0 if it has been in force ever since, or is not known.
   std::int64_t settled_before(std::string_view view, std::int64_t step_s) const;
 
-  /// How many of the open versions come after the last result of the slowest view.
+  /// How many of the open versions come after the last result of the slowest view. While a view has
+  /// yet to show that its judges have its definition, one counts as all: they start at the newest.
   std::size_t lag() const;
 
   /// Throws Error if the settings would take the name or the steps of a list view.

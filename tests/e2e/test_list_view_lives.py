@@ -1,0 +1,75 @@
+"""What is said of a list view's versions that have no result, and of requests that come late."""
+
+import json
+import socket
+
+import pytest
+from e2e.test_list_view_api import SMALL, ask, assert_unbroken, covered, get, listen, of_type, put
+
+from support import LocalCluster, wait_for
+from support.cluster import frozen
+from support.small_market import BANKS, ENERGY, start_feed
+
+
+@pytest.fixture(scope="module")
+def live(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("live"), *SMALL) as cluster:
+        start_feed(cluster, history_s=80)
+        wait_for(cluster.latest)
+        yield cluster
+
+
+def sealed(cluster):
+    return json.loads(cluster.run("settings", "--json").stdout)["after_version"]
+
+
+def cause(cluster, view, version):
+    return ask(cluster, "GET", f"/v1/results/{version}?view={view}")[1].get("cause")
+
+
+def test_versions_in_force_that_no_judge_reached_are_never_computed(live):
+    for name in ("dropped", "remade"):
+        put(live, name, ENERGY)
+        wait_for(lambda: live.latest(name))
+    state = {}
+
+    def drop_while_the_judges_are_away(messages):
+        if "missed" not in state and of_type(messages, "result"):
+            with frozen(live.nodes("judge")):
+                state["missed"] = sealed(live) + 2
+                wait_for(lambda: sealed(live) >= state["missed"])
+                for name in ("dropped", "remade"):
+                    assert ask(live, "DELETE", f"/v1/views/{name}")[0] == 204
+                state["absent"] = sealed(live) + 1
+                assert cause(live, "dropped", state["missed"]) == "never computed"
+                wait_for(lambda: sealed(live) > state["absent"])
+                put(live, "remade", BANKS)
+        return messages[-1].get("reason") == "view not in force"
+
+    messages = listen(live, "view=dropped", drop_while_the_judges_are_away)
+    assert_unbroken(messages)
+    assert state["missed"] <= covered(messages)[-1] < state["absent"]
+    assert {each["reason"] for each in of_type(messages, "skipped")} == {"pipeline behind"}
+
+    wait_for(lambda: (live.latest("remade") or {"version": 0})["version"] > state["absent"])
+    assert cause(live, "dropped", state["absent"]) == "view not in force"
+    # A judge that wakes may give the new definition the versions that it had yet to answer.
+    assert cause(live, "remade", state["missed"]) in ("never computed", None)
+    assert cause(live, "remade", state["absent"]) in ("view not in force", None)
+
+
+def test_a_request_whose_caller_hung_up_does_not_bring_a_dropped_view_back(live):
+    path, body = "/v1/views/book", {"symbols": ENERGY, "shares": ["everyone"]}
+    publishers = get(live, "/v1/cluster")["publishers"]
+    port, text = int(publishers[1].rsplit(":", 1)[1]), json.dumps(body)
+    request = (f"PUT {path} HTTP/1.1\r\nHost: 127.0.0.1:{port}\r\nIf-None-Match: *\r\n"
+               f"Content-Length: {len(text)}\r\n\r\n{text}")
+    assert ask(live, "GET", path, publisher=1)[0] == 404
+    with socket.create_connection(("127.0.0.1", port)) as given_up:
+        with frozen(live.nodes("publisher")[1:2]):
+            given_up.sendall(request.encode())
+            given_up.shutdown(socket.SHUT_WR)
+            assert ask(live, "PUT", path, body, If_None_Match="*")[0] == 201
+            assert ask(live, "DELETE", path)[0] == 204
+        assert given_up.recv(12) == b"HTTP/1.1 503"
+    assert ask(live, "GET", path)[0] == 404
