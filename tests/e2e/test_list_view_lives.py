@@ -73,3 +73,14 @@ def test_a_request_whose_caller_hung_up_does_not_bring_a_dropped_view_back(live)
             assert ask(live, "DELETE", path)[0] == 204
         assert given_up.recv(12) == b"HTTP/1.1 503"
     assert ask(live, "GET", path)[0] == 404
+
+
+def test_a_window_is_refused_if_the_views_that_inherit_it_would_not_fit(tmp_path):
+    with LocalCluster(tmp_path, *SMALL) as cluster:
+        symbols = [f"S{number}" for number in range(3000)]
+        cluster.file.write_text(cluster.file.read_text().replace("window = 60", "window = 3000"))
+        for number in range(1000):
+            if ask(cluster, "PUT", f"/v1/views/v{number}", {"symbols": symbols})[0] != 201:
+                break
+        refused = cluster.run("settings", "--apply", check=False)
+        assert refused.returncode == 1 and "inherit" in refused.stderr
