@@ -53,9 +53,8 @@ def test_versions_in_force_that_no_judge_reached_are_never_computed(live):
 
     wait_for(lambda: (live.latest("remade") or {"version": 0})["version"] > state["absent"])
     assert cause(live, "dropped", state["absent"]) == "view not in force"
-    # A judge that wakes may give the new definition the versions that it had yet to answer.
-    assert cause(live, "remade", state["missed"]) in ("never computed", None)
-    assert cause(live, "remade", state["absent"]) in ("view not in force", None)
+    assert cause(live, "remade", state["missed"]) == "never computed"
+    assert cause(live, "remade", state["absent"]) == "view not in force"
 
 
 def test_a_request_whose_caller_hung_up_does_not_bring_a_dropped_view_back(live):

@@ -106,8 +106,9 @@ class Run:
         if part % 4 == 3:
             for judge in self.cluster.nodes("judge"):
                 os.kill(judge["pid"], signal.SIGKILL)
-        if part in (5, 8):
+        if part == 5:
             self.drop("passed")
+        if part in (5, 8):
             self.market_views = ["default", "passed"][:2 if part == 5 else 1]
             self.apply(self.window, self.reach)
         elif part % 2 == 0 and part > 0:

@@ -70,6 +70,13 @@ TEST_F(Books, TakeOnlyTheFirstProposalOfThePresentDefinitionAndTheSealedStep) {
   EXPECT_FALSE(ListBook(book.save(), catalog).takes(result));
 }
 
+TEST_F(Books, TakeNoResultFromBeforeAViewWasMade) {
+  seal(101);
+  define("a");
+  EXPECT_FALSE(book.takes(proposal("a", 100)));
+  EXPECT_TRUE(book.takes(proposal("a", 101)));
+}
+
 TEST_F(Books, StayWithinTheirBudgetAndForgetOnlyDroppedViews) {
   const auto name_of = [](std::size_t i) { return fmt::format("{:0{}}", i, lists::kMaxNameBytes); };
   for (std::size_t i = 0; i < ListBook::kMaxChains + 5; ++i) {

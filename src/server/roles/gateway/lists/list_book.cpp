@@ -128,9 +128,7 @@ void ListBook::add_batch(const std::string& serialized) {
     if (chain.first() == 0) chain.set_first(result.version());
     chain.set_last(result.version());
     chain.set_next_group_id(result.next_group_id());
-    auto& absences = *chain.mutable_absences();
-    const auto is_later = [&](const wire::Gap& gap) { return gap.until() > result.version(); };
-    absences.erase(absences.begin(), std::find_if(absences.begin(), absences.end(), is_later));
+    chain.clear_absences();
   }
 }
 
@@ -181,7 +179,7 @@ std::int64_t ListBook::settled_before(std::string_view view, std::int64_t step_s
   const Chain& known = chain(view);
   if (known.absences().empty()) return 0;
   const wire::Gap& last = *known.absences().rbegin();
-  return is_dropped(known) ? last.after() + step_s : std::min(last.until() + step_s, open_from());
+  return is_dropped(known) ? last.after() + step_s : last.until();
 }
 
 void ListBook::forget_a_chain() {
@@ -200,8 +198,9 @@ bool ListBook::takes(const wire::ListResult& proposal) const {
   return list && list->definition() == proposal.definition() &&
          list->fingerprint() == proposal.fingerprint() &&
          proposal.follows() == chain(proposal.view()).last() &&
-         proposal.version() > proposal.follows() && std::ranges::any_of(open_, is_its_step) &&
-         !proposal.packed().empty() && proposal.packed().size() <= lists::kMaxPackedBytes;
+         proposal.version() >= list->created_after() && proposal.version() > proposal.follows() &&
+         std::ranges::any_of(open_, is_its_step) && !proposal.packed().empty() &&
+         proposal.packed().size() <= lists::kMaxPackedBytes;
 }
 
 std::size_t ListBook::lag() const {
