@@ -76,7 +76,8 @@ class Run:
 
     def apply(self, window, reach):
         """Does nothing if a list view stands in the way."""
-        text = re.sub(r"\[\[views\]\]\n(.+\n)+\n|list_reach = .*\n", "", self.cluster.file.read_text())
+        text = self.cluster.file.read_text()
+        text = re.sub(r"\[\[views\]\]\n(.+\n)+\n|list_reach = .*\n", "", text)
         text = re.sub(r"window = \d+", f"window = {window}\nlist_reach = {reach}", text)
         views = "".join(f'[[views]]\nname = "{name}"\n\n' for name in self.market_views)
         self.cluster.file.write_text(text.replace("[tuning]", views + "[tuning]"))

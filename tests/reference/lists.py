@@ -75,7 +75,8 @@ def has_clique(adjacent, size):
 
 class ListWindow(Window):
     def __init__(self, returns, version, view, symbols, lag=0):
-        Series.__init__(self, with_own_hours(narrowed(returns, symbols), returns), version, view, lag)
+        own = with_own_hours(narrowed(returns, symbols), returns)
+        Series.__init__(self, own, version, view, lag)
         if view.market_neutral:
             first = next((place for place in self.places if place is not None), version)
             span = (version - first) // returns.rules.step + 1

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -20,9 +21,31 @@ std::string breach(const wire::Result& result, std::string_view what) {
   return fmt::format("view {} at {}: {}", result.view(), result.version(), what);
 }
 
+/// By sealed version, the catalog's keys of the views that were in force as it was sealed.
+using Lives = std::map<std::int64_t, std::set<std::string>>;
+
+void check_absences(const wire::ListResult& result, const Lives& lives, Names& breaches) {
+  const auto end = lives.lower_bound(result.version());
+  for (auto seal = lives.upper_bound(result.follows()); seal != lives.end() && seal != end;
+       ++seal) {
+    const bool is_called_absent = std::ranges::any_of(result.gaps(), [&](const wire::Gap& gap) {
+      return !gap.absent_view().empty() && gap.after() < seal->first && seal->first <= gap.until();
+    });
+    if (is_called_absent == seal->second.contains(lists::kViewPrefix + result.view())) {
+      breaches.push_back(fmt::format("view {} at {}: a false absence, or none where it is due",
+                                     result.view(), seal->first));
+    }
+  }
+}
+
 void for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
   Catalog catalog;
+  Lives lives;
   for (const wire::Record& record : log.records) {
+    if (record.has_seal()) {
+      const auto keys = std::views::keys(catalog.starting_with(lists::kViewPrefix));
+      lives[record.seal().version()] = {keys.begin(), keys.end()};
+    }
     wire::CatalogChange change;
     if (record.has_catalog() && change.ParseFromString(record.catalog())) catalog.apply(change, {});
     wire::ListBatch batch;
@@ -33,6 +56,7 @@ void for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
         breaches.push_back(fmt::format("view {}: a definition not in force", stored.view()));
         continue;
       }
+      if (stored.version() > stored.follows()) check_absences(stored, lives, breaches);
       wire::Result result = lists::unpack(stored, *list, batch.decided_at_ns());
       visit(result, *list);
     }

@@ -265,6 +265,32 @@ TEST(ListSabotage, AJudgeThatGoesOnFromItsOwnLostDraftIsCaught) {
   EXPECT_THAT(sabotage("gateway", age), Contains(HasSubstr("another history")));
 }
 
+TEST(ListSabotage, ALeaderThatCallsVersionsInForceAnAbsenceIsCaught) {
+  Firm firm(1, 1);
+  const std::string view = view_name(0);
+  firm.world.network().inspector = [](auto&, auto&, wire::Message& message) {
+    return !message.has_lists() || !lists::list_message(message).has_proposed();
+  };
+  firm.world.run_for(4s);
+  ASSERT_TRUE(firm.desks.drop(view));
+  firm.world.run_for(3s);
+  ASSERT_TRUE(firm.desks.define(view));
+  firm.world.network().inspector = nullptr;
+  ASSERT_TRUE(firm.catch_up(5s));
+  EXPECT_THAT(firm.audit(), IsEmpty());
+
+  LogCopy log = firm.scenario.history.logs.back();
+  for (wire::Record& record : log.records) {
+    wire::ListBatch batch;
+    if (!record.has_lists() || !batch.ParseFromString(record.lists())) continue;
+    for (wire::ListResult& result : *batch.mutable_results()) {
+      for (wire::Gap& gap : *result.mutable_gaps()) gap.set_after(result.follows());
+    }
+    record.set_lists(batch.SerializeAsString());
+  }
+  EXPECT_THAT(audit_lists(log, {}), Contains(HasSubstr("a false absence")));
+}
+
 TEST(ListSabotage, AGatewayThatPassesOnAnotherResultIsCaught) {
   const auto inflate = [](wire::PackedResult& packed) { packed.mutable_rest()->set_edges(999); };
   EXPECT_THAT(sabotage("desk", inflate), Contains(HasSubstr("what the log does not")));
