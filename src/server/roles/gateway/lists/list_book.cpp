@@ -157,10 +157,11 @@ void ListBook::explain_former_life(wire::Result& result) const {
   auto& gaps = *result.mutable_gaps();
   const auto own = std::ranges::find(gaps, result.view(), &wire::Gap::absent_view);
   if (own == gaps.end()) return;
-  const wire::Gap whole = *own;
+  const std::int64_t removed = own->after();
+  const std::int64_t added = own->until();
   gaps.erase(own);
   const auto add = [&](std::int64_t after, std::int64_t until, bool has_results) {
-    after = std::max(after, whole.after());
+    after = std::max(after, removed);
     if (after >= until) return;
     wire::Gap& gap = *gaps.Add();
     gap.set_after(after);
@@ -171,7 +172,7 @@ void ListBook::explain_former_life(wire::Result& result) const {
   add(0, before_first, false);
   add(before_first, list.last(), true);
   for (const wire::Gap& gap : list.absences()) {
-    add(gap.after(), gap.until() != 0 ? gap.until() : whole.until(), false);
+    add(gap.after(), gap.until() != 0 ? gap.until() : added, false);
   }
 }
 
