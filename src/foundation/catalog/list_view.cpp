@@ -32,6 +32,7 @@ Definition definition_in(const wire::CatalogEntry* entry) {
   if (list->defined_after() == 0) {
     list->set_defined_after(std::max<std::int64_t>(entry->sealed(), 1));
   }
+  if (list->created_after() == 0) list->set_created_after(list->defined_after());
   list->mutable_shared_after()->Resize(list->shares_size(), 0);
   std::ranges::replace(*list->mutable_shared_after(), 0, list->defined_after());
   std::uint64_t hash = stable_hash(list->view().SerializeAsString());
@@ -46,8 +47,7 @@ std::uint64_t stable_hash(std::string_view text, std::uint64_t seed) {
   return hash ^ (hash >> 32);
 }
 
-wire::View resolve(const wire::ListView& list, const wire::Settings& settings) {
-  wire::View view = list.view();
+wire::View resolve(wire::View view, const wire::Settings& settings) {
   if (view.threshold_e4() == 0) view.set_threshold_e4(settings.views(0).threshold_e4());
   if (view.horizon() == 0) view.set_horizon(1);
   return view;

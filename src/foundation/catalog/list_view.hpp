@@ -19,6 +19,7 @@ inline const std::string kViewPrefix = "view/";
 inline const std::string kPlacePrefix = "place/";
 inline const std::string kJudgePrefix = "judge/";
 inline const std::string kRatePrefix = "rate/";
+inline const std::string kFencePrefix = "view-fence/";
 
 inline constexpr std::size_t kMaxViews = 4096;
 inline constexpr std::size_t kMaxSymbols = 10'000;
@@ -27,6 +28,10 @@ inline constexpr std::size_t kMaxNameBytes = 160;
 inline constexpr std::size_t kMaxPackedBytes = 256 << 10;
 /// Only this many of the newest versions can get results, so a search of the log has an end.
 inline constexpr std::size_t kOpenVersions = 32;
+
+/// The cluster knows a user's list view by its id, which is its name, this mark and its owner.
+inline constexpr char kOwnerMark = '@';
+inline std::string_view name_of(std::string_view id) { return id.substr(0, id.find(kOwnerMark)); }
 
 using Definition = std::shared_ptr<const wire::ListView>;
 
@@ -48,7 +53,11 @@ inline double time_for_a_version_us(const wire::ListJudge& judge) {
 std::uint64_t stable_hash(std::string_view text, std::uint64_t seed = 0);
 
 /// The view with what it leaves to the cluster filled in.
-wire::View resolve(const wire::ListView& list, const wire::Settings& settings);
+wire::View resolve(wire::View view, const wire::Settings& settings);
+
+inline wire::View resolve(const wire::ListView& list, const wire::Settings& settings) {
+  return resolve(list.view(), settings);
+}
 
 /// `result` has been named, and its symbols are all in the list.
 wire::ListResult pack(wire::Result result, const wire::ListView& list);
