@@ -10,4 +10,4 @@
 
 **Cost.** A line that was left open stays so until its own input goes on, or it is retired.
 
-**Test.** `test_a_run_that_sends_nothing_leaves_its_line_as_it_was` in `tests/e2e/test_owed_rows.py`.
+**Test.** `test_a_run_without_quotes_leaves_its_line_as_it_was` in `tests/e2e/test_owed_rows.py`.

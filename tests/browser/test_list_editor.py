@@ -111,7 +111,9 @@ def test_a_drop_takes_a_second_click_and_leaves_the_view(page, market):
         const told = () => !document.getElementById("views").textContent.includes("doomed");
         window.fetch = async (url, options) => {
           const answer = await plain(url, { ...options, signal: undefined });
-          while (options?.method === "DELETE" && !told()) await new Promise((go) => setTimeout(go, 50));
+          while (options?.method === "DELETE" && !told()) {
+            await new Promise((go) => setTimeout(go, 50));
+          }
           return answer;
         };""")
     page.element("#list-drop").click()

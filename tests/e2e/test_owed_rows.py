@@ -212,7 +212,7 @@ def test_a_file_on_standard_input_is_checked_for_a_writer(cluster, tmp_path):
 @pytest.mark.parametrize("other, flags", [(rows(-5, 0), ()), (rows(-5, 0), AFTER_STORED),
                                           (rows(0, 5) + rows(6, 15), ())])
 @pytest.mark.parametrize("is_open", [False, True])
-def test_a_run_that_sends_nothing_leaves_its_line_as_it_was(cluster, tmp_path, is_open, other, flags):
+def test_a_run_without_quotes_leaves_its_line_as_it_was(cluster, tmp_path, is_open, other, flags):
     """The end of a line would close its last window, whose rest the next run may bring."""
     file = write(tmp_path, rows(0, 10))
     follow_until(cluster, file, 10) if is_open else feed(cluster, file)
