@@ -97,9 +97,7 @@ void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {
   invariant(gateway.trust == Trust::kVerifying, "a verification ends with its link");
   if (verdict == LogWitness::Verdict::kUnknown)
     return dialers_[gateway.rank].redial("the log cannot be read");
-  // A restored checkpoint may tell of records that were lost before this node ever heard of them.
-  const GatewayDialers::Epoch epoch = dialers_.epoch_of(gateway.rank);
-  if (verdict == LogWitness::Verdict::kLost && epochs_ != std::set{epoch}) {
+  if (verdict == LogWitness::Verdict::kLost) {
     spdlog::warn("the log has lost records that this node had seen, so it starts afresh");
     start_afresh();
     if (handlers_.on_rewind) handlers_.on_rewind();
@@ -110,7 +108,6 @@ void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {
     return;
   }
   gateway.trust = Trust::kTrusted;
-  if (epochs_.size() < 2) epochs_.insert(epoch);
   try {
     for (wire::ArchiveMessage& message : std::exchange(gateway.held, {})) take(message);
   } catch (const Error& error) {
@@ -121,7 +118,6 @@ void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {
 
 void LogFollower::start_afresh() {
   witness_ = LogWitness(archive_);
-  epochs_.clear();
   settings_.reset();
   head_.Clear();
   const auto on_step = [this](const wire::Step& step, bool more) {

@@ -6,7 +6,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -139,8 +138,6 @@ class LogFollower {
   std::optional<Freshness> freshness_;
   Archive archive_;
   LogWitness witness_{archive_};
-  /// Those of the links that the witness has had anything from. Two are enough to know.
-  std::set<GatewayDialers::Epoch> epochs_;
   std::optional<wire::Settings> settings_;
   wire::Head head_;  ///< The one that brought those settings.
   std::optional<StepChain> steps_;

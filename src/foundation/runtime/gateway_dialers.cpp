@@ -58,7 +58,6 @@ void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
                       "if it is the one, restart this program with its cluster file");
   } else {
     gateway.objection.clear();
-    gateway.identity = log.identity();
     // Only disks that were all put back take a gateway to an earlier era.
     if (log.era() < std::exchange(gateway.era, log.era())) log_.clear_era();
     return enter(log);

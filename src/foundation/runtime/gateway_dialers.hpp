@@ -6,7 +6,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "runtime/dialer.hpp"
@@ -56,10 +55,6 @@ class GatewayDialers {
                            : fmt::format("{}-{:x}", wire::format_identity(identity()), log_.era());
   }
 
-  /// The log and era that this gateway last spoke for. Within those the log never loses its end.
-  using Epoch = std::pair<wire::LogIdentity, wire::Era>;
-  Epoch epoch_of(std::size_t rank) const { return {gateways_[rank].identity, gateways_[rank].era}; }
-
   /// Why some gateway was refused when it last spoke for a log. Empty if none was.
   std::string objection() const;
 
@@ -71,7 +66,6 @@ class GatewayDialers {
     std::string objection;
     /// The last that it spoke of.
     wire::Era era = 0;
-    wire::LogIdentity identity = 0;
   };
 
   void add(const Address& address);
