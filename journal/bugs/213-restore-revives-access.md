@@ -16,4 +16,4 @@ recorded. [The design](../restores.md) has the options.
 
 **What no rule closes.** Copies that can run as they are grant their access until `found --restore` is given. One copy among empty folders cannot run.
 
-**Tests.** `tests/operations/test_restores.py`. `test_users.py` had asserted that the token and a signed-out ticket work again, and now asserts the opposite.
+**Tests.** `tests/operations/test_restoring.py`. `test_users.py` had asserted that the token and a signed-out ticket work again, and now asserts the opposite.

@@ -14,4 +14,4 @@ counts as checked, since it does not show that log yet. [The design](../restores
 If the new log has had a leader, and its gateways are also restarted before the command is given again, the folder that it had not reached must be emptied.
 
 **Tests.** `tests/sim/log/interrupted_restore_test.cpp`, and `test_a_restore_that_is_killed_at_each_step_ends_as_one_that_is_not` in
-`tests/operations/test_restores.py`, which kills the command at its first call to a gateway, then at its second, and so on.
+`tests/operations/test_restoring.py`, which kills the command at its first call to a gateway, then at its second, and so on.

@@ -16,4 +16,4 @@ link knew no log. So the process now remembers the lone log that it has followed
 
 **Cost.** None.
 
-**Test.** `test_nodes_and_producers_that_run_on_follow_a_restore_onto_a_single_gateway` in `tests/operations/test_restores.py`.
+**Test.** `test_nodes_and_producers_that_run_on_follow_a_restore_onto_a_single_gateway` in `tests/operations/test_restoring.py`.
