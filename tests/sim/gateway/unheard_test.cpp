@@ -35,8 +35,8 @@ TEST(ClusterTime, TakesNoMajorityOfGatewaysThatHaveYetToBeAdded) {
   rig.world.machine("g3").kill();
   std::vector<Address> listed = rig.cluster.addresses(RoleKind::kGateway);
   listed.insert(listed.end(), {{"g4", 1}, {"g5", 1}});
-  const ClusterClock clock(rig.world.machine("client"), listed,
-                           rig.cluster.hello("client", wire::Hello::READ));
+  const auto& clock = rig.start<ClusterClock>("client", rig.world.machine("client"), listed,
+                                              rig.cluster.hello("client", wire::Hello::READ));
   EXPECT_TRUE(rig.world.run_until([&] { return clock.latest().has_value(); }, 2s));
 }
 
