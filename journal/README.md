@@ -25,6 +25,7 @@ options that lost.
 | [cursors](cursors.md) | What a producer may vouch for, and how a killed one resumes |
 | [line-owners](line-owners.md) | Keeping a line in one log for life, by dividing the names ahead of use |
 | [line-floor](line-floor.md) | What `feed` may send: one bookmark, a floor in the log, and a question in place of guesses |
+| [owed-places](owed-places.md) | Letting the log record which rows of a feed were refused |
 | [quote-encoding](quote-encoding.md) | The two forms of a quote, on the wire and in the log |
 | [python-columns](python-columns.md) | Sending quotes from Python at a desk's rate |
 | [client-parity](client-parity.md) | Four faults that only the C++ clients had been cured of |
@@ -106,8 +107,11 @@ options that lost.
 | [one-log-rate](one-log-rate.md) | Taking work off the leader's loop: links on threads, lanes, and why it still has two ledgers |
 | [membership](membership.md) | Replacing and adding gateways |
 | [excused-gateways](excused-gateways.md) | Restarting beside a lost zone: a model, a proposal that loses entries, and a rule that does not |
+| [pledges](pledges.md) | Excusing by pledges among three gateways, so that it never stops a majority |
 | [zones](zones.md) | Placing roles over data centres; designs for redundancy that returns, and for rolling upgrades |
 | [founding](founding.md) | Why a cluster file must never say who votes, and how the first roster is agreed |
+| [founding-by-command](founding-by-command.md) | Why only a command founds or restores a log |
+| [restores](restores.md) | A restore as a recorded fact: lost entries, voided cursors and held access |
 | [busy-leader](busy-leader.md) | Telling a leader that is busy from one that is slow |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |
 
@@ -171,6 +175,7 @@ Speed work that followed 0.4.0 and was left out, so that its bugs could be fixed
 
 | Entry | About |
 |---|---|
+| [shelved-work](shelved-work.md) | Books, alerts, Kafka and the archive, which followed 0.6.0: where they are, and how to bring them back |
 | [seal-cost](seal-cost.md) | Shortening the way from the closing batch to a step |
 | [quote-cost](quote-cost.md) | What a quote costs a gateway, and storing quotes as columns of bits |
 | [judges-duties](judges-duties.md) | First, spare and standby judges, and why only two hold the whole graph |
@@ -492,7 +497,7 @@ Those that are still open are in the README's known issues.
 | [fixesM-1-a-sign-beside-a-heading](bugs/fixesM-1-a-sign-beside-a-heading.md) | An undecoded sign hid a second column of money |
 | [fixesM-2-a-sign-beside-a-kind](bugs/fixesM-2-a-sign-beside-a-kind.md) | A sign beside a kind of holding was dropped |
 | [fixesM-3-a-minus-before-a-unit](bugs/fixesM-3-a-minus-before-a-unit.md) | A quantity's minus was lost beside its unit |
-| [fixesM-4-election-beside-a-quiet-line](bugs/fixesM-4-election-beside-a-quiet-line.md) | A change of leader still doubles the wait for a stalled line if the other timely line is quiet (open) |
+| [fixesM-4-election-beside-a-quiet-line](bugs/fixesM-4-election-beside-a-quiet-line.md) | A change of leader still doubles the wait for a stalled line if the other timely line is quiet |
 | [fixesM-5-false-break-ups-at-a-long-horizon](bugs/fixesM-5-false-break-ups-at-a-long-horizon.md) | With a horizon above 1, a group that has not changed can raise `broke_up` (open) |
 | [fixesP-1-file-cut-within-a-second-refused](bugs/fixesP-1-file-cut-within-a-second-refused.md) | `feed` refuses a file that goes on within a second, after a file of other symbols |
 | [gen-exits-1-when-starved](bugs/gen-exits-1-when-starved.md) | `gen` exits with 1 after a signal if the cluster takes over 3 s to answer (no promise broken) |
@@ -532,3 +537,96 @@ Those that are still open are in the README's known issues.
 | [site-version-in-parts-counted-once](bugs/site-version-in-parts-counted-once.md) | `late_quotes` and the export count a site's large version differently |
 | [split-under-follow](bugs/split-under-follow.md) | A follower stored a split as a move |
 | [suspects-of-results](bugs/suspects-of-results.md) | Suspects about results that were tried |
+| [200-large-summary-called-damaged](bugs/200-large-summary-called-damaged.md) | A sound segment with many streams was called damaged |
+| [201-twin-calls-refused-rows-stored](bugs/201-twin-calls-refused-rows-stored.md) | A twin called its refused rows stored |
+| [202-killed-feed-calls-refused-rows-stored](bugs/202-killed-feed-calls-refused-rows-stored.md) | A killed `feed` called refused rows stored |
+| [203-scattered-refusals](bugs/203-scattered-refusals.md) | Scattered refused rows were never sent again |
+| [204-linked-file-stored-twice](bugs/204-linked-file-stored-twice.md) | A file that a folder holds twice was stored twice |
+| [205-first-bars-stored-twice](bugs/205-first-bars-stored-twice.md) | A growing file's first bars were stored twice |
+| [206-whole-row-taken-for-torn](bugs/206-whole-row-taken-for-torn.md) | A whole row was taken for torn, and stored again |
+| [207-after-forgotten](bugs/207-after-forgotten.md) | `--after` was forgotten if it left out every row |
+| [208-retired-twins-heed-own-floor](bugs/208-retired-twins-heed-own-floor.md) | Twins that returned after `retire` heeded their own floor |
+| [209-refused-number-stops-twin](bugs/209-refused-number-stops-twin.md) | A quote that was refused for one twin stopped the other |
+| [210-followed-file-with-zeros](bugs/210-followed-file-with-zeros.md) | A followed file with zero bytes never resumed |
+| [211-torn-row-never-sent-again](bugs/211-torn-row-never-sent-again.md) | A torn row was sent again only if it sorted last |
+| [212-sound-backup-called-damaged](bugs/212-sound-backup-called-damaged.md) | A sound backup was called damaged, and a producer then stored everything again |
+| [213-restore-revives-access](bugs/213-restore-revives-access.md) | A restore revived revoked tokens, and an interrupted one told nobody |
+| [214-failing-zone-excuses-a-sound-one](bugs/214-failing-zone-excuses-a-sound-one.md) | A zone that failed in two steps stopped four sound gateways |
+| [215-replace-in-a-lost-zone](bugs/215-replace-in-a-lost-zone.md) | After `replace` in a lost zone, one restart stopped the log |
+| [216-full-disk-prevents-excusing](bugs/216-full-disk-prevents-excusing.md) | A full disk beside a dead gateway made a restart stop the log |
+| [217-zones-added-while-growing](bugs/217-zones-added-while-growing.md) | A cluster that got its zones as it grew excused nobody |
+| [218-interrupted-restore-cannot-go-on](bugs/218-interrupted-restore-cannot-go-on.md) | An interrupted `found --restore` could not go on |
+| [219-status-counts-a-gateway-nobody-hears](bugs/219-status-counts-a-gateway-nobody-hears.md) | `status` counted a gateway that nobody heard |
+| [220-zone-blip-forbids-moving](bugs/220-zone-blip-forbids-moving.md) | After a short loss of a zone, the cluster could not move to other addresses |
+| [221-neutral-list-took-market-as-zero](bugs/221-neutral-list-took-market-as-zero.md) | A neutral list took the market as 0 |
+| [222-list-replayed-under-another-reach](bugs/222-list-replayed-under-another-reach.md) | A list view replayed under another reach than it had |
+| [223-old-client-made-wrong-windows](bugs/223-old-client-made-wrong-windows.md) | An old client made wrong windows, and cleared settings |
+| [224-reused-name-lost-history](bugs/224-reused-name-lost-history.md) | A name that passed between two kinds of view lost its history |
+| [225-dropped-view-came-back](bugs/225-dropped-view-came-back.md) | A request that was given up undid a later one |
+| [226-longer-window-overfilled-judges](bugs/226-longer-window-overfilled-judges.md) | A longer window overfilled the judges |
+| [227-view-in-force-called-absent](bugs/227-view-in-force-called-absent.md) | Versions in force were called `view not in force` |
+| [228-export-events-hid-retention](bugs/228-export-events-hid-retention.md) | An export of a list view's events hid what retention had cut |
+| [229-list-view-guessed-quiet](bugs/229-list-view-guessed-quiet.md) | A list view guessed who was quiet |
+| [230-231-a-site-holds-a-version](bugs/230-231-a-site-holds-a-version.md) | The main log did not wait for a site that waited for a line (230, 231) |
+| [232-idle-ends-a-recovery](bugs/232-idle-ends-a-recovery.md) | A client's `idle` between two batches ended the wait for a recovering line (232) |
+| [233-unshared-reader-gets-the-new-list](bugs/233-unshared-reader-gets-the-new-list.md) | A former reader got a view's new, private list |
+| [234-cut-off-site-locks-out-a-token](bugs/234-cut-off-site-locks-out-a-token.md) | A cut-off site refused a valid named token |
+| [235-orderly-stop-loses-audit-counts](bugs/235-orderly-stop-loses-audit-counts.md) | An orderly stop lost the trail's counts |
+| [236-unaudited-sessions-and-wrong-tokens](bugs/236-unaudited-sessions-and-wrong-tokens.md) | Some sessions and wrong tokens were not audited |
+| [237-audit-trail-out-of-order](bugs/237-audit-trail-out-of-order.md) | The trail was not oldest first, and hid what retention had cut |
+| [238-rights-differ-from-their-table](bugs/238-rights-differ-from-their-table.md) | Two rights differed from their table |
+| [239-price-column-hides-splits](bugs/239-price-column-hides-splits.md) | `--price-column` turned off the column of splits |
+| [240-stated-split-dropped](bugs/240-stated-split-dropped.md) | A stated split was ignored beside a bid and ask, on an empty close, and in a wide table |
+| [241-split-logged-upside-down](bugs/241-split-logged-upside-down.md) | Adjusted closes that rose on the day of a split got a reverse split |
+| [242-list-takes-wrong-column](bugs/242-list-takes-wrong-column.md) | A fund's holdings became a view of company names |
+| [243-footnote-becomes-symbols](bugs/243-footnote-becomes-symbols.md) | A footnote below a fund's holdings became symbols |
+| [244-uneven-fractions](bugs/244-uneven-fractions.md) | With pandas 2 or later, a frame was refused if only some of its times had a fraction |
+| [245-old-result-after-a-skip](bugs/245-old-result-after-a-skip.md) | A result behind a skip was old and unmarked |
+| [246-busy-subscriber-never-hears-stale](bugs/246-busy-subscriber-never-hears-stale.md) | A busy subscriber never said that a view had stopped |
+| [247-provider-authority](bugs/247-provider-authority.md) | The system's authorities vouched for the provider beside `authority` |
+| [248-many-teams-behind-nginx](bugs/248-many-teams-behind-nginx.md) | A user with 65 to 69 teams got 502 behind nginx |
+| [249-old-revocation-ends-a-later-sign-in](bugs/249-old-revocation-ends-a-later-sign-in.md) | An old revocation ended a later sign-in |
+| [250-verified-email-as-text](bugs/250-verified-email-as-text.md) | `email_verified` as text signed nobody in |
+| [251-sign-out-with-a-paused-publisher](bugs/251-sign-out-with-a-paused-publisher.md) | A page kept a private view while its own publisher was paused |
+| [252-private-view-stays-on-the-page](bugs/252-private-view-stays-on-the-page.md) | A private view's name stayed on the page |
+| [253-editor-drops-a-column](bugs/253-editor-drops-a-column.md) | The list editor left out half of a paste, in silence |
+| [254-list-keeps-typed-spelling](bugs/254-list-keeps-typed-spelling.md) | A list that was made on a page with no result kept its lower case |
+| [255-outside-the-list](bugs/255-outside-the-list.md) | A symbol outside a view's list was said not to have moved |
+| [256-double-click-drops](bugs/256-double-click-drops.md) | A double click on Drop dropped the view |
+| [257-dropped-view-stays-on-show](bugs/257-dropped-view-stays-on-show.md) | The groups of a view that had just been dropped stayed on show |
+| [258-definition-squeezed-out](bugs/258-definition-squeezed-out.md) | A list's definition was 0 px wide, and the name `..` got a false refusal |
+| [259-confirmed-layout-hides-questions](bugs/259-confirmed-layout-hides-questions.md) | A confirmed layout hid the questions about a later file of positions |
+| [260-total-counts-with-strangers](bugs/260-total-counts-with-strangers.md) | A total with no symbol counted along with a holding that the feed lacks |
+| [261-size-of-unmatched-positions](bugs/261-size-of-unmatched-positions.md) | The panel did not say how much of a book matches no instrument |
+| [262-history-notes](bugs/262-history-notes.md) | Two moments of history were not explained, or wrongly |
+| [263-restart-revives-a-revoked-session](bugs/263-restart-revives-a-revoked-session.md) | A restarted publisher took a revoked session's ticket |
+| [audit-line-apart-from-its-change](bugs/audit-line-apart-from-its-change.md) | A change could commit without its audit line |
+| [catalog-copy-goes-back](bugs/catalog-copy-goes-back.md) | A copy of the catalog went back, or skipped a change, after all gateways restarted |
+| [clock-counts-gateways-without-a-seat](bugs/clock-counts-gateways-without-a-seat.md) | While `add` waited for its new gateways, publishers could not survive the loss of one |
+| [corrected-close-becomes-a-split](bugs/corrected-close-becomes-a-split.md) | A corrected close was logged as a split |
+| [daily-prices-escape-the-jump-check](bugs/daily-prices-escape-the-jump-check.md) | Daily rows headed `price` escaped the check of jumps |
+| [disordered-line-left-out-unnamed](bugs/disordered-line-left-out-unnamed.md) | A window was sealed without a line that is out of order, and named none |
+| [feed-frames-returns-without-results](bugs/feed-frames-returns-without-results.md) | `feed_frames` returned as usual when its wait for results was stopped |
+| [gone-site-comes-back](bugs/gone-site-comes-back.md) | A site that was called gone could share a line with another log |
+| [held-back-row-stops-a-folder](bugs/held-back-row-stops-a-folder.md) | A folder never went on after a row that was held back |
+| [leader-kept-by-a-full-disk](bugs/leader-kept-by-a-full-disk.md) | A full disk kept a leader in office that could commit nothing |
+| [market-view-shadowed-a-users-list](bugs/market-view-shadowed-a-users-list.md) | A view of the whole market took the name of a user's list |
+| [mistyped-split-spoils-every-export](bugs/mistyped-split-spoils-every-export.md) | One mistyped split made every later export unreadable |
+| [new-list-view-missed-start-of-fed-file](bugs/new-list-view-missed-start-of-fed-file.md) | A new list view missed the start of a fed file |
+| [own-clock-in-the-catalog](bugs/own-clock-in-the-catalog.md) | A machine's own clock was written into the catalog |
+| [positions-lost-two-checks](bugs/positions-lost-two-checks.md) | Release 0.6.0 dropped two checks of positions |
+| [python-replay-garbles-symbols](bugs/python-replay-garbles-symbols.md) | `comove.replay(symbols=...)` looked at other symbols |
+| [refused-feed-closes-open-window](bugs/refused-feed-closes-open-window.md) | A feed that sent nothing closed a window that was left open |
+| [remember-writes-twice](bugs/remember-writes-twice.md) | Ticking Remember could lose another tab's positions |
+| [replay-from-omitted-events](bugs/replay-from-omitted-events.md) | A replay left out the events of its first versions |
+| [rescale-after-a-stop-misdates-the-split](bugs/rescale-after-a-stop-misdates-the-split.md) | After an interrupted feed, a split was logged too early |
+| [retire-races-an-idle-site](bugs/retire-races-an-idle-site.md) | `retire site.NAME` failed now and then if the site was idle |
+| [seed-721224-gap-over-kept-history](bugs/seed-721224-gap-over-kept-history.md) | History that a gateway still had was called deleted |
+| [send-frame-rescale-invents-a-move](bugs/send-frame-rescale-invents-a-move.md) | `send_frame(jumps="rescale")` stored a false move |
+| [several-shares-as-one](bugs/several-shares-as-one.md) | `"user:bob, team:risk"` was stored as one share |
+| [site-in-one-zone](bugs/site-in-one-zone.md) | `plan` put all of a site's gateways into one zone |
+| [splits-between-logs](bugs/splits-between-logs.md) | Splits that the main log and a site disagree on |
+| [t-operator-3-full-site-never-frees-its-disk](bugs/t-operator-3-full-site-never-frees-its-disk.md) | A site whose disks had filled never freed them |
+| [t-operator-5-restore-onto-one-gateway](bugs/t-operator-5-restore-onto-one-gateway.md) | Running nodes refused a log that was restored onto a single gateway |
+| [t-operator-8-sound-copy-clears-cursors](bugs/t-operator-8-sound-copy-clears-cursors.md) | A restore voided every cursor though another folder had what one lacked |
+| [withdrawn-split-blocks-rescale](bugs/withdrawn-split-blocks-rescale.md) | A withdrawn split blocked the one that `feed` found |
