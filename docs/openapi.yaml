@@ -348,10 +348,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [views, total]
+                required: [views, total, revision]
                 properties:
                   views: { type: array, items: { $ref: "#/components/schemas/ListView" } }
                   total: { type: integer }
+                  revision: { type: integer }
         default: { $ref: "#/components/responses/Error" }
   /v1/views/{name}:
     parameters:
@@ -368,6 +369,7 @@ paths:
       summary: Create or change a list view
       parameters:
         - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/seen_revision"
         - { name: If-None-Match, in: header, description: Only create., schema: { const: "*" } }
       requestBody:
         required: true
@@ -395,6 +397,7 @@ paths:
       summary: Drop a list view
       parameters:
         - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/seen_revision"
       responses:
         "204": { description: There is no such view now. }
         default: { $ref: "#/components/responses/Error" }
@@ -475,6 +478,7 @@ components:
       description: Take results whose graph is pending or missing too.
       schema: { type: boolean, default: false }
     format: { name: format, in: query, schema: { enum: [json, csv], default: json } }
+    seen_revision: { name: Seen-Revision, in: header, description: The revision that /v1/views gave just before., schema: { type: integer } }
     if_match: { name: If-Match, in: header, description: The revision that is to be changed., schema: { type: string } }
   responses:
     ListView:
@@ -497,7 +501,7 @@ components:
               limit: { type: string, description: The one that was passed. }
               cause:
                 anyOf:
-                  - enum: [other cluster, no such view, starting, no moves, name taken, changed, limit]
+                  - enum: [other cluster, no such view, starting, no moves, name taken, changed, overtaken, limit]
                   - $ref: "#/components/schemas/GapCause"
   schemas:
     GapCause:

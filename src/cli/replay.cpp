@@ -2,6 +2,7 @@
 #include <deque>
 #include <iostream>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "base/cores.hpp"
@@ -93,7 +94,9 @@ void run(Options options) {
   if (has_from) options.past.lead_in(kLeadIn);
   std::deque<WindowPtr> due;
   bool has_begun = !has_from;
+  std::optional<std::int64_t> before_first;
   const auto take = [&](const WindowPtr& window) {
+    if (!before_first) before_first = window->step().previous();
     if (count(window->version()) < options.from) {
       if (!window->is_closed()) due.push_back(window);
       if (due.size() > kLeadIn) due.pop_front();
@@ -101,7 +104,7 @@ void run(Options options) {
     }
     due.push_back(window);
     if (!std::exchange(has_begun, true) && due.size() <= kLeadIn) {
-      printer.begin_after(due.front()->step().previous());
+      printer.begin_after(*before_first);
     }
     for (; !due.empty(); due.pop_front()) pipeline.push(due.front());
   };

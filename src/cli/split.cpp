@@ -15,7 +15,6 @@ namespace comove::cli {
 namespace {
 
 constexpr Duration kSitePatience = 10s;
-/// Nanoseconds reach no further.
 
 struct Options {
   std::string cluster;
@@ -24,10 +23,22 @@ struct Options {
   std::int64_t at = 0;
 };
 
-wire::SplitReceipt announce(const Cluster& log, const wire::Split& split, auto... patience) {
-  wire::SplitReceipt receipt = announce_splits(log, {split}, patience...).front();
+void require_taken(const wire::SplitReceipt& receipt) {
   if (!receipt.refusal().empty()) throw Error("{}", receipt.refusal());
-  return receipt;
+}
+
+/// Returns its stamp. Each request names the one that it replaces, so that it is void if it arrives
+/// after this command has been ended and another given.
+std::int64_t state(const Cluster& cluster, wire::Split split) {
+  split.set_stated_ns(kBeforeAnyStamp);
+  while (true) {
+    const wire::SplitReceipt receipt = announce_splits(cluster, {split}).front();
+    if (receipt.refusal().empty() || receipt.stated_ns() <= split.stated_ns()) {
+      require_taken(receipt);
+      return receipt.stated_ns();
+    }
+    split.set_stated_ns(receipt.stated_ns());
+  }
 }
 
 void run(const Options& options) {
@@ -41,12 +52,12 @@ void run(const Options& options) {
   wire::Split split = to_wire(parse_split(options.symbol, to_version(options.at), options.ratio));
   split.set_replaces(true);
   const Cluster cluster = load_cluster(options.cluster);
-  split.set_stated_ns(announce(cluster, split).stated_ns());
+  split.set_stated_ns(state(cluster, split));
   fmt::print("The log has {}.\n", to_string(split));
   // A site keeps its quotes when the main log is restored, so it must keep their splits too.
   for (const Site& site : cluster.sites) {
     try {
-      announce(cluster.at_site(site.name), split, kSitePatience);
+      require_taken(announce_splits(cluster.at_site(site.name), {split}, kSitePatience).front());
     } catch (const Error& error) {
       spdlog::warn("the split counts, but site {} has no copy for a restore of the main log: {}",
                    site.name, error.what());

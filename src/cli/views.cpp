@@ -206,10 +206,22 @@ void show(const Options& options, Publishers& publishers) {
                   view.at("version").as_int64()));
 }
 
+/// Sends a PUT or DELETE that is void if it arrives after a later request for its view.
+Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request) {
+  for (int races = 0;; ++races) {
+    request.headers["Seen-Revision"] = screen::compact(
+        publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}}).value().at("revision"));
+    Publishers::Answer answer = publishers.ask(request);
+    if (answer.status != kChanged || answer.body["cause"] != "overtaken") return answer;
+    if (races == kMaxRaces) throw Error("{}", answer.reason);
+  }
+}
+
 void create(const Options& options, Publishers& publishers) {
   const std::optional<Names> symbols = given_list(options);
   if (!symbols) throw Error("give the list with --symbols or --symbols-file");
-  const Publishers::Answer answer = publishers.ask(
+  const Publishers::Answer answer = send_in_order(
+      publishers,
       {.method = "PUT",
        .path = path_of(options.name),
        .headers = {{"If-None-Match", "*"}},
@@ -224,11 +236,11 @@ void change(const Options& options, Publishers& publishers) {
   const std::optional<Names> symbols = given_list(options);
   for (int races = 0;; ++races) {
     const json::object view = publishers.ask({.path = path_of(options.name)}).value();
-    const Publishers::Answer answer =
-        publishers.ask({.method = "PUT",
-                        .path = path_of(options.name),
-                        .headers = if_match(view.at("revision")),
-                        .body = screen::compact(amended(body_of(view), options, symbols))});
+    const Publishers::Answer answer = send_in_order(
+        publishers, {.method = "PUT",
+                     .path = path_of(options.name),
+                     .headers = if_match(view.at("revision")),
+                     .body = screen::compact(amended(body_of(view), options, symbols))});
     if (answer.status == kChanged && races < kMaxRaces) continue;
     const bool is_same = answer.value().at("revision") == view.at("revision");
     return report(is_same ? "No change to" : "Changed", answer.body, options, publishers);
@@ -240,7 +252,8 @@ void drop(const Options& options, Publishers& publishers) {
   const bool is_absent = view.status == kNotFound;
   // A copy that a paused publisher takes later must not drop a new view of this name.
   const json::value revision = is_absent ? json::value(0) : view.value().at("revision");
-  publishers.ask({.method = "DELETE", .path = path_of(options.name), .headers = if_match(revision)})
+  send_in_order(publishers,
+                {.method = "DELETE", .path = path_of(options.name), .headers = if_match(revision)})
       .value();
   if (is_absent) return fmt::print("There is no list view {} to drop.\n", options.name);
   fmt::print("Dropped {}. Its history stays readable.\n", options.name);

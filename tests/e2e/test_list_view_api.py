@@ -21,7 +21,8 @@ SMALL = ["--searchers", 1, "--window", 60, "--min-moves", 5]
 
 def ask(cluster, method, path, body=None, publisher=0, **headers):
     """The status, the JSON and the headers."""
-    url = json.loads(cluster.get("/v1/cluster")[1])["publishers"][publisher] + path
+    publishers = wait_for(lambda: json.loads(cluster.get("/v1/cluster")[1]).get("publishers"))
+    url = publishers[publisher] + path
     data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
     headers = {name.replace("_", "-"): value for name, value in headers.items()}
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

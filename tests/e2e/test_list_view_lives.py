@@ -4,10 +4,12 @@ import json
 import socket
 
 import pytest
+import websockets
 from e2e.test_list_view_api import SMALL, ask, assert_unbroken, covered, get, listen, of_type, put
 
-from support import LocalCluster, wait_for
+from support import LocalCluster, json_lines, wait_for
 from support.cluster import frozen
+from support.made_market import START, names_of, noise, prices_of, write_quotes
 from support.small_market import BANKS, ENERGY, start_feed
 
 
@@ -76,6 +78,7 @@ def test_a_request_whose_caller_hung_up_does_not_bring_a_dropped_view_back(live)
 
 def test_a_window_is_refused_if_the_views_that_inherit_it_would_not_fit(tmp_path):
     with LocalCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("views", "list")
         symbols = [f"S{number}" for number in range(3000)]
         cluster.file.write_text(cluster.file.read_text().replace("window = 60", "window = 3000"))
         for number in range(1000):
@@ -83,3 +86,69 @@ def test_a_window_is_refused_if_the_views_that_inherit_it_would_not_fit(tmp_path
                 break
         refused = cluster.run("settings", "--apply", check=False)
         assert refused.returncode == 1 and "inherit" in refused.stderr
+
+
+def give_the_market(cluster, name):
+    text = cluster.file.read_text()
+    cluster.file.write_text(text.replace("[tuning]", f'[[views]]\nname = "{name}"\n\n[tuning]'))
+    cluster.run("settings", "--apply")
+
+
+def test_a_stream_is_closed_when_the_market_takes_its_views_name(live):
+    put(live, "passed", ENERGY)
+    steps = [("result", lambda: live.run("views", "drop", "passed")),
+             ("view not in force", lambda: give_the_market(live, "passed"))]
+
+    def act(messages):
+        if steps and steps[0][0] == messages[-1].get("reason", messages[-1]["type"]):
+            steps.pop(0)[1]()
+        return False
+
+    with pytest.raises(websockets.ConnectionClosed):
+        listen(live, "view=passed", act)
+    assert not steps
+    again = listen(live, "view=passed", lambda messages: of_type(messages, "result"))
+    assert again[-1]["instruments"] > len(ENERGY)
+
+
+def feed_day(cluster, day, *flags):
+    """Returns its last version."""
+    prices = prices_of(noise(70, 40, day))
+    prices.index = range(START + 1000 * day, START + 1000 * day + len(prices))
+    cluster.run("feed", write_quotes(cluster.folder / f"{day}.csv", prices), *flags)
+    return prices.index[-1] + 1
+
+
+def replayed_size(cluster, view, first, last):
+    replay = cluster.run("replay", "--view", view, "--from", first, "--to", last, "--json")
+    return json_lines(replay.stdout)[0]["instruments"]
+
+
+def test_a_replay_up_to_an_evening_ignores_what_was_changed_overnight(tmp_path):
+    with LocalCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("views", "list")
+        for name in ("changed", "passed"):
+            put(cluster, name, names_of(40)[:10])
+        last = feed_day(cluster, 0)
+        for name in ("changed", "passed"):
+            wait_for(lambda: cluster.get(f"/v1/results/{last}?view={name}")[0] == 200)
+        put(cluster, "changed", names_of(40)[:20])
+        cluster.run("views", "drop", "passed")
+        give_the_market(cluster, "passed")
+        feed_day(cluster, 1)
+        for name in ("changed", "passed"):
+            assert replayed_size(cluster, name, last, last + 100) == 10
+
+
+def test_a_version_that_no_judge_reached_replays_by_a_definition_since_dropped(live):
+    names = "changed", "new"
+    put(live, "changed", ENERGY[:3])
+    wait_for(lambda: live.latest("changed"))
+    with frozen(live.nodes("judge")):
+        version = max(put(live, name, ENERGY)["first_version"] for name in names)
+        wait_for(lambda: sealed(live) > version)
+        for name in names:
+            live.run("views", "drop", name)
+            put(live, name, ENERGY + BANKS)
+    for name in names:
+        assert replayed_size(live, name, version, version) == len(ENERGY)

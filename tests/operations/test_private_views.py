@@ -66,7 +66,8 @@ def test_a_private_view_is_like_none_and_its_name_is_free(cluster):
         for method, path, body in requests:
             real, none = (bob(method, path.format(id), body) for id in (theirs, "none@user:ann"))
             assert real[0] in (204, 404) and str(real).replace("desk", "none") == str(none)
-        assert bob("GET", "/v1/views?search=XOM")[1] == {"views": [], "total": 0}
+        found = bob("GET", "/v1/views?search=XOM")[1]
+        assert found == {"views": [], "total": 0, "revision": found["revision"]}
 
     assert_hidden()
     assert bob("PUT", "/v1/views/desk", {"symbols": BANKS})[0] == 201

@@ -79,7 +79,7 @@ class Views:
                       emerging=emerging, shares=_words(share))
         try:
             with self._publishers() as publishers:
-                return _view(publishers.change("PUT", _path(name), body, {"If-None-Match": "*"}))
+                return _view(_send(publishers, "PUT", name, body, {"If-None-Match": "*"}))
         except Refused as refusal:
             if refusal.cause != "changed":
                 raise
@@ -116,7 +116,7 @@ class Views:
                 body["shares"] += shares
                 try:
                     condition = {"If-Match": f'"{view["revision"]}"'}
-                    return _view(publishers.change("PUT", _path(name), body, condition))
+                    return _view(_send(publishers, "PUT", name, body, condition))
                 except Refused as refusal:
                     if refusal.cause != "changed" or (races := races + 1) > MAX_RACES:
                         raise
@@ -131,7 +131,7 @@ class Views:
                     raise
                 revision = 0
             # A copy that a paused publisher takes later must not drop a new view of this name.
-            publishers.change("DELETE", _path(name), None, {"If-Match": f'"{revision}"'})
+            _send(publishers, "DELETE", name, None, {"If-Match": f'"{revision}"'})
 
     def _publishers(self) -> "contextlib.closing[Publishers]":
         return contextlib.closing(Publishers(self._cluster))
@@ -139,6 +139,20 @@ class Views:
 
 def _path(name: str) -> str:
     return "views/" + quote(name, safe="")
+
+
+def _send(
+    publishers: Publishers, method: str, name: str, body: Document | None, headers: dict[str, str]
+) -> Document:
+    """The request is void if it arrives after a later one for its view."""
+    races = 0
+    while True:
+        seen = {"Seen-Revision": str(publishers.get("views", {"limit": 1})["revision"])}
+        try:
+            return publishers.change(method, _path(name), body, headers | seen)
+        except Refused as refusal:
+            if refusal.cause != "overtaken" or (races := races + 1) > MAX_RACES:
+                raise
 
 
 def _view(document: Document) -> ListView:

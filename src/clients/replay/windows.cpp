@@ -180,16 +180,15 @@ class LogReader {
   /// replay shows what one definition makes of the past, even from before it was made.
   void find_list_view(Selection& selection) {
     if (selection.view.empty() || !archive_.reads_lists()) return;
-    const Version to = std::min(selection.to, to_version(summary_.head().version()));
-    bool is_of_market = false;
-    await_query(env_, [&](Archive::Done done) {
-      const auto take = [&](const wire::Step& step) {
-        is_of_market = find_view(step.settings(), selection.view) != nullptr;
-      };
-      return archive_.first_step(to, take, std::move(done));
-    });
-    const std::optional<wire::ListView> list =
-        is_of_market ? std::nullopt : definition_at(selection.view, to);
+    Version to = std::min(selection.to, to_version(summary_.head().version()));
+    wire::Step last = first_step(to);
+    // What is changed in a silence is not in force for the versions before it.
+    if (last.version() > count(to) && last.previous() != 0) {
+      to = std::min(to, to_version(last.previous()));
+      last = first_step(to);
+    }
+    if (find_view(last.settings(), selection.view) != nullptr) return;
+    const std::optional<wire::ListView> list = definition_at(selection.view, to);
     if (!list) return;
     selection.list_view = list->view();
     if (selection.symbols.empty()) {
@@ -262,8 +261,17 @@ class LogReader {
   }
 
  private:
-  /// The one that its result has, or else the one in force. While the view was not in force, that
-  /// of its last result, or else its first. Empty if that is not of a list view.
+  wire::Step first_step(Version from) {
+    wire::Step found;
+    await_query(env_, [&](Archive::Done done) {
+      return archive_.first_step(
+          from, [&](wire::Step& step) { found = std::move(step); }, std::move(done));
+    });
+    return found;
+  }
+
+  /// The one that its result has, or else the one in force. While the view was not in force, the
+  /// last that it had, or else its first. Empty if that is not of a list view.
   std::optional<wire::ListView> definition_at(const std::string& view, Version version) {
     const auto read = [&](const auto& ask) {
       wire::Result found;
@@ -281,7 +289,10 @@ class LogReader {
     std::optional<wire::ListView> list = read_definition(view, next);
     const auto is_later = [&] { return list->defined_after() >= count(version); };
     while (list && is_later() && list->replaces() != 0) {
-      list = read_definition(view, list->replaces());
+      // Retention drops a definition only after all of its versions.
+      std::optional<wire::ListView> earlier = find_definition(view, list->replaces());
+      if (!earlier) break;
+      list = std::move(earlier);
     }
     const bool goes_by_last =
         last.version() != 0 &&
@@ -291,16 +302,19 @@ class LogReader {
 
   std::optional<wire::ListView> read_definition(const std::string& view, std::uint64_t id) {
     if (id == 0) return std::nullopt;
+    if (auto list = find_definition(view, id)) return list;
+    throw Error("the log no longer has the definition of view \"{}\"; give it with --symbols",
+                view);
+  }
+
+  std::optional<wire::ListView> find_definition(const std::string& view, std::uint64_t id) {
     wire::ListView list;
     await_query(env_, [&](Archive::Done done) {
       return archive_.definition(
           view, id, [&](const std::string& bytes) { list.ParseFromString(bytes); },
           std::move(done));
     });
-    if (list.symbols().empty()) {
-      throw Error("the log no longer has the definition of view \"{}\"; give it with --symbols",
-                  view);
-    }
+    if (list.symbols().empty()) return std::nullopt;
     return list;
   }
 

@@ -16,6 +16,9 @@
 
 namespace comove {
 
+/// As a request's `stated_ns`, it replaces no ratio that a person has given.
+inline constexpr std::int64_t kBeforeAnyStamp = 1;
+
 /// Reads a ratio such as 4:1. Throws Error.
 ShareSplit parse_split(std::string_view symbol, UnixNanos time, std::string_view ratio);
 

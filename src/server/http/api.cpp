@@ -45,7 +45,7 @@ Response preflight() {
   Response response;
   response.result(Status::no_content);
   response.set(Field::access_control_allow_headers,
-               "Authorization, Content-Type, If-Match, If-None-Match");
+               "Authorization, Content-Type, If-Match, If-None-Match, Seen-Revision");
   response.set(Field::access_control_allow_methods, "GET, HEAD, PUT, DELETE");
   response.set(Field::access_control_max_age, "3600");
   return response;

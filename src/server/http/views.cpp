@@ -1,5 +1,6 @@
 #include "http/views.hpp"
 
+#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -60,6 +61,13 @@ Response changed(std::string_view name) {
   return error_response(Status::precondition_failed,
                         fmt::format("view {} is not as you expect; read it again", name),
                         "changed");
+}
+
+Response overtaken() {
+  return error_response(
+      Status::precondition_failed,
+      "another request may have come after your Seen-Revision; take a new one from /v1/views",
+      "overtaken");
 }
 
 Response only_readable(std::string_view name) {
@@ -199,8 +207,8 @@ void Views::list(const Target& target, const users::Caller& who, const Respond& 
       fields["may_manage"] = users::may(who, Action::kManage, thing);
       shown.push_back(std::move(fields));
     }
-    return json_response(
-        screen::compact(json::object{{"views", std::move(shown)}, {"total", total}}));
+    return json_response(screen::compact(json::object{
+        {"views", std::move(shown)}, {"total", total}, {"revision", catalog_->copy().revision()}}));
   });
 }
 
@@ -237,6 +245,11 @@ void Views::handle(const Request& request, std::string_view name, const users::C
   change->only_creates = request.count(Field::if_none_match) > 0;
   if (change->only_creates && (request[Field::if_none_match] != "*" || !change->body)) {
     throw Error("If-None-Match goes with a PUT, and must be *");
+  }
+  if (const auto seen = request.find("Seen-Revision");
+      seen != request.end() &&
+      !absl::SimpleAtoi(std::string{seen->value()}, &change->seen.emplace())) {
+    throw Error("Seen-Revision must be the revision that /v1/views gives");
   }
   change->respond = respond;
   change->is_waiting = std::move(is_waiting);
@@ -303,9 +316,9 @@ std::optional<Response> Views::put(const Change& change) {
   auto* admitted = std::get_if<wire::CatalogChange>(&verdict);
   // It may be a repeat, whose first try has itself spoiled the condition.
   if (admitted != nullptr && admitted->writes().empty()) {
-    commit(std::move(*admitted), found->id, {},
-           [as_is = describe(who, *found->list, *entry_of(found->id))](auto) { return as_is; });
-    return {};
+    return commit(
+        std::move(*admitted), found->id, {},
+        [as_is = describe(who, *found->list, *entry_of(found->id))](auto) { return as_is; });
   }
   if (!holds(change.if_match, *found) || (change.only_creates && found->list)) {
     return changed(change.name);
@@ -323,8 +336,7 @@ std::optional<Response> Views::put(const Change& change) {
     entry.set_sealed(newest != nullptr ? newest->sealed() : 0);
     return describe(who, *lists::definition_in(&entry), entry, status);
   };
-  commit(std::move(*admitted), found->id, what, std::move(made));
-  return {};
+  return commit(std::move(*admitted), found->id, what, std::move(made));
 }
 
 std::optional<Response> Views::drop(const Change& change) {
@@ -334,22 +346,24 @@ std::optional<Response> Views::drop(const Change& change) {
   }
   if (!found) return no_content();
   const auto made = [](std::uint64_t) { return no_content(); };
-  if (!found->list) {
-    commit({}, found->id, {}, made);
-    return {};
-  }
+  if (!found->list) return commit({}, found->id, {}, made);
   if (!users::may(change.who, Action::kManage, thing_of(*found->list))) {
     return only_readable(change.name);
   }
   if (!holds(change.if_match, *found)) return changed(change.name);
-  commit(lists::drop(found->id, catalog_->copy()), found->id, "deleted view " + found->id, made);
-  return {};
+  return commit(lists::drop(found->id, catalog_->copy()), found->id, "deleted view " + found->id,
+                made);
 }
 
-void Views::commit(wire::CatalogChange change, const std::string& id, const std::string& what,
-                   const std::function<Response(std::uint64_t)>& made) {
+std::optional<Response> Views::commit(wire::CatalogChange change, const std::string& id,
+                                      const std::string& what,
+                                      const std::function<Response(std::uint64_t)>& made) {
   using Outcome = wire::CatalogOutcome;
   lists::fence(change, id, catalog_->copy(), *publisher_.settings());
+  const auto is_overtaken = [seen = changes_.front().seen](const auto& condition) {
+    return seen && condition.key().starts_with(lists::kFencePrefix) && condition.revision() > *seen;
+  };
+  if (!what.empty() && std::ranges::any_of(change.conditions(), is_overtaken)) return overtaken();
   if (!what.empty()) registry_.audit_in(change, changes_.front().who, users::Event::kChange, what);
   committing_ = catalog_->change(std::move(change), [=, this](const Outcome& outcome) {
     committing_.reset();
@@ -365,6 +379,7 @@ void Views::commit(wire::CatalogChange change, const std::string& id, const std:
     if (outcome.verdict() != Outcome::CONFLICT) changes_.pop_front();
     make_changes();
   });
+  return {};
 }
 
 }  // namespace comove::http

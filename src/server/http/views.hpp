@@ -59,6 +59,8 @@ class Views {
     std::optional<ViewBody> body;
     std::vector<std::string> if_match;
     bool only_creates = false;
+    /// The catalog's revision before its caller sent it.
+    std::optional<std::uint64_t> seen;
     Respond respond;
     /// Whether its caller still awaits the answer.
     std::function<bool()> is_waiting;
@@ -79,8 +81,9 @@ class Views {
   std::optional<Response> put(const Change& change);
   std::optional<Response> drop(const Change& change);
   /// `what` is for the audit trail, and is empty if the view stays as it is.
-  void commit(wire::CatalogChange change, const std::string& id, const std::string& what,
-              const std::function<Response(std::uint64_t revision)>& made);
+  std::optional<Response> commit(wire::CatalogChange change, const std::string& id,
+                                 const std::string& what,
+                                 const std::function<Response(std::uint64_t revision)>& made);
 
   Env& env_;
   const Cluster& cluster_;

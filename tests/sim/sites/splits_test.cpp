@@ -40,11 +40,12 @@ class SiteSplits : public testing::TestWithParam<int> {
     ASSERT_TRUE(is_confirmed);
   }
 
-  /// As `comove split`.
-  void state(std::string_view ratio) {
+  /// As `comove split`. With `stated_ns`, as the requests of one that have been held up.
+  void state(std::string_view ratio, std::int64_t stated_ns = 0) {
     wire::Split split = to_wire(parse_split("A", start + 1s, ratio));
     split.set_replaces(true);
     for (const char* log : {"", "east"}) {
+      if (stated_ns != 0) split.set_stated_ns(stated_ns);
       Machine& machine = sites.world.machine("operator");
       std::weak_ptr<SplitSender> sender;
       machine.boot([&](Env& env) {
@@ -103,6 +104,18 @@ TEST_P(SplitOfTwoLogs, ItsCorrectionOutlastsARestoreOfTheMainLog) {
   const SiteWorld::Backup backup = sites.back_up("");
   state("4:1");
   quote(start + 1s, 101);
+  sites.restore("", backup);
+  sites.world.run_for(15s);
+  EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));
+}
+
+TEST_P(SplitOfTwoLogs, ARequestThatWasHeldUpUndoesNoLaterOneInEitherLog) {
+  quote(start, 400);
+  const SiteWorld::Backup backup = sites.back_up("");
+  state("4:1");
+  state("1:4", kBeforeAnyStamp);
+  quote(start + 1s, 101);
+  EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));
   sites.restore("", backup);
   sites.world.run_for(15s);
   EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));

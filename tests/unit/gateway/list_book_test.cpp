@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "admission/list_admission.hpp"
 #include "base/error.hpp"
 #include "wire/settings.hpp"
 
@@ -75,6 +76,26 @@ TEST_F(Books, TakeNoResultFromBeforeAViewWasMade) {
   define("a");
   EXPECT_FALSE(book.takes(proposal("a", 100)));
   EXPECT_TRUE(book.takes(proposal("a", 101)));
+}
+
+TEST_F(Books, TakeNoResultFromBeforeAViewWasChanged) {
+  define("a");
+  seal(101);
+  wire::ListView list = *book.definition("a");
+  list.add_symbols("B");
+  auto change = std::get<0>(lists::admit(list, catalog, wire::default_settings(), {}));
+  book.add(catalog.apply(change, sealed));
+  EXPECT_FALSE(book.takes(proposal("a", 100)));
+  EXPECT_TRUE(book.takes(proposal("a", 101)));
+}
+
+TEST_F(Books, LinkADefinitionToTheOneBeforeItEvenIfThatWasDropped) {
+  define("a");
+  const std::uint64_t first = book.definition("a")->definition();
+  define("a", 0, true);
+  book = ListBook(book.save(), catalog);
+  define("a");
+  EXPECT_EQ(ListBook(book.save(), catalog).linked_definition("a").value().replaces(), first);
 }
 
 TEST_F(Books, StayWithinTheirBudgetAndForgetOnlyDroppedViews) {

@@ -13,6 +13,8 @@ import { expandFollowers } from "./lean.js";
 const PATIENCE_MS = 10_000;
 /** A publisher that takes this long may be paused, so the next is asked too. It doubles each time. */
 const HEDGE_MS = 500;
+/** How often a change is sent again because another request came before it. */
+const MAX_RACES = 20;
 
 export const [SIGNED_OUT, NOT_FOUND, OTHER_CLUSTER, CHANGED] = [401, 404, 409, 412];
 
@@ -267,26 +269,42 @@ export class Api {
    * @param {number} [revision] The one to replace. Without it, the view must be new.
    * @returns {Promise<ListView>}
    */
-  putView(name, definition, revision) {
+  async putView(name, definition, revision) {
     /** @type {Record<string, string>} */
     const headers = revision ? { "If-Match": `"${revision}"` } : { "If-None-Match": "*" };
     const change = { method: "PUT", headers, body: JSON.stringify(definition) };
-    return this.#json(pathOfView(name), {}, change);
+    return JSON.parse(await (await this.#changeView(name, change)).text());
   }
 
   /** @param {ListView} view It is dropped only if it is still like this. */
   async dropView({ id, revision }) {
     const headers = { "If-Match": `"${revision}"` };
-    await this.#request(pathOfView(id), {}, { method: "DELETE", headers });
+    await this.#changeView(id, { method: "DELETE", headers });
+  }
+
+  /**
+   * @param {string} name
+   * @param {Change} change It is void if it arrives after a later request for its view.
+   */
+  async #changeView(name, change) {
+    for (let races = 0; ; races += 1) {
+      const { revision } = await this.#json("/v1/views", { limit: 1 });
+      const headers = { ...change.headers, "Seen-Revision": String(revision) };
+      try {
+        return await this.#request(pathOfView(name), {}, { ...change, headers });
+      } catch (error) {
+        const isOvertaken = error instanceof Refusal && error.code === "overtaken";
+        if (!isOvertaken || races === MAX_RACES) throw error;
+      }
+    }
   }
 
   /**
    * @param {string} path
    * @param {Query} query
-   * @param {Change} [change]
    */
-  async #json(path, query = {}, change = undefined) {
-    return JSON.parse(await (await this.#request(path, query, change)).text());
+  async #json(path, query = {}) {
+    return JSON.parse(await (await this.#request(path, query)).text());
   }
 
   /**

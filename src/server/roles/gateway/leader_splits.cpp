@@ -21,7 +21,23 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
                         " has been withdrawn, and only `comove split` can announce it again");
     return receipt;
   }
-  if (book.splits().has(split)) return receipt;
+  if (split.stated_ns() != 0 && split.stated_ns() < receipt.stated_ns()) {
+    receipt.set_refusal(to_string(split) + " is older than the ratio that was given last");
+    return receipt;
+  }
+  wire::Record record;
+  *record.mutable_split() = split;
+  // A repeat is stamped anew too, so that no request from before it can replace it.
+  if (split.replaces() && ledger_.settings().site().empty()) {
+    const std::int64_t clock_ns = count(clock_.latest().value_or(UnixNanos{}));
+    record.mutable_split()->set_stated_ns(
+        std::max({clock_ns, receipt.stated_ns(), kBeforeAnyStamp}) + 1);
+  }
+  const bool is_repeat = known != nullptr && is_same_ratio(*known, split);
+  if (book.splits().has(record.split()) ||
+      (is_repeat && (book.is_late(split) || book.splits().is_full()))) {
+    return receipt;
+  }
   if (book.is_late(split)) {
     receipt.set_is_late(true);
     receipt.set_refusal(to_string(split) +
@@ -31,13 +47,7 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
     receipt.set_refusal(fmt::format("the log has no room for {}: it keeps {} MiB of splits already",
                                     to_string(split), Splits::kMaxBytes >> 20));
   } else {
-    wire::Record record;
-    *record.mutable_split() = split;
-    if (split.replaces() && ledger_.settings().site().empty()) {
-      const std::int64_t clock_ns = count(clock_.latest().value_or(UnixNanos{}));
-      receipt.set_stated_ns(std::max(clock_ns, receipt.stated_ns() + 1));
-      record.mutable_split()->set_stated_ns(receipt.stated_ns());
-    }
+    receipt.set_stated_ns(record.split().stated_ns());
     apply_and_append(record);
   }
   return receipt;

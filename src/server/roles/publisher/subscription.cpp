@@ -133,8 +133,9 @@ std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const 
       const bool waits = may_be_loading || channel.is_current(moment);
       return waits ? std::nullopt : stale(bulletin, &channel, moment);
     }
-    auto skipped = skip_to_end(*topic->ending, step);
-    return skipped ? skipped : stale(bulletin, nullptr, moment);
+    if (auto skipped = skip_to_end(*topic->ending, step)) return skipped;
+    unfounded_ = bulletin.find(wish_.view) != nullptr;
+    return unfounded_ ? std::nullopt : stale(bulletin, nullptr, moment);
   }
   if (!channel.is_current(moment)) return stale(bulletin, &channel, moment);
   told_stale_.reset();

@@ -78,9 +78,9 @@ class Subscription {
   /// The screen has asked for the time. A later next() answers.
   void probe() { probed_ = true; }
 
-  /// Whether next() has found that the screen may no longer read its view, or that the settings,
-  /// which were not known when it began, lack that view. The screen should be made to ask again, so
-  /// that it can be refused.
+  /// Whether next() has found that the screen may no longer read its view, that a view of the whole
+  /// market has taken its name, or that the settings, which were not known when it began, lack that
+  /// view. The screen should be made to ask again.
   bool is_unfounded() const { return unfounded_; }
 
  private:

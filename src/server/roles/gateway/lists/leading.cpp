@@ -57,7 +57,8 @@ void Leader::void_if_outdated(wire::CatalogChange& change) const {
 void Leader::keep_definitions(const wire::CatalogChange& change) {
   for (const wire::CatalogEntry& entry : change.writes()) {
     if (!entry.key().starts_with(lists::kViewPrefix)) continue;
-    const auto list = ledger_.lists().definition(entry.key().substr(lists::kViewPrefix.size()));
+    const auto list =
+        ledger_.lists().linked_definition(entry.key().substr(lists::kViewPrefix.size()));
     if (!list) continue;
     wire::Record record;
     record.set_past_definition(list->SerializeAsString());

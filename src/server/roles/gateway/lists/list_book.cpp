@@ -97,7 +97,10 @@ ListBook::Chain& ListBook::chain_of(const std::string& view) {
 /// The view has its present definition after that version. It may have been in force already.
 void ListBook::begin_life(const std::string& view, std::int64_t sealed) {
   Chain& chain = chain_of(view);
-  chain.set_definition(definitions_.at(view)->definition());
+  if (const std::uint64_t id = definitions_.at(view)->definition(); id != chain.definition()) {
+    chain.set_replaced(chain.definition());
+    chain.set_definition(id);
+  }
   if (!is_dropped(chain)) return;
   wire::Gap& absence = *chain.mutable_absences()->rbegin();
   absence.set_until(sealed);
@@ -199,7 +202,7 @@ bool ListBook::takes(const wire::ListResult& proposal) const {
   return list && list->definition() == proposal.definition() &&
          list->fingerprint() == proposal.fingerprint() &&
          proposal.follows() == chain(proposal.view()).last() &&
-         proposal.version() >= list->created_after() && proposal.version() > proposal.follows() &&
+         proposal.version() >= list->defined_after() && proposal.version() > proposal.follows() &&
          std::ranges::any_of(open_, is_its_step) && !proposal.packed().empty() &&
          proposal.packed().size() <= lists::kMaxPackedBytes;
 }
@@ -233,6 +236,14 @@ void ListBook::require_fit(const wire::Settings& settings) const {
 lists::Definition ListBook::definition(std::string_view view) const {
   const auto found = definitions_.find(view);
   return found == definitions_.end() ? nullptr : found->second;
+}
+
+std::optional<wire::ListView> ListBook::linked_definition(std::string_view view) const {
+  const lists::Definition present = definition(view);
+  if (!present) return std::nullopt;
+  wire::ListView list = *present;
+  list.set_replaces(chain(view).replaced());
+  return list;
 }
 
 const ListBook::Chain& ListBook::chain(std::string_view view) const {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -26,7 +27,7 @@ class ListBook {
   /// A view that is dropped more often without a result counts as in force in its oldest absences.
   static constexpr int kMaxAbsences = 16;
   static constexpr std::size_t kMaxBytes =
-      (kMaxChains + 1) * (lists::kMaxNameBytes + 80 + std::size_t{kMaxAbsences} * 16);
+      (kMaxChains + 1) * (lists::kMaxNameBytes + 96 + std::size_t{kMaxAbsences} * 16);
 
   /// Views share streams: one each would take a record for each result, and one for all would make
   /// a view's history as slow to read as everyone's.
@@ -70,6 +71,8 @@ class ListBook {
   const Definitions& definitions() const { return definitions_; }
   /// Null unless the view is in force.
   lists::Definition definition(std::string_view view) const;
+  /// The same, with the definition that it `replaces`.
+  std::optional<wire::ListView> linked_definition(std::string_view view) const;
   /// Empty if there never was such a view, or it has been forgotten.
   const Chain& chain(std::string_view view) const;
 

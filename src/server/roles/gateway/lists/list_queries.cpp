@@ -126,7 +126,7 @@ class Reading {
   }
 
   void find_definition(std::uint64_t id) {
-    const lists::Definition present = ledger_.lists().definition(query_.view());
+    const auto present = ledger_.lists().linked_definition(query_.view());
     if (present && present->definition() == id) return unpack(*present);
     const auto done = [this](const log::ReadResult& read) {
       if (!read.error.empty()) return fail(read.error);
