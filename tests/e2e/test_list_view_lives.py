@@ -79,6 +79,10 @@ def test_a_request_whose_caller_hung_up_does_not_bring_a_dropped_view_back(live)
 def test_a_window_is_refused_if_the_views_that_inherit_it_would_not_fit(tmp_path):
     with LocalCluster(tmp_path, *SMALL) as cluster:
         cluster.run("views", "list")
+        # The judges' room counts only once they have made themselves known.
+        put(cluster, "first", names_of(40))
+        last = feed_day(cluster, 0)
+        wait_for(lambda: cluster.get(f"/v1/results/{last}?view=first")[0] == 200)
         symbols = [f"S{number}" for number in range(3000)]
         cluster.file.write_text(cluster.file.read_text().replace("window = 60", "window = 3000"))
         for number in range(1000):
@@ -111,11 +115,11 @@ def test_a_stream_is_closed_when_the_market_takes_its_views_name(live):
     assert again[-1]["instruments"] > len(ENERGY)
 
 
-def feed_day(cluster, day, *flags):
+def feed_day(cluster, day):
     """Returns its last version."""
     prices = prices_of(noise(70, 40, day))
     prices.index = range(START + 1000 * day, START + 1000 * day + len(prices))
-    cluster.run("feed", write_quotes(cluster.folder / f"{day}.csv", prices), *flags)
+    cluster.run("feed", write_quotes(cluster.folder / f"{day}.csv", prices))
     return prices.index[-1] + 1
 
 

@@ -119,6 +119,11 @@ def test_a_share_does_not_open_the_lists_that_the_view_had_before(cluster, name)
         assert "XOM" not in str(part.get("active", part)), request
     assert other("GET", f"/v1/sizes?view={view}")[1]["from"] == first
     assert other("GET", f"/v1/events?view={view}&from={old}&to={old}")[1]["events"] == []
+    for kind in ("events", "results", "sizes"):
+        for to in (old, resumed[-1]["version"]):
+            answer = other("GET", f"/v1/{kind}?view={view}&from={old}&to={to}")[1]
+            hidden = {"from": old, "to": min(to, first - 1), "cause": "view not in force"}
+            assert (answer["from"], answer["gaps"][:1]) == (old, [hidden])
 
     owner("PUT", path, {"symbols": BANKS[1:], "shares": [f"manage:{share}"]})
     assert other("GET", f"/v1/range?view={view}")[1]["first"] == first

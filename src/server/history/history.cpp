@@ -29,8 +29,9 @@ json::value version_or_null(std::optional<Version> version) {
 }
 
 std::string key_of(std::string_view kind, const Range& range) {
-  return fmt::format("{} {} {} {} {} {}", kind, range.view, range.in_force, count(range.last),
-                     count(range.from), count(range.to));
+  return fmt::format("{} {} {} {} {} {} {}", kind, range.view, range.in_force, count(range.last),
+                     count(range.from), count(range.to),
+                     count(range.hidden_from.value_or(range.from)));
 }
 
 events::Gap graphless_gap(const wire::Result& result) {

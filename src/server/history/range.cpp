@@ -89,10 +89,18 @@ std::string describe_gap(const Gap& gap, const std::string& view) {
 
 std::string range_json(const Range& range, std::span<const Gap> gaps, const char* key,
                        boost::json::array items) {
+  std::vector<Gap> all{gaps.begin(), gaps.end()};
+  if (range.hidden_from) {
+    const Gap hidden{range.floor(*range.hidden_from + range.step - 1s),
+                     std::min(range.floor(range.to), range.from - range.step),
+                     Gap::Cause::kViewAbsent};
+    if (hidden.from <= hidden.to) all.push_back(hidden);
+    all = join_gaps(std::move(all), range.step);
+  }
   boost::json::object answer{{"view", documents::name_of(range.view)},
-                             {"from", count(range.from)},
+                             {"from", count(range.hidden_from.value_or(range.from))},
                              {"to", count(range.to)}};
-  answer["gaps"] = screen::array_of(gaps, [](const Gap& gap) {
+  answer["gaps"] = screen::array_of(all, [](const Gap& gap) {
     return boost::json::object{{"from", count(gap.from)},
                                {"to", count(gap.to)},
                                {"cause", documents::history_cause(gap.cause)}};

@@ -44,6 +44,8 @@ struct Subject {
 struct Range : Subject {
   Version from;
   Version to;
+  /// The start that was asked for, if that is hidden. `from` is then the first that is shown.
+  std::optional<Version> hidden_from;
 };
 
 /// The versions of the range that have no result, in order. `results` are in order, and hold all

@@ -142,7 +142,10 @@ history::Range range_of(const Target& target, const Subject& subject, int usual_
     throw Error("{} covers at most {} steps; ask for {} to {} in parts", target.path(), most_steps,
                 count(from), count(to));
   }
-  return {subject, subject.hides(from) ? subject.first_shown() : from, to};
+  if (!subject.hides(from)) return {subject, from, to};
+  history::Range range{subject, subject.first_shown(), to};
+  if (given || subject.hides(to)) range.hidden_from = from;
+  return range;
 }
 
 std::vector<std::size_t> places_to_keep(const Target& target) {

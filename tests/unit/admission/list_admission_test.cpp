@@ -89,6 +89,19 @@ TEST(Admission, CountsWhatTheViewsInheritFromTheSettings) {
   EXPECT_EQ(firm.put(list_of("one more", 2000)), "room");
 }
 
+TEST(Admission, SettingsGiveNoOwnerMoreThanTheirShare) {
+  Firm firm({"a"});
+  const wire::Settings longer = firm.settings;
+  const int share = Firm({"a"}).fill("owner_cost", "ann");
+  firm.settings.set_window(30);
+  for (int view = 0; view <= share; ++view) {
+    EXPECT_NO_THROW(require_room(firm.catalog, firm.settings, longer));
+    ASSERT_EQ(firm.put(list_of(std::to_string(view), 2000, "ann")), "made");
+  }
+  EXPECT_THAT([&] { require_room(firm.catalog, firm.settings, longer); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("one owner's share")));
+}
+
 TEST(Admission, AChangeThatWasHeldUpDoesNotUndoALaterOne) {
   Firm firm;
   const auto fenced = [&](wire::CatalogChange change) {
