@@ -10,4 +10,6 @@
 
 **Cost.** One more request for each change. Any reader can see how many changes the catalog has had. A bare HTTP caller has the promise only with the header: without it, a held-up request has the same bytes as a new one, on a connection that is just as open.
 
-**Test.** Requiring the header, which would break every caller that follows the manual of 0.6.0.
+**Test.** The first three of `tests/e2e/test_given_up.py`.
+
+**Passed over.** Requiring the header, which would break every caller that follows the manual of 0.6.0.
