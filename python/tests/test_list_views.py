@@ -75,6 +75,9 @@ def test_a_change_keeps_the_rest_and_pins_no_default(cluster):
     assert (view.inherited, view.shares) == (["window"], made.shares)
     assert views.change("kept", share="team:rates", inherit="threshold").shares == ["team:rates"]
     assert views.change("kept", emerging=True).robust
+    with pytest.raises(ValueError, match="not shared with 'team:rates,user:bob'"):
+        views.change("kept", add="SECRET", unshare="team:rates,user:bob")
+    assert "SECRET" not in views.get("kept").symbols
     view = views.change("kept", emerging=False, unshare="team:rates")
     assert (view.inherited, view.robust, view.shares) == (made.inherited, False, [])
 

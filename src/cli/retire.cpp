@@ -26,17 +26,24 @@ struct Options {
   std::optional<std::string> cursor;
 };
 
+bool is_site(const std::string& line) { return line.starts_with(line_of_site("")); }
+
 /// Ends the line in that log, and returns the time that its quotes had reached.
 UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& name,
                    const std::optional<std::string>& cursor) {
+  // Ending a line takes its name for life, which only the log that should have it may do.
+  const bool is_elsewhere = site != site_of(cluster.sites, name) && !is_site(name);
   for (Site& each : cluster.sites) each.lines.assign(each.name == site ? 1 : 0, name);
   // As history, the new run sends no heartbeat, so it passes no version.
   // A new cursor ends the refusal only as it is stored, in case this is interrupted.
   using enum FeedOptions::IfVoid;
-  Feed feed(
-      std::move(cluster),
-      {.line = name, .history = true, .existing = true, .if_void = cursor == "" ? kForget : kAdmit},
-      {}, kPatience);
+  Feed feed(std::move(cluster),
+            {.line = name,
+             .history = true,
+             .existing = true,
+             .owned = is_elsewhere,
+             .if_void = cursor == "" ? kForget : kAdmit},
+            {}, kPatience);
   const UnixNanos reached = feed.stored_time();
   if (cursor == "" && !feed.stored_cursor().empty()) {
     feed.finish();
@@ -74,7 +81,7 @@ UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name,
 
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
-  if (options.line.starts_with(line_of_site(""))) {
+  if (is_site(options.line)) {
     if (options.cursor) throw Error("--cursor is for a producer's line, and this is a site");
     // An empty cursor would leave an earlier --gone in force.
     end_line(cluster, {}, options.line, std::string(options.gone ? kGoneCursor : "away"));

@@ -116,12 +116,9 @@ json::object amended(json::object body, const Options& options, const std::optio
 
   Names shares = names_in(body.at("shares"));
   const auto take_back = [&](const std::string& share) {
-    return std::erase_if(shares,
-                         [&](const auto& old) { return holder_of(old) == holder_of(share); });
+    std::erase_if(shares, [&](const auto& old) { return holder_of(old) == holder_of(share); });
   };
-  for (const std::string& share : options.unshare) {
-    if (take_back(share) == 0) spdlog::warn("the view is not shared with {}", share);
-  }
+  std::ranges::for_each(options.unshare, take_back);
   std::ranges::for_each(options.share, take_back);
   shares.insert(options.share.begin(), options.share.end());
   body["shares"] = screen::array_of(shares);
@@ -220,10 +217,22 @@ void create(const Options& options, Publishers& publishers) {
   report("Created", answer.value(), options, publishers);
 }
 
+/// A slip of the pen would leave a reader who is believed to be gone.
+void require_shared(const json::object& view, const Words& unshared) {
+  const Names shares = names_in(view.at("shares"));
+  for (const std::string& share : unshared) {
+    if (std::ranges::count(shares, holder_of(share), holder_of) > 0) continue;
+    throw Error(
+        "nothing was changed, since the view is not shared with \"{}\"; its shares are [{}]", share,
+        fmt::join(shares, ", "));
+  }
+}
+
 void change(const Options& options, Publishers& publishers) {
   const std::optional<Names> symbols = given_list(options);
   for (int races = 0;; ++races) {
     const json::object view = publishers.ask({.path = path_of(options.name)}).value();
+    if (races == 0) require_shared(view, options.unshare);
     const Publishers::Answer answer =
         publishers.ask({.method = "PUT",
                         .path = path_of(options.name),

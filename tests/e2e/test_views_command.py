@@ -59,6 +59,9 @@ def test_a_change_keeps_the_rest_and_pins_no_default(cluster):
         assert view[field] == made[field]
     assert view["inherited"] == ["threshold", "window"]
 
+    slip = cluster.run("views", "change", "kept", "--add", "KO", "--unshare", "bob", check=False)
+    assert slip.returncode == 1 and 'not shared with "bob"' in slip.stderr
+    assert "KO" not in views(cluster, "show", "kept")["symbols"]
     view = views(cluster, "change", "kept", "--threshold", 0.57, "--unshare", "team:rates")
     assert (view["threshold"], view["inherited"]) == (0.57, ["window"])
     assert view["shares"] == ["user:bob"]

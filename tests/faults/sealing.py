@@ -10,6 +10,8 @@ from faults.line import SECOND
 LONGEST_WAIT_S = 1.5
 # A line is surely making progress if it had a quote acknowledged this recently.
 PROGRESS_S = 0.2
+# The main log gives up on a site that it has not heard for 150 ms. This is one tick less.
+UNHEARD_S = 0.13
 
 
 @dataclass
@@ -67,6 +69,13 @@ class Sealing:
         return any(
             line in cut["lines"] and cut["since"] <= at <= cut["at"] + self._tolerance_s
             for cut in self._record.events["site cut off"]
+        )
+
+    def _stands_still(self, run, seal):
+        """Up to the seal, the line's site did not answer the line either."""
+        return run.line in self._record.run.get("site_lines", ()) and any(
+            quote.sent < seal.at - UNHEARD_S and quote.acked > seal.at - self._tolerance_s
+            for quote in run.quotes
         )
 
     def _missed(self, due, version):
@@ -133,7 +142,10 @@ class Sealing:
             missed = self._missed(due, quote.version)
             sealed = max([due, *(seal.at for _, seal in missed)])
             if quote.version > due and quote.acked < sealed - self._tolerance_s:
-                if (missed or quote.version < math.inf) and not self._is_cut_off(run.line, sealed):
+                is_unheard = self._is_cut_off(run.line, sealed) or (
+                    missed and all(self._stands_still(run, seal) for _, seal in missed)
+                )
+                if (missed or quote.version < math.inf) and not is_unheard:
                     yield f"{name} was acknowledged before a seal that left it out"
             if quote.version in self._seals and quote.sent > self._seals[quote.version].known_at:
                 yield f"{name} counts for a result that was out before it was sent"
@@ -170,7 +182,7 @@ class Sealing:
                 yield f"{version} does not name {line}, which had not passed it"
 
     def _had_passed(self, run, version, seal):
-        if self._is_cut_off(run.line, seal.at):
+        if self._is_cut_off(run.line, seal.at) or self._stands_still(run, seal):
             return False
         before = seal.at - self._tolerance_s
         return run.ended < before or any(

@@ -1,4 +1,4 @@
-"""The checker's rules bite on the lines of sites too, and excuse only a site that is cut off."""
+"""The checker's rules bite on the lines of sites too, and excuse only a site that is not heard."""
 
 import math
 import time
@@ -10,6 +10,7 @@ from faults.exchange import Exchange
 from faults.promises import Checker
 from faults.record import Record
 from faults.recorder import Recorder
+from faults.sealing import Quote, Sealing
 from faults.target import Target
 from support import LocalCluster
 
@@ -90,3 +91,19 @@ def test_a_line_is_excused_only_while_its_own_site_is_cut_off(record, line, afte
     since = blame_the_probe(record) + after_s - 1
     record.events["site cut off"].append({"lines": [line], "since": since, "at": since + 5})
     assert ("names probe" not in breaches(record)) == is_excused
+
+
+@pytest.mark.parametrize(("has_site", "answer_s", "is_excused"), [
+    (True, 0.5, True), (True, 0.1, False), (False, 0.5, False),
+])
+def test_a_site_stands_still_only_if_its_line_got_no_answer(record, has_site, answer_s, is_excused):
+    version = blame_the_probe(record)
+    if not has_site:
+        del record.run["site_lines"]["probe"]
+    sealing = Sealing(record, tolerance_s=0.002)
+    seal = sealing._seals[version]
+    seal.at = seal.known_at = version + 1
+    for run in sealing._runs.values():
+        run.quotes = [Quote(int(sent * 1e9), version + 1, sent, sent + wait)
+                      for sent, wait in ((version + 0.1, 0.01), (version + 0.7, answer_s))]
+    assert (f"{version} names probe" not in "\n".join(sealing.breaches())) == is_excused

@@ -128,7 +128,7 @@ byId("sign-in").onsubmit = async (event) => {
       if (running) running.api.ticket = given;
       return "";
     },
-    () => "The publisher does not answer.",
+    () => "The publisher cannot check the token now. Try again.",
   );
   token.value = "";
   setText(byId("sign-in-error"), problem);

@@ -282,6 +282,11 @@ for (const [first, picked, next, waits] of [
   });
 }
 
+test("currencies that were accepted apart are asked about together", () => {
+  const yen = PRICED.replaceAll("USD", "JPY");
+  assert.ok(waitsAfter([PRICED, yen, `${PRICED}/KO,JPY,700`], SIGN).includes("currency"));
+});
+
 test("counting what the feed lacks counts no total", () => {
   const text = "Book,Symbol,Value\nA,XOM,500\nA,CVX,300\nA,BRK B,100\n";
   assert.deepEqual(money(`${text}Total,,900`, { unmatched: "in" }), [900, 900]);

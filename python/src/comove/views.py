@@ -105,11 +105,14 @@ class Views:
         shares, inherited = _words(share), _words(inherit)
         if not set(inherited) <= {"threshold", "window"}:
             raise ValueError(f"only threshold and window can be inherited, not {inherited}")
-        holders = set(map(_holder, shares + _words(unshare)))
+        unshared = _words(unshare)
+        holders = set(map(_holder, shares + unshared))
         races = 0
         with self._publishers() as publishers:
             while True:
                 view = publishers.get(_path(name), {})
+                if races == 0:
+                    _require_shared(view["shares"], unshared)
                 body = _body_of(view, inherited) | named
                 body["symbols"] = sorted(added.union(body["symbols"]) - removed)
                 body["shares"] = [old for old in view["shares"] if _holder(old) not in holders]
@@ -151,6 +154,14 @@ def _named(**fields: object) -> Document:
 
 def _words(given: str | Iterable[str]) -> list[str]:
     return [given] if isinstance(given, str) else list(given)
+
+
+def _require_shared(shares: list[str], unshared: list[str]) -> None:
+    """A slip of the pen would leave a reader who is believed to be gone."""
+    for share in unshared:
+        if _holder(share) not in map(_holder, shares):
+            raise ValueError(f"nothing was changed, since the view is not shared with {share!r}; "
+                             f"its shares are {shares}")
 
 
 def _holder(share: str) -> str:

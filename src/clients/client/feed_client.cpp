@@ -215,6 +215,7 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
   open.set_history(starts_with_history(options_));
   open.set_every_version(options_.every_version);
   open.set_existing(options_.existing);
+  open.set_owned(options_.owned);
   open.set_twin(options_.twin);
   open.set_if_void(static_cast<wire::OpenLine::IfVoid>(options_.if_void));
   if (outbox_.twin() != nullptr) open.set_acknowledged(outbox_.acknowledged_number());

@@ -21,6 +21,8 @@ struct FeedOptions {
   Duration linger = 2ms;
   /// The run is refused unless the cluster has this line already.
   bool existing = false;
+  /// With that: it is not enough that the line is declared.
+  bool owned = false;
   /// History of which every version is to get a result. The cluster then takes the quotes only as
   /// fast as it computes those. It implies `history`.
   bool every_version = false;

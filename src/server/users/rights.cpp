@@ -134,7 +134,9 @@ void require_share(std::string_view share) {
   }
   // Only a team's name may have a comma.
   const std::vector<std::string> words = absl::StrSplit(std::string(whom), absl::ByAnyChar(",; "));
-  const auto is_share = [](std::string_view word) { return has_kind(whom_of(word)); };
+  const auto is_share = [](std::string_view word) {
+    return has_kind(whom_of(word)) || whom_of(word) == kEveryone;
+  };
   if (std::any_of(words.begin() + 1, words.end(), is_share) ||
       (!whom.starts_with(kTeam) && whom.find(',') < whom.size()) || whom.ends_with(' ') ||
       whom[whom.find(':') + 1] == ' ') {

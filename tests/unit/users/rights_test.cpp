@@ -53,7 +53,8 @@ TEST(Rights, AShareNamesSomeone) {
 }
 
 TEST(Rights, SeveralSharesAreNotTakenForOne) {
-  for (const char* share : {"user:bob, team:risk", "team:a manage:team:b", "user:a,b", "user: a"}) {
+  for (const char* share :
+       {"user:bob, team:risk", "team:a manage:team:b", "user:a,b", "user: a", "team:a,everyone"}) {
     EXPECT_THROW(require_share(share), Error) << share;
   }
   EXPECT_NO_THROW(require_share("team:CN=Risk, OU=London"));

@@ -68,7 +68,9 @@ export async function signIn(token) {
   // A header holds bytes, one for each character.
   const headers = bearing(String.fromCharCode(...new TextEncoder().encode(token.trim())));
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  if (!(await fetch("v1/session", { method: "POST", headers, signal })).ok) return null;
+  const session = await fetch("v1/session", { method: "POST", headers, signal });
+  if (session.status === 401 || session.status === 403) return null;
+  if (!session.ok) throw new Refusal(session.status, {});
   const response = await fetch("v1/cluster", { headers, signal });
   if (!response.ok) throw new Refusal(response.status, {});
   return (await response.json()).ticket ?? "";

@@ -127,9 +127,11 @@ export function groundsOf(sheet, choices) {
   const cellsOf = (/** @type {number} */ at) => rows.flatMap(({ cells }) => cells[at] || []);
   const { mark, unclear } = decimalsOf(sheet, choices);
   const paid = choices.price === NONE ? choices.amount : choices.price;
-  const currencies = [...headings.keys()].flatMap((at) => {
-    if (at === paid) return cellsOf(at).map(currencyOf);
-    return headings[at].kind === "currency" ? cellsOf(at) : [];
+  // Currencies that were seen apart are news together, so a column's whole set is one ground.
+  const currencies = [...headings.keys()].map((at) => {
+    const cells = at === paid || headings[at].kind === "currency" ? cellsOf(at) : [];
+    const named = at === paid ? cells.map(currencyOf).filter(Boolean) : cells;
+    return [...new Set(named)].sort().join();
   });
   const used = [choices.symbol, choices.book, choices.amount, choices.price];
   const labels = [...headings.keys()].flatMap((at) => {
