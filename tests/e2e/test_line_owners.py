@@ -119,3 +119,14 @@ def test_a_retired_site_that_takes_every_line_keeps_them_until_it_is_called_gone
                    "--cluster", to_main)
         cluster.run("status", "--wait", 60)
         assert stored_prices(cluster) == list(range(1, 6))
+
+
+def test_retire_leaves_a_declared_line_to_its_site(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--line", "tokyo") as cluster:
+        cluster.run("sites", "add", "tokyo", *["127.0.0.1"] * 3)
+        early = cluster.run("retire", "tokyo", check=False)
+        assert early.returncode == 1 and "has never run in this log" in early.stderr
+        cluster.spawn("up", "--host", "127.0.0.1", "--only", "tokyo", "--data", cluster.folder)
+        cluster.found()
+        cluster.run("feed", write_rows(tmp_path / "quotes.csv", 5), "--line", "tokyo")
+        assert stored_prices(cluster) == list(range(1, 6))

@@ -118,12 +118,18 @@ std::string zones_text(const Survival& survival) {
 }  // namespace
 
 bool Electorate::can_elect(const std::vector<const NodeSpec*>& gateways, std::size_t voters) const {
-  return std::ranges::any_of(gateways, [&](const NodeSpec* leader) {
-    const auto follows = [&](const NodeSpec* other) {
-      return other == leader || are_linked(*leader, *other);
-    };
-    return std::cmp_greater(std::ranges::count_if(gateways, follows), voters / 2);
-  });
+  // Each team is extended by the later gateways that all its members hear.
+  std::vector<std::vector<const NodeSpec*>> teams(1);
+  for (const NodeSpec* gateway : gateways) {
+    const auto hears = [&](const NodeSpec* member) { return are_linked(*member, *gateway); };
+    for (std::vector<const NodeSpec*> team : std::vector(teams)) {
+      if (!std::ranges::all_of(team, hears)) continue;
+      team.push_back(gateway);
+      if (team.size() > voters / 2) return true;
+      teams.push_back(std::move(team));
+    }
+  }
+  return false;
 }
 
 Survival assess_survival(const Cluster& cluster, const std::function<bool(const NodeSpec&)>& is_up,

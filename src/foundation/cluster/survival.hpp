@@ -32,7 +32,8 @@ struct Electorate {
   std::function<bool(const NodeSpec&, const NodeSpec&)> are_linked =
       [](const NodeSpec&, const NodeSpec&) { return true; };
 
-  /// Whether one of `gateways` is linked to enough of the others to lead a log with so many voters.
+  /// Whether a majority of so many voters are among `gateways` and all hear each other. It is not
+  /// enough that one hears the rest, since another may have the longest log.
   bool can_elect(const std::vector<const NodeSpec*>& gateways, std::size_t voters) const;
 };
 

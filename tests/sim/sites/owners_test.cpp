@@ -209,6 +209,12 @@ TEST_F(LineOwners, NorIsItOnceItsGatewaysHaveRestarted) {
   for (const std::string& host : sites.hosts("east")) sites.world.machine(host).reboot();
   sites.world.run_for(5s);
   EXPECT_THAT(offer("nyse", "east").trouble(), HasSubstr("another log has taken its line"));
+
+  sites.cut_off("east");
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).kill();
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).reboot();
+  sites.world.run_for(5s);
+  EXPECT_EQ(offer("nyse", "east").acked(), 0U);
 }
 
 TEST_F(LineOwners, AGoneSiteThatSharesNoLineIsTakenBack) {

@@ -129,6 +129,17 @@ TEST(Zones, AHostWithoutOneIsRefusedByPlanAndTakenToGoWithAnyLater) {
               testing::AllOf(HasSubstr("NOT survive the loss of zone"), HasSubstr("[[zones]]")));
 }
 
+TEST(Survival, AStarOfGatewaysIsNoMajority) {
+  const NodeSpec hub{.name = "hub"};
+  const NodeSpec left{.name = "left"};
+  const NodeSpec right{.name = "right"};
+  Electorate electorate;
+  EXPECT_TRUE(electorate.can_elect({&hub, &left, &right}, 5));
+  electorate.are_linked = [&](const auto& a, const auto& b) { return &a == &hub || &b == &hub; };
+  EXPECT_FALSE(electorate.can_elect({&hub, &left, &right}, 5));
+  EXPECT_TRUE(electorate.can_elect({&left, &right, &hub}, 3));
+}
+
 TEST(Survival, ShrinksWithEachLoss) {
   const Cluster cluster = plan(in_zones({3, 3, 3}));
   EXPECT_THAT(text_without(cluster, {"judge-1"}), HasSubstr("any one zone, or of any one machine"));

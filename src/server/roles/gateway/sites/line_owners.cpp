@@ -150,6 +150,7 @@ wire::LineClaims claims_beside(const std::string& site_line, const Ledger& ledge
   const wire::LineClaims& own = ledger.claims().at(site_line);
   wire::LineClaims others;
   *others.mutable_heeded() = own.entries();
+  others.set_gone(is_gone(ledger, site_line));
   std::set<std::string> names = names_in(ledger.lines());
   for (const auto& [site, claims] : ledger.claims()) {
     if (site == site_line) continue;
@@ -174,7 +175,9 @@ bool is_gone(const Ledger& ledger, const std::string& site_line) {
   return line != nullptr && line->site().retired() && line->cursor() == kGoneCursor;
 }
 
-std::string line_in_two_logs(const Ledger& ledger, const wire::LineClaims& told) {
+std::string line_in_two_logs(const Ledger& ledger) {
+  const wire::LineClaims& told = told_to_site(ledger);
+  if (!told.gone()) return {};
   for (const std::string& name : names_in(ledger.lines())) {
     if (std::ranges::binary_search(told.names(), name) && !has_left(ledger.lines(), name)) {
       return name;

@@ -104,7 +104,10 @@ void SiteUplink::retarget() {
   if (newest != receipts_.end()) {
     known_as_ = newest->second.log();
     // Only the leader is sure to know all the site's lines. The others wait until it is taken back.
-    if (known_as_ == kGoneLog && leader_ != nullptr && disputed_line().empty()) known_as_ = 0;
+    if (known_as_ == kGoneLog && leader_ != nullptr) {
+      if (claims_.contains(newest->first)) leader_->take(claims_.at(newest->first));
+      if (disputed_line().empty()) known_as_ = 0;
+    }
     passed_up_ = newest->second.number();
     if (!is_refused()) target_ = {newest->first, newest->second.term()};
   }
@@ -187,23 +190,18 @@ void SiteUplink::send_pulse(std::optional<wire::SitePulse> said) {
 }
 
 std::string SiteUplink::disputed_line() const {
-  for (const auto& [gateway, told] : claims_) {
-    std::string line = line_in_two_logs(leader_ != nullptr ? leader_->ledger() : committed_, told);
-    if (!line.empty()) return line;
-  }
-  return {};
+  return line_in_two_logs(leader_ != nullptr ? leader_->ledger() : committed_);
 }
 
 std::string SiteUplink::obstacle() const {
-  if (known_as_ == kGoneLog) {
-    const std::string line = disputed_line();
-    if (line.empty()) {
-      return fmt::format("site {} was called gone, and is yet to be taken back", cluster_.site);
-    }
+  if (const std::string line = disputed_line(); !line.empty()) {
     return fmt::format(
         "site {} was called gone, and another log has taken its line \"{}\", so quotes may be in "
         "both. Stop its gateways, or accept that by `comove retire {}` without --gone",
         cluster_.site, line, line_of_site(cluster_.site));
+  }
+  if (known_as_ == kGoneLog) {
+    return fmt::format("site {} was called gone, and is yet to be taken back", cluster_.site);
   }
   if (is_refused()) {
     return fmt::format("site {} has the log {}, but the main log knows it as {}: {}", cluster_.site,
