@@ -82,7 +82,7 @@ def test_a_creation_does_not_bring_a_dropped_view_back(cluster):
 def test_a_share_does_not_outlast_its_taking_back(cluster):
     put(cluster, "shared", ["A", "B", "C"])
     with given_up(cluster, b"PUT /", "views", "change", "shared", "--share", "everyone"):
-        cluster.run("views", "change", "shared", "--unshare", "everyone")
+        put(cluster, "shared", ["A", "B", "C"], shares=[])
     assert get(cluster, "/v1/views/shared")["shares"] == []
 
 
