@@ -335,6 +335,17 @@ def test_a_frames_split_goes_into_the_log_and_its_prices_stay(tmp_path, cut):
     assert [float(row["bid"]) for row in rows if not row["split"]] == frame.close.tolist()
 
 
+def test_a_stated_split_is_refused_though_its_frame_has_no_earlier_price(tmp_path):
+    frame = pd.DataFrame({"date": pd.date_range("2025-03-10", periods=3), "symbol": "A",
+                          "close": [150, 151, 100], "split_ratio": [1, 1.5, 1.5]})
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--step", 86400) as cluster:
+        with comove.Feed(cluster.file, history=True) as feed:
+            comove.send_frame(feed, frame[:1], binary=BINARY)
+            comove.send_frame(feed, frame[1:2], binary=BINARY)  # Its price is adjusted.
+            with pytest.raises(comove.FrameError, match="its last price in the cluster"):
+                comove.send_frame(feed, frame[2:], binary=BINARY)
+
+
 @pytest.mark.parametrize("kind", [list, set, pd.Index, pd.Series, np.array, iter])
 def test_replay_looks_at_just_the_symbols_that_are_given(kind):
     chosen = ["BRK B", *CROWD[:4]]

@@ -144,6 +144,7 @@ void feed(FeedFlags& flags) {
 
   schedule.open_rows = [&] { return file->open_rows(); };
   schedule.bar_delay = [&] { return file->bar_delay(); };
+  schedule.is_unfinished = [&] { return file->report().skipped.contains(Skip::kUnfinished); };
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;
@@ -160,7 +161,7 @@ void feed(FeedFlags& flags) {
                  has_report ? file->report().quotes : 0);
   }
   if (!has_report) fmt::print(stderr, "{}", to_string(file->report()));
-  if (file->report().skipped.contains(Skip::kUnfinished)) {
+  if (schedule.is_unfinished()) {
     throw Error(
         "a last row may be cut short, and was not sent; run this again once it has its line end");
   }

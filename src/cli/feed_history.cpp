@@ -144,6 +144,8 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     {
       ResultWatch results{cluster, [&](Version reached) { progress.show(reached); }};
       pacer.run(stop);
+      // The line is left open, and with it the last window.
+      if (schedule.is_unfinished && schedule.is_unfinished()) return progress.clear();
       // Quotes that were left out need not be in the log, and so may never get results.
       if (ledger.left_out() != 0) {
         if (!first_sent) return progress.clear();

@@ -233,13 +233,14 @@ struct Column {
   /// By row.
   Cells cells;
   Cells symbols;
+  Rank rank = kNone;
   int weight = 0;
 };
 
 /// Its weight is 0 if it holds no symbols.
 Column weigh_column(const Cells& headings, std::size_t at, Rank rank,
                     const std::vector<Cells>& rows) {
-  Column column{headings[at]};
+  Column column{.heading = headings[at], .rank = rank};
   if (rank == kNone) return column;
   for (const Cells& row : rows) {
     const std::string cell = at < row.size() ? row[at] : "";
@@ -257,6 +258,25 @@ Column weigh_column(const Cells& headings, std::size_t at, Rank rank,
   return column;
 }
 
+/// The words before Ticker may speak of another instrument than the row's own.
+bool is_rival(const Column& other, const Column& qualified) {
+  const auto distinct = [](const Cells& cells) {
+    return std::set(cells.begin(), cells.end()).size();
+  };
+  return qualified.rank == kQualified && other.weight != 0 && other.rank < kQualified &&
+         std::ranges::none_of(other.symbols, is_name) &&
+         distinct(other.symbols) >= distinct(qualified.symbols);
+}
+
+/// Some words surely do, if the row's own symbol is beside them.
+bool yields_to(const Column& qualified, const Column& other) {
+  static const std::regex foreign{".*(benchmark|currency|etf|hedge|index|parent|proxy|sector).*",
+                                  std::regex::icase};
+  static const std::regex names{"[Nn]ames?"};
+  return is_rival(other, qualified) && fits(qualified.heading, foreign) &&
+         !fits(other.heading, names) && !std::ranges::all_of(other.symbols, is_figure);
+}
+
 Cells from_table(std::string_view head, bool is_first, Lines lines) {
   const Cells headings = cells_of(head);
   std::string used{kSeparators};
@@ -271,10 +291,16 @@ Cells from_table(std::string_view head, bool is_first, Lines lines) {
   for (std::size_t at = 0; at < headings.size(); ++at) {
     columns.push_back(weigh_column(headings, at, rank_of(headings[at], is_first), rows));
   }
+  for (Column& column : columns) {
+    if (std::ranges::any_of(columns,
+                            [&](const Column& other) { return yields_to(column, other); })) {
+      column.weight = 0;
+    }
+  }
   const Column& best = *std::ranges::max_element(columns, {}, &Column::weight);
   if (best.weight == 0) throw no_heading(head);
   for (const Column& other : columns) {
-    if (other.weight < best.weight) continue;
+    if (other.weight < best.weight && !is_rival(other, best)) continue;
     const std::size_t unlike =
         std::inner_product(other.cells.begin(), other.cells.end(), best.cells.begin(),
                            std::size_t{0}, std::plus{}, std::not_equal_to{});

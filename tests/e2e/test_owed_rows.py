@@ -202,6 +202,44 @@ def test_a_folder_goes_on_after_a_row_that_was_held_back(cluster, tmp_path):
     assert sorted(numbers(cluster)) == sorted([*range(8)] * 2)
 
 
+def test_rows_that_were_held_back_count_for_their_own_window(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--step", 3600) as cluster:
+        folder = save(tmp_path / "day", {"a.csv": text(HEADER, rows(0, 5))[:-2],
+                                         "b.csv": text(HEADER, rows(0, 8, "B"))})
+        assert "left open" in cluster.run("feed", folder, check=False).stderr
+        write(folder, rows(0, 8), "a.csv")
+        cluster.run("feed", folder)
+        lines = cluster.run("export", "quotes").stdout.splitlines()[1:]
+    assert [int(line.split(",")[4]) for line in lines] == [START - START % 3600 + 3600] * 16
+
+
+@pytest.mark.parametrize("whole", [0, 1])
+def test_a_folder_goes_on_after_a_row_that_was_cut_before_its_price(cluster, tmp_path, whole):
+    folder = write(tmp_path / "day", rows(0, 4, "B"), "b.csv").parent
+    if whole:
+        write(folder, rows(1, 2), "a.csv")
+    feed(cluster, folder)
+    write(folder, rows(0, 9, "B"), "b.csv")
+    with (folder / "a.csv").open("w") as writer:
+        writer.write(text(HEADER, rows(1, 1 + whole)) + f"{START + 5},A,")
+        writer.flush()
+        done = cluster.run("feed", folder, check=False)
+        assert done.returncode == 1 and "may be cut short" in done.stderr.splitlines()[-1]
+        writer.write("105\n")
+    assert feed(cluster, folder) == (6, 4 + whole, 0)
+
+
+def test_the_next_file_of_snapshots_follows_one_that_was_taken_late(tmp_path):
+    def snapshots(name, seconds):
+        lines = [f"{START + second},100.5,50.5,20.5" for second in seconds]
+        return save(tmp_path, {name: text("ts,AAA,BBB,CCC", lines)})
+
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--step", 3600) as cluster:
+        feed(cluster, snapshots("a.csv", [1, 901, 1801, 2701, 3601, 4502]))
+        question(cluster, snapshots("b.csv", [4502, *range(5401, 9002, 900)]))
+        assert feed(cluster, snapshots("b.csv", range(5401, 9002, 900))) == (15, 0, 0)
+
+
 def test_a_file_on_standard_input_is_checked_for_a_writer(cluster, tmp_path):
     with (file := tmp_path / "q.csv").open("w") as writer, file.open() as reader:
         print(text(HEADER, rows(0, 5)).rstrip(), end="", file=writer, flush=True)

@@ -125,6 +125,72 @@ def test_a_split_that_no_price_follows_holds_for_the_next_file(cluster, tmp_path
     assert correlation(cluster.run("export", "correlations", *on_day(50))) > 0.8
 
 
+def with_split_row(path, days):
+    """A's split on day 25 has a row of its own, which comes last."""
+    rows = closes(path, days, 25, 1.5).read_text().replace(",1.5\n", ",1\n")
+    path.write_text(f"{rows}{date(25)},A,,1.5\n")
+    return path
+
+
+def without_split_row(path, days):
+    path.write_text(with_split_row(path, days).read_text().rsplit("\n", 2)[0] + "\n")
+    return path
+
+
+@pytest.mark.parametrize("way", ["file", "grown", "pipe", "followed"])
+def test_a_split_after_the_last_quote_is_announced(cluster, tmp_path, way):
+    if way == "grown":
+        cluster.run("feed", without_split_row(tmp_path / "a.csv", range(25)), *RESCALE)
+    first = with_split_row(tmp_path / "a.csv", range(25))
+    if way == "pipe":
+        pipe(cluster, first.read_text(), *RESCALE)
+    elif way == "followed":
+        feed = cluster.spawn("feed", first, "--follow", *RESCALE)
+        wait_for(lambda: cluster.run("export", "quotes").stdout.count("\n") == 51)
+        feed.terminate()
+        assert feed.wait(60) == 0
+    else:
+        cluster.run("feed", first, *RESCALE)
+    pipe(cluster, closes(tmp_path / "b.csv", range(25, 50)).read_text())
+    assert "3:2" in cluster.run("export", "quotes").stdout
+
+
+@pytest.mark.parametrize("flag", ["--in-order", "--follow"])
+def test_a_split_after_the_last_quote_is_refused_in_one_pass_too(cluster, tmp_path, flag):
+    done = subprocess.run([BINARY, "feed", "-", flag, "--cluster", cluster.file], text=True,
+                          input=with_split_row(tmp_path / "a.csv", range(25)).read_text(),
+                          capture_output=True, timeout=120)
+    assert done.returncode == 1 and "after its last price" in done.stderr
+
+
+@pytest.mark.parametrize("end", [26, 30])
+def test_a_split_that_a_file_gains_too_late_fails_one_run(cluster, tmp_path, end):
+    cluster.run("feed", without_split_row(path := tmp_path / "a.csv", range(26)), *RESCALE)
+    done = cluster.run("feed", with_split_row(path, range(end)), *RESCALE, check=False)
+    assert done.returncode == 1 and "a split came too late" in done.stderr
+    for _ in range(2):
+        done = cluster.run("feed", with_split_row(path, range(40)), *RESCALE)
+        assert "is not rescaled" in done.stderr
+    assert cluster.run("export", "quotes").stdout.count("\n") == 81
+
+
+def test_a_split_that_the_next_file_states_too_late_is_refused(cluster, tmp_path):
+    cluster.run("feed", without_split_row(tmp_path / "a.csv", range(26)), *RESCALE)
+    path = with_split_row(tmp_path / "b.csv", range(26, 30))
+    done = cluster.run("feed", path, *RESCALE, check=False)
+    assert done.returncode == 1 and "comes after the price" in done.stderr
+    cluster.run("feed", path, "--jumps", "keep")
+
+
+@pytest.mark.parametrize("flags", [[], RESCALE])
+def test_a_split_that_a_person_has_announced_stops_no_run(cluster, tmp_path, flags):
+    cluster.run("split", "A", "3:2", "--at", f"{date(24)}T22:00Z")
+    for end in 25, 26, 40:
+        cluster.run("feed", with_split_row(tmp_path / "a.csv", range(end)), *flags)
+    cluster.run("feed", with_split_row(tmp_path / "b.csv", range(40, 50)), *flags)
+    check_last_window(cluster, tmp_path, 1.5)
+
+
 @pytest.mark.parametrize("way", ["file", "followed"])
 def test_an_export_brings_its_splits_to_another_cluster(cluster, tmp_path, way):
     with LocalCluster(tmp_path / "first", "--searchers", 1, *DAILY, *WINDOW) as first:

@@ -57,11 +57,13 @@ def send_frame(
 
     if frame.empty:
         return feed.send_many([], [], cursor=cursor)
-    if flags.get("jumps") == "rescale":
+    jumps = flags.get("jumps")
+    if jumps == "rescale" or (jumps is None and _may_state_split(frame)):
         # The log gets the splits, and the frame is compared with what the line has stored.
         flags |= feed.place_flags()
         if not flags["cluster"]:
-            raise FrameError('jumps="rescale" needs a Feed whose cluster comes from a cluster file')
+            raise FrameError("splits need a Feed whose cluster comes from a cluster file; "
+                             'jumps="keep" counts them as moves')
         feed.flush()
     with feed.holding_quotes():
         flags |= feed.reading_flags() | {"packed": True}
@@ -70,6 +72,13 @@ def send_frame(
         times, places, bids, asks = numpy.frombuffer(packed, "<i8", 4 * count).reshape(-1, 4).T
         names = numpy.array(packed[32 * count:-8].decode().split("\n"), dtype=object)[places]
         feed.send_billionths(names.tolist(), bids.tolist(), asks.tolist(), times.tolist(), cursor)
+
+
+def _may_state_split(frame: "DataFrame") -> bool:
+    """Other frames are spared the wait for the cluster."""
+    cells = (str(cell) for heading, column in frame.items() if "split" in str(heading).lower()
+             for cell in column.dropna())
+    return any(re.search("[1-9]", cell) and not re.fullmatch(r"1(\.0*)?", cell) for cell in {*cells})
 
 
 def feed_frames(

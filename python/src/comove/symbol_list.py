@@ -30,6 +30,7 @@ HEADINGS = [
 ]
 SHORT_HEADINGS = [(CODES, "[Ss]ym|[Cc]odes?|[Rr]ic"), (NAMES, "[Ss]tocks?|[Nn]ames?")]
 """These count only in the first row, and not in capitals, since SYM is a symbol."""
+FOREIGN = re.compile("(?ai)benchmark|currency|etf|hedge|index|parent|proxy|sector")
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
 FIGURE = re.compile("[-+($]*[0-9][0-9.,]*[)%]?")
 NO_SYMBOL = re.compile("-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?")
@@ -100,7 +101,19 @@ class _Column(NamedTuple):
     heading: str
     cells: list[str]
     symbols: list[str]
+    rank: int
     weight: int
+
+    def is_rival_of(self, qualified: "_Column") -> bool:
+        """The words before Ticker may speak of another instrument than the row's own."""
+        return (self.rank < qualified.rank == QUALIFIED and not any(map(_is_name, self.symbols))
+                and len({*self.symbols}) >= len({*qualified.symbols}))
+
+    def yields_to(self, other: "_Column") -> bool:
+        """Some words surely do, if the row's own symbol is beside them."""
+        return (other.is_rival_of(self) and bool(FOREIGN.search(self.heading))
+                and not re.fullmatch("[Nn]ames?", other.heading)
+                and not all(map(FIGURE.fullmatch, other.symbols)))
 
 
 def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
@@ -121,13 +134,15 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
         symbols = [cell for cell in cells if not NO_SYMBOL.fullmatch(cell)]
         if rank > NAMES or sum(map(_is_name, symbols)) * 2 <= len(symbols):
             # A fund's own ticker is the same in all its holdings' rows.
-            columns.append(_Column(heading, cells, symbols, rank + PLAIN * (len({*symbols}) > 1)))
+            weight = rank + PLAIN * (len({*symbols}) > 1)
+            columns.append(_Column(heading, cells, symbols, rank, weight))
+    columns = [column for column in columns if not any(map(column.yields_to, columns))]
     if not columns:
         raise _no_heading(head)
     best, *others = sorted(columns, key=lambda column: -column.weight)
     for other in others:
         unlike = sum(map(operator.ne, other.cells, best.cells))
-        if other.weight == best.weight and unlike * 2 > len(rows):
+        if (other.weight == best.weight or other.is_rival_of(best)) and unlike * 2 > len(rows):
             raise Error(f"both {_shown(best.heading)} and {_shown(other.heading)} may hold the "
                         "symbols; head the right column Symbol")
     for row in rows:

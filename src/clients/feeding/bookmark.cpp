@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <sstream>
 
@@ -16,6 +17,7 @@ constexpr std::string_view kSecondFormat = "file/2";
 /// Until release 0.5.0. Only its first row is read: the others are of the line's earlier sources.
 constexpr std::string_view kFirstFormat = "file/1";
 
+constexpr std::string_view kMissed = "\nmissed";
 constexpr std::string_view kAside = "\nafter ";
 
 /// So that a bookmark always fits in a cursor, with room for an aside.
@@ -27,6 +29,14 @@ std::int64_t read_number(std::istream& words) {
   std::int64_t value = 0;
   words >> std::dec >> value >> std::hex;
   return value;
+}
+
+std::vector<std::uint32_t> parse_missed(std::string_view cursor) {
+  const std::size_t start = cursor.find(kMissed);
+  if (start == std::string_view::npos) return {};
+  cursor.remove_prefix(start + kMissed.size());
+  std::istringstream words{std::string{cursor.substr(0, cursor.find('\n'))}};
+  return {std::istream_iterator<std::uint32_t>{words >> std::hex}, {}};
 }
 
 std::optional<Aside> parse_aside(std::string_view cursor) {
@@ -103,15 +113,17 @@ std::string to_cursor(const Bookmark& bookmark) {
     open.insert(0, words);
     ++opened;
   }
-  return fmt::format("{} {} {} {} {} {} {:x} {:x} {:x} {:x} {} {}{} {:x}{}", kFormat,
-                     count(bookmark.floor), count(bookmark.after), bookmark.left_out,
-                     bookmark.quotes, bookmark.shift.count(), bookmark.opening, bookmark.digest,
-                     bookmark.loose_opening, bookmark.loose_digest,
-                     bookmark.delay.value_or(0s).count(), opened, open, untraced, stretches);
+  std::string missed{bookmark.missed_splits.empty() ? "" : kMissed};
+  for (const std::uint32_t hash : bookmark.missed_splits) missed += fmt::format(" {:x}", hash);
+  return fmt::format(
+      "{} {} {} {} {} {} {:x} {:x} {:x} {:x} {} {}{} {:x}{}{}", kFormat, count(bookmark.floor),
+      count(bookmark.after), bookmark.left_out, bookmark.quotes, bookmark.shift.count(),
+      bookmark.opening, bookmark.digest, bookmark.loose_opening, bookmark.loose_digest,
+      bookmark.delay.value_or(0s).count(), opened, open, untraced, stretches, missed);
 }
 
 std::string with_aside(std::string_view cursor, const Aside& aside) {
-  return fmt::format("{}{}{} {} {} {} {:x}", cursor.substr(0, cursor.find('\n')), kAside,
+  return fmt::format("{}{}{} {} {} {} {:x}", cursor.substr(0, cursor.find(kAside)), kAside,
                      aside.delay.count(), count(aside.floor), count(aside.after),
                      static_cast<int>(aside.since_bookmark), aside.opening);
 }
@@ -135,6 +147,7 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) 
   // Releases before 0.5 wrote no more.
   words >> bookmark.loose_opening >> bookmark.loose_digest;
   if (format == kFormat) {
+    bookmark.missed_splits = parse_missed(cursor);
     bookmark.delay = Duration{read_number(words)};
     bookmark.open.resize(std::min<std::size_t>(read_number(words), kMaxOpen));
     for (OpenQuote& quote : bookmark.open) {

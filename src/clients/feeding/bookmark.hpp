@@ -53,6 +53,8 @@ struct Aside {
 /// How far a source has been sent, in a form that a later run can check its own source against. It
 /// describes quotes and not bytes, so a file may be renamed, compressed or added to in between.
 struct Bookmark {
+  static constexpr std::size_t kMaxMissedSplits = 12;
+
   /// Identifies the source by its first quote, and by how it is played.
   std::uint64_t opening = 0;
   std::uint64_t quotes = 0;
@@ -78,6 +80,8 @@ struct Bookmark {
   std::uint64_t left_out = 0;
   /// Besides those that the log itself keeps as owed.
   Unstored unstored;
+  /// As SplitAnnouncer::missed().
+  std::vector<std::uint32_t> missed_splits;
   std::optional<Aside> aside;
 
   bool is_sorted() const { return loose_opening != 0; }

@@ -24,6 +24,7 @@ std::span<const Quote> FollowedFile::next() {
     const std::optional<std::string_view> bytes = input_.read();
     has_ended_ = !bytes || bytes->empty();
     if (!bytes) {
+      stream_.stop();
       if (stream_.unfinished().empty()) break;
       spdlog::warn("{}: the row {} is not yet whole, and was left out", input_.name(),
                    shown(stream_.unfinished()));

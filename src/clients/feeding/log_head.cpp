@@ -50,7 +50,7 @@ wire::Head read_log_head(const Cluster& cluster, std::string_view line) {
   }
 }
 
-std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster,
+std::map<std::string, StoredSymbol> read_last_prices(const Cluster& cluster,
                                                      std::string_view line) {
   wire::Summary all;
   const auto read = [&](const Cluster& log) {
@@ -67,19 +67,15 @@ std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster,
   read(cluster);
   if (const Cluster own = cluster.for_line(line); !own.site.empty()) read(own);
 
-  std::map<std::string, EarlierPrice> prices;
+  std::map<std::string, StoredSymbol> prices;
   all.mutable_last_prices()->MergeFrom(all.open_prices());
   for (const wire::Summary::LastPrice& last : all.last_prices()) {
-    EarlierPrice& known = prices[last.symbol()];
+    EarlierPrice& known = prices[last.symbol()].last;
     if (to_time(last.time_ns()) < known.time) continue;
     known = {to_time(last.time_ns()), static_cast<double>(last.bid_plus_ask()) / (2 * Price::kOne)};
   }
   for (const wire::Split& split : all.splits()) {
-    const auto last = prices.find(split.symbol());
-    const UnixNanos time = to_time(split.time_ns());
-    if (last == prices.end() || time <= last->second.time || split.shares() == split.per())
-      continue;
-    last->second.split_at = std::min(last->second.split_at, time);
+    prices[split.symbol()].splits[to_time(split.time_ns())] |= split.shares() != split.per();
   }
   return prices;
 }

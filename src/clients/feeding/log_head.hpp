@@ -20,6 +20,6 @@ wire::Head read_log_head(const Cluster& cluster, std::string_view line);
 /// The last price of each of the cluster's instruments that is sealed, or is stored from as far as
 /// the line has come. A log that cannot be read is left out, with a warning: that takes the view
 /// token, and a site takes quotes while the main log is out of reach.
-std::map<std::string, EarlierPrice> read_last_prices(const Cluster& cluster, std::string_view line);
+std::map<std::string, StoredSymbol> read_last_prices(const Cluster& cluster, std::string_view line);
 
 }  // namespace comove::feeding

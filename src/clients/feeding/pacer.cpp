@@ -92,14 +92,20 @@ void Pacer::run(const std::stop_token& stop) {
       send_on_arrival();
       break;
   }
+  // A source that is played as if it were now has no sequel.
+  if (has_source_ended_ && !has_held_back() && schedule_.pace != Pace::kClock) {
+    splits_.announce_rest(schedule_.shift);
+  }
+  const bool has_begun = is_resumed_ || feed_.totals().sent != 0;
+  has_left_out_ |= has_begun && has_newly_missed_splits();
   if (!is_cut_off()) store_left_out();
   feed_.flush();
-  if (is_cut_off()) {
+  if (is_cut_off() || (has_begun && has_held_back())) {
     spdlog::info(
         "the line is left open for the rest: run this again, or end it with `comove retire`");
     return;
   }
-  if (!is_resumed_ && feed_.totals().sent == 0) return withdraw();
+  if (!has_begun) return withdraw();
   // To play a source again once it is over is to play it anew, with another shift.
   if (has_bookmarks && schedule_.pace == Pace::kClock) {
     feed_.send(std::span<const Quote>{}, to_cursor({}));
@@ -118,6 +124,21 @@ void Pacer::run(const std::stop_token& stop) {
         "themselves",
         fmt::group_digits(lost));
   }
+  if (has_newly_missed_splits()) {
+    throw Error(
+        "the quotes are stored, but a split came too late, and counts as a move in every window "
+        "that holds it. Later runs only warn of it");
+  }
+}
+
+bool Pacer::has_held_back() const {
+  return has_source_ended_ && schedule_.is_unfinished && schedule_.is_unfinished();
+}
+
+bool Pacer::has_newly_missed_splits() const {
+  return std::ranges::any_of(splits_.missed(), [&](std::uint32_t hash) {
+    return !inherited_ || std::ranges::count(inherited_->missed_splits, hash) == 0;
+  });
 }
 
 /// A line that goes on may be correcting what it sent, or completing its last window.
@@ -272,6 +293,7 @@ std::uint64_t Pacer::start() {
           "they refuse; upgrade them first. Nothing was sent");
     }
     open_keeper(bar_delay());
+    inherited_ = parse_bookmark(feed_.stored_cursor());
   }
   if (schedule_.after) {
     set_limits(UnixNanos::min(), *schedule_.after);
@@ -330,11 +352,22 @@ void Pacer::heed(const Aside& aside) {
 }
 
 /// A source that is played as if it were now has no times of its own to compare. Bars may be stored
-/// at their start, from a file that had too few to show their length.
+/// at their start, from a file that had too few to show their length, unless the line's newest
+/// quotes are bars that were moved as these are.
 UnixNanos Pacer::line_floor() {
   if (schedule_.pace == Pace::kClock) return UnixNanos::min();
   const std::int64_t floor_ns = feed_.stored_floor().time_ns();
-  return floor_ns == 0 ? UnixNanos::min() : to_time(floor_ns) + bar_delay();
+  if (floor_ns == 0) return UnixNanos::min();
+  const bool is_bars_end = inherited_ && inherited_->delay == bar_delay() && bar_delay() != 0s &&
+                           inherited_->left_out < inherited_->quotes &&
+                           since(*inherited_) == wire::Floor::NOTHING;
+  return is_bars_end ? std::max(to_time(floor_ns), inherited_->floor)
+                     : to_time(floor_ns) + bar_delay();
+}
+
+wire::Floor::SinceCursor Pacer::since(const Bookmark& stored) {
+  const wire::Floor::SinceCursor own = feed_.stored_floor().since_cursor();
+  return own == wire::Floor::NOTHING && stored.aside ? stored.aside->since_bookmark : own;
 }
 
 void Pacer::set_limits(UnixNanos floor, UnixNanos after) {
@@ -346,10 +379,9 @@ std::uint64_t Pacer::resume(const Bookmark& stored, PlacedQuotes unstored) {
   way_back_.reset();
   is_resumed_ = true;
   set_shift(stored.shift);
-  wire::Floor::SinceCursor since = feed_.stored_floor().since_cursor();
-  if (since == wire::Floor::NOTHING && stored.aside) since = stored.aside->since_bookmark;
-  const bool has_others = since == wire::Floor::QUOTES ||
-                          (since == wire::Floor::UNKNOWN && line_floor() > newest_ + bar_delay());
+  const bool has_others =
+      since(stored) == wire::Floor::QUOTES ||
+      (since(stored) == wire::Floor::UNKNOWN && line_floor() > newest_ + bar_delay());
   set_limits(has_others ? line_floor() : stored.floor, stored.after);
   ledger_.add_left_out(stored.left_out);
 
@@ -449,6 +481,7 @@ void Pacer::pass(std::uint64_t end, const Bookmark& stored, PlacedQuotes& unstor
 /// The source began as the bookmark's did, and has gone on otherwise.
 void Pacer::start_as_another(const Bookmark& stored) {
   if (stop_.stop_requested() && peek().empty()) return;
+  if (has_held_back() && keeper_.bookmark().quotes < stored.quotes) return;
   const bool can_go_on =
       may_start_as_another_ && (schedule_.pace != Pace::kArrival || !has_source_ended_);
   if (!can_go_on) {
@@ -517,6 +550,7 @@ std::string Pacer::cursor() const {
   bookmark.after = after_;
   bookmark.left_out = ledger_.left_out();
   bookmark.unstored = unstored_;
+  bookmark.missed_splits = splits_.missed();
   return to_cursor(bookmark);
 }
 

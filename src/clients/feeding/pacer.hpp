@@ -50,6 +50,8 @@ struct Schedule {
   /// As in QuoteFile. Either may be empty.
   std::function<std::span<const OpenRow>()> open_rows;
   std::function<Duration()> bar_delay;
+  /// Whether the source has held back rows for a later run, once it has ended. May be empty.
+  std::function<bool()> is_unfinished;
   /// A quote that is no later than those of the line's other sources is an error.
   bool heeds_floor = false;
   /// Quotes up to this time are left out, and later ones are sent whatever the line's floor.
@@ -126,9 +128,14 @@ class Pacer {
   void start_as_another(const Bookmark& stored);
   void set_limits(UnixNanos floor, UnixNanos after);
   UnixNanos line_floor();
+  /// What the line has stored after that bookmark, which is its own.
+  wire::Floor::SinceCursor since(const Bookmark& stored);
   [[noreturn]] void refuse_as_past(std::span<const Quote> quotes);
   void send_again(const PlacedQuotes& quotes);
   bool is_cut_off() const;
+  bool has_held_back() const;
+  /// Whether the log lacks splits of the source for which no earlier run has failed.
+  bool has_newly_missed_splits() const;
   /// Ends a run that has not brought the rest of what the line has had.
   void withdraw();
   std::uint64_t excused_late_quotes();
@@ -163,8 +170,10 @@ class Pacer {
   std::optional<std::pair<std::size_t, BookmarkKeeper>> way_back_;
   /// As in Bookmark.
   Unstored unstored_;
+  /// What the line's cursor held when this run began, whatever its source.
+  std::optional<Bookmark> inherited_;
   std::size_t open_rows_ = 0;  ///< How many the keeper has been told of.
-  /// Quotes have been left out since the last cursor.
+  /// Quotes or splits have been left out since the last cursor.
   bool has_left_out_ = false;
   /// What is no later than `after_` may be left out of a source that has gone on otherwise.
   bool may_start_as_another_ = false;

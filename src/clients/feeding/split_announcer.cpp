@@ -1,10 +1,13 @@
 #include "feeding/split_announcer.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <vector>
 
 #include "base/error.hpp"
 #include "client/split_sender.hpp"
+#include "feeding/bookmark.hpp"
 #include "market/splits.hpp"
 
 namespace comove::feeding {
@@ -12,13 +15,16 @@ namespace comove::feeding {
 void SplitAnnouncer::announce_before(std::span<const Quote> quotes, Duration shift) {
   if (quotes.empty()) return;
   if (!first_sent_) first_sent_ = quotes.front().time;
+  if (seen_ == source_.splits().size() && waiting_.empty()) return;
+  announce_until(std::ranges::max(quotes, {}, &Quote::time).time, shift);
+}
+
+void SplitAnnouncer::announce_until(UnixNanos newest, Duration shift) {
   for (const ShareSplit& split : source_.splits().subspan(seen_)) {
     waiting_.emplace(split.time, split);
   }
   seen_ = source_.splits().size();
-  if (waiting_.empty()) return;
 
-  const UnixNanos newest = std::ranges::max(quotes, {}, &Quote::time).time;
   std::vector<wire::Split> due;
   while (!waiting_.empty() && waiting_.begin()->first <= newest) {
     ShareSplit split = std::move(waiting_.extract(waiting_.begin()).mapped());
@@ -27,10 +33,17 @@ void SplitAnnouncer::announce_before(std::span<const Quote> quotes, Duration shi
   }
   if (due.empty()) return;
   for (const wire::SplitReceipt& receipt : announce_splits(log_, std::move(due))) {
-    // An earlier run has dealt with the rows that this one leaves out, perhaps in another way.
-    const bool is_past = to_time(receipt.split().time_ns()) < *first_sent_ + shift;
-    if (receipt.refusal().empty() || (receipt.is_late() && is_past)) continue;
-    throw Error("{}. Give --jumps keep to send the prices without their splits", receipt.refusal());
+    if (receipt.refusal().empty()) continue;
+    const wire::Split& split = receipt.split();
+    const bool is_past = !first_sent_ || to_time(split.time_ns()) < *first_sent_ + shift;
+    if (!receipt.is_late() || !is_past) {
+      throw Error("{}. Give --jumps keep to send the prices without their splits",
+                  receipt.refusal());
+    }
+    if (receipt.stated_ns() != 0) continue;  // A person has withdrawn it.
+    spdlog::warn("{}. So it counts as a move, and is not rescaled", receipt.refusal());
+    if (missed_.size() == Bookmark::kMaxMissedSplits) missed_.erase(missed_.begin());
+    missed_.push_back(static_cast<std::uint32_t>(fold(hash_of(split.symbol()), split.time_ns())));
   }
 }
 

@@ -170,6 +170,8 @@ void BlockReader::judge_last_row(std::string& text) {
     if (has_whole_time || !earlier.quotes.empty()) {
       const UnixNanos time = (has_whole_time ? last : earlier).quotes.back().time;
       report_.unfinished_at = std::min(report_.unfinished_at.value_or(time), time);
+    } else if (input_.is_member()) {
+      report_.unfinished_at = UnixNanos::min();  // It may come before any other row.
     }
     text.resize(whole);
   } else if (!last.quotes.empty()) {

@@ -81,14 +81,16 @@ double split_ratio(std::string_view cell, char usual_mark) {
   const std::string text =
       absl::StrReplaceAll(absl::AsciiStrToLower(std::string{cell}),
                           {{"-for-", ":"}, {"for", ":"}, {"/", ":"}, {" ", ""}});
-  if (text == "false" || text == "no" || text == "n") return 0;
+  static constexpr auto kNone =
+      std::to_array<std::string_view>({"false", "no", "n", "nosplit", "–", "—"});
+  if (is_among(text, {kNone})) return 0;
   const std::size_t mark = text.find(':');
   const std::string above = text.substr(0, mark);
   const std::string below = mark == text.npos ? "1" : text.substr(mark + 1);
   const double shares = rough_price(above, usual_mark);
   const double per = rough_price(below, usual_mark);
-  const bool is_zero = has_digit(above) && above.find_first_not_of("0.,") == above.npos;
-  if (is_zero) return 0;
+  double number = 0;
+  if (absl::SimpleAtod(absl::StrReplaceAll(above, {{",", "."}}), &number) && number == 0) return 0;
   if (shares <= 0 || per <= 0) {
     throw Error("{} is not a split's ratio; write new shares for old, as 1.5 or 3:2", shown(cell));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/error.hpp"
 #include "files/batch.hpp"
 #include "files/input.hpp"
 
@@ -21,8 +22,25 @@ fs::path stored_as(fs::path name) {
   return fs::is_regular_file(name) ? name : fs::path{};
 }
 
+/// Whether a line that is cut short has given all that the whole one does. It may also give
+/// nothing.
+bool is_as_whole(std::string_view cut, std::string_view whole, const std::string& file,
+                 const Layout& layout, const ReadOptions& options) {
+  const Batch part = parse_batch(layout, cut, options, BatchOrder::kAsWritten);
+  if (part.quotes.empty()) return false;
+  const Batch all = parse_batch(layout, whole, options, BatchOrder::kAsWritten);
+  if (part.quotes != all.quotes ||
+      !std::ranges::equal(part.listings, all.listings, {}, &Batch::Listing::key,
+                          &Batch::Listing::key)) {
+    throw Error("{} is a copy of the start of {}, and stops within a row; remove it", file,
+                layout.file);
+  }
+  return true;
+}
+
 /// Nothing unless one of the two is the start of the other, which may end within a line.
-std::optional<Copies::Copy> compare(const std::string& earlier, const std::string& later) {
+std::optional<Copies::Copy> compare(const std::string& earlier, const std::string& later,
+                                    const Layout& layout, const ReadOptions& options) {
   if (stored_as(earlier).empty() || stored_as(later).empty()) return std::nullopt;
   // A file that grows would differ from itself.
   if (std::error_code unused; fs::equivalent(earlier, later, unused)) return {{earlier, {}}};
@@ -37,7 +55,8 @@ std::optional<Copies::Copy> compare(const std::string& earlier, const std::strin
     if (theirs->starts_with(*ours)) {
       if (!own.next()) return {{earlier, {}}};
     } else if (ours->starts_with(*theirs) && !known.next()) {
-      return {{earlier, lines}};
+      const std::string_view cut = ours->substr(0, theirs->size());
+      return {{earlier, lines + (is_as_whole(cut, *ours, earlier, layout, options) ? 1 : 0)}};
     }
     return std::nullopt;
   }
@@ -67,7 +86,7 @@ std::optional<Copies::Copy> Copies::take(const Layout& layout, std::string_view 
   std::optional<Copy> longest;
   for (const File& rival : rivals | std::views::reverse | std::views::take(kMaxRivals)) {
     if (!rival.has_own_name || !file.has_own_name) continue;
-    const std::optional<Copy> copy = compare(rival.name, file.name);
+    const std::optional<Copy> copy = compare(rival.name, file.name, layout, options);
     if (copy && !copy->lines) return copy;
     if (copy && (!longest || copy->lines > longest->lines)) longest = copy;
   }

@@ -28,6 +28,15 @@ constexpr std::size_t kMaxNesting = 8;
 
 bool is_hidden(const fs::path& path) { return path.filename().native().starts_with('.'); }
 
+/// As in a store of contents, where only links say what a file holds.
+bool is_named_by_hash(const fs::path& path) {
+  constexpr std::size_t kLeastDigits = 16;
+  const std::string stem = path.stem();
+  return stem.find_first_not_of("0123456789abcdef") == std::string::npos &&
+         stem.find_first_of("abcdef") != std::string::npos &&
+         (!path.has_extension() || stem.size() >= kLeastDigits);
+}
+
 std::vector<fs::path> files_below(const fs::path& top, const Input::LeftOut& left_out) {
   std::vector<fs::path> files;
   std::set<fs::path> entered;
@@ -54,11 +63,13 @@ std::vector<fs::path> files_below(const fs::path& top, const Input::LeftOut& lef
     }
   }
   std::set<fs::path> own;
-  for (const fs::path& file : files) {
-    if (!fs::is_symlink(file)) own.insert(fs::canonical(file));
-  }
+  std::set<fs::path> linked;
+  for (const fs::path& file : files)
+    (fs::is_symlink(file) ? linked : own).insert(fs::canonical(file));
   std::erase_if(files, [&](const fs::path& file) {
-    const bool is_alias = fs::is_symlink(file) && own.contains(fs::canonical(file));
+    const fs::path target = fs::canonical(file);
+    const bool is_alias = own.contains(target) && linked.contains(target) &&
+                          fs::is_symlink(file) != is_named_by_hash(target);
     if (is_alias) left_out(file.string() + ": leads to a file that is read already");
     return is_alias;
   });
@@ -376,7 +387,7 @@ LineReader::LineReader(const fs::path& path, std::string_view name) : input_(pat
 std::optional<std::string_view> LineReader::next() {
   joined_.clear();
   std::size_t end = 0;
-  while ((end = unread_.find('\n')) == std::string_view::npos) {
+  while ((end = unread_.find(line_end_)) == std::string_view::npos) {
     joined_ += unread_;
     if (joined_.size() > kMaxLineBytes) {
       throw Error("{}:{}: the line is longer than {} bytes", name(), line_ + 1, kMaxLineBytes);
@@ -387,7 +398,10 @@ std::optional<std::string_view> LineReader::next() {
       if (joined_.empty()) {
         return std::nullopt;
       }
-      unread_ = "\n";
+      unread_ = {&line_end_, 1};
+    } else if (line_ == 0 && unread_.find('\n') == std::string_view::npos &&
+               unread_.find('\r') < unread_.size() - 1) {
+      line_end_ = '\r';
     }
   }
   std::string_view text = unread_.substr(0, end);

@@ -64,7 +64,8 @@ class LineReader {
   /// Reads the first file at `path`, or with `name` the one that Input calls so.
   explicit LineReader(const std::filesystem::path& path, std::string_view name = {});
 
-  /// The next line without its LF or CRLF, valid until the next call. Nothing after the last.
+  /// The next line without its end, valid until the next call. Nothing after the last. Lines end
+  /// in LF or CRLF, or in CR if the first bytes have only that.
   std::optional<std::string_view> next();
 
   /// The number of the line that next() last returned, from 1.
@@ -77,6 +78,7 @@ class LineReader {
   std::string joined_;
   std::uint64_t line_ = 0;
   bool ended_ = false;
+  char line_end_ = '\n';
 };
 
 }  // namespace comove

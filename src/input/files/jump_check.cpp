@@ -21,6 +21,9 @@ constexpr auto kRoundFactors = std::to_array<double>(
 constexpr double kLeastRescaled = 1e-5;
 constexpr double kMostRescaled = 1e9;
 
+/// How late a split's own row may come, and how far apart two sources may date one split.
+constexpr std::chrono::days kRecent{30};
+
 double log_size(double ratio) { return std::abs(std::log(ratio)); }
 
 /// What is left of a change of price once a split of `ratio` new shares for one is taken out.
@@ -60,6 +63,29 @@ std::string describe_split(std::string_view symbol) {
       "{} splits here, and its prices are not adjusted for that; export the adjusted close too, or "
       "give --jumps keep to count the split as a move, or --jumps rescale to take it out",
       shown(symbol));
+}
+
+Error late_split(std::string_view symbol) {
+  return Error(
+      "the split of {} comes after the price that follows it; announce it with `comove split` "
+      "unless that price is sealed, give --jumps keep, and have splits written ahead of their "
+      "prices",
+      shown(symbol));
+}
+
+bool has_split_near(const StoredSymbol* stored, UnixNanos time) {
+  return stored != nullptr &&
+         stored->splits.lower_bound(time - kRecent) != stored->splits.upper_bound(time + kRecent);
+}
+
+/// For an input whose prices of the symbol all follow those that are stored.
+void refuse_past_splits(const std::string& symbol, const StoredSymbol& stored, Census& census) {
+  const auto stated = census.stated_splits().find(symbol);
+  if (stated == census.stated_splits().end()) return;
+  for (const auto& [time, ratio] : stated->second) {
+    const bool is_past = stored.last.time - kRecent < time && time <= stored.last.time;
+    if (is_past && !has_split_near(&stored, time)) throw late_split(symbol);
+  }
 }
 
 }  // namespace
@@ -105,7 +131,14 @@ JumpCheck::Series& JumpCheck::series_of(const Quote& row, double price, Census& 
   if (series.stretches.empty()) {
     series.stretches.push_back({.least = price});
     const auto found = earlier_->find(census.name_of(row.symbol));
-    if (found != earlier_->end()) series.earlier = found->second;
+    series.first = row.time;
+    if (found != earlier_->end()) {
+      series.stored = &found->second;
+      series.earlier = series.stored->last;
+      if (priced_.insert(series.stored).second && row.time > series.earlier->time) {
+        refuse_past_splits(found->first, *series.stored, census);
+      }
+    }
   }
   return series;
 }
@@ -119,7 +152,7 @@ void JumpCheck::take(const Quote& row, UnixNanos since, Census& census) {
   if (series.last.price != 0 && row.time == series.last.time) {
     return take_repeat(series, row, price, census);
   }
-  if (series.last.price != 0 && row.time < series.last.split_at) {
+  if (series.last.price != 0) {
     take_change(series, {row, since, series.last, price, is_sequel}, census);
   }
   series.before_last = std::exchange(series.last, {row.time, price});
@@ -132,7 +165,7 @@ void JumpCheck::take(const Quote& row, UnixNanos since, Census& census) {
 /// split for a symbol and time.
 void JumpCheck::take_repeat(Series& series, const Quote& row, double price, Census& census) {
   if (series.stretches.back().from != row.time) {
-    if (series.before_last.price != 0 && row.time < series.before_last.split_at) {
+    if (series.before_last.price != 0) {
       take_change(series, {row, row.time, series.before_last, price, false}, census);
     }
   } else if (is_jump(series.last.price, price, std::sqrt(kLeastJump))) {
@@ -166,14 +199,18 @@ void JumpCheck::check_late_split(const StatedSplit& split, Census& census) const
   for (std::size_t listing = 0; listing < series_.size(); ++listing) {
     const Series& series = series_[listing];
     const EarlierPrice& from = series.before_last;
-    if (from.price != 0 && from.time < split.time && split.time <= series.last.time &&
-        series.last.time < from.split_at && series.stretches.back().from != series.last.time &&
-        census.name_of(static_cast<SymbolId>(listing)) == split.symbol &&
-        follows_split(series.last.price / from.price, split.ratio)) {
-      throw Error(
-          "the split of {} comes after the price that follows it; announce it with `comove split` "
-          "and give --jumps keep, and have splits written ahead of their prices",
-          shown(split.symbol));
+    if (from.price == 0 || split.time > series.last.time ||
+        census.name_of(static_cast<SymbolId>(listing)) != split.symbol ||
+        series.stretches.back().from >= split.time || has_split_near(series.stored, split.time)) {
+      continue;
+    }
+    // Only the last change is still known, and can show that the prices are adjusted.
+    const bool has_price_before =
+        series.first < split.time ||
+        (series.stored != nullptr && series.stored->last.time < series.first);
+    if (from.time < split.time ? follows_split(series.last.price / from.price, split.ratio)
+                               : has_price_before && series.last.time - kRecent < split.time) {
+      throw late_split(split.symbol);
     }
   }
 }
@@ -195,16 +232,28 @@ bool JumpCheck::can_spoil(const Change& change) const {
   return options_.step > 1h || (is_return && is_jump(change.from.price, change.price, 3));
 }
 
-void JumpCheck::add_split(const std::string& symbol, UnixNanos time, double ratio,
-                          Census& census) const {
+/// A stream's first rows fix how far its bars move, which is never past the next row.
+UnixNanos JumpCheck::as_logged(UnixNanos time, const Census& census) {
+  if (!bar_delay_) bar_delay_ = is_stream_ ? 0s : census.bar_delay();
+  return time + *bar_delay_;
+}
+
+bool JumpCheck::is_logged(const Series& series, const Change& change, const Census& census) {
+  if (series.stored == nullptr || series.stored->splits.empty()) return false;
+  const auto& splits = series.stored->splits;
+  const UnixNanos from = change.is_sequel ? change.from.time : as_logged(change.from.time, census);
+  return std::any_of(splits.upper_bound(from),
+                     splits.upper_bound(std::max(from, as_logged(change.row.time, census))),
+                     [](const auto& split) { return split.second; });
+}
+
+void JumpCheck::add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census) {
   if (!options_.takes_splits) return;
   constexpr std::int64_t kParts = 1'000'000;
   const double size = std::min<double>(std::max(ratio, 1 / ratio), kParts);
   const std::int64_t parts = std::llround(size * kParts);
   const std::int64_t common = std::gcd(parts, kParts);
-  // A stream's first rows fix how far its bars move, which is never past the next row.
-  ShareSplit split{symbol, time + (is_stream_ ? 0s : census.bar_delay()), parts / common,
-                   kParts / common};
+  ShareSplit split{symbol, as_logged(time, census), parts / common, kParts / common};
   if (ratio < 1) std::swap(split.shares, split.per);
   census.add_split(std::move(split));
 }
@@ -221,6 +270,10 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
       stated->second.erase(stated->second.begin(), stated->second.upper_bound(change.from.time));
     }
   }
+  // A new row's split is announced all the same, since the log that has it may not be the line's.
+  const bool announces =
+      options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;
+  if (!announces && is_logged(series, change, census)) return;
   // Some vendors write old shares for new. Only a jump proves that.
   const bool is_inverse = ratio != 0 && rest_of(moved, 1 / ratio) < log_size(ratio) / 2;
   if (is_inverse && is_jump(change.from.price, change.price, kLeastJump)) {
@@ -264,28 +317,35 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
 void JumpCheck::take_trailing_splits(Census& census) {
   if (census.stated_splits().empty() || !options_.has_sequel) return;
   load_earlier();
-  std::map<std::string, EarlierPrice> lasts = *earlier_;
+  std::map<std::string_view, UnixNanos> lasts;
   for (std::size_t listing = 0; listing < series_.size(); ++listing) {
-    const EarlierPrice& own = series_[listing].last;
-    if (own.price == 0) continue;
-    EarlierPrice& last = lasts[census.name_of(static_cast<SymbolId>(listing))];
-    if (last.time < own.time)
-      last = {own.time, own.price, last.split_at > own.time ? last.split_at : UnixNanos::max()};
+    if (series_[listing].stretches.empty()) continue;
+    UnixNanos& last = lasts[census.name_of(static_cast<SymbolId>(listing))];
+    last = std::max({last, series_[listing].first, series_[listing].last.time});
   }
   for (const auto& [symbol, stated] : census.stated_splits()) {
-    const auto last = lasts.find(symbol);
-    if (last == lasts.end() || last->second.split_at != UnixNanos::max()) continue;
-    const auto split = stated.upper_bound(last->second.time);
-    if (split == stated.end()) continue;
-    const std::string what =
-        fmt::format("{} splits at {}, after its last price", shown(symbol), in_utc(split->first));
-    if (options_.jumps != JumpRule::kRescale) {
-      throw Error(
-          "{}; give --jumps rescale if its next prices will be as they trade, or --jumps keep",
-          what);
+    const StoredSymbol& stored = (*earlier_)[symbol];
+    if (!lasts.contains(symbol)) {
+      if (stored.last.price == 0) continue;
+      refuse_past_splits(symbol, stored, census);
     }
-    add_split(symbol, split->first, split->second, census);
-    census.report().note(what);
+    const UnixNanos last = std::max(lasts[symbol], stored.last.time);
+    for (const auto& [time, ratio] : stated) {
+      const auto is_it = [&, at = time](const auto& logged) {
+        return logged.second && logged.first > last &&
+               std::chrono::abs(logged.first - at) <= kRecent;
+      };
+      if (time <= last || std::ranges::any_of(stored.splits, is_it)) continue;
+      const std::string what =
+          fmt::format("{} splits at {}, after its last price", shown(symbol), in_utc(time));
+      if (options_.jumps != JumpRule::kRescale) {
+        throw Error(
+            "{}; give --jumps rescale if its next prices will be as they trade, or --jumps keep",
+            what);
+      }
+      add_split(symbol, time, ratio, census);
+      census.report().note(what);
+    }
   }
 }
 

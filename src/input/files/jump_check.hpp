@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -51,6 +52,9 @@ class JumpCheck {
     std::vector<Stretch> stretches;
     /// The price from before this input, until a row follows it.
     std::optional<EarlierPrice> earlier;
+    const StoredSymbol* stored = nullptr;
+    /// The time of its first price in this input.
+    UnixNanos first = UnixNanos::max();
 
     long double scale_at(UnixNanos time) const;
   };
@@ -70,15 +74,20 @@ class JumpCheck {
   void load_earlier();
   void take_repeat(Series& series, const Quote& row, double price, Census& census);
   void check_late_split(const StatedSplit& split, Census& census) const;
+  bool is_logged(const Series& series, const Change& change, const Census& census);
   bool is_unstated_jump(const Change& change, const Census& census) const;
   bool can_spoil(const Change& change) const;
   void take_change(Series& series, const Change& change, Census& census);
-  void add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census) const;
+  UnixNanos as_logged(UnixNanos time, const Census& census);
+  void add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census);
   void take_trailing_splits(Census& census);
   void check_range(const Series& series, const std::string& symbol) const;
 
   const ReadOptions& options_;
-  std::optional<std::map<std::string, EarlierPrice>> earlier_;
+  std::optional<std::map<std::string, StoredSymbol>> earlier_;
+  /// Those of which the input has had a price, on any venue.
+  std::set<const StoredSymbol*> priced_;
+  std::optional<Duration> bar_delay_;
   /// By listing.
   std::vector<Series> series_;
   std::size_t jumps_ = 0;

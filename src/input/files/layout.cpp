@@ -230,6 +230,15 @@ void choose_long_columns(Layout& layout, const Header& header, const ReadOptions
   }
 }
 
+/// As `Adj Open` or `close_split_adjusted`. Any other word before it may deny it, as in
+/// `closeunadj`.
+bool is_headed_as_adjusted(std::string_view key) {
+  std::string_view before = key.substr(0, key.find("adj"));
+  if (before == key) return false;
+  if (before.ends_with("split")) before = before.substr(0, before.rfind("split"));
+  return before.empty() || is_known(before);
+}
+
 /// Gives each series whose prices are not headed as adjusted its column of ratios, if it has one.
 void choose_splits(Layout& layout, const Header& header, const std::set<FoundColumn>& ignored) {
   const bool has_fields = !header.fields.empty();
@@ -247,7 +256,7 @@ void choose_splits(Layout& layout, const Header& header, const std::set<FoundCol
   for (Layout::Series& series : layout.series) {
     const auto found = columns.find(has_fields ? std::string_view{series.symbol} : "");
     if (found == columns.end() || found->second == series.bid) continue;
-    if (keys[series.bid].find("adj") == std::string::npos) series.split = found->second;
+    if (!is_headed_as_adjusted(keys[series.bid])) series.split = found->second;
   }
 }
 

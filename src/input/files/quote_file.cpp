@@ -53,6 +53,8 @@ class OrderedFile : public QuoteFile {
       stages_.apply(block_, scan_->census());
     } while (block_.empty());
     if (block_.empty() && checked_) end_second_pass();
+    if (block_.empty() && !sorter_ && scan_->census().has_bars())
+      bar_check_.finish(scan_->census());
     return block_;
   }
 

@@ -51,6 +51,10 @@ class QuoteStream::Reader {
     if (fault_) std::rethrow_exception(fault_);
   }
 
+  void end_splits() {
+    if (jumps_) jumps_->finish(census_);
+  }
+
   std::string_view unfinished() const { return text_; }
   bool joins_rows() const { return census_.has_parts(); }
   Duration bar_delay() const { return stages_.bar_delay(); }
@@ -76,6 +80,7 @@ class QuoteStream::Reader {
       throw Error("{}:{}: the input ends in the middle of the row {}, which was left out", name_,
                   lines_ + 1, shown(text_));
     }
+    if (is_end) end_splits();
   }
 
   /// Returns their length.
@@ -213,6 +218,7 @@ std::span<const Quote> QuoteStream::add(std::string_view bytes) {
   return reader_->add(bytes, false);
 }
 std::span<const Quote> QuoteStream::finish() { return reader_->add({}, true); }
+void QuoteStream::stop() { reader_->end_splits(); }
 void QuoteStream::check() const { reader_->check(); }
 std::string_view QuoteStream::unfinished() const { return reader_->unfinished(); }
 Duration QuoteStream::bar_delay() const { return reader_->bar_delay(); }

@@ -40,6 +40,10 @@ class QuoteStream {
   /// last row with no line end is a fault, since its writer may have died in the middle of a price.
   std::span<const Quote> finish();
 
+  /// In place of finish(), if the input is left before its end. Both settle the stated splits that
+  /// no price has followed, and may throw Error for one.
+  void stop();
+
   /// Throws the fault that followed the quotes last returned, if any.
   void check() const;
 

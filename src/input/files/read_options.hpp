@@ -31,8 +31,14 @@ inline constexpr std::int64_t kSpreadsheetDayNs = 86'400'000'000'000;
 struct EarlierPrice {
   UnixNanos time;
   double price = 0;
-  /// The time of the first split that is known to follow it.
-  UnixNanos split_at = UnixNanos::max();
+};
+
+/// What a log holds of a symbol.
+struct StoredSymbol {
+  /// Its price is 0 if there is none.
+  EarlierPrice last;
+  /// The times of its splits, and whether each stands or has been withdrawn.
+  std::map<UnixNanos, bool> splits;
 };
 
 /// How to read a quote file. Whatever is left empty is worked out from the file.
@@ -89,9 +95,9 @@ struct ReadOptions {
   bool takes_splits = false;
   /// The quotes go to a log, where those of another input may follow them.
   bool has_sequel = false;
-  /// Gives the last price of each symbol that is already stored where these quotes are going. It is
+  /// Gives what is already stored of each symbol where these quotes are going. It is
   /// called once, if there are bars to check. May be empty.
-  std::function<std::map<std::string, EarlierPrice>()> earlier_prices;
+  std::function<std::map<std::string, StoredSymbol>()> earlier_prices;
 
   /// The settings that the quotes are read for. The step decides whether a bar's time must move,
   /// the gap which jumps make a return, and the spread which quotes are reported as unusable.

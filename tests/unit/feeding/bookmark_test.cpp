@@ -92,10 +92,12 @@ TEST(Bookmark, TheLargestFitsACursorWithAnAside) {
   constexpr std::uint64_t kMost = ~std::uint64_t{0};
   Bookmark bookmark{kMost >> 1, kMost >> 1, kMost, -1000000h, ~0U, kMost, 24h};
   bookmark.open.assign(32, {kMost, UnixNanos::max(), ~0U, ~0U, kMost});
+  bookmark.missed_splits.assign(Bookmark::kMaxMissedSplits, ~0U);
   const Aside aside{kMost, 24h, UnixNanos::min(), UnixNanos::max(), wire::Floor::QUOTES};
   const Bookmark read = parse_bookmark(with_aside(to_cursor(bookmark), aside)).value_or(Bookmark{});
   EXPECT_EQ(read.open, bookmark.open);
   EXPECT_EQ(read.delay, 24h);
+  EXPECT_EQ(read.missed_splits, bookmark.missed_splits);
   EXPECT_EQ(read.aside.value_or(Aside{}).after, aside.after);
   for (std::uint64_t i = 0; i < 100; ++i) bookmark.unstored.add(i << 56, (i << 56) + (kMost >> 9));
   EXPECT_LE(with_aside(to_cursor(bookmark), aside).size(), kMaxCursorBytes);

@@ -47,5 +47,33 @@ TEST_F(Copies, ANameThatAnArchiveHoldsTwiceLosesNoRow) {
   EXPECT_GE(read(pack("q.tar", {{"a.csv", table(3)}, {"a.csv", table(8)}})).size(), 8);
 }
 
+TEST_F(Copies, OneThatStopsWithinARowGivesThatRowOnceOrIsRefused) {
+  const std::string whole =
+      "ts,symbol,price,size\n1739284200,A,100.25,500\n1739284201,A,100.75,500\n";
+  const auto days = write("days/b.csv", whole).parent_path();
+  write("days/a.csv", whole.substr(0, whole.size() - 2));
+  EXPECT_EQ(read(days).size(), 2);
+  write("days/b.csv", table(5));
+  write("days/a.csv", table(3).substr(0, table(3).size() - 2));
+  EXPECT_THAT([&] { read(days); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("stops within a row")));
+}
+
+TEST_F(Copies, LinesMayEndInCarriageReturns) {
+  const auto old_mac = [](std::string text) {
+    std::ranges::replace(text, '\n', '\r');
+    return text;
+  };
+  write("days/a.csv", old_mac(table(3)));
+  EXPECT_EQ(read(write("days/b.csv", old_mac(table(8))).parent_path()).size(), 8);
+}
+
+TEST_F(Copies, ALinkNamesAFileThatIsNamedByItsHash) {
+  const auto days =
+      write("days/blobs/3fa9", "ts,price\n1739284200,100\n").parent_path().parent_path();
+  std::filesystem::create_symlink("blobs/3fa9", days / "AAPL.csv");
+  EXPECT_THAT(read(days), testing::ElementsAre(testing::HasSubstr("AAPL")));
+}
+
 }  // namespace
 }  // namespace comove

@@ -130,7 +130,7 @@ TEST_F(FileSplits, DailyPricesAreCheckedThoughOneDayCannotShowThatTheyAreDaily) 
   EXPECT_THAT(followed(head + before + after), ElementsAre("A 03-06 4:1"));
   options.earlier_prices = [] {
     const UnixNanos time = std::chrono::sys_days{std::chrono::year{2024} / 3 / 5};
-    return std::map<std::string, EarlierPrice>{{"A", {time, 100}}};
+    return std::map<std::string, StoredSymbol>{{"A", {.last = {time, 100}}}};
   };
   EXPECT_THAT(splits_in(head + after), ElementsAre("A 03-06 4:1"));
   options.jumps = JumpRule::kAsk;
@@ -145,6 +145,41 @@ TEST_F(FileSplits, PricesThatAreMinutesApartAreRescaledOnRequest) {
   EXPECT_THAT(splits_in(text), ElementsAre("A 03-06 4:1"));
   options.bar_seconds = 3600;
   EXPECT_THAT(followed(text), ElementsAre("A 03-06 4:1"));
+}
+
+TEST_F(FileSplits, AStreamRefusesOneThatComesSeveralPricesLate) {
+  const std::string rest = "2024-03-07,A,101,\n2024-03-06,A,,1.5\n";
+  EXPECT_THAT([&] { followed(two_days(150, 100, "") + rest); },
+              ThrowsMessage<Error>(HasSubstr("comes after the price")));
+  EXPECT_THAT(followed(two_days(150, 100, "1.5") + rest), ElementsAre("A 03-06 3:2"));
+}
+
+TEST_F(FileSplits, AllThatNoPriceFollowsAreKeptForTheNextInput) {
+  options.has_sequel = true;
+  const std::string text = two_days(150, 151, "") + "2024-03-07,A,,1.5\n2024-03-20,A,,0.5\n";
+  EXPECT_THAT(splits_in(text), ElementsAre("A 03-07 3:2", "A 03-20 1:2"));
+  EXPECT_EQ(followed(text), splits_in(text));
+}
+
+TEST_F(FileSplits, AHeadingThatDeniesAdjustingIsNotOneOfAdjustedPrices) {
+  const auto under = [&](const std::string& heading) {
+    options.price_column = heading;
+    return splits_in("date,symbol," + heading +
+                     ",split\n2024-03-05,A,150,\n2024-03-06,A,100,1.5\n");
+  };
+  for (const char* raw : {"closeunadj", "Unadjusted Close", "Close (not adjusted)", "non_adj_px"}) {
+    EXPECT_THAT(under(raw), ElementsAre("A 03-06 3:2")) << raw;
+  }
+  for (const char* adjusted : {"Adj Open", "closeadj", "Split-adjusted close"}) {
+    EXPECT_THAT(under(adjusted), IsEmpty()) << adjusted;
+  }
+}
+
+TEST_F(FileSplits, NoneMayBeWrittenInManyWays) {
+  for (const char* none :
+       {"0.000000000000000000e+00", "0E-10", "-0.0", "\"0,0\"", "0:0", "1e+00", "No split", "—"}) {
+    EXPECT_THAT(splits_in(two_days(150, 100, none)), IsEmpty()) << none;
+  }
 }
 
 }  // namespace

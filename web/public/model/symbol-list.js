@@ -20,6 +20,7 @@ const HEADINGS = [
   [CODES, /^([Ss]ym|[Cc]odes?|[Rr]ic)$/, true],
   [NAMES, /^([Ss]tocks?|[Nn]ames?)$/, true],
 ];
+const FOREIGN = /benchmark|currency|etf|hedge|index|parent|proxy|sector/i;
 const FIGURE = /^[-+($]*[0-9][0-9.,]*[)%]?$/;
 /** What a table has in place of a symbol. */
 const NO_SYMBOL = /^(-*|[Nn]\/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?)$/;
@@ -94,6 +95,28 @@ function symbolsIn(lines) {
   return rest.every(isName) ? [] : rest;
 }
 
+/** @typedef {{heading: string, symbols: string[], rank: number}} Column */
+
+/**
+ * The words before Ticker may speak of another instrument than the row's own.
+ * @type {(other: Column, qualified: Column) => boolean}
+ */
+const isRival = (other, qualified) =>
+  qualified.rank === QUALIFIED &&
+  other.rank < QUALIFIED &&
+  !other.symbols.some(isName) &&
+  new Set(other.symbols).size >= new Set(qualified.symbols).size;
+
+/**
+ * Some words surely do, if the row's own symbol is beside them.
+ * @type {(qualified: Column, other: Column) => boolean}
+ */
+const yieldsTo = (qualified, other) =>
+  isRival(other, qualified) &&
+  FOREIGN.test(qualified.heading) &&
+  !/^[Nn]ames?$/.test(other.heading) &&
+  !other.symbols.every((cell) => FIGURE.test(cell));
+
 /** @type {(head: string, isFirst: boolean, lines: string[]) => string[]} */
 function fromTable(head, isFirst, lines) {
   const headings = cellsOf(head);
@@ -109,13 +132,17 @@ function fromTable(head, isFirst, lines) {
     const symbols = cells.filter((cell) => cell && !NO_SYMBOL.test(cell));
     if (rank === NAMES && symbols.filter(isName).length * 2 > symbols.length) return [];
     // A fund's own ticker is the same in all its holdings' rows.
-    return [{ heading, cells, symbols, weight: rank + (new Set(symbols).size > 1 ? PLAIN : 0) }];
+    const weight = rank + (new Set(symbols).size > 1 ? PLAIN : 0);
+    return [{ heading, cells, symbols, rank, weight }];
   });
   if (columns.length === 0) throw noHeading(head);
-  const [best, ...others] = columns.sort((a, b) => b.weight - a.weight);
-  for (const { heading, cells, weight } of others) {
+  const [best, ...others] = columns
+    .filter((column) => !columns.some((other) => yieldsTo(column, other)))
+    .sort((a, b) => b.weight - a.weight);
+  for (const column of others) {
+    const { heading, cells, weight } = column;
     const unlike = cells.filter((cell, at) => cell !== best.cells[at]).length;
-    if (weight < best.weight || unlike * 2 <= cells.length) continue;
+    if ((weight < best.weight && !isRival(column, best)) || unlike * 2 <= cells.length) continue;
     const both = `${shown(best.heading)} and ${shown(heading)}`;
     throw new ListError(`both ${both} may hold the symbols; head the right column Symbol`);
   }
