@@ -76,9 +76,9 @@ def send_frame(
 
 def _may_state_split(frame: "DataFrame") -> bool:
     """Other frames are spared the wait for the cluster."""
-    cells = (str(cell) for heading, column in frame.items() if "split" in str(heading).lower()
-             for cell in column.dropna())
-    return any(re.search("[1-9]", cell) and not re.fullmatch(r"1(\.0*)?", cell) for cell in {*cells})
+    cells = {str(cell) for heading, column in frame.items() if "split" in str(heading).lower()
+             for cell in column.dropna()}
+    return any(re.search("[1-9]", cell) and not re.fullmatch(r"1(\.0*)?", cell) for cell in cells)
 
 
 def feed_frames(
