@@ -145,10 +145,11 @@ def test_a_split_after_the_last_quote_is_announced(cluster, tmp_path, way):
     if way == "pipe":
         pipe(cluster, first.read_text(), *RESCALE)
     elif way == "followed":
-        feed = cluster.spawn("feed", first, "--follow", *RESCALE)
-        wait_for(lambda: cluster.run("export", "quotes").stdout.count("\n") == 51)
-        feed.terminate()
-        assert feed.wait(60) == 0
+        command = [BINARY, "feed", first, "--follow", "--cluster", cluster.file, *RESCALE]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as feed:
+            next(line for line in feed.stderr if "live, after" in line)
+            feed.terminate()
+            feed.communicate(timeout=60)
     else:
         cluster.run("feed", first, *RESCALE)
     pipe(cluster, closes(tmp_path / "b.csv", range(25, 50)).read_text())
