@@ -206,8 +206,9 @@ void show(const Options& options, Publishers& publishers) {
 /// Sends a PUT or DELETE that is void if it arrives after a later request for its view.
 Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request) {
   for (int races = 0;; ++races) {
-    request.headers["Seen-Revision"] = screen::compact(
-        publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}}).value().at("revision"));
+    json::object listing = publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}}).value();
+    // A publisher of 0.6.0 gives none, and ignores the header.
+    request.headers["Seen-Revision"] = screen::compact(listing["revision"]);
     Publishers::Answer answer = publishers.ask(request);
     if (answer.status != kChanged || answer.body["cause"] != "overtaken") return answer;
     if (races == kMaxRaces) throw Error("{}", answer.reason);

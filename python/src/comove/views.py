@@ -150,7 +150,8 @@ def _send(
     """The request is void if it arrives after a later one for its view."""
     races = 0
     while True:
-        seen = {"Seen-Revision": str(publishers.get("views", {"limit": 1})["revision"])}
+        # A publisher of 0.6.0 gives none, and ignores the header.
+        seen = {"Seen-Revision": str(publishers.get("views", {"limit": 1}).get("revision"))}
         try:
             return publishers.change(method, _path(name), body, headers | seen)
         except Refused as refusal:
