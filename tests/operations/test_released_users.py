@@ -77,6 +77,10 @@ def observe(cluster, tokens):
 def test_a_released_cluster_keeps_its_users_and_their_views(release, lost, tmp_path):
     expected = json.loads((release / "expected.json").read_text())
     tokens = expected["secrets"]
+    # Release 0.6.0 gave no gap for what came before a share.
+    if (shared := expected["seen"]["bob"][1])["from"] > START:
+        hidden = {"from": START, "to": shared["from"] - 1, "cause": "view not in force"}
+        shared |= {"from": START, "gaps": [hidden, *shared["gaps"]]}
     cluster = ReleasedCluster(tmp_path)
     shutil.copytree(release, tmp_path, dirs_exist_ok=True)
     for path in list(tmp_path.glob(lost)):
