@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <optional>
 #include <vector>
 
 #include "events/detector.hpp"
@@ -107,20 +108,29 @@ class Past {
 
   std::span<const Course> courses() const { return courses_; }
 
-  /// That of the group's id, or else of a group with most of the smaller one's members.
-  const Course* find(const wire::Group& group) const {
-    if (const Course* own = of(group.id())) return own;
-    return find_elder([&](const Course&, const auto& members) {
-      return 2 * count_shared(members, group.members()) >
-             std::min(members.size(), group.members_size());
+  /// That of the group's id, or else of a group with most of the smaller one's members. All of those
+  /// count as the same, so it is no newer than the oldest.
+  std::optional<Course> find(const wire::Group& group) const {
+    std::optional<Course> found;
+    if (const Course* own = of(group.id())) found = *own;
+    if (found && found->arrived == 0) return found;
+    for_each_elder([&](const Course& course, const auto& members) {
+      const int smaller = std::min(members.size(), group.members_size());
+      if (2 * count_shared(members, group.members()) <= smaller) return;
+      if (!found) found = course;
+      const auto [least, most] = std::minmax({found->arrived, course.arrived});
+      found->arrived = least == 0 ? 0 : most;
     });
+    return found;
   }
 
   /// The search cuts a cluster that is drawing together in several ways, and only one is news.
   bool has_kin_formed(const wire::Group& group) const {
-    return find_elder([&](const Course& course, const auto& members) {
-             return course.formed > 0 && count_shared(members, group.members()) > 0;
-           }) != nullptr;
+    bool has_formed = false;
+    for_each_elder([&](const Course& course, const auto& members) {
+      has_formed |= course.formed > 0 && count_shared(members, group.members()) > 0;
+    });
+    return has_formed;
   }
 
  private:
@@ -129,16 +139,12 @@ class Past {
     return found == courses_.end() ? nullptr : &*found;
   }
 
-  const Course* find_elder(const auto& fits) const {
-    const auto among = [&](const auto& elders) -> const Course* {
-      for (const auto& elder : elders) {
-        const Course* course = of(elder.id());
-        if (course != nullptr && fits(*course, elder.members())) return course;
-      }
-      return nullptr;
+  void for_each_elder(const auto& visit) const {
+    const auto each = [&](const auto& elder) {
+      if (const Course* course = of(elder.id())) visit(*course, elder.members());
     };
-    const Course* listed = among(previous_.groups());
-    return listed != nullptr ? listed : among(previous_.lapsed());
+    std::ranges::for_each(previous_.groups(), each);
+    std::ranges::for_each(previous_.lapsed(), each);
   }
 
   const wire::Result& previous_;
@@ -187,8 +193,8 @@ void advance(Course& course, const wire::Group& group, const Past& past, wire::R
 void follow_groups(wire::Result& result, const Past& past, std::uint32_t known) {
   std::vector<Course> courses;
   for (int g = 0; g < result.groups_size(); ++g) {
-    const Course* const earlier = past.find(result.groups(g));
-    courses.push_back(earlier != nullptr ? *earlier : Course{.arrived = known >= kSpell ? 1U : 0U});
+    const Course fresh{.arrived = known >= kSpell ? 1U : 0U};
+    courses.push_back(past.find(result.groups(g)).value_or(fresh));
     advance(courses.back(), result.groups(g), past, result);
   }
   for (const wire::LapsedGroup& group : result.lapsed()) {

@@ -24,10 +24,12 @@ struct Chain {
       result.set_window(300);
       result.set_states_trends(true);
       std::vector<Clique> groups(size > 0 ? 1 : 0, Clique(size));
+      if (next_to_it > 0) groups.emplace_back(next_to_it);
       for (Clique& members : groups) {
-        std::iota(members.begin(), members.end(), 0);
+        const bool is_other = next_to_it > 0 && &members == &groups.back();
+        std::iota(members.begin(), members.end(), is_other ? 6 : 0);
         wire::Group& group = *result.add_groups();
-        group.set_id(id);
+        group.set_id(is_other ? 99 : id);
         for (const Vertex v : members) group.add_members(std::to_string(1000 + v));
         group.mutable_trend()->set_now(0.8F);
         group.mutable_trend()->add_earlier(0.2F);
@@ -39,6 +41,8 @@ struct Chain {
     return events;
   }
 
+  /// The size of a second group, of the names from the seventh on.
+  Vertex next_to_it = 0;
   wire::Result shape;
   wire::Result last;
 };
@@ -54,6 +58,24 @@ TEST(Spells, AGroupFormsAndGrowsOnceEachWhateverItsId) {
 
 TEST(Spells, AGroupThatWasThereFromTheStartHasNotFormed) {
   EXPECT_THAT(Chain().play(100, 12), IsEmpty());
+}
+
+TEST(Spells, NewNamesThatJoinAnOldGroupHaveNotFormedThoughItTakesTheirId) {
+  Chain chain;
+  chain.next_to_it = 5;
+  chain.play(40, 0);
+  chain.play(3, 6);
+  chain.next_to_it = 0;
+  EXPECT_THAT(chain.play(20, 11), IsEmpty());
+}
+
+TEST(Spells, TwoNewPiecesThatJoinHaveFormedOnce) {
+  Chain chain;
+  chain.play(40, 0);
+  chain.next_to_it = 5;
+  chain.play(3, 6);
+  chain.next_to_it = 0;
+  EXPECT_THAT(chain.play(20, 11), ElementsAre(Pair(12, wire::StoredEvent::FORMED)));
 }
 
 TEST(Spells, ANightIsNoPartOfASpell) {
