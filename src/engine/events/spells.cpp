@@ -108,8 +108,8 @@ class Past {
 
   std::span<const Course> courses() const { return courses_; }
 
-  /// That of the group's id, or else of a group with most of the smaller one's members. All of those
-  /// count as the same, so it is no newer than the oldest.
+  /// That of the group's id, or else of a group with most of the smaller one's members. All of
+  /// those count as the same, so it is no newer than the oldest.
   std::optional<Course> find(const wire::Group& group) const {
     std::optional<Course> found;
     if (const Course* own = of(group.id())) found = *own;
