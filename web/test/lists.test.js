@@ -37,6 +37,12 @@ test("a change keeps another's changes, and pins nothing that was inherited", ()
   assert.deepEqual(sent, { ...BLANK, symbols: ["B", "C", "D"], window: 60, robust: true });
 });
 
+test("one whose share is removed keeps none that another has given meanwhile", () => {
+  const opened = { ...BLANK, shares: ["user:bob"] };
+  const current = { ...BLANK, shares: ["manage:user:bob", "user:cy"] };
+  assert.deepEqual(withChanges(opened, BLANK, current).shares, ["user:cy"]);
+});
+
 test("a name that is taken is not mistaken for another cluster", async (context) => {
   globalThis.location = new URL("http://desk.test/");
   const refusal = JSON.stringify({ reason: "it is taken", cause: "name taken" });

@@ -287,6 +287,14 @@ test("currencies that were accepted apart are asked about together", () => {
   assert.ok(waitsAfter([PRICED, yen, `${PRICED}/KO,JPY,700`], SIGN).includes("currency"));
 });
 
+test("multipliers that were left out while all were 1 are asked about when one is not", () => {
+  const plain = "Symbol,Quantity,Price,Multiplier/XOM,5,80,1/CVX,3,65,1.00";
+  const sized = `${plain}/KO,2,7,100`;
+  assert.deepEqual(waitsAfter([plain, `${plain}/KO,2,7,1`], SIGN), []);
+  assert.deepEqual(waitsAfter([plain, sized], SIGN), ["factor"]);
+  assert.deepEqual(waitsAfter([sized, sized], SIGN), []);
+});
+
 test("counting what the feed lacks counts no total", () => {
   const text = "Book,Symbol,Value\nA,XOM,500\nA,CVX,300\nA,BRK B,100\n";
   assert.deepEqual(money(`${text}Total,,900`, { unmatched: "in" }), [900, 900]);

@@ -52,12 +52,15 @@ export function withChanges(opened, wanted, current) {
     const kept = current[field].filter((one) => after.has(one) || !before.has(one));
     return [...new Set([...kept, ...wanted[field].filter((one) => !before.has(one))])];
   };
+  /** @type {(definition: Definition, share: string) => boolean} */
+  const names = ({ shares }, share) =>
+    shares.some((one) => one.replace(/^manage:/, "") === share.replace(/^manage:/, ""));
   const changed = [...NUMBERS, ...FLAGS].filter((field) => wanted[field] !== opened[field]);
   return {
     ...current,
     ...Object.fromEntries(changed.map((field) => [field, wanted[field]])),
     symbols: merged("symbols"),
-    shares: merged("shares"),
+    shares: merged("shares").filter((share) => names(wanted, share) || !names(opened, share)),
   };
 }
 

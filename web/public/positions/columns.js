@@ -35,6 +35,7 @@ export const [LABELS, SYMBOLS_TOO] = [0, 1];
 export const FACTORS = /** @type {const} */ (["factor", "factor2", "factor3"]);
 
 const SHORT = /\bshorts?\b(?![ -]term)|\bsold\b|\bsell\b/i;
+const ONE = /^1([.,]0*)?$/;
 const DATE_WORD =
   /^(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?|oct|nov|dec|(?:septem|octo|novem|decem)ber|(?:mon|tues|wednes|thurs|fri|satur|sun)day|[ap]m)$/;
 
@@ -145,7 +146,13 @@ export function groundsOf(sheet, choices) {
     return words.filter((word) => areKinds || SHORT.test(word)).map((word) => `${at} ${word}`);
   });
   const remarks = remarksOf(sheet, choices).flatMap((text) => wordsIn(text) || []);
+  const scaling = [...headings.keys()].filter(
+    (at) => headings[at].kind === "factor" && cellsOf(at).some((cell) => !ONE.test(cell)),
+  );
+  const unused = FACTORS.filter((role) => choices.price !== NONE && choices[role] === NONE);
+  const leftOut = scaling.filter((at) => FACTORS.every((role) => choices[role] !== at));
   return {
+    ...Object.fromEntries(unused.map((role) => [role, leftOut.map(String)])),
     decimals: [mark ?? (unclear ? "unclear" : "")].filter(Boolean),
     currency: choices.currency === NONE ? currencies.filter(Boolean) : [],
     side: choices.side === NONE && choices.shorts === NONE ? [...remarks, ...labels] : [],
