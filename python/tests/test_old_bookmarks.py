@@ -3,7 +3,7 @@
 import pytest
 
 import comove
-from support import LocalCluster, json_lines
+from support import LocalCluster, json_lines, wait_for
 
 START = 1_700_000_000
 
@@ -59,3 +59,27 @@ def test_a_bookmark_of_release_0_6_0_resumes(tmp_path, text, words, stored):
         for before in stored, 8:
             (totals,) = json_lines(cluster.run("feed", file, "--json").stdout)
             assert (totals["resumed_after"], totals["acked"]) == (before, 8 - before)
+
+
+@pytest.mark.parametrize("flags", [[], ["--twin", "day"], ["--twin", "other"]])
+@pytest.mark.parametrize("counted", [0, 2, 3])
+def test_rows_that_were_refused_a_twin_of_release_0_6_0_are_sent_again(tmp_path, counted, flags):
+    """Its bookmark has at most their count. A run fails if that is more than the log can trace."""
+    (file := tmp_path / "q.csv").write_text(TICKS)
+    words = f"5 0 3e80b318e79cc09a a588113c611402e8 e79cc09b 95e9a816 0 {counted}"
+    times = [(4_000_000_000 if n % 2 else START + 10 + n) * 10**9 for n in range(5)]
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        def prices():
+            lines = cluster.run("export", "quotes").stdout.split()[1:]
+            return sorted(line.split(",")[2] for line in lines)
+
+        old = comove.Feed(cluster.file, history=True, twin="day")
+        old.send_many(["A"] * 5, [f"10{n}.25" for n in range(5)], times_ns=times,
+                      numbers=range(1, 6), cursor=f"file/2 {-2**63} {-2**63} 0 {words}")
+        assert old.flush().refused == 2
+        old.close()
+        follower = cluster.spawn("feed", file, "--follow", *flags)
+        wait_for(lambda: "107.25" in prices())
+        follower.terminate()
+        assert follower.wait(60) == (counted > 2)
+        assert prices() == [f"10{n}.25" for n in range(8)]

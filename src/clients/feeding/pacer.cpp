@@ -103,7 +103,7 @@ void Pacer::run(const std::stop_token& stop) {
   if (is_cut_off() || (has_begun && has_held_back())) {
     spdlog::info(
         "the line is left open for the rest: run this again, or end it with `comove retire`");
-    return;
+    return fail_for_earlier_runs(lost);
   }
   if (!has_begun) return withdraw();
   // To play a source again once it is over is to play it anew, with another shift.
@@ -118,6 +118,10 @@ void Pacer::run(const std::stop_token& stop) {
         "stored, and count for the next version",
         fmt::group_digits(late));
   }
+  fail_for_earlier_runs(lost);
+}
+
+void Pacer::fail_for_earlier_runs(std::uint64_t lost) const {
   if (lost != 0) {
     throw Error(
         "{} quotes that an earlier run sent may not be stored, and cannot be sent again by "
@@ -324,8 +328,13 @@ std::uint64_t Pacer::start() {
 std::optional<Bookmark> Pacer::stored_bookmark() {
   std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor(), has_sites_);
   if (!stored) return stored;
+  const std::uint64_t counted = stored->unstored.size();
   for (const auto [first, last] : from_wire(feed_.first_receipt().owed(), 1)) {
     stored->unstored.add(first - 1, std::min(last, stored->quotes));
+  }
+  if (!stored->delay) {  // The log has traced what release 0.6.0 only counted.
+    std::uint64_t& untraced = stored->unstored.untraced;
+    untraced -= std::min(untraced, stored->unstored.size() - counted);
   }
   return stored;
 }
@@ -398,7 +407,7 @@ std::uint64_t Pacer::resume(const Bookmark& stored, PlacedQuotes unstored) {
   // Each cursor lists those that are yet to be sent, unless the log does.
   for (const auto& [place, quote] : unstored) unstored_.add(place, place + 1);
   for (const auto [first, last] : from_wire(feed_.first_receipt().owed(), 1)) {
-    unstored_.remove(first - 1, last);
+    if (stored.delay) unstored_.remove(first - 1, last);
   }
   unstored_.untraced = stored.unstored.untraced;
 

@@ -133,6 +133,8 @@ class Pacer {
   [[noreturn]] void refuse_as_past(std::span<const Quote> quotes);
   void send_again(const PlacedQuotes& quotes);
   bool is_cut_off() const;
+  /// Throws Error if they have left so many quotes that cannot be sent, or a split.
+  void fail_for_earlier_runs(std::uint64_t lost) const;
   bool has_held_back() const;
   /// Whether the log lacks splits of the source for which no earlier run has failed.
   bool has_newly_missed_splits() const;

@@ -1,5 +1,7 @@
 #include "roles/gateway/feed_service.hpp"
 
+#include "roles/gateway/owed_places.hpp"
+
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -318,7 +320,7 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
   receipt.set_step_s(committed_.settings().step_s());
   if (!last) {
     receipt.set_cursor(line.cursor());
-    *receipt.mutable_owed() = line.owed().ranges();
+    *receipt.mutable_owed() = owed_by(line, committed_.twins());
     *receipt.mutable_floor() = line.earlier_floor();
     receipt.mutable_floor()->set_is_left_open(line.floor().is_left_open());
     receipt.set_reached_ns(count(reached_time(line)));

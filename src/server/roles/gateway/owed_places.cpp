@@ -101,4 +101,22 @@ void settle_owed(wire::LineState& line, const wire::QuotesRecord& record) {
   line.mutable_owed()->set_through(record.places().through());
 }
 
+wire::NumberRanges owed_by(const wire::LineState& line, const TwinBook& twins) {
+  if (!line.cursor().starts_with("file/2 ") || line.floor().since_cursor() == wire::Floor::QUOTES) {
+    return line.owed().ranges();
+  }
+  const TwinRun* run = twins.find(line.name(), line.run());
+  if ((run == nullptr || run->through() == 0) && !line.fenced_runs().empty()) {
+    run = twins.find(line.name(), *line.fenced_runs().rbegin());
+  }
+  if (run == nullptr || run->stored().bytes() == 0) return {};
+  const NumberRange span{
+      std::max({run->refused().first, run->stored().known_from(), std::uint64_t{1}}),
+      run->refused().last};
+  if (span.first > span.last) return {};
+  const wire::NumberRanges lacking =
+      to_wire(without({&span, 1}, run->stored().overlapping(span)), 1);
+  return lacking.ByteSizeLong() <= budget::kOwedBytes ? lacking : wire::NumberRanges{};
+}
+
 }  // namespace comove

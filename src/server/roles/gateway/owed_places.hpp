@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "comove/record.pb.h"
+#include "roles/gateway/twins/twin_book.hpp"
 
 namespace comove {
 
@@ -21,5 +22,9 @@ bool bears_on_owed(const wire::LineState& line, const wire::QuotesRecord& record
 /// Whether all that the line would owe after the record is within the bound.
 bool has_room_to_owe(const wire::LineState& line, const wire::QuotesRecord& record);
 void settle_owed(wire::LineState& line, const wire::QuotesRecord& record);
+
+/// What the line's cursor owes. For one that `feed --twin` of release 0.6.0 has stored, which gave
+/// no places, those are the numbers that its run was refused and still lacks.
+wire::NumberRanges owed_by(const wire::LineState& line, const TwinBook& twins);
 
 }  // namespace comove

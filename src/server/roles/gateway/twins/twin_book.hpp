@@ -53,6 +53,8 @@ class TwinRun {
     return refused_.first <= number && number <= refused_.last;
   }
 
+  /// Spans all the numbers that were refused.
+  NumberRange refused() const { return refused_; }
   const NumberSet& stored() const { return stored_; }
   const TwinDoubts& doubts() const { return doubts_; }
   /// As TwinPrints::from().
@@ -81,7 +83,7 @@ class TwinRun {
   std::uint64_t records_;
   UnixNanos reached_;
   UnixNanos doubtful_until_;
-  NumberRange refused_;  ///< Spans them all.
+  NumberRange refused_;
   NumberSet stored_;
   std::vector<wire::Hole> holes_;  ///< In order.
   wire::Hole given_up_;            ///< Spans the times of those that were dropped while open.
