@@ -66,7 +66,13 @@ Rank rank_of(const std::string& cell, bool is_in_first_row = false) {
 }
 
 bool is_figure(const std::string& cell) {
-  static const std::regex form{"[-+($]*[0-9][0-9.,]*[)%]?"};
+  static const std::regex form{"[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?"};
+  return fits(cell, form);
+}
+
+/// As in Tokyo, Hong Kong and Shanghai.
+bool is_numeric_code(const std::string& cell) {
+  static const std::regex form{"[0-9]{4,6}"};
   return fits(cell, form);
 }
 
@@ -99,6 +105,10 @@ bool is_name(const std::string& cell) {
          !absl::AsciiStrToLower(cell).ends_with(" equity");
 }
 
+bool are_names(const Cells& cells) {
+  return std::ranges::count_if(cells, is_name) * 2 > std::ssize(cells);
+}
+
 /// Symbols with spaces look like BRK B, brk b or XOM US Equity.
 bool is_prose(const std::string& cell) {
   const Cells words = absl::StrSplit(cell, ' ', absl::SkipEmpty());
@@ -114,6 +124,13 @@ Error no_symbol(std::string_view cell) {
 
 Error no_heading(std::string_view line) {
   return Error("no heading in {} is that of symbols; head their column Symbol", shown(line));
+}
+
+Error unclear_row(std::string_view line) {
+  return Error(
+      "{} may be a row of a table, or several symbols; head the column of symbols Symbol, or give "
+      "each its own line",
+      shown(line));
 }
 
 /// A feed may have such a symbol as Crude Oil.
@@ -172,11 +189,13 @@ std::vector<Cells> columns_of(const std::vector<Cells>& rows) {
 
 /// The symbols of a table with no headings, or none if the rows are no table.
 Cells from_bare_table(const std::vector<Cells>& columns, std::string_view first_line) {
+  static const std::regex no_value{"n/?a|nan|none|null|-?inf", std::regex::icase};
   Cells symbols;
   std::size_t most = 0;
   std::vector<const Cells*> others;
   for (const Cells& cells : columns) {
-    if (has_lower_case(cells[0]) && std::all_of(cells.begin() + 1, cells.end(), is_figure)) {
+    if (has_lower_case(cells[0]) && !fits(cells[0], no_value) &&
+        std::all_of(cells.begin() + 1, cells.end(), is_figure)) {
       throw no_heading(first_line);
     }
     if (std::ranges::none_of(cells, is_in_capitals)) others.push_back(&cells);
@@ -185,16 +204,19 @@ Cells from_bare_table(const std::vector<Cells>& columns, std::string_view first_
         std::ranges::count_if(std::set(cells.begin(), cells.end()), is_plain_symbol);
     if (symbols.empty() || plain > most) std::tie(symbols, most) = std::tie(cells, plain);
   }
+  const auto is_long = [](const std::string& cell) {
+    return cell.size() > 5 && std::ranges::all_of(cell, absl::ascii_isalpha);
+  };
+  if (std::ranges::all_of(columns[0], is_numeric_code) && std::ranges::any_of(symbols, is_long)) {
+    throw unclear_row(first_line);
+  }
   bool is_unclear = false;
   for (const Cells* cells : others) {
     if (!symbols.empty() && !std::ranges::all_of(*cells, may_be_symbol)) return symbols;
     is_unclear |= !symbols.empty() || std::ranges::all_of(*cells, is_figure);
   }
   if (!is_unclear) return {};
-  throw Error(
-      "{} may be a row of a table, or several symbols; head the column of symbols Symbol, or give "
-      "each its own line",
-      shown(first_line));
+  throw unclear_row(first_line);
 }
 
 Cells without_heading(Lines lines) {
@@ -209,6 +231,12 @@ Cells without_heading(Lines lines) {
   for (std::size_t at = 0; at < rows.size(); ++at) {
     if (trimmed(lines[at]).find_first_of("\"'") != 0) refuse_sentences(rows[at]);
     all.insert(all.end(), rows[at].begin(), rows[at].end());
+  }
+  const auto has_value = [](const Cells& row) {
+    return count_filled(row) > 1 && is_figure(row.back());
+  };
+  if (rows.size() > 1 && std::ranges::count_if(rows, has_value) * 2 > std::ssize(rows)) {
+    throw unclear_row(lines[std::ranges::find_if(rows, has_value) - rows.begin()]);
   }
   return all;
 }
@@ -250,8 +278,7 @@ Column weigh_column(const Cells& headings, std::size_t at, Rank rank,
     if (!is_no_symbol(column.cells.back())) column.symbols.push_back(cell);
   }
   const Cells& symbols = column.symbols;
-  if (rank == kNames && std::ranges::count_if(symbols, is_name) * 2 > std::ssize(symbols))
-    return column;
+  if (rank == kNames && are_names(symbols)) return column;
   // A fund's own ticker is the same in all its holdings' rows.
   const bool varies = std::ranges::adjacent_find(symbols, std::not_equal_to{}) != symbols.end();
   column.weight = rank + (varies ? kPlain : kNone);
@@ -264,8 +291,7 @@ bool is_rival(const Column& other, const Column& qualified) {
     return std::set(cells.begin(), cells.end()).size();
   };
   return qualified.rank == kQualified && other.weight != 0 && other.rank < kQualified &&
-         std::ranges::none_of(other.symbols, is_name) &&
-         distinct(other.symbols) >= distinct(qualified.symbols);
+         !are_names(other.symbols) && distinct(other.symbols) >= distinct(qualified.symbols);
 }
 
 /// Some words surely do, if the row's own symbol is beside them.

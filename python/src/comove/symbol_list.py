@@ -32,7 +32,8 @@ SHORT_HEADINGS = [(CODES, "[Ss]ym|[Cc]odes?|[Rr]ic"), (NAMES, "[Ss]tocks?|[Nn]am
 """These count only in the first row, and not in capitals, since SYM is a symbol."""
 FOREIGN = re.compile("(?ai)benchmark|currency|etf|hedge|index|parent|proxy|sector")
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
-FIGURE = re.compile("[-+($]*[0-9][0-9.,]*[)%]?")
+FIGURE = re.compile("[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?")
+NO_VALUE = re.compile("(?ai)n/?a|nan|none|null|-?inf")
 NO_SYMBOL = re.compile("-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?")
 """What a table has in place of a symbol."""
 
@@ -106,7 +107,7 @@ class _Column(NamedTuple):
 
     def is_rival_of(self, qualified: "_Column") -> bool:
         """The words before Ticker may speak of another instrument than the row's own."""
-        return (self.rank < qualified.rank == QUALIFIED and not any(map(_is_name, self.symbols))
+        return (self.rank < qualified.rank == QUALIFIED and not _are_names(self.symbols)
                 and len({*self.symbols}) >= len({*qualified.symbols}))
 
     def yields_to(self, other: "_Column") -> bool:
@@ -132,7 +133,7 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
             continue
         cells = [cell_in(row, at) for row in rows]
         symbols = [cell for cell in cells if not NO_SYMBOL.fullmatch(cell)]
-        if rank > NAMES or sum(map(_is_name, symbols)) * 2 <= len(symbols):
+        if rank > NAMES or not _are_names(symbols):
             # A fund's own ticker is the same in all its holdings' rows.
             weight = rank + PLAIN * (len({*symbols}) > 1)
             columns.append(_Column(heading, cells, symbols, rank, weight))
@@ -170,19 +171,26 @@ def _without_heading(lines: list[str]) -> list[str]:
     columns = [cells for cells in zip(*rows) if any(cells)] if len(rows) > 1 else []
     if len(columns) > 1:
         for first, *rest in columns:
-            if re.search("[a-z]", first) and all(map(FIGURE.fullmatch, rest)):
+            is_word = re.search("[a-z]", first) and not NO_VALUE.fullmatch(first)
+            if is_word and all(map(FIGURE.fullmatch, rest)):
                 raise _no_heading(lines[0])
         symbols = max((cells for cells in columns if all(map(_is_in_capitals, cells))),
                       key=lambda cells: len({*filter(_is_plain_symbol, cells)}), default=None)
+        has_codes = all(re.fullmatch("[0-9]{4,6}", cell) for cell in columns[0])  # As in Tokyo.
+        if has_codes and any(re.fullmatch("[A-Z]{6,}", cell) for cell in symbols or ()):
+            raise _unclear_row(lines[0])
         others = [cells for cells in columns if not any(map(_is_in_capitals, cells))]
         if symbols and not all(_may_be_symbol(cell) for cells in others for cell in cells):
             return list(symbols)
         if any(symbols or all(map(FIGURE.fullmatch, cells)) for cells in others):
-            raise Error(f"{_shown(lines[0])} may be a row of a table, or several symbols; head the "
-                        "column of symbols Symbol, or give each its own line")
+            raise _unclear_row(lines[0])
     for line, row in zip(lines, rows):
         if not line.lstrip(" ").startswith(('"', "'")):
             _refuse_sentences(row)
+    valued = [line for line, row in zip(lines, rows)
+              if sum(map(bool, row)) > 1 and FIGURE.fullmatch(row[-1])]
+    if len(valued) * 2 > len(rows) > 1:
+        raise _unclear_row(valued[0])
     return [cell for row in rows for cell in row]
 
 
@@ -200,6 +208,10 @@ def _may_be_symbol(cell: str) -> bool:
 
 def _is_name(cell: str) -> bool:
     return bool(re.search("^[A-Z][a-z]| ", cell)) and not cell.lower().endswith(" equity")
+
+
+def _are_names(cells: list[str]) -> bool:
+    return sum(map(_is_name, cells)) * 2 > len(cells)
 
 
 def _is_prose(cell: str) -> bool:
@@ -223,6 +235,11 @@ def _shown(text: str) -> str:
 
 def _no_symbol(cell: str) -> Error:
     return Error(f"{_shown(cell)} is not a symbol; remove its line")
+
+
+def _unclear_row(line: str) -> Error:
+    return Error(f"{_shown(line)} may be a row of a table, or several symbols; head the column of "
+                 "symbols Symbol, or give each its own line")
 
 
 def _no_heading(line: str) -> Error:

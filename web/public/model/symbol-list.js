@@ -21,7 +21,8 @@ const HEADINGS = [
   [NAMES, /^([Ss]tocks?|[Nn]ames?)$/, true],
 ];
 const FOREIGN = /benchmark|currency|etf|hedge|index|parent|proxy|sector/i;
-const FIGURE = /^[-+($]*[0-9][0-9.,]*[)%]?$/;
+const FIGURE = /^[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?$/;
+const NO_VALUE = /^(n\/?a|nan|none|null|-?inf)$/i;
 /** What a table has in place of a symbol. */
 const NO_SYMBOL = /^(-*|[Nn]\/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?)$/;
 
@@ -179,25 +180,29 @@ function withoutHeading(lines) {
   const isFigure = (/** @type {string} */ cell) => FIGURE.test(cell);
   if (columns.length > 1) {
     const isHeaded = (/** @type {string[]} */ [first, ...rest]) =>
-      /[a-z]/.test(first) && rest.every(isFigure);
+      /[a-z]/.test(first) && !NO_VALUE.test(first) && rest.every(isFigure);
     if (columns.some(isHeaded)) throw noHeading(lines[0]);
     const count = (/** @type {string[]} */ cells) => new Set(cells.filter(isPlainSymbol)).size;
     const [symbols] = columns
       .filter((cells) => cells.every(isInCapitals))
       .sort((a, b) => count(b) - count(a));
+    const hasCodes = columns[0].every((cell) => /^[0-9]{4,6}$/.test(cell)); // As in Tokyo.
+    if (hasCodes && symbols?.some((cell) => /^[A-Z]{6,}$/.test(cell))) throw unclearRow(lines[0]);
     const others = columns.filter((cells) => !cells.some(isInCapitals));
     const mayBeSymbols = (/** @type {string[]} */ cells) =>
       cells.every((cell) => /^[a-z.]{1,5}$/.test(cell) && !/^(long|short|buy|sell)$/.test(cell));
     if (symbols && !others.every(mayBeSymbols)) return symbols;
     if (symbols ? others.length > 0 : others.some((cells) => cells.every(isFigure))) {
-      throw new ListError(
-        `${shown(lines[0])} may be a row of a table, or several symbols; head the column of symbols Symbol, or give each its own line`,
-      );
+      throw unclearRow(lines[0]);
     }
   }
   const bare = rows.flatMap((row, at) => (/["']/.test(lines[at].trim()[0]) ? [] : row));
   const prose = bare.find(isSentence);
   if (prose) throw noSymbol(prose);
+  const valued = lines.filter(
+    (_, at) => rows[at].filter(Boolean).length > 1 && isFigure(rows[at].at(-1) ?? ""),
+  );
+  if (rows.length > 1 && valued.length * 2 > rows.length) throw unclearRow(valued[0]);
   return rows.flat();
 }
 
@@ -226,6 +231,12 @@ const shown = (text) => `"${text.slice(0, 60)}${text.length > 60 ? "..." : ""}"`
 
 /** @type {(cell: string) => ListError} */
 const noSymbol = (cell) => new ListError(`${shown(cell)} is not a symbol; remove its line`);
+
+/** @type {(line: string) => ListError} */
+const unclearRow = (line) =>
+  new ListError(
+    `${shown(line)} may be a row of a table, or several symbols; head the column of symbols Symbol, or give each its own line`,
+  );
 
 /** @type {(line: string) => ListError} */
 const noHeading = (line) =>

@@ -110,12 +110,7 @@ wire::NumberRanges owed_by(const wire::LineState& line, const TwinBook& twins) {
     run = twins.find(line.name(), *line.fenced_runs().rbegin());
   }
   if (run == nullptr || run->stored().bytes() == 0) return {};
-  const NumberRange span{
-      std::max({run->refused().first, run->stored().known_from(), std::uint64_t{1}}),
-      run->refused().last};
-  if (span.first > span.last) return {};
-  const wire::NumberRanges lacking =
-      to_wire(without({&span, 1}, run->stored().overlapping(span)), 1);
+  const wire::NumberRanges lacking = to_wire(run->passed_over(), 1);
   return lacking.ByteSizeLong() <= budget::kOwedBytes ? lacking : wire::NumberRanges{};
 }
 

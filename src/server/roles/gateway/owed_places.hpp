@@ -24,7 +24,7 @@ bool has_room_to_owe(const wire::LineState& line, const wire::QuotesRecord& reco
 void settle_owed(wire::LineState& line, const wire::QuotesRecord& record);
 
 /// What the line's cursor owes. For one that `feed --twin` of release 0.6.0 has stored, which gave
-/// no places, those are the numbers that its run was refused and still lacks.
+/// no places, those are the numbers that its run has passed and still lacks.
 wire::NumberRanges owed_by(const wire::LineState& line, const TwinBook& twins);
 
 }  // namespace comove

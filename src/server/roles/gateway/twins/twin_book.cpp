@@ -126,6 +126,14 @@ void TwinRun::give_up_oldest_hole() {
   holes_.erase(holes_.begin());
 }
 
+std::vector<NumberRange> TwinRun::passed_over() const {
+  const NumberRange all{std::max<std::uint64_t>(stored_.known_from(), 1), through_};
+  if (all.first > all.last || is_lack(given_up_)) return {};
+  std::vector<NumberRange> holes;
+  for (const wire::Hole& hole : holes_) append(holes, {hole.first(), hole.last()});
+  return without(without({&all, 1}, stored_.overlapping(all)), holes);
+}
+
 bool TwinRun::overlaps_hole(NumberRange range) const {
   const auto hole = std::ranges::lower_bound(holes_, range.first, {}, &wire::Hole::last);
   return hole != holes_.end() && hole->first() <= range.last;

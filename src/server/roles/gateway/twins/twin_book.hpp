@@ -53,9 +53,9 @@ class TwinRun {
     return refused_.first <= number && number <= refused_.last;
   }
 
-  /// Spans all the numbers that were refused.
-  NumberRange refused() const { return refused_; }
   const NumberSet& stored() const { return stored_; }
+  /// The numbers that its twins have passed, and that it is known to lack.
+  std::vector<NumberRange> passed_over() const;
   const TwinDoubts& doubts() const { return doubts_; }
   /// As TwinPrints::from().
   std::span<const Print> prints_from(std::uint64_t number) const;
@@ -83,7 +83,7 @@ class TwinRun {
   std::uint64_t records_;
   UnixNanos reached_;
   UnixNanos doubtful_until_;
-  NumberRange refused_;
+  NumberRange refused_;  ///< Spans them all.
   NumberSet stored_;
   std::vector<wire::Hole> holes_;  ///< In order.
   wire::Hole given_up_;            ///< Spans the times of those that were dropped while open.
