@@ -87,7 +87,8 @@ bool has_lower_case(std::string_view cell) {
 }
 
 bool is_in_capitals(const std::string& cell) {
-  return std::ranges::any_of(cell, absl::ascii_isupper) && !has_lower_case(cell);
+  return std::ranges::any_of(cell, absl::ascii_isupper) && !has_lower_case(cell) &&
+         !is_figure(cell);
 }
 
 bool is_plain_symbol(const std::string& cell) {

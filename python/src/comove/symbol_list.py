@@ -195,7 +195,8 @@ def _without_heading(lines: list[str]) -> list[str]:
 
 
 def _is_in_capitals(cell: str) -> bool:
-    return bool(re.search("[A-Z]", cell)) and not re.search("[a-z]", cell)
+    return bool(re.search("[A-Z]", cell) and not re.search("[a-z]", cell)
+                and not FIGURE.fullmatch(cell))
 
 
 def _is_plain_symbol(cell: str) -> bool:

@@ -105,7 +105,7 @@ function symbolsIn(lines) {
 const isRival = (other, qualified) =>
   qualified.rank === QUALIFIED &&
   other.rank < QUALIFIED &&
-  !other.symbols.some(isName) &&
+  !areNames(other.symbols) &&
   new Set(other.symbols).size >= new Set(qualified.symbols).size;
 
 /**
@@ -131,7 +131,7 @@ function fromTable(head, isFirst, lines) {
     if (rank === NONE) return [];
     const cells = holdings.map((row) => (isNote(row) && !isPlainSymbol(row[at]) ? "" : row[at]));
     const symbols = cells.filter((cell) => cell && !NO_SYMBOL.test(cell));
-    if (rank === NAMES && symbols.filter(isName).length * 2 > symbols.length) return [];
+    if (rank === NAMES && areNames(symbols)) return [];
     // A fund's own ticker is the same in all its holdings' rows.
     const weight = rank + (new Set(symbols).size > 1 ? PLAIN : 0);
     return [{ heading, cells, symbols, rank, weight }];
@@ -207,7 +207,7 @@ function withoutHeading(lines) {
 }
 
 /** @type {(cell: string) => boolean} */
-const isInCapitals = (cell) => /[A-Z]/.test(cell) && !/[a-z]/.test(cell);
+const isInCapitals = (cell) => /[A-Z]/.test(cell) && !/[a-z]/.test(cell) && !FIGURE.test(cell);
 
 /** @type {(cell?: string) => boolean} */
 const isPlainSymbol = (cell = "") => isInCapitals(cell) && !cell.includes(" ");
@@ -225,6 +225,9 @@ const isSentence = (cell) =>
 
 /** @type {(cell: string) => boolean} */
 const isName = (cell) => /^[A-Z][a-z]| /.test(cell) && !/ equity$/i.test(cell);
+
+/** @type {(cells: string[]) => boolean} */
+const areNames = (cells) => cells.filter(isName).length * 2 > cells.length;
 
 /** @type {(text: string) => string} */
 const shown = (text) => `"${text.slice(0, 60)}${text.length > 60 ? "..." : ""}"`;
