@@ -414,7 +414,7 @@ def back_up_a_follower(rig, _):
     unit.start()
 
 
-def restore_from_backup(rig, _):
+def restore_from_backup(rig, recorder):
     """The backup is of the last gateway to stop, so that no acknowledged quote may be missing."""
     gateways = rig.gateways()
     last = rig.units[gateways[0]["host"]]
@@ -426,4 +426,5 @@ def restore_from_backup(rig, _):
         wipe(rig.data(node), None)
     put_back(rig.data(gateways[0]), backup)
     start(rig.units.values())
-    rig.found()
+    with recorder.restoring():
+        rig.found()

@@ -62,11 +62,12 @@ def _prepare(campaign, folder):
         declared = [word for line in load.lines for word in ("--line", line)]
         rig = Rig(folder, campaign.machines, campaign.supervised, [*campaign.flags, *declared],
                   campaign.zones)
-        return rig, Recorder(rig.target, folder, load, SMALL_CROWD, uses_python_client=True)
+        return rig, Recorder(rig.target, folder, load, SMALL_CROWD, uses_python_client=True,
+                             has_desk=True)
     rig = Rig(folder, campaign.machines, campaign.supervised, campaign.flags, campaign.zones)
     if FULL_LOAD:
-        return rig, Recorder(rig.target, folder, Generated())
-    return rig, Recorder(rig.target, folder, Generated("small"), SMALL_CROWD)
+        return rig, Recorder(rig.target, folder, Generated(), has_desk=True)
+    return rig, Recorder(rig.target, folder, Generated("small"), SMALL_CROWD, has_desk=True)
 
 
 def _run(campaign, folder, only):

@@ -28,6 +28,7 @@ HISTORY_PAGE_STEPS = 100
 RANGES_AT_ONCE = 8  # A publisher's limit, in docs/api.md.
 WORKERS = min(8, len(os.sched_getaffinity(0)))
 VERSION_CELL = re.compile(rb",\d*\n")
+SPLIT_ROWS = re.compile(rb"(.*,\d+:\d+\n)*")
 
 
 def workers():
@@ -35,14 +36,16 @@ def workers():
     return ProcessPoolExecutor(WORKERS, multiprocessing.get_context("spawn"), os.nice, [19])
 
 
-def collect(target, folder, note, settings, views, load):
+def collect(target, folder, note, settings, views, load, desk=None):
     # A later version may be sealed after the export has been read.
     span = load.live_from, target.json_lines("settings")[0]["after_version"]
     with ThreadPoolExecutor() as threads, ThreadPoolExecutor(RANGES_AT_ONCE) as askers:
         jobs = [threads.submit(_export, target, folder, note, rules_of(settings), load)]
+        if desk:
+            jobs.append(askers.submit(desk.collect, span, settings))
         for view in views:
             jobs.append(threads.submit(_replay, target, note, view, span))
-            jobs.append(askers.submit(_history, target, note, view, span, settings))
+            jobs.append(askers.submit(note_history, target, note, view, span, settings))
         for job in jobs:
             job.result()
 
@@ -78,7 +81,7 @@ def _replay(target, note, view, span):
             note("replayed", view=view, version=message["version"], digest=message["digest"])
 
 
-def _history(target, note, view, span, settings):
+def note_history(target, note, view, span, settings):
     page = HISTORY_PAGE_STEPS * settings["step"]
     for address in target.publishers:
         with contextlib.closing(target.http(address, 60)) as connection:
@@ -120,8 +123,11 @@ def read_export(exported, comparison, rules, note):
     lines = {"lines_by_symbol": comparison.lines_by_symbol, "usual_line": comparison.usual_line}
     digest = functools.partial(_digest_block, exported.readline(), rules, lines)
     tables, stored = [], 0
-    for pair, probes, load, cuts in _map_blocks(exported, digest):
+    for pair, probes, load, cuts, splits in _map_blocks(exported, digest):
         tables.append(pair)
+        for row in splits:
+            ts, symbol, *_, ratio = row.decode().split(",")
+            note("split stored", split=[symbol, int(ts), *map(int, ratio.split(":"))])
         for line, due, version, count in cuts:
             note("cut", line=line, due=due, version=version, count=count)
         for row in probes:
@@ -146,6 +152,9 @@ def _map_blocks(exported, digest):
 
 
 def _digest_block(header, rules, lines, block):
+    splits = SPLIT_ROWS.match(block)[0]
+    if b",split" in header:
+        header, block = header.replace(b",split", b""), block[len(splits):].replace(b",\n", b"\n")
     probes, load = split_rows(block, SYMBOL_PREFIX)
     rows = VERSION_CELL.sub(b"\n", load)
     cuts = _cuts(header + block, rules.step, **lines)
@@ -153,7 +162,7 @@ def _digest_block(header, rules, lines, block):
     if any(version != due for _, due, version, _ in cuts):
         unversioned = header.replace(b",version", b"") + VERSION_CELL.sub(b"\n", block)
         as_file = read_closing_quotes(io.BytesIO(unversioned), rules)
-    return (live, as_file), probes, rows, cuts
+    return (live, as_file), probes, rows, cuts, splits.splitlines()
 
 
 def _cuts(text, step, lines_by_symbol, usual_line):

@@ -4,7 +4,7 @@ import itertools
 import random
 from collections import Counter, defaultdict
 
-from faults import evidence, naming
+from faults import evidence, naming, splits
 from faults.groups_first import GroupsFirst
 from faults.instruments import count_instruments
 from faults.line import SECOND
@@ -33,8 +33,12 @@ class Checker:
     def __init__(self, record, faults=(), samples=10, tolerance_s=0.05):
         self._record, self._faults, self._samples = record, faults, samples
         self._tolerance_s, self._step = tolerance_s, record.rules.step
-        self._returns = returns_from(record.closing_quotes, record.rules)
+        self._returns = returns_from(record.closing_quotes, record.rules, record.splits())
         self._quoting = Quoting(record)
+        self._find_live()
+
+    def _find_live(self):
+        record = self._record
         # Streams never go back, so only history has the results that replaced lost ones.
         replacements = [
             event for event in record.results("history")
@@ -46,9 +50,15 @@ class Checker:
 
     def breaches(self):
         """The breaches of each promise, by its name."""
+        return {name: [b for each in some for b in each()] for name, some in self.checks().items()}
+
+    def checks(self):
         early = GroupsFirst(self._record, self._tolerance_s)
-        checks = {
-            "durable": (self._load_is_stored, self._probes_are_stored),
+        return {
+            "durable": (
+                self._load_is_stored, self._probes_are_stored,
+                lambda: splits.breaches(self._record),
+            ),
             "replayable": (self._replay_agrees,),
             "true": (
                 self._results_are_right, self._instruments_are_counted,
@@ -74,7 +84,6 @@ class Checker:
                 Faithfulness(self._record, self._returns).breaches, Overdue(self._record).breaches,
             ),
         }
-        return {name: [b for check in some for b in check()] for name, some in checks.items()}
 
     def _load_is_stored(self):
         [stored], totals = self._record.events["load stored"], self._record.run["load"]
@@ -123,9 +132,11 @@ class Checker:
         graphless = ((each["view"], each["version"], each) for each in self._record.graphless())
         return sorted([*self._live_results(), *graphless], key=lambda shown: shown[:2])
 
-    def _replay_agrees(self):
+    def _replay_agrees(self, views=None):
         replayed = {(e["view"], e["version"]): e["digest"] for e in self._record.events["replayed"]}
         for view, version, result in self._live_results():
+            if views and view not in views:
+                continue
             if result["digest"] != (digest := replayed.get((view, version))):
                 yield f"{version} {view}: digest {result['digest']} replays as {digest}"
 
@@ -181,9 +192,12 @@ class Checker:
                         yield f"{event['at']:.3f}: {name} got {span} after {covered}"
                     covered = span[1]
             view = events[0]["view"]
-            owed = [v for v in self._record.versions() if view in self._record.era(v).views]
+            owed = [v for v in self._record.versions() if self._is_owed(view, v)]
             if (covered or 0) < max(owed, default=0):
                 yield f"{name} heard of nothing after {covered}"
+
+    def _is_owed(self, view, version):
+        return view in self._record.era(version).views
 
     def _crowd_is_ordered(self):
         """A screen's two links may each miss what the other brought."""
@@ -299,8 +313,11 @@ class Checker:
                 if event.get("asked", since) - since > self._step + 1 + self._tolerance_s:
                     yield f"{event['at']:.3f}: {publisher} still served {version} as current"
         for event in self._record.events["latest"] + self._record.events["early latest"]:
-            if (event["status"], event["message"]["type"]) not in ((200, "result"), (503, "stale")):
+            if not self._may_be_latest(event):
                 yield f"{event['at']:.3f}: /v1/latest gave {event['status']} {event['message']}"
+
+    def _may_be_latest(self, event):
+        return (event["status"], event["message"]["type"]) in ((200, "result"), (503, "stale"))
 
     def _screens_are_told(self):
         """No heartbeat may follow a long gap that was not announced, nor anything from `watch`."""

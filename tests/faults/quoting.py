@@ -90,7 +90,8 @@ class Faithfulness:
                 yield f"{version} {view}: the window differs from the file's, and nothing says so"
 
     def _versions_unlike_the_file(self):
-        filed = returns_from(self._record.closing_quotes_as_file, self._record.rules)
+        record = self._record
+        filed = returns_from(record.closing_quotes_as_file, record.rules, record.splits())
         versions = {*filed.by_version, *self._returns.by_version}
         return {v for v in versions if _moves(filed, v) != _moves(self._returns, v)}
 

@@ -1,5 +1,6 @@
 """A record: a folder of what the clients saw, and of what the cluster held afterwards."""
 
+import copy
 import hashlib
 import json
 import math
@@ -20,6 +21,8 @@ GRAPH_FIELDS = ("edges", "digest", "graph_missing", "disputed")
 FORM_FIELDS = (*DELIVERY_FIELDS, *GRAPH_FIELDS, "graph_pending", "stages_ms")
 # A version that closed this shortly before a lost part of the log may have had its result in it.
 LOSS_MARGIN_S = 2
+# The list view that is never changed, and so is owed every version.
+STEADY_LIST = "steady-list"
 
 
 def _name_of(answer):
@@ -97,21 +100,40 @@ def _read_quotes(path):
     return pd.read_csv(path, dtype={"symbol": str}, keep_default_na=False)
 
 
+def _read_events(folder):
+    events = defaultdict(list)
+    for event in read_lines(folder / "events.jsonl") if folder.exists() else []:
+        events[event["kind"]].append(event)
+    return events
+
+
+def _answers_in(events):
+    return {event["name"]: event["result"] for event in events["answer"]}
+
+
 class Record:
     def __init__(self, folder):
         folder = Path(folder)
-        self.events = defaultdict(list)
-        for event in read_lines(folder / "events.jsonl"):
-            self.events[event["kind"]].append(event)
+        self.events, self.desk_events = _read_events(folder), _read_events(folder / "desk")
         self.crowd = read_lines(folder / "crowd.jsonl")
         self.closing_quotes = _read_quotes(folder / "closing.csv")
         self.closing_quotes_as_file = _read_quotes(folder / "closing-as-file.csv")
-        self.answers = {event["name"]: event["result"] for event in self.events["answer"]}
+        self.answers = _answers_in(self.events)
         [self.run], [self._load] = self.events["run"], self.events["load stored"]
         self.eras = eras_of(event["settings"] for event in self.events["settings"])
         self.rules = self.eras[0].rules  # For what no campaign changes, such as the step.
         self.views = list(dict.fromkeys(name for era in self.eras for name in era.views))
         self._probe_lines = {event["symbol"]: event["line"] for event in self.events["opened"]}
+
+    def of_desk(self):
+        """The same run, as the user of list views saw it."""
+        record = copy.copy(self)
+        record.events = self.desk_events | {"tail lost": self.events["tail lost"]}
+        record.answers, record.crowd = _answers_in(record.events), []
+        return record
+
+    def splits(self):
+        return [tuple(event["split"]) for event in self.events["split stored"]]
 
     def era(self, version):
         return next(era for era in reversed(self.eras) if era.after < version)

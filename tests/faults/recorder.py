@@ -15,7 +15,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from faults import evidence, screens
+from faults import evidence, screens, splits
+from faults.desk import Desk
 from faults.line import Line
 from faults.record import Journal
 from faults.screen_process import ScreenProcess
@@ -30,9 +31,10 @@ DRAIN_S = 3
 class Recorder:
     """Inside its `with`, all clients run. `finish` ends them, and needs the cluster up."""
 
-    def __init__(self, target, folder, load, crowd=200, uses_python_client=False):
+    def __init__(self, target, folder, load, crowd=200, uses_python_client=False, has_desk=False):
         self.target, self.folder, self.load = target, Path(folder), load
         self._crowd_size, self._uses_python_client = crowd, uses_python_client
+        self._has_desk, self._desk = has_desk, None
         self._cleanup = contextlib.ExitStack()
         self._stop_polling = threading.Event()
         self._stop_listening = threading.Event()
@@ -57,6 +59,8 @@ class Recorder:
             self._start_load()
             self._start_readers()
             self.probe = self.open_line("probe")
+            if self._has_desk:
+                self._start_desk()
             wait_for(self._has_crowd_joined)
             time.sleep(1)
             self._cleanup = self._cleanup.pop_all()
@@ -100,12 +104,21 @@ class Recorder:
     def _start_load(self):
         self.load.start(self)
         for view in self.views:
-            wait_for(lambda: self._is_live(view), 120)
+            wait_for(lambda: self._newest(view)["version"] > self.load.live_from, 120)
 
-    def _is_live(self, view):
+    def _newest(self, view):
         with contextlib.closing(self.target.http(self.target.publishers[0], 10)) as connection:
             status, body = self.target.get(connection, f"/v1/latest?view={view}")
-        return status == 200 and json.loads(body)["version"] > self.load.live_from
+        return json.loads(body) if status == 200 else {"version": 0, "groups": []}
+
+    def _grouped_symbols(self):
+        groups = self._newest(self.views[0])["groups"]
+        return [symbol for group in groups for symbol in group["members"][:12]]
+
+    def _start_desk(self):
+        symbols = wait_for(self._grouped_symbols)
+        self._desk = self._cleanup.enter_context(Desk(self.target, self.folder / "desk", symbols))
+        self._desk.start(splits.announce, self.target, symbols[::3], self.note)
 
     def _start_readers(self):
         publishers = self.target.publishers
@@ -163,7 +176,13 @@ class Recorder:
         """The gateways are down, and may have lost whatever they took after the time `since`."""
         self._journal.newest.clear()
         self._journal.newest_early.clear()
+        if self._desk:
+            self._desk.forget_results()
         self.note("tail lost", since=since)
+
+    def restoring(self):
+        """For a `with` whose body restores the log."""
+        return self._desk.restoring() if self._desk else contextlib.nullcontext()
 
     def _has_crowd_joined(self):
         file = self.folder / "crowd.jsonl"
@@ -218,6 +237,8 @@ class Recorder:
         until = time.time()
         time.sleep(DRAIN_S)
         self._stop_polling.set()
+        if self._desk:
+            self._desk.stop()
         for line in list(self.lines):
             self.end_line(line)
         for screen in self.screens.values():
@@ -234,7 +255,8 @@ class Recorder:
                   site_lines=dict(self.target.sites_by_line),
                   **{"from": self._from, "to": until})
         evidence.collect(
-            self.target, self.folder, self.note, self._first_settings, self.views, self.load
+            self.target, self.folder, self.note, self._first_settings, self.views, self.load,
+            self._desk,
         )
         for view, newest in list(self._journal.newest.items()):
             evidence.collect_summaries(self.target, self.note, view, newest)

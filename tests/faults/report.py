@@ -4,8 +4,9 @@ import math
 from collections import defaultdict
 
 from faults.line import SECOND
+from faults.list_promises import ListChecker
 from faults.promises import LATE_S, Checker
-from faults.record import Fault
+from faults.record import STEADY_LIST, Fault
 
 LIMIT_MS = 1000
 SETTLE_S = 3
@@ -24,11 +25,15 @@ def judge(record, faults, **options):
         rows.append(_row(record, fault, versions, delays, acknowledgements))
     if quiet:
         rows.append(_row(record, Fault("no fault", 0, 0), quiet, delays, acknowledgements))
-    breaches = Checker(record, faults, **options).breaches()
+    checker = Checker(record, faults, **options)
+    breaches = checker.breaches()
+    if record.desk_events:
+        for promise, found in ListChecker(checker).breaches().items():
+            breaches.setdefault(promise, []).extend(found)
     return {
         "passed": not any(breaches.values()) and all(row["within_limits"] for row in rows),
         "quotes": record.events["load stored"][0]["count"] + len(record.events["stored"]),
-        "results": len(record.answers),
+        "results": len(record.answers) + len(record.desk_events.get("answer", ())),
         "breaches": breaches,
         "faults": rows,
     }
@@ -40,7 +45,9 @@ def _delays(record):
     The screens are the crowd's, and for each view one that listens to every publisher.
     """
     arrivals = defaultdict(dict)
+    lists = [STEADY_LIST] if record.desk_events else []
     delivered = record.results("message", lost=True)
+    delivered += record.of_desk().results("message", lost=True)
     seen = [(e["view"], e["message"]["version"], e["at"]) for e in delivered]
     seen += [
         (line["screen"], line["version"], line["arrival_ns"] / SECOND)
@@ -50,7 +57,7 @@ def _delays(record):
         arrivals[version][screen] = min(at, arrivals[version].get(screen, at))
     delays = {}
     for v in record.versions():
-        screens = [*record.era(v).views, *range(record.run["crowd"])]
+        screens = [*record.era(v).views, *lists, *range(record.run["crowd"])]
         delays[v] = max(arrivals[v].get(screen, math.inf) for screen in screens) - v
     return delays
 

@@ -11,7 +11,11 @@ CONNECTING_S = 3
 
 
 class Skips:
-    def __init__(self, record, quoting, tolerance_s):
+    """`in_force(event, version)` gives the set of what may be true of the event's view then."""
+
+    def __init__(self, record, quoting, tolerance_s, in_force=None, kept=KEPT_RESULTS):
+        self._in_force = in_force or (lambda event, v: {event["view"] in record.era(v).views})
+        self._kept = kept
         self._record, self._quoting, self._tolerance_s = record, quoting, tolerance_s
         self._decided_at = defaultdict(dict)  # By view and version, for results that screens get.
         self._graphless = {(result["view"], result["version"]) for result in record.graphless()}
@@ -38,19 +42,19 @@ class Skips:
     def _holds(self, event, skip):
         view, quoting = event["view"], self._quoting
         versions = range(skip["from"], skip["to"] + 1, self._record.rules.step)
-        in_force = [view in self._record.era(version).views for version in versions]
-        has_result = any(version in self._decided_at[view] for version in versions)
+        in_force = [self._in_force(event, version) for version in versions]
+        has_result = any(self._has_result(event, version) for version in versions)
         lack_quotes = [quoting.is_empty(v) or quoting.is_silent(v) for v in versions]
         match skip["reason"]:
             case "no quotes":
                 return not has_result and all(lack_quotes)
             case "pipeline behind":
-                return not has_result and all(in_force) and not any(lack_quotes)
+                return not has_result and {False} not in in_force and not any(lack_quotes)
             case "no graph":
                 lack_graphs = all((view, version) in self._graphless for version in versions)
                 return lack_graphs and event.get("kind") != "early"
             case "view not in force":
-                return not has_result and not any(in_force)
+                return not has_result and {True} not in in_force
             case "slow reader":
                 return self._results_after(event, skip["from"] - 1) > MOST_UNREAD
             case "not kept":
@@ -59,9 +63,17 @@ class Skips:
                 return event["publisher"] is None and self._may_have_two_beginnings(event)
         return False
 
+    def _has_result(self, event, version):
+        """A result that a restored log decided after the notice is of another history."""
+        decided_at = self._decided_at[event["view"]].get(version)
+        if decided_at is None:
+            return False
+        return decided_at <= event["at"] or not self._record.is_lost(version, event["at"])
+
     def _may_be_dropped(self, event, version):
-        is_old = self._results_after(event, version) >= KEPT_RESULTS
-        return is_old or self._was_removed_since(event, version)
+        is_old = self._results_after(event, version) >= self._kept
+        has_ended = self._in_force(event, version) == {True, False}
+        return is_old or has_ended or self._was_removed_since(event, version)
 
     def _may_lack_graph(self, event, version):
         """The screen may also await it from before the log lost that version."""

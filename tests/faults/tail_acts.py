@@ -34,7 +34,8 @@ def _losing_the_tail(rig, recorder, since, units, backfills):
     yield
     recorder.note_lost_tail(since)
     start(units)
-    rig.found()
+    with recorder.restoring():
+        rig.found()
     if not backfills:
         recorder.probe = recorder.open_line("probe")
         time.sleep(2)

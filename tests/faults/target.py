@@ -54,6 +54,10 @@ class Target:
     def command(self, *arguments):
         return [str(word) for word in (BINARY, *arguments, "--cluster", self.file)]
 
+    def attempt(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        """Runs a command that a fault may defeat."""
+        return subprocess.run(self.command(*arguments), capture_output=True, text=True, timeout=180)
+
     def json_lines(self, *arguments, check=True):
         done = subprocess.run(
             self.command(*arguments, "--json"), stdout=subprocess.PIPE, check=check, timeout=1800

@@ -93,12 +93,14 @@ def read_returns(source, rules=Rules()):
     return returns_from(read_closing_quotes(source, rules), rules)
 
 
-def returns_from(closing_quotes, rules):
+def returns_from(closing_quotes, rules, splits=()):
+    """A split is a symbol, a time in ns, and the new and old shares. A symbol has one at most."""
     quotes = _last_quotes(closing_quotes)
     quotes["column"], symbols = pd.factorize(quotes.symbol, sort=True)
     joined = quotes.groupby("column").version.min().to_numpy()
     result = Returns(rules, list(symbols), joined, {}, {})
 
+    splits = {symbols.get_loc(symbol): split for symbol, *split in splits}
     price = np.zeros(len(symbols), np.int64)
     stamped = np.full(len(symbols), NEVER)
     for version, rows in quotes.groupby("version", sort=True):
@@ -107,9 +109,12 @@ def returns_from(closing_quotes, rules):
         shut_from = next(reversed(result.by_version), version) + rules.step
         aged_to = min(version, shut_from) if rules.step == 86_400 else version
         oldest = (aged_to - rules.max_gap * rules.step) * SECOND
-        for column, b in zip(rows.column.tolist(), rows.price.tolist()):
-            if price[column]:
-                changes[column] = one_step(int(price[column]), b)
+        for column, b, ts in zip(rows.column.tolist(), rows.price.tolist(), rows.ts.tolist()):
+            if a := int(price[column]):
+                if column in splits and stamped[column] < splits[column][0] <= ts:
+                    _, shares, per = splits[column]
+                    a = (2 * a * per + shares) // (2 * shares)
+                changes[column] = one_step(a, b)
         result.changes[int(version)] = changes
         result.by_version[int(version)] = np.where(stamped >= oldest, changes, 0)
         price[rows.column] = rows.price
