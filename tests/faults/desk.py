@@ -78,7 +78,7 @@ class Desk:
         self._open_screen("roaming", CHANGING_LIST, publishers, stay_s=ROAMING_STAY_S, lean=True)
         self.start(self._keep_changing)
         if self._operator.tls:
-            self.start(lambda stop: Guests(self._operator, USER, self._knock, self._note, stop).run())
+            self.start(Guests(self._operator, USER, self._knock, self._note).run)
         for address in publishers:
             self._open_screen(label(address), STEADY_LIST, [address])
             self.start(screens.poll, self._target, address, self._questions, self._note)
@@ -125,7 +125,7 @@ class Desk:
             tried, method = time.time(), "PUT" if body else "DELETE"
             status, answer = self._ask(method, f"/v1/views/{view}", body)
             if status == 401:
-                self._note("refused", asked=tried)
+                self._note("refused", asked=tried, status=status)
         assert status < 300, answer
         self._note("defined", view=view, asked=asked, definition=answer)
         return answer
@@ -134,7 +134,7 @@ class Desk:
         asked = time.time()
         status, answer = self._ask("GET", f"/v1/views/{view}")
         if status == 401:
-            self._note("refused", asked=asked)
+            self._note("refused", asked=asked, status=status)
         elif status != 503:
             self._note("read back", view=view, asked=asked,
                        definition=None if status == 404 else answer)

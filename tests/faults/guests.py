@@ -18,24 +18,23 @@ class Guests:
     """`knock(secret)` asks a publisher for something of `user`'s, and returns the status."""
 
     def __init__(self, target: Target, user: str, knock: Callable[[str], int],
-                 note: Callable[..., None], stop: threading.Event) -> None:
-        self._target, self._user, self._knock = target, user, knock
-        self._note, self._stop = note, stop
+                 note: Callable[..., None]) -> None:
+        self._target, self._user, self._knock, self._note = target, user, knock, note
         self._secrets: dict[str, str] = {}
         self._turns = itertools.count()
 
-    def run(self) -> None:
+    def run(self, stop: threading.Event) -> None:
         for name in (f"guest-{number}" for number in itertools.count()):
-            if self._stop.is_set():
+            if stop.is_set():
                 return
             if (secret := self._change("create", name, "--user", self._user)) is None:
-                self._stop.wait(TRY_INTERVAL_S)
+                stop.wait(TRY_INTERVAL_S)
                 continue
             self._secrets[name] = secret.strip()
-            self._try_for_a_while(name)
-            while self._change("revoke", name) is None and not self._stop.wait(TRY_INTERVAL_S):
+            self._try_for_a_while(name, stop)
+            while self._change("revoke", name) is None and not stop.wait(TRY_INTERVAL_S):
                 pass
-            self._try_for_a_while(name)
+            self._try_for_a_while(name, stop)
 
     def _change(self, verb: str, name: str, *flags: str) -> str | None:
         asked, done = time.time(), self._target.attempt("tokens", verb, name, *flags)
@@ -44,14 +43,14 @@ class Guests:
         self._note(verb, name=name, asked=asked, is_confirmed=is_confirmed, said=done.stderr)
         return done.stdout if is_confirmed else None
 
-    def _try_for_a_while(self, newest: str) -> None:
+    def _try_for_a_while(self, newest: str, stop: threading.Event) -> None:
         names = list(self._secrets)
         for turn in itertools.islice(self._turns, TRIES_BETWEEN_CHANGES):
             for name in newest, newest, names[turn % len(names)]:
                 asked = time.time()
                 self._note("knocked", name=name, asked=asked,
                            status=self._knock(self._secrets[name]))
-            if self._stop.wait(TRY_INTERVAL_S):
+            if stop.wait(TRY_INTERVAL_S):
                 return
 
 

@@ -22,6 +22,9 @@ class ListChecker(Checker):
     def __init__(self, market):
         vars(self).update(vars(market))
         self._record = self._record.of_desk()
+        for kind in "latest", "look-up", "refused":
+            events = self._record.events
+            events[kind] = list(itertools.filterfalse(self._is_token_held, events[kind]))
         self._changes = defaultdict(list)
         for event in self._record.events["defined"]:
             self._changes[event["view"]].append(event)
@@ -117,20 +120,18 @@ class ListChecker(Checker):
 
     def _may_be_latest(self, event):
         """A publisher that is cut off cannot check the desk's token."""
-        if event["message"]["type"] == "error":
-            return event["status"] == 503 or event["status"] == 401 and self._is_token_held(event)
-        return super()._may_be_latest(event)
+        is_in_doubt = (event["status"], event["message"]["type"]) == (503, "error")
+        return is_in_doubt or super()._may_be_latest(event)
 
     def _is_token_held(self, event):
-        return any(
+        return event["status"] == 401 and any(
             restore["asked"] <= event["at"] and event["asked"] <= restore["at"] + guests.REVOKING_S
             for restore in self._record.events["restored"]
         )
 
     def _owner_is_admitted(self):
         for event in self._record.events["refused"]:
-            if not self._is_token_held(event):
-                yield f"{event['at']:.3f}: the desk's token was refused"
+            yield f"{event['at']:.3f}: the desk's token was refused"
 
     def _strangers_learn_nothing(self):
         for event in self._record.events["pried"]:

@@ -35,6 +35,7 @@ def breaches(record: Record) -> Iterator[str]:
     for event in record.events["split announced"]:
         copies = stored.pop(tuple(event["split"]), 0)
         is_owed = event["is_confirmed"] and not record.is_lost(event["at"], event["asked"])
-        if not is_owed <= copies <= 1:
+        is_refused = not event["is_confirmed"] and "too late" in event["said"]
+        if copies not in ([0] if is_refused else [1] if is_owed else [0, 1]):
             yield f"{event['at']:.3f}: the split {event['split']} is stored {copies} times"
     yield from (f"the split {split} is stored, and was never announced" for split in stored)
