@@ -16,6 +16,7 @@
 #include "screen/client.hpp"
 #include "screen/json.hpp"
 #include "screen/text.hpp"
+#include "system/open_files.hpp"
 
 namespace comove::cli {
 namespace {
@@ -41,6 +42,9 @@ std::string text_of(const screen::Message& message, const std::string& view,
 
 void watch(const WatchFlags& flags) {
   const Cluster cluster = load_cluster(flags.cluster);
+  if (const std::size_t sockets = 2 * flags.views.size(); reserve_sockets(sockets) < sockets) {
+    throw Error("these views take {} connections; raise `ulimit -n`, or give fewer", sockets);
+  }
   SystemEnv env{cluster.credentials};
   screen::Client::Options options{.publishers = screen::publisher_addresses(cluster),
                                   .first = env.entropy() % cluster.nodes.size()};

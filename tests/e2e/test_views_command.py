@@ -1,12 +1,13 @@
 """`comove views`, and `comove watch` of several views."""
 
 import json
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from support import LocalCluster, json_lines, wait_for
+from support import BINARY, LocalCluster, json_lines, wait_for
 from support.cluster import frozen
 from support.small_market import BANKS, ENERGY, start_feed
 
@@ -108,3 +109,13 @@ def test_watch_gives_each_of_several_views_its_count(cluster):
 def test_a_change_goes_to_another_publisher_if_the_first_is_silent(cluster):
     with frozen(cluster.nodes("publisher")[:1]):
         assert views(cluster, "create", "moved", "--symbols", ",".join(BANKS))["symbols"] == BANKS
+
+
+def test_watch_follows_more_views_than_a_shell_allows_open_files(cluster):
+    names = [f"many{number}" for number in range(20)]
+    for name in names:
+        views(cluster, "create", name, "--symbols", "XOM,CVX,COP")
+    words = ["prlimit", "--nofile=20:", BINARY, "watch", "--view", ",".join(names), "--count", "1"]
+    done = subprocess.run([*words, "--json", "--cluster", cluster.file], stdout=subprocess.PIPE,
+                          text=True, check=True, timeout=60)
+    assert {message["for"] for message in json_lines(done.stdout)} == set(names)

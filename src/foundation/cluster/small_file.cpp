@@ -63,16 +63,23 @@ std::string read_small_file(const fs::path& path) {
   return content;
 }
 
-void write_small_file(const fs::path& path, std::string_view content, Readers readers) {
+void write_small_file(const fs::path& path, std::string_view content, Readers readers) try {
   const fs::path folder = fs::absolute(path).parent_path();
   const fs::path draft = path.string() + ".draft";
+  fs::path existing = folder;
+  while (!fs::exists(existing)) existing = existing.parent_path();
   fs::create_directories(folder);
   fs::remove(draft);
   const mode_t mode = readers == Readers::kOwner ? 0600 : 0644;
   write_and_sync(draft, O_WRONLY | O_CREAT | O_EXCL, mode, content,
                  readers == Readers::kEveryone ? path : fs::path{});
   fs::rename(draft, path);
-  write_and_sync(folder, O_RDONLY | O_DIRECTORY, 0, {});
+  for (fs::path changed = folder;; changed = changed.parent_path()) {
+    write_and_sync(changed, O_RDONLY | O_DIRECTORY, 0, {});
+    if (changed == existing) break;
+  }
+} catch (const fs::filesystem_error& failure) {
+  throw Error("cannot write {}: {}", path.string(), failure.code().message());
 }
 
 std::shared_ptr<void> lock_folder(const fs::path& folder) {

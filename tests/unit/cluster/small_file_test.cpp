@@ -1,8 +1,21 @@
 #include "cluster/small_file.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
+
+#include "base/error.hpp"
+
+namespace {
+thread_local std::vector<std::filesystem::path> synced;
+}
+
+/// Takes the place of the C library's.
+extern "C" int fsync(int fd) {
+  synced.push_back(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)));
+  return static_cast<int>(::syscall(SYS_fsync, fd));
+}
 
 namespace comove {
 namespace {
@@ -25,6 +38,20 @@ TEST(SmallFile, KeepsItsOwnerAndModeUnderAnyUmaskUnlessItIsSecret) {
   ASSERT_EQ(::stat(path.c_str(), &now), 0);
   EXPECT_EQ(now.st_mode & 0777, 0600U);
   std::filesystem::remove(path);
+}
+
+TEST(SmallFile, EachFolderThatItChangesIsSynced) {
+  const auto old = std::filesystem::canonical(testing::TempDir());
+  const auto made = old / ("small-folder-" + std::to_string(::getpid()));
+  write_small_file(made / "credentials" / "token", "secret", Readers::kOwner);
+  EXPECT_THAT(synced, testing::IsSupersetOf({made / "credentials", made, old}));
+  std::filesystem::remove_all(made);
+}
+
+TEST(SmallFile, AFolderThatCannotBeMadeIsAnErrorThatNamesTheFile) {
+  EXPECT_THAT([] { write_small_file("/dev/null/plan/cluster.toml", "", Readers::kEveryone); },
+              testing::ThrowsMessage<Error>(
+                  testing::StrEq("cannot write /dev/null/plan/cluster.toml: Not a directory")));
 }
 
 }  // namespace
