@@ -85,6 +85,9 @@ struct Sighting {
   Version newest;
 };
 
+/// Screens tell a list view by its name, where the API would ask the catalog.
+inline bool is_list_view(const std::string& view) { return view.starts_with("list-"); }
+
 /// The messages of one connection at its publisher, or of one screen over all its connections.
 struct Stream {
   std::string view;

@@ -21,9 +21,6 @@ std::string breach(const wire::Result& result, std::string_view what) {
   return fmt::format("view {} at {}: {}", result.view(), result.version(), what);
 }
 
-/// By sealed version, the catalog's keys of the views that were in force as it was sealed.
-using Lives = std::map<std::int64_t, std::set<std::string>>;
-
 void check_absences(const wire::ListResult& result, const Lives& lives, Names& breaches) {
   const auto end = lives.lower_bound(result.version());
   for (auto seal = lives.upper_bound(result.follows()); seal != lives.end() && seal != end;
@@ -38,7 +35,7 @@ void check_absences(const wire::ListResult& result, const Lives& lives, Names& b
   }
 }
 
-void for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
+Lives for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
   Catalog catalog;
   Lives lives;
   for (const wire::Record& record : log.records) {
@@ -61,6 +58,7 @@ void for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
       visit(result, *list);
     }
   }
+  return lives;
 }
 
 Names linked_to(const std::string& symbol, std::span<const std::string> names,
@@ -147,6 +145,11 @@ ListResults list_results_in(const LogCopy& log, Names& breaches) {
     all[result.view()].push_back(result);
   });
   return all;
+}
+
+Lives lives_in(const LogCopy& log) {
+  Names breaches;
+  return for_each_result(log, breaches, [](auto&, auto&) {});
 }
 
 Names audit_lists(const LogCopy& log, const ListHistory& seen) {

@@ -25,6 +25,19 @@ struct Firm {
     world.run_for(3s);
   }
 
+  /// Two of them share a view, and one of those has a single link. Each soon shows a result.
+  void add_screens() {
+    const Version due = scenario.now() + 2s;
+    const auto host = [](int screen) { return fmt::format("list-screen-{}", screen); };
+    for (const int screen : {0, 1, 2}) {
+      scenario.add_screen(host(screen), view_name(screen / 2), screen == 0 ? 1 : 2);
+    }
+    world.run_for(3s);
+    for (const int screen : {0, 1, 2}) {
+      EXPECT_LT(worst_latency(scenario.history.shown.at(host(screen)), due, due), 1s);
+    }
+  }
+
   bool catch_up(Duration limit) {
     return world.run_until([&, now = scenario.now()] { return desks.have_reached(now); }, limit);
   }
@@ -65,8 +78,7 @@ class ListsAmidFaults : public Seeded {};
 class ListsAndOneFault : public Seeded {};
 class ListsOfHistory : public Seeded {};
 
-TEST_P(ListsAmidFaults, BreakNoPromise) {
-  Firm firm(GetParam());
+void expect_promises_amid_faults(Firm& firm) {
   Random& random = firm.world.random();
   while (firm.world.elapsed() < 35s) {
     firm.world.run_for(firm.world.between(0s, 2s));
@@ -79,10 +91,26 @@ TEST_P(ListsAmidFaults, BreakNoPromise) {
     if (random.chance(0.3)) judge.is_up() ? judge.lose_power() : judge.reboot();
   }
   firm.world.run_for(5s);
+  // Every screen must come to show results again.
+  for (const auto& [host, screen] : firm.scenario.history.shown) {
+    if (!is_list_view(screen.view) || lists::find_view(firm.desks.catalog(), screen.view)) continue;
+    ASSERT_TRUE(firm.desks.define(screen.view));
+  }
   ASSERT_TRUE(firm.scenario.settle(30s)) << firm.scenario.describe();
   EXPECT_TRUE(firm.catch_up(5s)) << firm.scenario.describe();
   EXPECT_THAT(firm.audit(), IsEmpty()) << firm.scenario.faults.diary();
   EXPECT_THAT(find_breaches(firm.scenario.history), IsEmpty());
+}
+
+TEST_P(ListsAmidFaults, BreakNoPromise) {
+  Firm firm(GetParam());
+  expect_promises_amid_faults(firm);
+}
+
+TEST_P(ListsAmidFaults, BreakNoneToTheirScreens) {
+  Firm firm(GetParam());
+  firm.add_screens();
+  expect_promises_amid_faults(firm);
 }
 
 TEST_P(ListsAndOneFault, SkipNoVersion) {
@@ -232,6 +260,8 @@ TEST(ListViews, TheHistoryOfADroppedOneStaysReadableAfterARestart) {
 std::vector<std::string> sabotage(const std::string& whom,
                                   const std::function<void(wire::PackedResult&)>& spoil) {
   Firm firm(1);
+  const bool is_for_screens = whom == "publisher";
+  if (is_for_screens) firm.add_screens();
   firm.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
     if (!to.starts_with(whom) || !message.has_lists()) return true;
     wire::ListMessage inner = lists::list_message(message);
@@ -249,7 +279,8 @@ std::vector<std::string> sabotage(const std::string& whom,
   };
   firm.world.run_for(10s);
   firm.world.network().inspector = nullptr;
-  return firm.audit();
+  const std::vector<std::string> breaches = firm.audit();
+  return is_for_screens ? find_breaches(firm.scenario.history) : breaches;
 }
 
 TEST(ListSabotage, AJudgeThatNamesTheWrongMembersIsCaught) {
@@ -294,6 +325,26 @@ TEST(ListSabotage, ALeaderThatCallsVersionsInForceAnAbsenceIsCaught) {
 TEST(ListSabotage, AGatewayThatPassesOnAnotherResultIsCaught) {
   const auto inflate = [](wire::PackedResult& packed) { packed.mutable_rest()->set_edges(999); };
   EXPECT_THAT(sabotage("desk", inflate), Contains(HasSubstr("what the log does not")));
+}
+
+TEST(ListSabotage, AScreenThatIsShownOtherGroupsIsCaught) {
+  const auto shift = [](wire::PackedResult& packed) { packed.set_positions(1, 0); };
+  EXPECT_THAT(sabotage("publisher", shift), Contains(HasSubstr("in list-1 gives something else")));
+}
+
+TEST(ListSabotage, AScreenThatIsGivenAFalseReasonIsCaught) {
+  Firm firm(1);
+  firm.add_screens();
+  const std::int64_t version = count(firm.scenario.now()) - 1;
+  ASSERT_THAT(firm.audit(), IsEmpty());
+  ASSERT_THAT(find_breaches(firm.scenario.history), IsEmpty());
+  for (const char* reason : {"view not in force", "pipeline behind", "not kept", "no quotes"}) {
+    History history = firm.scenario.history;
+    const std::string skip =
+        fmt::format(R"({{"type":"skipped","from":{0},"to":{0},"reason":"{1}"}})", version, reason);
+    history.written[history.written.size()] = {view_name(0), {{to_version(version + 1), skip}}};
+    EXPECT_THAT(find_breaches(history), Contains(HasSubstr(reason)));
+  }
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "catalog/list_view.hpp"
 #include "sim/cluster/overdue_audit.hpp"
 #include "sim/cluster/twin_audit.hpp"
 #include "wire/result.hpp"
@@ -46,11 +47,24 @@ void check_cliques(const wire::Result& result, const Oracle::Graph& graph,
   }
 }
 
+bool drops(const wire::Record& record, const std::string& view) {
+  wire::CatalogChange change;
+  return change.ParseFromString(record.catalog()) &&
+         std::ranges::any_of(change.writes(), [&](const wire::CatalogEntry& entry) {
+           return entry.removed() && entry.key() == lists::kViewPrefix + view;
+         });
+}
+
 }  // namespace
 
-LogAudit::LogAudit(const LogCopy& log) : log_(log), oracle_(log.records) {
+LogAudit::LogAudit(const LogCopy& log) : log_(log), oracle_(log.records), lives_(lives_in(log)) {
   for (const wire::Result& result : log.results) {
     results_[{result.view(), result.version()}] = &result;
+  }
+  std::vector<std::string> left_to_audit_lists;
+  lists_ = list_results_in(log, left_to_audit_lists);
+  for (const auto& [view, results] : lists_) {
+    for (const wire::Result& result : results) results_[{view, result.version()}] = &result;
   }
 }
 
@@ -69,7 +83,8 @@ const wire::Result* LogAudit::result(const std::string& view, std::int64_t versi
 
 std::int64_t LogAudit::results_from(const std::string& view, std::int64_t from,
                                     UnixNanos time) const {
-  return std::ranges::count_if(log_.results, [&](const wire::Result& result) {
+  return std::ranges::count_if(results_, [&](const auto& entry) {
+    const wire::Result& result = *entry.second;
     return result.view() == view && result.version() >= from &&
            result.decided_at_ns() <= count(time);
   });
@@ -77,8 +92,11 @@ std::int64_t LogAudit::results_from(const std::string& view, std::int64_t from,
 
 bool LogAudit::has_removed(const std::string& view, std::int64_t version, UnixNanos time) const {
   bool has_result = false;
+  bool is_sealed = false;
   for (const wire::Record& record : log_.records) {
     if (record.seal().sealed_at_ns() > count(time)) break;
+    is_sealed |= record.seal().version() >= version;
+    if (is_sealed && drops(record, view)) return true;
     has_result |= record.result().view() == view && record.result().version() >= version;
     if (has_result && record.has_settings() &&
         wire::find_view(record.settings(), view) == nullptr) {
@@ -93,7 +111,8 @@ bool LogAudit::explains(std::string_view reason, const std::string& view,
   const auto next = oracle_.sealed().lower_bound(version);
   if (next == oracle_.sealed().end()) return false;
   const auto has_view = [&](const auto& sealed) {
-    return wire::find_view(sealed->second.settings, view) != nullptr;
+    return wire::find_view(sealed->second.settings, view) != nullptr ||
+           lives_.at(sealed->first).contains(lists::kViewPrefix + view);
   };
   if (next->first != version) {
     // The version was empty. It has no settings of its own, so either neighbour's may stand for

@@ -8,6 +8,7 @@
 
 #include "sim/cluster/breaches.hpp"
 #include "sim/cluster/history.hpp"
+#include "sim/cluster/list_audit.hpp"
 #include "sim/cluster/oracle.hpp"
 
 namespace comove::sim {
@@ -45,6 +46,8 @@ class LogAudit {
 
   const LogCopy& log_;
   Oracle oracle_;
+  ListResults lists_;
+  Lives lives_;
   std::map<std::pair<std::string, std::int64_t>, const wire::Result*> results_;
 };
 

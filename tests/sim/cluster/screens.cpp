@@ -39,7 +39,9 @@ void ScreenPort::receive(Connection& connection, const wire::NodeStatus& request
          .form = request.ready() ? publisher::Form::kGroupsFirst : publisher::Form::kWhole,
          .graphs_after = request.data().empty()
                              ? std::nullopt
-                             : std::optional{to_version(std::stoll(request.data()))}});
+                             : std::optional{to_version(std::stoll(request.data()))},
+         .watch =
+             is_list_view(request.name()) ? publisher_.outlook().watch(request.name()) : nullptr});
     connection.seat = gallery_.audience().seat(*connection.subscription,
                                                [this, &connection](bool) { write(connection); });
   }
