@@ -1,5 +1,6 @@
-// Callers that hold only the feed or the view token send what they like to any node. Afterwards the
-// cluster must give results for an honest feed, and again after every node has restarted.
+// Callers that hold any token but the nodes' send what they like to any node, and learn nothing
+// private. Afterwards the cluster must give results for an honest feed, and again after every node
+// has restarted.
 
 #include <array>
 
@@ -11,6 +12,24 @@ namespace comove::fuzz {
 namespace {
 
 constexpr int kMaxActions = 40;
+
+bool is_private(const wire::Message& message) {
+  return message.SerializeAsString().find(kPrivateSymbol) != std::string::npos;
+}
+
+/// Whether that check notices the private view on its way to a node.
+bool would_notice_a_leak() {
+  SmallCluster target;
+  bool has_noticed = false;
+  target.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
+    has_noticed |= to.starts_with("judge") && is_private(message);
+    return true;
+  };
+  target.add_users();
+  target.world.run_for(1s);
+  target.world.network().inspector = nullptr;
+  return has_noticed;
+}
 
 class Callers {
  public:
@@ -24,6 +43,8 @@ class Callers {
       ask(*message.mutable_archive());
     } else if (caller.next_quote == 0 || input_.ConsumeIntegralInRange(0, 15) == 15) {
       open(caller, *message.mutable_feed()->mutable_open());
+    } else if (input_.ConsumeIntegralInRange(0, 7) == 7) {
+      announce(*message.mutable_feed()->mutable_split());
     } else {
       fill(caller, *message.mutable_feed()->mutable_batch());
     }
@@ -45,6 +66,7 @@ class Callers {
     caller = {caller.feeds, target_.world.machine("caller").connect(address)};
     caller.link->set_handlers({.on_message =
                                    [this](wire::Message& message) {
+                                     invariant(!is_private(message), "nothing private is sent");
                                      if (message.feed().has_leadership())
                                        term_ = message.feed().leadership().term();
                                    },
@@ -53,6 +75,7 @@ class Callers {
     wire::Hello& hello = *message.mutable_hello();
     hello = cluster.hello("caller", caller.feeds ? wire::Hello::FEED : wire::Hello::READ);
     hello.set_token(caller.feeds ? cluster.credentials.feed_token : cluster.credentials.view_token);
+    if (input_.ConsumeBool()) hello.set_token(kNamedTokens.at(input_.ConsumeIntegralInRange(0, 3)));
     send(caller, message);
   }
 
@@ -85,19 +108,31 @@ class Callers {
     batch.set_ends(input_.ConsumeIntegralInRange(0, 15) == 15);
   }
 
+  void announce(wire::Split& split) {
+    split.set_symbol(input_.PickValueInArray({"A", "B", "Z"}));
+    split.set_time_ns(number_near(input_, count(target_.world.true_time())));
+    split.set_shares(number_near(input_, 4));
+    split.set_per(number_near(input_, 1));
+    split.set_replaces(input_.ConsumeBool());
+  }
+
   void ask(wire::ArchiveMessage& message) {
-    const int kind = input_.ConsumeIntegralInRange(0, int{wire::Query::Kind_MAX});
+    const int kind =
+        input_.ConsumeBool()
+            ? input_.ConsumeIntegralInRange(0, wire::Query::RECORDS + 1)
+            : input_.ConsumeIntegralInRange<int>(wire::Query::DEFINITION, wire::Query::Kind_MAX);
     if (kind == 0) {
       message.mutable_follow()->set_steps(input_.ConsumeBool());
       return message.mutable_follow()->set_results(number_near(input_, 1));
     }
-    const std::int64_t usual = kind == wire::Query::RECORDS ? 5 : count(sim::World::kStart) + 2;
+    const std::int64_t usual = kind >= wire::Query::RECORDS ? 5 : count(sim::World::kStart) + 2;
     wire::Query& query = *message.mutable_query();
     query.set_id(input_.ConsumeIntegral<std::uint8_t>());
     query.set_kind(static_cast<wire::Query::Kind>(kind));
     query.set_from(number_near(input_, usual));
     query.set_to(number_near(input_, usual));
-    query.set_view(input_.PickValueInArray({"default", "neutral", "", "none"}));
+    query.set_view(input_.PickValueInArray({"default", "neutral", "", "none", "private@user:ann"}));
+    query.set_with_private(input_.ConsumeIntegralInRange(0, 7) == 7);
     query.set_all_symbols(input_.ConsumeBool());
   }
 
@@ -116,7 +151,10 @@ class Callers {
 }  // namespace
 
 void run(Input& input) {
+  static const bool notices = would_notice_a_leak();
+  invariant(notices, "a leak would be noticed");
   SmallCluster target;
+  target.add_users();
   target.world.machine("caller").boot([](Env&) { return Handle(); });
   const bool feed_first = input.ConsumeBool();
   if (feed_first) target.start_feed();

@@ -1,4 +1,5 @@
 // Every request that parses gets exactly one answer from a running cluster, and JSON is valid.
+// No answer has the symbols of a private list view.
 
 #include <utility>
 
@@ -15,6 +16,7 @@ namespace {
 /// Kept from one input to the next, since starting it takes far longer than a request.
 struct Site {
   Site() {
+    target.add_users();
     target.start_feed();
     target.world.run_for(8s);
     target.world.machine("feed").kill();
@@ -28,6 +30,7 @@ struct Site {
 
 void check(http::Response response) {
   response.prepare_payload();
+  invariant(response.body().find(kPrivateSymbol) == std::string::npos, "nothing private is sent");
   if (response[http::Field::content_type] != "application/json") return;
   boost::json::error_code error;
   boost::json::parse(response.body(), error);
@@ -43,7 +46,8 @@ void run(Input& input) {
   parser.eager(true);
   boost::system::error_code error;
   parser.put(boost::asio::buffer(bytes), error);
-  if (error || !parser.is_done()) return;
+  // An answer may repeat its request.
+  if (error || !parser.is_done() || bytes.find(kPrivateSymbol) != std::string::npos) return;
 
   int answers = 0;
   const auto respond = [&](http::Response response) {

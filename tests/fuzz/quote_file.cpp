@@ -18,6 +18,7 @@ void run(Input& input) {
   if (chosen(5)) options.shape = chosen(6) ? Shape::kWide : Shape::kLong;
   if (chosen(6) && !chosen(5)) options.step = 24h;
   if (chosen(7)) options.price_column = "3";
+  if (input.remaining_bytes() % 2 == 0) options.jumps = JumpRule::kRescale;
   const auto path = scratch_file("ABC_2021-06-11.csv", input.ConsumeRemainingBytesAsString());
 
   const auto file = open_quote_file(path, options);

@@ -1,10 +1,13 @@
 #include "fuzz/support/small_cluster.hpp"
 
+#include "admission/list_admission.hpp"
 #include "base/error.hpp"
+#include "client/catalog_client.hpp"
 #include "client/feed_client.hpp"
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
 #include "roles/gateway/gateway.hpp"
+#include "users/entries.hpp"
 #include "wire/roster.hpp"
 #include "wire/settings.hpp"
 
@@ -46,6 +49,41 @@ struct Feed {
   Handle ticker;
 };
 
+/// With fixed secrets, so that a run repeats.
+wire::CatalogChange add_tokens() {
+  using users::Right;
+  const std::array<users::Caller, 4> holders{{
+      {.name = "user:bob",
+       .rights = {Right::kRead, Right::kCreate, Right::kExport},
+       .token = "bob"},
+      {.name = "token:operator", .rights = {Right::kOperate}, .token = "operator"},
+      {.name = "token:line", .rights = {Right::kFeed}, .lines = {"one"}, .token = "line"},
+      {.name = "user:ann", .rights = {Right::kRead, Right::kFeed}, .token = "revoked"},
+  }};
+  wire::CatalogChange change;
+  for (users::Caller holder : holders) {
+    holder.token_key = users::token_key(kNamedTokens.at(change.writes_size()));
+    wire::CatalogEntry& entry = *change.add_writes();
+    entry.set_key(holder.token_key);
+    entry.set_value(users::grant_of(holder));
+  }
+  return change;
+}
+
+wire::ListView list_of_ann(bool is_shared) {
+  wire::ListView list;
+  list.mutable_view()->set_name(is_shared ? "shared@user:ann" : "private@user:ann");
+  list.set_owner("user:ann");
+  for (const char* symbol : {"A", "B", "C", is_shared ? "D" : kPrivateSymbol}) {
+    list.add_symbols(symbol);
+  }
+  if (is_shared) {
+    list.add_shares("everyone");
+    list.add_shared_after(0);
+  }
+  return list;
+}
+
 }  // namespace
 
 struct SmallCluster::Node {
@@ -86,6 +124,33 @@ Publisher& SmallCluster::publisher() const {
 
 void SmallCluster::start_feed() {
   world.machine("feed").boot([this](Env& env) { return std::make_shared<Feed>(env, cluster); });
+}
+
+void SmallCluster::add_users() {
+  CatalogClient* catalog = nullptr;
+  world.machine("operator").boot([&](Env& env) {
+    auto client = std::make_shared<CatalogClient>(
+        env, cluster, "operator", lists::kAdmissionPrefixes, CatalogClient::OnChange{});
+    catalog = client.get();
+    return client;
+  });
+  const auto make = [&](const wire::CatalogChange& change) {
+    bool is_made = false;
+    const Handle trying = catalog->change(change, [&](const wire::CatalogOutcome& outcome) {
+      is_made = outcome.verdict() == wire::CatalogOutcome::MADE;
+    });
+    invariant(world.run_until([&] { return is_made; }, 10s), "the catalog takes a change");
+  };
+  invariant(world.run_until([&] { return catalog->has_copy(); }, 10s), "the catalog can be read");
+  make(add_tokens());
+  wire::CatalogChange revocation;
+  users::revoke_token(revocation, {.token_key = users::token_key(kNamedTokens.back())});
+  make(revocation);
+  for (const bool is_shared : {false, true}) {
+    make(std::get<wire::CatalogChange>(lists::admit(list_of_ann(is_shared), catalog->copy(),
+                                                    cluster.settings, world.true_time())));
+  }
+  world.machine("operator").kill();
 }
 
 void SmallCluster::restart() {
