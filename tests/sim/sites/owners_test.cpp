@@ -217,6 +217,19 @@ TEST_F(LineOwners, NorIsItOnceItsGatewaysHaveRestarted) {
   EXPECT_EQ(offer("nyse", "east").acked(), 0U);
 }
 
+TEST_F(LineOwners, NorIsItWhenItIsCalledGoneForASecondTime) {
+  give_lines("east", {"*"});
+  call_east_gone();
+  ASSERT_TRUE(takes("arca", "east"));
+  sites.cut_off("east");
+  ASSERT_TRUE(takes("nyse", "east"));
+  call_east_gone();
+  ASSERT_TRUE(takes("nyse", ""));
+  sites.world.network().heal();
+  sites.world.run_for(5s);
+  EXPECT_THAT(offer("nyse", "east").trouble(), HasSubstr("another log has taken its line"));
+}
+
 TEST_F(LineOwners, AGoneSiteThatSharesNoLineIsTakenBack) {
   ASSERT_TRUE(takes("east", "east"));
   for (const std::string& host : sites.hosts("east")) sites.world.machine(host).kill();

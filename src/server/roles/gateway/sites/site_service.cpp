@@ -90,6 +90,7 @@ void SiteService::set_leader(Leader* leader, std::uint64_t term) {
 
 void SiteService::attend() {
   for (Caller& caller : callers_) {
+    if (!is_gone(committed_, caller.session.line)) caller.came_while_gone = false;
     const bool paused =
         leader_ != nullptr && (caller.resting || !leader_->may_send(caller.session));
     if (std::exchange(caller.paused, paused) != paused) caller.link->set_paused(paused);

@@ -53,7 +53,7 @@ class SiteService {
     Leader::Session session;                 ///< Only its line is set.
     std::optional<News> told;                ///< In its last receipt of this leadership.
     std::optional<ClaimsBasis> told_claims;  ///< The same for claims.
-    bool came_while_gone = false;
+    bool came_while_gone = false;            ///< And the site has not been taken back since.
     bool paused = false;
     Instant heard_at;
     /// Set from a part to the next turn of the loop, so that a backlog does not hold up the log.
