@@ -2,6 +2,7 @@
 #include "roles/gateway/line_limits.hpp"
 #include "sim/sites/expectations.hpp"
 #include "sim/world/seeds.hpp"
+#include "wire/settings.hpp"
 
 namespace comove::sim {
 namespace {
@@ -61,6 +62,26 @@ class SiteHolds : public testing::TestWithParam<std::uint64_t> {
     return first_version(stopped_at + pause + 700ms, {}, 1s);
   }
 
+  /// The site is cut off while it holds the version that those quotes count for, so the main log
+  /// has its word and not its prices.
+  void lose_the_site_with(const std::function<void()>& last_quotes) {
+    sites.run_to_next_close(-700ms);
+    sites.run({.options = {.line = "east-resumed", .history = true}, .stays_past = true});
+    last_quotes();
+    sites.world.run_for(draw(1s, 2s));
+    sites.cut_off("east");
+    sites.world.run_for(8s);
+    sites.world.network().heal();
+  }
+
+  void send_and_end(const std::string& line, Duration age) {
+    SiteProducer& brief = sites.run({.options = {.line = line}, .stays_past = true});
+    brief.send(sites.world.true_time() - age, "brief");
+    brief.end();
+    ASSERT_TRUE(sites.world.run_until([&] { return brief.has_ended(); }, 1s));
+    sites.kill_producer(line);
+  }
+
   /// The versions from `from` on that name the prompt line as missing.
   std::vector<std::int64_t> without_east(Version from = {}) {
     std::vector<std::int64_t> versions;
@@ -117,6 +138,46 @@ TEST_P(SiteHolds, ASiteThatIsLostMeanwhileIsGivenUp) {
   EXPECT_THAT(missing(step), Contains("east"));
   EXPECT_LT(delay_of(step), 2s + kHistoryPatience + 1s);
   expect_timely(sites, held + 7s, held + 7s, 400ms, {"east", "east-resumed", "site.east"});
+}
+
+TEST_P(SiteHolds, ALongRecoveryCostsNoPromptLineItsQuotes) {
+  SiteProducer& slow = sites.produce("east-slow");
+  sites.world.run_for(5s);
+  const UnixNanos stopped_at = sites.world.true_time();
+  slow.quoting = false;
+  for (const NodeSpec& node : sites.cluster.nodes) sites.world.machine(node.name).pause(3s);
+  sites.world.run_for(3s);
+  catch_up(slow, stopped_at, 1.15);
+  sites.world.run_for(22s);
+  EXPECT_THAT(without_east(), IsEmpty());
+  expect_same_as_file(sites);
+}
+
+TEST_P(SiteHolds, TheLateQuoteOfALineThatHasEndedIsNotLeftOutUnnamed) {
+  lose_the_site_with([&] { send_and_end("east-brief", 3s); });
+  expect_promises(sites);
+}
+
+TEST_P(SiteHolds, NorIsTheQuoteOfOneThatHasLostItsPlace) {
+  lose_the_site_with([&] {
+    send_and_end("east-brief", 0s);
+    for (int running = 2; running < wire::kMaxLines; ++running) {
+      sites.run({.options = {.line = fmt::format("east-{}", running)}, .stays_past = true});
+    }
+  });
+  expect_promises(sites);
+}
+
+TEST_P(SiteHolds, NorThatOfOneThatRanAgainBetweenTwoPulses) {
+  send_and_end("east-brief", 0s);
+  lose_the_site_with([&] {
+    sites.world.network().inspector = [](const auto&, const auto&, wire::Message& message) {
+      return !message.site().has_pulse();
+    };
+    send_and_end("east-brief", 0s);
+    sites.world.network().inspector = {};
+  });
+  expect_promises(sites);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, SiteHolds, seeds(3));

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "cluster/site.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/line_timing.hpp"
 #include "roles/gateway/pacer.hpp"
@@ -43,6 +44,18 @@ void describe_lull(const wire::LineState& line, Version passed, const wire::Sett
   }
 }
 
+/// The main log names a site's running lines anyway. The site's own name stands for lines that have
+/// lost their places.
+void describe_open_quotes(const Ledger& ledger, wire::SiteLines& lines) {
+  const std::string own = line_of_site(ledger.settings().site());
+  for (const auto& [name, version] : ledger.site().open_until()) {
+    const wire::LineState* line = ledger.find_line(name);
+    if (line != nullptr && line->run() != 0 && !line->ended()) continue;
+    wire::SiteLine& each = entry_of(lines, line == nullptr ? own : name);
+    each.set_last_version(std::max(each.last_version(), count(version)));
+  }
+}
+
 wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Version sealed) {
   wire::SiteLines lines;
   lines.set_active(ledger.book().first_open().has_value());
@@ -52,10 +65,6 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
     wire::SiteLine& each = *lines.add_lines();
     each.set_name(name);
     each.set_ended(line.ended());
-    if (line.ended() && reached_time(line) != UnixNanos{}) {
-      const auto step = wire::step_of(ledger.settings());
-      each.set_last_version(count(first_version(reached_time(line), {}, step)));
-    }
     lines.set_backlog_ns(std::max(lines.backlog_ns(), line.timing().backlog_ns()));
     each.set_unquoted(!line.ended() && (line.through() == 0 || line.reached_ns() == 0));
     if (each.unquoted()) each.set_quoted_ns(line.quoted_ns());
@@ -72,6 +81,7 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
     // The main log need not be patient with a line that this site has stopped waiting for.
     if (backfills && line.misses() == 0) lines.set_backfilling(true);
   }
+  describe_open_quotes(ledger, lines);
   for (const auto& [name, version] : ledger.site().late_from()) {
     entry_of(lines, name).set_late_from(count(version));
   }
@@ -108,6 +118,7 @@ void bound_lines(wire::SiteLines& lines, const std::string& site_line) {
   lines.mutable_lines()->DeleteSubrange(kMaxListed - 1, static_cast<int>(rest.size()));
   wire::SiteLine& all = entry_of(lines, site_line);
   for (const wire::SiteLine& line : rest) {
+    all.set_last_version(std::max(all.last_version(), line.last_version()));
     all.set_quotes(all.quotes() + line.quotes());
     all.set_late_quotes(all.late_quotes() + line.late_quotes());
     if (all.late_from() == 0 || (line.late_from() != 0 && line.late_from() < all.late_from())) {
@@ -129,7 +140,8 @@ void validate(const wire::SiteLines& lines) {
 bool stand_alike(const wire::SiteLines& a, const wire::SiteLines& b) {
   const auto alike = [](const wire::SiteLine& x, const wire::SiteLine& y) {
     return x.name() == y.name() && x.ended() == y.ended() && x.unquoted() == y.unquoted() &&
-           x.late_from() == y.late_from() && (x.due_ns() == 0) == (y.due_ns() == 0) &&
+           x.late_from() == y.late_from() && x.last_version() == y.last_version() &&
+           (x.due_ns() == 0) == (y.due_ns() == 0) &&
            (x.unquoted() || (x.quoted_ns() == 0) == (y.quoted_ns() == 0));
   };
   return a.active() == b.active() && a.backfilling() == b.backfilling() &&

@@ -79,6 +79,9 @@ void SiteBook::take(const wire::SitePart& part) {
     for (const auto& [line, quotes] : counts_.begin()->second) bytes_ -= bytes_of_count(line);
     counts_.erase(counts_.begin());
   }
+  std::erase_if(open_until_, [&](const auto& line) {
+    return part.closes() && line.second <= to_version(part.version());
+  });
 }
 
 std::int64_t SiteBook::shift_past(std::int64_t passed_up) const {
@@ -98,7 +101,10 @@ std::int64_t SiteBook::key_of(std::int64_t number) const {
 void SiteBook::add(Version version, const std::string& line, std::uint64_t quotes) {
   const auto [entry, is_new] = counts_[version].try_emplace(line);
   entry->second += quotes;
-  if (is_new) bytes_ += bytes_of_count(line);
+  if (!is_new) return;
+  Version& until = open_until_[line];
+  until = std::max(until, version);
+  bytes_ += bytes_of_count(line);
 }
 
 SiteBook::Counts SiteBook::counts(Version version) const {

@@ -45,6 +45,8 @@ class SiteBook {
 
   /// By line.
   Counts counts(Version version) const;
+  /// For each line whose quotes are not all sealed, the last version that they count for.
+  const std::map<std::string, Version>& open_until() const { return open_until_; }
   /// For each line that has had late quotes since the last seal, the first version that lacks one.
   const std::map<std::string, Version>& late_from() const { return late_from_; }
 
@@ -65,6 +67,7 @@ class SiteBook {
   std::int64_t unheard_from_ = 0;
   Shift shift_;
   std::map<Version, Counts> counts_;
+  std::map<std::string, Version> open_until_;
   std::map<std::string, Version> late_from_;
 };
 
