@@ -39,5 +39,24 @@ TEST(FullSite, DropsWhatTheMainLogHasTakenThoughItCanStoreNoEntry) {
   EXPECT_TRUE(sites.world.run_until([&] { return sealed_segments() == 0; }, 15s));
 }
 
+TEST(FullSite, QuotesWhoseSealItCannotStoreAreNamedAndCountLater) {
+  SiteWorld sites(1);
+  start_lines(sites);
+  const auto limit_disks = [&](auto bytes) {
+    for (const std::string& host : sites.hosts("east")) {
+      sites.world.machine(host).sim_disk().faults.capacity_bytes = bytes;
+    }
+  };
+  const auto room = sites.world.machine(sites.leader("east")).sim_disk().faults.capacity_bytes;
+  sites.run_to_next_close(-300ms);
+  const Version first = sites.now() + 1s;
+  limit_disks(1U);
+  sites.world.run_for(12s);
+  limit_disks(room);
+  sites.world.run_for(10s);
+  EXPECT_THAT(missing(sites.steps().at(first)), testing::Contains("east"));
+  EXPECT_THAT(expect_promises(sites), testing::ElementsAre(testing::Key("east")));
+}
+
 }  // namespace
 }  // namespace comove::sim
