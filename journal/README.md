@@ -630,3 +630,37 @@ Those that are still open are in the README's known issues.
 | [t-operator-5-restore-onto-one-gateway](bugs/t-operator-5-restore-onto-one-gateway.md) | Running nodes refused a log that was restored onto a single gateway |
 | [t-operator-8-sound-copy-clears-cursors](bugs/t-operator-8-sound-copy-clears-cursors.md) | A restore voided every cursor though another folder had what one lacked |
 | [withdrawn-split-blocks-rescale](bugs/withdrawn-split-blocks-rescale.md) | A withdrawn split blocked the one that `feed` found |
+| [changed-list-answered-earlier-versions](bugs/changed-list-answered-earlier-versions.md) | A changed list answered versions from before the change |
+| [checker-site-stands-still](bugs/checker-site-stands-still.md) | The checker blamed a result for naming the lines of a site that stood still |
+| [currencies-seen-apart](bugs/currencies-seen-apart.md) | Yen were added to dollars after a file of each |
+| [daily-frames-drop-a-split](bugs/daily-frames-drop-a-split.md) | `send_frame` of one frame a day dropped a stated split |
+| [editor-kept-a-removed-reader](bugs/editor-kept-a-removed-reader.md) | One whom the editor had removed kept a view |
+| [ended-line-at-a-site-unnamed](bugs/ended-line-at-a-site-unnamed.md) | A result lacked the last quotes of a site's line, and named neither |
+| [given-up-split-undid-its-correction](bugs/given-up-split-undid-its-correction.md) | A split that was given up undid its correction |
+| [given-up-view-request-arrived-before-its-close](bugs/given-up-view-request-arrived-before-its-close.md) | A request for a view arrived before the news that it was given up |
+| [held-back-rows-miss-their-window](bugs/held-back-rows-miss-their-window.md) | Rows that were held back missed their window |
+| [late-split-row-called-rescaled](bugs/late-split-row-called-rescaled.md) | A split whose row came a run late was dropped in silence |
+| [layout-hid-a-new-multiplier](bugs/layout-hid-a-new-multiplier.md) | A confirmed layout left out a multiplier that was no longer 1 |
+| [link-to-a-blob-lost-its-symbol](bugs/link-to-a-blob-lost-its-symbol.md) | A link to a file named by its hash lost its symbol |
+| [list-called-an-old-group-formed](bugs/list-called-an-old-group-formed.md) | A list view raised `formed` for a group that had never been absent |
+| [list-takes-benchmarks](bugs/list-takes-benchmarks.md) | A list gave its benchmarks and not its holdings |
+| [longer-window-exceeded-an-owners-share](bugs/longer-window-exceeded-an-owners-share.md) | A longer window gave one owner all the room |
+| [next-file-of-snapshots-refused](bugs/next-file-of-snapshots-refused.md) | The next file of snapshots was refused after a late one |
+| [replay-from-in-trading-time](bugs/replay-from-in-trading-time.md) | In trading time, a replay with `--from` dropped early events |
+| [replay-took-another-life-of-a-list](bugs/replay-took-another-life-of-a-list.md) | A replay took the list of another life of its view |
+| [replay-took-the-next-days-list](bugs/replay-took-the-next-days-list.md) | A replay up to an evening took the next morning's list |
+| [retire-takes-a-sites-name](bugs/retire-takes-a-sites-name.md) | `retire` gave a site's declared line to the main log |
+| [right-token-called-wrong](bugs/right-token-called-wrong.md) | The page called the right token wrong during an outage |
+| [shared-history-had-no-gap](bugs/shared-history-had-no-gap.md) | A reader by share was told that nothing had happened |
+| [site-called-gone-twice](bugs/site-called-gone-twice.md) | A second `retire --gone` was undone by the site's old messages |
+| [small-file-in-a-new-folder](bugs/small-file-in-a-new-folder.md) | A small file in a new folder could be lost by a power cut |
+| [status-takes-a-star-for-a-majority](bugs/status-takes-a-star-for-a-majority.md) | `status` promised to survive a loss that left three gateways in a star |
+| [stream-stale-under-a-live-name](bugs/stream-stale-under-a-live-name.md) | A stream stayed stale under a name that was live |
+| [torn-copy-stored-twice](bugs/torn-copy-stored-twice.md) | A copy of a file's start still gave rows twice |
+| [trailing-split-not-announced](bugs/trailing-split-not-announced.md) | A split that no price follows was still dropped |
+| [unadjusted-taken-for-adjusted](bugs/unadjusted-taken-for-adjusted.md) | Prices headed `closeunadj` were taken for adjusted |
+| [unshare-of-nobody](bugs/unshare-of-nobody.md) | A mistyped `unshare` took nothing back, in silence |
+| [upgraded-twin-calls-refused-rows-stored](bugs/upgraded-twin-calls-refused-rows-stored.md) | Rows that 0.6.0 had refused a twin were never sent after the upgrade |
+| [values-read-as-symbols](bugs/values-read-as-symbols.md) | A list's values were read as symbols |
+| [watch-runs-out-of-files](bugs/watch-runs-out-of-files.md) | `watch` of many views waited for ever |
+| [zero-refused-as-a-ratio](bugs/zero-refused-as-a-ratio.md) | A zero with an exponent was refused as a split's ratio |
