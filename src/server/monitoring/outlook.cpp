@@ -94,6 +94,10 @@ std::string remedy(const Attendance& log, const std::string& site, std::string_v
                       "log, which may lose acknowledged quotes:\n  {}\n",
                       founding_command(file, site));
   }
+  for (const auto& [name, report] : log.present) {
+    if (report->status.state() != "disk error") continue;
+    text += fmt::format("It may be enough to mend the disk error that {} shows.\n", name);
+  }
   text += "For one that will never run again, and only then:\n";
   for (const std::string& name : log.absent) {
     text += fmt::format("  comove gateways replace {} NEW_HOST --gone --cluster {}\n", name, file);

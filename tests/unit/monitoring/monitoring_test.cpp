@@ -117,6 +117,16 @@ TEST_F(Status, EachWaitOfTheLogHasItsRemedy) {
                              HasSubstr("comove gateways found --cluster F")));
 }
 
+TEST_F(Status, AFullDiskAmongTheLastMajorityIsPartOfTheRemedy) {
+  world.machine("gateway-3").lose_power();
+  survey(cluster);
+  for (const int rank : {0, 1}) reports[rank].status.set_ready(false);
+  reports[0].status.set_state("no quorum");
+  EXPECT_THAT(outlook_text(cluster, reports, "F"), Not(HasSubstr("disk")));
+  reports[1].status.set_state("disk error");
+  EXPECT_THAT(outlook_text(cluster, reports, "F"), HasSubstr("disk error that gateway-2 shows"));
+}
+
 TEST_F(Status, NewGatewaysWithoutSeatsAreNotTakenForThoseThatTheLogWaitsFor) {
   survey(cluster);
   reports[0].status.set_ready(false);
