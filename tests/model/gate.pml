@@ -9,6 +9,8 @@
  * 4. A gate does without the rest only if both holders vouch.
  * 5. A replica that restarts is bound by a pledge that all whom it has heard of the circle hold.
  * 6. The holder of a seat counts for nothing from the entry on that takes its vote.
+ * 7. A gate outside the circle does without one peer, if both holders vouch for that one's pledge.
+ * 8. A leader that is free again counts no acknowledgement that an outsider sent while it was bound.
  *
  * Each name in an #ifdef breaks one of them, or the gate itself.
  *
@@ -75,6 +77,9 @@ byte newest_term = 0;
 byte last[SEATS];
 byte term[SEATS];
 byte acks[SEATS]; /* Of a leader's last entry, until that is committed. */
+#ifdef LATE_ACK_IS_COUNTED
+byte late[SEATS]; /* Those that are on their way to it until it is free. */
+#endif
 byte leaders = 0;
 byte gated = 0; /* These have an old or empty disk, and may answer as if they had nothing. */
 byte fresh = 0; /* A new holder of its seat. It is gated too, but is no disk that has lost data. */
@@ -88,7 +93,7 @@ Pledge copies[PLEDGERS * 3];
 
 /* The arguments of a step. They are 0 between steps. */
 byte self, set, old;
-hidden byte i, best, highest, fits, holders, vouchers;
+hidden byte i, best, highest, fits, holders, vouchers, absent, is_spoken_for;
 
 inline append(new_votes) {
   made++;
@@ -96,6 +101,9 @@ inline append(new_votes) {
   term_of[made] = term[self];
   votes[made] = new_votes;
   last[self] = made;
+#ifdef LATE_ACK_IS_COUNTED
+  late[self] = 0;
+#endif
   acks[self] = 1 << self
 }
 
@@ -175,6 +183,10 @@ inline follow() {
   term[self] = term[old];
   last[self] = last[old];
   acks[old] = (acks[old] == 0 -> 0 : acks[old] | 1 << self & counted_by(old));
+#ifdef LATE_ACK_IS_COUNTED
+  late[old] = late[old] | 1 << self;
+  acks[old] = (acks[old] == 0 -> 0 : acks[old] | late[old] & counted_by(old));
+#endif
   if
   :: size(acks[old] & voters(last[old])) >= MAJORITY ->
     acks[old] = 0;
@@ -192,20 +204,20 @@ inline follow() {
   fi
 }
 
-/* Who of `set` holds the pledge of `self`, and who vouches for it. */
-inline ask_the_circle() {
+/* Who of `set` holds the pledge of `who`, and who vouches for it. */
+inline ask_the_circle(who) {
   holders = 0;
   vouchers = 0;
   for (i : 0 .. 2) {
     if
-    :: self < PLEDGERS && has(set, i) && copy(self, i).is_made ->
+    :: who < PLEDGERS && has(set, i) && copy(who, i).is_made ->
       holders = holders | 1 << i;
       fits = !has(gated, i);
 #ifndef POSITION_IS_NOT_COVERED
-      fits = fits && !is_further(copy(self, i).since, last[i]);
+      fits = fits && !is_further(copy(who, i).since, last[i]);
 #endif
 #ifndef TERM_IS_NOT_COVERED
-      fits = fits && term[i] >= copy(self, i).in_term;
+      fits = fits && term[i] >= copy(who, i).in_term;
 #endif
       vouchers = vouchers | fits << i
     :: else
@@ -250,11 +262,22 @@ inline admit() {
 #define HOLDERS 2
 #endif
 
+#if defined(ANYBODY_MAY_BE_SILENT)
+#define SPEAKERS 0
+#elif defined(ONE_SPEAKS_FOR_THE_SILENT)
+#define SPEAKERS 1
+#else
+#define SPEAKERS 2
+#endif
+
 /* `self` has heard `set`. Its own disk, or that of another gated replica, ends with entry `old`. */
 inline pass_gate() {
   best = old;
   survey();
-  ask_the_circle();
+  absent = (has(set, 0) -> (has(set, 1) -> 2 : 1) : 0);
+  ask_the_circle(absent);
+  is_spoken_for = !has(CIRCLE, self) && set == (ALL & ~(1 << absent)) && size(vouchers) >= SPEAKERS;
+  ask_the_circle(self);
   /* A majority of peers that are past the gate, one of them their leader. */
   fits = false;
   for (i : 0 .. SEATS - 1) {
@@ -262,7 +285,7 @@ inline pass_gate() {
                     size(set & ~gated & voters(last[i])) >= MAJORITY)
   }
   if
-  :: set == ALL || fits || (set == CIRCLE && size(vouchers) >= HOLDERS) ->
+  :: set == ALL || is_spoken_for || fits || (set == CIRCLE && size(vouchers) >= HOLDERS) ->
 #ifdef NOBODY_IS_EVER_SKIPPED
     assert(size(set) > MAJORITY);
 #endif

@@ -5,6 +5,7 @@
  *
  * A. Three sound voters that hear each other commit, unless one of them is in the manual's wait.
  * B. If three are all that is left and they hear each other, any of them could restart.
+ * C. If one of those three then dies, and the other two boot and are heard, their gates open.
  *
  * The rules, each of which a name in an #ifdef breaks:
  *
@@ -12,6 +13,7 @@
  * 2. One pledges if it finds just three sound, and the other two find no more.
  * 3. Each withdraws once it, or one of the others that it hears, finds a fourth sound.
  * 4. Either of the others can release it.
+ * 5. The two that hold a pledge answer for its maker at the gates of the rest.
  */
 
 #ifndef FAULTS
@@ -35,6 +37,7 @@ byte holders[5];    /* Of its pledge. */
 byte withdrawn = 0; /* These are still bound. */
 /* By the last that these knew while they heard another of their circle, nobody else could help. */
 byte may_wait = 0;
+byte survivors = 0; /* The three that were all that was left before the last faults, or 0. */
 
 #define hears(who) (has(down, who) -> 0 : links[who] & ~down)
 #define able(who) (hears(who) & votes & ~gated & ~filled)
@@ -49,7 +52,7 @@ byte may_wait = 0;
 #define is_held(who) within(others(who) & hears(who), holders[who])
 
 byte one;
-hidden byte i, j, set, seen, agreed, fits, stays, waits, commits, exists, could_restart, changed;
+hidden byte i, j, set, seen, agreed, fits, stays, waits, commits, exists, could_restart, stands_in, changed;
 
 #define toggle(word, bits) word = word ^ (bits)
 
@@ -89,6 +92,11 @@ inline test_for_majority() {
 inline test_gate(who) {
   exists = hears(who) == ALL ||
            (size(holders[who] & able(who)) == 2 && within(holders[who], circle[who]));
+#ifndef NOBODY_SPEAKS_FOR_THE_SILENT
+  for (j : 0 .. 4) {
+    exists = exists || ((hears(who) | 1 << j) == ALL && size(holders[j] & able(who) & ~(1 << who)) == 2)
+  }
+#endif
   for (set : 0 .. ALL) {
     test_for_majority();
     for (j : 0 .. 4) { fits = fits && (!has(set, j) || within(set, company(j))) }
@@ -177,11 +185,20 @@ inline check() {
   }
   assert(commits || !exists);
 
+  stands_in = true;
+  for (one : 0 .. 4) {
+    stands_in = stands_in && !(has(gated & ~survivors, one) && size(survivors & down) == 1 &&
+                               size(hears(one)) == 4 && size(survivors & able(one)) == 2)
+  }
+  assert(stands_in);
+
+  survivors = 0;
   for (one : 0 .. 4) {
     agreed = size(able(one)) == 3 && has(able(one), one);
     for (j : 0 .. 4) {
       agreed = agreed && (!has(able(one), j) || (able(j) == able(one) && within(able(one), company(j))))
     }
+    survivors = (agreed -> able(one) : survivors);
     test_gate(one);
     could_restart = exists;
     assert(could_restart || !agreed)

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 LOST_ENTRY, FORGOTTEN_TERM = "history[best]", "newest_term"
-STOPPED_LOG, UNSAFE_RESTART = "commits", "could_restart"
+STOPPED_LOG, UNSAFE_RESTART, SHUT_GATE = "commits", "could_restart", "stands_in"
 
 
 def violation(folder, model, words):
@@ -47,6 +47,9 @@ def test_no_committed_entry_is_lost(tmp_path, words):
     ("PLEDGE_IS_NOT_INHERITED", LOST_ENTRY),
     ("LEAVER_IS_COUNTED APPENDS=2 REPLACED=3", LOST_ENTRY),
     ("TERM_IS_NOT_ADOPTED APPENDS=0 ELECTIONS=1", FORGOTTEN_TERM),
+    ("ANYBODY_MAY_BE_SILENT", LOST_ENTRY),
+    ("ONE_SPEAKS_FOR_THE_SILENT", LOST_ENTRY),
+    ("LATE_ACK_IS_COUNTED", LOST_ENTRY),
 ])
 def test_each_rule_is_needed(tmp_path, words, harm):
     assert harm in violation(tmp_path, "gate.pml", words)
@@ -65,6 +68,7 @@ def test_the_log_goes_on(tmp_path):
     ("BOTH_MUST_RELEASE", STOPPED_LOG),
     ("FULL_DISK_IS_SOUND", UNSAFE_RESTART),
     ("ONLY_AMONG_FIVE_VOTERS", UNSAFE_RESTART),
+    ("NOBODY_SPEAKS_FOR_THE_SILENT", SHUT_GATE),
 ])
 def test_each_rule_of_progress_is_needed(tmp_path, words, harm):
     assert harm in violation(tmp_path, "progress.pml", words)

@@ -137,6 +137,24 @@ struct Excused : InZones {
     starved.clear();
   }
 
+  void boot_the_two(bool with_their_disks) {
+    for (const std::size_t rank : away) {
+      restart_from(rank, with_their_disks ? cluster.disk(rank).durable_image() : sim::DiskImage{});
+    }
+    let_the_two_return();
+  }
+
+  /// They return, and commit an entry with the leader alone. That is cut off, and they lose it.
+  void leave_an_entry_to_the_leader() {
+    let_the_two_return();
+    ASSERT_TRUE(come_to_excuse(0));
+    run_for(300ms);
+    ASSERT_EQ(cluster.settle(), leader);
+    leave_an_entry_to_the_two();
+    boot_the_two(false);
+    cluster.network().isolate(LogCluster::host(leader));
+  }
+
   /// Only the leader and the two can reach each other.
   void swap_the_near_for_the_two() {
     for (const std::size_t rank : near) cluster.network().isolate(LogCluster::host(rank));
@@ -181,6 +199,65 @@ TEST_P(Excused, TheyStandInForOneOfTheRestThatFailedBeforeTheyReturned) {
   run_for(1s);
   let_the_two_return();
   EXPECT_TRUE(goes_on());
+}
+
+TEST_P(Excused, TheyAlsoStandInForItAfterABoot) {
+  const wire::Era era = wire::era_of(cluster.status(leader).term);
+  ASSERT_TRUE(goes_on());
+  cluster.machine(GetParam() % 2 == 0 ? leader : near[0]).lose_power();
+  run_for(1s);
+  boot_the_two(GetParam() > 4);
+  EXPECT_TRUE(cluster.commits(20, 5s));
+  EXPECT_TRUE(opens(away[0], 3s) && opens(away[1], 3s));
+  EXPECT_EQ(wire::era_of(cluster.status(away[0]).term), era);
+}
+
+TEST_P(Excused, TheirGatesWaitForOneThatHasCountedThemAgainThoughOneHolderStillVouches) {
+  drop = [&](std::size_t from, std::size_t to, const Message& message) {
+    return from == leader && to == near[0] && message.poll().has_pledge();
+  };
+  leave_an_entry_to_the_leader();
+  run_for(20ms);  // The entry may still be on its way.
+  starved.clear();
+  EXPECT_FALSE(opens(away[0], 5s));
+}
+
+TEST_P(Excused, AHolderThatHasCommittedWithoutItsDiskSpeaksForNobody) {
+  // One stays bound, since its withdrawal is lost.
+  drop = [&](std::size_t from, std::size_t, const Message& message) {
+    return from == near[0] && message.poll().has_pledge();
+  };
+  let_the_two_return();
+  run_for(2s);
+  ASSERT_EQ(cluster.settle(), leader);
+  stall(leader, true);
+  starved = {near[1]};
+  cluster.append(leader);
+  run_for(50ms);
+  cluster.network().isolate(LogCluster::host(near[0]));
+  boot_the_two(false);
+  EXPECT_FALSE(await([&] { return cluster.status(away[0]).term > 1; }, 3s));
+}
+
+TEST_P(Excused, AnAcknowledgementThatIsOlderThanTheReleaseIsNotCounted) {
+  // One of them stores an entry, but nothing that it says reaches the leader yet.
+  hold = [&](std::size_t from, std::size_t to, const Message&) {
+    return from == away[0] && to == leader && entry != 0;
+  };
+  drop = [&](std::size_t from, std::size_t to, const Message& message) {
+    return message.has_answer() && std::ranges::count(away, from) > 0 &&
+           (entry == 0 || (from == away[0] && to == leader));
+  };
+  let_the_two_return();
+  run_for(2s);
+  starved = {near[0], near[1]};
+  entry = cluster.append(leader);
+  ASSERT_TRUE(come_to_excuse(0));
+  run_for(200ms);
+  hold = nullptr;
+  EXPECT_FALSE(cluster.commits(1, 1s));
+  drop = nullptr;
+  EXPECT_TRUE(cluster.commits(1, 1s));
 }
 
 TEST_P(Excused, TheyCountOnceAnyOfTheRestHasHeardThem) {
@@ -288,6 +365,21 @@ TEST_P(ExcusedSabotage, AnEntryIsLostIfTheHoldersVouchForAPledgeThatWasWithdrawn
   };
   run_for(3s);
   EXPECT_THAT(cluster.violation(), testing::HasSubstr("is on 2 disks"));
+}
+
+TEST_P(ExcusedSabotage, AnEntryIsLostIfTheHoldersSpeakForOneThatIsFree) {
+  leave_an_entry_to_the_leader();
+  run_for(20ms);
+  const Voters circle = Voters().set(leader).set(near[0]).set(near[1]);
+  cluster.tamper = [&](std::size_t from, std::size_t, Message& message) {
+    for (std::size_t rank = 0; message.has_answer() && circle[from] && rank <= leader; ++rank) {
+      message.mutable_answer()->add_vouched_circles(rank == leader ? circle.to_ulong() : 0);
+    }
+    return true;
+  };
+  cluster.load_period = 5ms;
+  await([&] { return !cluster.violation().empty(); }, 3s);
+  EXPECT_THAT(cluster.violation(), testing::HasSubstr("disks"));
 }
 
 TEST(Excusing, TakesOnlyOneReplicaThatKnowsOfZonesThoughThatIsLostAndTheRestRestart) {

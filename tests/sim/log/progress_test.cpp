@@ -40,6 +40,7 @@ class Siege {
       if (must_commit() && !cluster.commits(3, kPatience)) return "the log stops" + describe();
       note_circles();
       if (!survives_a_restart()) return "a restart stops the log" + describe();
+      if (makes_swaps && !survives_a_swap()) return "two that boot do not stand in" + describe();
     }
     mend_all();
     calm();
@@ -49,6 +50,9 @@ class Siege {
   LogCluster cluster;
   /// How often three were all that was left, and one of them restarted.
   int restarts = 0;
+  /// In a swap one of such three dies, and the other two boot.
+  bool makes_swaps = false;
+  int swaps = 0;
 
  private:
   static Config make_config() {
@@ -205,13 +209,38 @@ class Siege {
     }
   }
 
-  bool survives_a_restart() {
+  bool is_one_of_the_last_three(std::size_t seat) {
     const std::array<Voters, kSeats> seen = survey();
-    const std::size_t seat = random_.below(kSeats);
     const auto agrees = [&](std::size_t other) {
       return seen[other] == seen[seat] && circles_[other] == seen[seat];
     };
-    if (circles_[seat].none() || !agrees(seat) || !is_true_of_all(seen[seat], agrees)) return true;
+    return circles_[seat].any() && agrees(seat) && is_true_of_all(seen[seat], agrees);
+  }
+
+  /// `must_commit` asks nothing of a replica whose gate is shut, so this one makes two open.
+  bool survives_a_swap() {
+    const std::size_t seat = random_.below(kSeats);
+    if (newcomer_ || !is_one_of_the_last_three(seat)) return true;
+    ++swaps;
+    const Voters rest = ~circles_[seat];
+    spdlog::info("siege: r{} dies, and {} boot", machine(seat), rest.to_string());
+    mend_all();
+    set_power(rest | only(seat), false);
+    for (std::size_t other = 0; other < kSeats; ++other) {
+      if (rest[other] && random_.chance(0.5)) cluster.replace_disk(machine(other), {});
+    }
+    cluster.world().run_for(cluster.world().between(0s, 2s));
+    set_power(rest, true);
+    calm();
+    if (!cluster.commits(3, kPatience)) return false;
+    calm();
+    note_circles();
+    return true;
+  }
+
+  bool survives_a_restart() {
+    const std::size_t seat = random_.below(kSeats);
+    if (!is_one_of_the_last_three(seat)) return true;
     ++restarts;
     const std::size_t rank = machine(seat);
     spdlog::info("siege: r{} restarts", rank);
@@ -260,10 +289,20 @@ TEST_P(RandomSieges, AConnectedMajorityWithSoundDisksCommits) {
   RecordProperty("restarts", siege.restarts);
 }
 
+TEST_P(RandomSieges, TwoThatBootStandInForOneOfTheLastThree) {
+  SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}", GetParam()));
+  Siege siege(GetParam());
+  siege.makes_swaps = true;
+  EXPECT_EQ(siege.run(), "");
+  EXPECT_EQ(siege.cluster.violation(), "");
+  RecordProperty("swaps", siege.swaps);
+}
+
 /// The first stop in a few seeds, if every answer is changed by `lie`.
-std::string find_stop(const std::function<void(wire::LogAnswer&)>& lie) {
+std::string find_stop(const std::function<void(wire::LogAnswer&)>& lie, bool makes_swaps = false) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     Siege siege(seed);
+    siege.makes_swaps = makes_swaps;
     siege.cluster.tamper = [&](std::size_t, std::size_t, wire::LogMessage& message) {
       if (message.has_answer()) lie(*message.mutable_answer());
       return true;
@@ -281,6 +320,11 @@ TEST(SiegeSabotage, TheLogStopsIfEachReplicaGoesOnlyByWhomItHears) {
 TEST(SiegeSabotage, ARestartStopsItIfAFullDiskCountsAsSound) {
   EXPECT_THAT(find_stop([](wire::LogAnswer& answer) { answer.set_stores(true); }),
               testing::StartsWith("a restart stops the log"));
+}
+
+TEST(SiegeSabotage, TwoThatBootStayGatedIfNobodySpeaksForTheDead) {
+  EXPECT_THAT(find_stop([](wire::LogAnswer& answer) { answer.clear_vouched_circles(); }, true),
+              testing::StartsWith("two that boot do not stand in"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, RandomSieges, sim::seeds(30, 1), testing::PrintToStringParamName());

@@ -59,6 +59,8 @@ class Vandal {
   /// The seats are in zones of 2 + 2 + 1, with delays between them. One zone after another is also
   /// away for long enough to be excused, and may return on old or empty disks.
   bool has_zones = false;
+  /// As a zone returns, another replica is cut off, and the zone restarts.
+  bool swaps = false;
   /// How many zones were excused when they returned.
   int excuses = 0;
 
@@ -124,6 +126,7 @@ class Vandal {
       if (random_.chance(0.7)) harm(world_.between(0s, 1s), gap);
       world_.run_for(draw_length());
       bring_back(lost);
+      if (swaps) swap_in(lost);
       harm(world_.between(0s, 1s), gap);
     }
   }
@@ -145,6 +148,29 @@ class Vandal {
       cluster_.network().rejoin(LogCluster::host(rank));
       if (is_damaged) damage(rank);
     }
+  }
+
+  /// The one that goes may still be bound, be half released, or have committed with the zone.
+  void swap_in(const std::vector<std::size_t>& zone) {
+    const std::size_t any = cluster_.members()[random_.below(cluster_.members().size())];
+    const std::size_t leaver = random_.chance(0.6) ? cluster_.leader().value_or(any) : any;
+    sim::Network& network = cluster_.network();
+    spdlog::info("fault: r{} is swapped for the zone", leaver);
+    for (const bool from_zone : {false, true}) {
+      if (random_.chance(0.6)) world_.run_for(world_.between(0s, 400ms));
+      for (std::size_t other = 0; other < cluster_.size(); ++other) {
+        if ((zone_of(other) == zone_of(zone.front())) != from_zone) continue;
+        network.cut(LogCluster::host(leaver), LogCluster::host(other));
+        network.cut(LogCluster::host(other), LogCluster::host(leaver));
+      }
+    }
+    for (const std::size_t rank : zone) {
+      cluster_.machine(rank).lose_power();
+      damage(rank);
+      cluster_.machine(rank).reboot();
+    }
+    world_.run_for(world_.between(0s, 2s));
+    network.heal();
   }
 
   void crash(std::size_t rank) {
@@ -298,6 +324,7 @@ struct Variant {
   bool clocks_jump = false;
   Duration trial = Config{}.trial;
   bool has_zones = false;
+  bool swaps = false;
 };
 
 void jump_clocks(LogCluster& cluster) {
@@ -336,6 +363,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
   Vandal vandal(cluster, steward, thins);
   if (variant.has_keeper) vandal.keeper = 0;
   vandal.has_zones = variant.has_zones;
+  vandal.swaps = variant.swaps;
   vandal.run(15s);
   ASSERT_EQ(cluster.violation(), "");
   ASSERT_TRUE(steward.finish(20s)) << describe(cluster);
@@ -384,6 +412,11 @@ TEST_P(RandomFaults, LoseNothingInHurriedElections) { run({.trial = 0s}); }
 TEST_P(RandomZones, LoseNothingAndHeal) {
   const std::uint64_t seed = GetParam();
   run_seed(seed, seed % 10 == 1 ? 3 : 5, {.changes_members = seed % 2 == 1, .has_zones = true});
+}
+
+TEST_P(RandomZones, LoseNothingIfAZoneStandsInForASurvivor) {
+  const std::uint64_t seed = GetParam();
+  run_seed(seed, 5, {.changes_members = seed % 2 == 1, .has_zones = true, .swaps = true});
 }
 
 /// The steward lingers over some changes, so it takes more seeds to see about 500 of them.

@@ -86,6 +86,29 @@ TEST(Gate, ThreeOfFourPeersSufficeOnlyWithTheLeaderOfTheirHighestTerm) {
   EXPECT_EQ(gate.floor(), (Position{6, 31}));
 }
 
+TEST(Gate, DoesWithoutOnePeerIfBothHoldersOfItsPledgeVouchInTheirSecondAnswers) {
+  const Membership members(kFive);
+  Gate gate(members, 0);
+  const auto hear_holder = [&](std::size_t peer, std::uint64_t round, std::uint32_t circle) {
+    wire::LogAnswer said = answer(round, Standing::kFollower, 4, 10 + peer);
+    said.add_vouched_circles(0);
+    said.add_vouched_circles(circle);
+    gate.hear(peer, said, round + 1);
+  };
+  for (const std::uint64_t round : {1, 2}) {
+    for (const std::size_t peer : {2, 3}) hear_holder(peer, round, 0b01110);
+  }
+  for (const std::uint64_t round : {2, 3}) {
+    gate.hear(4, answer(round, Standing::kGated, 4, 5), round + 1);
+  }
+  hear_holder(2, 3, 0b01110);
+  hear_holder(3, 3, 0);
+  hear_holder(3, 4, 0b11010);
+  EXPECT_EQ(gate.floor(), std::nullopt);
+  hear_holder(3, 5, 0b01110);
+  EXPECT_EQ(gate.floor(), (Position{4, 13}));
+}
+
 TEST(Ballot, CountsOnlyVotesThatWereHeldAtOnce) {
   Ballot ballot(5);
   ballot.add_vote(7, 1, 10);

@@ -59,6 +59,21 @@ TEST_F(Pledging, OnlyAnAnswerToItsWithdrawalFromTheCircleReleasesIt) {
   EXPECT_FALSE(pledges->is_bound());
 }
 
+TEST_F(Pledging, ItTrustsAnOutsiderOnceThatHasAnsweredAPollFromAfterTheRelease) {
+  pledges->make(kCircle);
+  pledges->withdraw(5);
+  wire::LogPoll last;
+  last.set_round(6);
+  pledges->fill(last);
+  pledges->hear(1, answer(5));
+  pledges->hear(3, answer(6));
+  EXPECT_TRUE(pledges->trusts(2));
+  EXPECT_FALSE(pledges->trusts(3));
+  pledges->hear(3, answer(7));
+  EXPECT_TRUE(pledges->trusts(3));
+  EXPECT_FALSE(pledges->trusts(4));
+}
+
 TEST_F(Pledging, OneHolderOfAnEarlierPledgeBindsItButCannotTellItWhatToRepeat) {
   pledges->hear(1, answer(1, pledge_since({2, 10}, 2)));
   EXPECT_EQ(pledges->company(), kCircle);
@@ -90,6 +105,8 @@ TEST_F(Pledging, AHolderVouchesOnlyWithThePositionAndTheTerm) {
     to_wire(stored, ours.mutable_stored());
     ours.set_term(term);
     pledges->fill(1, ours, true);
+    pledges->speak_for_pledgers(ours);
+    EXPECT_EQ(ours.vouched_circles(1), ours.vouches() ? kCircle.to_ulong() : 0);
     return ours.vouches();
   };
   EXPECT_TRUE(vouches({2, 10}, 3));

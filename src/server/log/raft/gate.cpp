@@ -1,6 +1,7 @@
 #include "log/raft/gate.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "log/raft/pledges.hpp"
@@ -14,9 +15,9 @@ constexpr std::uint64_t kEraLots = 1 << 24;
 
 }  // namespace
 
-bool Gate::is_everyone(const auto& has) const {
+bool Gate::is_everyone_but(std::size_t absent, const auto& has) const {
   for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
-    if (rank != rank_ && !has(peers_[rank])) return false;
+    if (rank != rank_ && rank != absent && !has(peers_[rank])) return false;
   }
   return true;
 }
@@ -28,7 +29,7 @@ Gate::Gate(const Membership& members, std::size_t rank) : members_(members), ran
 void Gate::follow(const wire::Roster& roster) {
   peers_.assign(roster.seats_size(), {});
   voters_ = voters_of(roster);
-  second_round_.reset();
+  second_rounds_ = {};
 }
 
 bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t next_round) {
@@ -38,25 +39,47 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
   from.is_gated = answer.gated();
   from.leads = answer.leader();
   from.is_empty = answer.is_refilling();
+  from.is_voteless = answer.voteless();
+  from.round = answer.round();
   term_ = std::max(term_, answer.term());
   if (voters_[peer] && !answer.gated() && !from.ungated_term) from.ungated_term = answer.term();
   if (answer.leader() && is_current(answer.term())) lower_floor(stored);
   from.stored = stored;
   from.vouches_in = answer.vouches() ? circle_of(answer.pledge()) : Voters{};
+  from.vouched_circles = {};
+  std::ranges::copy(answer.vouched_circles() | std::views::take(wire::kMaxSeats),
+                    from.vouched_circles.begin());
   ask_circle(from.vouches_in);
 
-  if (!second_round_) {
-    if (is_everyone([](const Peer& p) { return p.heard; })) second_round_ = next_round;
-    return second_round_.has_value();
+  for (std::size_t absent = 0; absent < peers_.size(); ++absent) {
+    if (absent != rank_) ask_all_but(absent, next_round);
   }
-  if (answer.round() >= *second_round_) {
-    from.second = stored;
-    from.is_voteless = answer.voteless();
+  return ask_all_but(rank_, next_round);
+}
+
+bool Gate::ask_all_but(std::size_t absent, std::uint64_t next_round) {
+  std::optional<std::uint64_t>& second = second_rounds_[absent];
+  if (!second) {
+    if (is_everyone_but(absent, [](const Peer& p) { return p.heard; })) second = next_round;
+    return second.has_value();
   }
-  if (is_everyone([](const Peer& p) { return p.second.has_value(); }) && !are_most_empty()) {
-    lower_floor(furthest());
+  if (is_everyone_but(absent, [&](const Peer& p) { return p.round >= *second; }) &&
+      (absent == rank_ || is_spoken_for(absent)) && !are_most_empty()) {
+    is_vouched_for_ = is_vouched_for_ || absent != rank_;
+    lower_floor(furthest_without(absent));
   }
   return false;
+}
+
+bool Gate::is_spoken_for(std::size_t absent) const {
+  return std::ranges::any_of(peers_, [&](const Peer& holder) {
+    const Voters circle = holder.vouched_circles[absent];
+    Voters agreeing;
+    for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
+      agreeing[rank] = rank == absent || peers_[rank].vouched_circles[absent] == circle;
+    }
+    return circle.count() == kCircleSize && circle == (agreeing & voters_);
+  });
 }
 
 void Gate::ask_circle(Voters circle) {
@@ -72,10 +95,11 @@ void Gate::ask_circle(Voters circle) {
 }
 
 /// Nobody could be elected if the floor were set by a peer that cannot stand.
-Position Gate::furthest() const {
+Position Gate::furthest_without(std::size_t absent) const {
   Position position = kOrigin;
-  for (const Peer& peer : peers_) {
-    if (!peer.is_voteless) position = std::max(position, peer.second.value_or(kOrigin));
+  for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
+    if (rank == rank_ || rank == absent || peers_[rank].is_voteless) continue;
+    position = std::max(position, peers_[rank].stored);
   }
   return position;
 }
@@ -100,8 +124,7 @@ Term Gate::first_term(Term stored, std::uint64_t lot) const {
 void Gate::forget(std::size_t peer) {
   peers_[peer].heard = false;
   peers_[peer].vouches_in.reset();
-  second_round_.reset();
-  for (Peer& any : peers_) any.second.reset();
+  second_rounds_ = {};
 }
 
 bool Gate::is_current(Term leader_term) const {

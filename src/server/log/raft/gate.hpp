@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -14,7 +15,7 @@ namespace comove::log {
 /// a term, which it adopts before it takes any part, and a floor. Until its own disk reaches the
 /// floor it does not stand, and votes for nobody below it.
 ///
-/// Any of three kinds of evidence gives a floor:
+/// Any of four kinds of evidence gives a floor:
 /// - Answers from a majority of ungated replicas, and from the leader of their highest term. That
 ///   leader holds every committed entry, and answers only once its disk has all that we once
 ///   acknowledged to it.
@@ -23,6 +24,9 @@ namespace comove::log {
 ///   ones cover all that the peers held at one moment, when one of them had every committed entry.
 /// - Answers from the two peers to which we had made a pledge, if both vouch for it (Pledges). They
 ///   are past the gate, and so can also tell us if our disk is of an abandoned history.
+/// - The second kind without one peer, if the two that hold that one's pledge vouch for it in their
+///   second answers. They have all that it has promised, or that it counts on us for. Only one may
+///   be left out, so that we hear a holder of any pledge of our own.
 ///
 /// The second holds only while most voters have their disks. If more than half are empty or hold
 /// another log, there is no floor, and the log waits for a person to restore it.
@@ -67,18 +71,24 @@ class Gate {
     bool is_gated = true;
     bool leads = false;
     bool is_empty = false;
+    bool is_voteless = false;
+    std::uint64_t round = 0;
     Position stored;
     /// The circle of our pledge, if it vouches for that.
     Voters vouches_in;
+    /// Likewise for the pledge of each replica.
+    std::array<Voters, wire::kMaxSeats> vouched_circles;
     /// From its first answer as an ungated replica.
     std::optional<Term> ungated_term;
-    std::optional<Position> second;
-    bool is_voteless = false;
   };
 
   void ask_circle(Voters circle);
-  bool is_everyone(const auto& has) const;
-  Position furthest() const;
+  /// `absent` is the peer that is left out, or this replica if none is. Returns true if the last of
+  /// the first answers has just come.
+  bool ask_all_but(std::size_t absent, std::uint64_t next_round);
+  bool is_spoken_for(std::size_t absent) const;
+  bool is_everyone_but(std::size_t absent, const auto& has) const;
+  Position furthest_without(std::size_t absent) const;
   bool is_current(Term leader_term) const;
   void lower_floor(Position floor);
 
@@ -88,7 +98,8 @@ class Gate {
   Voters voters_;
   bool is_vouched_for_ = false;
   Term term_ = 0;
-  std::optional<std::uint64_t> second_round_;
+  /// By who is left out: the round from which answers are second ones.
+  std::array<std::optional<std::uint64_t>, wire::kMaxSeats> second_rounds_;
   std::optional<Position> floor_;
 };
 

@@ -5,6 +5,13 @@
 #include "base/error.hpp"
 
 namespace comove::log {
+namespace {
+
+bool covers(const wire::LogAnswer& answer, const wire::LogPledge& pledge) {
+  return from_wire(answer.stored()) >= from_wire(pledge.since()) && answer.term() >= pledge.term();
+}
+
+}  // namespace
 
 bool Pledges::is_true_of_both(Voters circle, const auto& test) const {
   for (std::size_t peer = 0; peer < circle.size(); ++peer) {
@@ -55,11 +62,19 @@ Voters Pledges::vouched_circle() const {
 }
 
 void Pledges::fill(wire::LogPoll& poll) {
+  round_ = poll.round();
   if (!poll.gated() && !own_) withdraw(poll.round());
   if (own_ && (!poll.gated() || own_->circle() == 0)) *poll.mutable_pledge() = *own_;
 }
 
 void Pledges::hear(std::size_t peer, const wire::LogAnswer& answer) {
+  // Only an answer can release this replica, so here each pledge is seen at its last moment.
+  const Voters outsiders = ~company();
+  for (std::size_t rank = 0; rank < outsiders.size(); ++rank) {
+    if (outsiders[rank]) excused_in_round_[rank] = round_;
+  }
+  if (answer.round() > excused_in_round_[peer]) excused_in_round_[peer].reset();
+
   receipts_[peer] = Receipt{answer.pledge(), answer.vouches()};
   if (!own_) return take_up(circle_of(answer.pledge()));
   if (own_->circle() == 0 && circle_[peer] && answer.round() >= withdrawn_in_round_) {
@@ -95,8 +110,14 @@ void Pledges::fill(std::size_t peer, wire::LogAnswer& answer, bool can_vouch) co
   const wire::LogPledge& pledge = held_[peer];
   if (pledge.circle() == 0) return;
   *answer.mutable_pledge() = pledge;
-  answer.set_vouches(can_vouch && from_wire(answer.stored()) >= from_wire(pledge.since()) &&
-                     answer.term() >= pledge.term());
+  answer.set_vouches(can_vouch && covers(answer, pledge));
+}
+
+void Pledges::speak_for_pledgers(wire::LogAnswer& answer) const {
+  if (std::ranges::none_of(held_, &wire::LogPledge::circle)) return;
+  for (const wire::LogPledge& pledge : held_) {
+    answer.add_vouched_circles(covers(answer, pledge) ? pledge.circle() : 0);
+  }
 }
 
 }  // namespace comove::log

@@ -16,7 +16,10 @@ namespace comove::log {
 /// 1. A replica is bound from before it sends the pledge, until one of the two says that it does
 ///    not hold it. Either can release it, since a gate needs both.
 /// 2. A replica that starts is bound by what its peers hold from its earlier boots.
-/// 3. A holder vouches for a pledge once its own disk covers what was promised before it.
+/// 3. A holder vouches for a pledge once its own disk covers what was promised before it. It also does
+///    so at the gates of the rest, which can then do without the pledger.
+/// 4. So an outsider may have lost its disk and rejoined, unknown to a replica that was bound. That
+///    replica counts its acknowledgements only once it has answered a poll from after the release.
 ///
 /// Pledges travel in polls and are kept only in memory. A holder that restarts has forgotten, which
 /// is a release, until the next poll. The Excuser decides when to pledge, and safety does not
@@ -29,6 +32,8 @@ class Pledges {
   /// Those to whom this replica may make promises, and whose promises it may count.
   Voters company() const;
   bool is_bound() const { return !company().all(); }
+  /// Whether an acknowledgement that comes now may be counted.
+  bool trusts(std::size_t peer) const { return company()[peer] && !excused_in_round_[peer]; }
 
   /// Only while it is past the gate, and not bound.
   void make(Voters circle);
@@ -49,6 +54,9 @@ class Pledges {
   /// A peer's pledge. `can_vouch` says that this disk has all that the peer may have promised us.
   void hear(std::size_t peer, const wire::LogPoll& poll);
   void fill(std::size_t peer, wire::LogAnswer& answer, bool can_vouch) const;
+  /// Tells a gate of all the pledges that this replica vouches for. Only while its disk has all
+  /// that anybody may have promised it.
+  void speak_for_pledgers(wire::LogAnswer& answer) const;
 
  private:
   /// What a peer last said of this replica's pledge.
@@ -67,6 +75,10 @@ class Pledges {
   /// The circle of `own_`, which stays after a withdrawal until the release.
   Voters circle_;
   std::uint64_t withdrawn_in_round_ = 0;
+  /// Of the last poll.
+  std::uint64_t round_ = 0;
+  /// The last in which each peer was outside the company, until it has answered a later one.
+  std::array<std::optional<std::uint64_t>, wire::kMaxSeats> excused_in_round_;
   std::array<std::optional<Receipt>, wire::kMaxSeats> receipts_;
   std::array<wire::LogPledge, wire::kMaxSeats> held_;
 };
