@@ -16,7 +16,8 @@ namespace comove::log {
 /// 1. A replica is bound from before it sends the pledge, until one of the two says that it does
 ///    not hold it. Either can release it, since a gate needs both.
 /// 2. A replica that starts is bound by what its peers hold from its earlier boots.
-/// 3. A holder vouches for a pledge once its own disk covers what was promised before it. It also does
+/// 3. A holder vouches for a pledge once its own disk covers what was promised before it. It also
+/// does
 ///    so at the gates of the rest, which can then do without the pledger.
 /// 4. So an outsider may have lost its disk and rejoined, unknown to a replica that was bound. That
 ///    replica counts its acknowledgements only once it has answered a poll from after the release.
