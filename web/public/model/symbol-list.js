@@ -20,7 +20,9 @@ const HEADINGS = [
   [CODES, /^([Ss]ym|[Cc]odes?|[Rr]ic)$/, true],
   [NAMES, /^([Ss]tocks?|[Nn]ames?)$/, true],
 ];
-const FIGURE = /^[-+($]*[0-9][0-9.,]*[)%]?$/;
+const FOREIGN = /benchmark|currency|etf|hedge|index|parent|proxy|sector/i;
+const FIGURE = /^[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?$/;
+const NO_VALUE = /^(n\/?a|nan|none|null|-?inf)$/i;
 /** What a table has in place of a symbol. */
 const NO_SYMBOL = /^(-*|[Nn]\/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?)$/;
 
@@ -94,6 +96,28 @@ function symbolsIn(lines) {
   return rest.every(isName) ? [] : rest;
 }
 
+/** @typedef {{heading: string, symbols: string[], rank: number}} Column */
+
+/**
+ * The words before Ticker may speak of another instrument than the row's own.
+ * @type {(other: Column, qualified: Column) => boolean}
+ */
+const isRival = (other, qualified) =>
+  qualified.rank === QUALIFIED &&
+  other.rank < QUALIFIED &&
+  !areNames(other.symbols) &&
+  new Set(other.symbols).size >= new Set(qualified.symbols).size;
+
+/**
+ * Some words surely do, if the row's own symbol is beside them.
+ * @type {(qualified: Column, other: Column) => boolean}
+ */
+const yieldsTo = (qualified, other) =>
+  isRival(other, qualified) &&
+  FOREIGN.test(qualified.heading) &&
+  !/^[Nn]ames?$/.test(other.heading) &&
+  !other.symbols.every((cell) => FIGURE.test(cell));
+
 /** @type {(head: string, isFirst: boolean, lines: string[]) => string[]} */
 function fromTable(head, isFirst, lines) {
   const headings = cellsOf(head);
@@ -107,15 +131,19 @@ function fromTable(head, isFirst, lines) {
     if (rank === NONE) return [];
     const cells = holdings.map((row) => (isNote(row) && !isPlainSymbol(row[at]) ? "" : row[at]));
     const symbols = cells.filter((cell) => cell && !NO_SYMBOL.test(cell));
-    if (rank === NAMES && symbols.filter(isName).length * 2 > symbols.length) return [];
+    if (rank === NAMES && areNames(symbols)) return [];
     // A fund's own ticker is the same in all its holdings' rows.
-    return [{ heading, cells, symbols, weight: rank + (new Set(symbols).size > 1 ? PLAIN : 0) }];
+    const weight = rank + (new Set(symbols).size > 1 ? PLAIN : 0);
+    return [{ heading, cells, symbols, rank, weight }];
   });
   if (columns.length === 0) throw noHeading(head);
-  const [best, ...others] = columns.sort((a, b) => b.weight - a.weight);
-  for (const { heading, cells, weight } of others) {
+  const [best, ...others] = columns
+    .filter((column) => !columns.some((other) => yieldsTo(column, other)))
+    .sort((a, b) => b.weight - a.weight);
+  for (const column of others) {
+    const { heading, cells, weight } = column;
     const unlike = cells.filter((cell, at) => cell !== best.cells[at]).length;
-    if (weight < best.weight || unlike * 2 <= cells.length) continue;
+    if ((weight < best.weight && !isRival(column, best)) || unlike * 2 <= cells.length) continue;
     const both = `${shown(best.heading)} and ${shown(heading)}`;
     throw new ListError(`both ${both} may hold the symbols; head the right column Symbol`);
   }
@@ -152,30 +180,34 @@ function withoutHeading(lines) {
   const isFigure = (/** @type {string} */ cell) => FIGURE.test(cell);
   if (columns.length > 1) {
     const isHeaded = (/** @type {string[]} */ [first, ...rest]) =>
-      /[a-z]/.test(first) && rest.every(isFigure);
+      /[a-z]/.test(first) && !NO_VALUE.test(first) && rest.every(isFigure);
     if (columns.some(isHeaded)) throw noHeading(lines[0]);
     const count = (/** @type {string[]} */ cells) => new Set(cells.filter(isPlainSymbol)).size;
     const [symbols] = columns
       .filter((cells) => cells.every(isInCapitals))
       .sort((a, b) => count(b) - count(a));
+    const hasCodes = columns[0].every((cell) => /^[0-9]{4,6}$/.test(cell)); // As in Tokyo.
+    if (hasCodes && symbols?.some((cell) => /^[A-Z]{6,}$/.test(cell))) throw unclearRow(lines[0]);
     const others = columns.filter((cells) => !cells.some(isInCapitals));
     const mayBeSymbols = (/** @type {string[]} */ cells) =>
       cells.every((cell) => /^[a-z.]{1,5}$/.test(cell) && !/^(long|short|buy|sell)$/.test(cell));
     if (symbols && !others.every(mayBeSymbols)) return symbols;
     if (symbols ? others.length > 0 : others.some((cells) => cells.every(isFigure))) {
-      throw new ListError(
-        `${shown(lines[0])} may be a row of a table, or several symbols; head the column of symbols Symbol, or give each its own line`,
-      );
+      throw unclearRow(lines[0]);
     }
   }
   const bare = rows.flatMap((row, at) => (/["']/.test(lines[at].trim()[0]) ? [] : row));
   const prose = bare.find(isSentence);
   if (prose) throw noSymbol(prose);
+  const valued = lines.filter(
+    (_, at) => rows[at].filter(Boolean).length > 1 && isFigure(rows[at].at(-1) ?? ""),
+  );
+  if (rows.length > 1 && valued.length * 2 > rows.length) throw unclearRow(valued[0]);
   return rows.flat();
 }
 
 /** @type {(cell: string) => boolean} */
-const isInCapitals = (cell) => /[A-Z]/.test(cell) && !/[a-z]/.test(cell);
+const isInCapitals = (cell) => /[A-Z]/.test(cell) && !/[a-z]/.test(cell) && !FIGURE.test(cell);
 
 /** @type {(cell?: string) => boolean} */
 const isPlainSymbol = (cell = "") => isInCapitals(cell) && !cell.includes(" ");
@@ -194,11 +226,20 @@ const isSentence = (cell) =>
 /** @type {(cell: string) => boolean} */
 const isName = (cell) => /^[A-Z][a-z]| /.test(cell) && !/ equity$/i.test(cell);
 
+/** @type {(cells: string[]) => boolean} */
+const areNames = (cells) => cells.filter(isName).length * 2 > cells.length;
+
 /** @type {(text: string) => string} */
 const shown = (text) => `"${text.slice(0, 60)}${text.length > 60 ? "..." : ""}"`;
 
 /** @type {(cell: string) => ListError} */
 const noSymbol = (cell) => new ListError(`${shown(cell)} is not a symbol; remove its line`);
+
+/** @type {(line: string) => ListError} */
+const unclearRow = (line) =>
+  new ListError(
+    `${shown(line)} may be a row of a table, or several symbols; head the column of symbols Symbol, or give each its own line`,
+  );
 
 /** @type {(line: string) => ListError} */
 const noHeading = (line) =>
