@@ -329,9 +329,11 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
 
 /// Damage is passed over only once every gateway has said that it cannot do better.
 void Archive::decide(Request& request) {
-  if (request.late.size() >= gateways_.keepers()) return take(request, std::move(request.best));
-  if (!request.is_damaged || !request.query.all_symbols() ||
-      request.resumes.size() < gateways_.keepers()) {
+  const auto has_all = [this](const auto& ranks) {
+    return gateways_.are_all([&](std::size_t rank) { return ranks.contains(rank); });
+  };
+  if (has_all(request.late)) return take(request, std::move(request.best));
+  if (!request.is_damaged || !request.query.all_symbols() || !has_all(request.resumes)) {
     return move_on(request);
   }
   const std::int64_t resume = std::ranges::min(std::views::values(request.resumes));

@@ -184,8 +184,8 @@ std::optional<wire::CatalogOutcome> CatalogClient::outcome_of(std::uint64_t seri
 }
 
 bool CatalogClient::most(const std::function<bool(const Gateway&)>& test) const {
-  const auto passes = [&](const Gateway& gateway) { return gateway.log == log_ && test(gateway); };
-  return std::cmp_greater(2 * std::ranges::count_if(gateways_, passes), dialers_.keepers());
+  return dialers_.are_most(
+      [&](std::size_t rank) { return gateways_[rank].log == log_ && test(gateways_[rank]); });
 }
 
 }  // namespace comove

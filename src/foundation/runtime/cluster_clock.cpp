@@ -1,7 +1,6 @@
 #include "runtime/cluster_clock.hpp"
 
 #include <algorithm>
-#include <span>
 
 namespace comove {
 namespace {
@@ -54,11 +53,19 @@ void ClusterClock::record(std::deque<Offset>& recent, const wire::ClockProbe& an
   if (recent.size() > kRecentAnswers) recent.pop_front();
 
   seats_ = std::max<std::size_t>(seats_, answer.seats());
-  const std::size_t seated = seats_ == 0 ? answers_.size() : std::min(seats_, answers_.size());
+  const std::size_t seated =
+      seats_ == 0 ? gateways_.keepers() : std::min(seats_, gateways_.keepers());
   std::vector<Duration> lows;
   std::vector<Duration> highs;
-  for (const std::deque<Offset>& each : std::span(answers_).first(seated)) {
-    if (each.empty() || (gateways_.keepers() == 1 && &each != &recent)) continue;
+  std::size_t counted = seated;
+  for (std::size_t rank = 0; rank < seated; ++rank) {
+    // A newcomer's clock helps to outvote a wrong one, but must not raise the majority.
+    if (counted % 2 == 0 && !gateways_.may_vote(rank)) {
+      --counted;
+      continue;
+    }
+    const std::deque<Offset>& each = answers_[rank];
+    if (each.empty()) continue;
     // Older answers narrow the newest, back to one that contradicts it: there the clock jumped.
     Offset offset = each.back();
     for (auto older = each.rbegin(); older != each.rend(); ++older) {
@@ -70,7 +77,7 @@ void ClusterClock::record(std::deque<Offset>& recent, const wire::ClockProbe& an
   }
 
   // Whatever the unheard clocks say, a majority is at or above one bound and at or below the other.
-  const std::size_t majority = std::min(gateways_.keepers(), seated) / 2 + 1;
+  const std::size_t majority = counted / 2 + 1;
   if (lows.size() < majority) return;
   std::ranges::sort(lows, std::greater{});
   std::ranges::sort(highs);

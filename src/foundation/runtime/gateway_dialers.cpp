@@ -25,6 +25,31 @@ GatewayDialers::GatewayDialers(Env& env, const std::vector<Address>& addresses, 
   for (const Address& address : addresses) add(address);
 }
 
+std::size_t GatewayDialers::keepers() const {
+  if (log_.alone()) return 1;
+  if (roster_) return roster_->seats_size();
+  return log_.seats() == 0 ? size() : std::min<std::size_t>(log_.seats(), size());
+}
+
+bool GatewayDialers::may_vote(std::size_t rank) const {
+  return !roster_ || (rank < keepers() && roster_->seats(static_cast<int>(rank)).votes());
+}
+
+bool GatewayDialers::are_most(const std::function<bool(std::size_t)>& test) const {
+  std::size_t passed = 0;
+  for (std::size_t rank = 0; rank < size(); ++rank) passed += may_vote(rank) && test(rank) ? 1 : 0;
+  if (!roster_) return 2 * passed > keepers();
+  return std::cmp_greater(2 * passed, std::ranges::count_if(roster_->seats(), &wire::Seat::votes));
+}
+
+bool GatewayDialers::are_all(const std::function<bool(std::size_t)>& test) const {
+  // Only a roster says which of the addresses are the keepers'.
+  const std::size_t candidates = roster_ ? std::min(keepers(), size()) : size();
+  std::size_t passed = 0;
+  for (std::size_t rank = 0; rank < candidates; ++rank) passed += test(rank) ? 1 : 0;
+  return passed >= keepers();
+}
+
 void GatewayDialers::send_to_all(const wire::Message& message) const {
   const wire::Frame frame = wire::encode(message);
   for (const Gateway& gateway : gateways_) gateway.dialer->send(frame);
@@ -81,8 +106,12 @@ bool GatewayDialers::is_stray(const wire::LogTag& log) const {
 
 void GatewayDialers::enter(const wire::LogTag& log) {
   if (is_stray(log)) return;
+  if (log.identity() == identity() && log.era() == log_.era() && log.has_roster()) {
+    follow(log.roster());
+  }
   if (!may_enter(log) || (log.identity() == identity() && log.era() <= log_.era())) return;
   log_ = log;
+  roster_.reset();
   if (log.alone() && size() > 1) env_.lone_log = log.identity();
   for (std::size_t rank = 0; rank < size(); ++rank) {
     gateways_[rank].generation.reset();
@@ -95,6 +124,9 @@ void GatewayDialers::enter(const wire::LogTag& log) {
 void GatewayDialers::follow(const wire::Roster& roster) {
   wire::validate(roster);
   if (identity() != 0 && roster.lineage().identity() != identity()) return;
+  const bool is_of_same_log =
+      roster_ && roster_->lineage().identity() == roster.lineage().identity();
+  if (!is_of_same_log || roster.serial() > roster_->serial()) roster_ = roster;
   if (!scout_review_) scout_review_ = env_.every(kScoutReviewPeriod, [this] { review_scout(); });
   std::size_t rank = 0;
   for (const wire::Seat& seat : roster.seats()) {

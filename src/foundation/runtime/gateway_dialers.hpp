@@ -40,8 +40,16 @@ class GatewayDialers {
 
   /// Never falls.
   std::size_t size() const { return gateways_.size(); }
-  /// How many of them keep the log, which a restore onto a single gateway makes fewer.
-  std::size_t keepers() const { return log_.alone() ? 1 : size(); }
+  /// How many of them keep the log. They are fewer than size() if the file lists some that have yet
+  /// to be added, and after a restore onto fewer.
+  std::size_t keepers() const;
+  /// False if it is known to have no vote.
+  bool may_vote(std::size_t rank) const;
+  /// Whether the ranks that pass `test` are most of the voters.
+  bool are_most(const std::function<bool(std::size_t)>& test) const;
+  /// Whether they are all of the keepers.
+  bool are_all(const std::function<bool(std::size_t)>& test) const;
+
   Dialer& operator[](std::size_t rank) const { return *gateways_[rank].dialer; }
 
   void send_to_all(const wire::Message& message) const;
@@ -82,6 +90,8 @@ class GatewayDialers {
   MakeHandlers make_handlers_;
   /// The first word of the present log and era.
   wire::LogTag log_;
+  /// The newest of that log and era. Gateways tell none while their founders all vote.
+  std::optional<wire::Roster> roster_;
   std::vector<Gateway> gateways_;
   std::unique_ptr<Dialer> scout_;
   Handle scout_review_;
