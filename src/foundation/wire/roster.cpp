@@ -164,6 +164,11 @@ bool keeps_parent(const SeatReport& report, const Roster& roster) {
 }
 
 Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
+  for (const SeatReport& report : reports) {
+    if (report.is_blank() || !report.sound().empty()) continue;
+    throw Error("{} runs an older release, which does not say what its folder has lost; {}",
+                report.sender().name(), "use the gateways' own release for a restore");
+  }
   const Roster* restored = find_restore(reports);
   if (restored != nullptr && still_fits(*restored, reports)) return *restored;
   Roster roster;

@@ -64,12 +64,21 @@ TEST(Roster, FitsAHelloAfterAnyNumberOfRestores) {
   wire::SeatReport report;
   *report.mutable_sender() = make_seat("a", {"a", 1});
   *report.mutable_roster() = first_roster(three(), 1);
+  report.add_sound();
   for (std::uint64_t lot = 2; lot < 2000; lot += 2) {
     *report.mutable_roster() = wire::plan_founding({&report, 1}, lot);
     ASSERT_TRUE(wire::descends_from(report.roster().lineage(), lot - 1));
   }
   EXPECT_EQ(wire::origin_of(report.roster().lineage()), 1U);
   EXPECT_LT(report.roster().ByteSizeLong(), wire::kMaxHelloBytes / 3);
+}
+
+TEST(Roster, NoRestoreIsPlannedFromAReportThatCannotTellOfLosses) {
+  wire::SeatReport report;
+  *report.mutable_sender() = make_seat("a", {"a", 1});
+  *report.mutable_roster() = first_roster(three(), 1);
+  report.set_last_index(10);
+  EXPECT_THROW(wire::plan_founding({&report, 1}, 2), Error);
 }
 
 TEST(Roster, AChangeOfTheLogThatWasRestoredIsVoid) {
