@@ -106,7 +106,7 @@ def test_tokens_sessions_and_shares_wait_for_the_operator(tmp_path):
         ann, bob, cy = (create_token(cluster, name, "--user", name, "--rights", "read,create")
                         for name in ("ann", "bob", "cy"))
         await_status(cluster, 200, cy)
-        for name in ("desk", "other"):
+        for name in ("desk", "other", "unshared"):
             body = {"symbols": ENERGY, "shares": ["user:bob"]}
             made = answer(cluster, "PUT", f"/v1/views/{name}", ann, body)
             assert made.status == 201
@@ -133,6 +133,8 @@ def test_tokens_sessions_and_shares_wait_for_the_operator(tmp_path):
 
         # An owner who changes a view has decided on its shares.
         assert answer(cluster, "PUT", "/v1/views/other", ann, {"symbols": ENERGY[:3]}).status == 200
+        unshared = {"symbols": ENERGY, "shares": []}
+        assert answer(cluster, "PUT", "/v1/views/unshared", ann, unshared).status == 200
         said = cluster.run("tokens", "reinstate", "--all").stdout
         assert said == "Reinstated the shares of view desk@user:ann, with user:bob.\n"
         wait_for(lambda: answer(cluster, "GET", DESK, bob).status == 200)

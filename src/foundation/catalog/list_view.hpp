@@ -20,6 +20,8 @@ inline const std::string kPlacePrefix = "place/";
 inline const std::string kJudgePrefix = "judge/";
 inline const std::string kRatePrefix = "rate/";
 inline const std::string kFencePrefix = "view-fence/";
+/// The shares that a restore holds. They lapse once the view is written.
+inline const std::string kHeldSharesPrefix = "held/view/";
 
 inline constexpr std::size_t kMaxViews = 4096;
 inline constexpr std::size_t kMaxSymbols = 10'000;

@@ -13,7 +13,7 @@ namespace comove::lists {
 
 /// The catalog that admit() is given must follow these.
 inline const std::vector<std::string> kAdmissionPrefixes{kViewPrefix, kJudgePrefix, kRatePrefix,
-                                                         kFencePrefix};
+                                                         kFencePrefix, kHeldSharesPrefix};
 
 struct Refusal {
   enum class Kind {

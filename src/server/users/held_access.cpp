@@ -11,7 +11,6 @@ namespace comove::users {
 namespace {
 
 const std::string kHeldTokens = kHeldPrefix + kTokenPrefix;
-const std::string kHeldViews = kHeldPrefix + lists::kViewPrefix;
 
 void write(wire::CatalogChange& change, const std::string& key, std::string value,
            std::int64_t expires_ns = 0) {
@@ -86,12 +85,13 @@ std::vector<Caller> held_tokens(const Catalog& catalog, UnixNanos now) {
 
 std::vector<HeldShares> held_shares(const Catalog& catalog) {
   std::vector<HeldShares> all;
-  for (const auto& [key, entry] : catalog.starting_with(kHeldViews)) {
+  for (const auto& [key, entry] : catalog.starting_with(lists::kHeldSharesPrefix)) {
     const wire::CatalogEntry* view = catalog.find(key.substr(kHeldPrefix.size()));
     wire::ListView held;
     if (view != nullptr && view->revision() == entry.revision() &&
         held.ParseFromString(entry.value())) {
-      all.push_back({key.substr(kHeldViews.size()), {held.shares().begin(), held.shares().end()}});
+      all.push_back({key.substr(lists::kHeldSharesPrefix.size()),
+                     {held.shares().begin(), held.shares().end()}});
     }
   }
   return all;
@@ -107,9 +107,10 @@ void reinstate(wire::CatalogChange& change, const Caller& holder, const Catalog&
 void reinstate(wire::CatalogChange& change, const HeldShares& held, const Catalog& catalog) {
   const wire::CatalogEntry& view = *catalog.find(lists::kViewPrefix + held.view);
   require_unchanged(change, view);
-  remove(change, kHeldViews + held.view);
+  remove(change, lists::kHeldSharesPrefix + held.view);
   // Two encoded messages in a row are read as one.
-  write(change, view.key(), view.value() + catalog.find(kHeldViews + held.view)->value());
+  write(change, view.key(),
+        view.value() + catalog.find(lists::kHeldSharesPrefix + held.view)->value());
 }
 
 std::string held_key(const Caller& holder) { return kHeldPrefix + holder.token_key; }
