@@ -626,7 +626,7 @@ Those that are still open are in the README's known issues.
 | [several-shares-as-one](bugs/several-shares-as-one.md) | `"user:bob, team:risk"` was stored as one share |
 | [site-in-one-zone](bugs/site-in-one-zone.md) | `plan` put all of a site's gateways into one zone |
 | [splits-between-logs](bugs/splits-between-logs.md) | Splits that the main log and a site disagree on |
-| [t-operator-3-full-site-never-frees-its-disk](bugs/t-operator-3-full-site-never-frees-its-disk.md) | A site whose disks had filled never freed them |
-| [t-operator-5-restore-onto-one-gateway](bugs/t-operator-5-restore-onto-one-gateway.md) | Running nodes refused a log that was restored onto a single gateway |
-| [t-operator-8-sound-copy-clears-cursors](bugs/t-operator-8-sound-copy-clears-cursors.md) | A restore voided every cursor though another folder had what one lacked |
+| [full-site-never-frees-its-disk](bugs/full-site-never-frees-its-disk.md) | A site whose disks had filled never freed them |
+| [restore-onto-one-gateway](bugs/restore-onto-one-gateway.md) | Running nodes refused a log that was restored onto a single gateway |
+| [sound-copy-clears-cursors](bugs/sound-copy-clears-cursors.md) | A restore voided every cursor though another folder had what one lacked |
 | [withdrawn-split-blocks-rescale](bugs/withdrawn-split-blocks-rescale.md) | A withdrawn split blocked the one that `feed` found |

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -13,6 +14,7 @@ from operations.test_upgraded_site import RELEASE
 from support import BINARY, json_lines, wait_for
 from support.nodes import NodeCluster
 from support.python_client import install_python_client
+from support.small_market import BANKS, ENERGY, START, write_prices
 
 PRINT_STORED_NUMBER = """
 import sys, comove
@@ -94,6 +96,20 @@ def test_a_producer_whose_cursor_is_void_is_refused_until_a_person_decides(tmp_p
         assert exported.count(",SOUND,") == 10
 
 
+def test_a_producer_that_runs_on_through_a_loss_is_stopped(tmp_path):
+    start = int(time.time()) - 600
+    file = tmp_path / "quotes.csv"
+    file.write_text("ts,symbol,bid,ask\n" + "".join(
+        f"{start + n},PRECIOUS,100.00,100.01\n" for n in range(20)))
+    with NodeCluster(tmp_path / "cluster", "window = 2\nmin_moves = 1", gateway=1) as cluster:
+        command = [BINARY, "feed", file, "--follow", "--line", "file", "--cluster", cluster.file]
+        follower = cluster.adopt(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        wait_for(lambda: cluster.run("export", "quotes", check=False).stdout.count("PRECI") == 20)
+        damage_the_precious_entry(cluster)
+        assert "a restore has found entries lost" in follower.communicate(timeout=120)[1]
+        assert follower.returncode == 1
+
+
 def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):
     start = int(time.time()) - 600
 
@@ -145,6 +161,40 @@ def test_feed_does_not_vouch_for_the_oldest_segment_of_a_lone_gateway_that_lacks
         exported = subprocess.run([BINARY, "export", "quotes", "--cluster", cluster.file],
                                   stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         assert exported.returncode == 1 and "the log has lost the" in exported.stderr
+
+
+def test_a_restore_that_has_lost_steps_serves_the_rest_and_computes_fed_history(tmp_path):
+    def feed(seconds):
+        prices = write_prices(tmp_path / "prices.csv", (ENERGY, BANKS), seconds=seconds)
+        return cluster.run("feed", prices, "--after", "stored", check=False)
+
+    with NodeCluster(tmp_path / "cluster", "window = 20\nmin_moves = 5") as cluster:
+        assert feed(100).returncode == 0
+        folder = cluster.folder / "gateway-1"
+        [segment], checkpoint = segments(folder), folder / "checkpoint"
+        cluster.wait_until_sealed(START + 100)
+        sealed_at = time.time()
+        cluster.run("retire", "default")  # A checkpoint is saved only after a new entry.
+        wait_for(lambda: checkpoint.exists() and checkpoint.stat().st_mtime > sealed_at)
+        cluster.stop_nodes(*cluster.names("gateway", "publisher"))
+        for name in ("gateway-2", "gateway-3"):
+            shutil.rmtree(cluster.folder / name)
+        os.truncate(segment, len(segment.read_bytes().rstrip(b"\0")) * 2 // 3)
+        cluster.start_nodes(*cluster.names("gateway"))
+        assert "entries are lost" in cluster.found()
+        cluster.wait_for_gateways()
+
+        cluster.start_nodes("publisher-1")
+        wait_for(lambda: cluster.node("publisher-1")["version"] == START + 100)
+        for _ in range(10):
+            time.sleep(0.2)
+            assert cluster.get(f"/v1/results/{START + 20}")[0] == 200
+        assert cluster.log("publisher-1").count("starts afresh") <= 1
+
+        feed(300)
+        wait_for(lambda: cluster.get(f"/v1/results/{START + 300}")[0] == 200)
+        # Once the window is whole, every version has its turn again.
+        assert feed(400).returncode == 0
 
 
 def test_quotes_after_damage_that_nobody_can_repair_are_exported(tmp_path):

@@ -88,9 +88,8 @@ void LogFollower::receive(Gateway& gateway, wire::ArchiveMessage& message) {
   if (gateway.held.size() == kMaxHeldMessages) throw Error("the log could not be checked in time");
   gateway.held.push_back(std::move(message));
   if (std::exchange(gateway.trust, Trust::kVerifying) == Trust::kVerifying) return;
-  gateway.verification =
-      witness_.verify(gateway.held.front().head(),
-                      std::bind_front(&LogFollower::take_verdict, this, std::ref(gateway)));
+  gateway.verification = witness_.verify(
+      gateway.held, std::bind_front(&LogFollower::take_verdict, this, std::ref(gateway)));
 }
 
 void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "client/archive.hpp"
 
@@ -19,6 +20,8 @@ class LogWitness {
  public:
   enum class Verdict { kIntact, kLost, kUnknown };
   using Done = std::function<void(Verdict)>;
+  /// What a new link has brought so far, starting with its Head.
+  using Greeting = std::vector<wire::ArchiveMessage>;
 
   explicit LogWitness(Archive& archive) : archive_(&archive) {}
 
@@ -27,8 +30,9 @@ class LogWitness {
   void note(const wire::Result& result);
 
   /// Asks the log for what has been seen so far. `greeting` is from the gateway that gives cause to
-  /// ask. The verdict is kUnknown if no gateway answers, and may come from inside this call.
-  [[nodiscard]] Handle verify(const wire::Head& greeting, Done done) const;
+  /// ask. It may grow, and must last until the verdict. That is kUnknown if no gateway answers, and
+  /// may come from inside this call.
+  [[nodiscard]] Handle verify(const Greeting& greeting, Done done) const;
 
   /// Tells apart two records of one version: no two are stamped at the same time.
   struct Mark {

@@ -74,6 +74,8 @@ void StepChain::fetch(Version from, bool restarts) {
     if (LogWitness::mark_of(step) == delivered_) return;
     if (to_version(step.version()) <= delivered() ||
         (delivered() != Version{} && to_version(step.previous()) != delivered())) {
+      // No result can come from the steps before a hole, but any after it may be owed.
+      if (to_version(step.version()) > delivered()) history_from_ = to_version(step.version());
       delivered_ = {};
       throw Error("the log no longer has the steps before {}", step.version());
     }

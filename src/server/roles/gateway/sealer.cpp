@@ -130,9 +130,10 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   if (due > now && !is_overfull(ledger)) return {.wait = due - now};
 
   // A site has no results to wait for. The main log paces its history.
-  if (settings.site().empty() && *version > given_up_until_) {
+  if (settings.site().empty() && *version > given_up_until_ && is_window_spoilt_ != true) {
     const bool is_fresh = timely_since_ && *version >= overdue_;
     const Turn turn = turn_of(ledger, *version, is_fresh);
+    if (turn != Turn::kUnpaced && !is_window_spoilt_.has_value()) return {};
     if (turn == Turn::kWait && !gives_up_on_results(ledger, *version, now)) return {};
     owed_since_.reset();
     seal.in_turn = turn == Turn::kInTurn;

@@ -152,6 +152,9 @@ class Sealer {
   /// have had something to say.
   void start_afresh(Instant now);
 
+  /// As LostSteps::spoil_window(), for the next decision.
+  void note_spoilt_window(std::optional<bool> is_spoilt) { is_window_spoilt_ = is_spoilt; }
+
   /// Whether a batch that arrives now may have been delayed by the cluster, and not by its source.
   bool has_held_up(Instant now) const { return now < held_until_ + kHiccup; }
 
@@ -241,6 +244,7 @@ class Sealer {
   std::optional<Instant> lists_awaited_since_;
   /// The versions up to this one are not paced, whoever asked for them.
   Version given_up_until_;
+  std::optional<bool> is_window_spoilt_ = false;
   Version left_passed_;
   /// When a run last began to send from the past.
   UnixNanos backlog_since_;
