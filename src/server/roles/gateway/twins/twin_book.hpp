@@ -54,6 +54,8 @@ class TwinRun {
   }
 
   const NumberSet& stored() const { return stored_; }
+  /// The numbers that its twins have passed, and that it is known to lack.
+  std::vector<NumberRange> passed_over() const;
   const TwinDoubts& doubts() const { return doubts_; }
   /// As TwinPrints::from().
   std::span<const Print> prints_from(std::uint64_t number) const;
