@@ -17,7 +17,8 @@ The aim was that excusing never stops a log that would have gone on without it. 
 2. A, D and E are cut off from B and C, and commit. A then loses its disk, and is back with B and C, but not with D and E.
 
 B and C see the same in both, and so does the new A. If the first goes on, the second loses entries. So A must not commit with D and E until B or C knows.
-That leaves one wait, which the manual names: a gateway that has excused the rest hears neither of its two partners. The design has no other.
+That leaves one wait, which the manual names: a gateway that has excused the rest hears neither of its two partners. Pledges add no other.
+The gate has waits of its own, of which pledges [end one more](bugs/rebooted-zone-waits.md).
 
 ## Options
 

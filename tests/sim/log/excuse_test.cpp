@@ -1,5 +1,6 @@
 // Two of five replicas are away, and the other three excuse them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/log/scripted.hpp"
 #include "wire/era.hpp"
@@ -210,6 +211,20 @@ TEST_P(Excused, TheyAlsoStandInForItAfterABoot) {
   EXPECT_TRUE(cluster.commits(20, 5s));
   EXPECT_TRUE(opens(away[0], 3s) && opens(away[1], 3s));
   EXPECT_EQ(wire::era_of(cluster.status(away[0]).term), era);
+}
+
+/// A known issue, so it is expected to fail.
+TEST_P(Excused, OneThatBootsAloneIsYetToStandInForAFullDisk) {
+  sim::Disk& disk = cluster.disk(near[0]);
+  disk.faults.capacity_bytes -= disk.free_bytes();
+  disk.faults.syncs_fail = true;
+  cluster.machine(leader).pause(1s);
+  run_for(2s);
+  restart_from(away[0], cluster.disk(away[0]).durable_image());
+  cluster.network().rejoin(LogCluster::host(away[0]));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens(away[0], 5s)), "opens");
+  disk.faults = {};
+  EXPECT_TRUE(opens(away[0], 10s));
 }
 
 TEST_P(Excused, TheirGatesWaitForOneThatHasCountedThemAgainThoughOneHolderStillVouches) {
