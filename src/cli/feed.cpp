@@ -132,6 +132,7 @@ void feed(FeedFlags& flags) {
   fit_to(flags.read, head.settings());
   feeding::Schedule schedule = schedule_for(flags);
   if (!flags.live_from && (head.version() != 0 || ResultWatch::is_allowed(cluster))) {
+    flags.read.unchecked_from = feeding::unchecked_from(cluster, head);
     flags.read.earlier_prices = [&] {
       return feeding::read_last_prices(cluster, flags.send.line_name());
     };

@@ -59,6 +59,8 @@ std::unique_ptr<QuoteFile> open_for_log(Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   options.read.takes_splits = options.read.has_sequel = true;
   options.read.in_order = false;
+  options.read.unchecked_from =
+      feeding::unchecked_from(cluster, feeding::read_log_head(cluster, options.line));
   options.read.earlier_prices = [cluster, line = options.line] {
     return feeding::read_last_prices(cluster, line);
   };

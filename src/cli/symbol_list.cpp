@@ -96,7 +96,7 @@ bool is_plain_symbol(const std::string& cell) {
 }
 
 bool may_be_symbol(const std::string& cell) {
-  static const std::regex form{"(?!(long|short|buy|sell)$)[a-z.]{1,5}"};
+  static const std::regex form{"(?!(long|short|buy|sell)$)[a-z.]{1,5}([-./][a-z]{1,2})?"};
   return fits(cell, form);
 }
 
@@ -209,6 +209,18 @@ Cells from_bare_table(const std::vector<Cells>& columns, std::string_view first_
     return cell.size() > 5 && std::ranges::all_of(cell, absl::ascii_isalpha);
   };
   if (std::ranges::all_of(columns[0], is_numeric_code) && std::ranges::any_of(symbols, is_long)) {
+    throw unclear_row(first_line);
+  }
+  // XOM, CVX, 7203 has no values, unlike XOM, NYSE, 7200.
+  const auto may_be_listed = [](const Cells& cells) {
+    return std::set(cells.begin(), cells.end()).size() == cells.size() &&
+           std::ranges::all_of(cells, [](const std::string& cell) {
+             static const std::regex form{"[A-Z][A-Z.-]{0,4}|[0-9]{3,5}[1-9]"};
+             return fits(cell, form);
+           });
+  };
+  if (!others.empty() && columns.size() > others.size() + 1 &&
+      std::ranges::all_of(columns, may_be_listed)) {
     throw unclear_row(first_line);
   }
   bool is_unclear = false;

@@ -197,3 +197,39 @@ def test_each_row_is_stored_once_or_its_run_fails(tmp_path, kind, seed):
             history.live_a_day()
             history.require_all_stored()
             history.rotate()
+
+
+class Rotated(Followed):
+    """Some rows are refused as too old, and the file is replaced while it is followed."""
+
+    def start(self, *arguments):
+        return super().start(*arguments, "--time-unit", "ns")
+
+    def grow(self):
+        if self.day == 1:  # Later they would lie under the floor.
+            for _ in range(self.draw.randrange(3)):
+                self.rows[self.add("A", SECOND + self.count)] = NEVER
+        super().grow()
+
+    def replace_under_its_followers(self):
+        last = self.add("A")
+        self.write("A")
+        runs = self.follow()
+        wait_for(lambda: last in self.stored())
+        self.require_all_stored()
+        folder = self.folder
+        (folder / "A.csv").rename(folder / "A.old")
+        self.rotate()
+        self.folder = folder
+        self.grow()
+        self.kill(runs)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_so_it_is_with_rows_that_are_too_old_and_a_file_that_is_replaced(tmp_path, seed):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--step", 3600) as cluster:
+        history = Rotated(cluster, tmp_path, seed)
+        history.live_a_day()
+        history.replace_under_its_followers()
+        history.live_a_day()
+        history.require_all_stored()

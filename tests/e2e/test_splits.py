@@ -8,6 +8,7 @@ import pytest
 
 from e2e.test_unlike_bars import closes, correlation, date, on_day
 from support import BINARY, LocalCluster, comove, json_lines, wait_for
+from support.planned import PlannedCluster
 from support.small_market import ENERGY, LONERS, START, write_prices
 from support.vendor_files import DAILY
 
@@ -190,6 +191,18 @@ def test_a_split_that_a_person_has_announced_stops_no_run(cluster, tmp_path, fla
         cluster.run("feed", with_split_row(tmp_path / "a.csv", range(end)), *flags)
     cluster.run("feed", with_split_row(tmp_path / "b.csv", range(40, 50)), *flags)
     check_last_window(cluster, tmp_path, 1.5)
+
+
+def test_a_split_that_cannot_be_checked_without_the_view_token_is_refused(tmp_path):
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        (held := tmp_path / "producer/credentials").mkdir(parents=True)
+        for name in "authority.pem", "feed.token":
+            shutil.copy(cluster.folder / "credentials" / name, held)
+        own = ["--cluster", shutil.copy(cluster.file, held.parent), *RESCALE]
+        cluster.run("feed", closes(tmp_path / "a.csv", range(24), 25, 1.5))
+        done = comove("feed", closes(tmp_path / "b.csv", range(25, 30), 25, 1.5), *own, check=False)
+        assert done.returncode == 1 and "splits at its first price" in done.stderr
+        comove("feed", closes(tmp_path / "b.csv", range(24, 30), 25, 1.5), *own)
 
 
 @pytest.mark.parametrize("way", ["file", "followed"])

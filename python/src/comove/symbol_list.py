@@ -180,6 +180,8 @@ def _without_heading(lines: list[str]) -> list[str]:
         if has_codes and any(re.fullmatch("[A-Z]{6,}", cell) for cell in symbols or ()):
             raise _unclear_row(lines[0])
         others = [cells for cells in columns if not any(map(_is_in_capitals, cells))]
+        if 0 < len(others) < len(columns) - 1 and all(map(_may_be_listed, columns)):
+            raise _unclear_row(lines[0])
         if symbols and not all(_may_be_symbol(cell) for cells in others for cell in cells):
             return list(symbols)
         if any(symbols or all(map(FIGURE.fullmatch, cells)) for cells in others):
@@ -204,7 +206,13 @@ def _is_plain_symbol(cell: str) -> bool:
 
 
 def _may_be_symbol(cell: str) -> bool:
-    return bool(re.fullmatch("[a-z.]{1,5}", cell)) and cell not in ("long", "short", "buy", "sell")
+    return bool(re.fullmatch("(?!(long|short|buy|sell)$)[a-z.]{1,5}([-./][a-z]{1,2})?", cell))
+
+
+def _may_be_listed(cells: tuple[str, ...]) -> bool:
+    """XOM, CVX, 7203 has no values, unlike XOM, NYSE, 7200."""
+    form = re.compile("[A-Z][A-Z.-]{0,4}|[0-9]{3,5}[1-9]")
+    return len({*cells}) == len(cells) and all(map(form.fullmatch, cells))
 
 
 def _is_name(cell: str) -> bool:

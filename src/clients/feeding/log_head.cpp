@@ -80,4 +80,9 @@ std::map<std::string, StoredSymbol> read_last_prices(const Cluster& cluster,
   return prices;
 }
 
+UnixNanos unchecked_from(const Cluster& cluster, const wire::Head& head) {
+  if (head.version() == 0 || ResultWatch::is_allowed(cluster)) return UnixNanos::max();
+  return to_version(head.version());
+}
+
 }  // namespace comove::feeding

@@ -22,4 +22,7 @@ wire::Head read_log_head(const Cluster& cluster, std::string_view line);
 /// token, and a site takes quotes while the main log is out of reach.
 std::map<std::string, StoredSymbol> read_last_prices(const Cluster& cluster, std::string_view line);
 
+/// As ReadOptions::unchecked_from.
+UnixNanos unchecked_from(const Cluster& cluster, const wire::Head& head);
+
 }  // namespace comove::feeding

@@ -17,6 +17,10 @@ namespace {
 constexpr auto kRoundFactors = std::to_array<double>(
     {2, 3, 4, 5, 6, 7, 8, 10, 15, 20, 25, 30, 40, 50, 100, 200, 1e3, 1e4, 1e5, 1e6});
 
+/// One of these counts only if it explains most of a large move that those would leave.
+constexpr auto kRareFactors =
+    std::to_array<double>({9, 12, 14, 16, 18, 35, 45, 60, 70, 75, 80, 150, 250, 300, 500});
+
 /// A rescaled price keeps five digits, and stays usable.
 constexpr double kLeastRescaled = 1e-5;
 constexpr double kMostRescaled = 1e9;
@@ -54,7 +58,9 @@ double stated_ratio(const std::map<UnixNanos, double>& stated, UnixNanos after, 
 
 double round_ratio(double change) {
   const auto distance = [&](double round) { return std::abs(std::log(round) - log_size(change)); };
-  const double factor = std::ranges::min(kRoundFactors, {}, distance);
+  const double usual = std::ranges::min(kRoundFactors, {}, distance);
+  const double rare = std::ranges::min(kRareFactors, {}, distance);
+  const double factor = distance(usual) > std::max(0.05, 3 * distance(rare)) ? rare : usual;
   return change < 1 ? factor : 1 / factor;
 }
 
@@ -86,6 +92,20 @@ void refuse_past_splits(const std::string& symbol, const StoredSymbol& stored, C
     const bool is_past = stored.last.time - kRecent < time && time <= stored.last.time;
     if (is_past && !has_split_near(&stored, time)) throw late_split(symbol);
   }
+}
+
+void refuse_opening_split(const Quote& row, Census& census) {
+  const std::string& symbol = census.name_of(row.symbol);
+  const auto stated = census.stated_splits().find(symbol);
+  if (stated == census.stated_splits().end() ||
+      stated->second.upper_bound(row.time - kRecent) == stated->second.upper_bound(row.time)) {
+    return;
+  }
+  throw Error(
+      "{} splits at its first price here, and the one before cannot be read without the view "
+      "token; "
+      "announce it with `comove split` unless the prices are adjusted, and give --jumps keep",
+      shown(symbol));
 }
 
 }  // namespace
@@ -132,10 +152,12 @@ JumpCheck::Series& JumpCheck::series_of(const Quote& row, double price, Census& 
     series.stretches.push_back({.least = price});
     const auto found = earlier_->find(census.name_of(row.symbol));
     series.first = row.time;
+    const bool is_first = priced_.insert(census.name_of(row.symbol)).second;
+    if (is_first && row.time >= options_.unchecked_from) refuse_opening_split(row, census);
     if (found != earlier_->end()) {
       series.stored = &found->second;
       series.earlier = series.stored->last;
-      if (priced_.insert(series.stored).second && row.time > series.earlier->time) {
+      if (is_first && row.time > series.earlier->time) {
         refuse_past_splits(found->first, *series.stored, census);
       }
     }
@@ -273,7 +295,8 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   // A new row's split is announced all the same, since the log that has it may not be the line's.
   const bool announces =
       options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;
-  if (!announces && is_logged(series, change, census)) return;
+  const bool is_known = is_logged(series, change, census);
+  if (is_known && !announces) return;
   // Some vendors write old shares for new. Only a jump proves that.
   const bool is_inverse = ratio != 0 && rest_of(moved, 1 / ratio) < log_size(ratio) / 2;
   if (is_inverse && is_jump(change.from.price, change.price, kLeastJump)) {
@@ -293,10 +316,16 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
                                  change.price, in_utc(row.time));
   if (options_.jumps == JumpRule::kRescale) {
     if (!is_stated) ratio = round_ratio(moved);
-    add_split(symbol, change.since, ratio, census);
+    // Each of a symbol's venues shows its split.
+    const auto [found, is_new] = found_at_.try_emplace(symbol, change.since);
+    if (is_new || found->second <= change.from.time) {
+      found->second = change.since;
+      add_split(symbol, change.since, ratio, census);
+    }
     const long double size = std::max(ratio, 1 / ratio);
     series.stretches.push_back({change.since, ratio < 1 ? size : 1 / size, change.price});
-    what += fmt::format(", and its earlier prices were rescaled by {:g}", size);
+    what += is_known ? ", and the log has that split"
+                     : fmt::format(", and its earlier prices were rescaled by {:g}", size);
   } else if (is_stated && !change.is_sequel) {
     throw UnclearBar(row, census, {}, describe_split(symbol));
   } else if (options_.jumps == JumpRule::kAsk) {

@@ -85,8 +85,10 @@ class JumpCheck {
 
   const ReadOptions& options_;
   std::optional<std::map<std::string, StoredSymbol>> earlier_;
-  /// Those of which the input has had a price, on any venue.
-  std::set<const StoredSymbol*> priced_;
+  /// By symbol, the time of the last split that was found.
+  std::map<std::string, UnixNanos> found_at_;
+  /// The symbols of which the input has had a price, on any venue.
+  std::set<std::string> priced_;
   std::optional<Duration> bar_delay_;
   /// By listing.
   std::vector<Series> series_;

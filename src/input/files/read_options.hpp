@@ -98,6 +98,8 @@ struct ReadOptions {
   /// Gives what is already stored of each symbol where these quotes are going. It is
   /// called once, if there are bars to check. May be empty.
   std::function<std::map<std::string, StoredSymbol>()> earlier_prices;
+  /// Rows from this time on follow stored prices that cannot be read.
+  UnixNanos unchecked_from = UnixNanos::max();
 
   /// The settings that the quotes are read for. The step decides whether a bar's time must move,
   /// the gap which jumps make a return, and the spread which quotes are reported as unusable.

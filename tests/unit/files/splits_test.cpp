@@ -182,5 +182,19 @@ TEST_F(FileSplits, NoneMayBeWrittenInManyWays) {
   }
 }
 
+TEST_F(FileSplits, AnUnstatedOneOfARareRatioLeavesNoFalseMove) {
+  EXPECT_THAT(splits_in(two_days(120, 10.1, "")), ElementsAre("A 03-06 12:1"));
+  EXPECT_THAT(splits_in(two_days(1, 35.3, "")), ElementsAre("A 03-06 1:35"));
+  EXPECT_THAT(splits_in(two_days(110, 10, "")), ElementsAre("A 03-06 10:1"));
+}
+
+TEST_F(FileSplits, OneThatSeveralVenuesShowIsFoundOnce) {
+  options.step = 1s;
+  EXPECT_THAT(splits_in("ts,symbol,exchange,bid,ask,split\n2024-03-05T15:00:01Z,A,N,150,151,1\n"
+                        "2024-03-05T15:00:02Z,A,Q,150,151,1\n2024-03-06T15:00:01Z,A,N,100,101,1.5\n"
+                        "2024-03-06T15:00:02Z,A,Q,100,101,1\n"),
+              ElementsAre("A 03-06 3:2"));
+}
+
 }  // namespace
 }  // namespace comove

@@ -190,7 +190,10 @@ function withoutHeading(lines) {
     if (hasCodes && symbols?.some((cell) => /^[A-Z]{6,}$/.test(cell))) throw unclearRow(lines[0]);
     const others = columns.filter((cells) => !cells.some(isInCapitals));
     const mayBeSymbols = (/** @type {string[]} */ cells) =>
-      cells.every((cell) => /^[a-z.]{1,5}$/.test(cell) && !/^(long|short|buy|sell)$/.test(cell));
+      cells.every((cell) => /^(?!(long|short|buy|sell)$)[a-z.]{1,5}([-./][a-z]{1,2})?$/.test(cell));
+    if (others.length > 0 && columns.length > others.length + 1 && columns.every(mayBeListed)) {
+      throw unclearRow(lines[0]);
+    }
     if (symbols && !others.every(mayBeSymbols)) return symbols;
     if (symbols ? others.length > 0 : others.some((cells) => cells.every(isFigure))) {
       throw unclearRow(lines[0]);
@@ -225,6 +228,11 @@ const isSentence = (cell) =>
 
 /** @type {(cell: string) => boolean} */
 const isName = (cell) => /^[A-Z][a-z]| /.test(cell) && !/ equity$/i.test(cell);
+
+/** @type {(cells: string[]) => boolean} XOM, CVX, 7203 has no values, unlike XOM, NYSE, 7200. */
+const mayBeListed = (cells) =>
+  new Set(cells).size === cells.length &&
+  cells.every((cell) => /^([A-Z][A-Z.-]{0,4}|[0-9]{3,5}[1-9])$/.test(cell));
 
 /** @type {(cells: string[]) => boolean} */
 const areNames = (cells) => cells.filter(isName).length * 2 > cells.length;
