@@ -19,7 +19,7 @@ Votes need nothing new, since the ballot already asks again.
 - `gate.pml` loses nothing with the new rule, also with three pledgers (4,052,453 states) and with an entry and an election (4,792,170).
   It loses an entry with `ANYBODY_MAY_BE_SILENT`, `ONE_SPEAKS_FOR_THE_SILENT` or `LATE_ACK_IS_COUNTED`. `progress.pml` fails with `NOBODY_SPEAKS_FOR_THE_SILENT`.
 - Without the rule, `TheyAlsoStandInForItAfterABoot` in `excuse_test.cpp` fails, as does `TwoThatBootStandInForOneOfTheLastThree` in 16 seeds of 30.
-- The three schedules after that one each fail, in 8 seeds of 8, if one holder is enough, if a holder's disk may lag, and if late acknowledgements count.
+- Other schedules there fail, in 8 seeds of 8, if one holder is enough, if a holder's disk may lag, or if late acknowledgements count.
 - `LoseNothingIfAZoneStandsInForASurvivor` adds random faults. They are weak here: 19 seeds did not notice a gate that left out any peer.
 
 1,000 new seeds of the four random scenarios with zones lost nothing. One run, seed 70794 of the last, stopped at its closing loss of two leaders.

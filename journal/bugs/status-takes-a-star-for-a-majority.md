@@ -9,3 +9,6 @@
 **Fix.** It wants a majority that all hear each other, as the simulator's check of progress does.
 
 **Test.** `Survival.AStarOfGatewaysIsNoMajority`.
+
+**The stop stays,** and [the manual](../../docs/zones.md#while-a-zone-is-away) names it. The gateway with the longer log cannot give way, since it may have committed its last entries with the two that are lost.
+The one in the middle would have to copy entries from a gateway that does not lead, or to relay between the other two. Either is a new protocol beside Raft.

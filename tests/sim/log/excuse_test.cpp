@@ -218,7 +218,11 @@ TEST_P(Excused, OneThatBootsAloneIsYetToStandInForAFullDisk) {
   sim::Disk& disk = cluster.disk(near[0]);
   disk.faults.capacity_bytes -= disk.free_bytes();
   disk.faults.syncs_fail = true;
-  cluster.machine(leader).pause(1s);
+  cluster.load_period = 5ms;
+  separate(leader, near[1]);
+  ASSERT_TRUE(await([&] { return !cluster.status(leader).leading; }));
+  cluster.network().heal();
+  take_the_two_away();
   run_for(2s);
   restart_from(away[0], cluster.disk(away[0]).durable_image());
   cluster.network().rejoin(LogCluster::host(away[0]));
