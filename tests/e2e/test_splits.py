@@ -193,6 +193,28 @@ def test_a_split_that_a_person_has_announced_stops_no_run(cluster, tmp_path, fla
     check_last_window(cluster, tmp_path, 1.5)
 
 
+@pytest.mark.parametrize("stored", [20, 25])
+@pytest.mark.parametrize("stated, true, remedy", [(0.5, 2, "2:1"), (2, 1, "1:1")])
+def test_a_split_that_was_stated_ahead_is_held_against_its_price(cluster, tmp_path, stored, stated,
+                                                                 true, remedy):
+    first = closes(tmp_path / "a.csv", range(stored), 25, true)
+    first.write_text(f"{first.read_text()}{date(25)},A,,{stated}\n")
+    cluster.run("feed", first, *RESCALE)
+    rest = closes(tmp_path / "b.csv", range(stored, 50), 25, true)
+    done = cluster.run("feed", rest, *RESCALE, check=False)
+    assert done.returncode == 1 and "the log has a split" in done.stderr
+    cluster.run("split", "A", remedy, "--at", re.search(r"--at (\d+)", done.stderr)[1])
+    cluster.run("feed", rest, *RESCALE)
+    assert correlation(cluster.run("export", "correlations", *on_day(50))) > 0.8
+
+
+def test_a_split_from_before_the_first_stored_price_is_not_late(cluster, tmp_path):
+    cluster.run("feed", with_split_row(tmp_path / "a.csv", range(27, 30)), *RESCALE)
+    cluster.run("feed", with_split_row(tmp_path / "b.csv", range(30, 35)), *RESCALE)
+    cluster.run("feed", with_split_row(tmp_path / "c.csv", range(40)), *RESCALE,
+                "--after", "stored")
+
+
 def test_a_split_that_cannot_be_checked_without_the_view_token_is_refused(tmp_path):
     with PlannedCluster(tmp_path / "cluster") as cluster:
         (held := tmp_path / "producer/credentials").mkdir(parents=True)

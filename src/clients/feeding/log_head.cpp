@@ -10,6 +10,7 @@
 #include "client/leader_link.hpp"
 #include "client/result_watch.hpp"
 #include "system/system_env.hpp"
+#include "wire/settings.hpp"
 
 namespace comove::feeding {
 
@@ -65,6 +66,8 @@ std::map<std::string, StoredSymbol> read_last_prices(const Cluster& cluster,
     }
   };
   read(cluster);
+  const UnixNanos returns_from =
+      to_version(all.head().reaches_from()) - wire::step_of(all.head().settings());
   if (const Cluster own = cluster.for_line(line); !own.site.empty()) read(own);
 
   std::map<std::string, StoredSymbol> prices;
@@ -75,8 +78,11 @@ std::map<std::string, StoredSymbol> read_last_prices(const Cluster& cluster,
     known = {to_time(last.time_ns()), static_cast<double>(last.bid_plus_ask()) / (2 * Price::kOne)};
   }
   for (const wire::Split& split : all.splits()) {
-    prices[split.symbol()].splits[to_time(split.time_ns())] |= split.shares() != split.per();
+    prices[split.symbol()].splits.emplace(
+        to_time(split.time_ns()),
+        static_cast<double>(split.shares()) / static_cast<double>(split.per()));
   }
+  for (auto& [symbol, stored] : prices) stored.returns_from = returns_from;
   return prices;
 }
 

@@ -89,7 +89,8 @@ void refuse_past_splits(const std::string& symbol, const StoredSymbol& stored, C
   const auto stated = census.stated_splits().find(symbol);
   if (stated == census.stated_splits().end()) return;
   for (const auto& [time, ratio] : stated->second) {
-    const bool is_past = stored.last.time - kRecent < time && time <= stored.last.time;
+    const bool is_past = std::max(stored.last.time - kRecent, stored.returns_from) < time &&
+                         time <= stored.last.time;
     if (is_past && !has_split_near(&stored, time)) throw late_split(symbol);
   }
 }
@@ -103,8 +104,8 @@ void refuse_opening_split(const Quote& row, Census& census) {
   }
   throw Error(
       "{} splits at its first price here, and the one before cannot be read without the view "
-      "token; "
-      "announce it with `comove split` unless the prices are adjusted, and give --jumps keep",
+      "token; announce it with `comove split` unless the prices are adjusted, and give "
+      "--jumps keep",
       shown(symbol));
 }
 
@@ -229,7 +230,8 @@ void JumpCheck::check_late_split(const StatedSplit& split, Census& census) const
     // Only the last change is still known, and can show that the prices are adjusted.
     const bool has_price_before =
         series.first < split.time ||
-        (series.stored != nullptr && series.stored->last.time < series.first);
+        (series.stored != nullptr && series.stored->last.time < series.first &&
+         series.stored->returns_from < split.time);
     if (from.time < split.time ? follows_split(series.last.price / from.price, split.ratio)
                                : has_price_before && series.last.time - kRecent < split.time) {
       throw late_split(split.symbol);
@@ -264,18 +266,41 @@ bool JumpCheck::is_logged(const Series& series, const Change& change, const Cens
   if (series.stored == nullptr || series.stored->splits.empty()) return false;
   const auto& splits = series.stored->splits;
   const UnixNanos from = change.is_sequel ? change.from.time : as_logged(change.from.time, census);
-  return std::any_of(splits.upper_bound(from),
-                     splits.upper_bound(std::max(from, as_logged(change.row.time, census))),
-                     [](const auto& split) { return split.second; });
+  const UnixNanos until = as_logged(change.row.time, census);
+  const double moved = change.price / change.from.price;
+  std::pair previous{UnixNanos::min(), 1.0};
+  for (const auto& [time, ratio] : splits) {
+    if (time > until) break;
+    if (ratio == 1) continue;
+    // The log itself holds such a one against the prices.
+    const bool repeats = previous.first > time - kRecent && (previous.second > 1) == (ratio > 1);
+    const bool is_alone =
+        previous.first <= from && splits.upper_bound(time) == splits.upper_bound(until);
+    previous = {time, ratio};
+    if (time <= from || series.earlier || repeats || !is_alone ||
+        log_size(ratio) <= std::log(1.2) || follows_split(moved, ratio)) {
+      continue;
+    }
+    throw UnclearBar(
+        change.row, census, {},
+        fmt::format(
+            "the log has a split of {} into {:g} new shares for one, but its price goes from {} "
+            "to {}; give `comove split` the right ratio, or 1:1 to withdraw it, with --at {}. "
+            "If it is right, give --jumps keep",
+            shown(census.name_of(change.row.symbol)), ratio, change.from.price, change.price,
+            time.time_since_epoch() / 1s));
+  }
+  return previous.first > from;
 }
 
-void JumpCheck::add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census) {
+void JumpCheck::add_split(const std::string& symbol, UnixNanos time, double ratio,
+                          Census& census) const {
   if (!options_.takes_splits) return;
   constexpr std::int64_t kParts = 1'000'000;
   const double size = std::min<double>(std::max(ratio, 1 / ratio), kParts);
   const std::int64_t parts = std::llround(size * kParts);
   const std::int64_t common = std::gcd(parts, kParts);
-  ShareSplit split{symbol, as_logged(time, census), parts / common, kParts / common};
+  ShareSplit split{symbol, time, parts / common, kParts / common};
   if (ratio < 1) std::swap(split.shares, split.per);
   census.add_split(std::move(split));
 }
@@ -318,9 +343,10 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
     if (!is_stated) ratio = round_ratio(moved);
     // Each of a symbol's venues shows its split.
     const auto [found, is_new] = found_at_.try_emplace(symbol, change.since);
-    if (is_new || found->second <= change.from.time) {
+    const bool is_moot = series.earlier && row.time <= series.stored->returns_from;
+    if (!is_moot && (is_new || found->second <= change.from.time)) {
       found->second = change.since;
-      add_split(symbol, change.since, ratio, census);
+      add_split(symbol, as_logged(change.since, census), ratio, census);
     }
     const long double size = std::max(ratio, 1 / ratio);
     series.stretches.push_back({change.since, ratio < 1 ? size : 1 / size, change.price});
@@ -361,10 +387,11 @@ void JumpCheck::take_trailing_splits(Census& census) {
     const UnixNanos last = std::max(lasts[symbol], stored.last.time);
     for (const auto& [time, ratio] : stated) {
       const auto is_it = [&, at = time](const auto& logged) {
-        return logged.second && logged.first > last &&
+        return logged.second != 1 && logged.first > last &&
                std::chrono::abs(logged.first - at) <= kRecent;
       };
-      if (time <= last || std::ranges::any_of(stored.splits, is_it)) continue;
+      if (time <= last || stored.splits.contains(time) || std::ranges::any_of(stored.splits, is_it))
+        continue;
       const std::string what =
           fmt::format("{} splits at {}, after its last price", shown(symbol), in_utc(time));
       if (options_.jumps != JumpRule::kRescale) {
@@ -372,7 +399,8 @@ void JumpCheck::take_trailing_splits(Census& census) {
             "{}; give --jumps rescale if its next prices will be as they trade, or --jumps keep",
             what);
       }
-      add_split(symbol, time, ratio, census);
+      // A whole second, so that `comove split` can name it.
+      add_split(symbol, std::max(time, as_logged(lasts[symbol], census) + 1ns), ratio, census);
       census.report().note(what);
     }
   }

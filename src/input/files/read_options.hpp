@@ -37,8 +37,10 @@ struct EarlierPrice {
 struct StoredSymbol {
   /// Its price is 0 if there is none.
   EarlierPrice last;
-  /// The times of its splits, and whether each stands or has been withdrawn.
-  std::map<UnixNanos, bool> splits;
+  /// The ratios of its splits. That of one which has been withdrawn is 1.
+  std::map<UnixNanos, double> splits;
+  /// No return of the log's present windows spans an earlier time.
+  UnixNanos returns_from = UnixNanos::min();
 };
 
 /// How to read a quote file. Whatever is left empty is worked out from the file.
