@@ -13,4 +13,5 @@ Release 0.6.0 had dropped the row, and was right. Also, a split from before the 
 
 **Test.** `test_a_split_that_was_stated_ahead_is_held_against_its_price` and the next, in `tests/e2e/test_splits.py`.
 
-**Tried and dropped.** By reasoning: having `feed` correct the log. Two lines that disagree would each undo the other's ratio.
+**Tried and dropped.** Checking every logged split. One that a thinner line had found a day later then stopped the other line, whenever it came first.
+By reasoning: having `feed` correct the log. Two lines that disagree would each undo the other's ratio.

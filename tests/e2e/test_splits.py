@@ -208,6 +208,12 @@ def test_a_split_that_was_stated_ahead_is_held_against_its_price(cluster, tmp_pa
     assert correlation(cluster.run("export", "correlations", *on_day(50))) > 0.8
 
 
+def test_a_split_that_the_log_has_a_day_late_counts_once(cluster, tmp_path):
+    split(cluster, 26, "2:1")
+    cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), *RESCALE)
+    check_last_window(cluster, tmp_path)
+
+
 def test_a_split_from_before_the_first_stored_price_is_not_late(cluster, tmp_path):
     cluster.run("feed", with_split_row(tmp_path / "a.csv", range(27, 30)), *RESCALE)
     cluster.run("feed", with_split_row(tmp_path / "b.csv", range(30, 35)), *RESCALE)

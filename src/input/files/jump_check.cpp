@@ -268,12 +268,16 @@ bool JumpCheck::is_logged(const Series& series, const Change& change, const Cens
   const UnixNanos from = change.is_sequel ? change.from.time : as_logged(change.from.time, census);
   const UnixNanos until = as_logged(change.row.time, census);
   const double moved = change.price / change.from.price;
+  const auto found = found_at_.find(census.name_of(change.row.symbol));
+  const bool has_own = found != found_at_.end() && found->second > from - kRecent;
   std::pair previous{UnixNanos::min(), 1.0};
   for (const auto& [time, ratio] : splits) {
     if (time > until) break;
     if (ratio == 1) continue;
-    // The log itself holds such a one against the prices.
-    const bool repeats = previous.first > time - kRecent && (previous.second > 1) == (ratio > 1);
+    // One that may repeat a recent split is held against the prices by the log itself.
+    const bool repeats =
+        (previous.first > time - kRecent && (previous.second > 1) == (ratio > 1)) ||
+        (has_own && (series.stretches.back().factor < 1) == (ratio > 1));
     const bool is_alone =
         previous.first <= from && splits.upper_bound(time) == splits.upper_bound(until);
     previous = {time, ratio};
