@@ -32,6 +32,15 @@ def split(cluster, day, ratio, **options):
     return cluster.run("split", "A", ratio, "--at", f"{date(day)}T00:00Z", **options)
 
 
+def restore_main_log(cluster, backup):
+    cluster.stop()
+    for gateway in list(cluster.folder.glob("gateway-*")):
+        shutil.rmtree(gateway)
+    backup.rename(cluster.folder / "gateway-1")
+    cluster.founds = True
+    cluster.start()
+
+
 def check_last_window(cluster, folder, ratio=2):
     """It is that of the whole file, of the export, and nearly that of a market with no split."""
     export = ["export", "correlations", *on_day(50)]
@@ -241,13 +250,23 @@ def test_a_site_brings_its_splits_back_to_a_restored_main_log(tmp_path, by_comma
             split(cluster, 25, "2:1")
         cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), "--line", "east",
                     "--jumps", "keep" if by_command else "rescale")
-        cluster.stop()
-        for gateway in list(cluster.folder.glob("gateway-*")):
-            shutil.rmtree(gateway)
-        (tmp_path / "backup").rename(cluster.folder / "gateway-1")
-        cluster.founds = True
-        cluster.start()
+        restore_main_log(cluster, tmp_path / "backup")
         check_last_window(cluster, tmp_path)
+
+
+def test_so_does_a_site_that_was_added_after_the_split(tmp_path, cluster):
+    cluster.stop()
+    shutil.copytree(cluster.folder / "gateway-1", tmp_path / "backup")
+    cluster.start()
+    split(cluster, 25, "2:1")
+    cluster.stop()
+    cluster.run("sites", "add", "east", *["127.0.0.1"] * 3)
+    cluster.founds = True
+    cluster.start()
+    cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), "--line", "east",
+                "--jumps", "keep")
+    restore_main_log(cluster, tmp_path / "backup")
+    check_last_window(cluster, tmp_path)
 
 
 def test_an_export_states_no_split_that_only_a_site_has_and_no_result_used(tmp_path):
@@ -258,12 +277,7 @@ def test_an_export_states_no_split_that_only_a_site_has_and_no_result_used(tmp_p
         shutil.copytree(cluster.folder / "gateway-1", tmp_path / "backup")
         cluster.start()
         split(cluster, 25, "2:1")
-        cluster.stop()
-        for gateway in list(cluster.folder.glob("gateway-*")):
-            shutil.rmtree(gateway)
-        (tmp_path / "backup").rename(cluster.folder / "gateway-1")
-        cluster.founds = True
-        cluster.start()
+        restore_main_log(cluster, tmp_path / "backup")
         cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), "--jumps", "keep")
         (tmp_path / "export.csv").write_text(cluster.run("export", "quotes").stdout)
         export = ["export", "correlations", *on_day(50)]

@@ -44,7 +44,7 @@ class SiteSplits : public testing::TestWithParam<int> {
   void state(std::string_view ratio, std::int64_t stated_ns = 0) {
     wire::Split split = to_wire(parse_split("A", start + 1s, ratio));
     split.set_replaces(true);
-    for (const char* log : {"", "east"}) {
+    for (const char* log : logs) {
       if (stated_ns != 0) split.set_stated_ns(stated_ns);
       Machine& machine = sites.world.machine("operator");
       std::weak_ptr<SplitSender> sender;
@@ -74,6 +74,7 @@ class SiteSplits : public testing::TestWithParam<int> {
   }
 
   SiteWorld sites{static_cast<std::uint64_t>(GetParam())};
+  std::vector<const char*> logs{"", "east"};  ///< In the cluster file of `comove split`.
   Version start = sites.now() - 1h;
 };
 
@@ -124,11 +125,39 @@ TEST_P(SplitOfTwoLogs, ARequestThatWasHeldUpUndoesNoLaterOneInEitherLog) {
 TEST_P(SplitOfTwoLogs, ACorrectionThatTheSiteMissedIsNotUndoneByIt) {
   quote(start, 400);
   state("2:1");
-  sites.world.network().inspector = [](const auto&, const std::string& to, wire::Message& message) {
+  sites.world.network().inspector = [](const auto& from, const auto& to, wire::Message& message) {
+    // To hold up the main log's copy would hold up its receipts too.
+    if (message.feed().has_split() && from != "operator") message.Clear();
     return !message.feed().has_split() || !to.starts_with("east");
   };
   state("4:1");
   quote(start + 1s, 101);
+  for (const wire::Record& record : sites.read_log("east")) ASSERT_NE(record.split().shares(), 4);
+  EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));
+}
+
+TEST_P(SplitOfTwoLogs, OneFromBeforeTheSiteRanOutlastsARestoreOfTheMainLog) {
+  const SiteWorld::Backup backup = sites.back_up("");
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).kill();
+  logs = {""};
+  state("4:1");
+  for (const std::string& host : sites.hosts("east")) sites.world.machine(host).reboot();
+  quote(start, 400);
+  quote(start + 1s, 101);
+  sites.restore("", backup);
+  sites.world.run_for(15s);
+  EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));
+}
+
+TEST_P(SplitOfTwoLogs, SoDoesOneThatIsGivenWithAFileThatLacksTheSite) {
+  quote(start, 400);
+  state("1:1");
+  const SiteWorld::Backup backup = sites.back_up("");
+  logs = {""};
+  state("4:1");
+  quote(start + 1s, 101);
+  sites.restore("", backup);
+  sites.world.run_for(15s);
   EXPECT_THAT(moves(), testing::ElementsAre(step_return(100, 101)));
 }
 

@@ -14,6 +14,13 @@ namespace {
 /// has closed. The first version without it is then sealed before the next one closes.
 constexpr Duration kLongestSilence = 150ms;
 
+void tell_if_stated(Link& link, const wire::Split& split) {
+  if (split.stated_ns() == 0) return;
+  wire::Message message;
+  *message.mutable_feed()->mutable_split() = split;
+  link.send(message);
+}
+
 }  // namespace
 
 void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
@@ -102,6 +109,18 @@ void SiteService::attend() {
   }
 }
 
+void SiteService::offer(const wire::Split& split) {
+  for (const Caller& caller : callers_) {
+    if (caller.told) tell_if_stated(*caller.link, split);
+  }
+}
+
+void SiteService::tell_splits(Link& link) const {
+  Splits::Stored splits;
+  committed_.book().splits().save(splits);
+  for (const wire::Split& split : splits) tell_if_stated(link, split);
+}
+
 void SiteService::tell_claims(Caller& caller) {
   if (!committed_.claims().contains(caller.session.line)) return;
   ClaimsBasis basis{committed_.claims_serial(), {}};
@@ -116,6 +135,7 @@ void SiteService::tell_claims(Caller& caller) {
 
 void SiteService::acknowledge(Caller& caller) {
   if (leader_ == nullptr || !committed_.is_started()) return;
+  if (!caller.told) tell_splits(*caller.link);
   tell_claims(caller);
   const wire::LineState* line = committed_.find_line(caller.session.line);
   const wire::SiteState& site =

@@ -32,6 +32,10 @@ class SiteService {
   /// Tells the sites. `leader` is null unless this gateway leads.
   void set_leader(Leader* leader, std::uint64_t term);
 
+  /// Takes each split as it is committed. Sites get those that a person gave, since they keep their
+  /// quotes when this log is restored.
+  void offer(const wire::Split& split);
+
   /// Pauses or resumes each caller as the leader has room, and sends it a receipt if there is news.
   /// Tells the leader of sites that are out of reach. Call it at least every few hundredths of a
   /// second.
@@ -62,6 +66,7 @@ class SiteService {
 
   void receive(Caller& caller, const wire::SiteMessage& message);
   void tell_claims(Caller& caller);
+  void tell_splits(Link& link) const;
   void drop(std::list<Caller>::iterator caller);
   bool is_silent(const Caller& caller) const;
   void check_reach(const std::string& line);

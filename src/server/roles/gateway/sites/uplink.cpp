@@ -60,6 +60,9 @@ void SiteUplink::set_leader(Leader* leader) {
   confirming_.reset();
   has_taken_claims_ = false;
   claimed_at_.reset();
+  Splits::Stored splits;
+  splits_.save(splits);
+  for (wire::Split& split : splits) log_split(std::move(split));
   retarget();
   // A version may have been waiting for a pulse all through the election.
   if (leader_ != nullptr) ticker_ = env_.after(0s, [this] { tick(); });
@@ -75,6 +78,8 @@ Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
   const auto on_message = [this, rank](wire::Message& message) {
     if (message.site().has_receipt()) {
       take_receipt(rank, message.site().receipt());
+    } else if (message.feed().has_split()) {
+      take_split(message.feed().split());
     } else if (message.site().has_claims()) {
       require_valid(message.site().claims());
       claims_[rank] = message.site().claims();
@@ -95,6 +100,18 @@ void SiteUplink::take_receipt(std::size_t gateway, const wire::SiteReceipt& rece
     trouble_ = "no gateway leads";
   }
   retarget();
+}
+
+void SiteUplink::take_split(const wire::Split& split) {
+  const wire::Split* known = splits_.find(split);
+  if (known != nullptr && known->stated_ns() >= split.stated_ns()) return;
+  splits_.put(split);
+  log_split(split);
+}
+
+void SiteUplink::log_split(wire::Split split) {
+  split.set_replaces(true);
+  if (leader_ != nullptr) leader_->take(split);
 }
 
 void SiteUplink::retarget() {

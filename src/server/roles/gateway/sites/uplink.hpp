@@ -9,6 +9,7 @@
 
 #include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
+#include "market/splits.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "runtime/gateway_dialers.hpp"
@@ -64,6 +65,8 @@ class SiteUplink {
 
   Dialer::Handlers add_gateway(std::size_t rank);
   void take_receipt(std::size_t gateway, const wire::SiteReceipt& receipt);
+  void take_split(const wire::Split& split);
+  void log_split(wire::Split split);
   void retarget();
   void exchange_claims();
   void tick();
@@ -92,6 +95,8 @@ class SiteUplink {
   bool has_taken_claims_ = false;
   /// The ledger's serial of claims when this leader last sent the site's own to the target.
   std::optional<std::uint64_t> claimed_at_;
+  /// What the main log has told, for when this gateway comes to lead.
+  Splits splits_;
   std::optional<Target> target_;
   std::int64_t sent_ = 0;  ///< The target has, or has been sent, all parts up to this number.
   std::int64_t acknowledged_ = 0;
