@@ -13,3 +13,5 @@
 **Test.** `ALinkNamesAFileThatIsNamedByItsHash` in `tests/unit/files/copies_test.cpp`.
 
 **Tried and dropped.** By reasoning: keeping the link whenever its target is in another folder. `latest.csv` would be a symbol.
+
+A second tester (a model) found that a file named `bac` was then taken for a hash. A hash now needs a digit too: `ASymbolOfEarlyLettersIsNoHash`.

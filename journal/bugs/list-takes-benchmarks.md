@@ -11,3 +11,5 @@
 **Cost.** `Code,Trading Symbol` with different cells now needs a heading `Symbol`.
 
 **Test.** Five cases in `tests/traces/lists/cases.json`, for the command line, Python and the screen.
+
+A second tester (a model) found that `Holding,Benchmark Ticker` still gave the benchmarks, as `Holding` is no known heading. Such a column is now refused beside any other of tickers.

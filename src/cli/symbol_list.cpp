@@ -307,12 +307,26 @@ bool is_rival(const Column& other, const Column& qualified) {
          !are_names(other.symbols) && distinct(other.symbols) >= distinct(qualified.symbols);
 }
 
+bool is_foreign(const std::string& heading) {
+  static const std::regex form{".*(benchmark|currency|etf|hedge|index|parent|proxy|sector).*",
+                               std::regex::icase};
+  return fits(heading, form);
+}
+
+/// Whether most rows have a ticker of their own in that column.
+bool has_tickers(const std::vector<Cells>& rows, std::size_t at) {
+  static const std::regex form{"[A-Z][A-Z.-]{0,6}"};
+  std::set<std::string> tickers;
+  for (const Cells& row : rows) {
+    if (at < row.size() && fits(row[at], form)) tickers.insert(row[at]);
+  }
+  return tickers.size() > 1 && tickers.size() * 4 > rows.size() * 3;
+}
+
 /// Some words surely do, if the row's own symbol is beside them.
 bool yields_to(const Column& qualified, const Column& other) {
-  static const std::regex foreign{".*(benchmark|currency|etf|hedge|index|parent|proxy|sector).*",
-                                  std::regex::icase};
   static const std::regex names{"[Nn]ames?"};
-  return is_rival(other, qualified) && fits(qualified.heading, foreign) &&
+  return is_rival(other, qualified) && is_foreign(qualified.heading) &&
          !fits(other.heading, names) && !std::ranges::all_of(other.symbols, is_figure);
 }
 
@@ -338,6 +352,11 @@ Cells from_table(std::string_view head, bool is_first, Lines lines) {
   }
   const Column& best = *std::ranges::max_element(columns, {}, &Column::weight);
   if (best.weight == 0) throw no_heading(head);
+  for (std::size_t at = 0; at < columns.size(); ++at) {
+    if (columns[at].rank == kNone && is_foreign(best.heading) && has_tickers(rows, at)) {
+      throw no_heading(head);
+    }
+  }
   for (const Column& other : columns) {
     if (other.weight < best.weight && !is_rival(other, best)) continue;
     const std::size_t unlike =

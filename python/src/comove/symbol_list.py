@@ -31,6 +31,7 @@ HEADINGS = [
 SHORT_HEADINGS = [(CODES, "[Ss]ym|[Cc]odes?|[Rr]ic"), (NAMES, "[Ss]tocks?|[Nn]ames?")]
 """These count only in the first row, and not in capitals, since SYM is a symbol."""
 FOREIGN = re.compile("(?ai)benchmark|currency|etf|hedge|index|parent|proxy|sector")
+TICKER = re.compile("[A-Z][A-Z.-]{0,6}")
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
 FIGURE = re.compile("[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?")
 NO_VALUE = re.compile("(?ai)n/?a|nan|none|null|-?inf")
@@ -141,6 +142,11 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
     if not columns:
         raise _no_heading(head)
     best, *others = sorted(columns, key=lambda column: -column.weight)
+    for at, heading in enumerate(headings):
+        if _rank(heading, is_first) == NONE and FOREIGN.search(best.heading):
+            tickers = {cell for row in rows for cell in row[at:at + 1] if TICKER.fullmatch(cell)}
+            if len(tickers) > max(1, len(rows) * 0.75):
+                raise _no_heading(head)
     for other in others:
         unlike = sum(map(operator.ne, other.cells, best.cells))
         if (other.weight == best.weight or other.is_rival_of(best)) and unlike * 2 > len(rows):

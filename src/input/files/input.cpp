@@ -34,6 +34,7 @@ bool is_named_by_hash(const fs::path& path) {
   const std::string stem = path.stem();
   return stem.find_first_not_of("0123456789abcdef") == std::string::npos &&
          stem.find_first_of("abcdef") != std::string::npos &&
+         stem.find_first_of("0123456789") != std::string::npos &&
          (!path.has_extension() || stem.size() >= kLeastDigits);
 }
 

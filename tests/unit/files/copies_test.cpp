@@ -75,5 +75,11 @@ TEST_F(Copies, ALinkNamesAFileThatIsNamedByItsHash) {
   EXPECT_THAT(read(days), testing::ElementsAre(testing::HasSubstr("AAPL")));
 }
 
+TEST_F(Copies, ASymbolOfEarlyLettersIsNoHash) {
+  const auto days = write("days/bac", "ts,price\n1739284200,100\n").parent_path();
+  std::filesystem::create_symlink("bac", days / "latest");
+  EXPECT_THAT(read(days), testing::ElementsAre(testing::HasSubstr("bac")));
+}
+
 }  // namespace
 }  // namespace comove

@@ -21,6 +21,7 @@ const HEADINGS = [
   [NAMES, /^([Ss]tocks?|[Nn]ames?)$/, true],
 ];
 const FOREIGN = /benchmark|currency|etf|hedge|index|parent|proxy|sector/i;
+const TICKER = /^[A-Z][A-Z.-]{0,6}$/;
 const FIGURE = /^[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?$/;
 const NO_VALUE = /^(n\/?a|nan|none|null|-?inf)$/i;
 /** What a table has in place of a symbol. */
@@ -140,6 +141,11 @@ function fromTable(head, isFirst, lines) {
   const [best, ...others] = columns
     .filter((column) => !columns.some((other) => yieldsTo(column, other)))
     .sort((a, b) => b.weight - a.weight);
+  for (const [at, heading] of headings.entries()) {
+    if (rankOf(heading, isFirst) !== NONE || !FOREIGN.test(best.heading)) continue;
+    const tickers = new Set(holdings.map((row) => row[at]).filter((cell) => TICKER.test(cell)));
+    if (tickers.size > Math.max(1, holdings.length * 0.75)) throw noHeading(head);
+  }
   for (const column of others) {
     const { heading, cells, weight } = column;
     const unlike = cells.filter((cell, at) => cell !== best.cells[at]).length;
