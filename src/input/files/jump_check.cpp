@@ -17,6 +17,10 @@ namespace {
 constexpr auto kRoundFactors = std::to_array<double>(
     {2, 3, 4, 5, 6, 7, 8, 10, 15, 20, 25, 30, 40, 50, 100, 200, 1e3, 1e4, 1e5, 1e6});
 
+/// One of these counts only if it explains most of a large move that those would leave.
+constexpr auto kRareFactors =
+    std::to_array<double>({9, 12, 14, 16, 18, 35, 45, 60, 70, 75, 80, 150, 250, 300, 500});
+
 /// A rescaled price keeps five digits, and stays usable.
 constexpr double kLeastRescaled = 1e-5;
 constexpr double kMostRescaled = 1e9;
@@ -54,7 +58,9 @@ double stated_ratio(const std::map<UnixNanos, double>& stated, UnixNanos after, 
 
 double round_ratio(double change) {
   const auto distance = [&](double round) { return std::abs(std::log(round) - log_size(change)); };
-  const double factor = std::ranges::min(kRoundFactors, {}, distance);
+  const double usual = std::ranges::min(kRoundFactors, {}, distance);
+  const double rare = std::ranges::min(kRareFactors, {}, distance);
+  const double factor = distance(usual) > std::max(0.05, 3 * distance(rare)) ? rare : usual;
   return change < 1 ? factor : 1 / factor;
 }
 
@@ -83,9 +89,24 @@ void refuse_past_splits(const std::string& symbol, const StoredSymbol& stored, C
   const auto stated = census.stated_splits().find(symbol);
   if (stated == census.stated_splits().end()) return;
   for (const auto& [time, ratio] : stated->second) {
-    const bool is_past = stored.last.time - kRecent < time && time <= stored.last.time;
+    const bool is_past = std::max(stored.last.time - kRecent, stored.returns_from) < time &&
+                         time <= stored.last.time;
     if (is_past && !has_split_near(&stored, time)) throw late_split(symbol);
   }
+}
+
+void refuse_opening_split(const Quote& row, Census& census) {
+  const std::string& symbol = census.name_of(row.symbol);
+  const auto stated = census.stated_splits().find(symbol);
+  if (stated == census.stated_splits().end() ||
+      stated->second.upper_bound(row.time - kRecent) == stated->second.upper_bound(row.time)) {
+    return;
+  }
+  throw Error(
+      "{} splits at its first price here, and the one before cannot be read without the view "
+      "token; announce it with `comove split` unless the prices are adjusted, and give "
+      "--jumps keep",
+      shown(symbol));
 }
 
 }  // namespace
@@ -132,10 +153,12 @@ JumpCheck::Series& JumpCheck::series_of(const Quote& row, double price, Census& 
     series.stretches.push_back({.least = price});
     const auto found = earlier_->find(census.name_of(row.symbol));
     series.first = row.time;
+    const bool is_first = priced_.insert(census.name_of(row.symbol)).second;
+    if (is_first && row.time >= options_.unchecked_from) refuse_opening_split(row, census);
     if (found != earlier_->end()) {
       series.stored = &found->second;
       series.earlier = series.stored->last;
-      if (priced_.insert(series.stored).second && row.time > series.earlier->time) {
+      if (is_first && row.time > series.earlier->time) {
         refuse_past_splits(found->first, *series.stored, census);
       }
     }
@@ -207,7 +230,8 @@ void JumpCheck::check_late_split(const StatedSplit& split, Census& census) const
     // Only the last change is still known, and can show that the prices are adjusted.
     const bool has_price_before =
         series.first < split.time ||
-        (series.stored != nullptr && series.stored->last.time < series.first);
+        (series.stored != nullptr && series.stored->last.time < series.first &&
+         series.stored->returns_from < split.time);
     if (from.time < split.time ? follows_split(series.last.price / from.price, split.ratio)
                                : has_price_before && series.last.time - kRecent < split.time) {
       throw late_split(split.symbol);
@@ -242,18 +266,45 @@ bool JumpCheck::is_logged(const Series& series, const Change& change, const Cens
   if (series.stored == nullptr || series.stored->splits.empty()) return false;
   const auto& splits = series.stored->splits;
   const UnixNanos from = change.is_sequel ? change.from.time : as_logged(change.from.time, census);
-  return std::any_of(splits.upper_bound(from),
-                     splits.upper_bound(std::max(from, as_logged(change.row.time, census))),
-                     [](const auto& split) { return split.second; });
+  const UnixNanos until = as_logged(change.row.time, census);
+  const double moved = change.price / change.from.price;
+  const auto found = found_at_.find(census.name_of(change.row.symbol));
+  const bool has_own = found != found_at_.end() && found->second > from - kRecent;
+  std::pair previous{UnixNanos::min(), 1.0};
+  for (const auto& [time, ratio] : splits) {
+    if (time > until) break;
+    if (ratio == 1) continue;
+    // One that may repeat a recent split is held against the prices by the log itself.
+    const bool repeats =
+        (previous.first > time - kRecent && (previous.second > 1) == (ratio > 1)) ||
+        (has_own && (series.stretches.back().factor < 1) == (ratio > 1));
+    const bool is_alone =
+        previous.first <= from && splits.upper_bound(time) == splits.upper_bound(until);
+    previous = {time, ratio};
+    if (time <= from || series.earlier || repeats || !is_alone ||
+        log_size(ratio) <= std::log(1.2) || follows_split(moved, ratio)) {
+      continue;
+    }
+    throw UnclearBar(
+        change.row, census, {},
+        fmt::format(
+            "the log has a split of {} into {:g} new shares for one, but its price goes from {} "
+            "to {}; give `comove split` the right ratio, or 1:1 to withdraw it, with --at {}. "
+            "If it is right, give --jumps keep",
+            shown(census.name_of(change.row.symbol)), ratio, change.from.price, change.price,
+            time.time_since_epoch() / 1s));
+  }
+  return previous.first > from;
 }
 
-void JumpCheck::add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census) {
+void JumpCheck::add_split(const std::string& symbol, UnixNanos time, double ratio,
+                          Census& census) const {
   if (!options_.takes_splits) return;
   constexpr std::int64_t kParts = 1'000'000;
   const double size = std::min<double>(std::max(ratio, 1 / ratio), kParts);
   const std::int64_t parts = std::llround(size * kParts);
   const std::int64_t common = std::gcd(parts, kParts);
-  ShareSplit split{symbol, as_logged(time, census), parts / common, kParts / common};
+  ShareSplit split{symbol, time, parts / common, kParts / common};
   if (ratio < 1) std::swap(split.shares, split.per);
   census.add_split(std::move(split));
 }
@@ -273,7 +324,8 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   // A new row's split is announced all the same, since the log that has it may not be the line's.
   const bool announces =
       options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;
-  if (!announces && is_logged(series, change, census)) return;
+  const bool is_known = is_logged(series, change, census);
+  if (is_known && !announces) return;
   // Some vendors write old shares for new. Only a jump proves that.
   const bool is_inverse = ratio != 0 && rest_of(moved, 1 / ratio) < log_size(ratio) / 2;
   if (is_inverse && is_jump(change.from.price, change.price, kLeastJump)) {
@@ -293,10 +345,17 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
                                  change.price, in_utc(row.time));
   if (options_.jumps == JumpRule::kRescale) {
     if (!is_stated) ratio = round_ratio(moved);
-    add_split(symbol, change.since, ratio, census);
+    // Each of a symbol's venues shows its split.
+    const auto [found, is_new] = found_at_.try_emplace(symbol, change.since);
+    const bool is_moot = series.earlier && row.time <= series.stored->returns_from;
+    if (!is_moot && (is_new || found->second <= change.from.time)) {
+      found->second = change.since;
+      add_split(symbol, as_logged(change.since, census), ratio, census);
+    }
     const long double size = std::max(ratio, 1 / ratio);
     series.stretches.push_back({change.since, ratio < 1 ? size : 1 / size, change.price});
-    what += fmt::format(", and its earlier prices were rescaled by {:g}", size);
+    what += is_known ? ", and the log has that split"
+                     : fmt::format(", and its earlier prices were rescaled by {:g}", size);
   } else if (is_stated && !change.is_sequel) {
     throw UnclearBar(row, census, {}, describe_split(symbol));
   } else if (options_.jumps == JumpRule::kAsk) {
@@ -332,10 +391,11 @@ void JumpCheck::take_trailing_splits(Census& census) {
     const UnixNanos last = std::max(lasts[symbol], stored.last.time);
     for (const auto& [time, ratio] : stated) {
       const auto is_it = [&, at = time](const auto& logged) {
-        return logged.second && logged.first > last &&
+        return logged.second != 1 && logged.first > last &&
                std::chrono::abs(logged.first - at) <= kRecent;
       };
-      if (time <= last || std::ranges::any_of(stored.splits, is_it)) continue;
+      if (time <= last || stored.splits.contains(time) || std::ranges::any_of(stored.splits, is_it))
+        continue;
       const std::string what =
           fmt::format("{} splits at {}, after its last price", shown(symbol), in_utc(time));
       if (options_.jumps != JumpRule::kRescale) {
@@ -343,7 +403,8 @@ void JumpCheck::take_trailing_splits(Census& census) {
             "{}; give --jumps rescale if its next prices will be as they trade, or --jumps keep",
             what);
       }
-      add_split(symbol, time, ratio, census);
+      // A whole second, so that `comove split` can name it.
+      add_split(symbol, std::max(time, as_logged(lasts[symbol], census) + 1ns), ratio, census);
       census.report().note(what);
     }
   }

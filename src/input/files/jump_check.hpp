@@ -74,19 +74,22 @@ class JumpCheck {
   void load_earlier();
   void take_repeat(Series& series, const Quote& row, double price, Census& census);
   void check_late_split(const StatedSplit& split, Census& census) const;
+  /// Whether the log has a split for the change. Throws UnclearBar if a new price belies it.
   bool is_logged(const Series& series, const Change& change, const Census& census);
   bool is_unstated_jump(const Change& change, const Census& census) const;
   bool can_spoil(const Change& change) const;
   void take_change(Series& series, const Change& change, Census& census);
   UnixNanos as_logged(UnixNanos time, const Census& census);
-  void add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census);
+  void add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census) const;
   void take_trailing_splits(Census& census);
   void check_range(const Series& series, const std::string& symbol) const;
 
   const ReadOptions& options_;
   std::optional<std::map<std::string, StoredSymbol>> earlier_;
-  /// Those of which the input has had a price, on any venue.
-  std::set<const StoredSymbol*> priced_;
+  /// By symbol, the time of the last split that was found.
+  std::map<std::string, UnixNanos> found_at_;
+  /// The symbols of which the input has had a price, on any venue.
+  std::set<std::string> priced_;
   std::optional<Duration> bar_delay_;
   /// By listing.
   std::vector<Series> series_;

@@ -37,8 +37,10 @@ struct EarlierPrice {
 struct StoredSymbol {
   /// Its price is 0 if there is none.
   EarlierPrice last;
-  /// The times of its splits, and whether each stands or has been withdrawn.
-  std::map<UnixNanos, bool> splits;
+  /// The ratios of its splits. That of one which has been withdrawn is 1.
+  std::map<UnixNanos, double> splits;
+  /// No return of the log's present windows spans an earlier time.
+  UnixNanos returns_from = UnixNanos::min();
 };
 
 /// How to read a quote file. Whatever is left empty is worked out from the file.
@@ -98,6 +100,8 @@ struct ReadOptions {
   /// Gives what is already stored of each symbol where these quotes are going. It is
   /// called once, if there are bars to check. May be empty.
   std::function<std::map<std::string, StoredSymbol>()> earlier_prices;
+  /// Rows from this time on follow stored prices that cannot be read.
+  UnixNanos unchecked_from = UnixNanos::max();
 
   /// The settings that the quotes are read for. The step decides whether a bar's time must move,
   /// the gap which jumps make a return, and the spread which quotes are reported as unusable.
