@@ -97,6 +97,25 @@ def test_a_new_layout_is_confirmed_once_and_never_by_enter_alone(page):
     give_answers(page, {"side:Leerverkauf": "Short"})
 
 
+def test_enter_accepts_a_known_layout_that_was_opened_before_the_feeds_symbols_came(page):
+    page.offer_positions("Symbol,Value\nXOM,80\nCVX,-5")
+    page.use_positions()
+    page.press("a")
+    page.element("#remember").click()
+    page.driver.execute_cdp_cmd("Network.enable", {})
+    page.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/v1/symbols*"]})
+    try:
+        page.driver.refresh()
+        page.await_text("#group-rows", "XOM")
+        page.pick_file("Symbol,Value\nXOM,-7", "utf-8", "book.csv")
+        page.await_text("#columns .doubts", "not known yet")
+    finally:
+        page.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": []})
+    wait_for(page.element("#use-positions").is_enabled)
+    page.press(Keys.ENTER)
+    assert page.texts(IN_ENERGY) == ["−7", "7"]
+
+
 def test_the_preview_follows_a_change_of_column_and_cancel_changes_nothing(page):
     page.offer_positions("Symbol,Value,Risk\nXOM,100,7\nTotal,100,7")
     read_as = "#columns .preview td:nth-child(2)"

@@ -7,7 +7,7 @@ from pathlib import Path
 from support import LocalCluster
 
 MANUAL = Path(__file__).parents[2] / "docs" / "openapi.yaml"
-HEADERS = {"if_match", "If-None-Match"}
+HEADERS = {"if_match", "If-None-Match", "seen_revision"}
 
 
 def test_every_route_refuses_a_parameter_that_its_schema_does_not_list(tmp_path):

@@ -60,7 +60,11 @@ def lose_an_acknowledged_quote(record):
 
 
 def blame_the_probe(record):
-    version = record.versions()[1]
+    """In a version before whose seal the site had promptly confirmed that the probe passed it."""
+    sealing = Sealing(record, tolerance_s=0.05)
+    [run] = sealing._runs.values()
+    version = min(each for each, seal in sealing._seals.items()
+                  if each in record.versions()[1:] and sealing._had_passed(run, each, seal))
     for result in record.answers.values():
         if result["version"] == version:
             result["missing_lines"] = [*result["missing_lines"], "probe"]

@@ -128,7 +128,10 @@ byId("sign-in").onsubmit = async (event) => {
       if (running) running.api.ticket = given;
       return "";
     },
-    () => "The publisher cannot check the token now. Try again.",
+    (error) =>
+      error.status
+        ? "The publisher cannot check the token now. Try again."
+        : "The publisher does not answer.",
   );
   token.value = "";
   setText(byId("sign-in-error"), problem);

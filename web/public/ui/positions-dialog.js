@@ -166,8 +166,11 @@ export class PositionsDialog {
    */
   show(carried, keyOf) {
     if (carried === this.#carried && keyOf === this.#keyOf) return;
+    const wasUnknown = !this.#carried;
     [this.#carried, this.#keyOf] = [carried, keyOf];
-    if (this.#root.open) this.#draw();
+    if (!this.#root.open) return;
+    this.#draw();
+    if (wasUnknown) this.#focus();
   }
 
   /** @param {Draft} draft */
@@ -176,6 +179,10 @@ export class PositionsDialog {
     this.#fromLine.value = "";
     this.#draw();
     this.#root.showModal();
+    this.#focus();
+  }
+
+  #focus() {
     // Enter alone must not confirm a new layout.
     const waits = this.#root.dataset.new === "true" ? "#choose-symbol" : "#use-positions";
     const asked = this.#root.querySelector("[data-asked=true] select");
