@@ -16,3 +16,6 @@ for lines without a place, and the main log stores each change.
 **Cost.** One more small record in the main log once an ended line's quotes are sealed. No format changes.
 
 **Tests.** `TheLateQuoteOfALineThatHasEndedIsNotLeftOutUnnamed` and the two after it, in `tests/sim/sites/holds_test.cpp`.
+
+**A mistake in them.** At first they ended every line as the cut healed, and some new seeds failed with "has quotes and no step". The site's prices had come just after the last seal,
+and no line was left to pass another version. A further line now runs afterwards, and the same audit sees them count.

@@ -72,6 +72,10 @@ class SiteHolds : public testing::TestWithParam<std::uint64_t> {
     sites.cut_off("east");
     sites.world.run_for(8s);
     sites.world.network().heal();
+    sites.finish();
+    // Prices that come after every line has ended count once a line passes the next version.
+    sites.produce("later");
+    sites.world.run_for(2s);
   }
 
   void send_and_end(const std::string& line, Duration age) {
