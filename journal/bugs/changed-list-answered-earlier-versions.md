@@ -6,10 +6,15 @@
 
 **Cause.** Judges and the leader bounded a result by the view's creation, not by its definition's.
 
-**Fix.** Both bound it by the newest version that was sealed at the change.
+**Fix.** Judges give a new definition no live version before the newest that was sealed at the change.
 
-**Cost.** Earlier versions that had no result at the change are `never computed`, also those of a fed file. The newest sealed one may still go to the new definition, as for a new view, and its replay then follows its result.
+**Cost.** Earlier live versions that had no result at the change are `never computed`.
 
-**Test.** `Books.TakeNoResultFromBeforeAViewWasChanged`.
+**Test.** `ListViews.AChangedListAnswersEarlierVersionsOnlyIfTheyAreInTurn`.
 
-**Passed over.** Refusing that version too: any change between a seal and its result would skip a version, and after a file's end the view would have no current result.
+**A failed attempt.** The first fix applied that bound to fed files too. Of 28 changes during a file of 3,000 versions, 27 then left 14 or 15 versions without a result, where none had before.
+`test_a_view_that_is_changed_while_a_file_is_fed_gets_every_version` guards against that.
+
+**Left open.** The newest sealed version, and those of a file that is being fed, still go to the new definition if they had no result at the change. Each result states its definition, but
+their replay changes as the result comes: `tests/bugs/test_changed_list.py`. Refusing the newest would skip a version at any change between a seal and its result.
+The whole fix, not yet tried, is that judges and the leader keep the former definition until it has answered its own versions.

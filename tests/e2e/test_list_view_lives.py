@@ -1,6 +1,9 @@
 """What is said of a list view's versions that have no result, and of requests that come late."""
 
+import contextlib
 import json
+import os
+import signal
 import socket
 
 import pytest
@@ -156,3 +159,32 @@ def test_a_version_that_no_judge_reached_replays_by_a_definition_since_dropped(l
             put(live, name, ENERGY + BANKS)
     for name in names:
         assert replayed_size(live, name, version, version) == len(ENERGY)
+
+
+def test_a_view_that_is_changed_while_a_file_is_fed_gets_every_version(tmp_path):
+    with LocalCluster(tmp_path / "data", *SMALL) as cluster:
+        cluster.run("views", "create", "book", "--symbols", ",".join(names_of(40)))
+        path = write_quotes(tmp_path / "quotes.csv", prices_of(noise(600, 40)))
+        feed = cluster.spawn("feed", path)
+        for size in (10, 20, 30):
+            wait_for(lambda: cluster.get(f"/v1/results/{START + 5 * size}?view=book")[0] == 200)
+            put(cluster, "book", names_of(40)[:size])
+        assert feed.wait(300) == 0
+        wait_for(lambda: cluster.get(f"/v1/results/{START + 600}?view=book")[0] == 200)
+        assert get(cluster, f"/v1/sizes?view=book&from={START + 50}&to={START + 600}")["gaps"] == []
+
+
+def test_a_starting_publisher_accepts_a_stream_of_several_views(tmp_path):
+    with LocalCluster(tmp_path, *SMALL) as cluster:
+        publisher = cluster.nodes("publisher")[0]
+
+        def is_starting():
+            with contextlib.suppress(OSError):
+                return cluster.get("/v1/cluster")[0] == 503
+
+        with frozen(cluster.nodes("gateway")):
+            os.kill(publisher["pid"], signal.SIGKILL)
+            wait_for(lambda: not os.path.exists(f"/proc/{publisher['pid']}") and is_starting())
+            messages = listen(cluster, "views=default,book",
+                              lambda messages: len(of_type(messages, "stale")) == 2)
+        assert {each["for"] for each in of_type(messages, "stale")} == {"default", "book"}

@@ -1,7 +1,8 @@
 """List views of every kind, on real processes, against their replays and the reference.
 
 A seed draws what happens between the parts of a feed: views are made, changed and dropped, a name
-passes to the whole market, the window and the reach change, and the judges are killed.
+passes to the whole market, the window and the reach change, and the judges are killed. With
+some seeds they are also away for a whole part, and for the changes that follow it.
 """
 
 import io
@@ -10,6 +11,7 @@ import os
 import random
 import re
 import signal
+import subprocess
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -17,7 +19,8 @@ import pytest
 
 from reference import Rules, View, Window, read_returns
 from reference.lists import ListWindow, view_of, within_reach
-from support import LocalCluster, json_lines, wait_for
+from support import BINARY, LocalCluster, json_lines, wait_for
+from support.cluster import frozen
 from support.made_market import link, names_of, noise, prices_of, write_quotes
 
 STEP, FIRST = 60, 1_700_000_040
@@ -123,10 +126,20 @@ class Run:
             elif draw < 0.25:
                 self.drop(name)
 
-    def feed(self, part):
+    def pipe(self, path, last):
+        """Waits for the seals, and for no result."""
+        feed = [BINARY, "feed", "-", "--follow", "--line", "bars", "--bar-seconds", "0"]
+        subprocess.run([*feed, "--cluster", self.cluster.file], input=path.read_bytes(), check=True)
+        settings = ["settings", "--json"]
+        wait_for(lambda: json.loads(self.cluster.run(*settings).stdout)["after_version"] >= last)
+
+    def remake_all(self):
+        for number, kind in enumerate(KINDS):
+            self.define(f"kind-{number}", kind, self.random.choice(LISTS))
+
+    def feed(self, part, has_judges=True):
         rows = self.prices.iloc[part * PART:(part + 1) * PART]
         path = write_quotes(self.cluster.folder / f"{part}.csv", rows)
-        self.cluster.run("feed", path, "--line", "bars", "--bar-seconds", 0)
         versions = [int(time) + STEP for time in rows.index]
         views = self.views | dict.fromkeys(self.market_views[1:])
         for version in versions:
@@ -134,6 +147,11 @@ class Run:
             self.places = [*self.places, version][-min(self.held[1], self.reach):]
             self.held = self.window, self.reach
             self.moments[version] = Moment(self.window, self.places[0], views)
+        if not has_judges:
+            self.pipe(path, versions[-1])
+            # The next definition may answer the newest closed version.
+            return versions[:-1]
+        self.cluster.run("feed", path, "--line", "bars", "--bar-seconds", 0)
         for name in views:
             wait_for(lambda: self.cluster.get(f"/v1/results/{versions[-1]}?view={name}")[0] == 200)
         return versions
@@ -153,15 +171,23 @@ class Run:
             window._check_group(group, left)
 
 
-@pytest.mark.parametrize("seed, trading_time", [(1, True), (2, True), (3, False)])
-def test_live_results_replays_and_the_reference_agree(tmp_path, seed, trading_time):
+@pytest.mark.parametrize("seed, trading_time, away", [
+    (1, True, ()), (2, True, ()), (3, False, ()), (4, True, (2, 9)), (5, False, (1, 4)),
+])
+def test_live_results_replays_and_the_reference_agree(tmp_path, seed, trading_time, away):
     flags = ["--searchers", 1, "--step", STEP, "--window", 20, "--min-moves", 14]
     with LocalCluster(tmp_path, *flags, *["--trading-time"] * trading_time) as cluster:
         run = Run(cluster, seed, trading_time)
         parts = []
         for part in range(PARTS):
             run.stir(part)
-            parts.append(run.feed(part))
+            if part not in away:
+                parts.append(run.feed(part))
+                continue
+            with frozen(cluster.nodes("judge")):
+                run.remake_all()
+                parts.append(run.feed(part, has_judges=False))
+                run.remake_all()
 
         checked = groups = 0
         for part, versions in enumerate(parts):

@@ -18,6 +18,7 @@ constexpr int kStepsAtOnce = 1024;
 
 void ResultChain::add(wire::Result result, std::chrono::seconds step) {
   view_ = result.view();
+  if (trouble_ == Trouble::kFailed) trouble_ = Trouble::kHeardSince;
   hold(std::move(result));
   release(step);
 }
@@ -62,6 +63,22 @@ void ResultChain::release(std::chrono::seconds step) {
   fetch_.reset();
 }
 
+Archive::Done ResultChain::on_done(Handle& query, std::chrono::seconds step,
+                                   std::function<void()> settle) {
+  const bool is_last_try = depth_ || trouble_ == Trouble::kHeardSince;
+  return [=, this, &query, settle = std::move(settle)](const std::optional<Error>& error) {
+    if (error) spdlog::warn("fetching results: {}", error->what());
+    query.reset();
+    if (!error || is_last_try) {
+      trouble_ = Trouble::kNone;
+      settle();
+    } else if (trouble_ == Trouble::kNone) {
+      trouble_ = Trouble::kFailed;
+    }
+    release(step);
+  };
+}
+
 /// If versions were skipped, the range has too few results, and release() asks for the one before.
 void ResultChain::fetch(std::chrono::seconds step) {
   const wire::Result& result = waiting_.begin()->second;
@@ -73,12 +90,7 @@ void ResultChain::fetch(std::chrono::seconds step) {
   } else {
     to = std::min(to, from + kStepsAtOnce * step);
   }
-  const auto done = [this, to, step](const std::optional<Error>& error) {
-    if (error) spdlog::warn("fetching results: {}", error->what());
-    fetch_.reset();
-    asked_until_ = to;
-    release(step);
-  };
+  const auto done = on_done(fetch_, step, [this, to] { asked_until_ = to; });
   // The name may have been that of a view of the other kind, whose results are of another chain.
   const auto each = [this, is_of_list = result.definition() != 0](wire::Result& older) {
     if ((older.definition() != 0) == is_of_list) hold(std::move(older));
@@ -97,12 +109,9 @@ void ResultChain::release_graphs(std::chrono::seconds step) {
 
 void ResultChain::fetch_graphs(std::chrono::seconds step) {
   const Version to = std::min(newest_final_, graphs_.rbegin()->first);
-  const auto done = [this, to, step](const std::optional<Error>& error) {
-    if (error) spdlog::warn("fetching graphs: {}", error->what());
-    graph_fetch_.reset();
+  const auto done = on_done(graph_fetch_, step, [this, to] {
     std::erase_if(graphs_, [to](const auto& graph) { return graph.first <= to && !graph.second; });
-    release(step);
-  };
+  });
   graph_fetch_ = archive_.results(
       view_, graphs_.begin()->first, to, [this](wire::Result& result) { hold(std::move(result)); },
       done);

@@ -29,7 +29,8 @@ class ResultChain {
   };
 
   /// Gaps are filled among the newest `depth` results, or without that, all that follow the first
-  /// result. One that the archive cannot fill is left.
+  /// result. One that the archive cannot fill is left. Without a depth, that is only once it has
+  /// failed again after a gateway was heard: an outage passes, but damage does not.
   ResultChain(Env& env, Archive& archive, std::optional<std::size_t> depth, Handlers handlers)
       : env_(env), archive_(archive), depth_(depth), handlers_(std::move(handlers)) {}
 
@@ -43,6 +44,11 @@ class ResultChain {
   Version newest_final() const { return newest_final_; }
 
  private:
+  /// Whether a query has failed, and if so, whether a result has come since.
+  enum class Trouble { kNone, kFailed, kHeardSince };
+
+  /// For a query that starts now. Calls `settle` unless it is to be made again.
+  Archive::Done on_done(Handle& query, std::chrono::seconds step, std::function<void()> settle);
   void hold(wire::Result result);
   bool lacks_results_until(Version follows) const;
   void release(std::chrono::seconds step);
@@ -55,6 +61,7 @@ class ResultChain {
   std::optional<std::size_t> depth_;
   Handlers handlers_;
   std::string view_;
+  Trouble trouble_ = Trouble::kNone;
   Version delivered_;
   Version asked_until_;  ///< The end of the last fetch, which is not made twice.
   std::map<Version, wire::Result> waiting_;

@@ -32,6 +32,7 @@ Definition definition_in(const wire::CatalogEntry* entry) {
   if (list->defined_after() == 0) {
     list->set_defined_after(std::max<std::int64_t>(entry->sealed(), 1));
   }
+  if (list->created_after() == 0) list->set_created_after(list->defined_after());
   list->mutable_shared_after()->Resize(list->shares_size(), 0);
   std::ranges::replace(*list->mutable_shared_after(), 0, list->defined_after());
   std::uint64_t hash = stable_hash(list->view().SerializeAsString());

@@ -318,9 +318,11 @@ void Api::route(const Request& request, const Target& target, const Caller& call
   }
   const wire::Settings* settings = publisher_.settings();
   if (settings == nullptr) {
-    return is_live(target) && target.text("views").empty()
-               ? route_live(target, {{names[0]}}, caller)
-               : caller.respond(starting());
+    if (!is_live(target)) return caller.respond(starting());
+    std::vector<Choice> choices;
+    choices.reserve(names.size());
+    for (const std::string& name : names) choices.push_back({name});
+    return route_live(target, choices, caller);
   }
   if (route == Route::kCluster) {
     return caller.respond(describe_cluster(caller.who));

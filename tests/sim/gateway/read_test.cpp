@@ -94,6 +94,31 @@ TEST_F(RecentResults, AreAllMadeUpForByDefault) {
   EXPECT_EQ(seen, newest(judge.results.size()));
 }
 
+TEST_F(RecentResults, AreMadeUpForThoughASecondOutageFailsTheQuery) {
+  follow({});
+  rig.world.run_for(5s);
+  rig.world.network().isolate("follower");
+  rig.world.run_for(100s);
+  bool has_asked = false;
+  rig.world.network().inspector = [&](const std::string& from, auto&, wire::Message& message) {
+    const wire::Query& query = message.archive().query();
+    const bool asks =
+        from == "follower" && query.kind() == wire::Query::RESULTS && query.from() > seen.back();
+    has_asked |= asks;
+    return !asks;
+  };
+  rig.world.network().heal();
+  for (int turn = 0; turn < 500 && !has_asked; ++turn) rig.world.run_for(10ms);
+  ASSERT_TRUE(has_asked);
+  rig.world.network().isolate("follower");
+  rig.world.run_for(20s);
+  rig.world.network().inspector = nullptr;
+  rig.world.network().heal();
+  rig.world.run_for(8s);
+  rig.run_to_next_close(500ms);
+  EXPECT_EQ(seen, newest(judge.results.size()));
+}
+
 TEST(Archive, FindsResultsByVersionWithAGatewayPaused) {
   Rig rig(2);
   Producer& producer = rig.produce("a", {});

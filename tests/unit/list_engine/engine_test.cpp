@@ -153,6 +153,17 @@ TEST_F(ListViews, AChangedListKeepsItsIdsAndNamesNoFormerSymbol) {
   EXPECT_THAT(third->lapsed(0).members(), ElementsAre("S11"));
 }
 
+TEST_F(ListViews, AChangedListAnswersEarlierVersionsOnlyIfTheyAreInTurn) {
+  wire::Step next = steps_.next(planted(random_, 12));
+  const auto list = std::make_shared<wire::ListView>(*define("v", names_of(0, 12)));
+  list->set_defined_after(next.version() + 10);
+  engine_.set_view(list);
+  EXPECT_TRUE(answers(engine_).empty());
+  next.set_in_turn(true);
+  engine_.take(next);
+  EXPECT_EQ(answers(engine_).size(), 1);
+}
+
 TEST_F(ListViews, CheapViewsComeFirstAndNewOnesLast) {
   engine_.set_view(define("a large", names_of(0, 900)));
   engine_.set_view(define("b small", names_of(0, 20)));
