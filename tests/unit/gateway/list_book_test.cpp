@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "admission/list_admission.hpp"
 #include "base/error.hpp"
 #include "wire/settings.hpp"
 
@@ -74,17 +73,6 @@ TEST_F(Books, TakeOnlyTheFirstProposalOfThePresentDefinitionAndTheSealedStep) {
 TEST_F(Books, TakeNoResultFromBeforeAViewWasMade) {
   seal(101);
   define("a");
-  EXPECT_FALSE(book.takes(proposal("a", 100)));
-  EXPECT_TRUE(book.takes(proposal("a", 101)));
-}
-
-TEST_F(Books, TakeNoResultFromBeforeAViewWasChanged) {
-  define("a");
-  seal(101);
-  wire::ListView list = *book.definition("a");
-  list.add_symbols("B");
-  auto change = std::get<0>(lists::admit(list, catalog, wire::default_settings(), {}));
-  book.add(catalog.apply(change, sealed));
   EXPECT_FALSE(book.takes(proposal("a", 100)));
   EXPECT_TRUE(book.takes(proposal("a", 101)));
 }

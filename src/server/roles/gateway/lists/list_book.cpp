@@ -202,7 +202,7 @@ bool ListBook::takes(const wire::ListResult& proposal) const {
   return list && list->definition() == proposal.definition() &&
          list->fingerprint() == proposal.fingerprint() &&
          proposal.follows() == chain(proposal.view()).last() &&
-         proposal.version() >= list->defined_after() && proposal.version() > proposal.follows() &&
+         proposal.version() >= list->created_after() && proposal.version() > proposal.follows() &&
          std::ranges::any_of(open_, is_its_step) && !proposal.packed().empty() &&
          proposal.packed().size() <= lists::kMaxPackedBytes;
 }
