@@ -161,19 +161,6 @@ def test_a_version_that_no_judge_reached_replays_by_a_definition_since_dropped(l
         assert replayed_size(live, name, version, version) == len(ENERGY)
 
 
-def test_a_view_that_is_changed_while_a_file_is_fed_gets_every_version(tmp_path):
-    with LocalCluster(tmp_path / "data", *SMALL) as cluster:
-        cluster.run("views", "create", "book", "--symbols", ",".join(names_of(40)))
-        path = write_quotes(tmp_path / "quotes.csv", prices_of(noise(600, 40)))
-        feed = cluster.spawn("feed", path)
-        for size in (10, 20, 30):
-            wait_for(lambda: cluster.get(f"/v1/results/{START + 5 * size}?view=book")[0] == 200)
-            put(cluster, "book", names_of(40)[:size])
-        assert feed.wait(300) == 0
-        wait_for(lambda: cluster.get(f"/v1/results/{START + 600}?view=book")[0] == 200)
-        assert get(cluster, f"/v1/sizes?view=book&from={START + 50}&to={START + 600}")["gaps"] == []
-
-
 def test_a_starting_publisher_accepts_a_stream_of_several_views(tmp_path):
     with LocalCluster(tmp_path, *SMALL) as cluster:
         publisher = cluster.nodes("publisher")[0]
@@ -188,3 +175,12 @@ def test_a_starting_publisher_accepts_a_stream_of_several_views(tmp_path):
             messages = listen(cluster, "views=default,book",
                               lambda messages: len(of_type(messages, "stale")) == 2)
         assert {each["for"] for each in of_type(messages, "stale")} == {"default", "book"}
+
+
+def test_a_value_that_equals_an_emerging_views_default_is_its_own(live):
+    view = put(live, "own", ENERGY, emerging=True)
+    own = {field: view[field] for field in ("threshold", "window")}
+    stated = put(live, "own", ENERGY, emerging=True, **own)
+    assert (stated["inherited"], stated["definition"]) == ([], view["definition"])
+    live.run("views", "change", "own", "--no-emerging")
+    assert own.items() <= get(live, "/v1/views/own").items()

@@ -79,6 +79,8 @@ ViewBody parse_view(std::string_view text) {
     view.set_threshold_e4(wire::parse_fraction("threshold", screen::compact(*threshold)));
   }
   view.set_window(read_steps(body, "window", 2, wire::kMaxWindow, view.window()));
+  parsed.list.set_states_threshold(view.emerging() && body.contains("threshold"));
+  parsed.list.set_states_window(view.emerging() && body.contains("window"));
   view.set_horizon(read_steps(body, "horizon", 1, wire::kMaxHorizon, 1));
   view.set_market_neutral(read_flag(body, "market_neutral", view.market_neutral()));
   view.set_robust(read_flag(body, "robust", view.robust()));
@@ -95,8 +97,8 @@ json::object describe_view(const wire::ListView& list, const wire::CatalogEntry&
   json::array inherited;
   wire::View unstated;
   if (list.view().emerging()) wire::make_emerging(unstated);
-  if (list.view().threshold_e4() == unstated.threshold_e4()) inherited.emplace_back("threshold");
-  if (list.view().window() == unstated.window()) inherited.emplace_back("window");
+  if (!list.states_threshold() && list.view().threshold_e4() == unstated.threshold_e4()) { inherited.emplace_back("threshold"); }
+  if (!list.states_window() && list.view().window() == unstated.window()) { inherited.emplace_back("window"); }
   json::object fields = documents::list_view(list, settings);
   fields["owner"] = list.owner().empty() ? users::kAnyone : list.owner();
   fields["revision"] = entry.revision();
