@@ -97,8 +97,12 @@ json::object describe_view(const wire::ListView& list, const wire::CatalogEntry&
   json::array inherited;
   wire::View unstated;
   if (list.view().emerging()) wire::make_emerging(unstated);
-  if (!list.states_threshold() && list.view().threshold_e4() == unstated.threshold_e4()) { inherited.emplace_back("threshold"); }
-  if (!list.states_window() && list.view().window() == unstated.window()) { inherited.emplace_back("window"); }
+  if (!list.states_threshold() && list.view().threshold_e4() == unstated.threshold_e4()) {
+    inherited.emplace_back("threshold");
+  }
+  if (!list.states_window() && list.view().window() == unstated.window()) {
+    inherited.emplace_back("window");
+  }
   json::object fields = documents::list_view(list, settings);
   fields["owner"] = list.owner().empty() ? users::kAnyone : list.owner();
   fields["revision"] = entry.revision();
