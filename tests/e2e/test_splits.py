@@ -32,6 +32,15 @@ def split(cluster, day, ratio, **options):
     return cluster.run("split", "A", ratio, "--at", f"{date(day)}T00:00Z", **options)
 
 
+def restore_main_log(cluster, backup):
+    cluster.stop()
+    for gateway in list(cluster.folder.glob("gateway-*")):
+        shutil.rmtree(gateway)
+    backup.rename(cluster.folder / "gateway-1")
+    cluster.founds = True
+    cluster.start()
+
+
 def check_last_window(cluster, folder, ratio=2):
     """It is that of the whole file, of the export, and nearly that of a market with no split."""
     export = ["export", "correlations", *on_day(50)]
@@ -193,6 +202,34 @@ def test_a_split_that_a_person_has_announced_stops_no_run(cluster, tmp_path, fla
     check_last_window(cluster, tmp_path, 1.5)
 
 
+@pytest.mark.parametrize("stored", [20, 25])
+@pytest.mark.parametrize("stated, true, remedy", [(0.5, 2, "2:1"), (2, 1, "1:1")])
+def test_a_split_that_was_stated_ahead_is_held_against_its_price(cluster, tmp_path, stored, stated,
+                                                                 true, remedy):
+    first = closes(tmp_path / "a.csv", range(stored), 25, true)
+    first.write_text(f"{first.read_text()}{date(25)},A,,{stated}\n")
+    cluster.run("feed", first, *RESCALE)
+    rest = closes(tmp_path / "b.csv", range(stored, 50), 25, true)
+    done = cluster.run("feed", rest, *RESCALE, check=False)
+    assert done.returncode == 1 and "the log has a split" in done.stderr
+    cluster.run("split", "A", remedy, "--at", re.search(r"--at (\d+)", done.stderr)[1])
+    cluster.run("feed", rest, *RESCALE)
+    assert correlation(cluster.run("export", "correlations", *on_day(50))) > 0.8
+
+
+def test_a_split_that_the_log_has_a_day_late_counts_once(cluster, tmp_path):
+    split(cluster, 26, "2:1")
+    cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), *RESCALE)
+    check_last_window(cluster, tmp_path)
+
+
+def test_a_split_from_before_the_first_stored_price_is_not_late(cluster, tmp_path):
+    cluster.run("feed", with_split_row(tmp_path / "a.csv", range(27, 30)), *RESCALE)
+    cluster.run("feed", with_split_row(tmp_path / "b.csv", range(30, 35)), *RESCALE)
+    cluster.run("feed", with_split_row(tmp_path / "c.csv", range(40)), *RESCALE,
+                "--after", "stored")
+
+
 def test_a_split_that_cannot_be_checked_without_the_view_token_is_refused(tmp_path):
     with PlannedCluster(tmp_path / "cluster") as cluster:
         (held := tmp_path / "producer/credentials").mkdir(parents=True)
@@ -241,13 +278,23 @@ def test_a_site_brings_its_splits_back_to_a_restored_main_log(tmp_path, by_comma
             split(cluster, 25, "2:1")
         cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), "--line", "east",
                     "--jumps", "keep" if by_command else "rescale")
-        cluster.stop()
-        for gateway in list(cluster.folder.glob("gateway-*")):
-            shutil.rmtree(gateway)
-        (tmp_path / "backup").rename(cluster.folder / "gateway-1")
-        cluster.founds = True
-        cluster.start()
+        restore_main_log(cluster, tmp_path / "backup")
         check_last_window(cluster, tmp_path)
+
+
+def test_so_does_a_site_that_was_added_after_the_split(tmp_path, cluster):
+    cluster.stop()
+    shutil.copytree(cluster.folder / "gateway-1", tmp_path / "backup")
+    cluster.start()
+    split(cluster, 25, "2:1")
+    cluster.stop()
+    cluster.run("sites", "add", "east", *["127.0.0.1"] * 3)
+    cluster.founds = True
+    cluster.start()
+    cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), "--line", "east",
+                "--jumps", "keep")
+    restore_main_log(cluster, tmp_path / "backup")
+    check_last_window(cluster, tmp_path)
 
 
 def test_an_export_states_no_split_that_only_a_site_has_and_no_result_used(tmp_path):
@@ -258,12 +305,7 @@ def test_an_export_states_no_split_that_only_a_site_has_and_no_result_used(tmp_p
         shutil.copytree(cluster.folder / "gateway-1", tmp_path / "backup")
         cluster.start()
         split(cluster, 25, "2:1")
-        cluster.stop()
-        for gateway in list(cluster.folder.glob("gateway-*")):
-            shutil.rmtree(gateway)
-        (tmp_path / "backup").rename(cluster.folder / "gateway-1")
-        cluster.founds = True
-        cluster.start()
+        restore_main_log(cluster, tmp_path / "backup")
         cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), "--jumps", "keep")
         (tmp_path / "export.csv").write_text(cluster.run("export", "quotes").stdout)
         export = ["export", "correlations", *on_day(50)]
