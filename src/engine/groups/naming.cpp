@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 #include <string_view>
+#include <tuple>
 #include <unordered_map>
 #include <utility>
 
@@ -13,6 +14,8 @@ namespace {
 
 struct Claim {
   std::int64_t last_seen;
+  /// Whether no other group has most of the elder's members.
+  bool is_unrivalled;
   /// Shared members over all members of the two.
   double likeness;
   int group;
@@ -23,18 +26,20 @@ struct Claim {
 std::vector<Claim> claims_on(std::span<const wire::LapsedGroup> elders, const Overlaps& overlaps) {
   std::vector<Claim> claims;
   for (std::size_t e = 0; e < elders.size(); ++e) {
+    const int then = wire::size_of(elders[e]);
+    const auto is_most = [then](int shared) { return 2 * shared > then; };
+    const bool has_heir = std::ranges::any_of(overlaps.shared[e], is_most);
     for (int g = 0; g < std::ssize(overlaps.sizes); ++g) {
       const int shared = overlaps.shared[e][g];
       const int now = overlaps.sizes[g];
-      const int then = wire::size_of(elders[e]);
       if (3 * shared <= std::min(now, then) || 5 * shared < std::max(now, then)) continue;
       const double likeness = static_cast<double>(shared) / (now + then - shared);
-      claims.push_back({elders[e].last_seen(), likeness, g, e});
+      claims.push_back({elders[e].last_seen(), is_most(shared) || !has_heir, likeness, g, e});
     }
   }
   // A group on the screen keeps its id even if a lapsed one has become the closer match.
   std::ranges::stable_sort(claims, std::greater{}, [](const Claim& claim) {
-    return std::pair{claim.last_seen, claim.likeness};
+    return std::tuple{claim.last_seen, claim.is_unrivalled, claim.likeness};
   });
   return claims;
 }

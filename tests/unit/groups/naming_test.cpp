@@ -65,6 +65,11 @@ TEST(Naming, GivesTheIdToTheLargerPartOfASplitOrMerger) {
   EXPECT_THAT(ids(next(split, 102, {"abcdefgh"})), ElementsAre(1));
 }
 
+TEST(Naming, LeavesTheIdWithMostOfTheMembersThoughManyJoinThem) {
+  const wire::Result whole = next({}, 100, {"abcdefghij"});
+  EXPECT_THAT(ids(next(whole, 101, {"efghijklmnop", "abcd"})), ElementsAre(1, 2));
+}
+
 TEST(Naming, TreatsAGroupThatSharesLittleAsNew) {
   EXPECT_THAT(ids(next(next({}, 100, {"abc"}), 101, {"cde"})), ElementsAre(2));
 }
