@@ -42,6 +42,7 @@ class Extents {
                             Archive::Done done);
 
   void forget() { known_.clear(); }
+  void forget(const std::string& view) { known_.erase(view); }
 
  private:
   class Reading;

@@ -64,6 +64,8 @@ class History {
 
   /// Calls `found`, or else `failed` if the log cannot be read. The view may be unknown.
   void extent(const std::string& view, std::function<void(const Extent&)> found, Reply failed);
+  /// The next extent() of the view is read from the log.
+  void forget_extent(const std::string& view) { extents_.forget(view); }
 
   void range(const Subject& subject, const Reply& reply);
   void symbols(const Subject& subject, Version version, Reply reply);

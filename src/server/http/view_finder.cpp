@@ -63,7 +63,13 @@ void ViewFinder::look_up(JobRef job, std::vector<std::string> views) {
   const auto fail = [this, job](const history::Answer& answer) {
     refuse(job, error_response(Status::service_unavailable, answer.text, answer.cause));
   };
-  history_.extent(view, take, {fail});
+  // The first answer may have been read before the view's last results came.
+  const auto ask_again = [=, this](const history::Extent& extent) {
+    if (!extent.is_list) return take(extent);
+    history_.forget_extent(view);
+    history_.extent(view, take, {fail});
+  };
+  history_.extent(view, ask_again, {fail});
 }
 
 void ViewFinder::await_loading(JobRef job) {
