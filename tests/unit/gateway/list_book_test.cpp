@@ -24,6 +24,7 @@ struct Books : testing::Test {
     entry.set_key(lists::kViewPrefix + name);
     entry.set_value(list.SerializeAsString());
     entry.set_removed(removed);
+    book.postpone_returns(change, 1);
     book.add(catalog.apply(change, sealed));
   }
 
@@ -69,6 +70,22 @@ TEST_F(Books, TakeOnlyTheFirstProposalOfThePresentDefinitionAndTheSealedStep) {
   commit(result);
   EXPECT_FALSE(book.takes(result));
   EXPECT_FALSE(ListBook(book.save(), catalog).takes(result));
+}
+
+TEST_F(Books, TakeNoResultForAVersionThatADropHasSettled) {
+  define("a");
+  commit(proposal("a", 100));
+  seal(101);
+  define("a", 0, true);
+  ASSERT_EQ(book.settled_before("a", 1), 102);
+  for (const std::uint32_t window : {0, 50}) {
+    define("a", window);
+    EXPECT_FALSE(book.takes(proposal("a", 101)));
+    EXPECT_EQ(book.lag(), 0);
+  }
+  seal(102);
+  EXPECT_FALSE(book.takes(proposal("a", 101)));
+  EXPECT_TRUE(book.takes(proposal("a", 102)));
 }
 
 TEST_F(Books, TakeNoResultFromBeforeAViewWasMade) {

@@ -186,6 +186,23 @@ std::int64_t ListBook::settled_before(std::string_view view, std::int64_t step_s
   return is_dropped(known) ? last.after() + step_s : last.until();
 }
 
+void ListBook::postpone_returns(wire::CatalogChange& change, std::int64_t step_s) const {
+  if (open_.empty()) return;
+  const std::int64_t sealed = open_.back().version;
+  for (wire::CatalogEntry& entry : *change.mutable_writes()) {
+    if (entry.removed() || !entry.key().starts_with(lists::kViewPrefix)) continue;
+    const std::string view = entry.key().substr(lists::kViewPrefix.size());
+    const lists::Definition present = definition(view);
+    const std::int64_t first = present ? present->defined_after() : settled_before(view, step_s);
+    wire::ListView list;
+    if (first <= sealed || chain(view).last() == sealed || !list.ParseFromString(entry.value())) {
+      continue;
+    }
+    list.set_defined_after(first);
+    entry.set_value(list.SerializeAsString());
+  }
+}
+
 void ListBook::forget_a_chain() {
   const auto oldest = std::ranges::min_element(chains_, {}, [this](const auto& entry) {
     return std::pair{definitions_.contains(entry.first), entry.second.last()};
@@ -210,6 +227,7 @@ bool ListBook::takes(const wire::ListResult& proposal) const {
 std::size_t ListBook::lag() const {
   std::int64_t least = std::numeric_limits<std::int64_t>::max();
   for (const auto& [view, list] : definitions_) {
+    if (!open_.empty() && list->defined_after() > open_.back().version) continue;
     const std::int64_t last = chain(view).last();
     if (last <= list->defined_after() && !open_.empty() && last < open_.back().version) {
       return lists::kOpenVersions;

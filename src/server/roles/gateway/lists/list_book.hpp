@@ -61,6 +61,10 @@ class ListBook {
   /// was dropped for. 0 if it has been in force ever since, or is not known.
   std::int64_t settled_before(std::string_view view, std::int64_t step_s) const;
 
+  /// A drop settles the newest sealed version, so a view that the change makes again before the
+  /// next seal starts with that one.
+  void postpone_returns(wire::CatalogChange& change, std::int64_t step_s) const;
+
   /// How many of the open versions come after the last result of the slowest view. While a view has
   /// yet to show that its judges have its definition, one counts as all: they start at the newest.
   std::size_t lag() const;
