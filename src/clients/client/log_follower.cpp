@@ -123,7 +123,8 @@ void LogFollower::start_afresh() {
     witness_.note(step);
     handlers_.on_step(step, more);
   };
-  steps_.emplace(env_, archive_, StepChain::Handlers{handlers_.on_restart, on_step});
+  steps_.emplace(env_, archive_,
+                 StepChain::Handlers{handlers_.on_restart, on_step, handlers_.lead_in});
   chains_.clear();
   proposals_.clear();
   reports_.clear();

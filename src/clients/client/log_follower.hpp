@@ -63,6 +63,9 @@ class LogFollower {
     std::function<void(const std::string& view)> on_stale;
     /// False for a node, which needs neither `late` nor on_stale, and so no links for the time.
     bool judges_age = true;
+    /// A restart goes back at least so many places further, if the log can give them. Those steps
+    /// come with `more`, and are never `in_turn`.
+    std::int64_t lead_in = 0;
   };
 
   /// Starts with each view's latest result. With `recent_results` (1 to 64), it starts with up to

@@ -22,6 +22,8 @@ void StepChain::note_newest(const auto& head_or_step) {
   if (to_version(head_or_step.version()) <= newest_) return;
   newest_ = to_version(head_or_step.version());
   newest_reaches_from_ = wire::oldest_needed(head_or_step);
+  const wire::Settings& settings = head_or_step.settings();
+  place_ = settings.trading_time() ? 0s : wire::step_of(settings);
 }
 
 void StepChain::add(const wire::Head& head) {
@@ -60,18 +62,39 @@ void StepChain::advance() {
   if (delivered() < newest_) {
     const Version start = std::min(newest_reaches_from_, history_from_);
     const bool restarts = delivered() == Version{} || delivered() < start;
-    fetch(restarts ? start : delivered(), restarts);
+    if (!restarts) return fetch(delivered(), false);
+    go_back(start, std::exchange(lacks_lead_in_, false) ? 0 : handlers_.lead_in, start);
   } else if (!is_whole()) {
     // The newest settings have a shorter window than the newest step has, or the backlog was cut.
     fetch(needed_from_, true);
   }
 }
 
+/// Restarts so many places before `from`.
+void StepChain::go_back(Version from, std::int64_t places, Version start) {
+  if (places <= 0) return fetch(from, true, start);
+  if (place_ > 0s) return fetch(from - places * place_, true, start);
+  // Only the steps can tell which took a place, and each leads back by its reach.
+  const auto found = std::make_shared<std::pair<Version, std::int64_t>>(from, 0);
+  const auto each = [=](const wire::Step& step) {
+    const Version earlier = wire::oldest_needed(step);
+    if (earlier < from) *found = {earlier, places - (wire::reach(step.settings()) - 1)};
+  };
+  state_ = State::kFetching;
+  pending_ = archive_.first_step(from, each, [=, this](const std::optional<Error>& /*error*/) {
+    go_back(found->first, found->second, start);
+  });
+}
+
+/// The steps before `start` are the lead-in.
 /// Unless it `restarts`, it starts with the last step delivered, to see that it is still the log's.
-void StepChain::fetch(Version from, bool restarts) {
+void StepChain::fetch(Version from, bool restarts, Version start) {
   if (restarts) delivered_ = {};
-  const auto each = [this](const wire::Step& step) {
+  const auto each = [this, start](wire::Step& step) {
     if (LogWitness::mark_of(step) == delivered_) return;
+    if (to_version(step.previous()) > delivered() && to_version(step.previous()) < start) {
+      delivered_ = {};  // Only the lead-in is cut short.
+    }
     if (to_version(step.version()) <= delivered() ||
         (delivered() != Version{} && to_version(step.previous()) != delivered())) {
       // No result can come from the steps before a hole, but any after it may be owed.
@@ -79,11 +102,13 @@ void StepChain::fetch(Version from, bool restarts) {
       delivered_ = {};
       throw Error("the log no longer has the steps before {}", step.version());
     }
+    if (to_version(step.version()) < start) step.clear_in_turn();
     deliver(step);
   };
-  const auto done = [this, from, to = newest_](const std::optional<Error>& error) {
+  const auto done = [this, from, start, to = newest_](const std::optional<Error>& error) {
     if (error) spdlog::warn("fetching steps: {}", error->what());
     pending_.reset();
+    lacks_lead_in_ = from < start && delivered() < start;
     const bool has_hole = from < filled_from_ && !is_whole();
     if (has_hole) {
       spdlog::warn("no gateway has the steps before {}: waiting for a whole window",

@@ -28,6 +28,7 @@ class StepChain {
   struct Handlers {
     std::function<void()> on_restart;
     std::function<void(const wire::Step& step, bool more)> on_step;
+    std::int64_t lead_in = 0;
   };
 
   StepChain(Env& env, Archive& archive, Handlers handlers)
@@ -46,7 +47,8 @@ class StepChain {
   void note_newest(const auto& head_or_step);
   void advance_after(Duration delay);
   void advance();
-  void fetch(Version from, bool restarts);
+  void go_back(Version from, std::int64_t places, Version start);
+  void fetch(Version from, bool restarts, Version start = {});
   void deliver(const wire::Step& step);
   Version delivered() const { return to_version(delivered_.version); }
   bool is_whole() const { return needed_from_ >= filled_from_; }
@@ -58,6 +60,10 @@ class StepChain {
   Version newest_;
   /// The oldest version that the windows of `newest_` depend on.
   Version newest_reaches_from_;
+  /// The time that each place stands for, or 0 in trading time.
+  std::chrono::seconds place_{};
+  /// The last fetch failed within its lead-in, which the present must not wait for.
+  bool lacks_lead_in_ = false;
   /// While it catches up with history: what the steps that may still await results depend on.
   Version history_from_ = Version::max();
   /// The last step delivered. Its version is 0 before a restart.

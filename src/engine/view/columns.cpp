@@ -64,7 +64,15 @@ Column Columns::find(const std::string& symbol) const {
 void Columns::vacate(Column column) {
   ++changes_;
   by_symbol_.erase(symbols_[index(column)]);
-  free_.push(column);
+  if (resting_.empty()) return free_.push(column);
+  resting_.back().push_back(column);
+}
+
+void Columns::tick() {
+  if (resting_.empty()) return;
+  for (const Column column : resting_.front()) free_.push(column);
+  resting_.pop_front();
+  resting_.emplace_back();
 }
 
 }  // namespace comove

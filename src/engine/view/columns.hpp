@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <queue>
 #include <span>
@@ -16,6 +17,10 @@ namespace comove {
 /// holds it: its slot, or a remembered return that is not 0. Then the column is used again.
 class Columns {
  public:
+  /// A column that nothing holds rests for so many calls of tick() before it is used again.
+  explicit Columns(std::size_t rest = 0) : resting_(rest) {}
+  void tick();
+
   /// The symbol's column, new if need be, with one more hold on it.
   Column hold(const std::string& symbol);
   void hold(Column column) { ++holds_[index(column)]; }
@@ -47,6 +52,8 @@ class Columns {
   std::vector<std::uint32_t> holds_{0};
   /// The lowest is used first, which keeps slices dense.
   std::priority_queue<Column, std::vector<Column>, std::greater<>> free_;
+  /// By the tick at which they were vacated, oldest first.
+  std::deque<std::vector<Column>> resting_;
   std::uint64_t changes_ = 0;
 };
 

@@ -106,8 +106,8 @@ std::vector<Place> ListTape::start_afresh(const Tape& tape, const wire::View& vi
                                           MarketReturns* market) {
   const wire::Settings& settings = tape.settings();
   const std::size_t own = wire::reach(view, settings);
-  const std::size_t reach =
-      view.emerging() ? own : std::min(own + Window::kMostBefore, tape.entries_.size());
+  const std::size_t kept = tape.lead_in_.size() + tape.entries_.size();
+  const std::size_t reach = view.emerging() ? own : std::min(own + Window::kMostBefore, kept);
   // Newest first, as far back as fills the view.
   std::vector<SlicePtr> parts;
   for (std::size_t places = 0; const TapeEntry& entry : std::views::reverse(tape.entries_)) {
@@ -122,6 +122,7 @@ std::vector<Place> ListTape::start_afresh(const Tape& tape, const wire::View& vi
   for (std::size_t at = tape.entries_.size() - parts.size(); !parts.empty(); parts.pop_back()) {
     take(tape, at++, std::move(parts.back()), market);
   }
+  if (reach > own && positions_.size() >= own) take_lead_in(tape, market);
   Track::Shape past = Track::Shape::of(view, settings);
   past.lag = std::exchange(past.length, reach - own);
   std::vector<Place> before;
@@ -143,6 +144,25 @@ std::vector<Place> ListTape::start_afresh(const Tape& tape, const wire::View& vi
   position_ += wire::kMaxWindow;
   tape_epoch_ = tape.epoch_;
   return before;
+}
+
+/// Fills those of the oldest entries that the tape's reach has left empty.
+void ListTape::take_lead_in(const Tape& tape, MarketReturns* market) {
+  std::size_t empty = entries_.size() - positions_.size();
+  if (tape.lead_in_.empty()) return;
+  for (std::size_t i = 0; market != nullptr && i < positions_.size(); ++i) {
+    const std::size_t at = tape.entries_.size() - 1 - (tape.position_ - positions_[i]);
+    if (at + 1 >= market->kind().horizon) break;
+    entries_[empty + i].market = market->in_lead_in(tape, tape.lead_in_.size() + at);
+  }
+  for (std::size_t at = tape.lead_in_.size(); at > 0 && empty > 0; --at) {
+    const TapeEntry& entry = tape.lead_in_[at - 1];
+    SlicePtr part = part_of(*entry.returns);
+    if (tape.settings().trading_time() && !trades(*part, *entry.returns)) continue;
+    entries_[--empty] = {.version = entry.version,
+                         .returns = std::move(part),
+                         .market = market != nullptr ? market->in_lead_in(tape, at - 1) : 0};
+  }
 }
 
 SlicePtr ListTape::part_of(const Slice& slice) const {

@@ -41,6 +41,7 @@ class ListTape {
   void find_symbols(const Tape& tape);
   bool can_move_on(const Tape& tape, const wire::View& view) const;
   std::vector<Place> start_afresh(const Tape& tape, const wire::View& view, MarketReturns* market);
+  void take_lead_in(const Tape& tape, MarketReturns* market);
   std::size_t count_spanned() const;
   SlicePtr part_of(const Slice& slice) const;
   std::vector<Jump> part_of(const Jumps& jumps) const;

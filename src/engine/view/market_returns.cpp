@@ -21,7 +21,7 @@ void MarketReturns::follow(const Tape& tape) {
     returns_.push_back(track_->places().back().market);
   }
   while (returns_.size() > size) returns_.pop_front();
-  if (lag > 0) oldest_.clear();
+  if (lag > 0) oldest_ = lead_in_ = {};
   epoch_ = tape.epoch_;
   position_ = tape.position_;
 }
@@ -38,6 +38,17 @@ std::int64_t MarketReturns::at(const Tape& tape, std::size_t entry) {
     for (const Place& place : track.places()) oldest_.push_back(place.market);
   }
   return oldest_[entry];
+}
+
+std::int64_t MarketReturns::in_lead_in(const Tape& tape, std::size_t entry) {
+  const std::scoped_lock lock(mutex_);
+  if (lead_in_.empty()) {
+    Track::Shape shape = kind_;
+    shape.length = tape.lead_in_.size() + kind_.horizon - 1;
+    shape.lag = tape.entries_.size() - (kind_.horizon - 1);
+    for (const Place& place : tape.places_of(shape)) lead_in_.push_back(place.market);
+  }
+  return lead_in_[entry];
 }
 
 }  // namespace comove

@@ -27,6 +27,10 @@ class MarketReturns {
   /// reach count as 0, as they do in a list's own series. Several threads may call it at once.
   std::int64_t at(const Tape& tape, std::size_t entry);
 
+  /// The same with nothing counted as 0: for an entry of the tape's lead-in or, counting on, one
+  /// whose horizon goes into that.
+  std::int64_t in_lead_in(const Tape& tape, std::size_t entry);
+
  private:
   Track::Shape kind_;
   std::mutex mutex_;
@@ -35,6 +39,8 @@ class MarketReturns {
   std::deque<std::int64_t> returns_;
   /// In place of the oldest of those, whose horizons the tape has let go of. Made when needed.
   std::vector<std::int64_t> oldest_;
+  /// Made when needed.
+  std::vector<std::int64_t> lead_in_;
   /// The tape's, when it was last followed.
   std::uint64_t epoch_ = 0;
   std::uint64_t position_ = 0;

@@ -76,6 +76,13 @@ std::vector<Jump> gaps_of(const wire::Step& step) {
 
 }  // namespace
 
+Tape Tape::with_lead_in() {
+  Tape tape;
+  tape.keeps_lead_in_ = true;
+  tape.columns_ = Columns(Window::kMostBefore);
+  return tape;
+}
+
 void Tape::push(const wire::Step& step) {
   absorb(step);
   for (int i = 0; i < step.settings().views_size(); ++i) windows_.push_back(open(i));
@@ -96,6 +103,7 @@ void Tape::absorb(const wire::Step& step) {
   follow_quiet(step);
   note_arrival(step, !slice->is_zero());
   take_places(step, std::move(slice));
+  if (step.previous() == 0) keep_as_given(1);
   if (to_version(step.reaches_from()) > unseen_until_) unseen_ = 0;
   step_ = without_returns(step);
   apply_settings();
@@ -127,9 +135,21 @@ WindowPtr Tape::open(int view_index) {
   if (view.earlier) {
     window.earlier_ = std::make_shared<Window>(view.earlier->window(step_, view_index, position_));
   }
-  describe_feed(window, reach(definition, step_->settings()));
+  const std::size_t own = reach(definition, step_->settings());
+  const std::size_t before = std::min(view.left.size(), given_ - std::min(given_, own));
+  window.before_.assign(view.left.end() - static_cast<std::ptrdiff_t>(before), view.left.end());
+  describe_feed(window, own);
   window.id_ = identify(window);
   return std::make_shared<Window>(std::move(window));
+}
+
+/// The places of a window that may lie in the lead-in.
+std::deque<Place> Tape::places_of(const Track::Shape& shape) const {
+  std::deque<TapeEntry> all = lead_in_;
+  all.insert(all.end(), entries_.begin(), entries_.end());
+  while (all.size() >= shape.lag + shape.length + shape.horizon) all.pop_front();
+  const Track track(shape, all, columns_.keys());
+  return {track.places().begin(), track.places().end()};
 }
 
 /// Tells the window how the data of that many of the newest places came.
@@ -175,7 +195,14 @@ void Tape::check(const wire::Step& step) const {
   }
 }
 
+/// All but so many of the newest entries stand in for steps from now on.
+void Tape::keep_as_given(std::size_t entries) {
+  given_ = std::min(given_, entries);
+  lead_in_.clear();
+}
+
 void Tape::forget() {
+  keep_as_given(0);
   while (!entries_.empty()) drop_oldest();
   views_.clear();
 }
@@ -301,7 +328,13 @@ void Tape::pass_over(const Slice& slice, std::vector<Jump> changes) {
 void Tape::append(TapeEntry entry) {
   entries_.push_back(std::move(entry));
   ++position_;
+  ++given_;
+  columns_.tick();
   for (auto& [name, view] : views_) {
+    if (keeps_lead_in_) {
+      view.left.push_back(view.recent.places().front());
+      view.left.pop_front();
+    }
     view.recent.slide(entries_, entries_.size() - 1, columns_.keys());
     if (view.earlier) view.earlier->slide(entries_, entries_.size() - 1, columns_.keys());
   }
@@ -309,8 +342,14 @@ void Tape::append(TapeEntry entry) {
 }
 
 void Tape::drop_oldest() {
-  columns_.release(*entries_.front().returns);
+  const TapeEntry& oldest = entries_.front();
+  columns_.release(*oldest.returns);
+  if (keeps_lead_in_ && given_ >= entries_.size()) {
+    lead_in_.push_back({oldest.version, oldest.returns});
+    if (lead_in_.size() > Window::kMostBefore) lead_in_.pop_front();
+  }
   entries_.pop_front();
+  given_ = std::min(given_, lead_in_.size() + entries_.size());
   if (unseen_ > 0) --unseen_;
 }
 
@@ -318,6 +357,7 @@ void Tape::fit_reach(const wire::Settings& settings) {
   const std::size_t places = reach(settings);
   if (entries_.size() != places) ++epoch_;
   while (entries_.size() > places) drop_oldest();
+  if (entries_.size() < places) keep_as_given(entries_.size());
   while (entries_.size() < places) {
     const Version oldest = entries_.front().version;
     entries_.push_front({settings.trading_time() ? Version{} : oldest - wire::step_of(settings)});
@@ -341,8 +381,14 @@ void Tape::apply_settings() {
 Tape::View Tape::fit_view(const wire::View& definition, std::optional<View> kept) const {
   const wire::Settings& settings = step_->settings();
   const Track::Shape shape = Track::Shape::of(definition, settings);
+  const bool is_new = !kept || kept->recent.shape() != shape;
   View view = kept ? std::move(*kept) : View{.recent = make_track(shape)};
   if (view.recent.shape() != shape) view.recent = make_track(shape);
+  if (is_new && keeps_lead_in_) {
+    Track::Shape past = shape;
+    past.lag = std::exchange(past.length, Window::kMostBefore);
+    view.left = places_of(past);
+  }
 
   const std::optional<Track::Shape> earlier = Track::Shape::earlier(definition, settings);
   if (!earlier) {

@@ -23,6 +23,10 @@ namespace comove {
 /// version's reach gives the same windows for it as one that was fed them all.
 class Tape {
  public:
+  /// A tape for whoever raises events. It also keeps the Window::kMostBefore places that left the
+  /// reach last. They count in Window::before() and in nothing else.
+  static Tape with_lead_in();
+
   /// Takes a later step. If it does not follow the last one, the earlier returns are forgotten.
   /// The first step, and one after such a break, must name the holder of every slot.
   /// Throws Error, and changes nothing, if the step is malformed.
@@ -67,6 +71,8 @@ class Tape {
   struct View {
     Track recent;
     std::optional<Track> earlier;
+    /// With a lead-in: the places that left `recent` last, oldest first.
+    std::deque<Place> left;
   };
 
   /// kHasNoSlot if the column's instrument holds none.
@@ -78,6 +84,7 @@ class Tape {
   bool is_quiet(Column column) const;
 
   void check(const wire::Step& step) const;
+  void keep_as_given(std::size_t entries);
   void forget();
   void assign_slots(const wire::Step& step);
   SlicePtr make_slice(const wire::Step& step);
@@ -90,6 +97,7 @@ class Tape {
   void apply_settings();
   View fit_view(const wire::View& definition, std::optional<View> kept) const;
   WindowPtr open(int view_index);
+  std::deque<Place> places_of(const Track::Shape& shape) const;
   Track make_track(const Track::Shape& shape) const;
   void describe_feed(Window& window, std::size_t places) const;
   std::vector<wire::LineReport> lines_over(std::size_t places) const;
@@ -107,6 +115,12 @@ class Tape {
   std::optional<Symbols> spare_symbols_;
   /// Oldest first: wire::reach() of them.
   std::deque<TapeEntry> entries_;
+  /// Those before them, oldest first, with only their versions and returns. They hold no column,
+  /// but one that they use rests until they are gone.
+  std::deque<TapeEntry> lead_in_;
+  bool keeps_lead_in_ = false;
+  /// How many of the newest places have come from steps, and do not merely stand in for them.
+  std::size_t given_ = 0;
   std::uint64_t position_ = 0;
   /// Counts the times that the entries have changed otherwise than by moving on.
   std::uint64_t epoch_ = 0;

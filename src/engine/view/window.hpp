@@ -165,8 +165,8 @@ class Window {
 
   /// Whether a ListTape made it.
   bool is_of_list() const { return is_of_list_; }
-  /// Of a list's window that follows no other: the places before it that the tape has, oldest
-  /// first.
+  /// The places before it that the tape has, oldest first. Only for a list's window that follows no
+  /// other, and for the market's windows on a Tape::with_lead_in().
   std::span<const Place> before() const { return before_; }
   static constexpr std::size_t kMostBefore = 120;
   /// Of a list: the slots of the symbols that hold none in the market, and have not moved within

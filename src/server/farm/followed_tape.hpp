@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <utility>
 
 #include "view/tape.hpp"
 
@@ -9,6 +10,9 @@ namespace comove {
 /// A Tape that is fed by a LogFollower, and knows which steps are only there to fill its windows.
 class FollowedTape {
  public:
+  FollowedTape() = default;
+  explicit FollowedTape(Tape tape) : tape_(std::move(tape)) {}
+
   /// Takes what LogFollower's on_step is given. Returns the step's windows if they are to be
   /// computed, and none while it is still catching up with the newest step after a start.
   std::span<const WindowPtr> push(const wire::Step& step, bool more) {
