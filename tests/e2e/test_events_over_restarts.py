@@ -24,9 +24,10 @@ def formed_over_a_restart(folder, prices):
         def events_of(view):
             last = START + STEPS - 1
             wait_for(lambda: cluster.get(f"/v1/results/{last}?view={view}")[0] == 200)
-            answer = json.loads(cluster.get(f"/v1/events?view={view}&from={START + 100}&to={last}")[1])
+            path = f"/v1/events?view={view}&from={START + 100}&to={last}"
+            answer = json.loads(cluster.get(path)[1])
             assert not answer["gaps"]
-            return sorted((e["version"], e["sample"][0][:3]) for e in answer["events"] if e["kind"] == "formed")
+            return {e["sample"][0][:3] for e in answer["events"] if e["kind"] == "formed"}
 
         return events_of("default"), events_of("all")
 
@@ -35,5 +36,5 @@ def test_groups_that_are_forming_while_the_judges_restart_raise_their_events(tmp
     returns = noise(STEPS, 10 * BLOCKS)
     for block in range(BLOCKS):
         link(returns, slice(10 * block, 10 * block + 10), 0.8, since=RESTART - 64 + block)
-    for events in formed_over_a_restart(tmp_path, prices_of(returns)):
-        assert len({block for _, block in events}) == BLOCKS
+    for blocks in formed_over_a_restart(tmp_path, prices_of(returns)):
+        assert len(blocks) == BLOCKS
