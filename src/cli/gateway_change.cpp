@@ -63,7 +63,8 @@ std::string obstacle_to_seat(const SeatSurvey& found, std::size_t rank, const No
 const wire::SeatReport* find_viable(const SeatSurvey& found) {
   std::map<wire::LogIdentity, int> members;
   for (const auto& [address, report] : found.reports) {
-    if (!report.is_member()) continue;
+    const bool lacks_end = !report.lacking().empty() && !report.has_tail();
+    if (!report.is_member() || lacks_end) continue;
     const wire::Roster& roster = report.roster();
     if (report.leads() || ++members[roster.lineage().identity()] > roster.seats_size() / 2) {
       return &report;

@@ -110,6 +110,23 @@ def test_a_producer_that_runs_on_through_a_loss_is_stopped(tmp_path):
         assert follower.returncode == 1
 
 
+def test_a_damaged_backup_on_every_gateway_does_not_hide_its_loss(tmp_path):
+    with NodeCluster(tmp_path, "window = 2\nmin_moves = 1") as cluster:
+        send(cluster, "PRECIOUS")
+        cluster.spawn("gen", "--instruments", 5, "--history", 0)
+        folder = tmp_path / "gateway-1"
+        checkpoint = folder / "checkpoint"
+        wait_for(lambda: checkpoint.exists() and b"PRECIOUS" in checkpoint.read_bytes())
+        cluster.stop_nodes(*cluster.names("gateway"))
+        [segment] = segments(folder)
+        flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
+        for name in ("gateway-2", "gateway-3"):
+            shutil.rmtree(tmp_path / name)
+            shutil.copytree(folder, tmp_path / name)
+        cluster.start_nodes(*cluster.names("gateway"))
+        found_after_the_loss(cluster)
+
+
 def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):
     start = int(time.time()) - 600
 

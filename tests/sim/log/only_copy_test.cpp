@@ -1,4 +1,6 @@
 // A replica drops committed entries only under its own limits, or once they are held elsewhere.
+#include <gtest/gtest-spi.h>
+
 #include "log/storage/age_clock.hpp"
 #include "sim/log/keeping.hpp"
 
@@ -126,6 +128,25 @@ TEST_F(OnlyCopy, WhatTheOthersDeletedDuringAnOutageIsAGapAndNoDamage) {
   }
 }
 
+// Expected to fail, as the README's known issues say: only a peer that starts after a gap shows it.
+TEST_F(OnlyCopy, AGapIsNoDamageAfterARestore) {
+  start(3, [](Config& config) {
+    if (config.rank > 0) config.retention.all.max_bytes = 10'000;
+  });
+  rest();
+  fall_behind(0);
+  cluster->machine(0).reboot();
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  run_for(1s);
+  ASSERT_EQ(cluster->status(0).damaged_segments, 0U);
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).kill();
+  cluster->file(0).resize(1);
+  cluster->machine(0).reboot();
+  cluster->found({0});
+  run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster->status(0).damaged_segments, 0U), "damaged_segments");
+}
+
 TEST_F(OnlyCopy, ARestartDoesNotWaitForWhatALimitHasDeleted) {
   start(5, [](Config& config) { config.retention.all.max_bytes = 10'000; });
   rest();
@@ -248,6 +269,24 @@ TEST_F(OnlyCopy, ABadBitInTheOpenSegmentOfABackupCostsOneEntry) {
     EXPECT_EQ(std::ranges::count_if(had, [&](auto& it) { return kept.at(it.first) != it.second; }),
               1);
   }
+}
+
+TEST_F(OnlyCopy, ABadBitInEveryOpenSegmentStopsTheLogUntilARestoreRecordsTheLoss) {
+  start(3);
+  fill_the_open_segment(0);
+  cluster->disk(0).flip_bit(open_segment(0), 8000);
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).lose_power();
+  const sim::DiskImage backup = cluster->disk(0).durable_image();
+  for (const std::size_t rank : {1, 2}) cluster->disk(rank).restore(backup);
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
+  run_for(5s);
+  for (const std::size_t rank : {0, 1, 2}) {
+    EXPECT_FALSE(cluster->status(rank).leading);
+    EXPECT_THAT(cluster->status(rank).no_log, testing::HasSubstr("damaged or missing"));
+  }
+  cluster->found();
+  EXPECT_TRUE(cluster->log(0).roster().lineage().restore().has_lost_entries());
+  EXPECT_TRUE(cluster->commits(1, 5s));
 }
 
 TEST_F(OnlyCopy, TheSoundEndOfADamagedBackupOutlastsRestartsBeforeTheFirstElection) {
