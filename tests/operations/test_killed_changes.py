@@ -8,6 +8,7 @@ import pytest
 
 from operations.test_gateways import SPARES, seats
 from operations.test_procedures import await_gateways, send, stored
+from operations.test_restoring import kill_at_each_call
 from support import wait_for
 from support.planned import PlannedCluster
 
@@ -56,6 +57,32 @@ def test_the_command_is_given_again_until_it_ends(tmp_path, words, newcomers, co
                 kill(cluster, command, newcomers)
             assert command.returncode in (0, -signal.SIGKILL)
 
+        assert [votes for _, votes in progress(cluster)] == [True] * count
+        assert set(newcomers) <= {host for host, _ in progress(cluster)}
+        send(cluster, "AFTER")
+        assert stored(cluster) == ["BEFORE", "AFTER"]
+
+
+@pytest.mark.parametrize(("words", "newcomers", "is_down", "count"), [
+    (["add"], SPARES[:2], False, 5),
+    (["replace", "gateway-2"], SPARES[:1], False, 3),
+    (["replace", "gateway-2"], SPARES[:1], True, 3),
+    (["replace", "--gone", "gateway-2"], SPARES[:1], True, 3),
+])
+def test_the_command_is_killed_at_each_of_its_calls(tmp_path, words, newcomers, is_down, count):
+    with PlannedCluster(tmp_path) as cluster:
+        await_gateways(cluster)
+        send(cluster, "BEFORE")
+        if is_down:
+            cluster.stop_machine(seats(cluster)[1][0])
+            await_leader(cluster)
+        command = cluster.spawn("gateways", *words, *newcomers)
+        assert any("now lists the new gateways" in line for line in command.stdout)
+        command.kill()
+        for host in newcomers:
+            cluster.start_machine(host)
+
+        kill_at_each_call(cluster, *words, *newcomers)
         assert [votes for _, votes in progress(cluster)] == [True] * count
         assert set(newcomers) <= {host for host, _ in progress(cluster)}
         send(cluster, "AFTER")

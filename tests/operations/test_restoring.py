@@ -72,11 +72,22 @@ def restore_lines(cluster):
     return [line for line in trail if "restored the log" in line["what"]]
 
 
-@pytest.mark.parametrize(("copies", "flags"), [(1, []), (3, ["--restore"])])
-def test_a_restore_that_is_killed_at_each_step_ends_as_one_that_is_not(copies, flags, tmp_path):
-    shim = tmp_path / "kill.so"
+def kill_at_each_call(cluster, *words):
+    """Gives the command of `gateways` until it ends, and kills it one call later each time."""
+    shim = cluster.folder / "kill.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=KILL_AT_CALL.encode(),
                    check=True)
+    command = [BINARY, "gateways", *words, "--wait", "60", "--cluster", cluster.file]
+    for call in itertools.count(1):
+        environment = os.environ | {"LD_PRELOAD": str(shim), "FATAL_CALL": str(call)}
+        done = subprocess.run(command, env=environment, capture_output=True, text=True)
+        if done.returncode != -signal.SIGKILL:
+            assert done.returncode == 0 and call > 9, done.stderr
+            return done
+
+
+@pytest.mark.parametrize(("copies", "flags"), [(1, []), (3, ["--restore"])])
+def test_a_restore_that_is_killed_at_each_step_ends_as_one_that_is_not(copies, flags, tmp_path):
     with PlannedCluster(tmp_path / "cluster") as cluster:
         token = create_token(cluster, "leaver")
         back_up(cluster)
@@ -84,13 +95,7 @@ def test_a_restore_that_is_killed_at_each_step_ends_as_one_that_is_not(copies, f
         put_back(cluster, copies)
         wait_for(lambda: all(node["state"] != "down" for node in cluster.nodes("gateway")))
 
-        command = [BINARY, "gateways", "found", *flags, "--wait", "60", "--cluster", cluster.file]
-        for call in itertools.count(1):
-            environment = os.environ | {"LD_PRELOAD": str(shim), "FATAL_CALL": str(call)}
-            done = subprocess.run(command, env=environment, capture_output=True, text=True)
-            if done.returncode != -signal.SIGKILL:
-                break
-        assert done.returncode == 0 and call > 9, done.stderr
+        done = kill_at_each_call(cluster, "found", *flags)
 
         outputs = done.stdout, cluster.found(*flags)
         said, again = (re.sub("Waiting: .*\n", "", output) for output in outputs)
