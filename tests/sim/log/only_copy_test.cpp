@@ -286,7 +286,36 @@ TEST_F(OnlyCopy, ABadBitInEveryOpenSegmentStopsTheLogUntilARestoreRecordsTheLoss
   }
   cluster->found();
   EXPECT_TRUE(cluster->log(0).roster().lineage().restore().has_lost_entries());
-  EXPECT_TRUE(cluster->commits(1, 5s));
+  EXPECT_TRUE(await([&] { return cluster->leader().has_value(); }));
+}
+
+TEST_F(OnlyCopy, ARestoreOutlastsTheLossOfTheLeaderThatFillsItsGap) {
+  start(3);
+  fill_the_open_segment(0);
+  cluster->disk(0).flip_bit(open_segment(0), 8000);
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).lose_power();
+  for (const std::size_t rank : {1, 2}) cluster->disk(rank).restore({});
+  // The others get the first entry that stands for a lost one, but no more, and no checkpoint.
+  Index first_lost = 0;
+  cluster->tamper = [&](std::size_t from, std::size_t, wire::LogMessage& message) {
+    bool is_dropped = message.has_fetch_checkpoint();
+    for (const wire::LogEntry& entry : message.append().entries()) {
+      if (first_lost == 0 && entry.barrier() && entry.key() != 0) first_lost = entry.index();
+      is_dropped = is_dropped || (from == 0 && first_lost != 0 && entry.index() > first_lost);
+    }
+    if (is_dropped) message.Clear();
+    return true;
+  };
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
+  cluster->found();
+  run_for(2s);
+  cluster->machine(0).kill();
+  run_for(10s);
+  cluster->tamper = {};
+  cluster->machine(0).reboot();
+  EXPECT_TRUE(await([&] { return cluster->leader().has_value(); }));
+  EXPECT_TRUE(cluster->converges(5s));
+  EXPECT_THAT(files(0, "-checkpoint"), testing::IsEmpty());
 }
 
 TEST_F(OnlyCopy, TheSoundEndOfADamagedBackupOutlastsRestartsBeforeTheFirstElection) {

@@ -349,7 +349,7 @@ Index Core::submit(wire::LogEntry entry, raft_entry& submitted) {
 wire::LogEntry Core::make_barrier() const {
   wire::LogEntry barrier;
   barrier.set_barrier(true);
-  if (const Index needed = store_.checkpoints().latest()->index(); needed > store_.last().index) {
+  if (const Index needed = store_.covered(); needed > store_.last().index) {
     barrier.set_key(static_cast<std::int64_t>(needed));
   }
   return barrier;

@@ -232,6 +232,15 @@ bool Store::lacks_end() const {
          std::max(last().index, members_.lineage().damaged_through());
 }
 
+Index Store::covered() const {
+  Index end = checkpoints_.latest()->index();
+  if (last().index >= members_.lineage().damaged_through()) return end;
+  for (const Entry& entry : cache_) {
+    if (entry->barrier()) end = std::max<Index>(end, entry->key());
+  }
+  return end;
+}
+
 void Store::note_lost(Index last) {
   if (last <= members_.lineage().damaged_through()) return;
   members_.halt(fmt::format("the segment that ends with entry {} is damaged or missing", last));

@@ -76,6 +76,8 @@ class Store {
   Position end() const;
   /// Whether it does, and the log was not founded with that damage.
   bool lacks_end() const;
+  /// How far a checkpoint goes: this replica's, or the one that a restore is filling the log up to.
+  Index covered() const;
   /// Halts a single replica, whose sealed segment that ends at `last` has lost entries, unless the
   /// log was founded with that damage.
   void note_lost(Index last);

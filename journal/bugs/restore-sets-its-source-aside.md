@@ -1,0 +1,16 @@
+# A change of leader during a restore with lost entries stopped the log for good
+
+**Found by** a model, in a test that failed on a busy machine.
+
+**How it showed.** `found` waited in vain for a leader. The gateway that had the backup had set its files aside as an abandoned history.
+
+**Cause.** It was elected, sent the first barrier that stands for a lost entry, and lost the lead. Its successor had no checkpoint, so it began its reign inside the gap,
+and could apply nothing. The source saw entries of a new era where its checkpoint had an old one, and gave up the only checkpoint.
+
+**Fix.** Each such barrier names the end of the gap, and any leader fills the log that far. Eras are not compared among the entries that a restore has recorded as damaged.
+
+**A first test** cut the source off after one message, and passed without the fix. The followers must take that barrier, and get no checkpoint.
+
+**Cost.** A successor lacks the sound entries that lay beyond the damage, and writes barriers for those too.
+
+**Test.** `OnlyCopy.ARestoreOutlastsTheLossOfTheLeaderThatFillsItsGap`.
