@@ -127,6 +127,27 @@ def test_a_damaged_backup_on_every_gateway_does_not_hide_its_loss(tmp_path):
         found_after_the_loss(cluster)
 
 
+def test_a_folder_that_has_lost_its_identity_does_not_overwrite_another_log(tmp_path):
+    with NodeCluster(tmp_path) as cluster:
+        for _ in range(4):
+            send(cluster, "OTHER")
+        for _ in range(3):  # Its era is then likely to be the higher.
+            cluster.stop_nodes(*cluster.names())
+            cluster.start()
+        cluster.stop_nodes(*cluster.names())
+        for name in cluster.names("gateway"):
+            (tmp_path / name).rename(tmp_path / f"other-{name}")
+        cluster.founds = True
+        cluster.start()
+        send(cluster, "PRECIOUS")
+        cluster.stop_nodes(*cluster.names())
+        shutil.rmtree(tmp_path / "gateway-1")
+        shutil.copytree(tmp_path / "other-gateway-1", tmp_path / "gateway-1",
+                        ignore=shutil.ignore_patterns("vote", "roster"))
+        cluster.start()
+        assert [row[1] for row in cluster.stored()] == ["PRECIOUS"]
+
+
 def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):
     start = int(time.time()) - 600
 

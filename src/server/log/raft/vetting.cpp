@@ -18,7 +18,8 @@ void Vetting::hear(std::size_t peer, const wire::LogAnswer& answer) {
   // Raft overwrites entries that are not committed, unless they would win it an election.
   const bool would_win = store_.last() > from_wire(answer.stored());
   const Index ours = std::max(store_.settled(), would_win ? store_.last().index : 0);
-  const Index common = std::min(answer.settled(), ours);
+  const Index theirs = std::max(answer.settled(), is_nameless_ ? answer.stored().index() : 0);
+  const Index common = std::min(theirs, ours);
   opponents_[peer] = has_parted(store_, answer.eras(), common);
   const Voters voters = store_.members().voters();
   is_abandoned_ = is_abandoned_ || (opponents_[peer] && !answer.gated()) ||

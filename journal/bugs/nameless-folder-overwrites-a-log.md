@@ -1,0 +1,14 @@
+# A folder without `vote` and `roster` overwrote another log
+
+**Found by** a model that tried what [an earlier entry](../founding.md) had left undone.
+
+**How it showed.** One of three gateways started on another log's folder that had lost both files. In four runs of four, the two sound gateways then had its quotes in place of their own.
+
+**Cause.** Such a folder takes its peers' identity, and only eras can tell the logs apart. They were compared as far as a peer knew its entries to be committed,
+which after a restart with no checkpoint is nowhere.
+
+**Fix.** A folder that starts without an identity compares them as far as the peer has stored.
+
+**Cost.** It may be set aside and refilled for a difference that was never committed.
+
+**Test.** `test_a_folder_that_has_lost_its_identity_does_not_overwrite_another_log` in `tests/operations/test_lost_entries.py`.
