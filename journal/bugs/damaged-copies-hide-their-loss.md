@@ -15,3 +15,5 @@ not have won. If nobody leads it shows `no log`, and `found` does not count it t
 
 **Tests.** `OnlyCopy.ABadBitInEveryOpenSegmentStopsTheLogUntilARestoreRecordsTheLoss`, and
 `test_a_damaged_backup_on_every_gateway_does_not_hide_its_loss` in `tests/operations/test_lost_entries.py`.
+
+The three tests `LostEntries.*` had relied on this bug to get a log with a hole. They now restore it, and start the producer again. What they assert is unchanged.

@@ -110,7 +110,7 @@ INSTANTIATE_TEST_SUITE_P(Retention, ReusedNames,
                          testing::Values(Past::kWhole, Past::kDeleted, Past::kThinned));
 
 /// A step a second, in which one of eight symbols is replaced. Entries are lost as on a lone
-/// gateway: every copy of the open segment is cut short behind its checkpoint.
+/// gateway: every copy of the open segment is cut short behind its checkpoint, and restored.
 class LostEntries : public testing::Test {
  protected:
   LostEntries()
@@ -120,16 +120,16 @@ class LostEntries : public testing::Test {
               cluster.settings.set_min_moves(2);
               cluster.settings.set_max_gap(2);
             }),
-        producer(rig.produce("a", {})) {
-    producer.quoting = false;
+        producer(&rig.produce(host, {})) {
+    producer->quoting = false;
     quote_for(20);
   }
 
   void quote_for(int seconds) {
     for (const int end = turn + 3 * seconds; turn < end; ++turn) {
       for (int i = turn / 3; i < turn / 3 + 8; ++i) {
-        producer.send(producer.env.wall_clock(), "S" + std::to_string(i));
-        symbol_of_bid[producer.next_bid] = "S" + std::to_string(i);
+        producer->send(producer->env.wall_clock(), "S" + std::to_string(i));
+        symbol_of_bid[producer->next_bid] = "S" + std::to_string(i);
       }
       rig.world.run_for(333ms);
     }
@@ -143,14 +143,19 @@ class LostEntries : public testing::Test {
     const std::uint64_t kept = open_segment("g1")->size();
     quote_for(seconds);
     rig.world.run_for(3s);
+    rig.world.machine(std::exchange(host, fmt::format("a{}", turn))).kill();
     for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
     for (const auto& [name, node] : rig.gateways) open_segment(name)->truncate(kept);
     for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
+    rig.found();
+    producer = &rig.produce(host, {});
+    producer->quoting = false;
     rig.world.run_for(2s);
   }
 
   Rig rig;
-  Producer& producer;
+  std::string host = "a";
+  Producer* producer;
   int turn = 0;
   std::map<std::int64_t, std::string> symbol_of_bid;
 };
