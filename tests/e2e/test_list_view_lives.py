@@ -1,6 +1,9 @@
 """What is said of a list view's versions that have no result, and of requests that come late."""
 
+import contextlib
 import json
+import os
+import signal
 import socket
 
 import pytest
@@ -156,3 +159,28 @@ def test_a_version_that_no_judge_reached_replays_by_a_definition_since_dropped(l
             put(live, name, ENERGY + BANKS)
     for name in names:
         assert replayed_size(live, name, version, version) == len(ENERGY)
+
+
+def test_a_starting_publisher_accepts_a_stream_of_several_views(tmp_path):
+    with LocalCluster(tmp_path, *SMALL) as cluster:
+        publisher = cluster.nodes("publisher")[0]
+
+        def is_starting():
+            with contextlib.suppress(OSError):
+                return cluster.get("/v1/cluster")[0] == 503
+
+        with frozen(cluster.nodes("gateway")):
+            os.kill(publisher["pid"], signal.SIGKILL)
+            wait_for(lambda: not os.path.exists(f"/proc/{publisher['pid']}") and is_starting())
+            messages = listen(cluster, "views=default,book",
+                              lambda messages: len(of_type(messages, "stale")) == 2)
+        assert {each["for"] for each in of_type(messages, "stale")} == {"default", "book"}
+
+
+def test_a_value_that_equals_an_emerging_views_default_is_its_own(live):
+    view = put(live, "own", ENERGY, emerging=True)
+    own = {field: view[field] for field in ("threshold", "window")}
+    stated = put(live, "own", ENERGY, emerging=True, **own)
+    assert (stated["inherited"], stated["definition"]) == ([], view["definition"])
+    live.run("views", "change", "own", "--no-emerging")
+    assert own.items() <= get(live, "/v1/views/own").items()

@@ -110,6 +110,44 @@ def test_a_producer_that_runs_on_through_a_loss_is_stopped(tmp_path):
         assert follower.returncode == 1
 
 
+def test_a_damaged_backup_on_every_gateway_does_not_hide_its_loss(tmp_path):
+    with NodeCluster(tmp_path, "window = 2\nmin_moves = 1") as cluster:
+        send(cluster, "PRECIOUS")
+        cluster.spawn("gen", "--instruments", 5, "--history", 0)
+        folder = tmp_path / "gateway-1"
+        checkpoint = folder / "checkpoint"
+        wait_for(lambda: checkpoint.exists() and b"PRECIOUS" in checkpoint.read_bytes())
+        cluster.stop_nodes(*cluster.names("gateway"))
+        [segment] = segments(folder)
+        flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
+        for name in ("gateway-2", "gateway-3"):
+            shutil.rmtree(tmp_path / name)
+            shutil.copytree(folder, tmp_path / name)
+        cluster.start_nodes(*cluster.names("gateway"))
+        found_after_the_loss(cluster)
+
+
+def test_a_folder_that_has_lost_its_identity_does_not_overwrite_another_log(tmp_path):
+    with NodeCluster(tmp_path) as cluster:
+        for _ in range(4):
+            send(cluster, "OTHER")
+        for _ in range(3):  # Its era is then likely to be the higher.
+            cluster.stop_nodes(*cluster.names())
+            cluster.start()
+        cluster.stop_nodes(*cluster.names())
+        for name in cluster.names("gateway"):
+            (tmp_path / name).rename(tmp_path / f"other-{name}")
+        cluster.founds = True
+        cluster.start()
+        send(cluster, "PRECIOUS")
+        cluster.stop_nodes(*cluster.names())
+        shutil.rmtree(tmp_path / "gateway-1")
+        shutil.copytree(tmp_path / "other-gateway-1", tmp_path / "gateway-1",
+                        ignore=shutil.ignore_patterns("vote", "roster"))
+        cluster.start()
+        assert [row[1] for row in cluster.stored()] == ["PRECIOUS"]
+
+
 def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):
     start = int(time.time()) - 600
 

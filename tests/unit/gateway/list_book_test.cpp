@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "admission/list_admission.hpp"
 #include "base/error.hpp"
 #include "wire/settings.hpp"
 
@@ -24,6 +23,7 @@ struct Books : testing::Test {
     entry.set_key(lists::kViewPrefix + name);
     entry.set_value(list.SerializeAsString());
     entry.set_removed(removed);
+    book.postpone_returns(change, 1);
     book.add(catalog.apply(change, sealed));
   }
 
@@ -71,20 +71,25 @@ TEST_F(Books, TakeOnlyTheFirstProposalOfThePresentDefinitionAndTheSealedStep) {
   EXPECT_FALSE(ListBook(book.save(), catalog).takes(result));
 }
 
+TEST_F(Books, TakeNoResultForAVersionThatADropHasSettled) {
+  define("a");
+  commit(proposal("a", 100));
+  seal(101);
+  define("a", 0, true);
+  ASSERT_EQ(book.settled_before("a", 1), 102);
+  for (const std::uint32_t window : {0, 50}) {
+    define("a", window);
+    EXPECT_FALSE(book.takes(proposal("a", 101)));
+    EXPECT_EQ(book.lag(), 0);
+  }
+  seal(102);
+  EXPECT_FALSE(book.takes(proposal("a", 101)));
+  EXPECT_TRUE(book.takes(proposal("a", 102)));
+}
+
 TEST_F(Books, TakeNoResultFromBeforeAViewWasMade) {
   seal(101);
   define("a");
-  EXPECT_FALSE(book.takes(proposal("a", 100)));
-  EXPECT_TRUE(book.takes(proposal("a", 101)));
-}
-
-TEST_F(Books, TakeNoResultFromBeforeAViewWasChanged) {
-  define("a");
-  seal(101);
-  wire::ListView list = *book.definition("a");
-  list.add_symbols("B");
-  auto change = std::get<0>(lists::admit(list, catalog, wire::default_settings(), {}));
-  book.add(catalog.apply(change, sealed));
   EXPECT_FALSE(book.takes(proposal("a", 100)));
   EXPECT_TRUE(book.takes(proposal("a", 101)));
 }
