@@ -664,3 +664,27 @@ Those that are still open are in the README's known issues.
 | [values-read-as-symbols](bugs/values-read-as-symbols.md) | A list's values were read as symbols |
 | [watch-runs-out-of-files](bugs/watch-runs-out-of-files.md) | `watch` of many views waited for ever |
 | [zero-refused-as-a-ratio](bugs/zero-refused-as-a-ratio.md) | A zero with an exponent was refused as a split's ratio |
+| [damaged-copies-hide-their-loss](bugs/damaged-copies-hide-their-loss.md) | A damaged backup on most gateways hid its loss |
+| [dropped-range-ended-early](bugs/dropped-range-ended-early.md) | A dropped list view's range ended before its last result |
+| [enter-lost-in-the-positions-dialog](bugs/enter-lost-in-the-positions-dialog.md) | Enter did not accept a known layout if the feed's symbols came late |
+| [follower-skipped-results-after-an-outage](bugs/follower-skipped-results-after-an-outage.md) | `LogFollower` skipped results after a second outage |
+| [id-went-to-the-smaller-piece](bugs/id-went-to-the-smaller-piece.md) | A group lost its id to a smaller piece |
+| [later-site-lacks-a-split](bugs/later-site-lacks-a-split.md) | A site that was added later had no copy of earlier splits |
+| [lossy-restore-keeps-nodes-starting](bugs/lossy-restore-keeps-nodes-starting.md) | After a restore that had lost entries, nodes started afresh without end |
+| [lossy-restore-stalls-fed-history](bugs/lossy-restore-stalls-fed-history.md) | After a restore that had lost steps, fed history never got a result |
+| [majority-of-the-file](bugs/majority-of-the-file.md) | Callers wanted a majority of other gateways than the log's voters |
+| [nameless-folder-overwrites-a-log](bugs/nameless-folder-overwrites-a-log.md) | A folder without `vote` and `roster` overwrote another log |
+| [new-judge-lost-events](bugs/new-judge-lost-events.md) | A judge that had just started lost events |
+| [newer-found-hides-a-loss](bugs/newer-found-hides-a-loss.md) | A newer `gateways found` restored gateways of 0.6.0 without seeing their losses |
+| [own-value-counted-as-inherited](bugs/own-value-counted-as-inherited.md) | A value that a user had set counted as inherited |
+| [pasted-rows-still-lose-symbols](bugs/pasted-rows-still-lose-symbols.md) | Pasted rows of symbols still lost a column |
+| [producer-runs-on-through-a-loss](bugs/producer-runs-on-through-a-loss.md) | Producers that ran on through a restore were not told of its lost entries |
+| [rare-ratio-rounded](bugs/rare-ratio-rounded.md) | An unstated split of 12:1 was taken out as 10:1 |
+| [rebooted-zone-waits](bugs/rebooted-zone-waits.md) | A zone that had lost power could not stand in for a dead survivor |
+| [restore-sets-its-source-aside](bugs/restore-sets-its-source-aside.md) | A change of leader during a restore with lost entries stopped the log for good |
+| [skipped-version-got-a-result](bugs/skipped-version-got-a-result.md) | A version that a drop had skipped got a result |
+| [split-ahead-never-checked](bugs/split-ahead-never-checked.md) | A split that was announced ahead was never held against its price |
+| [split-found-for-each-venue](bugs/split-found-for-each-venue.md) | A split was logged once for each venue |
+| [starting-publisher-refused-several-views](bugs/starting-publisher-refused-several-views.md) | A starting publisher refused a stream of several views |
+| [stated-split-without-the-view-token](bugs/stated-split-without-the-view-token.md) | Without the view token, a daily file's stated split was dropped |
+| [unshared-after-a-restore](bugs/unshared-after-a-restore.md) | A share that its owner ended after a restore came back |
