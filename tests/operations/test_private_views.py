@@ -110,7 +110,11 @@ def test_a_share_does_not_open_the_lists_that_the_view_had_before(cluster, name)
     assert newest(other, view)["groups"][0]["members"] == BANKS
     resumed = first_messages(cluster, other.token, f"view={view}&after={old - 1}")
     assert "XOM" not in str(resumed) and resumed[-1]["version"] >= first
-    for request in (f"results/{old}?", f"results/{first - 1}?or_earlier=true&",
+    # The new list answers the version before its first if that had no result yet.
+    edge = f"/v1/results/{first - 1}?or_earlier=true&view={view}"
+    assert "XOM" not in str(other("GET", edge))
+    last = first - (1 if owner("GET", edge)[1]["definition"] == secret["definition"] else 2)
+    for request in (f"results/{old}?", f"results/{last}?or_earlier=true&",
                     f"results/{old}?or_later=true&", f"results?from={old}&",
                     f"results/{old}/groups/{group}?", f"related?version={old}&symbol=CVX&",
                     f"symbols?version={old}&"):
