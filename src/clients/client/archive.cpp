@@ -99,6 +99,10 @@ Dialer::Handlers Archive::handlers_for(std::size_t gateway) {
   };
   const auto on_close = [this, gateway](std::string_view reason) {
     last_failure_ = fmt::format("{}: {}", to_string(gateways_[gateway].address()), reason);
+    if (!reason.starts_with(kRefusedPrefix)) return;
+    for (const auto& [id, weak] : requests_) {
+      if (const auto request = weak.lock()) request->reasons[gateway] = reason;
+    }
   };
   return {.on_message = on_message, .on_close = on_close};
 }
@@ -298,6 +302,11 @@ void Archive::move_on(Request& request) {
       return finish(request,
                     Error("{} quotes that were being read",
                           request.is_damaged ? "damage has hit" : "retention has dropped"));
+    }
+    // Why one gateway refuses the caller says more than why another cannot answer.
+    for (const auto& [rank, reason] : request.reasons) {
+      if (!reason.starts_with(kRefusedPrefix)) continue;
+      last_failure_ = fmt::format("{}: {}", to_string(gateways_[rank].address()), reason);
     }
     finish(request, Error("cannot read the log from any gateway ({})", last_failure_));
   });

@@ -14,21 +14,21 @@ using users::Event;
 constexpr std::string_view kEnded = "the token has been revoked, or has expired";
 /// A caller that asks without reading the answers loses its link past this.
 constexpr std::size_t kMaxBacklogBytes = 1 << 20;
+/// A change waits no longer for its line, since a site that is cut off must still take a split.
+constexpr Duration kLongestAuditWait = 2s;
 
-/// Apart from the link, which its handlers may destroy.
 struct Guard {
   users::Registry& registry;
   const Role& role;
   users::Caller caller;
-  /// Not to be used once the role has had a message.
   Link& link;
   std::string peer;
   /// Producers and operators repeat themselves, and an export is many queries.
   std::string last_audited;
 
-  void audit(Event event, std::string what) {
+  void audit(Event event, std::string what, std::function<void(bool)> then = {}) {
     if (what == last_audited) return;
-    registry.audit(caller, event, fmt::format("{} (from {})", what, peer));
+    registry.audit(caller, event, fmt::format("{} (from {})", what, peer), std::move(then));
     last_audited = std::move(what);
   }
 
@@ -68,42 +68,32 @@ struct Guard {
     return status.leader();
   }
 
-  void pass(wire::Message& message, const std::function<void(wire::Message&)>& next) {
-    if (!allows(message)) return;
-    if (message.archive().query().kind() == wire::Query::RECORDS) audit(Event::kExport, "quotes");
-    if (message.feed().has_split()) {
-      audit(Event::kChange, "announced a split of " + message.feed().split().symbol());
-    }
-    if (message.feed().open().existing()) {
-      audit(Event::kChange, "asked to retire line " + message.feed().open().line());
-    }
-    if (!message.archive().has_settings() || !leads()) return next(message);
-    std::string what = "proposed " + format_settings(message.archive().settings());
-    next(message);
-    // The gateway takes the message if it sends it back with a refusal.
-    if (message.archive().has_settings()) audit(Event::kChange, std::move(what));
+  /// The change that the message asks for, or else empty text.
+  std::string change_in(const wire::Message& message) const {
+    const wire::FeedMessage& feed = message.feed();
+    if (feed.has_split()) return "announced a split of " + feed.split().symbol();
+    if (feed.open().existing()) return "asked to retire line " + feed.open().line();
+    if (!message.archive().has_settings() || !leads()) return {};
+    return "proposed " + format_settings(message.archive().settings());
   }
 };
 
 class GuardedLink final : public Link {
  public:
-  GuardedLink(users::Registry& registry, const Role& role, std::unique_ptr<Link> link,
+  GuardedLink(Env& env, users::Registry& registry, const Role& role, std::unique_ptr<Link> link,
               users::Caller caller)
-      : guard_(
-            std::make_shared<Guard>(Guard{registry, role, std::move(caller), *link, link->peer()})),
+      : env_(env),
+        guard_{registry, role, std::move(caller), *link, link->peer()},
         link_(std::move(link)) {
-    if (!guard_->caller.is_revocable()) return;
+    if (!guard_.caller.is_revocable()) return;
     registry.watch(
-        alive_, guard_->caller, [](const auto&) { return true; }, [this] { cut(); });
+        alive_, guard_.caller, [](const auto&) { return true; }, [this] { cut(kEnded); });
   }
 
   void set_handlers(Handlers handlers) override {
-    on_close_ = handlers.on_close;
-    link_->set_handlers(
-        {[guard = guard_, next = std::move(handlers.on_message)](wire::Message& message) {
-           if (next) std::shared_ptr(guard)->pass(message, next);
-         },
-         std::move(handlers.on_close)});
+    handlers_ = std::move(handlers);
+    link_->set_handlers({[this](wire::Message& message) { receive(message); },
+                         [this](std::string_view reason) { close(reason); }});
   }
 
   using Link::send;
@@ -113,30 +103,79 @@ class GuardedLink final : public Link {
 
   std::size_t backlog_bytes() const override { return link_->backlog_bytes(); }
   std::uint64_t received_bytes() const override { return link_->received_bytes(); }
-  void set_paused(bool paused) override { link_->set_paused(paused); }
+  void set_paused(bool paused) override {
+    is_paused_ = paused;
+    link_->set_paused(paused || holding_ != nullptr);
+  }
   void set_max_frame_bytes(std::size_t bytes) override { link_->set_max_frame_bytes(bytes); }
   void expect_client() override { link_->expect_client(); }
   std::string peer() const override { return link_->peer(); }
 
  private:
-  void cut() {
-    link_->send(wire::refusal(std::string(kEnded)));
-    link_->set_handlers({});
-    alive_.reset();
-    if (const auto on_close = std::exchange(on_close_, {})) on_close(kEnded);
+  void receive(wire::Message& message) {
+    if (!handlers_.on_message || !guard_.allows(message)) return;
+    if (message.archive().query().kind() == wire::Query::RECORDS) {
+      guard_.audit(Event::kExport, "quotes");
+    }
+    std::string change = guard_.change_in(message);
+    if (change.empty() || change == guard_.last_audited) return deliver(message);
+    held_ = std::move(message);
+    link_->set_paused(true);
+    release_in(kLongestAuditWait);
+    guard_.audit(Event::kChange, std::move(change), [this, hold = std::weak_ptr(holding_)](bool) {
+      if (!hold.expired()) release_in(0s);
+    });
   }
 
-  std::shared_ptr<Guard> guard_;
+  void release_in(Duration delay) {
+    holding_ = env_.after(delay, [this] { release(); });
+  }
+
+  void release() {
+    holding_.reset();
+    link_->set_paused(is_paused_);
+    wire::Message message = std::move(held_);
+    const std::weak_ptr alive = alive_;
+    try {
+      deliver(message);
+    } catch (const Error& error) {
+      if (!alive.expired()) cut(error.what());
+    }
+  }
+
+  /// The handler may destroy this link.
+  void deliver(wire::Message& message) const {
+    if (const auto on_message = handlers_.on_message) on_message(message);
+  }
+
+  void cut(std::string_view reason) {
+    link_->send(wire::refusal(std::string(reason)));
+    link_->set_handlers({});
+    close(reason);
+  }
+
+  void close(std::string_view reason) {
+    alive_.reset();
+    holding_.reset();
+    if (const auto on_close = std::exchange(handlers_, {}).on_close) on_close(reason);
+  }
+
+  Env& env_;
+  Guard guard_;
   std::unique_ptr<Link> link_;
-  std::function<void(std::string_view)> on_close_;
+  Handlers handlers_;
+  bool is_paused_ = false;
+  /// A change, while its line is being written.
+  wire::Message held_;
+  Handle holding_;
   Handle alive_ = std::make_shared<char>();
 };
 
 }  // namespace
 
-std::unique_ptr<Link> make_guarded_link(users::Registry& registry, const Role& role,
+std::unique_ptr<Link> make_guarded_link(Env& env, users::Registry& registry, const Role& role,
                                         std::unique_ptr<Link> link, users::Caller caller) {
-  return std::make_unique<GuardedLink>(registry, role, std::move(link), std::move(caller));
+  return std::make_unique<GuardedLink>(env, registry, role, std::move(link), std::move(caller));
 }
 
 }  // namespace comove

@@ -81,7 +81,7 @@ void Reception::admit(std::uint64_t ticket, const wire::Message& first) {
     if (is_client) link->expect_client();
     // Between nodes, only the calls that an operator's command could make are worth auditing.
     if (cluster_.credentials.secured() && need_of(hello.purpose()) != users::Action::kActAsNode) {
-      link = make_guarded_link(registry_, role_, std::move(link), *caller);
+      link = make_guarded_link(env_, registry_, role_, std::move(link), *caller);
     }
     if (hello.purpose() == wire::Hello::STATUS) {
       wire::Message answer;

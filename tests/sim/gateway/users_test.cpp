@@ -1,5 +1,6 @@
 #include <set>
 
+#include "catalog/messages.hpp"
 #include "sim/gateway/rig.hpp"
 #include "sim/world/seeds.hpp"
 #include "users/entries.hpp"
@@ -288,6 +289,28 @@ TEST(Users, AGatewayThatIsCutOffKnowsATokenThatHadNotCalledBefore) {
   EXPECT_TRUE(firm.world.run_until([&] { return is_admitted; }, 5s));
 }
 
+TEST(Users, ARevokedTokenIsToldSoThoughOneGatewayIsCutOff) {
+  for (const char* absent : {"g1", "g2", "g3"}) {
+    Firm firm(1);
+    Cluster own = firm.cluster;
+    own.credentials = {.authority = "a", .view_token = firm.create("a", {Right::kRead})};
+    auto& archive = firm.start<Archive>("r", firm.world.machine("r"), own, "r");
+    firm.world.run_for(1s);
+    for (const NodeSpec& other : own.nodes) {
+      if (other.name == absent) continue;
+      firm.world.network().cut(other.name, absent);
+      firm.world.network().cut(absent, other.name);
+    }
+    firm.revoke(own.credentials.view_token);
+    firm.world.run_for(2s);
+    std::string failure;
+    const Handle asking =
+        archive.summary([](auto&) {}, [&](const auto& error) { failure = error.value().what(); });
+    firm.world.run_until([&] { return !failure.empty(); }, 60s);
+    EXPECT_THAT(failure, testing::HasSubstr("revoked"));
+  }
+}
+
 TEST(Users, TheTrailHasALineForEachChangeThatIsMadeAndForNoOther) {
   Firm firm(1);
   std::vector<Handle> tries;
@@ -300,6 +323,39 @@ TEST(Users, TheTrailHasALineForEachChangeThatIsMadeAndForNoOther) {
   firm.world.run_for(1s);
   EXPECT_THAT(firm.trail(), testing::AllOf(testing::HasSubstr("made"),
                                            testing::Not(testing::HasSubstr("beaten"))));
+}
+
+TEST(Users, SettingsThatOutlastACrashOfAllGatewaysAreInTheTrail) {
+  Firm firm(1);
+  wire::Message follow;
+  follow.mutable_archive()->mutable_follow();
+  wire::Message proposal;
+  (*proposal.mutable_archive()->mutable_settings() = firm.cluster.settings).set_window(31);
+  firm.produce("feed", {});
+  firm.world.run_for(3s);
+  // The line is slow to reach the log.
+  firm.world.network().inspector = [&world = firm.world, until = firm.world.elapsed() + 500ms](
+                                       auto&, auto&, wire::Message& message) {
+    return world.elapsed() > until || !message.has_catalog() ||
+           !wire::catalog_message(message).has_change();
+  };
+  bool is_made = false;
+  std::optional<Dialer> dialer;
+  const auto on_open = [&] {
+    dialer->send(follow);
+    dialer->send(proposal);
+  };
+  const auto on_message = [&](wire::Message& message) {
+    is_made = is_made || message.archive().head().settings().window() == 31;
+  };
+  dialer.emplace(firm.world.machine("reader"), std::vector<Address>{{firm.leader(), 1}},
+                 firm.cluster.hello("caller", wire::Hello::PROPOSE),
+                 Dialer::Handlers{on_open, on_message, [](std::string_view) {}});
+  ASSERT_TRUE(firm.world.run_until([&] { return is_made; }, 3s));
+  for (const NodeSpec& gateway : firm.cluster.nodes) firm.world.machine(gateway.name).kill();
+  for (const NodeSpec& gateway : firm.cluster.nodes) firm.world.machine(gateway.name).reboot();
+  firm.world.run_for(10s);
+  EXPECT_THAT(firm.trail(), testing::HasSubstr("proposed"));
 }
 
 TEST(Users, TheTrailIsOldestFirstThoughANodeHeldItsLines) {

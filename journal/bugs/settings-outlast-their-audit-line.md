@@ -1,0 +1,15 @@
+# A change of settings could outlast its audit line
+
+**Found by** a model that wrote the shelved work.
+
+**How it showed.** In the simulator, all gateways were killed as new settings took effect. The settings stayed, and the trail had no line for them.
+
+**Cause.** Settings, splits and retirements are no changes to the catalog, so their lines cannot be part of them. Each line waited in the gateway's memory while its change went ahead.
+
+**Fix.** The gateway holds the request until its line is committed. So a line records an attempt, also one that is then refused.
+
+**What is left.** After 2 s the request goes ahead all the same, and a crash can then lose its line. Refusing it would keep a split from a site that is cut off.
+
+**Test.** `Users.SettingsThatOutlastACrashOfAllGatewaysAreInTheTrail`. Its first form passed without the fix too, in 8 seeds, since a line is usually committed a moment after its change. It now delays the line.
+
+**Cost.** In a secured cluster each takes one more commit, or 2 s at a site that cannot reach the main log.
