@@ -67,4 +67,4 @@ Those of books, alerts, Kafka, the archive, previews, `export --from` and search
 | A wait can still double if another line is slow to reach the new leader; losing a zone beside a far one took 2.2 s | Shared by the code, and not tried again. Each takes two troubles at once. |
 | One slightly late quote delays every result | Shared, and as `protocol.md` says: an idle line passes a version after its *delay*, a margin, and a new run's caution. Only its next quotes end that. A line's only quote, 0, 0.3 or 1 s late, held seals for 0.26, 0.6 and 1.3 s, also 70 s later. From 1.25 s the sum passes the limit, so each version waits 1.5 s and names the line as missing, not silent. No quote is lost. A heartbeat is believed at once. |
 | Screens stay on the publishers that came back first; the screen does not repeat a change after a 503; list views take no aliases; a cut-off publisher's 503 says `starting` | No promise covers these. |
-| The campaign `arenas` fails its check of rings | Does not apply. Its speed work changed that gauge. |
+| The campaign `arenas` fails its check of rings | Shared, and open. `comove_arena_slots` gave 4,345 for 4,000 instruments, since by its account overlapping rings are added up. Our run kept every promise and limit. |
