@@ -31,6 +31,7 @@ HEADINGS = [
 SHORT_HEADINGS = [(CODES, "[Ss]ym|[Cc]odes?|[Rr]ic"), (NAMES, "[Ss]tocks?|[Nn]ames?")]
 """These count only in the first row, and not in capitals, since SYM is a symbol."""
 FOREIGN = re.compile("(?ai)benchmark|currency|etf|hedge|index|parent|proxy|sector")
+TICKER = re.compile("[A-Z][A-Z.-]{0,6}")
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
 FIGURE = re.compile("[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?")
 NO_VALUE = re.compile("(?ai)n/?a|nan|none|null|-?inf")
@@ -141,6 +142,11 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
     if not columns:
         raise _no_heading(head)
     best, *others = sorted(columns, key=lambda column: -column.weight)
+    for at, heading in enumerate(headings):
+        if _rank(heading, is_first) == NONE and FOREIGN.search(best.heading):
+            tickers = {cell for row in rows for cell in row[at:at + 1] if TICKER.fullmatch(cell)}
+            if len(tickers) > max(1, len(rows) * 0.75):
+                raise _no_heading(head)
     for other in others:
         unlike = sum(map(operator.ne, other.cells, best.cells))
         if (other.weight == best.weight or other.is_rival_of(best)) and unlike * 2 > len(rows):
@@ -180,6 +186,8 @@ def _without_heading(lines: list[str]) -> list[str]:
         if has_codes and any(re.fullmatch("[A-Z]{6,}", cell) for cell in symbols or ()):
             raise _unclear_row(lines[0])
         others = [cells for cells in columns if not any(map(_is_in_capitals, cells))]
+        if 0 < len(others) < len(columns) - 1 and all(map(_may_be_listed, columns)):
+            raise _unclear_row(lines[0])
         if symbols and not all(_may_be_symbol(cell) for cells in others for cell in cells):
             return list(symbols)
         if any(symbols or all(map(FIGURE.fullmatch, cells)) for cells in others):
@@ -204,7 +212,13 @@ def _is_plain_symbol(cell: str) -> bool:
 
 
 def _may_be_symbol(cell: str) -> bool:
-    return bool(re.fullmatch("[a-z.]{1,5}", cell)) and cell not in ("long", "short", "buy", "sell")
+    return bool(re.fullmatch("(?!(long|short|buy|sell)$)[a-z.]{1,5}([-./][a-z]{1,2})?", cell))
+
+
+def _may_be_listed(cells: tuple[str, ...]) -> bool:
+    """XOM, CVX, 7203 has no values, unlike XOM, NYSE, 7200."""
+    form = re.compile("[A-Z][A-Z.-]{0,4}|[0-9]{3,5}[1-9]")
+    return len({*cells}) == len(cells) and all(map(form.fullmatch, cells))
 
 
 def _is_name(cell: str) -> bool:
