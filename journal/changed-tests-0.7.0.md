@@ -12,7 +12,7 @@ Its own additions of list views, tokens and splits to the campaigns, the fuzzers
 | The sites' audit | A late last part after a timely first one is named, and not counted. | Required by `sites.md`. Each window must name the line, and the count must still be exact. |
 | `excuse_test.cpp` | Rewritten for [pledges](pledges.md) | Each test of safety has a successor, and the sabotage still loses an entry. `TheyDoNotCountUntilAllTheRestKnow...` tested a recall, which no longer exists. `NorWithOneWhoseWithdrawalHasReachedNobody` is its like. |
 | The log's audit | It counts the disks of excused gateways again. | Required: an excuse is no longer in the roster, and they may stand in. It proves less about the mechanism, but the checks for a lost entry and for a gate that opens without a majority are unchanged. |
-| The Spin model | Pledges, replacements and progress | 14 mutants where there were 5. The two runs with three seats went, as three never excuse. The run with both an entry and an election now takes 4 minutes, so it is no longer in the tests. We repeated it, with no fault in 4,750,742 states. It should be repeated after a change to the model. |
+| The Spin model | Pledges, replacements and progress | 14 mutants where there were 5. The two runs with three seats went, as three never excuse. The run with both an entry and an election now takes 4 minutes, so it is no longer in the tests. We repeated it, with no fault in 4,750,742 states, before the rule for a zone that reboots was added. |
 | `RandomZones` | It ends when nobody is excused, where it read the roster. | The same demand |
 | The reference for list views | A list's own hours, and the market at its own places | The same in clock time, and required in trading time (221) |
 | A revocation through a restore | Every earlier credential gets 401. | Required (213), and stricter |
@@ -26,6 +26,7 @@ Its own additions of list views, tokens and splits to the campaigns, the fuzzers
 | `test_list_view_api.py` | It waits for a starting publisher's addresses. | As strict: the request under test is still sent once. |
 | `sealing.py` | A line is excused if its site [gave it no answer](bugs/checker-site-stands-still.md) for 130 ms before the seal. | The checker was wrong. The excuse was **too wide** in that a quote with no receipt, as of a killed producer, excused every later seal: it now needs one. It also covers a slow election at a site, but those scenarios still allow no late quote. |
 | `ACorrectionThatTheSiteMissedIsNotUndoneByIt` | The main log's copy of the split is blanked too. | Required, as that copy is new. Stricter: the same moves, and it now checks its premise. |
+| `lose_the_site_with`, which is new | A further line runs after the cut heals. | As strict, by its author's account: it only lets the last prices be sealed, under the same audit. |
 | A restore that has lost steps | Added and taken back with an unfinished fix | It was not in 0.6.0. |
 
 ## Changed in 0.6.0, and doubted since
