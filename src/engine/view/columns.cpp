@@ -15,11 +15,13 @@ Column Columns::hold(const std::string& symbol) {
       symbols_.emplace_back();
       keys_.emplace_back();
       holds_.emplace_back();
+      taken_at_.emplace_back();
     }
     entry->second = free_.top();
     free_.pop();
     symbols_[index(entry->second)] = symbol;
     keys_[index(entry->second)] = symbol_key(symbol);
+    taken_at_[index(entry->second)] = ticks_;
   }
   hold(entry->second);
   return entry->second;
@@ -64,12 +66,13 @@ Column Columns::find(const std::string& symbol) const {
 void Columns::vacate(Column column) {
   ++changes_;
   by_symbol_.erase(symbols_[index(column)]);
-  if (resting_.empty()) return free_.push(column);
+  if (resting_.empty() || taken_at_[index(column)] == ticks_) return free_.push(column);
   resting_.back().push_back(column);
 }
 
 void Columns::tick() {
   if (resting_.empty()) return;
+  ++ticks_;
   for (const Column column : resting_.front()) free_.push(column);
   resting_.pop_front();
   resting_.emplace_back();

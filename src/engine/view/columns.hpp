@@ -17,7 +17,8 @@ namespace comove {
 /// holds it: its slot, or a remembered return that is not 0. Then the column is used again.
 class Columns {
  public:
-  /// A column that nothing holds rests for so many calls of tick() before it is used again.
+  /// A column that nothing holds rests for so many calls of tick() before it is used again,
+  /// unless it was taken since the last.
   explicit Columns(std::size_t rest = 0) : resting_(rest) {}
   void tick();
 
@@ -54,6 +55,8 @@ class Columns {
   std::priority_queue<Column, std::vector<Column>, std::greater<>> free_;
   /// By the tick at which they were vacated, oldest first.
   std::deque<std::vector<Column>> resting_;
+  std::vector<std::uint64_t> taken_at_{0};
+  std::uint64_t ticks_ = 0;
   std::uint64_t changes_ = 0;
 };
 

@@ -78,5 +78,18 @@ TEST(LeadIn, HasNoPlaceThatALongerWindowTakesFor0) {
   EXPECT_EQ(play(5), 5U);
 }
 
+TEST(LeadIn, ANameThatMovesOnlyWhileNoPlaceIsTakenNeedsOneColumn) {
+  Columns columns(3);
+  const Column by_day = columns.hold("STOCK");
+  columns.tick();
+  columns.release(by_day);
+  for (int step = 0; step < 100; ++step) {
+    const Column by_night = columns.hold("FUTURE");
+    EXPECT_NE(by_night, by_day);
+    columns.release(by_night);
+  }
+  EXPECT_EQ(columns.keys().size(), 3U);
+}
+
 }  // namespace
 }  // namespace comove::test
