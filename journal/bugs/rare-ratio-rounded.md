@@ -1,4 +1,4 @@
-# An unstated split of 12:1 was taken out as 10:1
+# An unstated split of 12:1 was taken out as 10:1 (open)
 
 **Found by** a tester (a model) of release 0.6.0.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The round factors lacked 12, 16, 35 and others, so a false move remained.
 
-**Fix.** A rarer factor counts if the usual one would leave a move of over 5%, and three times its own.
+**An attempt, which was undone.** A rarer factor counted if the usual one would leave a move of over 5%, and three times its own. A tester (a model) then showed that
+10:1 on a day that rose by 8% became 9:1, and 20:1 became 18:1, with a correlation of 0.46 for 0.96. Those cases are commoner than the ones that it mended.
 
-**Cost.** A split of 10:1 on a day that falls by 17% is now one of 12:1. The prices cannot tell the two apart, and a stated ratio settles it.
+**Why no guess is right.** 12:1 on a flat day, and 10:1 on a day that falls by 17%, are the same prices. Without `--jumps rescale` both are refused, and a stated ratio settles it.
 
-**Test.** `AnUnstatedOneOfARareRatioLeavesNoFalseMove` in `tests/unit/files/splits_test.cpp`.
+**Tests.** `AnUnstatedOneKeepsItsUsualRatioOnALivelyDay`. `tests/bugs/test_rare_ratio.py` is expected to fail.

@@ -17,10 +17,6 @@ namespace {
 constexpr auto kRoundFactors = std::to_array<double>(
     {2, 3, 4, 5, 6, 7, 8, 10, 15, 20, 25, 30, 40, 50, 100, 200, 1e3, 1e4, 1e5, 1e6});
 
-/// One of these counts only if it explains most of a large move that those would leave.
-constexpr auto kRareFactors =
-    std::to_array<double>({9, 12, 14, 16, 18, 35, 45, 60, 70, 75, 80, 150, 250, 300, 500});
-
 /// A rescaled price keeps five digits, and stays usable.
 constexpr double kLeastRescaled = 1e-5;
 constexpr double kMostRescaled = 1e9;
@@ -58,9 +54,7 @@ double stated_ratio(const std::map<UnixNanos, double>& stated, UnixNanos after, 
 
 double round_ratio(double change) {
   const auto distance = [&](double round) { return std::abs(std::log(round) - log_size(change)); };
-  const double usual = std::ranges::min(kRoundFactors, {}, distance);
-  const double rare = std::ranges::min(kRareFactors, {}, distance);
-  const double factor = distance(usual) > std::max(0.05, 3 * distance(rare)) ? rare : usual;
+  const double factor = std::ranges::min(kRoundFactors, {}, distance);
   return change < 1 ? factor : 1 / factor;
 }
 
@@ -262,7 +256,8 @@ UnixNanos JumpCheck::as_logged(UnixNanos time, const Census& census) {
   return time + *bar_delay_;
 }
 
-bool JumpCheck::is_logged(const Series& series, const Change& change, const Census& census) {
+bool JumpCheck::is_logged(const Series& series, const Change& change, double stated,
+                          const Census& census) {
   if (series.stored == nullptr || series.stored->splits.empty()) return false;
   const auto& splits = series.stored->splits;
   const UnixNanos from = change.is_sequel ? change.from.time : as_logged(change.from.time, census);
@@ -270,6 +265,11 @@ bool JumpCheck::is_logged(const Series& series, const Change& change, const Cens
   const double moved = change.price / change.from.price;
   const auto found = found_at_.find(census.name_of(change.row.symbol));
   const bool has_own = found != found_at_.end() && found->second > from - kRecent;
+  const auto fits = [&](double ratio) {
+    const bool is_corrected = stated != 0 && log_size(stated / ratio) > std::log(1.02) &&
+                              rest_of(moved, stated) < rest_of(moved, ratio);
+    return follows_split(moved, ratio) && !is_corrected;
+  };
   std::pair previous{UnixNanos::min(), 1.0};
   for (const auto& [time, ratio] : splits) {
     if (time > until) break;
@@ -282,7 +282,7 @@ bool JumpCheck::is_logged(const Series& series, const Change& change, const Cens
         previous.first <= from && splits.upper_bound(time) == splits.upper_bound(until);
     previous = {time, ratio};
     if (time <= from || series.earlier || repeats || !is_alone ||
-        log_size(ratio) <= std::log(1.2) || follows_split(moved, ratio)) {
+        log_size(ratio) <= std::log(1.2) || fits(ratio)) {
       continue;
     }
     throw UnclearBar(
@@ -324,7 +324,7 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   // A new row's split is announced all the same, since the log that has it may not be the line's.
   const bool announces =
       options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;
-  const bool is_known = is_logged(series, change, census);
+  const bool is_known = is_logged(series, change, ratio, census);
   if (is_known && !announces) return;
   // Some vendors write old shares for new. Only a jump proves that.
   const bool is_inverse = ratio != 0 && rest_of(moved, 1 / ratio) < log_size(ratio) / 2;

@@ -75,7 +75,7 @@ class JumpCheck {
   void take_repeat(Series& series, const Quote& row, double price, Census& census);
   void check_late_split(const StatedSplit& split, Census& census) const;
   /// Whether the log has a split for the change. Throws UnclearBar if a new price belies it.
-  bool is_logged(const Series& series, const Change& change, const Census& census);
+  bool is_logged(const Series& series, const Change& change, double stated, const Census& census);
   bool is_unstated_jump(const Change& change, const Census& census) const;
   bool can_spoil(const Change& change) const;
   void take_change(Series& series, const Change& change, Census& census);

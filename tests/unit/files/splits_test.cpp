@@ -182,9 +182,8 @@ TEST_F(FileSplits, NoneMayBeWrittenInManyWays) {
   }
 }
 
-TEST_F(FileSplits, AnUnstatedOneOfARareRatioLeavesNoFalseMove) {
-  EXPECT_THAT(splits_in(two_days(120, 10.1, "")), ElementsAre("A 03-06 12:1"));
-  EXPECT_THAT(splits_in(two_days(1, 35.3, "")), ElementsAre("A 03-06 1:35"));
+TEST_F(FileSplits, AnUnstatedOneKeepsItsUsualRatioOnALivelyDay) {
+  EXPECT_THAT(splits_in(two_days(100, 10.8, "")), ElementsAre("A 03-06 10:1"));
   EXPECT_THAT(splits_in(two_days(110, 10, "")), ElementsAre("A 03-06 10:1"));
 }
 

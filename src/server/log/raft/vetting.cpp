@@ -8,8 +8,8 @@ namespace {
 /// A restore writes entries anew up to its checkpoint. Only a replica that has that knows their
 /// eras.
 bool has_parted(const Store& store, const Eras& theirs, Index index) {
-  return index > store.members().lineage().damaged_through() &&
-         differ_at(store.eras(), theirs, index);
+  return differ_at(store.eras(), theirs, index) &&
+         (index > store.members().lineage().damaged_through() || index > store.filling_to());
 }
 
 }  // namespace

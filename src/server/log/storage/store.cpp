@@ -233,8 +233,12 @@ bool Store::lacks_end() const {
 }
 
 Index Store::covered() const {
-  Index end = checkpoints_.latest()->index();
-  if (last().index >= members_.lineage().damaged_through()) return end;
+  const Index own = checkpoints_.latest()->index();
+  return last().index < members_.lineage().damaged_through() ? std::max(own, filling_to()) : own;
+}
+
+Index Store::filling_to() const {
+  Index end = 0;
   for (const Entry& entry : cache_) {
     if (entry->barrier()) end = std::max<Index>(end, entry->key());
   }

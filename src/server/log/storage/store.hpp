@@ -78,6 +78,8 @@ class Store {
   bool lacks_end() const;
   /// How far a checkpoint goes: this replica's, or the one that a restore is filling the log up to.
   Index covered() const;
+  /// The latter, by the newest entries that stand for lost ones. 0 if there are none.
+  Index filling_to() const;
   /// Halts a single replica, whose sealed segment that ends at `last` has lost entries, unless the
   /// log was founded with that damage.
   void note_lost(Index last);
