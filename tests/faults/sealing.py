@@ -72,9 +72,10 @@ class Sealing:
         )
 
     def _stands_still(self, run, seal):
-        """Up to the seal, the line's site did not answer the line either."""
+        """Up to the seal, the line's site did not answer the line either, and later it did."""
         return run.line in self._record.run.get("site_lines", ()) and any(
-            quote.sent < seal.at - UNHEARD_S and quote.acked > seal.at - self._tolerance_s
+            quote.sent < seal.at - UNHEARD_S
+            and seal.at - self._tolerance_s < quote.acked < math.inf
             for quote in run.quotes
         )
 

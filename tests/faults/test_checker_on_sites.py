@@ -98,7 +98,7 @@ def test_a_line_is_excused_only_while_its_own_site_is_cut_off(record, line, afte
 
 
 @pytest.mark.parametrize(("has_site", "answer_s", "is_excused"), [
-    (True, 0.5, True), (True, 0.1, False), (False, 0.5, False),
+    (True, 0.5, True), (True, 0.1, False), (False, 0.5, False), (True, math.inf, False),
 ])
 def test_a_site_stands_still_only_if_its_line_got_no_answer(record, has_site, answer_s, is_excused):
     version = blame_the_probe(record)

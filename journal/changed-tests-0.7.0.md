@@ -1,0 +1,54 @@
+# A second look at the tests that 0.7.0 changed
+
+Every line of a test or checker that was changed or deleted since 0.6.0 was read by a reviewer who had written none of them. **That reviewer was a model.**
+It asked whether a documented change required the edit, and whether the new form is as strict. This was reading, unless a row says otherwise.
+Its own additions of list views, tokens and splits to the campaigns, the fuzzers and the simulated screens have had no second reader.
+
+## Changed since 0.6.0
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SiteAbsence.ABacklogThatWaitsAtItsSiteIsNamed` | Replaced by `ABacklogForSealedVersionsDoesNotWaitAtItsSite` | Required, since a site now holds no version that the main log has sealed. Stricter: the same workload, with the exact missing lines, a bound on time, and the exact late lines. |
+| The sites' audit | A late last part after a timely first one is named, and not counted. | Required by `sites.md`. Each window must name the line, and the count must still be exact. |
+| `excuse_test.cpp` | Rewritten for [pledges](pledges.md) | Each test of safety has a successor, and the sabotage still loses an entry. `TheyDoNotCountUntilAllTheRestKnow...` tested a recall, which no longer exists. `NorWithOneWhoseWithdrawalHasReachedNobody` is its like. |
+| The log's audit | It counts the disks of excused gateways again. | Required: an excuse is no longer in the roster, and they may stand in. It proves less about the mechanism, but the checks for a lost entry and for a gate that opens without a majority are unchanged. |
+| The Spin model | Pledges, replacements and progress | 14 mutants where there were 5. The two runs with three seats went, as three never excuse. The run with both an entry and an election now takes 4 minutes, so it is no longer in the tests. We repeated it, with no fault in 4,750,742 states, before the rule for a zone that reboots was added. |
+| `RandomZones` | It ends when nobody is excused, where it read the roster. | The same demand |
+| The reference for list views | A list's own hours, and the market at its own places | The same in clock time, and required in trading time (221) |
+| A revocation through a restore | Every earlier credential gets 401. | Required (213), and stricter |
+| `ResumingProducer` | It passes a void cursor only if it waits for the operator. | Stricter: any other is refused. |
+| `Refusals.AreTracedToTheSource...` | Deleted with its class | The log keeps those places now, and `test_owed_rows.py` reads them back. |
+| `quiet_election_test.cpp` | No longer expected to fail | Stricter: 13 moments and two versions, with the same bound |
+| Four falsifications of the fault checker; the caps on queries; unread answers | They make their own premise, or wait for it. | As strict. The caps demand exactly one refusal, and the wait ends before the server's own timeout. |
+| Two tests of tickets | They give an empty catalog in place of none. | Required (263). Having none has its own test. |
+| The list editor's paste | Repeated until the page has the feed's symbols | The first text that appears must be the exact one. |
+| Lists' cases, a kept layout, protocol numbers, an empty listing, a released share's gap | They follow the product. | As exact. No earlier case was changed. |
+| `test_list_view_api.py` | It waits for a starting publisher's addresses. | As strict: the request under test is still sent once. |
+| `sealing.py` | A line is excused if its site [gave it no answer](bugs/checker-site-stands-still.md) for 130 ms before the seal. | The checker was wrong. The excuse was **too wide** in that a quote with no receipt, as of a killed producer, excused every later seal: it now needs one. It also covers a slow election at a site, but those scenarios still allow no late quote. |
+| `ACorrectionThatTheSiteMissedIsNotUndoneByIt` | The main log's copy of the split is blanked too. | Required, as that copy is new. Stricter: the same moves, and it now checks its premise. |
+| `lose_the_site_with`, which is new | A further line runs after the cut heals. | As strict: it only lets the last prices be sealed, under the same audit. |
+| `LostEntries` in `names_test.cpp` | A restore and a new producer follow the loss. | The same assertions. A producer no longer runs through that loss. |
+| A share and a view's earlier lists | The version before the first may be the new list's. | As strict about privacy: that version must not show the old list, and the old list's last result is still refused. |
+| `blame_the_probe`; the schema's headers | It picks a version that the probe had passed; a further header | As strict |
+| A restore that has lost steps; `Books.TakeNoResultFromBeforeAViewWasChanged` | Added, and taken back with their fixes | Neither was in 0.6.0. The second's bug is in the README. |
+
+## Changed in 0.6.0, and doubted since
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `11db80a6` | Any break-up, in place of five | Undone |
+| `2e1fc89c` | Archives cut at fewer bytes | Undone |
+| `af462102`, `2cc48b5e` | Fewer seeds | Undone: 40 and 80 again |
+| `3521bcd4` | A site takes a line before the cut. | The site without one has its own test again. |
+| `11efaf73` | A pipe in place of a file | As strict: the quote must be acknowledged and exported. A file waits for its result, as documented, and the test stops both correlators. |
+| `1de07003` | An edited file's rows span several windows. | Required. We ran the old form: its new rows all fall in a sealed window, and `feed` rightly exits with 1. The test of a twin that went with it is back. |
+| `fcefc2fd` | A break-up at 14:24, not 14:30 | As exact, and nearer to the crowd's end |
+| `44f99dc8` | Paths in one pass | The same integer sums, and the same tolerance |
+| `09790273`, `12b3bae0` | No zone for a client; headers are no query parameters | The tests were wrong. Delays between gateways are as they were, and so is every parameter. |
+| `b4ae34a0` | A longer window in the checker's own test | Required: its falsification needs a window beyond the reach. |
+| `c6bec73a` | `overdue` ends at the second timely quote. | Required by `protocol.md`. Both states are pinned. |
+| `052c6d89` | It waits for a crowd's button. | As strict in what the click opens |
+| `4d632f80`, `ba16f70b` | Priority for the packet carrier; builds in memory | They change the rig, and no limit or load. Neither is evidence that a failure was fixed. |
+| Two checks of positions | Dropped | [Back](bugs/positions-lost-two-checks.md) |
+| Private views | A request is repeated after a 503. | Left. It has been so since the test was written, and a starved publisher must answer 503. The fault campaigns time a private view's stream. |
+| A thin symbol's bars | The piece with a single time is gone. | **Looser, and left.** Its bytes are also an ordinary file with another meaning. |
