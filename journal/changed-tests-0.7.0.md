@@ -26,8 +26,11 @@ Its own additions of list views, tokens and splits to the campaigns, the fuzzers
 | `test_list_view_api.py` | It waits for a starting publisher's addresses. | As strict: the request under test is still sent once. |
 | `sealing.py` | A line is excused if its site [gave it no answer](bugs/checker-site-stands-still.md) for 130 ms before the seal. | The checker was wrong. The excuse was **too wide** in that a quote with no receipt, as of a killed producer, excused every later seal: it now needs one. It also covers a slow election at a site, but those scenarios still allow no late quote. |
 | `ACorrectionThatTheSiteMissedIsNotUndoneByIt` | The main log's copy of the split is blanked too. | Required, as that copy is new. Stricter: the same moves, and it now checks its premise. |
-| `lose_the_site_with`, which is new | A further line runs after the cut heals. | As strict, by its author's account: it only lets the last prices be sealed, under the same audit. |
-| A restore that has lost steps | Added and taken back with an unfinished fix | It was not in 0.6.0. |
+| `lose_the_site_with`, which is new | A further line runs after the cut heals. | As strict: it only lets the last prices be sealed, under the same audit. |
+| `LostEntries` in `names_test.cpp` | A restore and a new producer follow the loss. | The same assertions. A producer no longer runs through that loss. |
+| A share and a view's earlier lists | The version before the first may be the new list's. | As strict about privacy: that version must not show the old list, and the old list's last result is still refused. |
+| `blame_the_probe`; the schema's headers | It picks a version that the probe had passed; a further header | As strict |
+| A restore that has lost steps; `Books.TakeNoResultFromBeforeAViewWasChanged` | Added, and taken back with their fixes | Neither was in 0.6.0. The second's bug is in the README. |
 
 ## Changed in 0.6.0, and doubted since
 

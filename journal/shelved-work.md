@@ -46,7 +46,7 @@ These are from its changelog, its journal, the tests that it added to existing f
 | The tests needed Node 20 | Taken |
 | List views in the fault campaigns, and `skips.py` after a restore | Taken, with neither of the two loosenings above |
 | The README's lines on list views and the audit trail | Taken |
-| A list view that changes amid a backlog skipped a version | Not taken. It let the new definition answer an earlier version, which [is a bug](bugs/changed-list-answered-earlier-versions.md). The skip is announced. |
+| A list view that changes amid a backlog skipped a version | Not taken. It lets the new definition answer an earlier version instead, and the README lists both as one known issue. |
 | An overloaded cluster keeps its leader | Not taken. It is part of its speed work, and lengthens a failover under load. |
 | `status` with a named token; a body with a byte-order mark; refusals that name `tokens create` | Not taken. Each is refused with its cause here, so these are features. |
 | `up` remembers its program's path | Does not apply. Only its agent starts programs long after `up` has read that. |
