@@ -167,6 +167,9 @@ options that lost.
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for release 0.6.0, and what became of the tests that were expected to fail |
 | [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |
+| [changed-tests-0.7.0](changed-tests-0.7.0.md) | A review of the tests that release 0.7.0 changed, and of those that 0.6.0 had loosened |
+| [suspects-0.7.0](suspects-0.7.0.md) | A verdict on each suspect of 0.6.0, and on its unexplained failures |
+| [state-0.7.0](state-0.7.0.md) | What is fixed and open, the leads, the formats and the cost |
 | [last-known-issues](last-known-issues.md) | The last fixes of losses and wrong answers, and what no rule closes |
 
 ## Not in the product
@@ -679,7 +682,7 @@ Those that are still open are in the README's known issues.
 | [own-value-counted-as-inherited](bugs/own-value-counted-as-inherited.md) | A value that a user had set counted as inherited |
 | [pasted-rows-still-lose-symbols](bugs/pasted-rows-still-lose-symbols.md) | Pasted rows of symbols still lost a column |
 | [producer-runs-on-through-a-loss](bugs/producer-runs-on-through-a-loss.md) | Producers that ran on through a restore were not told of its lost entries |
-| [rare-ratio-rounded](bugs/rare-ratio-rounded.md) | An unstated split of 12:1 was taken out as 10:1 |
+| [rare-ratio-rounded](bugs/rare-ratio-rounded.md) | An unstated split of 12:1 was taken out as 10:1 (open) |
 | [rebooted-zone-waits](bugs/rebooted-zone-waits.md) | A zone that had lost power could not stand in for a dead survivor |
 | [restore-sets-its-source-aside](bugs/restore-sets-its-source-aside.md) | A change of leader during a restore with lost entries stopped the log for good |
 | [skipped-version-got-a-result](bugs/skipped-version-got-a-result.md) | A version that a drop had skipped got a result |
@@ -688,3 +691,7 @@ Those that are still open are in the README's known issues.
 | [starting-publisher-refused-several-views](bugs/starting-publisher-refused-several-views.md) | A starting publisher refused a stream of several views |
 | [stated-split-without-the-view-token](bugs/stated-split-without-the-view-token.md) | Without the view token, a daily file's stated split was dropped |
 | [unshared-after-a-restore](bugs/unshared-after-a-restore.md) | A share that its owner ended after a restore came back |
+| [corrected-ratio-ignored](bugs/corrected-ratio-ignored.md) | A split that was announced ahead kept its ratio though the next file stated another |
+| [judge-grows-overnight](bugs/judge-grows-overnight.md) | In trading time, a judge's memory grew all night |
+| [revoked-token-told-no-quorum](bugs/revoked-token-told-no-quorum.md) | A revoked token was told that the gateways have no quorum |
+| [settings-outlast-their-audit-line](bugs/settings-outlast-their-audit-line.md) | A change of settings could outlast its audit line |

@@ -7,7 +7,10 @@
 **Cause.** It was elected, sent the first barrier that stands for a lost entry, and lost the lead. Its successor had no checkpoint, so it began its reign inside the gap,
 and could apply nothing. The source saw entries of a new era where its checkpoint had an old one, and gave up the only checkpoint.
 
-**Fix.** Each such barrier names the end of the gap, and any leader fills the log that far. Eras are not compared among the entries that a restore has recorded as damaged.
+**Fix.** Each such barrier names the end of the gap, and any leader fills the log that far. A replica that has such barriers does not compare eras among the entries that they stand for.
+
+**The first rule** spared all entries that a restore had recorded as damaged. A tester (a model) then restored from a damaged folder beside an older, sound one. The older won the election,
+and the source stayed with its own checkpoint, so the replicas differed. That was never released. The older one can still win: `tests/bugs/test_mixed_backups.py`.
 
 **A first test** cut the source off after one message, and passed without the fix. The followers must take that barrier, and get no checkpoint.
 
