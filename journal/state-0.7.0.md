@@ -28,6 +28,7 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - `gateways replace` rewrites the cluster file before it reserves a seat, and may give up without saying so.
 - After a restore, `watch` and `subscribe_many` give up on a held token, even if it is reinstated at once.
 - After a restore with lost entries, `replay --from` once failed far beyond the gap, and lost versions have the cause `deleted`.
+- A split that was announced as 2:1 stands if prices follow 3:1 and no row says so.
 - A last row that is cut inside its ratio is sent, and the next run is refused.
 - Python reads the rows `AAPL,MSFT,7203` and `XOM,CVX,6758` as two symbols.
 - The `arenas` campaign keeps its promises, but fails its own check of a gauge: 4,345 slots for 4,000 instruments.

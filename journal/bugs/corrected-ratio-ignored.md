@@ -6,6 +6,6 @@
 
 **Cause.** The logged ratio was held only against the prices, and explained enough of their fall.
 
-**Fix.** `feed` also stops if the row states a ratio that differs by over 2% and fits better.
+**Fix.** `feed` also stops if the row states a ratio that differs by over 2% and fits better. That missed a correction that is still ahead of its price, which now stops it too.
 
 **Test.** `tests/e2e/test_corrected_ratio.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A column that was taken since the last place is in no entry, and does not rest.
 
-**Test.** `LeadIn.ANameThatMovesOnlyWhileNoPlaceIsTakenNeedsOneColumn`.
+**Test.** `LeadIn.ANameThatMovesOnlyWhileNoPlaceIsTakenNeedsOneColumn`. The tester's run now grows by 0.1 MB.

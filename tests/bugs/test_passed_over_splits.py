@@ -7,6 +7,7 @@ import pytest
 from e2e.test_unlike_bars import closes, date
 from support import LocalCluster, comove
 from support.bugs import known_bug, promised
+from support.nodes import NodeCluster
 from support.planned import PlannedCluster
 from support.vendor_files import DAILY
 
@@ -50,3 +51,15 @@ def test_without_the_view_token_a_halted_symbols_split_is_logged_or_refused(tmp_
         quotes = cluster.run("export", "quotes").stdout
         with promised():
             assert "split" in quotes.splitlines()[0]
+
+
+@known_bug("passed-over-splits")
+def test_a_late_split_in_the_windows_oldest_return_fails_the_run(tmp_path):
+    settings = "step = 86400\nwindow = 25\nlist_reach = 25"
+    with NodeCluster(tmp_path / "data", settings, gateway=1) as cluster:
+        cluster.run("feed", prices(tmp_path / "a.csv", range(35)), *RESCALE)
+        late = prices(tmp_path / "b.csv", range(35, 50), f"{date(10)},A,,1.5\n")
+        done = cluster.run("feed", late, *RESCALE, check=False)
+        assert done.returncode == 0 or "split" in done.stderr
+        with promised():
+            assert done.returncode == 1

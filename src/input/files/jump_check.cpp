@@ -26,6 +26,9 @@ constexpr std::chrono::days kRecent{30};
 
 double log_size(double ratio) { return std::abs(std::log(ratio)); }
 
+/// Whether two ratios are further apart than rounding makes them.
+bool differ(double one, double other) { return log_size(one / other) > std::log(1.02); }
+
 /// What is left of a change of price once a split of `ratio` new shares for one is taken out.
 double rest_of(double change, double ratio) { return log_size(change * ratio); }
 
@@ -266,8 +269,8 @@ bool JumpCheck::is_logged(const Series& series, const Change& change, double sta
   const auto found = found_at_.find(census.name_of(change.row.symbol));
   const bool has_own = found != found_at_.end() && found->second > from - kRecent;
   const auto fits = [&](double ratio) {
-    const bool is_corrected = stated != 0 && log_size(stated / ratio) > std::log(1.02) &&
-                              rest_of(moved, stated) < rest_of(moved, ratio);
+    const bool is_corrected =
+        stated != 0 && differ(stated, ratio) && rest_of(moved, stated) < rest_of(moved, ratio);
     return follows_split(moved, ratio) && !is_corrected;
   };
   std::pair previous{UnixNanos::min(), 1.0};
@@ -394,8 +397,18 @@ void JumpCheck::take_trailing_splits(Census& census) {
         return logged.second != 1 && logged.first > last &&
                std::chrono::abs(logged.first - at) <= kRecent;
       };
-      if (time <= last || stored.splits.contains(time) || std::ranges::any_of(stored.splits, is_it))
-        continue;
+      if (time <= last) continue;
+      const auto logged = std::ranges::find_if(stored.splits, is_it);
+      const auto agrees = [&, stated_as = ratio](const auto& each) {
+        return is_it(each) && !differ(each.second, stated_as);
+      };
+      if (logged != stored.splits.end() && std::ranges::none_of(stored.splits, agrees)) {
+        throw Error(
+            "{} splits into {:g} new shares for one here, but into {:g} in the log; give `comove "
+            "split` the right ratio with --at {}. If the log's is right, give --jumps keep",
+            shown(symbol), ratio, logged->second, logged->first.time_since_epoch() / 1s);
+      }
+      if (logged != stored.splits.end() || stored.splits.contains(time)) continue;
       const std::string what =
           fmt::format("{} splits at {}, after its last price", shown(symbol), in_utc(time));
       if (options_.jumps != JumpRule::kRescale) {
