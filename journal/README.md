@@ -695,3 +695,7 @@ Those that are still open are in the README's known issues.
 | [judge-grows-overnight](bugs/judge-grows-overnight.md) | In trading time, a judge's memory grew all night |
 | [revoked-token-told-no-quorum](bugs/revoked-token-told-no-quorum.md) | A revoked token was told that the gateways have no quorum |
 | [settings-outlast-their-audit-line](bugs/settings-outlast-their-audit-line.md) | A change of settings could outlast its audit line |
+| [benchmark-column](bugs/benchmark-column.md) | A list of holdings is read as its benchmarks (open) |
+| [gap-called-damage](bugs/gap-called-damage.md) | A restore onto one gateway calls a gap of retention damage (open) |
+| [passed-over-splits](bugs/passed-over-splits.md) | `feed` passes over some rows that state a split (open) |
+| [positions-outlast-a-revocation](bugs/positions-outlast-a-revocation.md) | The next user of a browser saw a revoked user's positions (open) |

@@ -11,6 +11,8 @@ No fix has been tried yet for these:
 
 | Open bug | Test | Where to start |
 |---|---|---|
+| A nameless folder that restarts overwrites a log | `test_nameless_folder.py` | `Membership::learn` stores the peers' identity before vetting ends. |
+| A change of leader in a restore with lost entries | `test_interrupted_restore.py` | Only the source has the checkpoint and the sound entries, so only it should lead until the gap is filled. |
 | Positions outlast a revocation; a key after a sign-out | `test_next_user.py` | Only a sign-out erases what is remembered. Store whose it is. |
 | Late split rows are passed over | `test_passed_over_splits.py` | `refuse_past_splits` in `jump_check.cpp` |
 | Benchmarks are taken for holdings | `test_benchmark_column.py` | The three readers of lists |
@@ -29,6 +31,7 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - After a restore, `watch` and `subscribe_many` give up on a held token, even if it is reinstated at once.
 - After a restore with lost entries, `replay --from` once failed far beyond the gap, and lost versions have the cause `deleted`.
 - A split that was announced as 2:1 stands if prices follow 3:1 and no row says so.
+- A damaged, an older and an empty folder that start 3 s before `found --restore` go on from the older, and no loss is reported.
 - A last row that is cut inside its ratio is sent, and the next run is refused.
 - Python reads the rows `AAPL,MSFT,7203` and `XOM,CVX,6758` as two symbols.
 - The `arenas` campaign keeps its promises, but fails its own check of a gauge: 4,345 slots for 4,000 instruments.
@@ -38,7 +41,7 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 
 20,000 seeds of the log and 2,000 each of clusters and sites; so far 1,000 with zones and 200 with sites. One of those, 70794, ends in a documented wait that its test overlooks.
 `together` on a quiet machine, the drill, the outside check after the last fixes, every command of the manual, and three passes of CI in a row.
-The new checkers of list views, tokens and splits have had no second reader.
+The new checkers of list views, tokens and splits have had no second reader. Testers only read, or did not reach, about a dozen smaller fixes, such as those of bug 200, `majority-of-the-file` and `lossy-restore-*`.
 
 One CI run failed nine tests, at a load of over 300. Three were the checker's own, whose falsification relied on a prompt site. Two had not followed a changed message and a new header.
 One showed [a bug of the screen](bugs/enter-lost-in-the-positions-dialog.md), and one the open bug of changed lists. In two, starved gateways kept changing their leader, so a wait ran out and `replace` refused.

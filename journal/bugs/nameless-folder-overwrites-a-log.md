@@ -12,3 +12,5 @@ which after a restart with no checkpoint is nowhere.
 **Cost.** It may be set aside and refilled for a difference that was never committed.
 
 **Test.** `test_a_folder_that_has_lost_its_identity_does_not_overwrite_another_log` in `tests/operations/test_lost_entries.py`.
+
+**Still open.** A tester (a model) restarted it after it had heard one peer. It had stored that identity by then, and overwrote the others in 6 runs of 6: `tests/bugs/test_nameless_folder.py`.

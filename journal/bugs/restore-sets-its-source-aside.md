@@ -17,3 +17,5 @@ and the source stayed with its own checkpoint, so the replicas differed. That wa
 **Cost.** A successor lacks the sound entries that lay beyond the damage, and writes barriers for those too.
 
 **Test.** `OnlyCopy.ARestoreOutlastsTheLossOfTheLeaderThatFillsItsGap`.
+
+**Still open.** A source that dies after sending its first barrier, and before storing it, is set aside as before. A tester saw that in 1 of 28 kills or pauses, and the loss under Cost in 13: `tests/bugs/test_interrupted_restore.py`.
