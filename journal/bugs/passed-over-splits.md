@@ -1,9 +1,29 @@
-# `feed` passes over some rows that state a split (open)
+# `feed` passed over some rows that state a split
 
 **Found by** a tester (a model).
 
-**It showed.** Each run exited with 0, and the split stayed a move.
+**It showed.** Each run exited with 0, and the split stayed a move. The row was over 30 days late, lay in an overlapping file or in the windows' oldest return, or its symbol had no price that `feed` could read.
 
-**Cause.** A late row is refused only if it is recent and the stored prices around it can be read.
+**Cause.** Four checks each looked for one way in which a row can be late, and a row that none of them saw was dropped. They guessed from dates whether the log held a move.
 
-No fix has been tried. `tests/bugs/test_passed_over_splits.py` is expected to fail.
+**Fix.** The reader keeps account of every stated split (`stated_splits.cpp`). One between two successive prices is settled by their change. Any other is announced if no price follows it yet.
+Otherwise the log's own returns from that time on are read, and the run fails if they hold the split as a move, or cannot be read. The limit of 30 days and the windows' reach are gone. Its kin:
+
+| Case | Before | Now |
+|---|---|---|
+| A file with a late split and no new quote | A warning and exit 0 | Exit 1 |
+| A file that has grown corrects a sealed ratio | The log confirmed it, and kept the old one | The log refuses a ratio that is over 2% from its own, and one run fails |
+| A stream's late row follows another split, or repeats its price | Passed over | Refused |
+| The log has 2:1, the prices follow 3:1, and no row says so | A false move of a third | Refused, if over 1.2 times remain |
+| A folder's list of splits, under a heading such as `ex_date` | Skipped, as a README is | Refused |
+| A file of split rows alone | Refused for having no quotes | The refusal names the first split, and `comove split` |
+| An unended last row that is cut inside its ratio | Sent without its split | Held back, if it ends in a point, has no price, or leaves a move of over 15% |
+
+**Cost.** A split from before the input's prices takes two queries in each run, unless the log has it or is younger. A file that lists a missed split is refused until that row is left out, where this ended after 30 days.
+Without the view token, a split at or before a symbol's first price is refused also in a file that is fed again. A true move of over 1.2 times on the day of an announced split needs `--jumps keep`, and so do adjusted prices beside such a list of splits.
+
+**Tests.** `tests/e2e/test_late_splits.py`, and `AStreamRefusesALateOneWhateverCameSince`.
+
+**Tried and dropped.** By reasoning: refusing every such row that the log lacks. A file of adjusted prices that starts on a split's day could then not be run again after a kill.
+
+**Left.** In a symbol's only row, `1` that is cut from `1.5` looks whole. The run that has the whole row then fails, and names the split.

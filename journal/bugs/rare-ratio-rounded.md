@@ -1,4 +1,4 @@
-# An unstated split of 12:1 was taken out as 10:1 (open)
+# An unstated split of 12:1 was taken out as 10:1
 
 **Found by** a tester (a model) of release 0.6.0.
 
@@ -11,4 +11,8 @@
 
 **Why no guess is right.** 12:1 on a flat day, and 10:1 on a day that falls by 17%, are the same prices. Without `--jumps rescale` both are refused, and a stated ratio settles it.
 
-**Tests.** `AnUnstatedOneKeepsItsUsualRatioOnALivelyDay`. `tests/bugs/test_rare_ratio.py` is expected to fail.
+**Fix.** So it no longer guesses there. If the round factor would leave over 5%, and another whole ratio, or 5:2, fits better, the run stops and names both. A ratio that the log has is used as a stated one is.
+
+**Cost.** 10:1 on a day that moves by 8% is refused too, and 0.6.0 read it rightly. A rare ratio within 5% of a round one, such as 21:1, still leaves that move.
+
+**Tests.** `tests/e2e/test_rare_ratio.py`. `AnUnstatedOneHasItsUsualRatioUnlessAnotherFitsFarBetter` replaces a test that wanted 10:1 for a fall from 110 to 10, which is just as well 11:1.

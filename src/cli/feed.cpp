@@ -18,6 +18,7 @@
 #include "cluster/cluster_file.hpp"
 #include "feeding/followed_file.hpp"
 #include "feeding/log_head.hpp"
+#include "feeding/log_prices.hpp"
 #include "screen/encode.hpp"
 #include "wire/settings.hpp"
 
@@ -132,10 +133,7 @@ void feed(FeedFlags& flags) {
   fit_to(flags.read, head.settings());
   feeding::Schedule schedule = schedule_for(flags);
   if (!flags.live_from && (head.version() != 0 || ResultWatch::is_allowed(cluster))) {
-    flags.read.unchecked_from = feeding::unchecked_from(cluster, head);
-    flags.read.earlier_prices = [&] {
-      return feeding::read_last_prices(cluster, flags.send.line_name());
-    };
+    feeding::compare_with_log(flags.read, cluster, flags.send.line_name());
   }
   if (flags.follow) return follow(flags, cluster, head, schedule);
   flags.read.may_be_unfinished = true;

@@ -11,9 +11,11 @@
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/read_flags.hpp"
+#include "client/result_watch.hpp"
 #include "client/split_sender.hpp"
 #include "cluster/cluster_file.hpp"
 #include "feeding/log_head.hpp"
+#include "feeding/log_prices.hpp"
 #include "files/quote_file.hpp"
 #include "files/quote_writer.hpp"
 #include "market/splits.hpp"
@@ -59,11 +61,10 @@ std::unique_ptr<QuoteFile> open_for_log(Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   options.read.takes_splits = options.read.has_sequel = true;
   options.read.in_order = false;
-  options.read.unchecked_from =
-      feeding::unchecked_from(cluster, feeding::read_log_head(cluster, options.line));
-  options.read.earlier_prices = [cluster, line = options.line] {
-    return feeding::read_last_prices(cluster, line);
-  };
+  if (feeding::read_log_head(cluster, options.line).version() != 0 ||
+      ResultWatch::is_allowed(cluster)) {
+    feeding::compare_with_log(options.read, cluster, options.line);
+  }
   auto quotes = open_quote_file(options.file, options.read);
   std::vector<wire::Split> splits;
   for (const ShareSplit& split : quotes->splits()) splits.push_back(to_wire(split));

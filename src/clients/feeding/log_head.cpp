@@ -5,12 +5,8 @@
 #include <optional>
 
 #include "base/error.hpp"
-#include "base/quote.hpp"
-#include "client/blocking.hpp"
 #include "client/leader_link.hpp"
-#include "client/result_watch.hpp"
 #include "system/system_env.hpp"
-#include "wire/settings.hpp"
 
 namespace comove::feeding {
 
@@ -49,46 +45,6 @@ wire::Head read_log_head(const Cluster& cluster, std::string_view line) {
     spdlog::warn("the main log does not answer, so the quotes wait at site {}", own.site);
     return head;
   }
-}
-
-std::map<std::string, StoredSymbol> read_last_prices(const Cluster& cluster,
-                                                     std::string_view line) {
-  wire::Summary all;
-  const auto read = [&](const Cluster& log) {
-    try {
-      if (!ResultWatch::is_allowed(log)) throw Error("that needs the view token");
-      SystemEnv env{log.credentials};
-      Archive archive{env, log, "feed"};
-      all.MergeFrom(read_summary(env, archive, true, line));
-    } catch (const Error& error) {
-      spdlog::warn("these quotes are not checked against {}'s last prices: {}",
-                   log.site.empty() ? "the cluster" : "site " + log.site, error.what());
-    }
-  };
-  read(cluster);
-  const UnixNanos returns_from =
-      to_version(all.head().reaches_from()) - wire::step_of(all.head().settings());
-  if (const Cluster own = cluster.for_line(line); !own.site.empty()) read(own);
-
-  std::map<std::string, StoredSymbol> prices;
-  all.mutable_last_prices()->MergeFrom(all.open_prices());
-  for (const wire::Summary::LastPrice& last : all.last_prices()) {
-    EarlierPrice& known = prices[last.symbol()].last;
-    if (to_time(last.time_ns()) < known.time) continue;
-    known = {to_time(last.time_ns()), static_cast<double>(last.bid_plus_ask()) / (2 * Price::kOne)};
-  }
-  for (const wire::Split& split : all.splits()) {
-    prices[split.symbol()].splits.emplace(
-        to_time(split.time_ns()),
-        static_cast<double>(split.shares()) / static_cast<double>(split.per()));
-  }
-  for (auto& [symbol, stored] : prices) stored.returns_from = returns_from;
-  return prices;
-}
-
-UnixNanos unchecked_from(const Cluster& cluster, const wire::Head& head) {
-  if (head.version() == 0 || ResultWatch::is_allowed(cluster)) return UnixNanos::max();
-  return to_version(head.version());
 }
 
 }  // namespace comove::feeding

@@ -105,7 +105,10 @@ void Pacer::run(const std::stop_token& stop) {
         "the line is left open for the rest: run this again, or end it with `comove retire`");
     return fail_for_earlier_runs(lost);
   }
-  if (!has_begun) return withdraw();
+  if (!has_begun) {
+    withdraw();
+    return fail_for_earlier_runs(lost);
+  }
   // To play a source again once it is over is to play it anew, with another shift.
   if (has_bookmarks && schedule_.pace == Pace::kClock) {
     feed_.send(std::span<const Quote>{}, to_cursor({}));

@@ -314,6 +314,13 @@ void Census::finish() {
       report_.files == 0 && files != report_.skipped.end()) {
     throw Error("{}", files->second.first);
   }
+  if (has_none && options_.has_sequel && !stated_.empty()) {
+    const auto& [symbol, splits] = *stated_.begin();
+    throw Error(
+        "{}: holds splits and no quotes, so nothing was sent; announce each with `comove split`, "
+        "first that of {} at {}",
+        input_, shown(symbol), in_utc(splits.begin()->first));
+  }
   std::string summary = to_string(report_);
   summary.pop_back();
   throw Error("{}: {}: {}", input_,

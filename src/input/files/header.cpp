@@ -174,6 +174,17 @@ bool has_rows_of_prices(std::string_view start, const ReadOptions& options) {
          std::any_of(row.begin() + 1, row.end(), is_value);
 }
 
+bool lists_splits(std::string_view start, const ReadOptions& options) {
+  const Row row = first_row(start, options);
+  const auto is_split = [](const std::string& heading) {
+    return std::ranges::count(headings::kSplit, heading_key(heading)) != 0;
+  };
+  const auto is_date = [](const std::string& heading) {
+    return heading_key(heading).ends_with("date");
+  };
+  return is_text(start) && std::ranges::any_of(row, is_split) && std::ranges::any_of(row, is_date);
+}
+
 std::string why_no_header(std::string_view start, const ReadOptions& options) {
   const Row row = first_row(start, options);
   if (row.empty()) return "is empty";

@@ -7,6 +7,7 @@
 
 #include "files/best_quotes.hpp"
 #include "files/csv.hpp"
+#include "files/split_ratios.hpp"
 #include "files/unclear_bar.hpp"
 #include "market/prices.hpp"
 
@@ -20,23 +21,6 @@ constexpr auto kRoundFactors = std::to_array<double>(
 /// A rescaled price keeps five digits, and stays usable.
 constexpr double kLeastRescaled = 1e-5;
 constexpr double kMostRescaled = 1e9;
-
-/// How late a split's own row may come, and how far apart two sources may date one split.
-constexpr std::chrono::days kRecent{30};
-
-double log_size(double ratio) { return std::abs(std::log(ratio)); }
-
-/// Whether two ratios are further apart than rounding makes them.
-bool differ(double one, double other) { return log_size(one / other) > std::log(1.02); }
-
-/// What is left of a change of price once a split of `ratio` new shares for one is taken out.
-double rest_of(double change, double ratio) { return log_size(change * ratio); }
-
-/// Whether the split explains more of the change than it leaves, and leaves no jump of its own.
-bool follows_split(double change, double ratio) {
-  const double rest = rest_of(change, ratio);
-  return rest < log_size(change) && rest < std::max(log_size(ratio) / 2, std::log(kLeastJump));
-}
 
 /// Of the ratios that are stated after one time and up to another, the one that fits the change
 /// best, or all together if they do. It is 0 if none is stated.
@@ -55,54 +39,28 @@ double stated_ratio(const std::map<UnixNanos, double>& stated, UnixNanos after, 
   });
 }
 
+bool corrects(double stated, double logged, double change) {
+  return stated != 0 && differ(stated, logged) && rest_of(change, stated) < rest_of(change, logged);
+}
+
 double round_ratio(double change) {
   const auto distance = [&](double round) { return std::abs(std::log(round) - log_size(change)); };
   const double factor = std::ranges::min(kRoundFactors, {}, distance);
   return change < 1 ? factor : 1 / factor;
 }
 
+/// Another ratio that the change may as well be of, or 0 if the round one leaves an ordinary move.
+double rival_of(double change, double round) {
+  const double size = std::exp(log_size(change));
+  const double factor = size < 3 ? std::round(2 * size) / 2 : std::round(size);
+  const bool fits_better = log_size(size / factor) < rest_of(change, round) - 1e-9;
+  return fits_better && rest_of(change, round) > std::log(1.05) ? factor : 0;
+}
+
 std::string describe_split(std::string_view symbol) {
   return fmt::format(
       "{} splits here, and its prices are not adjusted for that; export the adjusted close too, or "
       "give --jumps keep to count the split as a move, or --jumps rescale to take it out",
-      shown(symbol));
-}
-
-Error late_split(std::string_view symbol) {
-  return Error(
-      "the split of {} comes after the price that follows it; announce it with `comove split` "
-      "unless that price is sealed, give --jumps keep, and have splits written ahead of their "
-      "prices",
-      shown(symbol));
-}
-
-bool has_split_near(const StoredSymbol* stored, UnixNanos time) {
-  return stored != nullptr &&
-         stored->splits.lower_bound(time - kRecent) != stored->splits.upper_bound(time + kRecent);
-}
-
-/// For an input whose prices of the symbol all follow those that are stored.
-void refuse_past_splits(const std::string& symbol, const StoredSymbol& stored, Census& census) {
-  const auto stated = census.stated_splits().find(symbol);
-  if (stated == census.stated_splits().end()) return;
-  for (const auto& [time, ratio] : stated->second) {
-    const bool is_past = std::max(stored.last.time - kRecent, stored.returns_from) < time &&
-                         time <= stored.last.time;
-    if (is_past && !has_split_near(&stored, time)) throw late_split(symbol);
-  }
-}
-
-void refuse_opening_split(const Quote& row, Census& census) {
-  const std::string& symbol = census.name_of(row.symbol);
-  const auto stated = census.stated_splits().find(symbol);
-  if (stated == census.stated_splits().end() ||
-      stated->second.upper_bound(row.time - kRecent) == stated->second.upper_bound(row.time)) {
-    return;
-  }
-  throw Error(
-      "{} splits at its first price here, and the one before cannot be read without the view "
-      "token; announce it with `comove split` unless the prices are adjusted, and give "
-      "--jumps keep",
       shown(symbol));
 }
 
@@ -149,15 +107,12 @@ JumpCheck::Series& JumpCheck::series_of(const Quote& row, double price, Census& 
   if (series.stretches.empty()) {
     series.stretches.push_back({.least = price});
     const auto found = earlier_->find(census.name_of(row.symbol));
-    series.first = row.time;
-    const bool is_first = priced_.insert(census.name_of(row.symbol)).second;
-    if (is_first && row.time >= options_.unchecked_from) refuse_opening_split(row, census);
+    series.symbol = &symbols_[census.name_of(row.symbol)];
+    series.symbol->first = std::min(series.symbol->first, row.time);
+    series.symbol->listings.push_back(row.symbol);
     if (found != earlier_->end()) {
       series.stored = &found->second;
       series.earlier = series.stored->last;
-      if (is_first && row.time > series.earlier->time) {
-        refuse_past_splits(found->first, *series.stored, census);
-      }
     }
   }
   return series;
@@ -172,13 +127,14 @@ void JumpCheck::take(const Quote& row, UnixNanos since, Census& census) {
   if (series.last.price != 0 && row.time == series.last.time) {
     return take_repeat(series, row, price, census);
   }
-  if (series.last.price != 0) {
-    take_change(series, {row, since, series.last, price, is_sequel}, census);
-  }
+  const bool is_first = series.last.price == 0;
+  if (!is_first) take_change(series, {row, since, series.last, price, is_sequel}, census);
   series.before_last = std::exchange(series.last, {row.time, price});
   Stretch& stretch = series.stretches.back();
   stretch.least = std::min(stretch.least, price);
   stretch.most = std::max(stretch.most, price);
+  series.symbol->last = std::max(series.symbol->last, row.time);
+  if (is_first || is_sequel) settle_until(census.name_of(row.symbol), row.time, census);
 }
 
 /// The later of two rows with one time counts. The first cannot be taken back, and a log keeps one
@@ -209,30 +165,8 @@ void JumpCheck::take_next(const Batch& row, Census& census) {
       take(quote, quote.time, census);
     }
   }
-  if (row.quotes.empty()) {
-    for (const StatedSplit& split : row.splits) check_late_split(split, census);
-  }
-}
-
-/// A split with a row of its own may come after the price that follows it, which has been sent.
-void JumpCheck::check_late_split(const StatedSplit& split, Census& census) const {
-  for (std::size_t listing = 0; listing < series_.size(); ++listing) {
-    const Series& series = series_[listing];
-    const EarlierPrice& from = series.before_last;
-    if (from.price == 0 || split.time > series.last.time ||
-        census.name_of(static_cast<SymbolId>(listing)) != split.symbol ||
-        series.stretches.back().from >= split.time || has_split_near(series.stored, split.time)) {
-      continue;
-    }
-    // Only the last change is still known, and can show that the prices are adjusted.
-    const bool has_price_before =
-        series.first < split.time ||
-        (series.stored != nullptr && series.stored->last.time < series.first &&
-         series.stored->returns_from < split.time);
-    if (from.time < split.time ? follows_split(series.last.price / from.price, split.ratio)
-                               : has_price_before && series.last.time - kRecent < split.time) {
-      throw late_split(split.symbol);
-    }
+  for (const StatedSplit& split : row.splits) {
+    settle_until(split.symbol, symbols_[split.symbol].last, census);
   }
 }
 
@@ -259,19 +193,20 @@ UnixNanos JumpCheck::as_logged(UnixNanos time, const Census& census) {
   return time + *bar_delay_;
 }
 
-bool JumpCheck::is_logged(const Series& series, const Change& change, double stated,
-                          const Census& census) {
-  if (series.stored == nullptr || series.stored->splits.empty()) return false;
+double JumpCheck::logged_ratio(const Series& series, const Change& change, double stated,
+                               const Census& census) {
+  if (series.stored == nullptr || series.stored->splits.empty()) return 0;
   const auto& splits = series.stored->splits;
   const UnixNanos from = change.is_sequel ? change.from.time : as_logged(change.from.time, census);
   const UnixNanos until = as_logged(change.row.time, census);
   const double moved = change.price / change.from.price;
   const auto found = found_at_.find(census.name_of(change.row.symbol));
-  const bool has_own = found != found_at_.end() && found->second > from - kRecent;
+  const bool has_own = found != found_at_.end() && found->second > from - kSameSplit;
   const auto fits = [&](double ratio) {
-    const bool is_corrected =
-        stated != 0 && differ(stated, ratio) && rest_of(moved, stated) < rest_of(moved, ratio);
-    return follows_split(moved, ratio) && !is_corrected;
+    // Unless the row confirms it, what it leaves must be too small to be a split itself.
+    const bool is_confirmed = stated != 0 && !differ(stated, ratio);
+    return follows_split(moved, ratio) && !corrects(stated, ratio, moved) &&
+           (is_confirmed || rest_of(moved, ratio) <= std::log(1.2));
   };
   std::pair previous{UnixNanos::min(), 1.0};
   for (const auto& [time, ratio] : splits) {
@@ -279,7 +214,7 @@ bool JumpCheck::is_logged(const Series& series, const Change& change, double sta
     if (ratio == 1) continue;
     // One that may repeat a recent split is held against the prices by the log itself.
     const bool repeats =
-        (previous.first > time - kRecent && (previous.second > 1) == (ratio > 1)) ||
+        (previous.first > time - kSameSplit && (previous.second > 1) == (ratio > 1)) ||
         (has_own && (series.stretches.back().factor < 1) == (ratio > 1));
     const bool is_alone =
         previous.first <= from && splits.upper_bound(time) == splits.upper_bound(until);
@@ -297,7 +232,7 @@ bool JumpCheck::is_logged(const Series& series, const Change& change, double sta
             shown(census.name_of(change.row.symbol)), ratio, change.from.price, change.price,
             time.time_since_epoch() / 1s));
   }
-  return previous.first > from;
+  return previous.first > from ? previous.second : 0;
 }
 
 void JumpCheck::add_split(const std::string& symbol, UnixNanos time, double ratio,
@@ -320,14 +255,21 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   if (const auto stated = census.stated_splits().find(symbol);
       stated != census.stated_splits().end()) {
     ratio = stated_ratio(stated->second, change.from.time, row.time, moved);
+    for (auto next = stated->second.upper_bound(change.from.time);
+         next != stated->second.end() && next->first <= row.time; ++next) {
+      series.symbol->add_settled({change.from.time, row.time, next->second});
+    }
     if (is_stream_) {  // It has no end.
+      settle_until(symbol, change.from.time, census);
       stated->second.erase(stated->second.begin(), stated->second.upper_bound(change.from.time));
     }
   }
   // A new row's split is announced all the same, since the log that has it may not be the line's.
   const bool announces =
       options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;
-  const bool is_known = is_logged(series, change, ratio, census);
+  const double logged = logged_ratio(series, change, ratio, census);
+  const bool is_known = logged != 0 && !(series.earlier && corrects(ratio, logged, moved));
+  if (is_known) series.symbol->add_settled({change.from.time, row.time, logged});
   if (is_known && !announces) return;
   // Some vendors write old shares for new. Only a jump proves that.
   const bool is_inverse = ratio != 0 && rest_of(moved, 1 / ratio) < log_size(ratio) / 2;
@@ -348,9 +290,22 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
                                  change.price, in_utc(row.time));
   if (options_.jumps == JumpRule::kRescale) {
     if (!is_stated) ratio = round_ratio(moved);
+    if (is_known && follows_split(moved, logged)) ratio = logged;
+    const double rival = is_stated || is_known || series.earlier ? 0 : rival_of(moved, ratio);
+    if (rival != 0 && can_spoil(change)) {
+      throw UnclearBar(
+          row, census, {},
+          fmt::format(
+              "{}, which may be a split by {:g} or by {:g}; state it in a column `split` or "
+              "with `comove split`, or give --jumps keep if it is a true move",
+              what, std::max(ratio, 1 / ratio), rival));
+    }
+    series.symbol->add_settled({change.from.time, row.time, ratio});
     // Each of a symbol's venues shows its split.
     const auto [found, is_new] = found_at_.try_emplace(symbol, change.since);
-    const bool is_moot = series.earlier && row.time <= series.stored->returns_from;
+    const bool is_moot = series.earlier && options_.stored_moves &&
+                         !holds_as_move(options_.stored_moves(symbol, change.since),
+                                        logged == 0 ? ratio : ratio / logged);
     if (!is_moot && (is_new || found->second <= change.from.time)) {
       found->second = change.since;
       add_split(symbol, as_logged(change.since, census), ratio, census);
@@ -375,56 +330,10 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   census.report().note(is_named ? what : "and so do further bars");
 }
 
-/// A split that no price follows in this input would be lost before the next is fed.
-void JumpCheck::take_trailing_splits(Census& census) {
-  if (census.stated_splits().empty() || !options_.has_sequel) return;
-  load_earlier();
-  std::map<std::string_view, UnixNanos> lasts;
-  for (std::size_t listing = 0; listing < series_.size(); ++listing) {
-    if (series_[listing].stretches.empty()) continue;
-    UnixNanos& last = lasts[census.name_of(static_cast<SymbolId>(listing))];
-    last = std::max({last, series_[listing].first, series_[listing].last.time});
-  }
-  for (const auto& [symbol, stated] : census.stated_splits()) {
-    const StoredSymbol& stored = (*earlier_)[symbol];
-    if (!lasts.contains(symbol)) {
-      if (stored.last.price == 0) continue;
-      refuse_past_splits(symbol, stored, census);
-    }
-    const UnixNanos last = std::max(lasts[symbol], stored.last.time);
-    for (const auto& [time, ratio] : stated) {
-      const auto is_it = [&, at = time](const auto& logged) {
-        return logged.second != 1 && logged.first > last &&
-               std::chrono::abs(logged.first - at) <= kRecent;
-      };
-      if (time <= last) continue;
-      const auto logged = std::ranges::find_if(stored.splits, is_it);
-      const auto agrees = [&, stated_as = ratio](const auto& each) {
-        return is_it(each) && !differ(each.second, stated_as);
-      };
-      if (logged != stored.splits.end() && std::ranges::none_of(stored.splits, agrees)) {
-        throw Error(
-            "{} splits into {:g} new shares for one here, but into {:g} in the log; give `comove "
-            "split` the right ratio with --at {}. If the log's is right, give --jumps keep",
-            shown(symbol), ratio, logged->second, logged->first.time_since_epoch() / 1s);
-      }
-      if (logged != stored.splits.end() || stored.splits.contains(time)) continue;
-      const std::string what =
-          fmt::format("{} splits at {}, after its last price", shown(symbol), in_utc(time));
-      if (options_.jumps != JumpRule::kRescale) {
-        throw Error(
-            "{}; give --jumps rescale if its next prices will be as they trade, or --jumps keep",
-            what);
-      }
-      // A whole second, so that `comove split` can name it.
-      add_split(symbol, std::max(time, as_logged(lasts[symbol], census) + 1ns), ratio, census);
-      census.report().note(what);
-    }
-  }
-}
-
 void JumpCheck::finish(Census& census) {
-  take_trailing_splits(census);
+  for (const auto& [symbol, stated] : census.stated_splits()) {
+    settle_until(symbol, UnixNanos::max(), census);
+  }
   if (options_.jumps != JumpRule::kRescale || options_.takes_splits) return;
   for (std::size_t listing = 0; listing < series_.size(); ++listing) {
     check_range(series_[listing], census.name_of(static_cast<SymbolId>(listing)));

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,6 +44,24 @@ class JumpCheck {
     double most = 0;
   };
 
+  /// A split of that ratio is accounted for, if it is stated within these times.
+  struct Settled {
+    UnixNanos after;
+    UnixNanos until;
+    double ratio = 0;
+  };
+
+  struct Symbol {
+    /// The times of its first and last price in this input, on any venue.
+    UnixNanos first = UnixNanos::max();
+    UnixNanos last;
+    std::vector<SymbolId> listings;
+    std::vector<Settled> settled;
+
+    void add_settled(Settled more);
+    bool has_settled(UnixNanos time, double ratio) const;
+  };
+
   struct Series {
     EarlierPrice last;
     /// The last price of an earlier time than that one's.
@@ -53,8 +70,7 @@ class JumpCheck {
     /// The price from before this input, until a row follows it.
     std::optional<EarlierPrice> earlier;
     const StoredSymbol* stored = nullptr;
-    /// The time of its first price in this input.
-    UnixNanos first = UnixNanos::max();
+    Symbol* symbol = nullptr;
 
     long double scale_at(UnixNanos time) const;
   };
@@ -73,23 +89,35 @@ class JumpCheck {
   Series& series_of(const Quote& row, double price, Census& census);
   void load_earlier();
   void take_repeat(Series& series, const Quote& row, double price, Census& census);
-  void check_late_split(const StatedSplit& split, Census& census) const;
-  /// Whether the log has a split for the change. Throws UnclearBar if a new price belies it.
-  bool is_logged(const Series& series, const Change& change, double stated, const Census& census);
+  /// The ratio of the split that the log has for the change, or 0. Throws UnclearBar if a new price
+  /// belies it.
+  double logged_ratio(const Series& series, const Change& change, double stated,
+                      const Census& census);
   bool is_unstated_jump(const Change& change, const Census& census) const;
   bool can_spoil(const Change& change) const;
   void take_change(Series& series, const Change& change, Census& census);
   UnixNanos as_logged(UnixNanos time, const Census& census);
   void add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census) const;
-  void take_trailing_splits(Census& census);
+
+  /// Sees to it that each split which is stated up to that time is announced, is in the log, or
+  /// makes no move there. Throws Error for any other.
+  void settle_until(const std::string& name, UnixNanos until, Census& census);
+  void settle(const StatedSplit& split, const Symbol& symbol, Census& census);
+  void settle_ahead(const StatedSplit& split, const Symbol& symbol, const StoredSymbol& stored,
+                    Census& census);
+  void settle_passed(const StatedSplit& split, const Symbol& symbol) const;
+  void settle_stored(const StatedSplit& split, const Symbol& symbol, const StoredSymbol& stored,
+                     Census& census) const;
+  /// True if it may.
+  static bool holds_as_move(const StoredMoves& moves, double ratio);
+
   void check_range(const Series& series, const std::string& symbol) const;
 
   const ReadOptions& options_;
   std::optional<std::map<std::string, StoredSymbol>> earlier_;
   /// By symbol, the time of the last split that was found.
   std::map<std::string, UnixNanos> found_at_;
-  /// The symbols of which the input has had a price, on any venue.
-  std::set<std::string> priced_;
+  std::map<std::string, Symbol> symbols_;
   std::optional<Duration> bar_delay_;
   /// By listing.
   std::vector<Series> series_;

@@ -1,5 +1,6 @@
 #include "files/last_row.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -11,6 +12,8 @@
 
 #include "files/batch.hpp"
 #include "files/csv.hpp"
+#include "files/split_ratios.hpp"
+#include "files/unclear_bar.hpp"
 
 namespace comove {
 namespace {
@@ -67,7 +70,14 @@ bool is_being_written(const std::filesystem::path& path) {
 bool looks_cut(const Layout& layout, std::string_view before, std::string_view row,
                const ReadOptions& options) {
   const Batch last = parse_batch(layout, row, options, BatchOrder::kAsWritten);
-  if (last.quotes.empty()) return false;
+  const std::size_t column = layout.headings.size() - 1;
+  const bool ends_in_ratio = std::ranges::count(layout.series, column, &Layout::Series::split) != 0;
+  if (ends_in_ratio && row.ends_with('.')) return true;
+  if (last.quotes.empty()) {
+    // Without a price, nothing but its ratio is a reason for the row.
+    const bool lacks_price = last.skipped[static_cast<std::size_t>(Skip::kNoPrice)].count != 0;
+    return ends_in_ratio && lacks_price && absl::ascii_isdigit(row.back());
+  }
   const Quote& quote = last.quotes.back();
   const Batch::Listing& own = last.listings[index(quote.symbol)];
   const Batch earlier = parse_batch(layout, before, options, BatchOrder::kAsWritten);
@@ -76,7 +86,12 @@ bool looks_cut(const Layout& layout, std::string_view before, std::string_view r
     return earlier.listings[index(other.symbol)].key == own.key;
   });
 
-  const std::size_t column = layout.headings.size() - 1;
+  if (ends_in_ratio) {
+    if (previous == backwards.end()) return !last.splits.empty();
+    const double ratio = last.splits.empty() ? 1 : last.splits.back().ratio;
+    const double change = middle_of(quote) / middle_of(*previous);
+    return std::min(log_size(change), rest_of(change, ratio)) > std::log(1.15);
+  }
   if (layout.symbol == column) {
     return previous == backwards.end() &&
            std::ranges::any_of(earlier.listings, [&](const Batch::Listing& other) {

@@ -14,7 +14,8 @@ namespace comove {
 bool is_being_written(const std::filesystem::path& path);
 
 /// Whether the last cell of `row` has lost its end, to judge by the rows `before` it: a price lacks
-/// whole digits or decimals that all others have, or a new symbol is the start of a known one.
+/// whole digits or decimals that all others have, a new symbol is the start of a known one, or no
+/// price bears out a split's ratio.
 bool looks_cut(const Layout& layout, std::string_view before, std::string_view row,
                const ReadOptions& options);
 

@@ -39,8 +39,15 @@ struct StoredSymbol {
   EarlierPrice last;
   /// The ratios of its splits. That of one which has been withdrawn is 1.
   std::map<UnixNanos, double> splits;
-  /// No return of the log's present windows spans an earlier time.
-  UnixNanos returns_from = UnixNanos::min();
+};
+
+/// How a symbol's price has moved in a log from some time on.
+struct StoredMoves {
+  /// Its first few prices, each over the one before it, with the log's splits taken out. It is
+  /// absent if the log cannot be read, or has sealed none of the symbol's prices.
+  std::optional<std::vector<double>> changes;
+  /// Why the log cannot be read.
+  std::string failure;
 };
 
 /// How to read a quote file. Whatever is left empty is worked out from the file.
@@ -100,8 +107,8 @@ struct ReadOptions {
   /// Gives what is already stored of each symbol where these quotes are going. It is
   /// called once, if there are bars to check. May be empty.
   std::function<std::map<std::string, StoredSymbol>()> earlier_prices;
-  /// Rows from this time on follow stored prices that cannot be read.
-  UnixNanos unchecked_from = UnixNanos::max();
+  /// Called after that, for a split among the prices that may be stored. May be empty.
+  std::function<StoredMoves(const std::string& symbol, UnixNanos from)> stored_moves;
 
   /// The settings that the quotes are read for. The step decides whether a bar's time must move,
   /// the gap which jumps make a return, and the spread which quotes are reported as unusable.

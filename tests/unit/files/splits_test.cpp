@@ -182,9 +182,22 @@ TEST_F(FileSplits, NoneMayBeWrittenInManyWays) {
   }
 }
 
-TEST_F(FileSplits, AnUnstatedOneKeepsItsUsualRatioOnALivelyDay) {
-  EXPECT_THAT(splits_in(two_days(100, 10.8, "")), ElementsAre("A 03-06 10:1"));
-  EXPECT_THAT(splits_in(two_days(110, 10, "")), ElementsAre("A 03-06 10:1"));
+TEST_F(FileSplits, AnUnstatedOneHasItsUsualRatioUnlessAnotherFitsFarBetter) {
+  EXPECT_THAT(splits_in(two_days(100, 10.4, "")), ElementsAre("A 03-06 10:1"));
+  EXPECT_THAT(splits_in(two_days(100, 54, "")), ElementsAre("A 03-06 2:1"));
+  EXPECT_THAT(splits_in(two_days(10, 208, "")), ElementsAre("A 03-06 1:20"));
+  EXPECT_THAT(error_in(two_days(100, 10.8, "")), HasSubstr("by 10 or by 9;"));
+  EXPECT_THAT(error_in(two_days(110, 10, "")), HasSubstr("by 10 or by 11;"));
+  EXPECT_THAT(splits_in(two_days(100, 10.8, "10")), ElementsAre("A 03-06 10:1"));
+}
+
+TEST_F(FileSplits, AStreamRefusesALateOneWhateverCameSince) {
+  for (const char* rest :
+       {"2024-05-07,A,101,\n2024-03-06,A,,1.5\n", "2024-03-07,A,50,2\n2024-03-06,A,,1.5\n",
+        "2024-03-07,A,101,\n2024-03-06,A,100,1.5\n"}) {
+    EXPECT_THAT([&] { followed(two_days(150, 100, "") + rest); },
+                ThrowsMessage<Error>(HasSubstr("comes after the price")));
+  }
 }
 
 TEST_F(FileSplits, OneThatSeveralVenuesShowIsFoundOnce) {

@@ -1,6 +1,16 @@
 #include "roles/gateway/leader.hpp"
 
 namespace comove {
+namespace {
+
+/// By more than a vendor's rounding.
+bool contradicts(const wire::Split& a, const wire::Split& b) {
+  const auto [less, more] =
+      std::minmax({__int128_t{a.shares()} * b.per(), __int128_t{b.shares()} * a.per()});
+  return more * 100 > less * 102;
+}
+
+}  // namespace
 
 wire::SplitReceipt Leader::take(const wire::Split& split) {
   wire::SplitReceipt receipt;
@@ -19,6 +29,13 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
     receipt.set_is_late(book.is_late(split));
     receipt.set_refusal(to_string(split) +
                         " has been withdrawn, and only `comove split` can announce it again");
+    return receipt;
+  }
+  if (known != nullptr && !split.replaces() && contradicts(*known, split)) {
+    receipt.set_is_late(book.is_late(split));
+    receipt.set_refusal(
+        fmt::format("the log has {}, not {}:{}, and only `comove split` corrects it",
+                    to_string(*known), split.shares(), split.per()));
     return receipt;
   }
   if (split.stated_ns() != 0 && split.stated_ns() < receipt.stated_ns()) {

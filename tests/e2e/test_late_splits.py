@@ -1,0 +1,126 @@
+"""A split that a row states is announced, is in the log, makes no move there, or fails its run."""
+
+import shutil
+
+import pytest
+
+from e2e.test_unlike_bars import closes, date
+from support import LocalCluster, comove
+from support.nodes import NodeCluster
+from support.planned import PlannedCluster
+from support.vendor_files import DAILY
+
+RESCALE = ["--jumps", "rescale"]
+
+
+def prices(path, days, more=""):
+    """A splits on day 10, and only `more` may say so."""
+    path.write_text(closes(path, days, 10, 1.5).read_text().replace(",1.5\n", ",1\n") + more)
+    return path
+
+
+@pytest.mark.parametrize("stored, first", [(15, 12), (45, 45)], ids=["overlap", "over-30-days"])
+def test_a_late_split_that_the_window_holds_fails_the_run(tmp_path, stored, first):
+    with LocalCluster(tmp_path / "data", "--searchers", 1, *DAILY, "--window", 50) as cluster:
+        cluster.run("feed", prices(tmp_path / "a.csv", range(stored)), *RESCALE)
+        late = prices(tmp_path / "b.csv", range(first, 50), f"{date(10)},A,,1.5\n")
+        done = cluster.run("feed", late, "--after", "stored", *RESCALE, check=False)
+        assert done.returncode == 0 or "split" in done.stderr
+        assert done.returncode == 1
+
+
+def test_without_the_view_token_a_halted_symbols_split_is_logged_or_refused(tmp_path):
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        (held := tmp_path / "producer/credentials").mkdir(parents=True)
+        for name in "authority.pem", "feed.token":
+            shutil.copy(cluster.folder / "credentials" / name, held)
+        own = ["--cluster", shutil.copy(cluster.file, held.parent), *RESCALE]
+        comove("feed", prices(tmp_path / "a.csv", range(8)), *own)
+        halted = prices(tmp_path / "b.csv", range(8, 11))
+        rows = [row for row in halted.read_text().splitlines() if ",A," not in row]
+        halted.write_text("\n".join([*rows, f"{date(10)},A,,1.5\n"]))
+        done = comove("feed", halted, *own, check=False)
+        if done.returncode != 0:
+            assert "split" in done.stderr
+            return
+        comove("feed", prices(tmp_path / "c.csv", range(11, 14)), *own)
+        quotes = cluster.run("export", "quotes").stdout
+        assert "split" in quotes.splitlines()[0]
+
+
+def test_a_late_split_in_the_windows_oldest_return_fails_the_run(tmp_path):
+    settings = "step = 86400\nwindow = 25\nlist_reach = 25"
+    with NodeCluster(tmp_path / "data", settings, gateway=1) as cluster:
+        cluster.run("feed", prices(tmp_path / "a.csv", range(35)), *RESCALE)
+        late = prices(tmp_path / "b.csv", range(35, 50), f"{date(10)},A,,1.5\n")
+        done = cluster.run("feed", late, *RESCALE, check=False)
+        assert done.returncode == 0 or "split" in done.stderr
+        assert done.returncode == 1
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with NodeCluster(tmp_path / "data", "step = 86400\nwindow = 20\nlist_reach = 20",
+                     gateway=1) as running:
+        yield running
+
+
+@pytest.mark.parametrize("days, flags", [(range(60, 62), []), (range(62), []),
+                                         (range(5, 15), ["--after", "stored"])],
+                         ids=["next", "grown", "reissued"])
+def test_so_does_one_that_only_past_results_hold(cluster, tmp_path, days, flags):
+    cluster.run("feed", prices(tmp_path / "a.csv", range(60)), *RESCALE)
+    late = prices(tmp_path / "a.csv", days, f"{date(10)},A,,1.5\n")
+    done = cluster.run("feed", late, *flags, *RESCALE, check=False)
+    assert done.returncode == 1 and f'split of "A" at {date(10)}' in done.stderr
+
+
+@pytest.mark.parametrize("first", [10, 12, 15])
+def test_adjusted_prices_may_list_their_past_splits(cluster, tmp_path, first):
+    cluster.run("feed", closes(tmp_path / "a.csv", range(15)), *RESCALE)
+    path = closes(tmp_path / "b.csv", range(first, 20))
+    path.write_text(f"{path.read_text()}{date(10)},A,,1.5\n")
+    assert "makes no move" in cluster.run("feed", path, "--after", "stored", *RESCALE).stderr
+
+
+def test_a_ratio_that_a_file_corrects_too_late_fails_one_run(cluster, tmp_path):
+    for ratio, end, code in (2, 15, 0), (1.5, 16, 1), (1.5, 17, 0):
+        path = prices(tmp_path / "a.csv", range(end), f"{date(10)},A,,{ratio}\n")
+        done = cluster.run("feed", path, *RESCALE, check=False)
+        assert done.returncode == code and ("not 3:2" in done.stderr) == (ratio == 1.5)
+
+
+def test_a_file_of_splits_alone_names_them(cluster, tmp_path):
+    (path := tmp_path / "a.csv").write_text(f"date,symbol,close,split\n{date(10)},A,,1.5\n")
+    done = cluster.run("feed", path, *RESCALE, check=False)
+    assert done.returncode == 1 and f'"A" at {date(10)}' in done.stderr
+
+
+def test_a_folders_list_of_splits_is_not_skipped(tmp_path):
+    prices(tmp_path / "a.csv", range(15))
+    (tmp_path / "splits.csv").write_text(f"symbol,ex_date,split_ratio\nA,{date(10)},3:2\n")
+    assert "splits.csv: lists splits" in comove("read", tmp_path, *DAILY, check=False).stderr
+    comove("read", tmp_path, *DAILY, "--jumps", "keep")
+
+
+def test_prices_that_follow_another_ratio_than_the_logs_stop_the_run(cluster, tmp_path):
+    cluster.run("split", "A", "2:1", "--at", f"{date(10)}T00:00Z")
+    path = closes(tmp_path / "a.csv", range(15), 10, 3)
+    done = cluster.run("feed", path, *RESCALE, check=False)
+    assert done.returncode == 1 and "the log has a split" in done.stderr
+    cluster.run("split", "A", "3:1", "--at", f"{date(10)}T00:00Z")
+    cluster.run("feed", path, *RESCALE)
+
+
+@pytest.mark.parametrize("row, lost, logged", [("100,1.5", 1, "3:2"), ("100,1.5", 2, "3:2"),
+                                               ("60,2.5", 2, "5:2"), (",25", 1, "25:1")])
+def test_a_last_row_that_is_cut_inside_its_ratio_waits(cluster, tmp_path, row, lost, logged):
+    text = f"date,symbol,close,split\n{date(0)},A,151,1\n{date(1)},A,150,1"
+    (path := tmp_path / "a.csv").write_text(text)
+    cluster.run("feed", path, *RESCALE)
+    text += f"\n{date(2)},A,{row}"
+    path.write_text(text[:-lost])
+    assert "may be cut short" in cluster.run("feed", path, *RESCALE, check=False).stderr
+    path.write_text(text + "\n")
+    cluster.run("feed", path, *RESCALE)
+    assert logged in cluster.run("export", "quotes").stdout
