@@ -100,6 +100,32 @@ bool may_be_symbol(const std::string& cell) {
   return fits(cell, form);
 }
 
+bool is_label(const std::string& cell) {
+  static const std::regex form{
+      "NYSE|NASDAQ|AMEX|ARCA|BATS|OTC|LSE|TSE|TSX|NSE|BSE|ASX|HKEX|XETRA|XNYS|XNAS|XLON|"
+      "USD|EUR|GBP|JPY|CHF|CAD|AUD|HKD|INR|CNY|LONG|SHORT|BUY|SELL"};
+  return fits(cell, form);
+}
+
+bool may_be_ticker(const std::string& cell) {
+  static const std::regex form{"(?![A-Z][a-z]+$)(?=.*[A-Za-z])[^ ]+( [A-Z]{2}( Equity)?)?"};
+  return is_figure(cell) ? is_numeric_code(cell) : fits(cell, form) && !is_label(cell);
+}
+
+/// Numbers after a symbol are values, unless one starts with 0 or has symbols in its column.
+bool may_be_listed(const Cells& cells, bool is_first) {
+  std::set<std::string> listed;
+  std::set<std::string> codes;
+  for (const std::string& cell : cells) {
+    if (is_plain_symbol(cell) && !is_label(cell)) listed.insert(cell);
+    if (is_numeric_code(cell)) codes.insert(cell);
+  }
+  if (!listed.empty() || is_first || (!codes.empty() && codes.begin()->starts_with('0'))) {
+    listed.merge(codes);
+  }
+  return listed.size() * 2 > cells.size();
+}
+
 bool is_name(const std::string& cell) {
   const bool is_word = absl::ascii_isupper(cell[0]) && absl::ascii_islower(cell[1]);
   return (is_word || cell.find(' ') != std::string::npos) &&
@@ -205,22 +231,10 @@ Cells from_bare_table(const std::vector<Cells>& columns, std::string_view first_
         std::ranges::count_if(std::set(cells.begin(), cells.end()), is_plain_symbol);
     if (symbols.empty() || plain > most) std::tie(symbols, most) = std::tie(cells, plain);
   }
-  const auto is_long = [](const std::string& cell) {
-    return cell.size() > 5 && std::ranges::all_of(cell, absl::ascii_isalpha);
+  const auto is_rival = [&](const Cells& cells) {
+    return cells != symbols && may_be_listed(cells, &cells == columns.data());
   };
-  if (std::ranges::all_of(columns[0], is_numeric_code) && std::ranges::any_of(symbols, is_long)) {
-    throw unclear_row(first_line);
-  }
-  // XOM, CVX, 7203 has no values, unlike XOM, NYSE, 7200.
-  const auto may_be_listed = [](const Cells& cells) {
-    return std::set(cells.begin(), cells.end()).size() == cells.size() &&
-           std::ranges::all_of(cells, [](const std::string& cell) {
-             static const std::regex form{"[A-Z][A-Z.-]{0,4}|[0-9]{3,5}[1-9]"};
-             return fits(cell, form);
-           });
-  };
-  if (!others.empty() && columns.size() > others.size() + 1 &&
-      std::ranges::all_of(columns, may_be_listed)) {
+  if (!symbols.empty() && !others.empty() && std::ranges::any_of(columns, is_rival)) {
     throw unclear_row(first_line);
   }
   bool is_unclear = false;
@@ -307,20 +321,24 @@ bool is_rival(const Column& other, const Column& qualified) {
          !are_names(other.symbols) && distinct(other.symbols) >= distinct(qualified.symbols);
 }
 
-bool is_foreign(const std::string& heading) {
-  static const std::regex form{".*(benchmark|currency|etf|hedge|index|parent|proxy|sector).*",
-                               std::regex::icase};
+bool is_not_held(const std::string& heading) {
+  static const std::regex form{".*(benchmark|hedge|parent|proxy).*", std::regex::icase};
   return fits(heading, form);
 }
 
-/// Whether most rows have a ticker of their own in that column.
-bool has_tickers(const std::vector<Cells>& rows, std::size_t at) {
-  static const std::regex form{"[A-Z][A-Z.-]{0,6}"};
+bool is_foreign(const std::string& heading) {
+  static const std::regex form{".*(currency|etf|index|sector).*", std::regex::icase};
+  return is_not_held(heading) || fits(heading, form);
+}
+
+/// Whether that column has nearly as many different tickers as `symbols`, or more.
+bool has_tickers(const std::vector<Cells>& rows, std::size_t at, const Cells& symbols) {
   std::set<std::string> tickers;
   for (const Cells& row : rows) {
-    if (at < row.size() && fits(row[at], form)) tickers.insert(row[at]);
+    if (at < row.size() && may_be_ticker(row[at])) tickers.insert(row[at]);
   }
-  return tickers.size() > 1 && tickers.size() * 4 > rows.size() * 3;
+  return tickers.size() > 1 &&
+         tickers.size() * 4 > std::set(symbols.begin(), symbols.end()).size() * 3;
 }
 
 /// Some words surely do, if the row's own symbol is beside them.
@@ -351,9 +369,10 @@ Cells from_table(std::string_view head, bool is_first, Lines lines) {
     }
   }
   const Column& best = *std::ranges::max_element(columns, {}, &Column::weight);
-  if (best.weight == 0) throw no_heading(head);
+  if (best.weight == 0 || is_not_held(best.heading)) throw no_heading(head);
   for (std::size_t at = 0; at < columns.size(); ++at) {
-    if (columns[at].rank == kNone && is_foreign(best.heading) && has_tickers(rows, at)) {
+    if (columns[at].rank == kNone && is_foreign(best.heading) &&
+        has_tickers(rows, at, best.symbols)) {
       throw no_heading(head);
     }
   }

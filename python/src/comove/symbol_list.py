@@ -30,8 +30,12 @@ HEADINGS = [
 ]
 SHORT_HEADINGS = [(CODES, "[Ss]ym|[Cc]odes?|[Rr]ic"), (NAMES, "[Ss]tocks?|[Nn]ames?")]
 """These count only in the first row, and not in capitals, since SYM is a symbol."""
-FOREIGN = re.compile("(?ai)benchmark|currency|etf|hedge|index|parent|proxy|sector")
-TICKER = re.compile("[A-Z][A-Z.-]{0,6}")
+NOT_HELD = re.compile("(?ai)benchmark|hedge|parent|proxy")
+FOREIGN = re.compile(NOT_HELD.pattern + "|currency|etf|index|sector")
+LABEL = re.compile("NYSE|NASDAQ|AMEX|ARCA|BATS|OTC|LSE|TSE|TSX|NSE|BSE|ASX|HKEX|XETRA|XNYS|XNAS|"
+                   "XLON|USD|EUR|GBP|JPY|CHF|CAD|AUD|HKD|INR|CNY|LONG|SHORT|BUY|SELL")
+CODE = re.compile("[0-9]{4,6}")
+"""As in Tokyo, Hong Kong and Shanghai."""
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
 FIGURE = re.compile("[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?")
 NO_VALUE = re.compile("(?ai)n/?a|nan|none|null|-?inf")
@@ -142,10 +146,12 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
     if not columns:
         raise _no_heading(head)
     best, *others = sorted(columns, key=lambda column: -column.weight)
+    if NOT_HELD.search(best.heading):
+        raise _no_heading(head)
     for at, heading in enumerate(headings):
         if _rank(heading, is_first) == NONE and FOREIGN.search(best.heading):
-            tickers = {cell for row in rows for cell in row[at:at + 1] if TICKER.fullmatch(cell)}
-            if len(tickers) > max(1, len(rows) * 0.75):
+            tickers = {cell for row in rows for cell in row[at:at + 1] if _may_be_ticker(cell)}
+            if len(tickers) > max(1, len({*best.symbols}) * 0.75):
                 raise _no_heading(head)
     for other in others:
         unlike = sum(map(operator.ne, other.cells, best.cells))
@@ -182,11 +188,10 @@ def _without_heading(lines: list[str]) -> list[str]:
                 raise _no_heading(lines[0])
         symbols = max((cells for cells in columns if all(map(_is_in_capitals, cells))),
                       key=lambda cells: len({*filter(_is_plain_symbol, cells)}), default=None)
-        has_codes = all(re.fullmatch("[0-9]{4,6}", cell) for cell in columns[0])  # As in Tokyo.
-        if has_codes and any(re.fullmatch("[A-Z]{6,}", cell) for cell in symbols or ()):
-            raise _unclear_row(lines[0])
         others = [cells for cells in columns if not any(map(_is_in_capitals, cells))]
-        if 0 < len(others) < len(columns) - 1 and all(map(_may_be_listed, columns)):
+        rivals = [cells for at, cells in enumerate(columns)
+                  if cells != symbols and _may_be_listed(cells, at == 0)]
+        if symbols and others and rivals:
             raise _unclear_row(lines[0])
         if symbols and not all(_may_be_symbol(cell) for cells in others for cell in cells):
             return list(symbols)
@@ -215,10 +220,20 @@ def _may_be_symbol(cell: str) -> bool:
     return bool(re.fullmatch("(?!(long|short|buy|sell)$)[a-z.]{1,5}([-./][a-z]{1,2})?", cell))
 
 
-def _may_be_listed(cells: tuple[str, ...]) -> bool:
-    """XOM, CVX, 7203 has no values, unlike XOM, NYSE, 7200."""
-    form = re.compile("[A-Z][A-Z.-]{0,4}|[0-9]{3,5}[1-9]")
-    return len({*cells}) == len(cells) and all(map(form.fullmatch, cells))
+def _may_be_ticker(cell: str) -> bool:
+    if FIGURE.fullmatch(cell):
+        return bool(CODE.fullmatch(cell))
+    form = "(?![A-Z][a-z]+$)(?=.*[A-Za-z])[^ ]+( [A-Z]{2}( Equity)?)?"
+    return bool(re.fullmatch(form, cell)) and not LABEL.fullmatch(cell)
+
+
+def _may_be_listed(cells: tuple[str, ...], is_first: bool) -> bool:
+    """Numbers after a symbol are values, unless one starts with 0 or has symbols in its column."""
+    listed = {cell for cell in cells if _is_plain_symbol(cell) and not LABEL.fullmatch(cell)}
+    codes = {*filter(CODE.fullmatch, cells)}
+    if listed or is_first or any(code.startswith("0") for code in codes):
+        listed |= codes
+    return len(listed) * 2 > len(cells)
 
 
 def _is_name(cell: str) -> bool:

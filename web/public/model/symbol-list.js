@@ -20,8 +20,14 @@ const HEADINGS = [
   [CODES, /^([Ss]ym|[Cc]odes?|[Rr]ic)$/, true],
   [NAMES, /^([Ss]tocks?|[Nn]ames?)$/, true],
 ];
-const FOREIGN = /benchmark|currency|etf|hedge|index|parent|proxy|sector/i;
-const TICKER = /^[A-Z][A-Z.-]{0,6}$/;
+const NOT_HELD = /benchmark|hedge|parent|proxy/i;
+const FOREIGN = new RegExp(`${NOT_HELD.source}|currency|etf|index|sector`, "i");
+const LABEL = new RegExp(
+  "^(NYSE|NASDAQ|AMEX|ARCA|BATS|OTC|LSE|TSE|TSX|NSE|BSE|ASX|HKEX|XETRA|XNYS|XNAS|XLON|" +
+    "USD|EUR|GBP|JPY|CHF|CAD|AUD|HKD|INR|CNY|LONG|SHORT|BUY|SELL)$",
+);
+/** As in Tokyo, Hong Kong and Shanghai. */
+const CODE = /^[0-9]{4,6}$/;
 const FIGURE = /^[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?$/;
 const NO_VALUE = /^(n\/?a|nan|none|null|-?inf)$/i;
 /** What a table has in place of a symbol. */
@@ -141,10 +147,11 @@ function fromTable(head, isFirst, lines) {
   const [best, ...others] = columns
     .filter((column) => !columns.some((other) => yieldsTo(column, other)))
     .sort((a, b) => b.weight - a.weight);
+  if (NOT_HELD.test(best.heading)) throw noHeading(head);
   for (const [at, heading] of headings.entries()) {
     if (rankOf(heading, isFirst) !== NONE || !FOREIGN.test(best.heading)) continue;
-    const tickers = new Set(holdings.map((row) => row[at]).filter((cell) => TICKER.test(cell)));
-    if (tickers.size > Math.max(1, holdings.length * 0.75)) throw noHeading(head);
+    const tickers = new Set(holdings.map((row) => row[at]).filter(mayBeTicker));
+    if (tickers.size > Math.max(1, new Set(best.symbols).size * 0.75)) throw noHeading(head);
   }
   for (const column of others) {
     const { heading, cells, weight } = column;
@@ -192,14 +199,13 @@ function withoutHeading(lines) {
     const [symbols] = columns
       .filter((cells) => cells.every(isInCapitals))
       .sort((a, b) => count(b) - count(a));
-    const hasCodes = columns[0].every((cell) => /^[0-9]{4,6}$/.test(cell)); // As in Tokyo.
-    if (hasCodes && symbols?.some((cell) => /^[A-Z]{6,}$/.test(cell))) throw unclearRow(lines[0]);
     const others = columns.filter((cells) => !cells.some(isInCapitals));
     const mayBeSymbols = (/** @type {string[]} */ cells) =>
       cells.every((cell) => /^(?!(long|short|buy|sell)$)[a-z.]{1,5}([-./][a-z]{1,2})?$/.test(cell));
-    if (others.length > 0 && columns.length > others.length + 1 && columns.every(mayBeListed)) {
-      throw unclearRow(lines[0]);
-    }
+    const hasRival = columns.some(
+      (cells, at) => cells.join() !== symbols?.join() && mayBeListed(cells, at === 0),
+    );
+    if (symbols && others.length > 0 && hasRival) throw unclearRow(lines[0]);
     if (symbols && !others.every(mayBeSymbols)) return symbols;
     if (symbols ? others.length > 0 : others.some((cells) => cells.every(isFigure))) {
       throw unclearRow(lines[0]);
@@ -235,10 +241,21 @@ const isSentence = (cell) =>
 /** @type {(cell: string) => boolean} */
 const isName = (cell) => /^[A-Z][a-z]| /.test(cell) && !/ equity$/i.test(cell);
 
-/** @type {(cells: string[]) => boolean} XOM, CVX, 7203 has no values, unlike XOM, NYSE, 7200. */
-const mayBeListed = (cells) =>
-  new Set(cells).size === cells.length &&
-  cells.every((cell) => /^([A-Z][A-Z.-]{0,4}|[0-9]{3,5}[1-9])$/.test(cell));
+function mayBeTicker(cell = "") {
+  if (FIGURE.test(cell)) return CODE.test(cell);
+  return /^(?![A-Z][a-z]+$)(?=.*[A-Za-z])[^ ]+( [A-Z]{2}( Equity)?)?$/.test(cell) && !LABEL.test(cell);
+}
+
+/**
+ * Numbers after a symbol are values, unless one starts with 0 or has symbols in its column.
+ * @type {(cells: string[], isFirst: boolean) => boolean}
+ */
+function mayBeListed(cells, isFirst) {
+  const listed = cells.filter((cell) => isPlainSymbol(cell) && !LABEL.test(cell));
+  const codes = cells.filter((cell) => CODE.test(cell));
+  const hasCodes = listed.length > 0 || isFirst || codes.some((code) => code.startsWith("0"));
+  return new Set(hasCodes ? [...listed, ...codes] : listed).size * 2 > cells.length;
+}
 
 /** @type {(cells: string[]) => boolean} */
 const areNames = (cells) => cells.filter(isName).length * 2 > cells.length;
