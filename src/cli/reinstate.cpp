@@ -48,8 +48,9 @@ void reinstate(const Reinstatement& wanted, CatalogSession& session, UnixNanos n
     session.change(change, "reinstated " + describe(held));
     fmt::print("Reinstated {}.\n", describe(held));
   };
-  std::ranges::for_each(tokens, give_back);
+  // A reader that waits for its token would give up on a view that is still held.
   std::ranges::for_each(views, give_back);
+  std::ranges::for_each(tokens, give_back);
   if (tokens.empty() && views.empty()) fmt::print("Nothing is held.\n");
 }
 

@@ -64,10 +64,21 @@ void watch(const WatchFlags& flags) {
     }
   };
   std::set<std::string> warned;
+  std::set<std::string> served;
+  std::set<std::string> lost;
+  const auto linked = [&](const std::string& view, std::size_t, bool is_up) {
+    served.insert(view);
+    if (is_up) lost.erase(view);
+  };
   const auto closed = [&](const std::string& view, const Address& publisher,
                           std::string_view reason, bool refused) {
     if (refused) {
-      throw Error("{} refused: {}", to_string(publisher), reason);
+      const bool is_new = lost.insert(view).second;
+      if (!served.contains(view) || lost.size() + finished >= results.size()) {
+        throw Error("{} refused: {}", to_string(publisher), reason);
+      }
+      if (is_new) spdlog::warn("view {} is refused, and the others go on: {}", view, reason);
+      return;
     }
     // Until there is a result, the cause is more likely a mistake than a failover.
     const bool is_news = results[view] == 0 && warned.insert(to_string(publisher)).second;
@@ -81,7 +92,8 @@ void watch(const WatchFlags& flags) {
     options.expander = std::make_shared<screen::Expander>();
     clients.emplace_back(env, cluster, options,
                          screen::Client::Handlers{.on_message = std::bind_front(show, view),
-                                                  .on_close = std::bind_front(closed, view)});
+                                                  .on_close = std::bind_front(closed, view),
+                                                  .on_link = std::bind_front(linked, view)});
   }
   const Handle interrupt = env.on_interrupt([&] { env.stop(); });
   env.run();

@@ -16,7 +16,7 @@ from urllib.parse import quote, urlencode
 from websockets.exceptions import WebSocketException
 
 from comove.cluster import Address, Cluster, as_cluster
-from comove.error import Error
+from comove.error import Error, Refused
 from comove.lean import LeanReader
 from comove.loop import iterate
 from comove.messages import Groups, GroupsFirstMessage, Heartbeat, Message, Stale, parse_message
@@ -30,6 +30,8 @@ LINKS = 2
 CHECK_PERIOD_S = 0.1
 RETRY_PAUSE_S = 0.2
 """The real pause is up to twice this, so that a crowd does not come back in waves."""
+LOST_PAUSE_S = 1.0
+"""The same for a view that is refused, while others go on."""
 MAX_DIAL_S = 24.0
 """Each dial that times out doubles the next one's time up to this, as handshakes may be queuing."""
 PROBE_PERIOD_S = 5.0
@@ -115,6 +117,7 @@ def subscribe_many(
     """Yields (view, message), where each view has the messages that `subscribe` would give.
 
     The views share connections. `after` is one version for all, or one for each view that it names.
+    A view that is refused later on, as when it is unshared, is stale while the others go on.
     """
     return iterate(subscribe_many_async(cluster, views, after, groups_first=groups_first))
 
@@ -153,23 +156,27 @@ async def _listen(
         raise Error("the cluster has no publisher")
     # While this is full the socket backs up, and the publisher skips versions and says so.
     news: News = asyncio.Queue(maxsize=1)
-    readers = [_Reader(cluster, batch, after, groups_first, news) for batch in _batches(views)]
-    links = [asyncio.create_task(reader.run(link))
-             for reader in readers for link in range(min(LINKS, len(cluster.publishers)))]
+    starts = after if isinstance(after, Mapping) else dict.fromkeys(views, after)
+    trackers = {view: Tracker(cluster.step_s, time.monotonic(), starts.get(view), view)
+                for view in views}
+    readers = _Readers(cluster, groups_first, news)
+    for batch in _batches(views):
+        readers.start({view: trackers[view] for view in batch})
     checked = time.monotonic()
     try:
-        while not (ended := [link for link in links if link.done()]):
+        while True:
+            await readers.replace_ended()
             try:
                 async with asyncio.timeout(CHECK_PERIOD_S):
                     tell_trackers = await news.get()
             except TimeoutError:
-                shown = [each for reader in readers for each in reader.check()]
+                shown = readers.check()
             else:
                 shown = tell_trackers() or []
                 # Other views, or links that fail again and again, can keep the queue busy for good.
                 if time.monotonic() >= checked + CHECK_PERIOD_S:
                     checked = time.monotonic()
-                    shown += [each for reader in readers for each in reader.check(is_busy=True)]
+                    shown += readers.check(is_busy=True)
             judged = time.monotonic()
             for place, (view, message) in enumerate(shown):
                 # The caller has had a turn since, for each message before this one.
@@ -177,12 +184,62 @@ async def _listen(
                     yield view, aged(message, time.monotonic() - judged)
                 else:
                     yield view, message
-        ended[0].result()
     finally:
-        # A socket that is being closed may swallow a cancellation.
-        while running := [link for link in links if link.cancel()]:
-            await asyncio.wait(running, timeout=CHECK_PERIOD_S)
-        await asyncio.gather(*links, return_exceptions=True)
+        await readers.close()
+
+
+class _LostViews(Error):
+    """Every publisher refuses these views, which had been served."""
+
+    def __init__(self, reason: str, views: list[str]) -> None:
+        super().__init__(reason)
+        self.views = views
+
+
+class _Readers:
+    """The readers of one subscription, each with the tasks of its links."""
+
+    def __init__(self, cluster: Cluster, groups_first: bool, news: News) -> None:
+        self._new_reader = partial(_Reader, cluster, groups_first=groups_first, news=news)
+        self._links_each = min(LINKS, len(cluster.publishers))
+        self._links: dict[_Reader, list[asyncio.Task[None]]] = {}
+
+    def start(self, trackers: dict[str, Tracker]) -> "_Reader":
+        reader = self._new_reader(trackers)
+        self._links[reader] = [asyncio.create_task(reader.run(link))
+                               for link in range(self._links_each)]
+        return reader
+
+    def check(self, *, is_busy: bool = False) -> list[Tagged]:
+        return [each for reader in self._links for each in reader.check(is_busy=is_busy)]
+
+    async def replace_ended(self) -> None:
+        """Gives each lost view a reader of its own. Raises Error once all are lost."""
+        for reader, links in list(self._links.items()):
+            try:
+                for link in filter(asyncio.Task.done, links):
+                    link.result()
+            except _LostViews as lost:
+                await _cancel(links)
+                del self._links[reader]
+                rest = dict(reader.trackers)
+                for view in lost.views:
+                    self.start({view: rest.pop(view)}).is_lost = True
+                if rest:
+                    # A refusal that no view explains is final if it comes again.
+                    self.start(rest).has_served = bool(lost.views)
+                if all(each.is_lost for each in self._links):
+                    raise Error(str(lost)) from None
+
+    async def close(self) -> None:
+        await _cancel([link for links in self._links.values() for link in links])
+
+
+async def _cancel(links: list[asyncio.Task[None]]) -> None:
+    # A socket that is being closed may swallow a cancellation.
+    while running := [link for link in links if link.cancel()]:
+        await asyncio.wait(running, timeout=CHECK_PERIOD_S)
+    await asyncio.gather(*links, return_exceptions=True)
 
 
 async def _hear(socket: Socket) -> str | bytes:
@@ -204,23 +261,23 @@ class _Reader:
     """The views that share connections, and their trackers."""
 
     def __init__(
-        self, cluster: Cluster, views: list[str], after: After, groups_first: bool, news: News
+        self, cluster: Cluster, trackers: dict[str, Tracker], groups_first: bool, news: News
     ) -> None:
+        self.trackers = trackers
+        self.has_served = False
+        self.is_lost = False
         self.serving: set[int] = set()
         self._cluster = cluster
         self._groups_first = groups_first
         self._dial_s = MAX_SILENCE_S
         self._tls = cluster.tls()
-        starts = after if isinstance(after, Mapping) else dict.fromkeys(views, after)
-        self._trackers = {view: Tracker(cluster.step_s, time.monotonic(), starts.get(view), view)
-                          for view in views}
         self._rotation = Rotation(cluster)
         self._refusers: set[Address] = set()
         self._news = news
 
     def check(self, *, is_busy: bool = False) -> list[Tagged]:
         now, is_behind = time.monotonic(), is_busy and bool(self.serving)
-        return [(view, each) for view, tracker in self._trackers.items()
+        return [(view, each) for view, tracker in self.trackers.items()
                 for each in tracker.check(now, is_behind=is_behind)]
 
     async def run(self, link: int) -> None:
@@ -230,29 +287,42 @@ class _Reader:
             await self._tell_all(Tracker.dialing, link, time.monotonic())
             trouble = await self._visit(link, publisher)
             log.info("leaving publisher %s: %s", publisher, trouble)
-            if self._refusers.issuperset(self._cluster.publishers):
-                if len(self._trackers) > 1:
-                    await asyncio.to_thread(self._require_views)
-                raise Error(trouble)
+            is_refused = self._refusers.issuperset(self._cluster.publishers)
+            if is_refused and self.is_lost:
+                (view,) = self.trackers
+                await self._news.put(partial(self._deliver, link, view, Stale(0, "refused")))
+            elif is_refused:
+                lost = list(self.trackers)
+                if len(lost) > 1:
+                    lost = await asyncio.to_thread(self._refused_views)
+                raise _LostViews(trouble, lost) if self.has_served else Error(trouble)
             self._rotation.give_back(link)
             await self._tell_all(Tracker.closed, link)
-            await asyncio.sleep(RETRY_PAUSE_S * random.uniform(1, 2))
+            pause_s = LOST_PAUSE_S if self.is_lost else RETRY_PAUSE_S
+            await asyncio.sleep(pause_s * random.uniform(1, 2))
 
     async def _tell_all(self, call: Callable[..., object], *arguments: object) -> None:
         def tell() -> None:
-            for tracker in self._trackers.values():
+            for tracker in self.trackers.values():
                 call(tracker, *arguments)
 
         await self._news.put(tell)
 
-    def _require_views(self) -> None:
+    def _refused_views(self) -> list[str]:
         """A WebSocket's refusal does not say which view it is about."""
+        refused = []
         with contextlib.closing(Publishers(self._cluster)) as publishers:
-            for view in self._trackers:
-                publishers.get("range", {"view": view})
+            for view in self.trackers:
+                try:
+                    publishers.get("range", {"view": view})
+                except Refused as refusal:
+                    if refusal.status != 404 or not self.has_served:
+                        raise
+                    refused.append(view)
+        return refused
 
     def _url(self, link: int, publisher: Address) -> str:
-        trackers = self._trackers.values()
+        trackers = self.trackers.values()
         query = {"cluster": self._cluster.id, "lean": "true"}
         if link > 0:
             query["spare"] = "true"
@@ -285,12 +355,13 @@ class _Reader:
             ) as socket:
                 self._refusers.discard(publisher)
                 self.serving.add(link)
+                self.has_served, self.is_lost = True, False
                 self._rotation.note_success(link)
                 self._dial_s = MAX_SILENCE_S
                 return await self._follow(link, socket)
         except Declined as error:
-            refused = 400 <= error.status < 500
-            trouble = REMEDIES.get(error.status, str(error))
+            refused = 400 <= error.status < 500 and not error.may_pass
+            trouble = REMEDIES.get(error.status, str(error)) if refused else str(error)
         except (OSError, WebSocketException, ValueError, LookupError, TypeError) as error:
             refused = isinstance(error, ssl.SSLCertVerificationError)
             trouble = str(error) or "no answer"
@@ -311,7 +382,7 @@ class _Reader:
         asked = -PROBE_PERIOD_S
         probing = False
         stale: dict[str, str] = {}
-        leans = {view: LeanReader() for view in self._trackers}
+        leans = {view: LeanReader() for view in self.trackers}
         first, shared_at = next(iter(leans)), time.monotonic()
         while not (len(stale) == len(leans) and has_spare and time.monotonic() >= patient_until):
             if not probing and time.monotonic() >= asked + PROBE_PERIOD_S:
@@ -321,7 +392,7 @@ class _Reader:
             document = json.loads(await _hear(socket))
             view = document.get("for", first)
             message = parse_message(leans[view].read(document))
-            if not self._trackers[view].admits(message):
+            if not self.trackers[view].admits(message):
                 return "another view is its first"
             match message:
                 case Groups():
@@ -341,7 +412,7 @@ class _Reader:
         return stale[first]
 
     def _deliver(self, link: int, view: str, message: Incoming) -> list[Tagged]:
-        tracker = self._trackers[view]
+        tracker = self.trackers[view]
         shown = tracker.receive(link, message, time.monotonic())
         if isinstance(message, Stale):
             # The link may close next, and the publisher's reason would go with it.

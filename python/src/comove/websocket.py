@@ -23,9 +23,10 @@ class Socket(Protocol):
 class Declined(Exception):
     """The server answered the request for a WebSocket with an HTTP error."""
 
-    def __init__(self, status: int) -> None:
+    def __init__(self, status: int, may_pass: bool = False) -> None:
         super().__init__(f"HTTP status {status}")
         self.status = status
+        self.may_pass = may_pass
 
 
 @asynccontextmanager
@@ -46,7 +47,8 @@ async def open_socket(
         async with connect(url, ssl=tls, **options) as socket:
             yield socket
     except InvalidHandshake as error:
-        status = getattr(getattr(error, "response", error), "status_code", None)
+        response = getattr(error, "response", error)
+        status = getattr(response, "status_code", None)
         if status is None:
             raise
-        raise Declined(status) from error
+        raise Declined(status, "Retry-After" in getattr(response, "headers", ())) from error

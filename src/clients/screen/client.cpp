@@ -142,8 +142,9 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
     if (error != beast::websocket::error::upgrade_declined) {
       return client_.drop(link_, error.message());
     }
-    const bool our_fault =
-        beast::http::to_status_class(response_.result()) == beast::http::status_class::client_error;
+    const bool our_fault = beast::http::to_status_class(response_.result()) ==
+                               beast::http::status_class::client_error &&
+                           response_.count(beast::http::field::retry_after) == 0;
     client_.drop(link_, fmt::format("{} {}", response_.result_int(), response_.body()), our_fault);
   }
 

@@ -132,6 +132,7 @@ users::Caller Access::authenticate(const Request& request) const {
   if (std::ranges::count(found, Verdict::kUndecided, &users::Finding::verdict) > 0) {
     throw cannot_check();
   }
+  if (std::ranges::any_of(found, &users::Finding::is_held)) throw HeldToken();
   throw Refusal(Status::unauthorized,
                 "{}sign in, or send the cluster's view token or a named token as Authorization: "
                 "Bearer",

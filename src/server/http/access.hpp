@@ -82,6 +82,13 @@ class Access {
   std::string page_policy_;
 };
 
+/// The refusal of a token that may be reinstated, so that its holder should try again.
+class HeldToken : public Refusal {
+ public:
+  HeldToken()
+      : Refusal(Status::unauthorized, "a restore holds this token until it is reinstated") {}
+};
+
 /// For a request whose credential cannot be checked now.
 Refusal cannot_check();
 

@@ -110,6 +110,10 @@ history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson
 void refuse_errors(const Api::Caller& caller, const auto& work) {
   try {
     work();
+  } catch (const HeldToken& held) {
+    Response response = error_response(held.status(), held.what());
+    response.set(Field::retry_after, "1");
+    caller.respond(std::move(response));
   } catch (const Refusal& refusal) {
     caller.respond(error_response(refusal.status(), refusal.what()));
   } catch (const Error& error) {

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "users/entries.hpp"
+#include "users/held_access.hpp"
 
 namespace comove::users {
 namespace {
@@ -47,7 +48,11 @@ Finding Keyring::identify(std::string_view secret, const Catalog* catalog, UnixN
   if (secret.starts_with(kTokenMark)) {
     if (catalog == nullptr) return {Verdict::kUndecided};
     const wire::CatalogEntry* entry = catalog->find(token_key(secret));
-    if (entry == nullptr) return {.may_be_new = true};
+    if (entry == nullptr) {
+      const wire::CatalogEntry* held = catalog->find(kHeldPrefix + token_key(secret));
+      if (held != nullptr) caller = caller_in(held->value());
+      return {.may_be_new = true, .is_held = caller && now < caller->until};
+    }
     caller = caller_in(entry->value());
   } else if (const auto grant = unseal("ticket", secret)) {
     caller = caller_in(*grant);

@@ -39,6 +39,8 @@ struct Finding {
   Caller caller;
   /// A newer catalog might make it valid.
   bool may_be_new = false;
+  /// It is a named token that a restore holds.
+  bool is_held = false;
 };
 
 /// Tells whom a secret stands for. A secret is a token file's, a named token or a ticket.
