@@ -8,7 +8,7 @@ import { Session } from "./data/session.js";
 import { Directory } from "./model/members.js";
 import { Screen } from "./screen.js";
 import { byId, setText } from "./ui/dom.js";
-import { forget, forgetOnHost, recall } from "./ui/memory.js";
+import { forget, forgetOnHost, recall, recallAnyones, rememberFor } from "./ui/memory.js";
 import { restoreTheme } from "./ui/theme.js";
 
 /** @import { Cluster } from "./data/types.js" */
@@ -25,7 +25,10 @@ let isReplaced = false;
 let ticket = null;
 const session = new Session(
   () => running,
-  () => leave(),
+  (isRevoked) => {
+    if (isRevoked && recall()) forget();
+    leave();
+  },
 );
 const emptyBody = document.body.cloneNode(true);
 let hasLeft = false;
@@ -86,7 +89,9 @@ async function start() {
   const cluster = await api.cluster();
   const directory = new Directory(await api.instruments());
   isReplaced = false;
-  if (cluster.id === running?.cluster.id) return;
+  if (running && cluster.user !== running.cluster.user) leave();
+  if (hasLeft || cluster.id === running?.cluster.id) return;
+  rememberFor(cluster.user);
   running?.screen.moveTo(api, cluster, directory);
   running = { api, cluster, screen: running?.screen ?? new Screen(api, cluster, directory) };
 }
@@ -141,6 +146,6 @@ signInDialog.onclose = () => refreshing.now();
 
 restoreTheme();
 // What a sign-out has ended must not wait for the next sign-in to be erased.
-recall();
+recallAnyones();
 refreshing.now();
 setInterval(() => refreshing.soon(), REFRESH_MS);

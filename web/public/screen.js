@@ -57,7 +57,7 @@ export class Screen {
   /** @type {Partial<Place> | null} That crowd as it was, until it has been found live. */
   #crowdAsItWas = null;
   #isSignedOut = false;
-  #isClosed = false;
+  #closing = new AbortController();
   #positions;
   #alerts;
   #memory;
@@ -161,7 +161,7 @@ export class Screen {
 
   /** It reads and draws nothing more. */
   close() {
-    this.#isClosed = true;
+    this.#closing.abort();
     this.#disconnect();
   }
 
@@ -179,7 +179,7 @@ export class Screen {
 
   /** @returns {void} */
   draw() {
-    if (this.#isClosed) return;
+    if (this.#closing.signal.aborted) return;
     if (this.#navigation.live.isWithdrawn) return this.#leaveWithdrawnView();
     if (this.#source.rewinds !== this.#navigation.rewinds) this.#forgetAnswers();
     const { cluster, study, symbols, inquiries } = this.#source;
@@ -309,7 +309,7 @@ export class Screen {
 
   #bindKeys() {
     const press = (/** @type {string} */ id) => () => byId(id).click();
-    bindKeys({
+    bindKeys(this.#closing.signal, {
       ArrowDown: () => this.#openNeighbour(1),
       ArrowUp: () => this.#openNeighbour(-1),
       ArrowLeft: ({ shiftKey }) => this.#navigation.step(shiftKey ? -LONG_STEP : -1),

@@ -16,6 +16,7 @@ const HEDGE_MS = 500;
 /** How often a change is sent again because another request came before it. */
 const MAX_RACES = 20;
 
+const FORBIDDEN = 403;
 export const [SIGNED_OUT, NOT_FOUND, OTHER_CLUSTER, CHANGED] = [401, 404, 409, 412];
 
 /** A publisher's answer that is not the one wanted. */
@@ -136,9 +137,16 @@ export class Api {
     return (this.#cluster = cluster);
   }
 
-  /** @returns {Promise<boolean>} Whether the session has been signed out or revoked. */
-  async hasEnded() {
-    return (await this.#json("/v1/session")).ended;
+  /**
+   * @returns {Promise<{ended: boolean, name: string | null}>} Whether the session has been signed
+   *   out or revoked, and who is signed in now.
+   */
+  session() {
+    return this.#json("/v1/session").catch((error) => {
+      // A page behind a proxy is a stranger to the other publishers once its ticket has run out.
+      if (!isRefusal(error, FORBIDDEN)) throw error;
+      return { ended: false, name: null };
+    });
   }
 
   async signOut() {

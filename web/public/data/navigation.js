@@ -40,6 +40,7 @@ export class Navigation {
   #group;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #addressTimer;
+  #isClosed = false;
 
   /**
    * @param {Api} api
@@ -59,6 +60,8 @@ export class Navigation {
   }
 
   close() {
+    this.#isClosed = true;
+    onpopstate = null;
     this.#changed = () => {};
     this.live.close();
     this.events.close();
@@ -89,6 +92,8 @@ export class Navigation {
    * @param {Scene} [meanwhile]
    */
   go(change, side, meanwhile) {
+    // The editor goes to its view once that is saved, which may be after a sign-out.
+    if (this.#isClosed) return;
     const [from, to] = [this.place, { ...this.place, ...change }];
     if (this.#mode !== "bad link") {
       if (formatPlace(from) === formatPlace(to)) return;

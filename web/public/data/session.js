@@ -1,10 +1,12 @@
-// Ends a tab's session when the user signs out in another, or the operator revokes it. The tab
-// would get nothing new, but would go on showing what it has.
+// Ends a tab's session when the user signs out in another, the operator revokes it, or its time is
+// up. The tab would get nothing new, but would go on showing what it has.
 
 /** @import { Api } from "./api.js" */
 /** @import { Cluster } from "./types.js" */
 
 const CHECK_MS = 4000;
+/** It is nobody's and opens no private view, so its page may wait for the next token. */
+const VIEW_TOKEN = "file:view";
 
 export class Session {
   /** It reaches the tabs of this address at once. */
@@ -14,12 +16,12 @@ export class Session {
 
   /**
    * @param {() => {api: Api, cluster: Cluster} | undefined} running
-   * @param {() => void} ended
+   * @param {(isRevoked: boolean) => void} ended
    */
   constructor(running, ended) {
     this.#running = running;
     this.#ended = ended;
-    if (this.#tabs) this.#tabs.onmessage = ended;
+    if (this.#tabs) this.#tabs.onmessage = () => ended(false);
     setInterval(() => this.check(), CHECK_MS);
   }
 
@@ -31,7 +33,10 @@ export class Session {
 
   async check() {
     const running = this.#running();
-    if (running?.cluster.ticket && (await running.api.hasEnded().catch(() => false))) this.#ended();
+    if (!running?.cluster.ticket) return;
+    const { user } = running.cluster;
+    const now = await running.api.session().catch(() => null);
+    if (now && (now.ended || (now.name ?? VIEW_TOKEN) !== user)) this.#ended(now.ended);
   }
 }
 

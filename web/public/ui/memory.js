@@ -3,6 +3,8 @@
 // All tabs share it, so no tab keeps a copy to write back. Remember is on exactly while something is
 // stored. When it comes on, each tab adds what the others lack. After that a tab changes only the
 // part that the user has just changed in it.
+//
+// It is stored with its user's name, and another user's tab never reads it.
 
 import { fullTime } from "../model/status.js";
 import { byId, setText } from "./dom.js";
@@ -24,8 +26,11 @@ import { store, stored } from "./storage.js";
 const [KEY, KEY_1] = ["comove-interests-2", "comove-interests-1"];
 const NO_ROOM = "The browser has no room to remember so many positions.";
 
-/** @returns {Kept | null} What was kept before a sign-out is erased instead. */
-export function recall() {
+/** @type {string | undefined} Whose tab this is, if the cluster has users. */
+let user;
+
+/** @returns {(Kept & {user?: string}) | null} What was kept before a sign-out is erased instead. */
+export function recallAnyones() {
   try {
     const kept = JSON.parse(stored(KEY) ?? stored(KEY_1) ?? "null");
     if (kept && lastSignOut() && kept.afterSignOut !== lastSignOut()) {
@@ -36,6 +41,23 @@ export function recall() {
   } catch {
     return null;
   }
+}
+
+/** What releases before 0.7.0 kept has no user's name. */
+export function recall() {
+  const kept = recallAnyones();
+  return (kept?.user ?? user) === user ? kept : null;
+}
+
+/**
+ * Erases what another user has left, and puts this one's name on what has none.
+ * @param {string | undefined} name
+ */
+export function rememberFor(name) {
+  user = name;
+  const kept = recall();
+  if (!kept) forget();
+  else if (kept.user !== user) keep(kept);
 }
 
 export function forget() {
@@ -61,7 +83,7 @@ function keep(kept) {
   const old = stored(KEY_1);
   store(KEY_1, null);
   const write = (/** @type {Holdings | null} */ holdings) =>
-    store(KEY, JSON.stringify({ ...kept, holdings, afterSignOut: lastSignOut() }));
+    store(KEY, JSON.stringify({ ...kept, holdings, user, afterSignOut: lastSignOut() }));
   // The positions matter more than the file that they were read from.
   const { holdings } = kept;
   const isKept =
