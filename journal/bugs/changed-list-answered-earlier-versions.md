@@ -4,17 +4,18 @@
 
 **How it showed.** A judge was paused for 6 s, and the view changed in the fifth. Five versions before `first_version` got the new symbols, so their replay changed.
 
-**Cause.** Judges and the leader bounded a result by the view's creation, not by its definition's.
+**Cause.** A definition was gone as soon as it was replaced, though sealed versions might await its results.
 
-**Fix.** Judges give a new definition no live version before the newest that was sealed at the change.
+**Fix.** Each version is answered by the definition that it was sealed under.
 
-**Cost.** Earlier live versions that had no result at the change are `never computed`.
+- The leader writes the first version that a definition answers into it. Judges, the leader and replay all go by that number.
+- If versions await the definition that a change replaces, the same change keeps it in the catalog, under `former/`. So judges and checkpoints get it with no new message. It is removed once they are answered or too old, or the view is dropped.
+- A judge keeps the drafts that a change leaves valid, and moves a view to its other worker only when it lacks no result.
 
-**Test.** `ListViews.AChangedListAnswersEarlierVersionsOnlyIfTheyAreInTurn`.
+The same number mends a kin. After a drop and a return between a seal and its result, that version was `not yet` for good. It is now `never computed`.
 
-**A failed attempt.** The first fix applied that bound to fed files too. Of 28 changes during a file of 3,000 versions, 27 then left 14 or 15 versions without a result, where none had before.
+**Cost.** Former definitions take up to 4 MiB of the catalog; beyond that their versions are skipped. Removing one takes a further change of the catalog. A view that has grown large shares the small views' worker until it has caught up.
 
-**Left open.** The newest sealed version, and those of a file that is being fed, still go to the new definition if they had no result at the change. Each result states its definition, but
-their replay changes as the result comes: `tests/bugs/test_changed_list.py`. Refusing the newest would skip a version at any change between a seal and its result.
-A change can also still skip versions of a fed file, by reading if the log has left a result undecided for 250 ms. On a saturated machine, 443 changes left 3 gaps of 2 versions.
-The whole fix, not yet tried, is that judges and the leader keep the former definition until it has answered its own versions.
+**Test.** `tests/e2e/test_changed_list.py`, and `ChangedLists.SkipNoVersionThatAwaitedItsResult`. The simulator checks each result against the definition at its seal, and `ListSabotage.AResultByADefinitionFromAfterItsSealIsCaught` shows that check bite.
+
+**Failed attempts.** The first fix only kept a new definition from earlier versions. Of 28 changes during a file of 3,000 versions, 27 then left 14 or 15 versions without a result. The second let it answer a fed file's versions and the newest live one, whose replay then changed as the result came. On a saturated machine 443 changes still left 3 gaps.

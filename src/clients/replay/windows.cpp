@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "catalog/list_view.hpp"
 #include "client/blocking.hpp"
 #include "comove/list_view.pb.h"
 #include "lists/cost.hpp"
@@ -287,7 +288,7 @@ class LogReader {
         read(std::bind_front(&Archive::first_result, &archive_, view, version)).definition();
     if (next == 0) next = read(std::bind_front(&Archive::ending, &archive_, view)).definition();
     std::optional<wire::ListView> list = read_definition(view, next);
-    const auto is_later = [&] { return list->defined_after() >= count(version); };
+    const auto is_later = [&] { return lists::is_too_new(*list, count(version)); };
     while (list && is_later() && list->replaces() != 0) {
       // Retention drops a definition only after all of its versions.
       std::optional<wire::ListView> earlier = find_definition(view, list->replaces());

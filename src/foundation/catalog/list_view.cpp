@@ -1,6 +1,7 @@
 #include "catalog/list_view.hpp"
 
 #include <algorithm>
+#include <charconv>
 #include <utility>
 
 #include "base/error.hpp"
@@ -32,13 +33,40 @@ Definition definition_in(const wire::CatalogEntry* entry) {
   if (list->defined_after() == 0) {
     list->set_defined_after(std::max<std::int64_t>(entry->sealed(), 1));
   }
-  if (list->created_after() == 0) list->set_created_after(list->defined_after());
   list->mutable_shared_after()->Resize(list->shares_size(), 0);
   std::ranges::replace(*list->mutable_shared_after(), 0, list->defined_after());
   std::uint64_t hash = stable_hash(list->view().SerializeAsString());
   for (const std::string& symbol : list->symbols()) hash = stable_hash(symbol, hash);
   list->set_fingerprint(hash);
   return list;
+}
+
+std::string former_key(std::string_view view, std::int64_t until) {
+  return fmt::format("{}{}/{}", kFormerPrefix, view, until);
+}
+
+std::string view_of_former(std::string_view key) {
+  key.remove_prefix(kFormerPrefix.size());
+  return std::string(key.substr(0, key.rfind('/')));
+}
+
+Formers find_formers(const Catalog& catalog, std::string_view view) {
+  Formers formers;
+  const std::string prefix = fmt::format("{}{}/", kFormerPrefix, view);
+  for (const auto& [key, entry] : catalog.starting_with(prefix)) {
+    auto list = std::make_shared<wire::ListView>();
+    if (!list->ParseFromString(entry.value()) || list->view().name() != view) continue;
+    std::int64_t until = 0;
+    std::from_chars(key.data() + prefix.size(), key.data() + key.size(), until);
+    formers[until] = std::move(list);
+  }
+  return formers;
+}
+
+Definition definition_for(std::int64_t version, const Definition& present, const Formers& formers) {
+  const auto former = formers.lower_bound(version);
+  const Definition& list = former == formers.end() ? present : former->second;
+  return present && !is_too_new(*list, version) ? list : nullptr;
 }
 
 std::uint64_t stable_hash(std::string_view text, std::uint64_t seed) {

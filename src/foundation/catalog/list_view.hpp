@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -20,6 +21,8 @@ inline const std::string kPlacePrefix = "place/";
 inline const std::string kJudgePrefix = "judge/";
 inline const std::string kRatePrefix = "rate/";
 inline const std::string kFencePrefix = "view-fence/";
+/// A replaced definition, while versions await its results. The key ends with the last of them.
+inline const std::string kFormerPrefix = "former/";
 /// The shares that a restore holds. They lapse once the view is written.
 inline const std::string kHeldSharesPrefix = "held/view/";
 
@@ -43,6 +46,20 @@ Definition definition_in(const wire::CatalogEntry* entry);
 inline Definition find_view(const Catalog& catalog, std::string_view name) {
   return definition_in(catalog.find(kViewPrefix + std::string(name)));
 }
+
+/// A view's replaced definitions, each by the last version that it answers.
+using Formers = std::map<std::int64_t, Definition>;
+
+std::string former_key(std::string_view view, std::int64_t until);
+std::string view_of_former(std::string_view key);
+Formers find_formers(const Catalog& catalog, std::string_view view);
+
+inline bool is_too_new(const wire::ListView& list, std::int64_t version) {
+  return version < (list.answers_from() != 0 ? list.answers_from() : list.defined_after() + 1);
+}
+
+/// The definition that answers a version. Null if none of these does.
+Definition definition_for(std::int64_t version, const Definition& present, const Formers& formers);
 
 /// The processor time that a judge has for one version of its list views. Every result is due
 /// within a fraction of a second, however long the step, and the whole market's views need time

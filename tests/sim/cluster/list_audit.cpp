@@ -38,6 +38,8 @@ void check_absences(const wire::ListResult& result, const Lives& lives, Names& b
 Lives for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
   Catalog catalog;
   Lives lives;
+  /// By version and key: the definition at the seal, or else the first before the next seal.
+  std::map<std::int64_t, std::map<std::string, lists::Definition>> due;
   for (const wire::Record& record : log.records) {
     if (record.has_seal()) {
       const auto keys = std::views::keys(catalog.starting_with(lists::kViewPrefix));
@@ -45,10 +47,15 @@ Lives for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
     }
     wire::CatalogChange change;
     if (record.has_catalog() && change.ParseFromString(record.catalog())) catalog.apply(change, {});
+    if (!lives.empty() && (record.has_seal() || record.has_catalog())) {
+      for (const auto& [key, entry] : catalog.starting_with(lists::kViewPrefix)) {
+        due[lives.rbegin()->first].try_emplace(key, lists::definition_in(&entry));
+      }
+    }
     wire::ListBatch batch;
     if (!batch.ParseFromString(record.lists())) breaches.emplace_back("a batch is malformed");
     for (const wire::ListResult& stored : batch.results()) {
-      const lists::Definition list = lists::find_view(catalog, stored.view());
+      const lists::Definition list = due[stored.version()][lists::kViewPrefix + stored.view()];
       if (!list || list->definition() != stored.definition()) {
         breaches.push_back(fmt::format("view {}: a definition not in force", stored.view()));
         continue;

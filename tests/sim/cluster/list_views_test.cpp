@@ -77,6 +77,7 @@ struct Firm {
 class ListsAmidFaults : public Seeded {};
 class ListsAndOneFault : public Seeded {};
 class ListsOfHistory : public Seeded {};
+class ChangedLists : public Seeded {};
 
 void expect_promises_amid_faults(Firm& firm) {
   Random& random = firm.world.random();
@@ -149,6 +150,39 @@ TEST_P(ListsOfHistory, GetEveryVersionFromSlowJudges) {
   EXPECT_THAT(audit_lists(scenario.history.logs.back(), desks.seen), IsEmpty());
 }
 
+TEST_P(ChangedLists, SkipNoVersionThatAwaitedItsResult) {
+  Firm firm(GetParam(), 2);
+  World& world = firm.world;
+  firm.add_screens();
+  const Version from = firm.scenario.now();
+  bool is_held = true;
+  const auto hold = [&](bool holds) {
+    is_held = holds && GetParam() % 2 == 0;
+    for (int judge = 1; judge <= 4; ++judge) {
+      world.machine(fmt::format("judge-{}", judge)).conditions.lanes_stalled = holds && !is_held;
+    }
+  };
+  world.network().inspector = [&](auto&, auto&, wire::Message& message) {
+    return !is_held || !message.has_lists() || !lists::list_message(message).has_proposed();
+  };
+  for (int round = 0; round < 3; ++round) {
+    hold(true);
+    for (int change = 0; change < 4; ++change) {
+      world.run_for(world.between(300ms, 600ms));
+      ASSERT_TRUE(firm.desks.define(view_name(0), world.random().chance(0.3)));
+    }
+    hold(false);
+    world.run_for(3s);
+  }
+  world.network().inspector = nullptr;
+  EXPECT_TRUE(firm.catch_up(1s));
+  EXPECT_EQ(firm.skipped(from), 0);
+  EXPECT_TRUE(firm.desks.catalog().starting_with(lists::kFormerPrefix).empty());
+  EXPECT_THAT(firm.audit(), IsEmpty());
+  EXPECT_THAT(find_breaches(firm.scenario.history), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ChangedLists, seeds(6), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, ListsOfHistory, seeds(3), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, ListsAmidFaults, seeds(16), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, ListsAndOneFault, seeds(36), testing::PrintToStringParamName());
@@ -320,6 +354,19 @@ TEST(ListSabotage, ALeaderThatCallsVersionsInForceAnAbsenceIsCaught) {
     record.set_lists(batch.SerializeAsString());
   }
   EXPECT_THAT(audit_lists(log, {}), Contains(HasSubstr("a false absence")));
+}
+
+TEST(ListSabotage, AResultByADefinitionFromAfterItsSealIsCaught) {
+  Firm firm(1, 1);
+  ASSERT_TRUE(firm.desks.define(view_name(0)));
+  firm.world.run_for(3s);
+  ASSERT_THAT(firm.audit(), IsEmpty());
+
+  LogCopy log = firm.scenario.history.logs.back();
+  const auto change = std::ranges::find_if(log.records, &wire::Record::has_past_definition) + 1;
+  const auto seal = std::ranges::find_if(change, log.records.end(), &wire::Record::has_seal);
+  std::rotate(change, change + 1, seal + 1);
+  EXPECT_THAT(audit_lists(log, {}), Contains(HasSubstr("a definition not in force")));
 }
 
 TEST(ListSabotage, AGatewayThatPassesOnAnotherResultIsCaught) {

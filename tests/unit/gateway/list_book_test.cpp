@@ -23,8 +23,9 @@ struct Books : testing::Test {
     entry.set_key(lists::kViewPrefix + name);
     entry.set_value(list.SerializeAsString());
     entry.set_removed(removed);
-    book.postpone_returns(change, 1);
-    book.add(catalog.apply(change, sealed));
+    book.date_definitions(change, 1);
+    book.keep_formers(change, catalog);
+    book.add(catalog.apply(change, sealed), catalog);
   }
 
   void seal(std::int64_t version) {
@@ -54,21 +55,55 @@ struct Books : testing::Test {
   ListBook book;
 };
 
-TEST_F(Books, TakeOnlyTheFirstProposalOfThePresentDefinitionAndTheSealedStep) {
+TEST_F(Books, TakeOnlyTheFirstProposalOfTheSealedStepAndItsDefinition) {
   define("a");
-  const wire::ListResult outdated = proposal("a", 100);
+  const wire::ListResult outdated = proposal("a", 101);
   define("a", 50);
+  seal(101);
   EXPECT_FALSE(book.takes(outdated));
-  EXPECT_FALSE(book.takes(proposal("a", 101)));
-  wire::ListResult result = proposal("a", 100);
+  EXPECT_FALSE(book.takes(proposal("a", 100)));
+  EXPECT_FALSE(book.takes(proposal("a", 102)));
+  wire::ListResult result = proposal("a", 101);
   result.set_sealed_at_ns(7);
   EXPECT_FALSE(book.takes(result));
 
-  result = proposal("a", 100);
+  result = proposal("a", 101);
   EXPECT_TRUE(ListBook(book.save(), catalog).takes(result));
   commit(result);
   EXPECT_FALSE(book.takes(result));
   EXPECT_FALSE(ListBook(book.save(), catalog).takes(result));
+}
+
+TEST_F(Books, KeepEachReplacedDefinitionUntilItHasAnsweredItsVersions) {
+  std::vector<wire::ListResult> owed;
+  for (const int version : {101, 102, 103}) {
+    define("a", 1);
+    define("a", version);
+    seal(version);
+    owed.push_back(proposal("a", version));
+  }
+  define("a");
+  for (wire::ListResult& result : owed) {
+    book = ListBook(book.save(), catalog);
+    result.set_follows(book.chain("a").last());
+    EXPECT_FALSE(book.takes(proposal("a", result.version())));
+    ASSERT_TRUE(book.takes(result));
+    commit(result);
+    wire::CatalogChange change;
+    book.remove_spent_formers(change);
+    book.add(catalog.apply(change, sealed), catalog);
+    EXPECT_EQ(lists::find_formers(catalog, "a").size(), 103 - result.version());
+  }
+}
+
+TEST_F(Books, ForgetTheReplacedDefinitionsOfADroppedView) {
+  define("a");
+  const wire::ListResult owed = proposal("a", 100);
+  define("a", 50);
+  ASSERT_TRUE(book.takes(owed));
+  define("a", 0, true);
+  define("a");
+  EXPECT_FALSE(book.takes(owed));
 }
 
 TEST_F(Books, TakeNoResultForAVersionThatADropHasSettled) {
@@ -81,6 +116,7 @@ TEST_F(Books, TakeNoResultForAVersionThatADropHasSettled) {
     define("a", window);
     EXPECT_FALSE(book.takes(proposal("a", 101)));
     EXPECT_EQ(book.lag(), 0);
+    EXPECT_EQ(book.settled_before("a", 1), 102);
   }
   seal(102);
   EXPECT_FALSE(book.takes(proposal("a", 101)));

@@ -153,15 +153,22 @@ TEST_F(ListViews, AChangedListKeepsItsIdsAndNamesNoFormerSymbol) {
   EXPECT_THAT(third->lapsed(0).members(), ElementsAre("S11"));
 }
 
-TEST_F(ListViews, AChangedListAnswersEarlierVersionsOnlyIfTheyAreInTurn) {
-  wire::Step next = steps_.next(planted(random_, 12));
-  const auto list = std::make_shared<wire::ListView>(*define("v", names_of(0, 12)));
-  list->set_defined_after(next.version() + 10);
-  engine_.set_view(list);
-  EXPECT_TRUE(answers(engine_).empty());
-  next.set_in_turn(true);
-  engine_.take(next);
-  EXPECT_EQ(answers(engine_).size(), 1);
+TEST_F(ListViews, AChangedListLeavesEarlierVersionsToItsFormerDefinition) {
+  for (const bool in_turn : {false, true}) {
+    wire::Step next = steps_.next(planted(random_, 12));
+    next.set_in_turn(in_turn);
+    engine_.take(next);
+    const auto list = std::make_shared<wire::ListView>(*define("v", names_of(0, 12), {}, 2));
+    list->set_defined_after(next.version());
+    engine_.set_view(list);
+    EXPECT_TRUE(answers(engine_).empty());
+    engine_.set_view(list, {}, {{next.version(), define("v", names_of(0, 5), {}, 1)}});
+    ASSERT_EQ(answers(engine_).size(), 1);
+    EXPECT_EQ(engine_.last_result("v")->definition(), 1);
+    step();
+    ASSERT_EQ(answers(engine_).size(), 1);
+    EXPECT_EQ(engine_.last_result("v")->definition(), 2);
+  }
 }
 
 TEST_F(ListViews, CheapViewsComeFirstAndNewOnesLast) {

@@ -120,7 +120,7 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
       wire::CatalogChange change;
       invariant(change.ParseFromString(record.catalog()), "a change to the catalog parses");
       catalog_update_ = catalog_.apply(change, sealed_);
-      return lists_.add(catalog_update_);
+      return lists_.add(catalog_update_, catalog_);
     }
     case wire::Record::kLists:
       return lists_.add_batch(record.lists());

@@ -53,16 +53,22 @@ void Leader::void_if_outdated(wire::CatalogChange& change) const {
 }
 
 /// Retention drops the oldest records first, so a definition that is logged after its last result
-/// outlives them all.
+/// outlives them all. One that may have answered versions since it was replaced is logged again.
 void Leader::keep_definitions(const wire::CatalogChange& change) {
-  for (const wire::CatalogEntry& entry : change.writes()) {
-    if (!entry.key().starts_with(lists::kViewPrefix)) continue;
-    const auto list =
-        ledger_.lists().linked_definition(entry.key().substr(lists::kViewPrefix.size()));
-    if (!list) continue;
+  const auto keep = [this](const wire::ListView& list) {
     wire::Record record;
-    record.set_past_definition(list->SerializeAsString());
-    append_for_lists(record, ListBook::stream_of(list->definition()));
+    record.set_past_definition(list.SerializeAsString());
+    append_for_lists(record, ListBook::stream_of(list.definition()));
+  };
+  for (const wire::CatalogEntry& entry : change.writes()) {
+    if (entry.key().starts_with(lists::kViewPrefix)) {
+      const std::string view = entry.key().substr(lists::kViewPrefix.size());
+      if (const auto list = ledger_.lists().linked_definition(view)) keep(*list);
+    } else if (entry.key().starts_with(lists::kFormerPrefix)) {
+      const wire::CatalogEntry* former = ledger_.catalog().find(entry.key());
+      wire::ListView list;
+      if (former != nullptr && list.ParseFromString(former->value())) keep(list);
+    }
   }
 }
 

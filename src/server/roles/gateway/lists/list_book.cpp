@@ -20,6 +20,12 @@ bool is_dropped(const ListBook::Chain& chain) {
   return !chain.absences().empty() && chain.absences().rbegin()->until() == 0;
 }
 
+void remove_former(wire::CatalogChange& change, std::string_view view, std::int64_t until) {
+  wire::CatalogEntry& entry = *change.add_writes();
+  entry.set_key(lists::former_key(view, until));
+  entry.set_removed(true);
+}
+
 }  // namespace
 
 std::string ListBook::stream_of(std::string_view view) {
@@ -56,6 +62,7 @@ ListBook::ListBook(std::string_view saved, const Catalog& catalog) {
     if (!list) continue;
     definitions_[list->view().name()] = list;
     begin_life(list->view().name(), entry.sealed());
+    read_formers(list->view().name(), catalog);
   }
 }
 
@@ -71,8 +78,16 @@ std::string ListBook::save() const {
   return state.SerializeAsString();
 }
 
-void ListBook::add(const wire::CatalogUpdate& update) {
+void ListBook::read_formers(const std::string& view, const Catalog& catalog) {
+  formers_[view] = lists::find_formers(catalog, view);
+  if (formers_[view].empty()) formers_.erase(view);
+}
+
+void ListBook::add(const wire::CatalogUpdate& update, const Catalog& catalog) {
   for (const wire::CatalogEntry& entry : update.entries()) {
+    if (entry.key().starts_with(lists::kFormerPrefix)) {
+      read_formers(lists::view_of_former(entry.key()), catalog);
+    }
     if (!entry.key().starts_with(lists::kViewPrefix)) continue;
     const std::string view = entry.key().substr(lists::kViewPrefix.size());
     if (const auto list = entry.removed() ? nullptr : lists::definition_in(&entry)) {
@@ -181,25 +196,61 @@ void ListBook::explain_former_life(wire::Result& result) const {
 
 std::int64_t ListBook::settled_before(std::string_view view, std::int64_t step_s) const {
   const Chain& known = chain(view);
-  if (known.absences().empty()) return 0;
-  const wire::Gap& last = *known.absences().rbegin();
-  return is_dropped(known) ? last.after() + step_s : last.until();
+  if (is_dropped(known)) return known.absences().rbegin()->after() + step_s;
+  const std::int64_t first = definition(view) ? oldest_definition(view).answers_from() : 0;
+  if (first > known.last() + step_s) return first;
+  return known.absences().empty() ? 0 : known.absences().rbegin()->until();
 }
 
-void ListBook::postpone_returns(wire::CatalogChange& change, std::int64_t step_s) const {
+void ListBook::date_definitions(wire::CatalogChange& change, std::int64_t step_s) const {
   if (open_.empty()) return;
   const std::int64_t sealed = open_.back().version;
   for (wire::CatalogEntry& entry : *change.mutable_writes()) {
     if (entry.removed() || !entry.key().starts_with(lists::kViewPrefix)) continue;
-    const std::string view = entry.key().substr(lists::kViewPrefix.size());
-    const lists::Definition present = definition(view);
-    const std::int64_t first = present ? present->defined_after() : settled_before(view, step_s);
     wire::ListView list;
-    if (first <= sealed || chain(view).last() == sealed || !list.ParseFromString(entry.value())) {
+    if (!list.ParseFromString(entry.value()) || list.definition() != 0) continue;
+    const std::string view = entry.key().substr(lists::kViewPrefix.size());
+    list.set_answers_from(definition(view) ? sealed + step_s
+                                           : std::max(sealed, settled_before(view, step_s)));
+    entry.set_value(list.SerializeAsString());
+  }
+}
+
+void ListBook::keep_formers(wire::CatalogChange& change, const Catalog& catalog) const {
+  if (open_.empty()) return;
+  const std::int64_t sealed = open_.back().version;
+  std::size_t bytes = 0;
+  for (const auto& [key, entry] : catalog.starting_with(lists::kFormerPrefix)) {
+    bytes += entry.ByteSizeLong();
+  }
+  for (int i = 0, asked = change.writes_size(); i < asked; ++i) {
+    if (!change.writes(i).key().starts_with(lists::kViewPrefix)) continue;
+    const std::string view = change.writes(i).key().substr(lists::kViewPrefix.size());
+    if (change.writes(i).removed()) {
+      for (const auto& [until, list] : formers(view)) remove_former(change, view, until);
       continue;
     }
-    list.set_defined_after(first);
-    entry.set_value(list.SerializeAsString());
+    const std::optional<wire::ListView> present = linked_definition(view);
+    wire::ListView wanted;
+    if (!present || chain(view).last() >= sealed || lists::is_too_new(*present, sealed) ||
+        !wanted.ParseFromString(change.writes(i).value()) || wanted.definition() != 0) {
+      continue;
+    }
+    wire::CatalogEntry& kept = *change.add_writes();
+    kept.set_key(lists::former_key(view, sealed));
+    kept.set_value(present->SerializeAsString());
+    bytes += kept.ByteSizeLong();
+    if (bytes > kMaxFormerBytes || catalog.decide(change) != wire::CatalogOutcome::MADE) {
+      change.mutable_writes()->RemoveLast();
+    }
+  }
+}
+
+void ListBook::remove_spent_formers(wire::CatalogChange& change) const {
+  for (const auto& [view, kept] : formers_) {
+    for (const auto& [until, list] : kept) {
+      if (until <= chain(view).last() || until < open_from()) remove_former(change, view, until);
+    }
   }
 }
 
@@ -212,22 +263,22 @@ void ListBook::forget_a_chain() {
 }
 
 bool ListBook::takes(const wire::ListResult& proposal) const {
-  const lists::Definition list = definition(proposal.view());
+  const lists::Definition list = lists::definition_for(
+      proposal.version(), definition(proposal.view()), formers(proposal.view()));
   const auto is_its_step = [&](const Open& open) {
     return open.version == proposal.version() && open.sealed_at_ns == proposal.sealed_at_ns();
   };
   return list && list->definition() == proposal.definition() &&
          list->fingerprint() == proposal.fingerprint() &&
          proposal.follows() == chain(proposal.view()).last() &&
-         proposal.version() >= list->created_after() && proposal.version() > proposal.follows() &&
-         std::ranges::any_of(open_, is_its_step) && !proposal.packed().empty() &&
-         proposal.packed().size() <= lists::kMaxPackedBytes;
+         proposal.version() > proposal.follows() && std::ranges::any_of(open_, is_its_step) &&
+         !proposal.packed().empty() && proposal.packed().size() <= lists::kMaxPackedBytes;
 }
 
 std::size_t ListBook::lag() const {
   std::int64_t least = std::numeric_limits<std::int64_t>::max();
   for (const auto& [view, list] : definitions_) {
-    if (!open_.empty() && list->defined_after() > open_.back().version) continue;
+    if (!open_.empty() && oldest_definition(view).answers_from() > open_.back().version) continue;
     const std::int64_t last = chain(view).last();
     if (last <= list->defined_after() && !open_.empty() && last < open_.back().version) {
       return lists::kOpenVersions;
@@ -254,6 +305,25 @@ void ListBook::require_fit(const wire::Settings& settings) const {
 lists::Definition ListBook::definition(std::string_view view) const {
   const auto found = definitions_.find(view);
   return found == definitions_.end() ? nullptr : found->second;
+}
+
+lists::Definition ListBook::definition(std::string_view view, std::uint64_t id) const {
+  for (const auto& [until, list] : formers(view)) {
+    if (list->definition() == id) return list;
+  }
+  const lists::Definition present = definition(view);
+  return present && present->definition() == id ? present : nullptr;
+}
+
+const lists::Formers& ListBook::formers(std::string_view view) const {
+  static const lists::Formers none;
+  const auto found = formers_.find(view);
+  return found == formers_.end() ? none : found->second;
+}
+
+const wire::ListView& ListBook::oldest_definition(std::string_view view) const {
+  const lists::Formers& kept = formers(view);
+  return *(kept.empty() ? definitions_.find(view)->second : kept.begin()->second);
 }
 
 std::optional<wire::ListView> ListBook::linked_definition(std::string_view view) const {

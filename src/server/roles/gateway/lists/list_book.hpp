@@ -26,6 +26,8 @@ class ListBook {
   static constexpr std::size_t kMaxChains = 2 * lists::kMaxViews;
   /// A view that is dropped more often without a result counts as in force in its oldest absences.
   static constexpr int kMaxAbsences = 16;
+  /// The most that replaced definitions take of the catalog. Beyond it their versions are skipped.
+  static constexpr std::size_t kMaxFormerBytes = Catalog::kMaxBytes / 8;
   static constexpr std::size_t kMaxBytes =
       (kMaxChains + 1) * (lists::kMaxNameBytes + 96 + std::size_t{kMaxAbsences} * 16);
 
@@ -41,13 +43,14 @@ class ListBook {
   ListBook(std::string_view saved, const Catalog& catalog);
   std::string save() const;
 
-  void add(const wire::CatalogUpdate& update);
+  /// The catalog has taken the update.
+  void add(const wire::CatalogUpdate& update, const Catalog& catalog);
   void add(const wire::Step& step);
   void add_batch(const std::string& serialized);
   void add_past_definition() { ++key_; }
 
-  /// Whether the proposal is of the view's present definition and an open version, and follows its
-  /// last result. So the first one wins.
+  /// Whether the proposal is of an open version and that version's definition, and follows the
+  /// view's last result. So the first one wins.
   bool takes(const wire::ListResult& proposal) const;
 
   /// Adds the view's absences to a result whose `gaps` are the market's since its `follows`.
@@ -61,9 +64,15 @@ class ListBook {
   /// was dropped for. 0 if it has been in force ever since, or is not known.
   std::int64_t settled_before(std::string_view view, std::int64_t step_s) const;
 
-  /// A drop settles the newest sealed version, so a view that the change makes again before the
-  /// next seal starts with that one.
-  void postpone_returns(wire::CatalogChange& change, std::int64_t step_s) const;
+  /// Sets `answers_from` in the change's new definitions. A drop settles the newest sealed version,
+  /// so a view that is made again before the next seal starts with that one.
+  void date_definitions(wire::CatalogChange& change, std::int64_t step_s) const;
+
+  /// Has the change keep each definition that it replaces, if versions await that one's results,
+  /// and remove those of a view that it drops.
+  void keep_formers(wire::CatalogChange& change, const Catalog& catalog) const;
+  /// Has the change remove those that no version awaits any longer.
+  void remove_spent_formers(wire::CatalogChange& change) const;
 
   /// How many of the open versions come after the last result of the slowest view. While a view has
   /// yet to show that its judges have its definition, one counts as all: they start at the newest.
@@ -75,7 +84,9 @@ class ListBook {
   const Definitions& definitions() const { return definitions_; }
   /// Null unless the view is in force.
   lists::Definition definition(std::string_view view) const;
-  /// The same, with the definition that it `replaces`.
+  /// Null unless that is its present definition or one of its formers.
+  lists::Definition definition(std::string_view view, std::uint64_t id) const;
+  /// The present one, with the definition that it `replaces`.
   std::optional<wire::ListView> linked_definition(std::string_view view) const;
   /// Empty if there never was such a view, or it has been forgotten.
   const Chain& chain(std::string_view view) const;
@@ -91,12 +102,17 @@ class ListBook {
     std::int64_t sealed_at_ns = 0;
   };
 
+  const lists::Formers& formers(std::string_view view) const;
+  /// Of a view in force: the oldest definition that it has kept.
+  const wire::ListView& oldest_definition(std::string_view view) const;
+  void read_formers(const std::string& view, const Catalog& catalog);
   Chain& chain_of(const std::string& view);
   void begin_life(const std::string& view, std::int64_t sealed);
   void end_life(const std::string& view, std::int64_t sealed);
   void forget_a_chain();
 
   Definitions definitions_;
+  std::map<std::string, lists::Formers, std::less<>> formers_;
   std::map<std::string, Chain, std::less<>> chains_;
   std::deque<Open> open_;
   std::int64_t key_ = 0;

@@ -128,6 +128,7 @@ class Reading {
   void find_definition(std::uint64_t id) {
     const auto present = ledger_.lists().linked_definition(query_.view());
     if (present && present->definition() == id) return unpack(*present);
+    if (const auto former = ledger_.lists().definition(query_.view(), id)) return unpack(*former);
     const auto done = [this](const log::ReadResult& read) {
       if (!read.error.empty()) return fail(read.error);
       wire::Record record;

@@ -105,7 +105,7 @@ void ListService::queue(Caller& caller, const wire::ListResult& result,
   if (std::exchange(caller.views[result.view()], result.definition()) == result.definition()) {
     return;
   }
-  *batch.add_definitions() = *committed_.lists().definition(result.view());
+  *batch.add_definitions() = *committed_.lists().definition(result.view(), result.definition());
   // A follower keeps one definition of a view, so none may share a frame with the next.
   flush(caller);
 }

@@ -88,6 +88,7 @@ std::optional<wire::CatalogChange> Placer::poll(const Ledger& ledger, Instant no
   wire::CatalogChange change;
   change.set_seen(catalog.revision());
   remove_others(change, catalog, lists::kPlacePrefix, views);
+  ledger.lists().remove_spent_formers(change);
   // With no judge in reach the places stand, for the judges to go on with when they are back.
   if (!judges_.empty()) {
     write_judges(catalog, change);

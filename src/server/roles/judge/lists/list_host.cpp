@@ -13,15 +13,19 @@ ListHost::ListHost(Env& env, const Cluster& cluster, const NodeSpec& self)
     : env_(env),
       cluster_(cluster),
       self_(self),
-      catalog_(std::make_unique<CatalogClient>(env, cluster, self.name,
-                                               std::vector{lists::kViewPrefix, lists::kPlacePrefix},
-                                               std::bind_front(&ListHost::take, this))) {}
+      catalog_(std::make_unique<CatalogClient>(
+          env, cluster, self.name,
+          std::vector{lists::kViewPrefix, lists::kPlacePrefix, lists::kFormerPrefix},
+          std::bind_front(&ListHost::take, this))) {}
 
 ListHost::~ListHost() = default;
 
 void ListHost::take(const std::vector<std::string>& keys) {
   std::set<std::string> names;
-  for (const std::string& key : keys) names.insert(key.substr(key.find('/') + 1));
+  for (const std::string& key : keys) {
+    // A former definition is written together with its view.
+    if (!key.starts_with(lists::kFormerPrefix)) names.insert(key.substr(key.find('/') + 1));
+  }
   if (names.empty()) return;
   if (!views_) views_ = std::make_unique<PlacedViews>(env_, cluster_, self_);
   const Catalog& catalog = catalog_->copy();
@@ -30,8 +34,9 @@ void ListHost::take(const std::vector<std::string>& keys) {
     wire::ListPlace place;
     const bool is_here = entry != nullptr && place.ParseFromString(entry->value()) &&
                          std::ranges::count(place.judges(), self_.name) > 0;
-    if (is_here || views_->has(name))
-      views_->update(name, lists::find_view(catalog, name), is_here);
+    if (!is_here && !views_->has(name)) continue;
+    views_->update(name, lists::find_view(catalog, name), lists::find_formers(catalog, name),
+                   is_here);
   }
 }
 

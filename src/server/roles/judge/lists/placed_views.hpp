@@ -31,7 +31,8 @@ class PlacedViews {
   PlacedViews(Env& env, const Cluster& cluster, const NodeSpec& self);
 
   /// Takes what the catalog says of a view. `list` is null if there is no such view.
-  void update(const std::string& name, lists::Definition list, bool is_placed_here);
+  void update(const std::string& name, lists::Definition list, lists::Formers formers,
+              bool is_placed_here);
 
   /// Has the leader move all its views to other judges.
   void leave();
@@ -49,6 +50,7 @@ class PlacedViews {
 
   struct View {
     lists::Definition list;
+    lists::Formers formers;
     /// The log's last result, or only its version and next id. Null until that is known.
     ResultPtr last;
     ListWorker* worker = nullptr;
@@ -67,7 +69,9 @@ class PlacedViews {
   void take_result(const wire::Result& result);
   void take_drafts(std::vector<ListWorker::Draft>& drafts);
   void take_leader(std::uint64_t term);
-  void start_from_last(const std::string& name, View& view);
+  static void start_from_last(const std::string& name, View& view);
+  static void go_on(const std::string& name, View& view);
+  bool choose_worker(const std::string& name, View& view);
   void drop(const std::string& name);
   void offer(View& view);
   void offer_all();
