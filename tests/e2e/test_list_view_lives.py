@@ -161,6 +161,17 @@ def test_a_version_that_no_judge_reached_replays_by_a_definition_since_dropped(l
         assert replayed_size(live, name, version, version) == len(ENERGY)
 
 
+def test_status_counts_the_lists_that_get_no_result_and_names_none(tmp_path):
+    with LocalCluster(tmp_path, *SMALL) as cluster:
+        start_feed(cluster, history_s=0)
+        cluster.run("views", "create", "secret", "--symbols", ",".join(ENERGY))
+        wait_for(lambda: cluster.latest("secret"))
+        with frozen(cluster.nodes("judge")):
+            wait_for(lambda: "lists (1)" in cluster.run("status", check=False).stdout)
+            assert "secret" not in cluster.run("status", "--json", check=False).stdout
+        cluster.run("status", "--wait", 60)
+
+
 def test_a_starting_publisher_accepts_a_stream_of_several_views(tmp_path):
     with LocalCluster(tmp_path, *SMALL) as cluster:
         publisher = cluster.nodes("publisher")[0]

@@ -451,7 +451,26 @@ void History::read_definition(QueryRef query, const Subject& subject,
       }));
 }
 
+/// The publisher may remember what retention has deleted, which is never of the newest window.
 void History::read_outlines(QueryRef query, const Range& range, const std::function<void()>& next) {
+  gather_outlines(query, range, [=, this] {
+    const wire::Settings* settings = publisher_.settings();
+    if (!settings || query->outlines.empty() ||
+        query->outlines.front()->version >= range.last - settings->window() * range.step) {
+      return next();
+    }
+    read_extent(query, range.view, [=] {
+      std::erase_if(query->outlines, [&](const OutlinePtr& outline) {
+        return query->extent.deleted_before &&
+               outline->version < query->extent.first.value_or(query->extent.last + 1s);
+      });
+      next();
+    });
+  });
+}
+
+void History::gather_outlines(QueryRef query, const Range& range,
+                              const std::function<void()>& next) {
   const publisher::Outlines* kept = publisher_.outlines(range.view);
   auto found = kept != nullptr ? kept->between(range.from, range.to)
                                : publisher::Outlines::Known{.unknown_to = range.to};

@@ -168,6 +168,7 @@ class History {
   /// Finds the definition that the first of the query's results has used, if it is a list view's.
   void read_definition(QueryRef query, const Subject& subject, const std::function<void()>& next);
   void read_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
+  void gather_outlines(QueryRef query, const Range& range, const std::function<void()>& next);
   void read_recalled(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
   void outline_results(QueryRef query, const Range& range, const std::function<void()>& next);

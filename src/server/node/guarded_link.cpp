@@ -14,7 +14,7 @@ using users::Event;
 constexpr std::string_view kEnded = "the token has been revoked, or has expired";
 /// A caller that asks without reading the answers loses its link past this.
 constexpr std::size_t kMaxBacklogBytes = 1 << 20;
-/// A change waits no longer for its line, since a site that is cut off must still take a split.
+/// Then a change's line is kept on disk instead, since a site that is cut off must take a split.
 constexpr Duration kLongestAuditWait = 2s;
 
 struct Guard {
@@ -71,7 +71,10 @@ struct Guard {
   /// The change that the message asks for, or else empty text.
   std::string change_in(const wire::Message& message) const {
     const wire::FeedMessage& feed = message.feed();
-    if (feed.has_split()) return "announced a split of " + feed.split().symbol();
+    if (const wire::Split& split = feed.split(); feed.has_split()) {
+      return fmt::format("announced a split of {}, {}:{} at {}", split.symbol(), split.shares(),
+                         split.per(), users::audit_time(to_time(split.time_ns())));
+    }
     if (feed.open().existing()) return "asked to retire line " + feed.open().line();
     if (!message.archive().has_settings() || !leads()) return {};
     return "proposed " + format_settings(message.archive().settings());
@@ -98,7 +101,9 @@ class GuardedLink final : public Link {
 
   using Link::send;
   void send(wire::Frame frame) override {
-    if (alive_) link_->send(std::move(frame));
+    if (!alive_) return;
+    if (!unanswered_.empty()) note_answer(*frame);
+    link_->send(std::move(frame));
   }
 
   std::size_t backlog_bytes() const override { return link_->backlog_bytes(); }
@@ -119,16 +124,34 @@ class GuardedLink final : public Link {
     }
     std::string change = guard_.change_in(message);
     if (change.empty() || change == guard_.last_audited) return deliver(message);
+    unanswered_ = message.has_feed() ? change : "";
     held_ = std::move(message);
     link_->set_paused(true);
-    release_in(kLongestAuditWait);
-    guard_.audit(Event::kChange, std::move(change), [this, hold = std::weak_ptr(holding_)](bool) {
-      if (!hold.expired()) release_in(0s);
+    holding_ = env_.after(kLongestAuditWait, [this] { save_line(); });
+    guard_.audit(Event::kChange, std::move(change),
+                 [this, hold = std::weak_ptr(holding_)](bool is_logged) {
+                   if (is_logged && !hold.expired())
+                     holding_ = env_.after(0s, [this] { release(); });
+                 });
+  }
+
+  void save_line() {
+    guard_.registry.save_audit([this, hold = std::weak_ptr(holding_)](bool is_saved) {
+      if (hold.expired()) return;
+      is_saved ? release() : cut("this gateway cannot store the change's line of the audit trail");
     });
   }
 
-  void release_in(Duration delay) {
-    holding_ = env_.after(delay, [this] { release(); });
+  /// The line of a split or a retirement is written first, so one that is refused needs another.
+  void note_answer(const std::string& frame) {
+    wire::Message message;
+    message.ParseFromString(frame.substr(wire::kFrameHeaderBytes));
+    const wire::FeedMessage& feed = message.feed();
+    if (!feed.has_split_receipt() && !feed.notice().fatal()) return;
+    const std::string change = std::exchange(unanswered_, {});
+    const std::string& refusal =
+        feed.has_notice() ? feed.notice().text() : feed.split_receipt().refusal();
+    if (!refusal.empty()) guard_.audit(Event::kRefusal, fmt::format("{}: {}", change, refusal));
   }
 
   void release() {
@@ -168,6 +191,7 @@ class GuardedLink final : public Link {
   /// A change, while its line is being written.
   wire::Message held_;
   Handle holding_;
+  std::string unanswered_;
   Handle alive_ = std::make_shared<char>();
 };
 

@@ -46,11 +46,17 @@ std::string text_of(const AuditLine& line) {
   return boost::json::serialize(fields) + "\n";
 }
 
-void add_entry(Env& env, wire::CatalogChange& change, std::string lines) {
-  wire::CatalogEntry& entry = *change.add_writes();
+wire::CatalogEntry entry_of(Env& env, const AuditLine& line) {
+  wire::CatalogEntry entry;
   entry.set_key(fmt::format("{}{:016x}", kAuditPrefix, env.entropy()));
   entry.set_removed(true);
-  entry.set_value(std::move(lines));
+  entry.set_value(text_of(line));
+  return entry;
+}
+
+/// Of a text that ends with "(from HOST:PORT)". Otherwise it is empty.
+std::string_view without_port(std::string_view what) {
+  return what.substr(0, what.ends_with(')') ? what.rfind(':') : 0);
 }
 
 }  // namespace
@@ -61,7 +67,7 @@ std::string audit_time(UnixNanos time) {
 }
 
 void attach_audit(Env& env, wire::CatalogChange& change, const AuditLine& line) {
-  add_entry(env, change, text_of(line));
+  *change.add_writes() = entry_of(env, line);
 }
 
 AuditTrail::AuditTrail(Env& env, CatalogClient& catalog, std::string node, Clock clock)
@@ -70,8 +76,13 @@ AuditTrail::AuditTrail(Env& env, CatalogClient& catalog, std::string node, Clock
 void AuditTrail::record(const Caller& caller, Event event, std::string_view what,
                         std::function<void(bool)> then) {
   if (!minute_) minute_ = env_.after(1min, [this] { end_minute(); });
-  if (event == Event::kChange || ++counts_[{caller.name, event}] <= lines_for(caller.name)) {
+  Tally& tally = counts_[{caller.name, event}];
+  const std::string_view refusal = event == Event::kRefusal ? without_port(what) : "";
+  const bool repeats = std::exchange(tally.last, refusal) == refusal && !refusal.empty();
+  if (event == Event::kChange || (!repeats && tally.written++ < lines_for(caller.name))) {
     add(caller, event, what, 1);
+  } else {
+    ++tally.unwritten;
   }
   if (then) await_waiting(std::move(then));
 }
@@ -86,41 +97,34 @@ void AuditTrail::await_waiting(std::function<void(bool)> then) {
   listeners_.emplace_back(written_ + waiting_.size(), std::move(then));
 }
 
-// The first entry is the one under way, which keeps its key. The second has the other lines.
-std::string AuditTrail::unsent() {
+void AuditTrail::close() {
   end_minute();
   for (const auto& [event, times] : std::exchange(lost_, {})) {
-    waiting_.push_back(text_of({clock_(), node_, {}, event, kLost, times}));
+    waiting_.push_back(entry_of(env_, {clock_(), node_, {}, event, kLost, times}));
   }
-  if (waiting_.empty()) return {};
-  if (sent_lines_ == 0) send();
-  wire::CatalogChange kept = sent_;
-  add_entry(env_, kept,
-            absl::StrJoin(waiting_.begin() + static_cast<std::ptrdiff_t>(sent_lines_),
-                          waiting_.end(), ""));
+}
+
+std::string AuditTrail::unsent() const {
+  wire::CatalogChange kept;
+  kept.mutable_writes()->Add(waiting_.begin(), waiting_.end());
   return kept.SerializeAsString();
 }
 
 void AuditTrail::resume(const std::string& unsent) {
   wire::CatalogChange kept;
-  if (!kept.ParseFromString(unsent) || kept.writes_size() != 2) throw Error("it is damaged");
-  for (const wire::CatalogEntry& entry : kept.writes()) {
-    sent_lines_ = waiting_.size();
-    for (const auto line : absl::StrSplit(entry.value(), '\n', absl::SkipEmpty())) {
-      waiting_.push_back(std::string(line) + "\n");
-    }
-  }
-  *sent_.add_writes() = kept.writes(0);
+  if (!kept.ParseFromString(unsent) || kept.writes().empty()) throw Error("it is damaged");
+  waiting_.assign(kept.writes().begin(), kept.writes().end());
   send();
 }
 
 void AuditTrail::add(const Caller& caller, Event event, std::string_view what, std::size_t times) {
-  if (waiting_.size() >= kMaxWaiting) {
+  // Other events must not take the room of changes.
+  if (waiting_.size() >= (event == Event::kChange ? 2 : 1) * kMaxWaiting) {
     lost_[event] += times;
     if (!minute_) minute_ = env_.after(1min, [this] { end_minute(); });
     return;
   }
-  waiting_.push_back(text_of({clock_(), node_, caller, event, what, times}));
+  waiting_.push_back(entry_of(env_, {clock_(), node_, caller, event, what, times}));
   if (!sending_) send();
 }
 
@@ -129,22 +133,17 @@ void AuditTrail::end_minute() {
   for (const auto& [event, times] : std::exchange(lost_, {})) {
     add({}, event, kLost, times);
   }
-  for (const auto& [key, times] : std::exchange(counts_, {})) {
+  for (const auto& [key, tally] : std::exchange(counts_, {})) {
     const auto& [name, event] = key;
-    if (times <= lines_for(name)) continue;
-    add({.name = name}, event, "more in the last minute", times - lines_for(name));
+    if (tally.unwritten > 0) add({.name = name}, event, "more in the last minute", tally.unwritten);
   }
 }
 
 void AuditTrail::send() {
-  if (sent_lines_ == 0) {
-    sent_lines_ = std::min(waiting_.size(), kMaxChangeLines);
-    sent_.Clear();
-    std::string lines;
-    for (std::size_t i = 0; i < sent_lines_; ++i) lines += waiting_[i];
-    add_entry(env_, sent_, std::move(lines));
-  }
-  sending_ = catalog_.change(sent_, [this](const auto& outcome) { take(outcome); });
+  sent_lines_ = std::min(waiting_.size(), kMaxChangeLines);
+  wire::CatalogChange change;
+  for (std::size_t i = 0; i < sent_lines_; ++i) *change.add_writes() = waiting_[i];
+  sending_ = catalog_.change(change, [this](const auto& outcome) { take(outcome); });
 }
 
 void AuditTrail::take(const wire::CatalogOutcome& outcome) {

@@ -35,7 +35,8 @@ void attach_audit(Env& env, wire::CatalogChange& change, const AuditLine& line);
 /// Writes who did what into the log, as JSON lines, for events that are no change to the catalog.
 ///
 /// Changes are always written. Of each other event a caller gets a number of lines a minute, and
-/// then one that counts the rest. All strangers are one caller, with a single line.
+/// then one that counts the rest. All strangers are one caller, with a single line. A client that
+/// is refused dials again, so a caller's repeats of its last refusal at a port are only counted.
 class AuditTrail {
  public:
   static constexpr std::size_t kLinesAMinute = 120;
@@ -53,13 +54,21 @@ class AuditTrail {
   /// Writes the counts now. `then` is told whether all so far is in the log.
   void flush(std::function<void(bool)> then);
 
-  /// What the log may lack, with the counts, for resume() after a restart. Empty if that is
-  /// nothing.
-  std::string unsent();
+  /// Turns the counts into lines, however many are waiting.
+  void close();
+  /// The lines that the log may lack, for resume() after a restart. Empty if there are none.
+  std::string unsent() const;
+  bool is_sent() const { return waiting_.empty(); }
   /// Call it before any line is recorded.
   void resume(const std::string& unsent);
 
  private:
+  struct Tally {
+    std::size_t written = 0;
+    std::size_t unwritten = 0;
+    std::string last;
+  };
+
   void await_waiting(std::function<void(bool)> then);
   void add(const Caller& caller, Event event, std::string_view what, std::size_t times);
   void end_minute();
@@ -71,14 +80,14 @@ class AuditTrail {
   std::string node_;
   Clock clock_;
   /// In this minute, by the caller's name.
-  std::map<std::pair<std::string, Event>, std::size_t> counts_;
+  std::map<std::pair<std::string, Event>, Tally> counts_;
   std::map<Event, std::size_t> lost_;
-  std::deque<std::string> waiting_;
+  /// A line keeps its key however often it is sent, so readers know it again.
+  std::deque<wire::CatalogEntry> waiting_;
   /// Each waits for that many lines to have been written.
   std::deque<std::pair<std::uint64_t, std::function<void(bool)>>> listeners_;
   std::uint64_t written_ = 0;
-  /// The first `sent_lines_` of those waiting. Each try has the same key, by which readers know it.
-  wire::CatalogChange sent_;
+  /// So many of the first that are waiting are under way.
   std::size_t sent_lines_ = 0;
   Handle sending_;
   Handle minute_;

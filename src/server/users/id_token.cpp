@@ -87,7 +87,7 @@ void check_claims(const json::object& claims, const SignOnFile& file, std::strin
   if (text_in(claims, "nonce") != nonce) throw Error("the ID token is of another sign-in");
   // Some providers write it as text.
   const json::value* verified = claims.if_contains("email_verified");
-  if (file.user_claim == "email" && verified != nullptr && *verified != true &&
+  if (file.user_claim == "email" && (verified == nullptr || *verified != true) &&
       !absl::EqualsIgnoreCase(text_in(claims, "email_verified"), "true")) {
     throw Error("the provider has not verified this email address");
   }

@@ -31,16 +31,47 @@ Registry::Registry(Env& env, const Cluster& cluster, std::string node)
     : env_(env), cluster_(cluster), node_(std::move(node)), keys_(cluster) {}
 
 Registry::~Registry() {
-  const std::string unsent = disk_ != nullptr && links_ ? links_->trail.unsent() : "";
-  if (unsent.empty()) return;
+  if (disk_ == nullptr || !links_) return;
+  saving_.reset();
+  links_->trail.close();
+  write_audit_file(links_->trail.unsent());
+}
+
+bool Registry::write_audit_file(const std::string& unsent) const {
   try {
-    const std::unique_ptr<File> file = disk_->create(audit_file_);
+    if (unsent.empty()) {
+      if (std::ranges::count(disk_->list(), audit_file_) > 0) disk_->remove(audit_file_);
+      return true;
+    }
+    const std::string draft = audit_file_ + ".new";
+    const std::unique_ptr<File> file = disk_->create(draft);
     file->write(0, unsent);
     file->sync();
+    disk_->rename(draft, audit_file_);
     disk_->sync_names();
+    return true;
   } catch (const Error& error) {
-    spdlog::warn("the newest lines of the audit trail are lost: {}", error.what());
+    spdlog::warn("cannot keep the newest lines of the audit trail: {}", error.what());
+    return false;
   }
+}
+
+void Registry::save_audit(std::function<void(bool)> then) {
+  if (disk_ == nullptr) return then(false);
+  if (!saving_) saving_ = env_.make_lane("audit");
+  const std::string unsent = links().trail.unsent();
+  const auto is_saved = std::make_shared<bool>();
+  saving_->post([=, this] { *is_saved = write_audit_file(unsent); },
+                [is_saved, then = std::move(then)] { then(*is_saved); });
+  if (!unsent.empty()) clear_audit_file_once_sent();
+}
+
+void Registry::clear_audit_file_once_sent() {
+  clearing_ = env_.every(kConfirmPeriod, [this] {
+    if (!links_->trail.is_sent()) return;
+    save_audit([](bool) {});
+    clearing_.reset();
+  });
 }
 
 void Registry::keep_audit_in(Disk& disk, std::string file) {
@@ -50,7 +81,7 @@ void Registry::keep_audit_in(Disk& disk, std::string file) {
   try {
     const std::unique_ptr<File> kept = disk.open(audit_file_);
     links().trail.resume(kept->read(0, kept->size()));
-    disk.remove(audit_file_);
+    clear_audit_file_once_sent();
   } catch (const Error& error) {
     spdlog::warn("cannot take the audit trail's lines from {}: {}", audit_file_, error.what());
   }

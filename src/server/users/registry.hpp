@@ -83,6 +83,8 @@ class Registry {
   /// What the log lacks of the trail when this is destroyed is kept in that file, and what the file
   /// has now is sent. Call it first. The disk outlives this.
   void keep_audit_in(Disk& disk, std::string file);
+  /// Keeps it there now, until the log has it. `then` is told whether it would outlast a crash.
+  void save_audit(std::function<void(bool)> then);
 
  private:
   struct Links;
@@ -95,6 +97,9 @@ class Registry {
   };
 
   Links& links();
+  /// It blocks. With no lines it removes the file.
+  bool write_audit_file(const std::string& unsent) const;
+  void clear_audit_file_once_sent();
   const Catalog* copy() const;
   std::optional<Instant> confirmed_at() const;
   void ask_for_confirmation();
@@ -123,6 +128,8 @@ class Registry {
   std::list<Watch> watches_;
   Handle confirming_;
   Handle checking_;
+  Handle clearing_;
+  std::unique_ptr<Lane> saving_;
 };
 
 }  // namespace comove::users

@@ -418,6 +418,36 @@ TEST(Users, AnOrderlyStopLosesNoLineOrCountEvenWithoutTheLog) {
   }
 }
 
+TEST(Users, ASavedLineOutlastsLossesOfPowerAndIsInTheTrailOnce) {
+  Firm firm(1);
+  sim::Machine& machine = firm.world.machine("p");
+  users::Registry* registry = nullptr;
+  machine.boot([&](Env& env) {
+    auto made = std::make_shared<users::Registry>(env, firm.cluster, "p");
+    made->keep_audit_in(env.disk(), "audit");
+    registry = made.get();
+    return made;
+  });
+  firm.world.network().isolate("p");
+  for (const char* what : {"first", "second"}) {
+    registry->audit(kAnn, users::Event::kChange, what);
+    bool is_saved = false;
+    registry->save_audit([&](bool is_kept) { is_saved = is_kept; });
+    ASSERT_TRUE(firm.world.run_until([&] { return is_saved; }, 5s));
+    for (int loss = 0; loss < 2; ++loss) {
+      machine.lose_power();
+      machine.reboot();
+      firm.world.run_for(1s);
+    }
+  }
+  firm.world.network().heal();
+  firm.world.run_for(10s);
+  EXPECT_THAT(firm.read_trail().lines(),
+              testing::ElementsAre(testing::HasSubstr("first"), testing::HasSubstr("second")));
+  EXPECT_THAT(machine.disk().list(), testing::IsEmpty());
+  machine.kill();
+}
+
 /// How long a publisher goes on serving a private view after the token's revocation, under a
 /// fault that the seed picks. Sabotaged, it trusts its copy of the catalog however old it is.
 Duration time_to_cut(std::uint64_t seed, bool is_sabotaged) {

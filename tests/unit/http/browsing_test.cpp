@@ -156,6 +156,18 @@ TEST_F(BrowsingTest, WhatRetentionDeletedSaysSoAndRaisesNoEvent) {
   }
 }
 
+TEST_F(BrowsingTest, WhatRetentionDeletedHasNoSizesThoughThePublisherShowedIt) {
+  for (const int version : {1000, 1001, 1002, 1700}) {
+    site.log.seal(version);
+    site.publish(to_version(version));
+  }
+  site.log.delete_before(1002);
+  for (const std::string path : {"/v1/results", "/v1/sizes"}) {
+    EXPECT_EQ(gaps(path + "?from=1000&to=1002"), "1000-1001 deleted; ");
+  }
+  EXPECT_EQ(get("/v1/sizes?from=1000&to=1002").at("sizes").as_array().size(), 1);
+}
+
 TEST_F(BrowsingTest, DetailsBeginLaterIfWindowsReachOverAClosedMarket) {
   fill_log();
   for (wire::Step& step : site.log.steps) step.set_reaches_from(step.version() - 450);

@@ -102,6 +102,13 @@ TEST_F(IdToken, MaySayInTextWhetherAnEmailAddressIsVerified) {
   EXPECT_THAT(with(false), HasSubstr("not verified"));
 }
 
+TEST_F(IdToken, NamesNobodyByAnEmailAddressThatItDoesNotCallVerified) {
+  const std::string token = sign(key_, claims({{"email", "ann@example.com"}}));
+  EXPECT_THAT(refusal(token), HasSubstr("accepted"));
+  file_.user_claim = "email";
+  EXPECT_THAT(refusal(token), HasSubstr("not verified"));
+}
+
 TEST_F(IdToken, IsRefusedUnlessTheProviderHasSignedIt) {
   const auto part = [](const std::string& text) { return absl::WebSafeBase64Escape(text); };
   const std::string good = sign(key_, claims());

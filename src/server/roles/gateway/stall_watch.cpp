@@ -1,5 +1,7 @@
 #include "roles/gateway/stall_watch.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "wire/settings.hpp"
@@ -22,12 +24,30 @@ void StallWatch::poll(const Ledger& committed, Instant now) {
   for (const std::string& view : gaps.views()) {
     if (is_owed(view)) waits_.try_emplace(view, Wait{committed.results().last(view), now});
   }
+  poll_lists(committed.lists(), now);
+}
+
+void StallWatch::poll_lists(const ListBook& book, Instant now) {
+  if (now < lists_due_at_) return;
+  lists_due_at_ = now + 500ms;  // There may be thousands.
+  const std::map<std::string, Wait> before = std::exchange(list_waits_, {});
+  for (const auto& [view, list] : book.definitions()) {
+    if (!book.is_owed(view)) continue;
+    const Version last = to_version(book.chain(view).last());
+    const auto wait = before.find(view);
+    const bool goes_on = wait != before.end() && wait->second.last_result == last;
+    list_waits_[view] = {last, goes_on ? wait->second.since : now};
+  }
 }
 
 void StallWatch::describe(wire::NodeStatus& status, Instant now) const {
   for (const auto& [view, wait] : waits_) {
     if (now - wait.since >= kPatience) status.add_stalled_views(view);
   }
+  // Their names are private.
+  const auto lists = std::ranges::count_if(
+      list_waits_, [&](const auto& entry) { return now - entry.second.since >= kPatience; });
+  if (lists > 0) status.add_stalled_views(fmt::format("lists ({})", lists));
 }
 
 }  // namespace comove

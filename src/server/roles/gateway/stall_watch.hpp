@@ -23,7 +23,11 @@ class StallWatch {
     Version last_result;
     Instant since;
   };
+  void poll_lists(const ListBook& book, Instant now);
+
   std::map<std::string, Wait> waits_;
+  std::map<std::string, Wait> list_waits_;
+  Instant lists_due_at_ = Instant::min();
 };
 
 }  // namespace comove

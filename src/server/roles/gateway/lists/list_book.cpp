@@ -288,6 +288,11 @@ std::size_t ListBook::lag() const {
   return open_.end() - std::ranges::upper_bound(open_, least, {}, &Open::version);
 }
 
+bool ListBook::is_owed(std::string_view view) const {
+  return !open_.empty() && chain(view).last() < open_.back().version &&
+         !lists::is_too_new(oldest_definition(view), open_.back().version);
+}
+
 void ListBook::require_fit(const wire::Settings& settings) const {
   for (const auto& [id, list] : definitions_) {
     // Its owner asks for it by its name, and would be given the other view.

@@ -78,6 +78,9 @@ class ListBook {
   /// yet to show that its judges have its definition, one counts as all: they start at the newest.
   std::size_t lag() const;
 
+  /// Whether the newest sealed version awaits a result of this view, which is in force.
+  bool is_owed(std::string_view view) const;
+
   /// Throws Error if the settings would take the name or the steps of a list view.
   void require_fit(const wire::Settings& settings) const;
 

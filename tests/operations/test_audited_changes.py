@@ -1,4 +1,4 @@
-"""A change goes ahead if its audit line cannot be stored, so a crash can part the two."""
+"""What the audit trail says of requests that are refused, or that a crash follows."""
 
 import os
 import signal
@@ -6,10 +6,10 @@ import time
 
 from faults import wire
 from faults.target import Target
-from support import wait_for
-from support.bugs import known_bug, promised
+from support import comove, json_lines, wait_for
 from support.planned import PlannedCluster
-from support.users import audited, connect
+from support.small_market import start_feed
+from support.users import audited, client_file, connect, create_token
 
 SPLIT, SPLIT_RECEIPT, REFUSAL = 50, 51, 1
 
@@ -32,7 +32,6 @@ def site_takes_split(cluster, gateway, symbol):
     return False
 
 
-@known_bug("settings-outlast-their-audit-line")
 def test_a_split_at_a_site_that_is_cut_off_and_crashes_is_in_the_trail(tmp_path):
     with PlannedCluster(tmp_path, "--site", "east=east") as cluster:
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
@@ -48,6 +47,23 @@ def test_a_split_at_a_site_that_is_cut_off_and_crashes_is_in_the_trail(tmp_path)
             os.kill(node["pid"], signal.SIGKILL)
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
         assert ",LOST," in cluster.run("export", "quotes").stdout
-        trail = cluster.run("audit").stdout
-    with promised():
-        assert "split of LOST" in trail
+        audited(cluster, what="split of LOST")
+        wait_for(lambda: not list(tmp_path.rglob("unsent-audit")))
+
+
+def test_a_refused_request_is_in_the_trail_as_such_and_its_repeats_are_counted(tmp_path):
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        token = create_token(cluster, "clerk", "--rights", "feed")
+        own = client_file(cluster, tmp_path / "clerk", token)
+        assert cluster.run("retire", "nosuch", check=False).returncode == 1
+        audited(cluster, event="refusal", what="retire line nosuch")
+        start_feed(cluster)
+        shown = json_lines(cluster.run("watch", "--json", "--count", 1).stdout)[-1]["version"]
+        assert cluster.run("split", "XOM", "2:1", "--at", shown - 10, check=False).returncode == 1
+        audited(cluster, event="refusal", what="split of XOM, 2:1")
+
+        assert comove("audit", "--cluster", own, check=False).returncode == 1
+        audited(cluster, who="token:clerk", event="refusal")
+        nodes = [line["node"] for line in json_lines(cluster.run("audit").stdout)
+                 if line["who"] == "token:clerk" and "(from " in line["what"]]
+        assert len(nodes) == len(set(nodes))
