@@ -26,11 +26,12 @@ for view, message in comove.subscribe_many(sys.argv[1], sys.argv[2].split(",")):
 
 
 class Subscriber:
-    def __init__(self, cluster, path, command, environment=None):
+    def __init__(self, request, path, command, environment=None):
         self.out, self.errors = path.with_suffix(".out"), path.with_suffix(".errors")
         with self.out.open("w") as out, self.errors.open("w") as errors:
-            self.process = cluster.adopt(
-                subprocess.Popen(command, stdout=out, stderr=errors, env=environment))
+            self.process = subprocess.Popen(command, stdout=out, stderr=errors, env=environment)
+        request.addfinalizer(self.process.wait)
+        request.addfinalizer(self.process.kill)
 
     def wait(self, condition):
         wait_for(lambda: self.process.poll() is not None or condition())
@@ -62,21 +63,21 @@ def share(cluster, *readers):
     assert answer(cluster, "PUT", "/v1/views/desk", cluster.ann, body).status < 300
 
 
-def subscribe(cluster, folder):
+def subscribe(cluster, folder, request):
     file, views = client_file(cluster, folder / "bob", cluster.bob), f"default,{SHARED}"
     client = os.environ | {"PYTHONPATH": install_python_client(folder / "client")}
-    both = [Subscriber(cluster, folder / "watch",
+    both = [Subscriber(request, folder / "watch",
                        [BINARY, "watch", "--json", "--cluster", file, "--view", views]),
-            Subscriber(cluster, folder / "python",
+            Subscriber(request, folder / "python",
                        [sys.executable, "-c", SUBSCRIBE, file, views], client)]
     for subscriber in both:
         subscriber.await_result(SHARED)
     return both
 
 
-def test_the_other_views_go_on_while_one_is_refused(cluster, tmp_path):
+def test_the_other_views_go_on_while_one_is_refused(cluster, tmp_path, request):
     start_feed(cluster)
-    subscribers = subscribe(cluster, tmp_path)
+    subscribers = subscribe(cluster, tmp_path, request)
     assert answer(cluster, "DELETE", DESK, cluster.ann).status < 300
     for subscriber in subscribers:
         subscriber.wait(lambda: f"view {SHARED} is refused" in subscriber.errors.read_text())
@@ -88,13 +89,13 @@ def test_the_other_views_go_on_while_one_is_refused(cluster, tmp_path):
     assert [subscriber.process.wait(120) for subscriber in subscribers] == [1, 1]
 
 
-def test_they_wait_for_a_token_that_a_restore_holds(cluster, tmp_path):
+def test_they_wait_for_a_token_that_a_restore_holds(cluster, tmp_path, request):
     def refusals():
         return cluster.run("audit", check=False).stdout.count("GET /v1/stream")
 
     back_up(cluster)
     feed = start_feed(cluster)
-    subscribers = subscribe(cluster, tmp_path)
+    subscribers = subscribe(cluster, tmp_path, request)
     feed.kill()
     put_back(cluster, 1)
     cluster.found()

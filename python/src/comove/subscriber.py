@@ -217,8 +217,9 @@ class _Readers:
         """Gives each lost view a reader of its own. Raises Error once all are lost."""
         for reader, links in list(self._links.items()):
             try:
-                for link in filter(asyncio.Task.done, links):
-                    link.result()
+                for link in links:
+                    if link.done():
+                        link.result()
             except _LostViews as lost:
                 await _cancel(links)
                 del self._links[reader]

@@ -247,23 +247,29 @@ void JumpCheck::add_split(const std::string& symbol, UnixNanos time, double rati
   census.add_split(std::move(split));
 }
 
+double JumpCheck::take_stated(const Series& series, const Change& change, Census& census) {
+  const std::string& symbol = census.name_of(change.row.symbol);
+  const auto found = census.stated_splits().find(symbol);
+  if (found == census.stated_splits().end()) return 0;
+  std::map<UnixNanos, double>& stated = found->second;
+  const UnixNanos after = change.from.time;
+  const UnixNanos until = change.row.time;
+  for (auto next = stated.upper_bound(after); next != stated.end() && next->first <= until;
+       ++next) {
+    series.symbol->add_settled({after, until, next->second});
+  }
+  if (is_stream_) {  // It has no end.
+    settle_until(symbol, after, census);
+    stated.erase(stated.begin(), stated.upper_bound(after));
+  }
+  return stated_ratio(stated, after, until, change.price / change.from.price);
+}
+
 void JumpCheck::take_change(Series& series, const Change& change, Census& census) {
   const Quote& row = change.row;
   const std::string& symbol = census.name_of(row.symbol);
   const double moved = change.price / change.from.price;
-  double ratio = 0;
-  if (const auto stated = census.stated_splits().find(symbol);
-      stated != census.stated_splits().end()) {
-    ratio = stated_ratio(stated->second, change.from.time, row.time, moved);
-    for (auto next = stated->second.upper_bound(change.from.time);
-         next != stated->second.end() && next->first <= row.time; ++next) {
-      series.symbol->add_settled({change.from.time, row.time, next->second});
-    }
-    if (is_stream_) {  // It has no end.
-      settle_until(symbol, change.from.time, census);
-      stated->second.erase(stated->second.begin(), stated->second.upper_bound(change.from.time));
-    }
-  }
+  double ratio = take_stated(series, change, census);
   // A new row's split is announced all the same, since the log that has it may not be the line's.
   const bool announces =
       options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;

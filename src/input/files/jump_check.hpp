@@ -95,6 +95,8 @@ class JumpCheck {
                       const Census& census);
   bool is_unstated_jump(const Change& change, const Census& census) const;
   bool can_spoil(const Change& change) const;
+  /// Settles the splits that are stated within the change. Returns their ratio, or 0.
+  double take_stated(const Series& series, const Change& change, Census& census);
   void take_change(Series& series, const Change& change, Census& census);
   UnixNanos as_logged(UnixNanos time, const Census& census);
   void add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census) const;

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "cluster/credentials.hpp"
 #include "users/entries.hpp"
+#include "users/held_access.hpp"
 
 namespace comove::users {
 namespace {
@@ -20,7 +21,7 @@ constexpr std::size_t kSessionBytes = 12;
 
 struct Registry::Links {
   Links(Env& env, const Cluster& main, const std::string& node, AuditTrail::Clock clock)
-      : catalog(env, main, node, {kTokenPrefix, kEndedPrefix}, {}),
+      : catalog(env, main, node, {kTokenPrefix, kEndedPrefix, kHeldPrefix + kTokenPrefix}, {}),
         trail(env, catalog, node, std::move(clock)) {}
 
   CatalogClient catalog;

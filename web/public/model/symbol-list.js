@@ -243,7 +243,9 @@ const isName = (cell) => /^[A-Z][a-z]| /.test(cell) && !/ equity$/i.test(cell);
 
 function mayBeTicker(cell = "") {
   if (FIGURE.test(cell)) return CODE.test(cell);
-  return /^(?![A-Z][a-z]+$)(?=.*[A-Za-z])[^ ]+( [A-Z]{2}( Equity)?)?$/.test(cell) && !LABEL.test(cell);
+  return (
+    /^(?![A-Z][a-z]+$)(?=.*[A-Za-z])[^ ]+( [A-Z]{2}( Equity)?)?$/.test(cell) && !LABEL.test(cell)
+  );
 }
 
 /**
