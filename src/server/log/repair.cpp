@@ -138,7 +138,7 @@ void Repairer::receive(wire::LogFetched& fetched) {
 void Repairer::check() {
   if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
     if (!draft_->extends && store_.members().seats() == 1 && has_place()) {
-      store_.note_lost(draft_->name.last->index);
+      halt_if_lost(draft_->name, draft_->next);
     } else if (!draft_->extends && !peers_.ranks().empty()) {
       store_.archive().note_unrepaired(draft_->name.last->index);
     }
@@ -155,6 +155,17 @@ void Repairer::check() {
     ask_for_start();
     start_next();
   }
+}
+
+void Repairer::halt_if_lost(const SegmentName& name, Index index) {
+  const auto lost = std::make_shared<bool>();
+  attempt(
+      store_.archive().upkeep_lane(),
+      [lost, &folder = store_.folder(), name, index] { *lost = is_lost(folder, name, index); },
+      [this, lost, name, index](const std::string&) {
+        const bool is_kept = store_.shelf().has(name) || store_.archive().find(index) != nullptr;
+        if (*lost && is_kept) store_.note_lost(name.last->index);
+      });
 }
 
 void Repairer::give_up() {

@@ -32,6 +32,8 @@ class Repairer {
 
   void check();
   void start_next();
+  /// For the only replica, which could not read the entry `index` of that segment.
+  void halt_if_lost(const SegmentName& name, Index index);
   void give_up();
   bool lacks_history() const;
   void ask_for_start();

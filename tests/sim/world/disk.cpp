@@ -26,7 +26,8 @@ class Disk::OpenFile final : public File {
 
   std::string read(std::uint64_t offset, std::size_t bytes) override {
     const std::optional<std::uint64_t> bad = inode_->unreadable_at;
-    if (bad && *bad >= offset && *bad - offset < bytes && *bad < size()) {
+    if ((disk_.faults.read_fails && disk_.faults.read_fails()) ||
+        (bad && *bad >= offset && *bad - offset < bytes && *bad < size())) {
       throw Error("cannot read: Input/output error");
     }
     return offset < size() ? inode_->visible.substr(offset, bytes) : std::string();
@@ -77,6 +78,7 @@ std::vector<std::string> Disk::list() {
 }
 
 std::unique_ptr<File> Disk::open(const std::string& name) {
+  if (faults.opens_fail) throw Error("cannot open {}: Too many open files", name);
   return std::make_unique<OpenFile>(*this, name);
 }
 

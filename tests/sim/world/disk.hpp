@@ -30,6 +30,9 @@ class Disk final : public comove::Disk {
     /// Writes that would pass this many bytes in all fail.
     std::uint64_t capacity_bytes = std::uint64_t{1} << 40;
     bool syncs_fail = false;
+    bool opens_fail = false;
+    /// Asked at each read, of any file.
+    std::function<bool()> read_fails;
     /// Syncs report success and do nothing. No system survives this: it is for testing checkers.
     bool syncs_lie = false;
     /// The power fails just before this many more changing calls have been made.

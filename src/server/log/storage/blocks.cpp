@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "comove/log_files.pb.h"
+#include "log/storage/read_failure.hpp"
 
 namespace comove::log {
 namespace {
@@ -111,14 +112,11 @@ void Folder::save(const std::string& name, const Stored& message) const {
 }
 
 bool Folder::load(const std::string& name, Stored& message) const {
+  const auto file = open_if_there(disk_, name);
+  if (!file) return false;
+  file->forget_cache();
   std::string content;
-  try {
-    const auto file = disk_.open(name);
-    file->forget_cache();
-    content = file->read(0, file->size());
-  } catch (const Error&) {
-    return false;
-  }
+  if (!try_read(disk_, [&] { content = file->read(0, file->size()); })) return false;
   std::string_view bytes = content;
   return take_header(bytes, name) && take_block(bytes, message, name);
 }

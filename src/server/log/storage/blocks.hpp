@@ -53,7 +53,8 @@ class Folder {
   /// Atomically and durably replaces a file of one message.
   void save(const std::string& name, const Stored& message) const;
 
-  /// Reads such a file. False if it is missing or damaged; throws as take_header() does.
+  /// Reads such a file. False if it is missing or damaged. Throws as take_header() does, and
+  /// for a failure that may pass.
   bool load(const std::string& name, Stored& message) const;
 
  private:

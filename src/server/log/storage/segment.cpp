@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "log/storage/read_failure.hpp"
 
 namespace comove::log {
 namespace {
@@ -256,6 +257,14 @@ SegmentRead read_segment(const Folder& folder, const SegmentName& name,
     read.damaged = read.unreadable = true;
   }
   return read;
+}
+
+bool is_lost(const Folder& folder, const SegmentName& name, Index index) {
+  const auto file = open_if_there(folder.disk(), name.text());
+  if (!file) return true;
+  const SegmentRead read = read_segment(folder, name, {index, index, 1});
+  if (!read.unreadable) return read.entries.empty();
+  return !try_read(folder.disk(), [&] { file->read(0, file->size()); });
 }
 
 }  // namespace comove::log

@@ -25,15 +25,6 @@ constexpr std::uint64_t kMaxUnsealedBytes = 512 << 20;
 /// Entries that come this soon after another count as having come with it.
 constexpr Duration kArrivalGrain = 20ms;
 
-/// Throws Error if one of them is there and cannot be opened. That is no damage, to be written
-/// over, but a matter of who owns the file.
-std::vector<SegmentName> open_small_files_and_list_segments(Disk& disk) {
-  for (const std::string& name : disk.list()) {
-    if (name == kVoteFile || name == kCheckpointFile) disk.open(name);
-  }
-  return list_segments(disk);
-}
-
 /// The newest stamp on the disk, leaving out any that follow a leap and have yet to span the
 /// probation: the clock that made them may be the wrong one that is read now.
 std::optional<UnixNanos> newest_stamp(const Archive& archive, const History& history) {
@@ -111,8 +102,7 @@ struct Store::Batch {
 };
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed)
-    : Store(env, config, std::move(on_flushed),
-            open_small_files_and_list_segments(clear_if_abandoned(env.disk()))) {}
+    : Store(env, config, std::move(on_flushed), list_segments(clear_if_abandoned(env.disk()))) {}
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
              const std::vector<SegmentName>& names)
@@ -144,7 +134,10 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
                   tail_.has_gaps() || lacks_end() ? end().index : 0);
   }
   for (const Index damaged : archive_.damaged()) {
-    if (archive_.find(damaged)->bytes == 0) note_lost(damaged);
+    const SealedSegment& segment = *archive_.find(damaged);
+    if (members_.seats() == 1 && segment.bytes == 0 && is_lost(folder_, segment.name, damaged)) {
+      note_lost(damaged);
+    }
   }
   vote_damaged_ = stored_vote_.members.roster && !is_vote_whole(folder_);
   if (term_ < last().term) {

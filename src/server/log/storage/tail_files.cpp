@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "log/storage/read_failure.hpp"
 #include "log/storage/salvage.hpp"
 
 namespace comove::log {
@@ -68,9 +69,12 @@ Entries TailFiles::recover_file(Position after, std::optional<Position> next,
                                 std::optional<Index> lone_checkpoint) {
   const SegmentName name{after};
   auto file = folder_.disk().open(name.text());
-  // A failure to read may pass, so the only copy is not given up for one.
-  const std::string content =
-      lone_checkpoint ? file->read(0, file->size()) : read_around_bad_sectors(*file);
+  std::string content;
+  const auto read = [&] { content = file->read(0, file->size()); };
+  // Even a bad sector may read again, so the only copy is not given up for one.
+  if (lone_checkpoint) read();
+  const bool has_bad_sector = !lone_checkpoint && !try_read(folder_.disk(), read);
+  if (has_bad_sector) content = read_around_bad_sectors(*file);
   Scan scan = scan_segment(folder_, content, name);
   const std::size_t sound_entries = scan.entries.size();
   const std::string_view rest =
@@ -81,12 +85,15 @@ Entries TailFiles::recover_file(Position after, std::optional<Position> next,
       find_entries(rest, scan.entries.empty() ? after : position_of(*scan.entries.back()));
   if (lone_checkpoint) bridge(scan.entries, after, found, next, *lone_checkpoint);
   if (!lone_checkpoint && !found.empty()) stranded_ = found;
-  const bool is_damaged = !found.empty() || scan.entries.size() > sound_entries;
+  const bool is_damaged = has_bad_sector || !found.empty() || scan.entries.size() > sound_entries;
   was_damaged_ = was_damaged_ || is_damaged;
   has_gaps_ = has_gaps_ || scan.entries.size() > sound_entries;
-  if (is_damaged && !rest.empty()) remains_.emplace_back(name.text(), rest);
+  if (has_bad_sector) {
+    remains_.emplace_back(name.text(), std::nullopt);
+  } else if (is_damaged && !rest.empty()) {
+    remains_.emplace_back(name.text(), rest);
+  }
 
-  // Writing over a bad sector need not mend it.
   const bool has_bad_header = scan.offsets.empty() && !content.empty();
   if (scan.offsets.empty()) scan.offsets = {folder_.header().size()};
   Open& open = open_.emplace_back(Open{after, std::move(file), std::move(scan.offsets), true});
@@ -199,7 +206,12 @@ std::uint64_t TailFiles::bytes() const {
 
 void TailFiles::set_remains_aside() {
   for (; !remains_.empty(); remains_.pop_back()) {
-    set_aside(folder_.disk(), remains_.back().first, remains_.back().second);
+    const auto& [name, part] = remains_.back();
+    if (part) {
+      set_aside(folder_.disk(), name, *part);
+    } else if (open_if_there(folder_.disk(), name)) {
+      set_aside(folder_.disk(), name);
+    }
   }
 }
 

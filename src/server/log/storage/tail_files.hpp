@@ -87,8 +87,9 @@ class TailFiles {
   Entries stranded_;
   bool was_damaged_ = false;
   bool has_gaps_ = false;
-  /// By the file's name, its damaged part, which is set aside before anything replaces it.
-  std::vector<std::pair<std::string, std::string>> remains_;
+  /// By the file's name, its damaged part, which is set aside before anything replaces it. A file
+  /// that could not be read has none, and is set aside whole.
+  std::vector<std::pair<std::string, std::optional<std::string>>> remains_;
 };
 
 }  // namespace comove::log

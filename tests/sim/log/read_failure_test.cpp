@@ -1,0 +1,87 @@
+// A disk that fails for a while, and damages nothing, costs only that time.
+#include "sim/log/keeping.hpp"
+
+namespace comove::log {
+namespace {
+
+using testing::IsEmpty;
+using testing::IsSupersetOf;
+using testing::SizeIs;
+
+class ReadFailure : public Keeping {
+ protected:
+  /// Starts every replica, with `count` failing reads after its first `sound` ones. Returns
+  /// whether any failed.
+  bool boot_with_failures(int sound, int count) {
+    bool has_failed = false;
+    for (std::size_t rank = 0; rank < cluster->size(); ++rank) {
+      cluster->disk(rank).faults.read_fails = [&, reads = 0]() mutable {
+        const bool fails = ++reads > sound && reads <= sound + count;
+        has_failed = has_failed || fails;
+        return fails;
+      };
+      cluster->machine(rank).reboot();
+      cluster->disk(rank).faults = {};
+    }
+    return has_failed;
+  }
+
+  /// Lets the failures strike all replicas at each read of their start in turn.
+  void fail_each_start(std::size_t replicas, int count) {
+    start(replicas);
+    rest();
+    const std::map<Index, std::string> had = exported(0);
+    bool has_failed = true;
+    for (int sound = 0; has_failed; ++sound) {
+      SCOPED_TRACE(sound);
+      for (std::size_t rank = 0; rank < replicas; ++rank) cluster->machine(rank).kill();
+      has_failed = boot_with_failures(sound, count);
+      for (std::size_t rank = 0; rank < replicas; ++rank) cluster->machine(rank).reboot();
+      ASSERT_TRUE(await([&] { return cluster->leader() && is_ready(0); }));
+      ASSERT_TRUE(await([&] { return cluster->status(0).damaged_segments == 0; }));
+      ASSERT_THAT(files(0, "aside"), IsEmpty());
+    }
+    EXPECT_THAT(exported(0), IsSupersetOf(had));
+  }
+};
+
+TEST_F(ReadFailure, AtTheStartOfEveryReplicaLosesNothing) { fail_each_start(3, 1000); }
+TEST_F(ReadFailure, NorIfItEndsDuringTheStart) { fail_each_start(3, 2); }
+TEST_F(ReadFailure, AtTheStartOfALoneReplicaDoesNotHaltIt) { fail_each_start(1, 2); }
+
+TEST_F(ReadFailure, NorWhileItRuns) {
+  for (const sim::Disk::Faults& faults : {sim::Disk::Faults{.opens_fail = true},
+                                          sim::Disk::Faults{.read_fails = [] { return true; }}}) {
+    start(1);
+    rest();
+    cluster->disk(0).faults = faults;
+    run_for(20s);
+    cluster->disk(0).faults = {};
+    cluster->load_period = 5ms;
+    ASSERT_TRUE(cluster->commits(200, 5s));
+    EXPECT_TRUE(await([&] { return cluster->status(0).damaged_segments == 0; }));
+    EXPECT_TRUE(cluster->reads_everything(0));
+  }
+}
+
+TEST_F(ReadFailure, ButABadSectorHaltsIt) {
+  start(1);
+  rest();
+  cluster->disk(0).make_unreadable(cluster->sealed_segments(0)[2], 1000);
+  EXPECT_TRUE(await([&] { return !cluster->leader(); }, 20s));
+}
+
+TEST_F(ReadFailure, AnOpenSegmentThatCannotBeReadWholeIsKeptAsItWas) {
+  start(3);
+  rest();
+  const std::string was = content(0, open_segment(0));
+  cluster->replace_disk(0, cluster->disk(0).durable_image());
+  cluster->disk(0).make_unreadable(open_segment(0), was.size() - 1);
+  cluster->machine(0).reboot();
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  ASSERT_THAT(files(0, "aside"), SizeIs(1));
+  EXPECT_EQ(content(0, files(0, "aside")[0]), was);
+}
+
+}  // namespace
+}  // namespace comove::log
