@@ -261,10 +261,9 @@ SegmentRead read_segment(const Folder& folder, const SegmentName& name,
 
 bool is_lost(const Folder& folder, const SegmentName& name, Index index) {
   const auto file = open_if_there(folder.disk(), name.text());
-  if (!file) return true;
+  if (!file || !try_read(folder.disk(), [&] { file->read(0, file->size()); })) return true;
   const SegmentRead read = read_segment(folder, name, {index, index, 1});
-  if (!read.unreadable) return read.entries.empty();
-  return !try_read(folder.disk(), [&] { file->read(0, file->size()); });
+  return !read.unreadable && read.entries.empty();
 }
 
 }  // namespace comove::log

@@ -106,8 +106,8 @@ struct SegmentRead {
 /// `selection` must lie within the sealed segment `name`. Never throws.
 SegmentRead read_segment(const Folder& folder, const SegmentName& name, const Selection& selection);
 
-/// Whether the entry `index` of the sealed segment `name` is damaged or missing. Throws Error
-/// during a failure that may pass.
+/// Whether the sealed segment `name` is missing, has a bad sector, or lacks the entry `index`.
+/// Throws Error during a failure that may pass.
 bool is_lost(const Folder& folder, const SegmentName& name, Index index);
 
 }  // namespace comove::log
