@@ -71,6 +71,17 @@ TEST_F(ReadFailure, ButABadSectorHaltsIt) {
   EXPECT_TRUE(await([&] { return !cluster->leader(); }, 20s));
 }
 
+TEST_F(ReadFailure, OfALeaderMakesItSayWhyAndHandOver) {
+  start(3);
+  const std::size_t leader = cluster->settle();
+  cluster->disk(leader).faults.read_fails = [] { return true; };
+  wipe((leader + 1) % 3);
+  EXPECT_TRUE(await([&] { return is_ready((leader + 1) % 3); }, 20s));
+  EXPECT_THAT(cluster->status(leader).disk_error, testing::HasSubstr("cannot read"));
+  cluster->disk(leader).faults = {};
+  EXPECT_TRUE(await([&] { return is_ready(leader); }));
+}
+
 TEST_F(ReadFailure, AnOpenSegmentThatCannotBeReadWholeIsKeptAsItWas) {
   start(3);
   rest();

@@ -200,7 +200,8 @@ Index Store::first_kept() const {
 }
 
 const std::string& Store::trouble() const {
-  for (const std::string* reason : {&error_, &archive_.seal_error(), &checkpoints_.error()}) {
+  for (const std::string* reason :
+       {&error_, &read_error_, &archive_.seal_error(), &checkpoints_.error()}) {
     if (!reason->empty()) return *reason;
   }
   return spare_.error();
@@ -439,13 +440,13 @@ void Store::scrub_small_files() {
   if (std::exchange(checking_vote_, true)) {
     return;
   }
-  const auto check = [this] {
-    if (!is_vote_whole(folder_)) throw Error("the vote file or its copy is damaged or missing");
-  };
-  attempt(*lane_, check, [this](const std::string& error) {
+  const auto is_whole = std::make_shared<bool>();
+  const auto check = [this, is_whole] { *is_whole = is_vote_whole(folder_); };
+  attempt(*lane_, check, [this, is_whole](const std::string& error) {
     checking_vote_ = false;
-    if (!error.empty() && stored_vote_ != Vote{}) {
-      spdlog::warn("log: {}; rewriting it", error);
+    read_error_ = error;
+    if (!*is_whole && stored_vote_ != Vote{}) {
+      spdlog::warn("log: the vote file or its copy is damaged or missing; rewriting it");
       vote_damaged_ = true;
     }
   });

@@ -214,6 +214,8 @@ class Store {
   Instant retry_at_{};
   Instant retention_resumes_{};
   std::string error_;
+  /// Why the disk would not give the vote when it was last checked.
+  std::string read_error_;
   std::unique_ptr<Lane> lane_;
 };
 
