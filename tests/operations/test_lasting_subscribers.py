@@ -17,7 +17,8 @@ from support.users import client_file, create_token
 
 SHARED = "desk@user:ann"
 SUBSCRIBE = """
-import json, sys, comove
+import json, logging, sys, comove
+logging.basicConfig(level=logging.INFO)
 for view, message in comove.subscribe_many(sys.argv[1], sys.argv[2].split(",")):
     print(json.dumps({"for": view, "version": getattr(message, "version", 0)}), flush=True)
     if isinstance(message, comove.Stale):
@@ -26,7 +27,7 @@ for view, message in comove.subscribe_many(sys.argv[1], sys.argv[2].split(",")):
 
 
 class Subscriber:
-    def __init__(self, request, path, command, environment=None):
+    def __init__(self, request, path, command, environment):
         self.out, self.errors = path.with_suffix(".out"), path.with_suffix(".errors")
         with self.out.open("w") as out, self.errors.open("w") as errors:
             self.process = subprocess.Popen(command, stdout=out, stderr=errors, env=environment)
@@ -67,7 +68,8 @@ def subscribe(cluster, folder, request):
     file, views = client_file(cluster, folder / "bob", cluster.bob), f"default,{SHARED}"
     client = os.environ | {"PYTHONPATH": install_python_client(folder / "client")}
     both = [Subscriber(request, folder / "watch",
-                       [BINARY, "watch", "--json", "--cluster", file, "--view", views]),
+                       [BINARY, "watch", "--json", "--cluster", file, "--view", views],
+                       os.environ | {"SPDLOG_LEVEL": "debug"}),
             Subscriber(request, folder / "python",
                        [sys.executable, "-c", SUBSCRIBE, file, views], client)]
     for subscriber in both:
@@ -90,16 +92,14 @@ def test_the_other_views_go_on_while_one_is_refused(cluster, tmp_path, request):
 
 
 def test_they_wait_for_a_token_that_a_restore_holds(cluster, tmp_path, request):
-    def refusals():
-        return cluster.run("audit", check=False).stdout.count("GET /v1/stream")
-
     back_up(cluster)
     feed = start_feed(cluster)
     subscribers = subscribe(cluster, tmp_path, request)
     feed.kill()
     put_back(cluster, 1)
     cluster.found()
-    subscribers[1].wait(lambda: refusals() >= 24)
+    for subscriber in subscribers:
+        subscriber.wait(lambda: subscriber.errors.read_text().count(" 401") >= 8)
     cluster.run("tokens", "reinstate", "--all")
     start_feed(cluster)
     for subscriber in subscribers:
