@@ -73,6 +73,17 @@ const wire::SeatReport* find_viable(const SeatSurvey& found) {
   return nullptr;
 }
 
+bool can_elect(const SeatSurvey& found) {
+  if (found.reports.empty()) return false;
+  const wire::Roster roster = found.roster();
+  const auto takes_part = [&](const wire::Seat& seat) {
+    const auto answer = found.reports.find(address_of(seat));
+    return seat.votes() && answer != found.reports.end() && answer->second.is_member() &&
+           answer->second.has_rejoined();
+  };
+  return std::ranges::count_if(roster.seats(), takes_part) > roster.seats_size() / 2;
+}
+
 std::string name_log(const Cluster& cluster) {
   return cluster.site.empty() ? "The main log" : "The log of site " + cluster.site;
 }
@@ -126,11 +137,16 @@ void GatewayChange::expect(const NodeSpec& newcomer) {
 }
 
 SeatSurvey GatewayChange::survey_with_leader() {
-  const Instant end = env_.now() + kElectionPatience;
+  Instant end = env_.now() + kElectionPatience;
   SeatSurvey found = survey();
   while (found.leader() == nullptr && !found.reports.empty() && env_.now() < end) {
     std::this_thread::sleep_for(kPause);
-    found = survey();
+    repeat([&] {
+      found = survey();
+      if (found.leader() != nullptr || !can_elect(found)) return "";
+      end = env_.now() + kElectionPatience;
+      return "no gateway leads; `comove status` says why";
+    });
   }
   return found;
 }

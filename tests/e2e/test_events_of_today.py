@@ -18,7 +18,7 @@ def test_events_may_be_asked_for_beyond_the_newest_result(tmp_path):
     flags = "--searchers 1 --trading-time --window 60 --min-moves 10".split()
     with LocalCluster(tmp_path / "data", *flags) as cluster:
         cluster.run("feed", write_quotes(tmp_path / "q.csv", prices))
-        wait_for(lambda: (result := cluster.latest()) and result["version"] >= newest)
+        wait_for(lambda: cluster.get(f"/v1/results/{newest}")[0] == 200)
 
         def events(last):
             status, body = cluster.get(f"/v1/events?from={morning}&to={last}")

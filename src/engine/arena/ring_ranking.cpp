@@ -378,9 +378,14 @@ Groups RingRanking::runners_up() const {
 }
 
 std::size_t RingRanking::ringed() const {
-  std::size_t count = 0;
-  for (const Entry& entry : entries_) count += entry.ring ? entry.ring->slots().size() : 0;
-  return count;
+  std::vector<std::uint8_t> is_ringed(series_.slots());
+  for (const Entry& entry : entries_) {
+    if (!entry.ring) continue;
+    for (const Vertex slot : entry.ring->slots()) {
+      if (slot < is_ringed.size()) is_ringed[slot] = 1;
+    }
+  }
+  return std::ranges::count(is_ringed, 1);
 }
 
 }  // namespace comove
