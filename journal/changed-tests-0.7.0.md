@@ -2,7 +2,7 @@
 
 Every line of a test or checker that was changed or deleted since 0.6.0 was read by a reviewer who had written none of them. **That reviewer was a model.**
 It asked whether a documented change required the edit, and whether the new form is as strict. This was reading, unless a row says otherwise.
-Its own additions of list views, tokens and splits to the campaigns, the fuzzers and the simulated screens have had no second reader.
+Its own additions of list views, tokens and splits to the campaigns, the fuzzers and the simulated screens had [a second reader](#the-new-checkers), also a model.
 
 ## Changed since 0.6.0
 
@@ -52,3 +52,36 @@ Its own additions of list views, tokens and splits to the campaigns, the fuzzers
 | Two checks of positions | Dropped | [Back](bugs/positions-lost-two-checks.md) |
 | Private views | A request is repeated after a 503. | Left. It has been so since the test was written, and a starved publisher must answer 503. The fault campaigns time a private view's stream. |
 | A thin symbol's bars | The piece with a single time is gone. | **Looser, and left.** Its bytes are also an ordinary file with another meaning. |
+
+## Replaced because they failed on a starved machine
+
+These are the second reader's own changes, and nobody else has reviewed them yet.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_events_of_today.py` | It waits for the last version in history, not at `/v1/latest`. | `/v1/latest` rightly turns 503 soon after a file ends. With a pause of 6 s after `feed`, the old form failed and the new one passed. The assertions are the same. |
+| `test_removed_views_give_their_memory_back` | Each view's newest result needs edges, but may be stale. | Its set-up needed five views to be current at once, which is a demand for speed. The check of memory is the same. |
+| "Timely or marked" | A screen's [own stall](bugs/checker-blames-a-stalled-screen.md) is not blamed on the publisher. | The limit is the same for a screen that runs. Three falsifications now state that theirs ran. |
+
+## The new checkers
+
+These verdicts are from reading the checkers and their sabotage tests. No fault was planted in the product.
+
+| Checker | Does it bite? | What it would miss |
+|---|---|---|
+| Campaigns: list views | Yes. Each of its eight promises has a falsified record that must fail. | Only about one result in eight is recomputed, and `instruments` is not checked. Ages are not checked against the wait. A definition is judged by the time of the result, not of the seal. Group names have no falsification of their own. |
+| Campaigns: tokens | Yes, for a revoked token that is admitted, also after a restore, and a good one that is refused | It allows 503 at any time, so tokens that never work would pass. |
+| Campaigns: splits | Yes, for one that is lost, doubled, invented or stored though refused, and for results that do not go by the log's | It does not ask that a timely split is accepted. |
+| Fuzzer `clients` | Yes: it first proves that it sees the private symbol on its way to a judge. | A leak without that symbol, such as a packed result; a revoked token that reads public data |
+| Fuzzer `http_request` | Not shown. It has the same search, but no proof that an owner's answer would trip it. | The same |
+| Fuzzers `nodes` and `quote_file` | They gained inputs, and no check. | |
+| Simulated screens of list views | Yes, for other groups and for four false reasons of a skip | It allows `not kept` after 16 results even at a publisher that has followed the view for 64. |
+
+## Four lines of the manual on views
+
+| Line | Did it weaken a promise? |
+|---|---|
+| Versions before `first_version` may use the new definition. | Not the letter of V2, which speaks only of later versions, but it excused a bug. That is [now fixed](bugs/changed-list-answered-earlier-versions.md), and the line is stronger than in 0.6.0. |
+| A publisher fetches only 16 results of a list view. | **Yes.** A3 allows `not kept` only before the last 64. 0.6.0 also fetched 16, and so broke it. The skip is announced, and history has the results. |
+| `name taken` also if a whole-market view has had the name | Slightly. V3 lists the refusal without its condition, but 0.6.0's manual left a removed view's name free, and its program did not. Nothing is lost or answered wrongly. |
+| `clamped` counts both windows of an emerging view. | No. No promise names it, and the result rests on both windows. |

@@ -239,7 +239,7 @@ class Checker:
                 if self._record.is_lost(line.get("version", 0), at) and not lost:
                     continue
                 yield {"at": at, "publisher": line["publisher"], "view": view, "message": line,
-                       "held": held}
+                       "held": held, "unread_ms": line.get("unread_ms", 0)}
 
     def _ages_are_honest(self):
         events = self._record.results(
@@ -253,7 +253,9 @@ class Checker:
                 yield f"{who} has late = {late} and age_ms = {message['age_ms']}"
             if event["at"] < version - self._tolerance_s:
                 yield f"{who} came before its window closed"
-            age_s = event.get("asked", event["at"] - READING_S) - version
+            # A screen that stood still knows only that the result came since it last looked.
+            unread_s = max(READING_S, event.get("unread_ms", 0) / 1000)
+            age_s = event.get("asked", event["at"] - unread_s) - version
             if age_s > LATE_S + self._tolerance_s and not late and not self._may_be_held(event):
                 yield f"{who} was over {age_s:.3f} s old and not marked late"
 

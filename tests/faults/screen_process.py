@@ -6,6 +6,7 @@ Screens that shared an event loop would read only after each other's handshakes.
 import asyncio
 import multiprocessing
 import time
+from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 
 from faults.screens import Screen
@@ -14,6 +15,9 @@ from faults.target import Target
 # A screen of a new view must be there for the view's first result, so it has no time for imports.
 CONTEXT = multiprocessing.get_context("forkserver")
 CONTEXT.set_forkserver_preload(["faults.recorder"])
+TICK_S = 0.02
+# What reaches the socket is noted within so many ticks, each of which takes two turns of the loop.
+TICKS_TO_READ = 4
 
 
 class ScreenProcess:
@@ -56,8 +60,15 @@ class ScreenProcess:
 
 def _run(pipe, file, name, view, publishers, options):
     def note(kind, **fields):
-        pipe.send((kind, {"at": time.time(), **fields}))
+        at = time.time()
+        pipe.send((kind, {"at": at, "unread_ms": round(1000 * (at - ticks[0])), **fields}))
 
+    async def tick():
+        while True:
+            ticks.append(time.time())
+            await asyncio.sleep(TICK_S)
+
+    ticks = deque([time.time()], TICKS_TO_READ)
     screen = Screen(Target(file), name, view, publishers, note, **options)
 
     def obey():
@@ -65,6 +76,8 @@ def _run(pipe, file, name, view, publishers, options):
 
     async def run():
         asyncio.get_running_loop().add_reader(pipe, obey)
+        ticking = asyncio.create_task(tick())
         await screen.run()
+        ticking.cancel()
 
     asyncio.run(run())

@@ -122,12 +122,13 @@ def leave_a_crowd_screen_without_a_version(record):
 
 def deliver_late_unmarked(record):
     delivery(record)["at"] += 2.2
+    delivery(record)["unread_ms"] = 100
     delivery(record)["message"]["late"] = False
 
 
 def deliver_late_unmarked_to_the_crowd(record):
     crowd_lines(record)[0]["arrival_ns"] += 2_200_000_000
-    crowd_lines(record)[0]["late"] = False
+    crowd_lines(record)[0].update(late=False, unread_ms=100)
 
 
 def deliver_before_the_close(record):

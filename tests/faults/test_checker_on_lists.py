@@ -87,7 +87,7 @@ def call_a_skip_an_absence(desk):
 
 def deliver_late_unmarked(desk):
     event = deliveries(desk)[-1]
-    event["at"] += 3
+    event.update(at=event["at"] + 3, unread_ms=100)
     event["message"] |= {"late": False, "age_ms": 10}
 
 

@@ -10,6 +10,7 @@ import pytest
 import websockets
 
 from faults.screen_process import ScreenProcess
+from support.cluster import frozen
 
 STALL_S = 2
 
@@ -48,6 +49,26 @@ def test_a_stall_of_the_recorder_does_not_delay_a_screens_times(tmp_path):
             assert sent[0] <= notes[0]["at"] < sent[0] + STALL_S
 
     sent = []
+    asyncio.run(check())
+
+
+def test_a_screen_notes_that_it_stood_still(tmp_path):
+    async def beat(socket):
+        with contextlib.suppress(websockets.ConnectionClosed):
+            while True:
+                await socket.send('{"type":"heartbeat"}')
+                await asyncio.sleep(0.01)
+
+    async def check():
+        async with watched(tmp_path, beat) as (screen, notes):
+            await until(lambda: notes)
+            async with asyncio.timeout(60):
+                # It drops its connection unread if the stall happens to outlast its patience.
+                while all(note["unread_ms"] < 400 for note in notes):
+                    with frozen([{"pid": screen._process.pid}]):
+                        await asyncio.sleep(0.5)
+                    await asyncio.sleep(0.5)
+
     asyncio.run(check())
 
 
