@@ -16,7 +16,8 @@ class ReadFailure : public Keeping {
     bool has_failed = false;
     for (std::size_t rank = 0; rank < cluster->size(); ++rank) {
       cluster->disk(rank).faults.read_fails = [&, reads = 0]() mutable {
-        const bool fails = ++reads > sound && reads <= sound + count;
+        ++reads;
+        const bool fails = reads > sound && reads <= sound + count;
         has_failed = has_failed || fails;
         return fails;
       };
