@@ -60,7 +60,7 @@ These are the second reader's own changes, and nobody else has reviewed them yet
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `test_events_of_today.py` | It waits for the last version in history, not at `/v1/latest`. | `/v1/latest` rightly turns 503 soon after a file ends. With a pause of 6 s after `feed`, the old form failed and the new one passed. The assertions are the same. |
-| `test_removed_views_give_their_memory_back` | Each view's newest result needs edges, but may be stale. | Its set-up needed five views to be current at once, which is a demand for speed. The check of memory is the same. |
+| `test_removed_views_give_their_memory_back` | None | It passes on one shared core, and its set-up times out if correlators and judges have idle priority there. A form that accepted stale results failed too, and was dropped. |
 | "Timely or marked" | A screen's [own stall](bugs/checker-blames-a-stalled-screen.md) is not blamed on the publisher. | The limit is the same for a screen that runs. Three falsifications now state that theirs ran. |
 
 ## The new checkers

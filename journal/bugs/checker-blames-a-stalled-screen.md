@@ -13,4 +13,5 @@ A result that had waited in the screen's socket was thus blamed on its publisher
 A screen that runs is judged as before, and `age_ms` must still cover all that provably came before the writing. `watch` and the Python client get no such allowance,
 so a stall of the recorder as it reads their output could still be blamed on them. That was not tried.
 
-**Tests.** `tests/faults/test_checker_on_stalls.py` fails with 0.6.0, and with 0.7.0 before this fix. The three falsifications `deliver_late_unmarked*` are still caught.
+**Tests.** `tests/faults/test_checker_on_stalls.py` fails with 0.6.0, and with 0.7.0 before this fix. A bare screen reconnects after so long a stall, so it has `test_a_screen_notes_that_it_stood_still`.
+The three falsifications `deliver_late_unmarked*` are still caught.

@@ -97,19 +97,12 @@ def test_removed_views_give_their_memory_back(tmp_path):
         pages = [Path(f"/proc/{pid}/statm").read_text().split()[1] for pid in pids]
         return max(map(int, pages)) * os.sysconf("SC_PAGESIZE") / 2**20
 
-    def has_had_edges(view):
-        """The view's newest result counts even if it is stale."""
-        latest = json_lines(cluster.get(f"/v1/latest?view={view}")[1])[0]
-        version = latest.get("version") or latest.get("last_version") or 0
-        status, body = cluster.get(f"/v1/results/{version}?view={view}")
-        return status == 200 and json_lines(body)[0]["edges"]
-
     flags = ["--searchers", 1, "--window", 6, "--min-moves", 4, "--threshold", 0.99]
     names = ["default", *"abcd"]
     with LocalCluster(tmp_path, *flags) as cluster:
         apply_views(cluster, names)
         cluster.spawn("gen", "--profile", "small", "--instruments", 8500, "--history", 8)
-        wait_for(lambda: all(map(has_had_edges, names)))
+        wait_for(lambda: all((r := cluster.latest(name)) and r["edges"] for name in names))
         before = resident_mb("correlator")
         apply_views(cluster, ["default"])
         wait_for(lambda: resident_mb("correlator") < before / 2)
