@@ -59,16 +59,22 @@ std::string obstacle_to_seat(const SeatSurvey& found, std::size_t rank, const No
                                     : leader->obstacle();
 }
 
-/// The report of a gateway whose log leads, or has most of its members. Otherwise null.
+/// Whether the folder that goes furthest in that log has only a checkpoint there.
+bool is_end_lost(const SeatSurvey& found, wire::LogIdentity log) {
+  auto keepers = std::views::values(found.reports) | std::views::filter([log](const auto& report) {
+                   return report.roster().lineage().identity() == log;
+                 });
+  return wire::lacks_end(*std::ranges::max_element(keepers, {}, wire::reach_of));
+}
+
+/// The report of a gateway whose log leads, or has its end and most of its members. Otherwise null.
 const wire::SeatReport* find_viable(const SeatSurvey& found) {
   std::map<wire::LogIdentity, int> members;
   for (const auto& [address, report] : found.reports) {
-    const bool lacks_end = !report.lacking().empty() && !report.has_tail();
-    if (!report.is_member() || lacks_end) continue;
-    const wire::Roster& roster = report.roster();
-    if (report.leads() || ++members[roster.lineage().identity()] > roster.seats_size() / 2) {
-      return &report;
-    }
+    if (!report.is_member() || wire::lacks_end(report)) continue;
+    const wire::LogIdentity log = report.roster().lineage().identity();
+    const bool has_most = ++members[log] > report.roster().seats_size() / 2;
+    if (report.leads() || (has_most && !is_end_lost(found, log))) return &report;
   }
   return nullptr;
 }

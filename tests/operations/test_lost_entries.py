@@ -127,24 +127,60 @@ def test_a_damaged_backup_on_every_gateway_does_not_hide_its_loss(tmp_path):
         found_after_the_loss(cluster)
 
 
+def put_in_a_nameless_folder(cluster):
+    """Leaves all stopped, and gateway-1 with another log's folder that has lost its identity."""
+    folder = cluster.folder
+    for _ in range(4):
+        send(cluster, "OTHER")
+    for _ in range(3):  # Its era is then likely to be the higher.
+        cluster.stop_nodes(*cluster.names())
+        cluster.start()
+    cluster.stop_nodes(*cluster.names())
+    for name in cluster.names("gateway"):
+        (folder / name).rename(folder / f"other-{name}")
+    cluster.founds = True
+    cluster.start()
+    send(cluster, "PRECIOUS")
+    wait_for(lambda: all(b"PRECIOUS" in segments(folder / name)[0].read_bytes()
+                         for name in cluster.names("gateway")))
+    cluster.stop_nodes(*cluster.names())
+    shutil.rmtree(folder / "gateway-1")
+    shutil.copytree(folder / "other-gateway-1", folder / "gateway-1",
+                    ignore=shutil.ignore_patterns("vote", "roster"))
+
+
 def test_a_folder_that_has_lost_its_identity_does_not_overwrite_another_log(tmp_path):
     with NodeCluster(tmp_path) as cluster:
-        for _ in range(4):
-            send(cluster, "OTHER")
-        for _ in range(3):  # Its era is then likely to be the higher.
-            cluster.stop_nodes(*cluster.names())
-            cluster.start()
-        cluster.stop_nodes(*cluster.names())
-        for name in cluster.names("gateway"):
-            (tmp_path / name).rename(tmp_path / f"other-{name}")
-        cluster.founds = True
+        put_in_a_nameless_folder(cluster)
         cluster.start()
-        send(cluster, "PRECIOUS")
-        cluster.stop_nodes(*cluster.names())
+        assert [row[1] for row in cluster.stored()] == ["PRECIOUS"]
+
+
+def test_nor_does_it_if_it_restarts_once_it_has_heard_one_peer(tmp_path):
+    with NodeCluster(tmp_path) as cluster:
+        put_in_a_nameless_folder(cluster)
+        cluster.start_nodes("gateway-1")
+        wait_for(lambda: cluster.node("gateway-1")["state"] == "no log")
+        cluster.start_nodes("gateway-2")
+        wait_for(lambda: cluster.node("gateway-1")["state"] != "no log")
+        time.sleep(1)  # For whatever it may store.
+        cluster.stop_nodes("gateway-1", "gateway-2")
+        cluster.start()
+        assert [row[1] for row in cluster.stored()] == ["PRECIOUS"]
+
+
+def test_nor_does_it_by_a_restore(tmp_path):
+    with NodeCluster(tmp_path) as cluster:
+        put_in_a_nameless_folder(cluster)
+        shutil.rmtree(tmp_path / "gateway-3")
+        cluster.start_nodes(*cluster.names())
+        refused = cluster.run("gateways", "found", "--wait", 60, check=False)
+        assert "the folder of gateway-1 does not say which log it has" in refused.stderr
+        cluster.stop_nodes("gateway-1")
         shutil.rmtree(tmp_path / "gateway-1")
-        shutil.copytree(tmp_path / "other-gateway-1", tmp_path / "gateway-1",
-                        ignore=shutil.ignore_patterns("vote", "roster"))
-        cluster.start()
+        cluster.start_nodes("gateway-1")
+        assert "restored from gateway-2" in cluster.found()
+        cluster.wait_for_gateways()
         assert [row[1] for row in cluster.stored()] == ["PRECIOUS"]
 
 
@@ -233,6 +269,10 @@ def test_a_restore_that_has_lost_steps_serves_the_rest_and_computes_fed_history(
         wait_for(lambda: cluster.get(f"/v1/results/{START + 300}")[0] == 200)
         # Once the window is whole, every version has its turn again.
         assert feed(400).returncode == 0
+
+        for first in (130, 300):
+            replayed = json_lines(cluster.run("replay", "--json", "--from", START + first).stdout)
+            assert replayed[0]["version"] == START + first
 
 
 def test_quotes_after_damage_that_nobody_can_repair_are_exported(tmp_path):

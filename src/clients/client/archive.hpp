@@ -87,6 +87,8 @@ class Archive {
     bool is_start_lost = false;
     /// They go on after entries that the log has lost.
     bool is_after_loss = false;
+    /// Retention had dropped those, while the gateway that has the earlier ones was away.
+    bool is_after_gap = false;
     /// They go on after entries that are damaged on every gateway that has them.
     bool is_after_damage = false;
     /// The last version that was sealed before them, or 0.

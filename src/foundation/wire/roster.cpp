@@ -89,7 +89,7 @@ std::optional<Roster> find_parent(std::span<const SeatReport> reports, const Ros
   std::optional<Roster> parent;
   std::string holder;
   for (const SeatReport& report : reports) {
-    if (report.is_blank() || !report.roster().has_lineage()) continue;
+    if (report.is_blank() || report.is_nameless() || !report.roster().has_lineage()) continue;
     if (restored != nullptr && keeps_parent(report, *restored)) continue;
     const LogIdentity theirs = report.roster().lineage().identity();
     if (parent && parent->lineage().identity() != theirs) {
@@ -99,6 +99,12 @@ std::optional<Roster> find_parent(std::span<const SeatReport> reports, const Ros
     }
     parent = parent ? merge(*parent, report.roster()) : report.roster();
     holder = report.sender().name();
+  }
+  const auto nameless = std::ranges::find_if(reports, &SeatReport::is_nameless);
+  if (parent && nameless != reports.end()) {
+    throw Error("{}{} keeps log {}, but the folder of {} does not say which log it has; {}",
+                kAnotherLog, holder, format_identity(parent->lineage().identity()),
+                nameless->sender().name(), "move the folder that is not wanted away");
   }
   return parent;
 }
@@ -187,11 +193,12 @@ Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
     inherit_generations(roster, *parent);
   }
   lineage.set_identity(lot | 1);
+  const SeatReport& source = *std::ranges::max_element(reports, {}, reach_of);
   const bool is_damaged =
+      lacks_end(source) ||
       std::ranges::any_of(reports, [&](const auto& report) { return has_lost(report, reports); });
   if (is_damaged) lineage.set_damaged_through(end);
-  if (const SeatReport& source = *std::ranges::max_element(reports, {}, reach_of);
-      !source.is_blank()) {
+  if (!source.is_blank()) {
     Restore& restore = *lineage.mutable_restore();
     restore.set_source(source.sender().name());
     restore.set_has_lost_entries(is_damaged || lineage.damaged_through() >= source.last_index());

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <utility>
+#include <tuple>
 
 #include "comove/roster.pb.h"
 
@@ -37,9 +37,14 @@ bool is_just_restored(const Roster& roster, std::span<const SeatReport> reports)
 /// Whether the gateway has entries, and they are of the log that `roster` was restored from.
 bool keeps_parent(const SeatReport& report, const Roster& roster);
 
-/// How far the gateway's folder goes.
+/// Whether the gateway's log ends before its checkpoint.
+inline bool lacks_end(const SeatReport& report) {
+  return !report.lacking().empty() && !report.has_tail();
+}
+
+/// How far the gateway's folder goes. Of two that go equally far, one may have only a checkpoint.
 inline auto reach_of(const SeatReport& report) {
-  return std::pair(report.last_term(), report.last_index());
+  return std::tuple(report.last_term(), report.last_index(), report.has_tail());
 }
 
 /// What two gateways of one log know together. The higher serial decides which seats there are and

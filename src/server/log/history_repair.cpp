@@ -46,6 +46,9 @@ void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fet
     if (read.next == fetch.first()) fetched.set_offer(reader_.next_marked(fetch.first()));
     fetched.set_is_whole(is_whole && store_.archive().damaged().empty());
     fetched.set_is_expired(is_expired(fetch.last()));
+    fetched.set_is_gap(std::ranges::any_of(store_.history().gaps(), [&](Range gap) {
+      return gap.first <= fetch.first() && fetch.last() <= gap.last;
+    }));
     peers_.send(peer, std::move(message));
   };
   // Nobody can copy a segment whole whose damage lasts.
@@ -66,6 +69,7 @@ void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched
     const bool comes_whole = fetched.is_whole() && config_.retention.keeps_all();
     job_->is_refused = job_->is_refused.value_or(true) && !comes_whole;
     job_->is_expired |= fetched.is_expired();
+    if (fetched.is_gap()) peers_gaps_.insert({fetched.first(), job_->wanted.last});
     return pass_over_peer();
   }
   answer_timeout_.reset();
@@ -126,16 +130,17 @@ void HistoryRepairer::check() {
   find_gaps();
 }
 
-/// A hole that nobody can fill was deleted during an outage if a peer starts after it. Damage that
-/// every replica shares leaves them all with the entries on both sides.
+/// A hole that nobody can fill was deleted during an outage if a peer starts after it, or has it
+/// as a gap. Damage that every replica shares leaves them all with the entries on both sides.
 void HistoryRepairer::find_gaps() {
   History& history = store_.history();
   std::set<Range> gaps;
   for (const Range range : missing()) {
     const SealedSegment* shelved = store_.shelf().seek(range.first);
     if (shelved != nullptr && shelved->first() <= range.last) continue;
-    if (!is_before_oldest(range) && denied_.contains(range) &&
-        (history.gaps().contains(range) || range.last < latest_start())) {
+    const bool was_deleted =
+        denied_.contains(range) && (range.last < latest_start() || peers_gaps_.contains(range));
+    if (!is_before_oldest(range) && (was_deleted || history.gaps().contains(range))) {
       gaps.insert(range);
     }
   }
@@ -147,7 +152,7 @@ void HistoryRepairer::start_next() {
   const std::set<Range>& damaged = store_.history().damaged();
   std::set<Range> wanted = damaged;
   for (const Range range : missing()) wanted.insert(range);
-  for (std::set<Range>* known : {&in_vain_, &denied_}) {
+  for (std::set<Range>* known : {&in_vain_, &denied_, &peers_gaps_}) {
     std::erase_if(*known, [&](Range range) { return !wanted.contains(range); });
   }
   if (cursor_ == 0 && wanted.size() == in_vain_.size() && env_.now() < next_pass_) return;
@@ -221,7 +226,7 @@ void HistoryRepairer::add(SegmentRead read, UnixNanos sealed) {
   in_vain_.erase(job_->wanted);
   denied_.erase(job_->wanted);
   if (is_before_oldest(job_->wanted)) store_.history().note_denied_before(0);
-  find_gaps();
+  store_.history().forget_gap(job_->wanted);
   store_.history().add(job_->draft, std::move(read), sealed, [this] {
     const History::Draft& draft = *job_->draft;
     const bool is_full = draft.bytes >= config_.history_file_bytes ||

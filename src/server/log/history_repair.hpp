@@ -96,6 +96,8 @@ class HistoryRepairer {
   std::set<Range> in_vain_;
   /// Those of them that no voter has.
   std::set<Range> denied_;
+  /// The wanted ranges that a peer has called gaps.
+  std::set<Range> peers_gaps_;
   Stretch stretch_;
   Instant next_pass_{};
   /// After this replica's own disk has failed.

@@ -65,11 +65,18 @@ Membership::Membership(const Config& config, MembersRecord record)
 }
 
 void Membership::upgrade(Index damaged_through) {
-  if (!is_of_earlier_release() || (!holds_log() && !record_.predates_lineage)) return;
+  is_nameless_ = !holds_log() && !record_.predates_lineage;
+  if (!is_of_earlier_release() || is_nameless_) return;
   wire::Lineage ours = holds_log() ? lineage() : inherited_lineage(config_, seats() == 1);
   // Several replicas must come to the same number alone, and none of them halts by it.
   ours.set_damaged_through(seats() == 1 ? damaged_through : std::min<Index>(damaged_through, 1));
   set_roster(roster(), ours);
+}
+
+const MembersRecord& Membership::record() const {
+  static const MembersRecord kNone;
+  if (next_) return *next_;
+  return is_nameless_ ? kNone : record_;
 }
 
 wire::Lineage Membership::lineage_of(const wire::Roster& stored) const {
@@ -123,7 +130,7 @@ void Membership::found(const wire::Roster& roster, bool is_blank) {
   }
   if (is_ending()) return;
   const bool is_restore = roster.lineage().has_restore();
-  if (is_ours(roster)) {
+  if (is_ours(roster) && !is_nameless_) {
     // A peer has been quicker to tell it of the log.
     if (is_refilling() && is_restore) runs_since_founding_ = true;
     if (is_refilling() && is_restore && is_blank) record_.awaits_leader = true;
@@ -133,7 +140,8 @@ void Membership::found(const wire::Roster& roster, bool is_blank) {
   const bool is_rival = config_.rank == 0 && roster.lineage().ancestors().empty() &&
                         std::ranges::equal(roster.seats(), roster_->seats(), wire::is_same_holder);
   if (is_rival && obstacle().empty() && !is_refilling()) return;
-  if (!is_blank && holds_log() && !wire::descends_from(roster.lineage(), lineage().identity())) {
+  if (!is_blank && !is_nameless_ && holds_log() &&
+      !wire::descends_from(roster.lineage(), lineage().identity())) {
     throw Error("{}{}", wire::kAnotherLog, objection(roster, "the command"));
   }
   spdlog::info("log: {} is founded", wire::format_identity(roster.lineage().identity()));
@@ -179,7 +187,7 @@ void Membership::yield_to(const wire::Roster& foreign, bool is_blank) {
 void Membership::adopt(const wire::Roster& roster) {
   if (!wire::lacks(*roster_, roster)) return;
   set_roster(wire::merge(*roster_, roster), lineage());
-  confirm();
+  note_roster();
 }
 
 void Membership::put(const Entry& entry) {

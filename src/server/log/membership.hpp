@@ -60,6 +60,9 @@ class Membership {
   const wire::Roster& roster() const { return *roster_; }
   const wire::Lineage& lineage() const { return roster_->lineage(); }
   bool holds_log() const { return lineage().identity() != 0; }
+  /// The disk has entries, and does not say of which log. It takes its peers' identity in memory
+  /// only, so that no restart makes it one of theirs before Vetting has compared them.
+  bool is_nameless() const { return is_nameless_; }
   bool is_refilling() const { return record_.is_refilling; }
   /// Why it can take no part until found(), or nothing. Fit for a user.
   std::string obstacle() const;
@@ -74,7 +77,7 @@ class Membership {
   SharedRoster agreed() const { return holds_log() && seats() > 1 ? roster_ : nullptr; }
 
   /// What the disk should say.
-  const MembersRecord& record() const { return next_ ? *next_ : record_; }
+  const MembersRecord& record() const;
   /// The process is to start again once the disk says so.
   bool is_ending() const { return next_.has_value(); }
 
@@ -112,11 +115,18 @@ class Membership {
   /// As ReplicatedLog::found(). `is_blank` says that the disk has no entry and no checkpoint.
   void found(const wire::Roster& roster, bool is_blank);
 
-  /// The peers have answered, so a list that came from the Config was no slip, and is stored.
+  /// The peers have answered, so a list that came from the Config or from them was no slip, and is
+  /// stored.
   void confirm() {
-    record_ = {.roster = roster_, .is_refilling = is_refilling(), .awaits_leader = awaits_leader()};
+    is_nameless_ = false;
+    note_roster();
   }
   bool awaits_leader() const { return record_.awaits_leader; }
+  /// The log was restored from this disk, which has had nothing from a leader since.
+  bool is_source() const {
+    return awaits_leader() && is_seated() &&
+           seat(config_.rank).name() == lineage().restore().source();
+  }
   /// An entry has come, and goes to the disk after this news.
   void note_led() { record_.awaits_leader = false; }
   /// This process has seen the restored log begin, so nobody has put a copy of it on the disk.
@@ -147,6 +157,9 @@ class Membership {
     return lineage_of(roster).identity() == lineage().identity();
   }
   void set_roster(wire::Roster roster, const wire::Lineage& lineage);
+  void note_roster() {
+    record_ = {.roster = roster_, .is_refilling = is_refilling(), .awaits_leader = awaits_leader()};
+  }
   void adopt(const wire::Roster& roster);
 
   const Config& config_;
@@ -156,6 +169,7 @@ class Membership {
   std::optional<MembersRecord> next_;
   /// The last change in the log, until it is committed.
   Entry change_;
+  bool is_nameless_ = false;
   bool retired_ = false;
   bool runs_since_founding_ = false;
 };

@@ -10,6 +10,7 @@
 #include "log/history_repair.hpp"
 #include "log/raft/holdings.hpp"
 #include "log/raft/member.hpp"
+#include "log/rebuilder.hpp"
 #include "log/repair.hpp"
 #include "log/retainer.hpp"
 #include "log/scrubber.hpp"
@@ -38,6 +39,7 @@ class Log final : public ReplicatedLog {
         member_(env, config_, store_, reader_, peers_, [this] { return holdings(); }),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
+        rebuilder_(env, config_, store_, reader_, peers_),
         repairer_(env, config_, store_, reader_, peers_),
         history_repairer_(env, config_, store_, reader_, peers_,
                           std::bind_front(&Log::last_word, this)),
@@ -169,7 +171,9 @@ class Log final : public ReplicatedLog {
     *report.mutable_sender() = make_seat(self.name, self.address);
     *report.mutable_roster() = roster();
     report.set_leads(told_reign_.has_value());
-    report.set_durable(members.holds_log() && !members.is_ending() && store_.has_stored_members());
+    report.set_is_nameless(members.is_nameless());
+    report.set_durable(members.holds_log() && !members.is_nameless() && !members.is_ending() &&
+                       store_.has_stored_members());
     report.set_has_rejoined(member_.has_rejoined());
     report.set_is_blank(store_.is_blank());
     report.set_is_member(members.obstacle().empty() && !members.is_ending() &&
@@ -263,9 +267,12 @@ class Log final : public ReplicatedLog {
       *report.add_sound() = span(std::exchange(sound_after, last), after);
     }
     *report.add_sound() = span(sound_after, store_.committed());
-    lack(store_.last().index, store_.end().index);
-    if (store_.end() == store_.last()) {
+    if (!store_.lacks_end()) {
       *report.mutable_tail() = span(store_.committed(), store_.last().index);
+    } else if (store_.members().awaits_leader()) {
+      lack(store_.last().index, store_.end().index);
+    } else {
+      *report.add_lacking() = span(store_.last().index, store_.end().index);
     }
   }
 
@@ -319,6 +326,8 @@ class Log final : public ReplicatedLog {
     wake();
     if (member_.is_abandoned() || store_.members().is_ending()) return;
     if (message.poll().check_files()) scrubber_.hurry();
+    if (message.has_fetch_remains()) return rebuilder_.receive(peer, message.fetch_remains());
+    if (message.has_remains()) return rebuilder_.receive(peer, *message.mutable_remains());
     // Until then it takes no part in repairs, which could mix two histories.
     if (!member_.is_vetted()) return member_.receive(peer, message);
     if (message.has_fetch()) {
@@ -377,6 +386,7 @@ class Log final : public ReplicatedLog {
       const std::string& halt = store_.members().record().halt;
       throw StartAgain("log: {}", halt.empty() ? "this gateway goes over to a new log" : halt);
     }
+    rebuilder_.pump();
     store_.flush();
     retainer_.poll();
     start_record_.poll();
@@ -497,6 +507,7 @@ class Log final : public ReplicatedLog {
   Member member_;
   Applier applier_;
   Scrubber scrubber_;
+  Rebuilder rebuilder_;
   Repairer repairer_;
   HistoryRepairer history_repairer_;
   Retainer retainer_;

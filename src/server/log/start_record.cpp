@@ -24,6 +24,8 @@ StartRecord::StartRecord(Env& env, const Config& config, Store& store)
   wire::LogHoldings then;
   if (!store.folder().load(kFile, then)) then.Clear();
   stored_ = {then.first_owed(), then.first(), then.first_marked(), then.first_kept()};
+  for (const auto& gap : then.gaps()) stored_.gaps.insert({gap.first(), gap.last()});
+  store.history().set_gaps(stored_.gaps);
   store.archive().set_first_owed(stored_.owed != 0 ? stored_.owed : infer_first_owed(then));
   if (has_lost_start()) store.note_lost(store.base().index);
   const bool had_limits = has_limits(then);
@@ -64,7 +66,8 @@ StartRecord::Starts StartRecord::present() const {
   return {.owed = archive.first_owed(),
           .whole = archive.starts_by_retention() ? archive.base().index + 1 : 0,
           .marked = history.dropped() > kOrigin.index ? history.dropped() + 1 : 0,
-          .denied = history.denied_before()};
+          .denied = history.denied_before(),
+          .gaps = history.gaps()};
 }
 
 void StartRecord::poll() {
@@ -79,6 +82,11 @@ void StartRecord::save() {
   record.set_first(starts.whole);
   record.set_first_marked(starts.marked);
   record.set_first_kept(starts.denied);
+  for (const Range range : starts.gaps) {
+    wire::LogHoldings::Gap& gap = *record.add_gaps();
+    gap.set_first(range.first);
+    gap.set_last(range.last);
+  }
   ++saving_;
   // Retention goes on if this fails, as it may be what makes room for it.
   attempt(

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "log/storage/store.hpp"
 
 namespace comove::log {
@@ -19,7 +21,7 @@ class StartRecord {
   bool has_lost_start() const;
 
  private:
-  /// Each is an index before which nothing is owed, or 0.
+  /// Each index is one before which nothing is owed, or 0.
   struct Starts {
     /// As Archive::first_owed().
     Index owed = 0;
@@ -29,6 +31,8 @@ class StartRecord {
     Index marked = 0;
     /// Every voter has denied having marked entries before it.
     Index denied = 0;
+    /// As History::gaps().
+    std::set<Range> gaps;
 
     bool operator==(const Starts&) const = default;
   };

@@ -168,11 +168,12 @@ LogCluster::LogCluster(std::uint64_t seed, std::size_t replicas, Config config,
   found(founders);
 }
 
-void LogCluster::found(std::vector<std::size_t> founders) {
+void LogCluster::found(std::vector<std::size_t> founders, const std::function<void()>& meanwhile) {
   if (founders.empty()) founders = members();
   changes_.clear();
-  roster_ = sim::found_log(world_, founders.size(),
-                           [&](std::size_t seat) -> ReplicatedLog& { return log(founders[seat]); });
+  roster_ = sim::found_log(
+      world_, founders.size(),
+      [&](std::size_t seat) -> ReplicatedLog& { return log(founders[seat]); }, meanwhile);
 }
 
 void LogCluster::boot(std::size_t rank) {
@@ -426,13 +427,17 @@ void LogCluster::restore(const Backup& backup, std::size_t rank) {
   found(founders);
 }
 
-void LogCluster::roll_back(const Backup& backup) {
+void LogCluster::roll_back(const Backup& backup) { roll_back(std::vector(size(), backup)); }
+
+void LogCluster::roll_back(const std::vector<Backup>& backups) {
   for (std::size_t each = 0; each < size(); ++each) {
-    replace_disk(each, backup.image);
+    replace_disk(each, backups[each].image);
     nodes_[each].latest_start = 0;
   }
-  truth_ = backup.truth;
-  roster_ = backup.roster;
+  const Backup& furthest =
+      *std::ranges::max_element(backups, {}, [](const Backup& it) { return it.truth.size(); });
+  truth_ = furthest.truth;
+  roster_ = furthest.roster;
   for (std::size_t each = 0; each < size(); ++each) machine(each).reboot();
 }
 
@@ -503,6 +508,7 @@ void LogCluster::applied(std::size_t rank, Index index, const Committed& entry) 
 
 /// The majority may be of the committed roster, or of a change that some leader has in force.
 void LogCluster::audit(Index index) {
+  if (index <= roster_.lineage().damaged_through()) return;  // A restore has said it may be lost.
   Voters copies;
   for (const std::size_t rank : members()) {
     copies[seat_of(rank)] = nodes_[rank].damaged || holds(rank, index);

@@ -39,7 +39,8 @@ class LogCluster {
   sim::Disk& disk(std::size_t rank) { return machine(rank).sim_disk(); }
 
   /// As `comove gateways found --restore`, with the machines for each seat, or else the members.
-  void found(std::vector<std::size_t> founders = {});
+  /// `meanwhile` is as sim::found_log's.
+  void found(std::vector<std::size_t> founders = {}, const std::function<void()>& meanwhile = {});
 
   /// Starts another machine, for `seat`. Its cluster file lists the present holders and itself.
   std::size_t add_machine(std::size_t seat);
@@ -96,6 +97,8 @@ class LogCluster {
   void restore(const Backup& backup, std::size_t rank);
   /// Puts the backup on every disk, and starts all with no command.
   void roll_back(const Backup& backup);
+  /// The same with one for each disk. They are of one history, and may be empty.
+  void roll_back(const std::vector<Backup>& backups);
   /// As replace_disk(), with a backup that may be of an abandoned history.
   void put_back(const Backup& backup, std::size_t rank);
   /// Rewrites the roster in the vote file of a machine that is down. Null leaves it none.

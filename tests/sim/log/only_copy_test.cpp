@@ -1,6 +1,4 @@
 // A replica drops committed entries only under its own limits, or once they are held elsewhere.
-#include <gtest/gtest-spi.h>
-
 #include "log/storage/age_clock.hpp"
 #include "sim/log/keeping.hpp"
 
@@ -128,7 +126,6 @@ TEST_F(OnlyCopy, WhatTheOthersDeletedDuringAnOutageIsAGapAndNoDamage) {
   }
 }
 
-// Expected to fail, as the README's known issues say: only a peer that starts after a gap shows it.
 TEST_F(OnlyCopy, AGapIsNoDamageAfterARestore) {
   start(3, [](Config& config) {
     if (config.rank > 0) config.retention.all.max_bytes = 10'000;
@@ -144,7 +141,28 @@ TEST_F(OnlyCopy, AGapIsNoDamageAfterARestore) {
   cluster->machine(0).reboot();
   cluster->found({0});
   run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster->status(0).damaged_segments, 0U), "damaged_segments");
+  EXPECT_EQ(cluster->status(0).damaged_segments, 0U);
+}
+
+TEST_F(OnlyCopy, NorIsItForThoseThatCopyTheRestoredLog) {
+  bool has_limits = true;
+  start(3, [&](Config& config) {
+    if (has_limits && config.rank > 0) config.retention.all.max_bytes = 10'000;
+  });
+  rest();
+  fall_behind(0);
+  cluster->machine(0).reboot();
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  run_for(1s);
+  has_limits = false;
+  cluster->restore(cluster->back_up(0), 0);
+  run_for(10s);
+  wipe(1);
+  run_for(10s);
+  for (const std::size_t rank : {0, 1, 2}) {
+    EXPECT_TRUE(is_ready(rank)) << rank;
+    EXPECT_EQ(cluster->status(rank).damaged_segments, 0U) << rank;
+  }
 }
 
 TEST_F(OnlyCopy, ARestartDoesNotWaitForWhatALimitHasDeleted) {

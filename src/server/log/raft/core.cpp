@@ -346,12 +346,9 @@ Index Core::submit(wire::LogEntry entry, raft_entry& submitted) {
   return store_.last().index;
 }
 
-wire::LogEntry Core::make_barrier() const {
+wire::LogEntry Core::make_barrier() {
   wire::LogEntry barrier;
   barrier.set_barrier(true);
-  if (const Index needed = store_.covered(); needed > store_.last().index) {
-    barrier.set_key(static_cast<std::int64_t>(needed));
-  }
   return barrier;
 }
 

@@ -76,7 +76,7 @@ class Core {
   Voters counted_voters() const;
   bool is_too_new(std::size_t peer, Index acknowledged) const;
   Index submit(wire::LogEntry entry, raft_entry& submitted);
-  wire::LogEntry make_barrier() const;
+  static wire::LogEntry make_barrier();
   void skip_committed(wire::LogAppend& append) const;
   void take(std::size_t peer, wire::LogAppend& append);
   void install(std::size_t peer, const wire::LogAppend& append);

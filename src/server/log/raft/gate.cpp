@@ -45,6 +45,7 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
   if (voters_[peer] && !answer.gated() && !from.ungated_term) from.ungated_term = answer.term();
   if (answer.leader() && is_current(answer.term())) lower_floor(stored);
   from.stored = stored;
+  from.end = std::max(stored, from_wire(answer.checkpoint()));
   from.vouches_in = answer.vouches() ? circle_of(answer.pledge()) : Voters{};
   from.vouched_circles = {};
   std::ranges::copy(answer.vouched_circles() | std::views::take(wire::kMaxSeats),
@@ -88,7 +89,7 @@ void Gate::ask_circle(Voters circle) {
   for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
     if (!circle[rank] || rank == rank_) continue;
     if (peers_[rank].vouches_in != circle) return;
-    furthest = std::max(furthest, peers_[rank].stored);
+    furthest = std::max(furthest, peers_[rank].end);
   }
   is_vouched_for_ = true;
   lower_floor(furthest);
@@ -99,7 +100,7 @@ Position Gate::furthest_without(std::size_t absent) const {
   Position position = kOrigin;
   for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
     if (rank == rank_ || rank == absent || peers_[rank].is_voteless) continue;
-    position = std::max(position, peers_[rank].stored);
+    position = std::max(position, peers_[rank].end);
   }
   return position;
 }
@@ -110,6 +111,13 @@ bool Gate::are_most_empty() const {
     empty[rank] = rank == rank_ ? members_.is_refilling() : peers_[rank].is_empty;
   }
   return (empty & voters_).count() > voters_.count() / 2;
+}
+
+bool Gate::is_end_lost(Position last, Position end) const {
+  for (const Peer& peer : peers_) {
+    if (!peer.is_voteless) last = std::max(last, peer.stored);
+  }
+  return last < std::max(end, furthest_without(rank_));
 }
 
 Term Gate::first_term(Term stored, std::uint64_t lot) const {

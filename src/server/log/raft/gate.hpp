@@ -31,6 +31,9 @@ namespace comove::log {
 /// The second holds only while most voters have their disks. If more than half are empty or hold
 /// another log, there is no floor, and the log waits for a person to restore it.
 ///
+/// A peer's checkpoint counts as its log does, since it shows what was committed. If no log goes
+/// that far, nobody reaches the floor, and the log waits for a restore too.
+///
 /// All go by the newest committed roster that any of those peers knows. The majority is of its
 /// voters. "Every peer" includes one without a vote, since it may have been given one meanwhile.
 class Gate {
@@ -56,6 +59,8 @@ class Gate {
 
   /// By their last answers.
   bool are_most_empty() const;
+  /// Whether a checkpoint goes further than every voter's log. The arguments are our Store's.
+  bool is_end_lost(Position last, Position end) const;
 
   /// The highest term heard of.
   Term term() const { return term_; }
@@ -74,6 +79,8 @@ class Gate {
     bool is_voteless = false;
     std::uint64_t round = 0;
     Position stored;
+    /// The same, or its checkpoint's entry if that comes later.
+    Position end;
     /// The circle of our pledge, if it vouches for that.
     Voters vouches_in;
     /// Likewise for the pledge of each replica.

@@ -190,7 +190,6 @@ class Member {
   void stand();
 
   void lead();
-  void begin_reign();
   void leave_office();
   void send_resignation();
   void assign_shippers();
@@ -218,8 +217,6 @@ class Member {
   PeerHealth health_;
   HandoverBrake brake_;
   Vetting vetting_{store_};
-  /// The voters whose last answer said that some entry is committed.
-  Voters claimants_;
   Gate gate_;
   Pledges pledges_{store_, config_.rank};
   Excuser excuser_{env_, config_, members_, health_, pledges_};

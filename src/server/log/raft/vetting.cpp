@@ -3,24 +3,16 @@
 #include <algorithm>
 
 namespace comove::log {
-namespace {
-
-/// A restore writes entries anew up to its checkpoint. Only a replica that has that knows their
-/// eras.
-bool has_parted(const Store& store, const Eras& theirs, Index index) {
-  return differ_at(store.eras(), theirs, index) &&
-         (index > store.members().lineage().damaged_through() || index > store.filling_to());
-}
-
-}  // namespace
 
 void Vetting::hear(std::size_t peer, const wire::LogAnswer& answer) {
   // Raft overwrites entries that are not committed, unless they would win it an election.
   const bool would_win = store_.last() > from_wire(answer.stored());
   const Index ours = std::max(store_.settled(), would_win ? store_.last().index : 0);
-  const Index theirs = std::max(answer.settled(), is_nameless_ ? answer.stored().index() : 0);
+  // If the disk does not say which log it is of, only its eras can.
+  const Index theirs =
+      std::max(answer.settled(), store_.members().is_nameless() ? answer.stored().index() : 0);
   const Index common = std::min(theirs, ours);
-  opponents_[peer] = has_parted(store_, answer.eras(), common);
+  opponents_[peer] = differ_at(store_.eras(), answer.eras(), common);
   const Voters voters = store_.members().voters();
   is_abandoned_ = is_abandoned_ || (opponents_[peer] && !answer.gated()) ||
                   (opponents_ & voters).count() > voters.count() / 2;
@@ -33,7 +25,7 @@ bool Vetting::is_undone(const wire::Roster& roster) const {
 
 void Vetting::hear(const wire::LogAppend& append) {
   if (append.eras().empty() || append.term() < store_.term()) return;
-  is_abandoned_ = is_abandoned_ || has_parted(store_, append.eras(), store_.settled());
+  is_abandoned_ = is_abandoned_ || differ_at(store_.eras(), append.eras(), store_.settled());
 }
 
 }  // namespace comove::log

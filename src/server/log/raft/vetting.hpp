@@ -32,8 +32,6 @@ class Vetting {
 
  private:
   const Store& store_;
-  /// The disk did not say which log it is of, so only its eras can.
-  bool is_nameless_ = !store_.members().holds_log();
   /// Those that have committed other entries than this replica has.
   Voters opponents_;
   bool is_abandoned_ = false;

@@ -93,6 +93,7 @@ class History {
   /// The holes whose entries every replica that had them has deleted. They are no damage.
   const std::set<Range>& gaps() const { return gaps_; }
   void set_gaps(std::set<Range> gaps) { gaps_ = std::move(gaps); }
+  void forget_gap(Range gap) { gaps_.erase(gap); }
 
  private:
   struct Stock {

@@ -3,7 +3,9 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/error.hpp"
 #include "log/storage/blocks.hpp"
@@ -40,6 +42,19 @@ bool looks_like_entry(std::string_view bytes, Index first, Index last) {
          input.ReadTag() == kTermTag;
 }
 
+std::vector<Entries> read_set_aside(Disk& disk) {
+  std::vector<Entries> files;
+  for (const std::string& name : disk.list()) {
+    if (!name.starts_with("aside-") || !name.ends_with("-open")) continue;
+    try {
+      files.push_back(find_entries(read_around_bad_sectors(*disk.open(name))));
+    } catch (const Error& error) {
+      spdlog::warn("log: cannot read {}: {}", name, error.what());
+    }
+  }
+  return files;
+}
+
 }  // namespace
 
 std::string read_around_bad_sectors(File& file) {
@@ -54,12 +69,12 @@ std::string read_around_bad_sectors(File& file) {
   return content;
 }
 
-Entries find_entries(std::string_view bytes, Position after) {
+Entries find_entries(std::string_view bytes, std::optional<Position> after) {
   Entries found;
   for (std::size_t skipped = 0; !bytes.empty();) {
-    const Index first = after.index + 1;
+    const Index first = after.value_or(kOrigin).index + 1;
     wire::LogEntry entry;
-    if (looks_like_entry(bytes, first, first + skipped / kPrefixBytes) &&
+    if (looks_like_entry(bytes, first, after ? first + skipped / kPrefixBytes : ~Index{0}) &&
         take_block(bytes, entry)) {
       after = position_of(entry);
       found.push_back(share(std::move(entry)));
@@ -72,23 +87,44 @@ Entries find_entries(std::string_view bytes, Position after) {
   return found;
 }
 
-void keep_up_to(Entries& entries, Position last) {
-  while (!entries.empty() && position_of(*entries.back()) != last) entries.pop_back();
+void KnownEntries::add(Position position) {
+  Index& last = last_by_term[position.term];
+  last = std::max(last, position.index);
 }
 
-Entries find_set_aside(Disk& disk, Position after, Position last) {
-  Entries most;
-  for (const std::string& name : disk.list()) {
-    if (!name.starts_with("aside-") || !name.ends_with("-open")) continue;
-    try {
-      Entries found = find_entries(read_around_bad_sectors(*disk.open(name)), after);
-      keep_up_to(found, last);
-      if (found.size() > most.size()) most = std::move(found);
-    } catch (const Error& error) {
-      spdlog::warn("log: cannot read {}: {}", name, error.what());
+bool KnownEntries::has(const wire::LogEntry& entry) const {
+  const auto last = last_by_term.find(entry.term());
+  return last != last_by_term.end() && entry.index() <= last->second;
+}
+
+Entries find_stranded(Disk& disk, Entries found, Position after, Position end) {
+  std::vector<Entries> files = read_set_aside(disk);
+  files.insert(files.begin(), std::move(found));
+  KnownEntries known;
+  known.add(end);
+  std::map<Index, Entry> kept;
+  const auto keep_from = [&](const Entries& file) {
+    Position previous;
+    for (const Entry& entry : file) {
+      const bool goes_on = entry->term() == end.term || previous == end;
+      previous = position_of(*entry);
+      if (goes_on && previous > end) known.add(end = previous);
     }
+    const auto is_known = [&](const Entry& entry) { return known.has(*entry); };
+    for (auto it = std::find_if(file.rbegin(), file.rend(), is_known); it != file.rend(); ++it) {
+      known.add(position_of(**it));
+      kept.emplace((*it)->index(), *it);
+    }
+  };
+  // What one file shows may vouch for another.
+  for (std::size_t before = ~std::size_t{0}; std::exchange(before, kept.size()) != kept.size();) {
+    std::ranges::for_each(files, keep_from);
   }
-  return most;
+  Entries entries;
+  for (auto it = kept.upper_bound(after.index); it != kept.end(); ++it) {
+    entries.push_back(it->second);
+  }
+  return entries;
 }
 
 void add_losses(Entries& entries, Position after, Position last, Index checkpoint) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -12,15 +14,23 @@ namespace comove::log {
 /// The whole file, with zeros for any sector that the system will not read. Blocks.
 std::string read_around_bad_sectors(File& file);
 
-/// The sound entries anywhere in `bytes` that come after `after`, in order. There may be gaps.
-Entries find_entries(std::string_view bytes, Position after);
+/// The sound entries anywhere in `bytes`, in order. There may be gaps. `after` is the entry that
+/// came before them, if that is known.
+Entries find_entries(std::string_view bytes, std::optional<Position> after = {});
 
-/// Drops those of one file's `entries` that do not lead up to `last`, which may be all.
-void keep_up_to(Entries& entries, Position last);
+/// Entries that one log is known to have had. A term's leader wrote one log, so each also stands
+/// for the earlier ones of its term.
+struct KnownEntries {
+  std::map<Term, Index> last_by_term;
 
-/// The sound entries after `after` that lead up to `last`, from what has been set aside of an open
-/// segment. Blocks.
-Entries find_set_aside(Disk& disk, Position after, Position last);
+  void add(Position position);
+  bool has(const wire::LogEntry& entry) const;
+};
+
+/// The sound entries after `after` of the log that reached `end`, in order: those that lead up to
+/// it, with gaps, and any that go on from it. They come from `found`, which is of one file, and
+/// from what has been set aside of open segments. Blocks.
+Entries find_stranded(Disk& disk, Entries found, Position after, Position end);
 
 /// Adds a barrier for each lost entry from `after` on, up to `last`. The checkpoint at index
 /// `checkpoint` is needed in their place.

@@ -139,9 +139,16 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   if (!is_blank()) members_.upgrade(checkpoints_.latest()->losses().empty() ? 0 : end().index);
   // The first segment is there before a replica first stands for election.
   const bool has_stood = term_ > std::max(kOrigin.term, wire::first_term_of(wire::era_of(term_)));
-  if (tail_.was_damaged() || lacks_end() || (names.empty() && has_stood && is_blank())) {
+  is_rebuilding_ = members_.is_source() && checkpoints_.latest()->index() != 0 &&
+                   checkpoints_.latest()->index() <= members_.lineage().damaged_through();
+  if (is_rebuilding_ && lacks_end()) {
+    spdlog::error("log: some of entries {} to {} are lost here; keeping those that any folder has",
+                  last().index + 1, end().index);
+  }
+  const bool has_lost_end = lacks_end() && !is_rebuilding_;
+  if (tail_.was_damaged() || has_lost_end || (names.empty() && has_stood && is_blank())) {
     members_.halt("entries at the end of its log are damaged or missing",
-                  tail_.has_gaps() || lacks_end() ? end().index : 0);
+                  tail_.has_gaps() || has_lost_end ? end().index : 0);
   }
   for (const Index damaged : archive_.damaged()) {
     if (archive_.find(damaged)->bytes == 0) note_lost(damaged);
@@ -177,25 +184,17 @@ void Store::recover_tail(std::vector<SegmentName> names) {
   committed_ = cache_base_.index;
   const auto lone_checkpoint = is_alone ? std::optional(checkpoint.index()) : std::nullopt;
   for (Entry& entry : tail_.recover(cache_base_, names, lone_checkpoint)) {
-    put(std::move(entry));
+    place(std::move(entry));
   }
-  // Those that lead up to the checkpoint's own entry were committed.
-  stranded_ = tail_.take_stranded();
-  const Position covered{checkpoint.term(), checkpoint.index()};
-  keep_up_to(stranded_, covered);
-  if (stranded_.empty() && last().index < covered.index) {
-    stranded_ = find_set_aside(folder_.disk(), last(), covered);  // By an earlier start.
+  Entries found = tail_.take_stranded();
+  if (lacks_end() || members_.awaits_leader()) {
+    stranded_ = find_stranded(folder_.disk(), std::move(found), last(), end());
   }
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
   checkpoints_.cover(stored_);
   spare_.cover(~Index{0});
   arrivals_.clear();
-}
-
-Entry Store::stranded(Index index) const {
-  const auto found = std::ranges::lower_bound(stranded_, index, {}, &wire::LogEntry::index);
-  return found != stranded_.end() && (*found)->index() == index ? *found : nullptr;
 }
 
 Index Store::first_kept() const {
@@ -227,24 +226,6 @@ std::uint64_t Store::reserve_bytes() const {
                   config_.reserve_bytes / 2 + 2 * checkpoints_.latest()->state().size());
 }
 
-bool Store::lacks_end() const {
-  return checkpoints_.latest()->index() >
-         std::max(last().index, members_.lineage().damaged_through());
-}
-
-Index Store::covered() const {
-  const Index own = checkpoints_.latest()->index();
-  return last().index < members_.lineage().damaged_through() ? std::max(own, filling_to()) : own;
-}
-
-Index Store::filling_to() const {
-  Index end = 0;
-  for (const Entry& entry : cache_) {
-    if (entry->barrier()) end = std::max<Index>(end, entry->key());
-  }
-  return end;
-}
-
 void Store::note_lost(Index last) {
   if (last <= members_.lineage().damaged_through()) return;
   members_.halt(fmt::format("the segment that ends with entry {} is damaged or missing", last));
@@ -252,8 +233,8 @@ void Store::note_lost(Index last) {
 
 Position Store::end() const {
   const wire::LogCheckpoint& checkpoint = *checkpoints_.latest();
-  return checkpoint.index() > last().index ? Position{checkpoint.term(), checkpoint.index()}
-                                           : last();
+  if (checkpoint.index() <= last().index) return last();
+  return {std::max(checkpoint.term(), last().term), checkpoint.index()};
 }
 
 Entries Store::slice(Index after, Index last) const {
@@ -276,7 +257,18 @@ Position Store::position(Index index) const {
   return segment != nullptr ? segment->name.after : base();
 }
 
+void Store::rebuild_with(Entry entry) {
+  if (term_ < entry->term()) set_vote(entry->term(), 0);
+  place(std::move(entry));
+  commit(std::min(last().index, checkpoints_.latest()->index()));
+}
+
 void Store::put(Entry entry) {
+  members_.note_led();
+  place(std::move(entry));
+}
+
+void Store::place(Entry entry) {
   const Index keep = entry->index() - 1;
   invariant(keep >= committed_ && keep <= last().index, "an entry goes into the uncommitted tail");
   while (last().index > keep) {
@@ -309,6 +301,7 @@ void Store::reset(Position base, Index first_owed) {
   leftover_ = std::make_shared<Shelf::Leftover>(Shelf::Leftover{
       archive_.last(), slice(archive_.last().index, sure), slice(sure, end), clock_.stamp()});
   arrivals_.clear();
+  members_.note_led();
   members_.reset();
   entry_eras_.Clear();
   note_era(entry_eras_, base.index, wire::era_of(base.term));
@@ -330,7 +323,6 @@ void Store::flush() {
   if (!resetting_) {
     tidy();
   }
-  if (resetting_ || stored_ < last().index) members_.note_led();
   const bool has_vote = vote() != stored_vote_ || vote_damaged_;
   const bool roll = env_.now() >= roll_at_;
   const std::optional<Position> mends_after = resetting_ ? std::nullopt : tail_.mends_after();

@@ -68,23 +68,26 @@ class Store {
   /// needs no read, or base() if there is none.
   Position position(Index index) const;
 
-  /// The committed entry at `index`, if start-up found it beyond damage, and otherwise null. It is
-  /// of use only if no peer has it.
-  Entry stranded(Index index) const;
+  /// The sound entries that start-up found beyond damage, in order. Only a restore has a use for
+  /// them.
+  const Entries& stranded() const { return stranded_; }
 
   /// As last(), or the checkpoint's entry if that comes later.
   Position end() const;
-  /// Whether it does, and the log was not founded with that damage.
-  bool lacks_end() const;
-  /// How far a checkpoint goes: this replica's, or the one that a restore is filling the log up to.
-  Index covered() const;
-  /// The latter, by the newest entries that stand for lost ones. 0 if there are none.
-  Index filling_to() const;
+  /// Whether it does.
+  bool lacks_end() const { return end() != last(); }
+
+  /// This is the source of a restore that has recorded a loss, and the Rebuilder has yet to finish.
+  bool is_rebuilding() const { return is_rebuilding_; }
+  /// Only then: adds the entry after last().
+  void rebuild_with(Entry entry);
+  void note_rebuilt() { is_rebuilding_ = false; }
+
   /// Halts a single replica, whose sealed segment that ends at `last` has lost entries, unless the
   /// log was founded with that damage.
   void note_lost(Index last);
 
-  /// Adds `entry`, in place of any at its index or later.
+  /// Adds a leader's `entry`, in place of any at its index or later.
   void put(Entry entry);
   void commit(Index index);
 
@@ -163,6 +166,7 @@ class Store {
         const std::vector<SegmentName>& names);
 
   void recover_tail(std::vector<SegmentName> names);
+  void place(Entry entry);
   /// The entries in memory after `after`, up to `last`.
   Entries slice(Index after, Index last) const;
   void tidy();
@@ -189,6 +193,7 @@ class Store {
   Position cache_base_;
   std::deque<Entry> cache_;
   Entries stranded_;
+  bool is_rebuilding_ = false;
   std::uint64_t cached_bytes_ = 0;
   Index stored_ = 0;
   Index committed_ = 0;

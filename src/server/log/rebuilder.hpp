@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <deque>
+#include <vector>
+
+#include "log/peers.hpp"
+#include "log/storage/reader.hpp"
+
+namespace comove::log {
+
+/// Makes the log of a restore's source whole, if it ends before its checkpoint. Each missing entry
+/// comes from whichever folder has it sound, and a barrier stands for one that none has.
+///
+/// The source takes no part in Raft until that is on its disk, and the Gate holds the others back
+/// until they have copied it. So a restore with a loss goes on as one without.
+class Rebuilder {
+ public:
+  Rebuilder(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers);
+
+  /// Serves the source.
+  void receive(std::size_t peer, const wire::LogFetchRemains& fetch);
+  void receive(std::size_t peer, wire::LogRemains& remains);
+
+  /// Adds what it can to the Store. Cheap unless that is being rebuilt.
+  void pump();
+
+ private:
+  /// What one folder has to give.
+  struct Supply {
+    std::deque<Entry> entries;
+    /// Where to ask for more, or 0 if there is none.
+    Index next = 0;
+    Instant ask_at{};
+  };
+
+  /// Asks those whose next entry is not known, and returns whether there are none.
+  bool has_heard_all();
+  /// What follows the Store's last entry, or null at the end.
+  Entry next_entry() const;
+  void send_remains(std::size_t peer, Index first, Index next, const Entries& entries);
+
+  Env& env_;
+  Store& store_;
+  Reader& reader_;
+  Peers& peers_;
+  /// By rank.
+  std::vector<Supply> supplies_;
+  wire::LogFetchRemains fetch_;
+  std::array<Handle, wire::kMaxSeats> serving_;
+};
+
+}  // namespace comove::log

@@ -1,0 +1,238 @@
+// A restore from damaged, older and empty folders keeps all that is sound, and says if any is lost.
+#include <set>
+
+#include "sim/log/keeping.hpp"
+#include "sim/world/seeds.hpp"
+
+namespace comove::log {
+namespace {
+
+using Backup = LogCluster::Backup;
+using testing::HasSubstr;
+
+class LossyRestore : public Keeping {
+ protected:
+  void begin(std::uint64_t seed, std::size_t replicas, std::uint64_t segment_bytes = 1 << 20) {
+    Config config = LogCluster::small_config();
+    config.segment_bytes = segment_bytes;
+    cluster.emplace(seed, replicas, config);
+    cluster->audit_share = 0.02;
+    folders.assign(replicas, {});
+    had.clear();
+    owed.clear();
+    cluster->settle();
+  }
+
+  /// Commits some more, and keeps the replica's folder as it is then.
+  void back_up(std::size_t rank, std::size_t entries) {
+    cluster->load_period = 5ms;
+    ASSERT_TRUE(cluster->commits(entries, 10s));
+    rest();
+    folders[rank] = cluster->back_up(rank);
+    had = exported(rank);
+  }
+
+  sim::DiskImage::iterator open_file(std::size_t rank) {
+    return std::ranges::find_if(folders[rank].image,
+                                [](const auto& file) { return file.first.ends_with("-open"); });
+  }
+
+  /// Where the payload starts that is `share` of the way through the open segment, if it has any.
+  std::optional<std::size_t> find_payload(std::size_t rank, double share) {
+    std::vector<std::size_t> starts;
+    for (const auto& [index, payload] : had) {
+      const std::size_t at = open_file(rank)->second.find(payload);
+      if (at != std::string::npos) starts.push_back(at);
+    }
+    if (starts.empty()) return {};
+    return starts[static_cast<std::size_t>(share * static_cast<double>(starts.size()))];
+  }
+
+  void spoil(std::size_t rank, double share) {
+    if (const auto at = find_payload(rank, share)) open_file(rank)->second[*at] ^= 1;
+  }
+
+  /// The restored log must have every entry that is sound in this folder.
+  void owe(std::size_t rank) {
+    for (const auto& [name, bytes] : folders[rank].image) {
+      for (const auto& [index, payload] : had) {
+        if (bytes.find(payload) != std::string::npos) owed.insert(index);
+      }
+    }
+  }
+
+  /// Replica 1 has the newest folder with two bad entries, and replica 0 has only the first of
+  /// them.
+  void mix_folders(std::uint64_t seed, std::size_t replicas) {
+    begin(seed, replicas);
+    back_up(0, 30);
+    back_up(1, 30);
+    spoil(1, 0.2);
+    spoil(1, 0.8);
+    owe(0);
+    owe(1);
+    cluster->roll_back(folders);
+  }
+
+  /// What the restored log does wrong, or nothing.
+  std::string check() {
+    cluster->load_period = 5ms;
+    if (!cluster->commits(20, 20s)) return "it takes no entries";
+    rest();
+    if (!cluster->converges(20s)) return "a replica stays behind";
+    const std::map<Index, std::string> kept = exported(0);
+    for (const auto& [index, payload] : had) {
+      const auto found = kept.find(index);
+      if (found != kept.end() && found->second == payload) continue;
+      if (owed.contains(index)) return fmt::format("sound entry {} is dropped", index);
+      if (found == kept.end() || found->second != "lost" ||
+          !cluster->roster().lineage().restore().has_lost_entries()) {
+        return fmt::format("the loss of entry {} is hidden", index);
+      }
+    }
+    for (std::size_t rank = 1; rank < cluster->size(); ++rank) {
+      if (exported(rank) != kept) return "the replicas differ";
+    }
+    return {};
+  }
+
+  std::vector<Backup> folders;
+  std::map<Index, std::string> had;
+  std::set<Index> owed;
+};
+
+TEST_F(LossyRestore, AnOlderFolderGivesWhatTheNewestHasLost) {
+  mix_folders(1, 5);
+  cluster->found();
+  EXPECT_EQ(check(), "");
+  EXPECT_EQ(owed.size(), had.size() - 1);
+}
+
+TEST_F(LossyRestore, AnOlderFolderDoesNotGoOnBesideADamagedOneBeforeTheCommandComes) {
+  mix_folders(1, 3);
+  run_for(3s);
+  for (const std::size_t rank : {0, 1, 2}) {
+    EXPECT_THAT(cluster->status(rank).no_log, HasSubstr("damaged or missing"));
+  }
+  cluster->found();
+  EXPECT_EQ(check(), "");
+}
+
+TEST_F(LossyRestore, TheSourceMayLosePowerAtAnyOfItsWrites) {
+  for (int calls = 1; calls < 40; ++calls) {
+    begin(calls, 3);
+    back_up(0, 30);
+    spoil(0, 0.3);
+    owe(0);
+    cluster->roll_back(folders);
+    bool is_founded = false;
+    cluster->tamper = [&](std::size_t, std::size_t, wire::LogMessage& message) {
+      if (!is_founded) message.clear_kind();
+      return true;
+    };
+    cluster->found();
+    is_founded = true;
+    cluster->disk(0).faults.calls_until_power_cut = calls;
+    run_for(3s);  // The others may elect one of themselves.
+    cluster->machine(0).lose_power();
+    cluster->disk(0).faults = {};
+    cluster->machine(0).reboot();
+    ASSERT_EQ(check() + cluster->violation(), "") << calls;
+  }
+}
+
+TEST_F(LossyRestore, SoundEntriesAfterTheCheckpointAreKeptToo) {
+  begin(1, 3);
+  back_up(0, 30);
+  const Backup earlier = folders[0];
+  back_up(0, 30);
+  folders[0].image["checkpoint"] = earlier.image.at("checkpoint");
+  spoil(0, 0.2);
+  owe(0);
+  cluster->roll_back(folders);
+  cluster->found();
+  EXPECT_EQ(check(), "");
+}
+
+TEST_F(LossyRestore, SabotageThatWithholdsAnotherFoldersEntriesIsCaught) {
+  mix_folders(1, 5);
+  cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+    if (message.has_remains()) message.mutable_remains()->clear_entries();
+    return true;
+  };
+  cluster->found();
+  EXPECT_THAT(check(), testing::ContainsRegex("is dropped|differ"));
+}
+
+TEST_F(LossyRestore, SabotageThatHidesHowFarTheDamagedFolderWentIsCaught) {
+  mix_folders(1, 3);
+  cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+    if (message.has_answer()) message.mutable_answer()->clear_checkpoint();
+    return true;
+  };
+  run_for(3s);
+  cluster->found();
+  EXPECT_NE(check(), "");
+  begin(1, 3);  // The cluster's own checkers have had cause to complain too.
+}
+
+class RandomLossyRestores : public LossyRestore, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  Random& random() { return cluster->world().random(); }
+
+  void harm(std::size_t rank, bool has_one_term) {
+    for (auto bits = random().below(4); bits > 0; --bits) spoil(rank, random().unit());
+    const auto cut = random().chance(0.3) ? find_payload(rank, random().unit()) : std::nullopt;
+    if (cut && random().chance(0.3)) {
+      folders[rank].image.erase(open_file(rank));
+    } else if (cut) {
+      open_file(rank)->second.resize(*cut);
+    }
+    // Without the end, nothing shows that a later leader has kept an earlier one's entries.
+    if (!cut || has_one_term) owe(rank);
+  }
+
+  /// Kills, power cuts within a write, and outages long enough for an election.
+  void disturb() {
+    for (auto faults = random().below(8); faults > 0; --faults) {
+      const std::size_t any = random().below(cluster->size());
+      const std::size_t rank = random().chance(0.5) ? any : cluster->leader().value_or(newest);
+      const bool loses_power = random().chance(0.5);
+      if (loses_power) cluster->disk(rank).faults.calls_until_power_cut = 1 + random().below(12);
+      run_for(cluster->world().between(0ms, random().chance(0.5) ? 10ms : 200ms));
+      loses_power ? cluster->machine(rank).lose_power() : cluster->machine(rank).kill();
+      if (random().chance(0.3)) run_for(1s);
+      cluster->disk(rank).faults = {};
+      cluster->machine(rank).reboot();
+    }
+  }
+
+  std::size_t newest = 0;
+};
+
+TEST_P(RandomLossyRestores, KeepWhatIsSoundThroughAnyFault) {
+  begin(GetParam(), GetParam() % 2 == 0 ? 3 : 5, GetParam() % 3 == 0 ? 6 << 10 : 1 << 20);
+  const Term first_term = cluster->status(0).term;
+  newest = random().below(cluster->size());
+  back_up(newest, 20);
+  for (auto more = random().below(cluster->size()); more > 0; --more) {
+    if (random().chance(0.4)) restart(cluster->settle());
+    cluster->settle();
+    newest = (newest + 1) % cluster->size();
+    back_up(newest, 1 + random().below(40));
+    if (random().chance(0.2)) folders[random().below(cluster->size())] = folders[newest];
+  }
+  for (std::size_t rank = 0; rank < cluster->size(); ++rank) {
+    if (!folders[rank].image.empty()) harm(rank, cluster->status(0).term == first_term);
+  }
+  cluster->roll_back(folders);
+  disturb();
+  cluster->found({}, [this] { disturb(); });
+  disturb();
+  EXPECT_EQ(check(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, RandomLossyRestores, sim::seeds(60));
+
+}  // namespace
+}  // namespace comove::log
