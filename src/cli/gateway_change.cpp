@@ -71,7 +71,7 @@ bool is_end_lost(const SeatSurvey& found, wire::LogIdentity log) {
 const wire::SeatReport* find_viable(const SeatSurvey& found) {
   std::map<wire::LogIdentity, int> members;
   for (const auto& [address, report] : found.reports) {
-    if (!report.is_member() || wire::lacks_end(report)) continue;
+    if (!report.is_member() || report.awaits_leader() || wire::lacks_end(report)) continue;
     const wire::LogIdentity log = report.roster().lineage().identity();
     const bool has_most = ++members[log] > report.roster().seats_size() / 2;
     if (report.leads() || (has_most && !is_end_lost(found, log))) return &report;
@@ -278,8 +278,7 @@ void GatewayChange::leave_alone(const wire::Roster& roster,
 }
 
 void GatewayChange::tell_founders(wire::Roster& roster, std::vector<wire::SeatReport> reports) {
-  // The log can start once most gateways have it, so the furthest must be among the first.
-  std::ranges::stable_sort(reports, std::greater{}, wire::reach_of);
+  wire::order_founders(roster, reports);
   wire::SeatRequest request;
   for (const wire::SeatReport& report : reports) {
     const Address address = address_of(report.sender());
@@ -290,7 +289,7 @@ void GatewayChange::tell_founders(wire::Roster& roster, std::vector<wire::SeatRe
       const auto answer = told.reports.find(address);
       if (answer != told.reports.end() && answer->second.is_member() && answer->second.durable()) {
         // The first gateway keeps a new log that another run of this command has begun to found.
-        if (&report == &reports.front() && report.is_blank()) roster = answer->second.roster();
+        if (&report == &reports.front() && !roster.lineage().has_restore()) { roster = answer->second.roster(); }
         if (told.has_stored(address, roster)) return {};
       }
       return report.sender().name() + " has yet to store the new log";

@@ -206,6 +206,14 @@ Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
   return roster;
 }
 
+void order_founders(const Roster& roster, std::span<SeatReport> reports) {
+  std::ranges::stable_sort(reports, {}, [&](const SeatReport& report) {
+    if (report.sender().name() != roster.lineage().restore().source()) return 0;
+    // One that is in no log would hear of the new one from a peer, and not know its part.
+    return report.is_nameless() ? -1 : 1;
+  });
+}
+
 Roster merge(const Roster& ours, const Roster& theirs) {
   const bool theirs_is_newer = theirs.serial() > ours.serial();
   Roster merged = theirs_is_newer ? theirs : ours;

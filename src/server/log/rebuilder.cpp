@@ -4,22 +4,35 @@
 #include <ranges>
 #include <utility>
 
-#include "log/storage/salvage.hpp"
-
 namespace comove::log {
 namespace {
 
 constexpr Duration kAskPeriod = 100ms;
 constexpr std::size_t kMessageBytes = 512 << 10;
 
-/// The last of this folder's entries that is sure to be in the log that has `known`.
-Index last_shared(const Store& store, const KnownEntries& known) {
-  for (const Entry& entry : store.stranded() | std::views::reverse) {
-    if (known.has(*entry)) return entry->index();
+KnownEntries read_known(const auto& message) {
+  KnownEntries known;
+  for (const wire::LogPosition& position : message.known()) known.add(from_wire(position));
+  return known;
+}
+
+void write_known(const KnownEntries& known, auto& message) {
+  for (const auto& [term, index] : known.last_by_term) to_wire({term, index}, message.add_known());
+}
+
+/// Adds this folder's entries that are sure to be in the log that has `known`, and returns the last.
+Index vouch(const Store& store, KnownEntries& known) {
+  known.add({store.checkpoints().latest()->term(), store.checkpoints().latest()->index()});
+  Index last = store.committed();
+  const auto consider = [&](const Entry& entry) {
+    if (known.has(*entry)) last = std::max(last, entry->index());
+    if (entry->index() <= last) known.add(position_of(*entry));
+  };
+  std::ranges::for_each(store.stranded() | std::views::reverse, consider);
+  for (Index index = store.last().index; index > store.cache_base(); --index) {
+    consider(store.entry(index));
   }
-  Index index = store.last().index;
-  while (index > store.committed() && !known.has(*store.entry(index))) --index;
-  return index;
+  return last;
 }
 
 }  // namespace
@@ -27,30 +40,29 @@ Index last_shared(const Store& store, const KnownEntries& known) {
 Rebuilder::Rebuilder(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers)
     : env_(env), store_(store), reader_(reader), peers_(peers) {
   if (!store.is_rebuilding()) return;
-  supplies_.assign(store.members().seats(),
-                   {.next = store.lacks_end() ? store.last().index + 1 : 0});
+  supplies_.resize(store.members().seats());
   supplies_[config.rank] = {{store.stranded().begin(), store.stranded().end()}};
-  KnownEntries known;
-  known.add(store.end());
-  for (const Entry& entry : store.stranded()) known.add(position_of(*entry));
-  for (const auto& [term, index] : known.last_by_term) to_wire({term, index}, fetch_.add_known());
+  vouch(store, known_);
+  if (store.lacks_end()) ask_anew();
+}
+
+void Rebuilder::ask_anew() {
+  for (const std::size_t peer : peers_.ranks()) supplies_[peer] = {.next = store_.last().index + 1};
 }
 
 void Rebuilder::receive(std::size_t peer, const wire::LogFetchRemains& fetch) {
-  KnownEntries known;
-  for (const wire::LogPosition& position : fetch.known()) known.add(from_wire(position));
-  known.add({store_.checkpoints().latest()->term(), store_.checkpoints().latest()->index()});
+  if (serving_[peer]) return;
+  KnownEntries known = read_known(fetch);
   const Index first = fetch.first();
-  const Index last = last_shared(store_, known);
+  const Index last = vouch(store_, known);
+  wire::LogRemains remains;
+  remains.set_first(first);
+  write_known(known, remains);
   if (const Index logged = std::min(last, store_.last().index); first <= logged) {
-    if (serving_[peer]) return;
-    const auto answer = [this, peer, first, logged](const Found& found) {
-      serving_[peer].reset();
-      if (!found.entries.empty()) {
-        send_remains(peer, first, found.entries.back()->index() + 1, found.entries);
-      } else if (found.error.empty() || found.damage_ends != 0) {
-        send_remains(peer, first, found.error.empty() ? logged + 1 : found.damage_ends, {});
-      }
+    const auto answer = [this, peer, remains, logged](const Found& found) mutable {
+      const Handle finished = std::move(serving_[peer]);
+      remains.set_next(found.error.empty() ? logged + 1 : found.damage_ends);
+      if (remains.next() != 0) send(peer, std::move(remains), found.entries);
     };
     serving_[peer] = reader_.select({first, logged, kMessageBytes}, answer);
     return;
@@ -61,20 +73,24 @@ void Rebuilder::receive(std::size_t peer, const wire::LogFetchRemains& fetch) {
     if (entry->index() > last || bytes >= kMessageBytes) break;
     if (entry->index() >= first) bytes += weight(*entries.emplace_back(entry));
   }
-  send_remains(peer, first, entries.empty() ? 0 : entries.back()->index() + 1, entries);
+  send(peer, std::move(remains), entries);
 }
 
-void Rebuilder::send_remains(std::size_t peer, Index first, Index next, const Entries& entries) {
-  wire::LogMessage message;
-  wire::LogRemains& remains = *message.mutable_remains();
-  remains.set_first(first);
-  remains.set_next(next);
+void Rebuilder::send(std::size_t peer, wire::LogRemains remains, const Entries& entries) {
   for (const Entry& entry : entries) *remains.add_entries() = *entry;
+  if (!entries.empty()) remains.set_next(entries.back()->index() + 1);
+  wire::LogMessage message;
+  *message.mutable_remains() = std::move(remains);
   peers_.send(peer, std::move(message));
 }
 
 void Rebuilder::receive(std::size_t peer, wire::LogRemains& remains) {
   if (peer >= supplies_.size() || remains.first() != supplies_[peer].next) return;
+  // What one folder shows may let another vouch for more.
+  const KnownEntries before = known_;
+  for (const wire::LogPosition& position : remains.known()) known_.add(from_wire(position));
+  if (known_ != before) return ask_anew();
+  if (read_known(remains) != known_) return;
   Supply& supply = supplies_[peer] = {.next = remains.next()};
   const wire::LogCheckpoint& checkpoint = *store_.checkpoints().latest();
   const Eras eras = eras_of(checkpoint);

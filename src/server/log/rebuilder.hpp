@@ -7,6 +7,7 @@
 
 #include "log/peers.hpp"
 #include "log/storage/reader.hpp"
+#include "log/storage/salvage.hpp"
 
 namespace comove::log {
 
@@ -39,7 +40,8 @@ class Rebuilder {
   bool has_heard_all();
   /// What follows the Store's last entry, or null at the end.
   Entry next_entry() const;
-  void send_remains(std::size_t peer, Index first, Index next, const Entries& entries);
+  void ask_anew();
+  void send(std::size_t peer, wire::LogRemains remains, const Entries& entries);
 
   Env& env_;
   Store& store_;
@@ -47,7 +49,7 @@ class Rebuilder {
   Peers& peers_;
   /// By rank.
   std::vector<Supply> supplies_;
-  wire::LogFetchRemains fetch_;
+  KnownEntries known_;
   std::array<Handle, wire::kMaxSeats> serving_;
 };
 

@@ -118,6 +118,26 @@ TEST_F(LossyRestore, AnOlderFolderDoesNotGoOnBesideADamagedOneBeforeTheCommandCo
   EXPECT_EQ(check(), "");
 }
 
+TEST_F(LossyRestore, OlderFoldersDoNotGoOnWithoutTheSourceWhileASlowCommandTellsThem) {
+  for (const bool is_damaged : {true, false}) {
+    begin(1, 3);
+    back_up(0, 30);
+    folders[2] = folders[0];
+    back_up(1, 30);
+    if (is_damaged) spoil(1, 0.8);
+    owe(1);
+    cluster->roll_back(folders);
+    // A long copy would not have ended either.
+    cluster->tamper = [](std::size_t from, std::size_t, wire::LogMessage& message) {
+      if (from == 1 && message.has_append()) message.mutable_append()->clear_entries();
+      return true;
+    };
+    cluster->found({}, [this] { run_for(3s); });
+    cluster->tamper = {};
+    ASSERT_EQ(check() + cluster->violation(), "") << is_damaged;
+  }
+}
+
 TEST_F(LossyRestore, TheSourceMayLosePowerAtAnyOfItsWrites) {
   for (int calls = 1; calls < 40; ++calls) {
     begin(calls, 3);

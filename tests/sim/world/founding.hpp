@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <functional>
-#include <numeric>
+#include <ranges>
 #include <vector>
 
 #include "base/error.hpp"
@@ -13,8 +13,8 @@
 namespace comove::sim {
 
 /// As `comove gateways found --restore`, for `count` replicas that are running. `replica` gives
-/// each by its rank. Returns the new roster, once all have stored it. `meanwhile` is called after
-/// each replica has been told, and must leave all running.
+/// each by its rank. Returns the new roster, once all have stored it. `meanwhile` is called before
+/// each replica is told, and must leave all running.
 inline wire::Roster found_log(World& world, std::size_t count,
                               const std::function<log::ReplicatedLog&(std::size_t)>& replica,
                               const std::function<void()>& meanwhile = {}) {
@@ -29,11 +29,12 @@ inline wire::Roster found_log(World& world, std::size_t count,
   invariant(are_checked() || world.run_until(are_checked, 60s), "the replicas check their files");
   const wire::Roster roster = wire::plan_founding(reports, world.random()());
 
-  std::vector<std::size_t> ranks(count);
-  std::iota(ranks.begin(), ranks.end(), 0);
-  std::ranges::stable_sort(ranks, std::greater{},
-                           [&](std::size_t rank) { return wire::reach_of(reports[rank]); });
-  for (const std::size_t rank : ranks) {
+  wire::order_founders(roster, reports);
+  for (const wire::SeatReport& founder : reports) {
+    const std::size_t rank =
+        std::ranges::find(roster.seats(), founder.sender().name(), &wire::Seat::name) -
+        roster.seats().begin();
+    if (meanwhile) meanwhile();
     const auto has_it = [&] {
       replica(rank).found(roster);
       const wire::SeatReport report = replica(rank).report();
@@ -41,8 +42,8 @@ inline wire::Roster found_log(World& world, std::size_t count,
              report.roster().lineage().identity() == roster.lineage().identity();
     };
     invariant(has_it() || world.run_until(has_it, 60s), "a replica takes the new log");
-    if (meanwhile) meanwhile();
   }
+  const auto ranks = std::views::iota(std::size_t{0}, count);
   const auto is_stored = [&](std::size_t rank) { return replica(rank).report().durable(); };
   invariant(world.run_until([&] { return std::ranges::all_of(ranks, is_stored); }, 60s),
             "the replicas store the new log");

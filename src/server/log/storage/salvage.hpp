@@ -25,6 +25,7 @@ struct KnownEntries {
 
   void add(Position position);
   bool has(const wire::LogEntry& entry) const;
+  bool operator==(const KnownEntries&) const = default;
 };
 
 /// The sound entries after `after` of the log that reached `end`, in order: those that lead up to
