@@ -289,7 +289,9 @@ void GatewayChange::tell_founders(wire::Roster& roster, std::vector<wire::SeatRe
       const auto answer = told.reports.find(address);
       if (answer != told.reports.end() && answer->second.is_member() && answer->second.durable()) {
         // The first gateway keeps a new log that another run of this command has begun to found.
-        if (&report == &reports.front() && !roster.lineage().has_restore()) { roster = answer->second.roster(); }
+        if (&report == &reports.front() && !roster.lineage().has_restore()) {
+          roster = answer->second.roster();
+        }
         if (told.has_stored(address, roster)) return {};
       }
       return report.sender().name() + " has yet to store the new log";

@@ -195,7 +195,8 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
   query.set_all_symbols(with_symbols);
   *query.mutable_seen() = summary.place();
   const auto unpack = [each = std::move(each), on_start = std::move(on_start), is_first = true,
-                       ended_in_loss = false, was_gap = false](wire::Page& page, Request& request) mutable {
+                       ended_in_loss = false,
+                       was_gap = false](wire::Page& page, Request& request) mutable {
     const bool is_after_loss = std::exchange(ended_in_loss, page.ends_in_loss());
     const bool is_after_gap = std::exchange(was_gap, page.starts_late_at() == page.next());
     const bool is_after_damage = std::exchange(request.has_skipped, false);

@@ -30,9 +30,9 @@ bool have_same_founders(const Roster& a, const Roster& b);
 /// If they are in the middle of such a restore, or have just made it, this is that log's roster.
 Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot);
 
-/// Puts `reports` in the order in which their gateways are to be told of `roster`. The source leaves
-/// the old log last, or the rest of that could go on without what only the source has. The new log
-/// waits for it.
+/// Puts `reports` in the order in which their gateways are to be told of `roster`. The source
+/// leaves the old log last, or the rest of that could go on without what only the source has. The
+/// new log waits for it.
 void order_founders(const Roster& roster, std::span<SeatReport> reports);
 
 /// Whether `roster` is of a restored log that most of its gateways have run since it began. Then no

@@ -122,7 +122,8 @@ class Membership {
     note_roster();
   }
   bool awaits_leader() const { return record_.awaits_leader; }
-  /// The log was restored from that replica's disk, and this one has had nothing from a leader since.
+  /// The log was restored from that replica's disk, and this one has had nothing from a leader
+  /// since.
   bool is_source(std::size_t rank) const {
     return awaits_leader() && rank < seats() && seat(rank).name() == lineage().restore().source();
   }

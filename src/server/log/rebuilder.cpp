@@ -20,7 +20,8 @@ void write_known(const KnownEntries& known, auto& message) {
   for (const auto& [term, index] : known.last_by_term) to_wire({term, index}, message.add_known());
 }
 
-/// Adds this folder's entries that are sure to be in the log that has `known`, and returns the last.
+/// Adds this folder's entries that are sure to be in the log that has `known`, and returns the
+/// last.
 Index vouch(const Store& store, KnownEntries& known) {
   known.add({store.checkpoints().latest()->term(), store.checkpoints().latest()->index()});
   Index last = store.committed();
@@ -131,7 +132,8 @@ bool Rebuilder::has_heard_all() {
     if (env_.now() < ask_at || !peers_.is_open(rank)) continue;
     ask_at = env_.now() + kAskPeriod;
     wire::LogMessage message;
-    (*message.mutable_fetch_remains() = fetch_).set_first(next);
+    message.mutable_fetch_remains()->set_first(next);
+    write_known(known_, *message.mutable_fetch_remains());
     peers_.send(rank, std::move(message));
   }
   return has_all;
