@@ -39,6 +39,11 @@ def test_a_lossy_restore_outlasts_a_crash_of_its_source(tmp_path, room):
     """The source dies when it has stored none, some or all of the entries after the damage."""
     with NodeCluster(tmp_path, SETTINGS) as cluster:
         source, *empty = gateways = cluster.names("gateway")
+        # The limit on a file's size must leave room for what the source prints.
+        bulk = tmp_path / "bulk.csv"
+        bulk.write_text("ts,symbol,bid,ask\n" + "".join(
+            f"{time.time_ns()},BULK{number:050},10.00,10.01\n" for number in range(2000)))
+        cluster.run("feed", bulk, "--line", "bulk")
         for symbol in ["EARLY"] * 8 + ["PRECIOUS"]:
             send(cluster, symbol)
         send_until_covered(cluster, source, "SOUND")

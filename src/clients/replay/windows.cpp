@@ -198,20 +198,21 @@ class LogReader {
   }
 
   /// Recomputes the steps from the quotes. If retention has dropped the oldest of those, or
-  /// overtakes the replay, it goes on from the seals.
+  /// overtakes the replay, or if some are lost, it goes on from the seals.
   void read_recomputed(const Selection& selection, Selector& selector) {
     LogStepper stepper;
     std::optional<std::string> dropped;
     Version reached;
     std::optional<Error> overtaken;
     bool is_wanted = true;
+    bool has_lost = false;
     const auto on_start = [&](const Archive::RecordsStart& start) {
-      if (start.is_whole) return;
-      dropped = start.describe_dropped();
-      env_.stop();
+      has_lost = has_lost || start.is_after_loss || start.is_after_damage;
+      if (!has_lost && !start.is_whole) dropped = start.describe_dropped();
+      if (has_lost || dropped) env_.stop();
     };
     const auto wants_more = [&](const wire::Record& record) {
-      if (dropped) return false;
+      if (dropped || has_lost) return false;
       std::optional<wire::Step> step = recompute(stepper, record);
       if (step) reached = to_version(step->version());
       is_wanted = !step || selector.take(*step, &stepper.book());
@@ -222,10 +223,17 @@ class LogReader {
         overtaken = reason;
         done(std::nullopt);
       };
-      return archive_.records(summary_, until_false(env_, wants_more), done, on_start, false,
+      return archive_.records(summary_, until_false(env_, wants_more), done, on_start, true,
                               on_overtaken);
     });
-    if (overtaken) return read_rest(overtaken->what(), reached, selector);
+    if (is_wanted && (overtaken || has_lost)) {
+      spdlog::warn("{}, so after version {} this replay uses the returns in the log's seals",
+                   overtaken ? overtaken->what() : "the log has lost some entries", count(reached));
+      read_steps(reached + 1s, [&](wire::Step& step) {
+        reached = to_version(step.version());
+        return is_wanted = selector.take(step);
+      });
+    }
     if (!dropped && is_wanted && reached < to_version(summary_.head().version())) {
       throw Error("the log has lost its entries after version {}", count(reached));
     }
@@ -317,13 +325,6 @@ class LogReader {
     });
     if (list.symbols().empty()) return std::nullopt;
     return list;
-  }
-
-  /// Reads the seals after `reached`, which the selector has taken.
-  void read_rest(std::string_view reason, Version reached, Selector& selector) {
-    spdlog::warn("{}, so after version {} this replay uses the returns in the log's seals", reason,
-                 count(reached));
-    read_steps(reached + 1s, [&](wire::Step& step) { return selector.take(step); });
   }
 
   void read_steps(Version from, const std::function<bool(wire::Step&)>& wants_more) {

@@ -122,10 +122,9 @@ class Membership {
     note_roster();
   }
   bool awaits_leader() const { return record_.awaits_leader; }
-  /// The log was restored from that replica's disk, and this one has had nothing from a leader
-  /// since.
+  /// The log was restored from that replica's disk.
   bool is_source(std::size_t rank) const {
-    return awaits_leader() && rank < seats() && seat(rank).name() == lineage().restore().source();
+    return rank < seats() && seat(rank).name() == lineage().restore().source();
   }
   /// An entry has come, and goes to the disk after this news.
   void note_led() { record_.awaits_leader = false; }

@@ -139,7 +139,8 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   if (!is_blank()) members_.upgrade(checkpoints_.latest()->losses().empty() ? 0 : end().index);
   // The first segment is there before a replica first stands for election.
   const bool has_stood = term_ > std::max(kOrigin.term, wire::first_term_of(wire::era_of(term_)));
-  is_rebuilding_ = members_.is_source(config.rank) && checkpoints_.latest()->index() != 0 &&
+  is_rebuilding_ = members_.awaits_leader() && members_.is_source(config.rank) &&
+                   checkpoints_.latest()->index() != 0 &&
                    checkpoints_.latest()->index() <= members_.lineage().damaged_through();
   if (is_rebuilding_ && lacks_end()) {
     spdlog::error("log: some of entries {} to {} are lost here; keeping those that any folder has",
