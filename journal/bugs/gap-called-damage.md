@@ -1,9 +1,13 @@
-# A restore onto one gateway calls a gap of retention damage (open)
+# A restore called a gap of retention damage
 
 **Found by** a tester (a model).
 
-**It showed.** Lookups over the gap got 503, and `replay` failed.
+**How it showed.** After a restore onto one gateway, lookups over the gap got 503, and `replay` failed.
 
-**Cause.** Gaps are not stored, and are inferred from a peer that starts after them.
+**Cause.** Gaps were not stored, but inferred at each start from a peer that begins after them.
 
-No fix has been tried. `OnlyCopy.AGapIsNoDamageAfterARestore` is expected to fail.
+**Fix.** The file `retained` lists them, and a gateway that declines a fetch says if the range is one. So those that copy the log learn it too.
+
+**Cost.** A backup from 0.6.0 has no such record.
+
+**Tests.** `OnlyCopy.AGapIsNoDamageAfterARestore` and `NorIsItForThoseThatCopyTheRestoredLog`.

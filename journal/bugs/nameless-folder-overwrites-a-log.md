@@ -13,4 +13,8 @@ which after a restart with no checkpoint is nowhere.
 
 **Test.** `test_a_folder_that_has_lost_its_identity_does_not_overwrite_another_log` in `tests/operations/test_lost_entries.py`.
 
-**Still open.** A tester (a model) restarted it after it had heard one peer. It had stored that identity by then, and overwrote the others in 6 runs of 6: `tests/bugs/test_nameless_folder.py`.
+**A second way.** A tester (a model) restarted it after it had heard one peer. It had stored that identity by then, and overwrote the others in 6 runs of 6.
+Now it keeps the identity in memory until the gate has a floor, by when its eras have been compared. Test: `test_nor_does_it_if_it_restarts_once_it_has_heard_one_peer`.
+
+**A third,** found by looking for the same mistake: a restore took such a folder for one of the others' log, and went by the higher era. `found` now refuses it beside
+a folder that has entries and a name, so a person must choose. Test: `test_nor_does_it_by_a_restore`.

@@ -10,7 +10,7 @@ and could apply nothing. The source saw entries of a new era where its checkpoin
 **Fix.** Each such barrier names the end of the gap, and any leader fills the log that far. A replica that has such barriers does not compare eras among the entries that they stand for.
 
 **The first rule** spared all entries that a restore had recorded as damaged. A tester (a model) then restored from a damaged folder beside an older, sound one. The older won the election,
-and the source stayed with its own checkpoint, so the replicas differed. That was never released. The older one can still win: `tests/bugs/test_mixed_backups.py`.
+and the source stayed with its own checkpoint, so the replicas differed. That was never released.
 
 **A first test** cut the source off after one message, and passed without the fix. The followers must take that barrier, and get no checkpoint.
 
@@ -18,4 +18,5 @@ and the source stayed with its own checkpoint, so the replicas differed. That wa
 
 **Test.** `OnlyCopy.ARestoreOutlastsTheLossOfTheLeaderThatFillsItsGap`.
 
-**Still open.** A source that dies after sending its first barrier, and before storing it, is set aside as before. A tester saw that in 1 of 28 kills or pauses, and the loss under Cost in 13: `tests/bugs/test_interrupted_restore.py`.
+**Not enough.** A source that died after sending its first barrier, and before storing it, was set aside as before. A tester saw that in 1 of 28 kills or pauses, and the loss under Cost in 13.
+[Another rule](lossy-restore-lost-its-leader.md) has replaced this fix.

@@ -270,7 +270,8 @@ def test_a_restore_that_has_lost_steps_serves_the_rest_and_computes_fed_history(
         # Once the window is whole, every version has its turn again.
         assert feed(400).returncode == 0
 
-        for first in (130, 300):
+        assert "or it was lost" in str(cluster.get(f"/v1/results/{START + 95}")[1])
+        for first in (150, 300):
             replayed = json_lines(cluster.run("replay", "--json", "--from", START + first).stdout)
             assert replayed[0]["version"] == START + first
 

@@ -80,6 +80,10 @@ class LossyRestore : public Keeping {
     if (!cluster->commits(20, 20s)) return "it takes no entries";
     rest();
     if (!cluster->converges(20s)) return "a replica stays behind";
+    for (std::size_t rank = 0; rank < cluster->size(); ++rank) {
+      // A checkpoint may have put it ahead of its log.
+      await([&] { return cluster->status(rank).committed >= cluster->status(rank).applied; });
+    }
     const std::map<Index, std::string> kept = exported(0);
     for (const auto& [index, payload] : had) {
       const auto found = kept.find(index);

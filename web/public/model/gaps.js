@@ -8,7 +8,7 @@ const CAUSES = new Map([
   ["no quotes", "there were no quotes"],
   ["never computed", "never computed"],
   ["view not in force", "the view was not in force"],
-  ["deleted", "deleted by retention"],
+  ["deleted", "lost, or deleted by retention"],
   ["not yet", "after the newest version"],
   ["warming up", "the window was warming up"],
 ]);
