@@ -81,7 +81,9 @@ std::string describe_gap(const Gap& gap, const std::string& view) {
     case Gap::Cause::kNoGraph:
       return because("it has only groups, and no whole graph; groups_first=true gives those");
     case Gap::Cause::kNotKept:
-      return because("retention has deleted that part of the log, or it was lost; /v1/range says what is left");
+      return because(
+          "retention has deleted that part of the log, or it was lost; /v1/range says what is "
+          "left");
     default:
       return because("the results have not reached it yet");
   }
