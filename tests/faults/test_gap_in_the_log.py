@@ -51,10 +51,11 @@ def test_results_resume_and_are_true(tmp_path):
         results = [message for message in messages if message.get("version", 0) > lost_at]
         first = results[0]["version"]
         replay = cluster.run("replay", "--stored-returns", "--from", first, "--json").stdout
-        quotes = cluster.run("export", "quotes").stdout
+        export = cluster.run("export", "quotes", check=False)
 
+    assert export.returncode == 1 and "the log has lost some of the quotes" in export.stderr
     digests = {result["version"]: result["digest"] for result in json_lines(replay)}
     assert all(result["digest"] == digests[result["version"]] for result in results)
     # The last window is far enough from the gap to follow from the quotes that are left.
-    returns = read_returns(io.StringIO(quotes), RULES)
+    returns = read_returns(io.StringIO(export.stdout), RULES)
     Window(returns, results[-1]["version"], VIEW).check(results[-1])
