@@ -13,6 +13,7 @@ from support import wait_for
 from support.nodes import NodeCluster
 
 SETTINGS = "window = 2\nmin_moves = 1"
+ONE_BARRIER = 45  # Bytes enough for one entry that stands for a lost one.
 
 
 def send_until_covered(cluster: NodeCluster, name: str, symbol: str) -> None:
@@ -54,8 +55,10 @@ def test_a_lossy_restore_outlasts_a_crash_of_its_source(tmp_path, room):
         [segment] = segments(tmp_path / source)
         cluster.start_nodes(*gateways, restore_signals=False)  # They ignore SIGXFSZ.
         wait_for(lambda: segment.stat().st_size < damage)
-        limit = segment.stat().st_size + room
-        resource.prlimit(cluster.running[source].pid, resource.RLIMIT_FSIZE, (limit, limit))
+        size = segment.stat().st_size + room
+        for name in gateways:
+            limit = size if name == source else size + ONE_BARRIER
+            resource.prlimit(cluster.running[name].pid, resource.RLIMIT_FSIZE, (limit, limit))
 
         found = cluster.spawn("gateways", "found", "--wait", 120)
         wait_for(lambda: "cannot store entries" in cluster.log(source) or found.poll() is not None)
@@ -63,7 +66,8 @@ def test_a_lossy_restore_outlasts_a_crash_of_its_source(tmp_path, room):
         cluster.run("gateways", "found", "--wait", 3, check=False)
         cluster.stop_nodes(source, how=signal.SIGKILL)
         cluster.run("gateways", "found", "--wait", 3, check=False)
-        cluster.start_nodes(source)
+        cluster.stop_nodes(*empty, how=signal.SIGKILL)
+        cluster.start_nodes(*gateways)
 
         assert found.wait(120) == 0
         cluster.wait_for_gateways()

@@ -84,6 +84,11 @@ TEST_F(Sabotage, DisksThatSkipTheSync) {
   scenario.world.run_for(2s);
   on_all(RoleKind::kGateway, Fault::kPowerLoss, 100ms);
   scenario.world.run_for(50ms);
+  // A checkpoint that outlasts its entries would show the loss, and stop the log.
+  for (const NodeSpec* spec : scenario.deployment.cluster().with_role(RoleKind::kGateway)) {
+    Disk& disk = scenario.world.machine(spec->name).sim_disk();
+    if (std::ranges::count(disk.list(), "checkpoint") > 0) disk.remove("checkpoint");
+  }
   for (const auto& [id, run] : scenario.history.runs) {
     scenario.faults.inject(Fault::kKill, fmt::format("producer-{}", id), 100ms);
   }
