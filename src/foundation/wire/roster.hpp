@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <utility>
+#include <tuple>
 
 #include "comove/roster.pb.h"
 
@@ -30,6 +30,11 @@ bool have_same_founders(const Roster& a, const Roster& b);
 /// If they are in the middle of such a restore, or have just made it, this is that log's roster.
 Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot);
 
+/// Puts `reports` in the order in which their gateways are to be told of `roster`. The source
+/// leaves the old log last, or the rest of that could go on without what only the source has. The
+/// new log waits for it.
+void order_founders(const Roster& roster, std::span<SeatReport> reports);
+
 /// Whether `roster` is of a restored log that most of its gateways have run since it began. Then no
 /// copy can have taken its place.
 bool is_just_restored(const Roster& roster, std::span<const SeatReport> reports);
@@ -37,9 +42,14 @@ bool is_just_restored(const Roster& roster, std::span<const SeatReport> reports)
 /// Whether the gateway has entries, and they are of the log that `roster` was restored from.
 bool keeps_parent(const SeatReport& report, const Roster& roster);
 
-/// How far the gateway's folder goes.
+/// Whether the gateway's log ends before its checkpoint.
+inline bool lacks_end(const SeatReport& report) {
+  return !report.lacking().empty() && !report.has_tail();
+}
+
+/// How far the gateway's folder goes. Of two that go equally far, one may have only a checkpoint.
 inline auto reach_of(const SeatReport& report) {
-  return std::pair(report.last_term(), report.last_index());
+  return std::tuple(report.last_term(), report.last_index(), report.has_tail());
 }
 
 /// What two gateways of one log know together. The higher serial decides which seats there are and
