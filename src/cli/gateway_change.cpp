@@ -59,18 +59,35 @@ std::string obstacle_to_seat(const SeatSurvey& found, std::size_t rank, const No
                                     : leader->obstacle();
 }
 
-/// The report of a gateway whose log leads, or has most of its members. Otherwise null.
+/// Whether the folder that goes furthest in that log has only a checkpoint there.
+bool is_end_lost(const SeatSurvey& found, wire::LogIdentity log) {
+  auto keepers = std::views::values(found.reports) | std::views::filter([log](const auto& report) {
+                   return report.roster().lineage().identity() == log;
+                 });
+  return wire::lacks_end(*std::ranges::max_element(keepers, {}, wire::reach_of));
+}
+
+/// The report of a gateway whose log leads, or has its end and most of its members. Otherwise null.
 const wire::SeatReport* find_viable(const SeatSurvey& found) {
   std::map<wire::LogIdentity, int> members;
   for (const auto& [address, report] : found.reports) {
-    const bool lacks_end = !report.lacking().empty() && !report.has_tail();
-    if (!report.is_member() || lacks_end) continue;
-    const wire::Roster& roster = report.roster();
-    if (report.leads() || ++members[roster.lineage().identity()] > roster.seats_size() / 2) {
-      return &report;
-    }
+    if (!report.is_member() || report.awaits_leader() || wire::lacks_end(report)) continue;
+    const wire::LogIdentity log = report.roster().lineage().identity();
+    const bool has_most = ++members[log] > report.roster().seats_size() / 2;
+    if (report.leads() || (has_most && !is_end_lost(found, log))) return &report;
   }
   return nullptr;
+}
+
+bool can_elect(const SeatSurvey& found) {
+  if (found.reports.empty()) return false;
+  const wire::Roster roster = found.roster();
+  const auto takes_part = [&](const wire::Seat& seat) {
+    const auto answer = found.reports.find(address_of(seat));
+    return seat.votes() && answer != found.reports.end() && answer->second.is_member() &&
+           answer->second.has_rejoined();
+  };
+  return std::ranges::count_if(roster.seats(), takes_part) > roster.seats_size() / 2;
 }
 
 std::string name_log(const Cluster& cluster) {
@@ -126,11 +143,16 @@ void GatewayChange::expect(const NodeSpec& newcomer) {
 }
 
 SeatSurvey GatewayChange::survey_with_leader() {
-  const Instant end = env_.now() + kElectionPatience;
+  Instant end = env_.now() + kElectionPatience;
   SeatSurvey found = survey();
   while (found.leader() == nullptr && !found.reports.empty() && env_.now() < end) {
     std::this_thread::sleep_for(kPause);
-    found = survey();
+    repeat([&] {
+      found = survey();
+      if (found.leader() != nullptr || !can_elect(found)) return "";
+      end = env_.now() + kElectionPatience;
+      return "no gateway leads; `comove status` says why";
+    });
   }
   return found;
 }
@@ -272,8 +294,7 @@ void GatewayChange::leave_alone(const wire::Roster& roster,
 }
 
 void GatewayChange::tell_founders(wire::Roster& roster, std::vector<wire::SeatReport> reports) {
-  // The log can start once most gateways have it, so the furthest must be among the first.
-  std::ranges::stable_sort(reports, std::greater{}, wire::reach_of);
+  wire::order_founders(roster, reports);
   wire::SeatRequest request;
   for (const wire::SeatReport& report : reports) {
     const Address address = address_of(report.sender());
@@ -284,7 +305,9 @@ void GatewayChange::tell_founders(wire::Roster& roster, std::vector<wire::SeatRe
       const auto answer = told.reports.find(address);
       if (answer != told.reports.end() && answer->second.is_member() && answer->second.durable()) {
         // The first gateway keeps a new log that another run of this command has begun to found.
-        if (&report == &reports.front() && report.is_blank()) roster = answer->second.roster();
+        if (&report == &reports.front() && !roster.lineage().has_restore()) {
+          roster = answer->second.roster();
+        }
         if (told.has_stored(address, roster)) return {};
       }
       return report.sender().name() + " has yet to store the new log";
