@@ -12,6 +12,7 @@ cutting the open segment, starting without the vote, roster, checkpoint or `reta
 while `vote` or `roster` reads from the medium. Anything else throws, so a start fails and a halt is put off. An open segment with a bad sector is renamed to `aside-*`, and not written over.
 
 A leader whose reads all failed also stayed in office, so that an empty follower was never refilled. The check of the vote, every 5 s, now reports such a failure as a disk error, and the leader hands over.
+Retention rests meanwhile: after ten minutes of such errors, thinning had left a sound segment out of the history.
 
 **A wrong first try.** The halt asked whether the one entry that the repair wanted could be read. It could, as the bad sector lay further on, so the gateway neither halted nor healed. It now reads the whole file.
 
@@ -20,4 +21,4 @@ length of outage that does the harm. A probe that writes would fail on a full di
 
 **What is left.** A disk that fails one file's reads alone, and later recovers, looks like one with a bad sector. Its open segment is then kept aside, whole.
 
-**Tests.** `ReadFailure.*` in the simulator lets the failure begin at each read of a start in turn. Five of the seven failed before the fix. The tester's three scripts pass.
+**Tests.** `ReadFailure.*` in the simulator lets the failure begin at each read of a start in turn. Six of the eight failed before the fix. The tester's three scripts pass.

@@ -83,6 +83,17 @@ TEST_F(ReadFailure, OfALeaderMakesItSayWhyAndHandOver) {
   EXPECT_TRUE(await([&] { return is_ready(leader); }));
 }
 
+TEST_F(ReadFailure, ThatLastsLongCostsThinningNoHistory) {
+  start(1, [](Config& config) { config.retention.unmarked.max_age = 1min; });
+  rest();
+  const std::size_t sealed = cluster->sealed_segments(0).size();
+  cluster->disk(0).faults.read_fails = [] { return true; };
+  run_for(30min);
+  cluster->disk(0).faults = {};
+  ASSERT_TRUE(await([&] { return cluster->sealed_segments(0).size() < sealed; }));
+  EXPECT_TRUE(cluster->reads_every_mark(0));
+}
+
 TEST_F(ReadFailure, AnOpenSegmentThatCannotBeReadWholeIsKeptAsItWas) {
   start(3);
   rest();

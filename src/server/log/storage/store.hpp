@@ -122,7 +122,10 @@ class Store {
   /// Keeps the oldest entries a little longer, for a follower that is starting from them. However
   /// often this is called, retention runs half of the time.
   void pause_retention();
-  bool is_retention_paused() const { return env_.now() < retention_resumes_; }
+  /// It also rests while the disk fails reads, or thinning would take sound history for damaged.
+  bool is_retention_paused() const {
+    return env_.now() < retention_resumes_ || !read_error_.empty();
+  }
 
   /// Re-reads the vote, roster and checkpoint files, and rewrites them if they are damaged.
   void scrub_small_files();
