@@ -699,3 +699,15 @@ Those that are still open are in the README's known issues.
 | [gap-called-damage](bugs/gap-called-damage.md) | A restore onto one gateway calls a gap of retention damage (open) |
 | [passed-over-splits](bugs/passed-over-splits.md) | `feed` passes over some rows that state a split (open) |
 | [positions-outlast-a-revocation](bugs/positions-outlast-a-revocation.md) | The next user of a browser saw a revoked user's positions (open) |
+| [arena-slots-counted-twice](bugs/arena-slots-counted-twice.md) | `comove_arena_slots` exceeded the number of instruments |
+| [checker-blames-a-stalled-screen](bugs/checker-blames-a-stalled-screen.md) | "Timely or marked" failed when the checker's own screens stood still |
+| [lossy-restore-lost-its-leader](bugs/lossy-restore-lost-its-leader.md) | A change of leader in a restore with lost entries dropped sound quotes, or stalled |
+| [older-folder-wins-beside-a-damaged-one](bugs/older-folder-wins-beside-a-damaged-one.md) | A damaged and an older folder went on from the older |
+| [read-failure-taken-for-damage](bugs/read-failure-taken-for-damage.md) | A read that failed for a while was taken for damage |
+| [readers-of-lost-entries](bugs/readers-of-lost-entries.md) | `export`, `replay` and lookups misreported lost entries |
+| [refused-change-read-as-made](bugs/refused-change-read-as-made.md) | The trail did not say that a change was refused |
+| [replace-refuses-in-an-election](bugs/replace-refuses-in-an-election.md) | `gateways replace` refused during a long election, and advised `--gone` |
+| [restore-left-its-source-behind](bugs/restore-left-its-source-behind.md) | Older copies went on without the source while a restore told the gateways |
+| [sizes-of-deleted-versions](bugs/sizes-of-deleted-versions.md) | `/v1/sizes` served versions that retention had deleted |
+| [status-missed-stalled-lists](bugs/status-missed-stalled-lists.md) | `status` never counted a list view as stalled |
+| [unverified-email-was-admitted](bugs/unverified-email-was-admitted.md) | An email address that nobody had verified named a user |

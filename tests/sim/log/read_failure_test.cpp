@@ -90,7 +90,8 @@ TEST_F(ReadFailure, ThatLastsLongCostsThinningNoHistory) {
   cluster->disk(0).faults.read_fails = [] { return true; };
   run_for(30min);
   cluster->disk(0).faults = {};
-  ASSERT_TRUE(await([&] { return cluster->sealed_segments(0).size() < sealed; }));
+  run_for(2min);  // A segment that has been rewritten is young again.
+  ASSERT_LT(cluster->sealed_segments(0).size(), sealed);
   EXPECT_TRUE(cluster->reads_every_mark(0));
 }
 
