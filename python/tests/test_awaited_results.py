@@ -72,3 +72,16 @@ def test_finish_goes_by_the_step_of_the_log(tmp_path):
         with Feed(by_addresses, every_version=True) as feed:
             times = [time.time_ns() - back * 10**9 for back in (7200, 3600, 2)]
             feed.send_many(["A"] * 3, [1, 2, 3], times_ns=times)
+
+
+def test_finish_fails_for_history_that_comes_after_its_versions(tmp_path):
+    def send(first):
+        with Feed(cluster.file, every_version=True) as feed:
+            times = [(START + first + n) * 10**9 for n in range(30)]
+            feed.send_many(["A"] * 30, range(1, 31), times_ns=times)
+
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        send(1000)
+        send(1029)
+        with pytest.raises(Error, match="30 quotes came after their versions were sealed"):
+            send(0)

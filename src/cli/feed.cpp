@@ -100,6 +100,16 @@ feeding::Schedule schedule_for(const FeedFlags& flags) {
           .twin = flags.send.twin};
 }
 
+bool has_only_unusable_rows(const ReadReport& report) {
+  // Others are not counted as quotes.
+  std::uint64_t unusable = 0;
+  for (const auto& [fault, found] : report.unusable) {
+    if (fault == PriceFault::kNotPositive || fault == PriceFault::kWide) unusable += found.quotes;
+  }
+  return unusable >= report.quotes &&
+         (!report.unusable.empty() || report.skipped.contains(Skip::kNoPrice));
+}
+
 void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head,
             feeding::Schedule schedule) {
   feeding::Ledger ledger;
@@ -118,6 +128,8 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
   const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
   run_senders({&sender, 1}, flags.send.json);
   fmt::print(stderr, "{}", to_string(file.report()));
+  if (has_only_unusable_rows(file.report()))
+    throw Error("the input held no quotes that can be used");
   if (asks_at_end && pacer->newly_left_out() != 0) {
     throw Error(
         "{} quotes were left out, since the line has had their times from other input. --after "

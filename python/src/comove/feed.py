@@ -31,6 +31,9 @@ def _check_columns(columns: list[Sized | None], times_ns: list[int] | None, curs
         raise ValueError(f"a cursor covers {lengths[0]} quotes, but the limit is "
                          f"{MAX_BATCH_QUOTES}: send fewer, each with its cursor")
 
+RECENT_NS = 60 * 10**9
+"""Quotes that are no older race the seals, and may be late without failing their run."""
+
 
 class Feed:
     """One run of a feed line. Each quote is stored once, whichever gateways fail meanwhile.
@@ -74,6 +77,9 @@ class Feed:
         self._patience_s = min(patience_s, threading.TIMEOUT_MAX)
         self._failure = ""
         self._is_refused = False
+        self._lone_cursor = [0]  # Gets the serial of the last that came without quotes.
+        self._oldest_history_ns = time.time_ns()
+        self._recent_quotes = 0
         self._awaited = AwaitedResults(whole) if every_version else None
         self._loop = Loop()
         self._task = self._loop.create_task(self._line.run())
@@ -227,9 +233,12 @@ class Feed:
 
     def flush(self) -> Totals:
         """Waits until the line is open, and all that was sent is either durable or refused."""
-        sent = self.totals().sent
+        sent, cursor = self.totals().sent, self._lone_cursor
         self.stored_cursor()
         self._wait(lambda: self._outbox.receipt.through >= sent)
+        if self._line.first_receipt.HasField("owed"):  # Earlier releases confirm no such cursor.
+            self._wait(lambda: self._outbox.receipt.ended
+                       or bool(cursor) and self._line.settled_cursor >= cursor[0])
         if self._is_refused and not self._outbox.receipt.ended:
             raise Error(self._failure)  # A restore may have taken back what was acknowledged.
         return self.totals()
@@ -245,6 +254,7 @@ class Feed:
         finally:
             self.close()
         if self._awaited:
+            self._require_timely_history()
             self._awaited.wait(self._outbox.receipt.step_s)
         return self.totals()
 
@@ -285,6 +295,15 @@ class Feed:
                 self._is_refused = isinstance(error, Error)
                 self._inbox.ring()
 
+    def _require_timely_history(self) -> None:
+        """A run that goes on within the line's last window may find that sealed."""
+        first, last = self._line.first_receipt, self._outbox.receipt
+        late = last.late - first.late - self._recent_quotes
+        step_ns = last.step_s * 10**9
+        if late > 0 and self._oldest_history_ns // step_ns != first.reached_ns // step_ns:
+            raise Error(f"{late} quotes came after their versions were sealed, so those results "
+                        "lack them. They are stored, and count for the next version")
+
     def _check_numbers(self, numbers: list[int] | None, has_times: bool) -> None:
         if self._outbox.twin:
             if numbers is None or not has_times:
@@ -313,10 +332,14 @@ class Feed:
                 # The line may have vouched for its clock while this call was on its way.
                 stamps = times_ns or [max(stamp, self._line.vouched_ns)] * len(symbols)
                 self._outbox.add_columns(symbols, stamps, bids, asks, cursor)
+                serial.append(self._outbox.marks.cursor_serial)
                 if symbols:
-                    self._note_quotes(times_ns, numbers)
+                    self._note_quotes(times_ns, numbers, len(symbols))
 
+            serial: list[int] = []
             self._put(take, len(symbols), numbers)
+            if not symbols:
+                self._lone_cursor = serial
 
     def holding_quotes(self) -> contextlib.AbstractContextManager[bool]:
         """Meanwhile the line neither says that it is idle nor vouches for its clock."""
@@ -369,7 +392,14 @@ class Feed:
 
     # The rest run on the feed's thread.
 
-    def _note_quotes(self, given_ns: list[int] | None, numbers: list[int] | None) -> None:
+    def _note_quotes(
+        self, given_ns: list[int] | None, numbers: list[int] | None, count: int = 1
+    ) -> None:
+        if self._awaited:
+            is_old = (time.time_ns() - RECENT_NS).__gt__
+            old = [] if self._outbox.marks.live else list(filter(is_old, given_ns or ()))
+            self._oldest_history_ns = min([self._oldest_history_ns, *old])
+            self._recent_quotes += count - len(old)
         if self._outbox.twin and numbers:
             self._outbox.twin.add(numbers)
         self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given_ns else Basis.CLOCK)

@@ -78,6 +78,9 @@ class Line:
         self.stored_cursor: bytes | None = None
         """What earlier runs left. It is known once any leader has confirmed this one."""
         self.stored_number = 0
+        self.first_receipt = Receipt()
+        self.settled_cursor = 0
+        """Counts the run's cursors, up to the last that is durable."""
         self.head: Head | None = None
         """Where the log stood when a leader last told of it, with the cluster's settings."""
         self.vouched_ns = 0
@@ -152,6 +155,9 @@ class Line:
         if not self._floors[link] <= receipt.through <= sent:
             raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} "
                         f"were acknowledged and {sent} sent")
+        if receipt.cursor_serial > self.settled_cursor:
+            self.settled_cursor = receipt.cursor_serial
+            self.inbox.ring()
         # A twin's receipts start again from each OpenLine, which may be older than the last.
         if not self.outbox.twin:
             self._floors[link] = receipt.through
@@ -179,6 +185,7 @@ class Line:
                             refused.first, refused.last, refused.reason)
         self.outbox.take_receipt(receipt)
         if self.stored_cursor is None:
+            self.first_receipt = receipt
             self.stored_number, self.stored_cursor = receipt.stored_number, receipt.cursor
         self.inbox.ring()
 

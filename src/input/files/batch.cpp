@@ -190,22 +190,10 @@ class BatchParser {
   /// A symbol's clock that turns back leaves two stretches under one time, or in the wrong order.
   void check_step(UnixNanos before, UnixNanos time) {
     if (!is_unsorted_ && ends_summer(layout_, options_, before, time)) refuse(kSummerEnds);
-    const Duration back = before - time;
-    if (back <= 1h || layout_.newest_first || options_.row_order != RowOrder::kDetect ||
-        options_.is_followed) {
+    if (before - time <= 1h || layout_.newest_first || options_.row_order != RowOrder::kDetect)
       return;
-    }
-    is_unsorted_ = true;
-    const std::string_view how =
-        times_.seen().took_day && back > 18h && back < 24h
-            ? "as at midnight, and the date stays; give each row its own calendar date"
-        : !times_.seen().saw_24_hours && back >= 11h && back < 12h
-            ? "from 12 to 1, with no AM or PM; export the times with 24 hours"
-            : "";
-    if (how.empty()) return;
-    refuse(fmt::format(
-        "the clock turns back {}, or --row-order oldest-first if the rows are only out of order",
-        how));
+    is_unsorted_ = !options_.is_followed;
+    if (const auto question = ask_if_clock_wraps(times_.seen(), before - time)) refuse(*question);
   }
 
   /// The row has two readings. That is not for --skip-bad-rows to pass over.
@@ -415,6 +403,19 @@ bool ends_summer(const Layout& layout, const ReadOptions& options, UnixNanos bef
   const std::optional<absl::TimeZone>& zone = layout.time_style.zone;
   return (!zone || zone->name().starts_with("Fixed/")) &&
          come_twice(time, before, zone.value_or(absl::TimeZone{}));
+}
+
+std::optional<std::string> ask_if_clock_wraps(const TimeEvidence& seen, Duration back) {
+  const std::string_view how =
+      seen.took_day && back > 18h && back < 24h
+          ? "as at midnight, and the date stays; give each row its own calendar date"
+      : !seen.saw_24_hours && back >= 11h && back < 12h
+          ? "from 12 to 1, with no AM or PM; export the times with 24 hours"
+          : "";
+  if (how.empty()) return std::nullopt;
+  return fmt::format(
+      "the clock turns back {}, or --row-order oldest-first if the rows are only out of order",
+      how);
 }
 
 Batch parse_batch(const Layout& layout, std::string_view text, const ReadOptions& options,

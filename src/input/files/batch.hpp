@@ -92,6 +92,9 @@ struct Batch {
 bool ends_summer(const Layout& layout, const ReadOptions& options, UnixNanos before,
                  UnixNanos time);
 
+/// The question to ask, if a symbol's time steps back as a clock does that starts again.
+std::optional<std::string> ask_if_clock_wraps(const TimeEvidence& seen, Duration back);
+
 inline constexpr std::string_view kSummerEnds =
     "the clock turns back an hour, as when summer time ends; give --zone a name such as "
     "America/New_York, or --row-order oldest-first if the rows are only out of order";

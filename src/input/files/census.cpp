@@ -187,11 +187,19 @@ void Census::renumber(const Layout& layout, Batch& batch) {
 /// A clock may turn back just where a block ends, or between a stream's rows.
 void Census::check_clocks(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids) {
   if (batch.times.saw_absolute) return;
+  auto seen = batch.times;
+  seen.saw_24_hours = file_.saw_24_hours |= seen.saw_24_hours;
   for (std::size_t i = 0; i < ids.size(); ++i) {
     const Batch::Listing& listing = batch.listings[i];
     if (!listing.opening || !listing.closing) continue;
     UnixNanos& clock = file_.clocks.try_emplace(ids[i], *listing.opening).first->second;
-    if (ends_summer(layout, options_, std::exchange(clock, *listing.closing), *listing.opening)) {
+    const UnixNanos before = std::exchange(clock, *listing.closing);
+    if (options_.is_followed && options_.row_order == RowOrder::kDetect) {
+      if (const auto question = ask_if_clock_wraps(seen, before - *listing.opening)) {
+        throw Error("{}: {}", place(layout, batch.opening_line), *question);
+      }
+    }
+    if (ends_summer(layout, options_, before, *listing.opening)) {
       throw Error("{}: {}", place(layout, batch.opening_line), kSummerEnds);
     }
   }

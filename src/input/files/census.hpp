@@ -90,6 +90,7 @@ class Census {
     std::uint64_t open = 0;
     std::uint64_t crossed = 0;
     std::bitset<2> passes;
+    bool saw_24_hours = false;
     /// As in Batch.
     std::string eve;
     std::int64_t intraday_lead = 0;

@@ -17,19 +17,18 @@ constexpr std::uint64_t kTellingRows = 50'000;
 /// A book with one side, as before the open, seldom loses it and gains the other.
 constexpr std::uint64_t kTellingSideChanges = 8;
 
-bool holds_closes(const Layout& layout, const Header& header, const ReadOptions& options) {
-  return !options.bar_seconds && !layout.calendar &&
-         choose_layout(layout.file, false, header, options).holds_closes;
-}
-
 }  // namespace
 
 Guesses::Guesses(const Layout& layout, const Header& header, const ReadOptions& options)
     : layout_(layout),
       options_(options),
       is_mark_open_(!options.decimal_mark),
-      may_be_bars_(holds_closes(layout, header, options)),
       times_(layout.time_style) {
+  if (!options.bar_seconds && !layout.calendar) {
+    const Layout as_file = choose_layout(layout.file, false, header, options);
+    may_be_ticks_ = !as_file.holds_closes;
+    may_be_bars_ = as_file.holds_closes || (layout.series.size() > 1 && !as_file.is_stamped_at_end);
+  }
   const Layout::Series& series = layout.series.front();
   if (!layout.is_wide && series.bid == series.ask && options.price_column.empty()) {
     adjusted_ = find_heading(header.keys, headings::kAdjusted);
@@ -105,7 +104,15 @@ void Guesses::check_bars(Cells cells) {
   }
   if (!time) return;
   const std::string symbol{layout_.symbol ? cells[*layout_.symbol] : ""};
-  bars_.add(*time, std::exchange(last_bars_.try_emplace(symbol, *time).first->second, *time));
+  const UnixNanos before =
+      std::exchange(last_bars_.try_emplace(symbol, *time).first->second, *time);
+  // No bar starts in the last second of a minute.
+  if (may_be_ticks_ && ((before != *time && std::chrono::abs(*time - before) < kWideBarGap) ||
+                        time->time_since_epoch() % 1min >= 59s)) {
+    may_be_bars_ = false;
+    return;
+  }
+  bars_.add(*time, before);
   if (bars_.delay(options_) == 0s) return;
   throw Error(
       "the rows are bars, which count when they end; give --bar-seconds {} if they are stamped "

@@ -44,7 +44,9 @@ class Guesses {
   /// By listing: whether its last row with one side alone had the bid.
   std::map<std::string, bool> lone_sides_;
   std::uint64_t side_changes_ = 0;
-  bool may_be_bars_;
+  bool may_be_bars_ = false;
+  /// Only their gaps can show that the rows are bars, as in a wide table.
+  bool may_be_ticks_ = false;
   TimeParser times_;
   BarLength bars_;
   std::map<std::string, UnixNanos> last_bars_;

@@ -175,6 +175,10 @@ class QuoteStream::Reader {
   }
 
   void take(std::string_view rows, Batch& batch) {
+    if (batch.times.passes.any() && census_.report().quotes == 0 &&
+        parse_next(before_line(rows, batch.opening_line + 1)).times.passes.any()) {
+      throw Error("{}: starts in an hour that comes twice, {}", name_, kUnclearHour);
+    }
     census_.take(*layout_, batch);
     census_.check_sides();
     const std::uint64_t line = std::exchange(lines_, lines_ + batch.lines) + 1;

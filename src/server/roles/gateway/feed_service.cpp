@@ -191,8 +191,9 @@ void FeedService::take(Producer& producer, const wire::Batch& batch) {
   // The quotes may have been committed already, having come by another way.
   const wire::LineState* line = committed_.find_line(producer.session->line);
   const bool has_copies = line != nullptr && line->through() >= batch.first() && batch.has_quotes();
-  const bool is_lone_cursor = batch.has_places() && batch.quotes().symbol().empty();
-  if (is_lone_cursor) producer.lone_cursor = {batch.cursor_serial(), leader_->cursors()};
+  const bool is_lone_cursor = !batch.cursor().empty() && batch.quotes().symbol().empty();
+  // A client may add such a cursor to its last batch of quotes.
+  if (!batch.cursor().empty()) producer.lone_cursor = {batch.cursor_serial(), leader_->cursors()};
   if (has_copies || is_lone_cursor || (producer.session->twin && batch.ends()))
     acknowledge(producer);
 }
@@ -271,7 +272,7 @@ void FeedService::acknowledge(Producer& producer) {
   if (producer.session->twin) return acknowledge_twin(producer, *line);
   const std::optional<wire::Receipt>& last = producer.receipt;
   if (last && last->through() < line->through() && producer.offered <= last->through() &&
-      !line->ended()) {
+      producer.lone_cursor.serial <= last->cursor_serial() && !line->ended()) {
     return;
   }
   wire::Receipt receipt;
