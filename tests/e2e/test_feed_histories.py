@@ -233,3 +233,23 @@ def test_so_it_is_with_rows_that_are_too_old_and_a_file_that_is_replaced(tmp_pat
         history.replace_under_its_followers()
         history.live_a_day()
         history.require_all_stored()
+
+
+class Crowded(Fed):
+    """Another line fills the table of symbols, but for half of those that this one has."""
+
+    def crowd(self):
+        now, file = time.time_ns(), self.top / "crowd.csv"
+        file.write_text(HEADER + "".join(f"{now},S{n},{n + 1}\n" for n in range(524_288 - 4)))
+        self.cluster.run("feed", file, "--line", "crowd")
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_so_it_is_with_a_full_table_of_symbols(tmp_path, seed):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--step", 3600) as cluster:
+        hour = time.time() // 3600
+        history = Crowded(cluster, tmp_path, seed)
+        history.crowd()
+        history.live_a_day()
+        # A seal may make room.
+        assert history.rows.keys() - history.stored().keys() or time.time() // 3600 > hour

@@ -1,6 +1,7 @@
 #include "files/quote_file.hpp"
 
 #include <algorithm>
+#include <fstream>
 #include <optional>
 
 #include "files/market_stages.hpp"
@@ -16,10 +17,19 @@ bool can_reread(const fs::path& path) {
   return fs::is_regular_file(path) || fs::is_directory(path);
 }
 
+/// Empty for a folder or a pipe.
+std::string start_of(const fs::path& path) {
+  if (!fs::is_regular_file(path)) return "";
+  std::string start(64 << 10, '\0');
+  start.resize(
+      std::ifstream{path, std::ios::binary}.read(start.data(), std::ssize(start)).gcount());
+  return start;
+}
+
 class OrderedFile : public QuoteFile {
  public:
   OrderedFile(const fs::path& path, ReadOptions options)
-      : path_(path), options_(std::move(options)) {
+      : path_(path), start_(start_of(path)), options_(std::move(options)) {
     scan_.emplace(path, options_);
     // A split changes the prices before it, so none can be handed out until all are known.
     if (options_.in_order && options_.jumps != JumpRule::kRescale) return;
@@ -78,7 +88,8 @@ class OrderedFile : public QuoteFile {
   void end_second_pass() {
     const ReadReport& second = scan_->report();
     const bool is_unfinished = second.skipped.contains(Skip::kUnfinished);
-    if (second.first != checked_->first || (second.quotes < checked_->quotes && !is_unfinished)) {
+    if (second.first != checked_->first || (second.quotes < checked_->quotes && !is_unfinished) ||
+        (fs::exists(path_) && !start_of(path_).starts_with(start_))) {
       throw Error("{}: it was cut short or replaced while it was read; run the command again",
                   path_.string());
     }
@@ -114,6 +125,7 @@ class OrderedFile : public QuoteFile {
   }
 
   fs::path path_;
+  std::string start_;
   ReadOptions options_;
   BarCheck bar_check_{options_};
   std::optional<Scan> scan_;
