@@ -197,7 +197,12 @@ void replace(const Options& options) {
   change.rewrite_file(gateways);
   // The new file does not lead to the old holder, which may go on leading for a long time.
   if (!options.gone && !gives_way && old != newcomer.address) change.publish(roster, rank);
-  if (!options.gone && gives_way) change.reserve_seat(rank, newcomer);
+  try {
+    if (!options.gone && gives_way) change.reserve_seat(rank, newcomer);
+  } catch (const Error& error) {
+    throw Error("{} already lists the new gateway, which may have no seat yet: {}", options.cluster,
+                error.what());
+  }
   change.announce({newcomer});
   if (options.gone) return change.stand_in(roster, rank, newcomer);
   change.seat(rank, newcomer);

@@ -9,6 +9,7 @@ import pytest
 
 from faults.acts import flip_bit, segments
 from operations.test_procedures import send, stored
+from operations.test_restoring import kill_at_each_call
 from support import wait_for
 from support.nodes import NodeCluster
 
@@ -99,7 +100,7 @@ def test_a_damaged_and_an_older_folder_restore_what_either_has(
         cluster.start_nodes(*names)
 
         assert wait_for(lambda: {"ready", "no log"} & {cluster.node(older)["state"]}) == {"no log"}
-        assert f"restored from {newer}" in cluster.found(*flags)
+        assert f"restored from {newer}" in kill_at_each_call(cluster, "found", *flags).stdout
         cluster.wait_for_gateways()
         quotes = tmp_path / "new.csv"
         quotes.write_text(f"ts,symbol,bid,ask\n{time.time_ns()},NEW,10.00,10.01\n")

@@ -76,9 +76,7 @@ def test_the_command_is_killed_at_each_of_its_calls(tmp_path, words, newcomers, 
         if is_down:
             cluster.stop_machine(seats(cluster)[1][0])
             await_leader(cluster)
-        command = cluster.spawn("gateways", *words, *newcomers)
-        assert any("now lists the new gateways" in line for line in command.stdout)
-        command.kill()
+        kill_at_each_call(cluster, *words, *newcomers, until="now lists the new gateways")
         for host in newcomers:
             cluster.start_machine(host)
 
@@ -87,3 +85,14 @@ def test_the_command_is_killed_at_each_of_its_calls(tmp_path, words, newcomers, 
         assert set(newcomers) <= {host for host, _ in progress(cluster)}
         send(cluster, "AFTER")
         assert stored(cluster) == ["BEFORE", "AFTER"]
+
+
+def test_a_replace_that_gives_up_says_that_it_has_rewritten_the_file(tmp_path):
+    with PlannedCluster(tmp_path) as cluster:
+        await_gateways(cluster)
+        cluster.stop_machine(seats(cluster)[1][0])
+        await_leader(cluster)
+        before = cluster.file.read_text()
+        done = cluster.run("gateways", "replace", "gateway-2", SPARES[0], "--wait", 0, check=False)
+        assert "gave up" in done.stderr and cluster.file.read_text() != before
+        assert "lists the new gateway" in done.stdout + done.stderr

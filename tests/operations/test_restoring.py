@@ -11,6 +11,7 @@ import sys
 
 import pytest
 
+from operations.test_procedures import send, stored
 from operations.test_users import await_status, sign_in
 from support import BINARY, json_lines, wait_for
 from support.nodes import NodeCluster
@@ -72,8 +73,8 @@ def restore_lines(cluster):
     return [line for line in trail if "restored the log" in line["what"]]
 
 
-def kill_at_each_call(cluster, *words):
-    """Gives the command of `gateways` until it ends, and kills it one call later each time."""
+def kill_at_each_call(cluster, *words, until=None):
+    """Runs `gateways` until it ends or says that, and kills it a call later each time."""
     shim = cluster.folder / "kill.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=KILL_AT_CALL.encode(),
                    check=True)
@@ -81,9 +82,24 @@ def kill_at_each_call(cluster, *words):
     for call in itertools.count(1):
         environment = os.environ | {"LD_PRELOAD": str(shim), "FATAL_CALL": str(call)}
         done = subprocess.run(command, env=environment, capture_output=True, text=True)
+        if until and until in done.stdout:
+            return done
         if done.returncode != -signal.SIGKILL:
             assert done.returncode == 0 and call > 9, done.stderr
             return done
+
+
+def test_a_founding_that_is_killed_at_each_step_ends_in_one_log(tmp_path):
+    with NodeCluster(tmp_path, gateway=5) as cluster:
+        cluster.stop_nodes(*cluster.names())
+        for name in cluster.names("gateway"):
+            shutil.rmtree(tmp_path / name)
+        cluster.start_nodes(*cluster.names())
+        wait_for(lambda: all(node["state"] == "no log" for node in cluster.nodes("gateway")))
+        assert "founded" in kill_at_each_call(cluster, "found").stdout
+        cluster.wait_for_gateways()
+        send(cluster, "FIRST")
+        assert stored(cluster) == ["FIRST"]
 
 
 @pytest.mark.parametrize(("copies", "flags"), [(1, []), (3, ["--restore"])])

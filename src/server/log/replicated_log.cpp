@@ -114,11 +114,12 @@ class Log final : public ReplicatedLog {
   }
 
   std::vector<std::size_t> keepers(bool only_marked) const override {
-    const wire::LogHoldings own = describe_holdings(store_, config_);
+    const wire::LogHoldings own = holdings();
     std::vector<std::size_t> ranks = peers_.ranks();
     std::erase_if(ranks, [&](std::size_t peer) {
       const wire::LogHoldings* held = last_word(peer);
-      return held == nullptr || (only_marked ? covers_marks : covers_entries)(own, *held);
+      if (held == nullptr) return !own.is_copying() || !store_.members().votes(peer);
+      return (only_marked ? covers_marks : covers_entries)(own, *held);
     });
     return ranks;
   }

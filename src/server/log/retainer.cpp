@@ -28,8 +28,9 @@ bool Retainer::is_past(const Retention::Bound& bound, std::uint64_t bytes, Oldes
 
 void Retainer::poll() {
   const Archive& archive = store_.archive();
-  if (draft_ || store_.is_resetting() || store_.is_retention_paused() || archive.is_removing() ||
-      store_.history().is_busy() || store_.shelf().is_removing() || clear_shelf()) {
+  if (draft_ || store_.is_shelving() || store_.is_retention_paused() || archive.is_removing() ||
+      store_.history().is_busy() || store_.shelf().is_removing() || clear_shelf() ||
+      store_.is_resetting()) {
     return;
   }
   // Thinning comes first, as it may make room without deleting any history.

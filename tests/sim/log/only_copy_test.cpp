@@ -97,6 +97,33 @@ TEST_F(OnlyCopy, WhatItHadGoesUnderItsOwnLimits) {
   }
 }
 
+TEST_F(OnlyCopy, SoItDoesIfTheDiskIsTooFullToStartAfresh) {
+  for (const bool thins : {true, false}) {
+    for (const std::uint64_t room : {20'000, 1500}) {
+      std::uint64_t limit = 1 << 30;
+      start(3, [&](Config& config) {
+        one_keeps_all(config);
+        Retention& own = config.retention;
+        if (config.rank == 0) (thins ? own.unmarked : own.all).max_bytes = limit;
+        config.history_file_bytes = 1000;  // As ever, a small part of the reserve.
+      });
+      ASSERT_TRUE(cluster->commits(1500, 20s));
+      fill_the_open_segment(0);
+      fall_behind(0);
+      sim::Disk& disk = cluster->disk(0);
+      // Until then, what it has is kept as if for a window.
+      disk.remove("checkpoint-spare");
+      disk.faults.refuses_name = [](const auto& name) { return name == "checkpoint-spare"; };
+      disk.faults.capacity_bytes -= disk.free_bytes() - room - (thins ? 1500 : 0);
+      limit = 10'000;
+      cluster->machine(0).reboot();
+      ASSERT_TRUE(await([&] { return !cluster->status(0).whole; }));
+      disk.faults.refuses_name = {};
+      EXPECT_TRUE(await([&] { return is_ready(0); }, 30s)) << thins << " " << room;
+    }
+  }
+}
+
 TEST_F(OnlyCopy, WhatTheOthersDeletedDuringAnOutageIsAGapAndNoDamage) {
   start(3, [](Config& config) {
     if (config.rank > 0) config.retention.all.max_bytes = 10'000;
@@ -512,6 +539,25 @@ TEST_F(Replacing, AReplicaWithOnlyALimitOnTheWholeLogFetchesTheHistoryToo) {
   }
 }
 
+TEST_F(Replacing, AReplicaThatIsCopyingSendsReadersToPeersWithTheSameLimit) {
+  start(3, [](Config& config) {
+    thin(config);
+    config.retention.all.max_age = kYear;
+  });
+  rest();
+  wipe(0);
+  cluster->disk(0).faults.refuses_name = [](auto& name) { return name.starts_with("history-"); };
+  run_for(2s);
+  ASSERT_TRUE(cluster->status(0).copying_history);
+  EXPECT_THAT(cluster->log(0).keepers(true), testing::ElementsAre(1, 2));
+
+  // It cannot tell what one has that it has not heard since it started.
+  cluster->machine(1).kill();
+  restart(0);
+  run_for(2s);
+  EXPECT_THAT(cluster->log(0).keepers(true), testing::ElementsAre(1, 2));
+}
+
 TEST_F(Replacing, AReplicaThatCannotStoreItsHistorySaysSo) {
   start(3, thin);
   rest();
@@ -523,6 +569,18 @@ TEST_F(Replacing, AReplicaThatCannotStoreItsHistorySaysSo) {
   cluster->disk(0).faults = {};
   ASSERT_TRUE(await([&] { return is_ready(0); }));
   EXPECT_TRUE(cluster->reads_every_mark(0));
+}
+
+TEST_F(Replacing, AReplicaThatCannotSaveOrSealCanBeReplaced) {
+  for (const bool leads : {true, false}) {
+    start(3);
+    const std::size_t unfit = (cluster->settle() + (leads ? 0 : 1)) % 3;
+    cluster->disk(unfit).faults.refuses_name = [](const std::string& name) {
+      return name.starts_with("checkpoint") || name.starts_with("segment-");
+    };
+    ASSERT_TRUE(await([&] { return !cluster->status(unfit).disk_error.empty(); }));
+    EXPECT_TRUE(cluster->seat(cluster->add_machine(unfit))) << leads;
+  }
 }
 
 TEST_F(Replacing, TheOnlyReplicaThatKeepsEverythingStaysEvenIfItFallsSilent) {

@@ -44,7 +44,8 @@ bool covers_marks(const wire::LogHoldings& stayer, const wire::LogHoldings& leav
   const bool has_as_much_room =
       stayer.all().bytes() == 0 || is_no_tighter(leaver.unmarked(), stayer.unmarked());
   return stayer.first_marked() <= leaver.first_marked() ||
-         (is_set(stayer.all()) && is_no_tighter(stayer.all(), leaver.all()) && has_as_much_room);
+         (!stayer.is_copying() && is_set(stayer.all()) &&
+          is_no_tighter(stayer.all(), leaver.all()) && has_as_much_room);
 }
 
 bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver) {

@@ -26,6 +26,14 @@ Shelf::Shelf(Env& env, const Folder& folder) : env_(env), folder_(folder), remov
   restock(take_stock(folder));
 }
 
+void Shelf::take_sealed(const Folder& folder) {
+  for (const SegmentName& name : list_segments(folder.disk())) {
+    if (!name.last) continue;
+    folder.disk().rename(name.text(), SegmentName{name.after, name.last, true}.text());
+    folder.disk().sync_names();
+  }
+}
+
 Shelf::Stock Shelf::take_stock(const Folder& folder) {
   std::vector<SegmentName> names = list_shelved(folder.disk());
   // Of two that start together, the longer comes first.

@@ -33,6 +33,9 @@ class Shelf {
 
   Shelf(Env& env, const Folder& folder);
 
+  /// Moves every sealed segment here, the oldest first, so that a crash leaves no hole. Blocks.
+  static void take_sealed(const Folder& folder);
+
   /// What the folder has. Blocks, and throws as Folder::take_header() does.
   static Stock take_stock(const Folder& folder);
   void restock(Stock stock);

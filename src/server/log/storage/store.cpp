@@ -90,9 +90,10 @@ struct Store::Batch {
   std::optional<Vote> vote;
   bool copies_members = false;
   bool vote_stored = false;
-  /// Set if the log is reset. The batch then leaves what the shelf has in `shelved`.
+  /// Set if the log is reset. The batch then leaves what the shelf has in `shelved`, even if it
+  /// fails later, as retention may have to make room for the rest.
   std::shared_ptr<Shelf::Leftover> reset;
-  Shelf::Stock shelved;
+  std::optional<Shelf::Stock> shelved;
   bool roll = false;
   std::uint64_t reserve_bytes = 0;
   Position after;
@@ -312,7 +313,7 @@ void Store::reset(Position base, Index first_owed) {
 }
 
 void Store::flush() {
-  if (writing_since_ || awaiting_archive_) {
+  if (writing_since_ || awaiting_archive_ || (resetting_ && shelf_.is_removing())) {
     return;
   }
   if (!resetting_) {
@@ -380,6 +381,8 @@ void Store::write(Batch& batch) {
     batch.vote_stored = true;
   }
   if (batch.reset) {
+    Shelf::take_sealed(folder_);
+    batch.shelved = Shelf::take_stock(folder_);
     batch.reset->store(folder_);
     tail_.reset(batch.after);
     batch.shelved = Shelf::take_stock(folder_);
@@ -399,6 +402,7 @@ void Store::finish(const Batch& batch, const std::string& error) {
     stored_vote_ = *batch.vote;
     vote_damaged_ = vote_damaged_ && !batch.copies_members;
   }
+  if (batch.shelved) shelf_.restock(*batch.shelved);
   if (error.empty()) {
     stored_ = writing_to_;
     while (!arrivals_.empty() &&
@@ -408,7 +412,6 @@ void Store::finish(const Batch& batch, const std::string& error) {
     if (batch.reset) {
       resetting_ = false;
       leftover_.reset();
-      shelf_.restock(batch.shelved);
     }
     roll_at_ = batch.roll ? env_.now() + config_.segment_age : roll_at_;
     if (!error_.empty()) {

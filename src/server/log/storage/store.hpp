@@ -102,6 +102,8 @@ class Store {
   /// shelf, and any that may have been committed are set aside. `first_owed` is the leader's.
   void reset(Position base, Index first_owed = 0);
   bool is_resetting() const { return resetting_; }
+  /// A reset is moving files onto the shelf just now.
+  bool is_shelving() const { return resetting_ && writing_since_; }
 
   Vote vote() const { return {term_, voted_for_, members_.record()}; }
   Term term() const { return term_; }

@@ -171,17 +171,10 @@ void TailFiles::reset(Position base) {
   set_remains_aside();
   open_.clear();
   // In this order, a crash at any point leaves a log without holes.
-  std::vector<SegmentName> names = list_segments(folder_.disk());
-  const auto open = std::ranges::stable_partition(
-      names, [](const SegmentName& name) { return name.last.has_value(); });
-  std::ranges::reverse(open);
-  std::ranges::rotate(names, open.begin());
-  for (const SegmentName& name : names) {
-    if (name.last) {
-      folder_.disk().rename(name.text(), SegmentName{name.after, name.last, true}.text());
-    } else {
-      folder_.disk().remove(name.text());
-    }
+  const std::vector<SegmentName> names = list_segments(folder_.disk());
+  for (auto name = names.rbegin(); name != names.rend(); ++name) {
+    if (name->last) continue;
+    folder_.disk().remove(name->text());
     folder_.disk().sync_names();
   }
   start(base);

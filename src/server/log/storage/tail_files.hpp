@@ -51,7 +51,7 @@ class TailFiles {
   /// Closes the last segment, which ends at `last`, unless it is empty.
   void roll(Position last);
 
-  /// Removes the open segments, shelves the sealed ones, and starts an empty log at `base`.
+  /// Removes the open segments, and starts an empty log at `base`. The Shelf has the sealed ones.
   void reset(Position base);
 
   /// Gives up the oldest segment, for sealing, if it is closed and ends at or before `limit`.
