@@ -6,4 +6,4 @@
 
 **Fix.** Each slot counts once. That costs a pass over the rings and a byte for each slot in every choice, which was not timed.
 
-**Test.** `Chooser.CountsASlotOnceThoughSeveralRingsHaveIt`
+**Test.** The scenario "the judges use arenas" of that campaign, unchanged, which now reads 2,483. CI does not run it. Two unit tests on 220 instruments passed without the fix too, and were dropped.

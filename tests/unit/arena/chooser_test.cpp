@@ -63,19 +63,6 @@ TEST_F(Choosing, FollowsItsGroupsInASmallPartOfTheMarket) {
   }
 }
 
-TEST(Chooser, CountsASlotOnceThoughSeveralRingsHaveIt) {
-  wire::Settings settings = settings_for({}, 100, 5500);
-  settings.set_groups(5);
-  Market market{1, 220, settings};
-  for (int group = 0; group < 5; ++group) market.groups.push_back(range(40 * group, 40));
-  market.run(100);
-  Crew crew{3};
-  Chooser chooser{1, crew, kSmall};
-  const Chooser::Choice choice = chooser.choose(market.window(), {market.groups, {}}, kWork);
-  EXPECT_GE(choice.searched, 200);
-  EXPECT_LE(choice.searched, 220);
-}
-
 TEST_F(Choosing, ShowsAGroupInTheVersionOfTheStepThatMakesIt) {
   // One that fits among the loudest, one that is larger, and one that is swept.
   for (const auto& [slots, size] :
