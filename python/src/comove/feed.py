@@ -254,8 +254,8 @@ class Feed:
         finally:
             self.close()
         if self._awaited:
-            self._require_timely_history()
             self._awaited.wait(self._outbox.receipt.step_s)
+            self._require_timely_history()
         return self.totals()
 
     def close(self) -> None:
@@ -296,11 +296,12 @@ class Feed:
                 self._inbox.ring()
 
     def _require_timely_history(self) -> None:
-        """A run that goes on within the line's last window may find that sealed."""
+        """A run may start in the last window of its line or of the log, which has a result."""
         first, last = self._line.first_receipt, self._outbox.receipt
         late = last.late - first.late - self._recent_quotes
         step_ns = last.step_s * 10**9
-        if late > 0 and self._oldest_history_ns // step_ns != first.reached_ns // step_ns:
+        windows = first.reached_ns // step_ns, self._line.first_version // last.step_s - 1
+        if late > 0 and self._oldest_history_ns // step_ns not in windows:
             raise Error(f"{late} quotes came after their versions were sealed, so those results "
                         "lack them. They are stored, and count for the next version")
 
