@@ -80,7 +80,7 @@ class LossyRestore : public Keeping {
     if (!cluster->commits(20, 20s)) return "it takes no entries";
     rest();
     if (!cluster->converges(20s)) return "a replica stays behind";
-    for (std::size_t rank = 0; rank < cluster->size(); ++rank) {
+    for (const std::size_t rank : cluster->members()) {
       // A checkpoint may have put it ahead of its log.
       await([&] { return cluster->status(rank).committed >= cluster->status(rank).applied; });
     }
@@ -94,7 +94,7 @@ class LossyRestore : public Keeping {
         return fmt::format("the loss of entry {} is hidden", index);
       }
     }
-    for (std::size_t rank = 1; rank < cluster->size(); ++rank) {
+    for (const std::size_t rank : cluster->members()) {
       if (exported(rank) != kept) return "the replicas differ";
     }
     return {};
@@ -175,6 +175,43 @@ TEST_F(LossyRestore, SoundEntriesAfterTheCheckpointAreKeptToo) {
   owe(0);
   cluster->roll_back(folders);
   cluster->found();
+  EXPECT_EQ(check(), "");
+}
+
+TEST_F(LossyRestore, ASourceWithOnlyItsCheckpointTakesALongLogFromAnOlderFolder) {
+  begin(1, 3, 100 << 10);
+  for (int part = 0; part < 4; ++part) back_up(0, 1500);
+  back_up(1, 30);
+  std::erase_if(folders[1].image,
+                [](const auto& file) { return file.first.starts_with("segment-"); });
+  std::string& sealed = folders[0].image.lower_bound("segment-")->second;
+  sealed.at(sealed.find(had.at(100))) ^= 1;
+  owe(0);
+  cluster->roll_back(folders);
+  cluster->found();
+  EXPECT_EQ(check(), "");
+}
+
+TEST_F(LossyRestore, ASourceThatHasAlsoLostItsIdentityIsRebuilt) {
+  begin(1, 3);
+  back_up(1, 30);
+  spoil(1, 0.5);
+  for (const char* name : {"vote", "roster"}) folders[1].image.erase(name);
+  owe(1);
+  cluster->roll_back(folders);
+  cluster->found({}, [this] { run_for(1s); });
+  EXPECT_EQ(check(), "");
+}
+
+TEST_F(LossyRestore, SoIsOneThatGoesOnAlone) {
+  begin(1, 3);
+  back_up(0, 30);
+  spoil(0, 0.5);
+  owe(0);
+  cluster->file(0).resize(1);
+  cluster->roll_back(folders);
+  for (const std::size_t rank : {1, 2}) cluster->scrap(rank);
+  cluster->found({0});
   EXPECT_EQ(check(), "");
 }
 
