@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "cli/catalog_session.hpp"
 #include "cli/reinstate.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/gateway_tables.hpp"
@@ -124,7 +125,15 @@ SeatSurvey GatewayChange::survey(const wire::SeatRequest& request) {
     addresses_.insert(address);
     answered_.insert(address);
   }
+  if (!unaudited_.empty() && found.leader() != nullptr) {
+    audit_change(env_, load_cluster(file_), std::exchange(unaudited_, {}));
+  }
   return found;
+}
+
+void GatewayChange::audit(std::string what) {
+  unaudited_ = std::move(what);
+  survey();
 }
 
 void GatewayChange::expect(const NodeSpec& newcomer) {

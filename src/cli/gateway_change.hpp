@@ -42,6 +42,10 @@ class GatewayChange {
   /// A gateway whose ports are like the first one's.
   NodeSpec make_gateway(std::size_t rank, const Address& address) const;
 
+  /// Writes the attempt into the audit trail, now or as soon as a gateway leads. A change may go on
+  /// by itself if the command is interrupted.
+  void audit(std::string what);
+
   void rewrite_file(const std::vector<NodeSpec>& gateways) const;
 
   /// Says that the cluster file has been rewritten, and waits until `newcomers` run.
@@ -89,6 +93,7 @@ class GatewayChange {
   Cluster cluster_;
   SystemEnv env_;
   std::optional<Instant> deadline_;
+  std::string unaudited_;
   std::set<Address> addresses_;
   std::map<Address, std::string> newcomers_;
   /// Those of them that have answered at some time.

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <memory>
@@ -108,6 +109,20 @@ std::vector<NodeSpec> current_gateways(const GatewayChange& change, const SeatSu
   return gateways;
 }
 
+/// The file may be an older one, or be ahead of a `replace` that was interrupted.
+void warn_of_reverted(const GatewayChange& change, const std::vector<NodeSpec>& gateways,
+                      std::string_view moving = {}) {
+  for (const NodeSpec* listed : change.cluster().with_role(RoleKind::kGateway)) {
+    const auto next = std::ranges::find(gateways, listed->name, &NodeSpec::name);
+    if (next == gateways.end() || next->name == moving || next->address == listed->address)
+      continue;
+    spdlog::warn(
+        "{0} goes back to {1} in the cluster file; to have it at {2}, run `comove gateways replace "
+        "{0} {2}`",
+        next->name, to_string(next->address), listed->address.host);
+  }
+}
+
 void found(const Options& given) {
   Options options = given;
   options.begin().found(options.restore);
@@ -143,6 +158,8 @@ void add(const Options& options) {
   }
   require_memory_for(change.cluster(), gateways);
   for (std::size_t rank = first; rank < gateways.size(); ++rank) change.expect(gateways[rank]);
+  change.audit(fmt::format("asked to add gateways at {}", fmt::join(options.hosts, " and ")));
+  warn_of_reverted(change, gateways);
   change.rewrite_file(gateways);
   change.announce({gateways.begin() + first, gateways.end()});
   for (std::size_t rank = first; rank < gateways.size(); ++rank) change.seat(rank, gateways[rank]);
@@ -194,6 +211,8 @@ void replace(const Options& options) {
   const auto beside = std::ranges::count(roster.seats(), old.host, &wire::Seat::host);
   const bool gives_way = !survey.reports.contains(old) ||
                          (beside > roster.seats_size() / 2 && change.is_under_up(*seat));
+  change.audit(fmt::format("asked to move {} to {}", options.name, newcomer.address.host));
+  warn_of_reverted(change, gateways, options.name);
   change.rewrite_file(gateways);
   // The new file does not lead to the old holder, which may go on leading for a long time.
   if (!options.gone && !gives_way && old != newcomer.address) change.publish(roster, rank);

@@ -11,6 +11,7 @@ from operations.test_procedures import await_gateways, send, stored
 from operations.test_restoring import kill_at_each_call
 from support import wait_for
 from support.planned import PlannedCluster
+from support.users import audited
 
 
 def kill(cluster, command, newcomers):
@@ -96,3 +97,16 @@ def test_a_replace_that_gives_up_says_that_it_has_rewritten_the_file(tmp_path):
         done = cluster.run("gateways", "replace", "gateway-2", SPARES[0], "--wait", 0, check=False)
         assert "gave up" in done.stderr and cluster.file.read_text() != before
         assert "lists the new gateway" in done.stdout + done.stderr
+
+
+def test_an_interrupted_change_is_audited_and_not_undone_in_silence(tmp_path):
+    def interrupt(*words):
+        return cluster.run("gateways", *words, "--wait", 0, check=False).stderr
+
+    elsewhere = "127.0.0.99"
+    with PlannedCluster(tmp_path) as cluster:
+        await_gateways(cluster)
+        assert "gave up" in interrupt("replace", "gateway-2", elsewhere)
+        audited(cluster, event="change", what=f"asked to move gateway-2 to {elsewhere}")
+        assert f"`comove gateways replace gateway-2 {elsewhere}`" in interrupt("add", *SPARES[:2])
+        audited(cluster, event="change", what="asked to add gateways")
