@@ -4,6 +4,8 @@
 
 **Cause.** The fix of [047](047-late-backfill-is-not-told.md) reached only `comove feed`.
 
-**Fix.** `finish()` fails for late quotes of history that are over a minute old. It excuses a run that starts in the last window of its line or of the log.
+**Fix.** If any quote was late, `finish()` looks up the first and the last version of the history, in Python and C++, and fails if one was sealed empty. It needs the view token for that, as for all results.
 
-**Test.** `test_finish_fails_for_history_that_comes_after_its_versions` in `python/tests/test_awaited_results.py`.
+**Tried and dropped.** Failing for any late quote, as `feed` does. Two tests then failed, in which a late quote's version has a result and the next one names it.
+
+**Tests.** `test_finish_fails_for_history_that_comes_after_its_versions` in `python/tests/test_awaited_results.py` and `tests/e2e/test_cpp_producer.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** They confirm every cursor, and `flush()` waits for one that came without quotes. Against gateways of 0.6.0 it cannot.
 
-**Cost.** One commit's wait, and a few more receipts. **Test.** `python/tests/test_lone_cursors.py`.
+**Cost.** One commit's wait, and a few more receipts. **Test.** `python/tests/test_lone_cursors.py`, and `test_flush_waits_for_a_cursor_without_quotes` for C++.

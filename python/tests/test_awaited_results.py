@@ -83,5 +83,5 @@ def test_finish_fails_for_history_that_comes_after_its_versions(tmp_path):
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         send(1000)
         send(1029)
-        with pytest.raises(Error, match="30 quotes came after their versions were sealed"):
+        with pytest.raises(Error, match=f"sealed, so version {START + 1} has no result"):
             send(0)

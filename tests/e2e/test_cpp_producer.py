@@ -21,3 +21,22 @@ def test_finish_goes_by_the_step_of_the_log(tmp_path):
         assert (done.returncode, done.stdout) == (0, "3\n"), done.stderr
         version = (now // HOUR - 1) * HOUR
         assert cluster.get(f"/v1/results/{version}")[0] == 200
+
+
+def produce(cluster, *cursor, seconds=()):
+    return subprocess.run([BINARY.parent / "tests/history_producer", cluster.file, *cursor],
+                          input=" ".join(map(str, seconds)), text=True, capture_output=True,
+                          timeout=240)
+
+
+def test_finish_fails_for_history_that_comes_after_its_versions(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        for first, code in (1_700_001_000, 0), (1_700_001_029, 0), (1_700_000_000, 1):
+            done = produce(cluster, seconds=range(first, first + 30))
+            assert done.returncode == code, done.stderr
+    assert "version 1700000001 has no result" in done.stderr
+
+
+def test_flush_waits_for_a_cursor_without_quotes(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        assert [produce(cluster, cursor).stdout for cursor in "abcdef"] == ["", *"abcde"]

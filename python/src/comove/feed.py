@@ -12,6 +12,7 @@ from types import TracebackType
 
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
+from comove.late_history import require_versions
 from comove.line import Line, Phase
 from comove.loop import Loop
 from comove.outbox import BATCH_QUOTES, MAX_BATCH_QUOTES, Totals
@@ -30,9 +31,6 @@ def _check_columns(columns: list[Sized | None], times_ns: list[int] | None, curs
     if cursor and lengths[0] > MAX_BATCH_QUOTES:
         raise ValueError(f"a cursor covers {lengths[0]} quotes, but the limit is "
                          f"{MAX_BATCH_QUOTES}: send fewer, each with its cursor")
-
-RECENT_NS = 60 * 10**9
-"""Quotes that are no older race the seals, and may be late without failing their run."""
 
 
 class Feed:
@@ -78,8 +76,8 @@ class Feed:
         self._failure = ""
         self._is_refused = False
         self._lone_cursor = [0]  # Gets the serial of the last that came without quotes.
-        self._oldest_history_ns = time.time_ns()
-        self._recent_quotes = 0
+        self._whole = whole
+        self._history_ns: list[int] = []  # Its oldest and newest time.
         self._awaited = AwaitedResults(whole) if every_version else None
         self._loop = Loop()
         self._task = self._loop.create_task(self._line.run())
@@ -255,7 +253,8 @@ class Feed:
             self.close()
         if self._awaited:
             self._awaited.wait(self._outbox.receipt.step_s)
-            self._require_timely_history()
+            if self._outbox.receipt.late:
+                require_versions(self._whole, self._history_ns, self._outbox.receipt.step_s)
         return self.totals()
 
     def close(self) -> None:
@@ -295,16 +294,6 @@ class Feed:
                 self._is_refused = isinstance(error, Error)
                 self._inbox.ring()
 
-    def _require_timely_history(self) -> None:
-        """A run may start in the last window of its line or of the log, which has a result."""
-        first, last = self._line.first_receipt, self._outbox.receipt
-        late = last.late - first.late - self._recent_quotes
-        step_ns = last.step_s * 10**9
-        windows = first.reached_ns // step_ns, self._line.first_version // last.step_s - 1
-        if late > 0 and self._oldest_history_ns // step_ns not in windows:
-            raise Error(f"{late} quotes came after their versions were sealed, so those results "
-                        "lack them. They are stored, and count for the next version")
-
     def _check_numbers(self, numbers: list[int] | None, has_times: bool) -> None:
         if self._outbox.twin:
             if numbers is None or not has_times:
@@ -335,7 +324,7 @@ class Feed:
                 self._outbox.add_columns(symbols, stamps, bids, asks, cursor)
                 serial.append(self._outbox.marks.cursor_serial)
                 if symbols:
-                    self._note_quotes(times_ns, numbers, len(symbols))
+                    self._note_quotes(times_ns, numbers)
 
             serial: list[int] = []
             self._put(take, len(symbols), numbers)
@@ -393,14 +382,9 @@ class Feed:
 
     # The rest run on the feed's thread.
 
-    def _note_quotes(
-        self, given_ns: list[int] | None, numbers: list[int] | None, count: int = 1
-    ) -> None:
-        if self._awaited:
-            is_old = (time.time_ns() - RECENT_NS).__gt__
-            old = [] if self._outbox.marks.live else list(filter(is_old, given_ns or ()))
-            self._oldest_history_ns = min([self._oldest_history_ns, *old])
-            self._recent_quotes += count - len(old)
+    def _note_quotes(self, given_ns: list[int] | None, numbers: list[int] | None) -> None:
+        if self._awaited and given_ns and not self._outbox.marks.live:
+            self._history_ns = [min(self._history_ns + given_ns), max(self._history_ns + given_ns)]
         if self._outbox.twin and numbers:
             self._outbox.twin.add(numbers)
         self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given_ns else Basis.CLOCK)

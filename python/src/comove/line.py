@@ -79,8 +79,6 @@ class Line:
         """What earlier runs left. It is known once any leader has confirmed this one."""
         self.stored_number = 0
         self.first_receipt = Receipt()
-        self.first_version = 0
-        """The newest that was sealed when the run began."""
         self.settled_cursor = 0
         """Counts the run's cursors, up to the last that is durable."""
         self.head: Head | None = None
@@ -187,7 +185,7 @@ class Line:
                             refused.first, refused.last, refused.reason)
         self.outbox.take_receipt(receipt)
         if self.stored_cursor is None:
-            self.first_receipt, self.first_version = receipt, self.head.version if self.head else 0
+            self.first_receipt = receipt
             self.stored_number, self.stored_cursor = receipt.stored_number, receipt.cursor
         self.inbox.ring()
 

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "client/blocking.hpp"
 #include "client/lacking_results.hpp"
 #include "client/result_watch.hpp"
 #include "market/prices.hpp"
@@ -27,6 +28,21 @@ std::uint64_t forks() {
   static std::uint64_t count = 0;
   [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { ++count; });
   return count;
+}
+
+/// History that comes after its versions were sealed gives them no result.
+void require_quotes_in(const Cluster& cluster, Version version) {
+  SystemEnv env{cluster.credentials};
+  Archive archive{env, cluster, "feed"};
+  const auto check = [&](const wire::Step& next) {
+    if (next.previous() >= count(version) || next.version() == count(version)) return;
+    throw Error(
+        "the quotes are stored, but some came after their versions were sealed, so version {} "
+        "has no result",
+        count(version));
+  };
+  await_query(
+      env, [&](Archive::Done done) { return archive.first_step(version, check, std::move(done)); });
 }
 
 }  // namespace
@@ -121,7 +137,7 @@ class Feed::Worker {
     sent_ += quotes.size();
     if (cursor.empty()) return;
     ++cursors_;
-    awaited_cursor_ = placing && quotes.empty() ? cursors_ : 0;
+    awaited_cursor_ = quotes.empty() ? cursors_ : 0;
   }
 
   /// Runs `action` on the feed's thread, after the quotes sent so far and before later ones.
@@ -134,7 +150,9 @@ class Feed::Worker {
   Totals wait_until_acked(bool and_ended) {
     std::unique_lock lock(mutex_);
     const auto is_settled = [&] {
-      return state_.open && state_.through == sent_ && state_.settled_cursor >= awaited_cursor_;
+      // Gateways that tell of no owed quotes are too old to confirm a cursor.
+      return state_.open && state_.through == sent_ &&
+             (state_.settled_cursor >= awaited_cursor_ || !state_.first_receipt->has_owed());
     };
     wait(lock, [&] { return state_.ended || (!and_ended && is_settled()); });
     lock.unlock();
@@ -148,6 +166,10 @@ class Feed::Worker {
     const Version last = first_version(newest_, {}, step);
     ResultWatch results(cluster_);
     results.wait_for(first, last);
+    if (totals().late != 0 && history_until_ >= oldest_) {
+      require_quotes_in(cluster_, first);
+      require_quotes_in(cluster_, first_version(history_until_, {}, step));
+    }
     require_no_jump(cluster_, results.views_at(last), first,
                     first_version(history_until_, {}, step));
   }
