@@ -711,3 +711,5 @@ Those that are still open are in the README's known issues.
 | [sizes-of-deleted-versions](bugs/sizes-of-deleted-versions.md) | `/v1/sizes` served versions that retention had deleted |
 | [status-missed-stalled-lists](bugs/status-missed-stalled-lists.md) | `status` never counted a list view as stalled |
 | [unverified-email-was-admitted](bugs/unverified-email-was-admitted.md) | An email address that nobody had verified named a user |
+| [rows-of-symbols-lose-columns](bugs/rows-of-symbols-lose-columns.md) | Rows of symbols beside a numeric code still lost columns |
+| [subscribers-gave-up](bugs/subscribers-gave-up.md) | Subscribers gave up on a held token, and on all views for one that was dropped |
