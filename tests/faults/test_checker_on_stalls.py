@@ -31,4 +31,4 @@ def test_screens_that_stand_still_break_no_promise_of_timeliness(tmp_path):
     assert max(line.get("unread_ms", 0) for line in record.crowd) >= 1000 * (STALL_S - 0.5)
     # A screen that runs gets no such allowance.
     for reads in record.crowd, record.results("message"):
-        assert min(read["unread_ms"] for read in reads if "unread_ms" in read) < 1000 * STALL_S
+        assert min(read["unread_ms"] for read in reads if "unread_ms" in read) <= 150

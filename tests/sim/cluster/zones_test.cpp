@@ -99,11 +99,13 @@ TEST_P(Zones, TheLeadLeavesOneThatIsFarAndStaysAway) {
   far = zone_of.at(scenario.deployment.leader());
   world.run_for(4s);
   const std::string leader = scenario.deployment.leader();
-  const Version from = scenario.now();
   EXPECT_NE(zone_of.at(leader), far);
   EXPECT_FALSE(world.run_until([&] { return scenario.deployment.leader() != leader; }, 8s));
-  // Anything that waited for the far zone would take a round trip more.
-  expect_every_version_within(70ms, from);
+  // A slow sync could pass for a wait. Without those, nothing has time even to reach the far zone.
+  for (const NodeSpec& node : nodes) world.machine(node.name).conditions.lane_delay = 100us;
+  const Version from = scenario.now() + 1s;
+  world.run_for(9s);
+  expect_every_version_within(35ms, from);
   far.clear();
   expect_recovery_and_promises(scenario);
 }
