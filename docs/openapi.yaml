@@ -536,6 +536,7 @@ components:
         emerging: { type: boolean }
         break_ups: { type: boolean }
         inherited: { $ref: "#/components/schemas/Names" }
+        stated_flags: { $ref: "#/components/schemas/Names" }
         may_manage: { type: boolean }
         shares: { $ref: "#/components/schemas/Names" }
         symbols: { $ref: "#/components/schemas/Names" }

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from comove import Cluster, Error, Feed, publishers
+from comove import Cluster, Error, Feed, Views, publishers
 from support import LocalCluster, wait_for
 from support.cluster import frozen
 from support.nodes import NodeCluster
@@ -24,6 +24,18 @@ def test_finish_names_the_versions_that_have_no_result(tmp_path, monkeypatch):
         monkeypatch.setattr(publishers, "PATIENCE_S", 6)
         with pytest.raises(Error, match=f"versions {START + 1} to {START + 100} have none"):
             feed.finish()
+
+
+def test_finish_waits_for_the_results_of_list_views(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1, "--window", 30) as cluster:
+        cluster.run("views", "list")
+        Views(cluster.file).create("slow", [f"S{n}" for n in range(3000)])
+        for last in range(START + 100, START + 400, 100):
+            with Feed(cluster.file, every_version=True) as feed:
+                times = [second * 10**9 for second in range(last - 100, last)]
+                feed.send_many(["S0"] * 100, range(1, 101), times_ns=times)
+            with frozen(cluster.nodes("judge")):
+                assert cluster.get(f"/v1/results/{last}?view=slow")[0] == 200
 
 
 def test_finish_names_the_versions_that_were_jumped_over(tmp_path):

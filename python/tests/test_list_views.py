@@ -65,6 +65,15 @@ def test_a_view_is_created_followed_and_dropped(cluster):
     assert list(frame["definition"]) == [made.definition]
 
 
+def test_a_flag_that_was_given_outlasts_a_spell_as_an_emerging_view(cluster):
+    views = comove.Views(cluster.file)
+    views.create("flagged", BANKS, robust=True)
+    views.change("flagged", emerging=True)
+    view = views.change("flagged", emerging=False)
+    assert (view.market_neutral, view.robust) == (False, True)
+    views.drop("flagged")
+
+
 def test_a_change_keeps_the_rest_and_pins_no_default(cluster):
     views = comove.Views(cluster.file)
     made = views.create("kept", BANKS, share="manage:team:rates")

@@ -95,6 +95,9 @@ json::object body_of(const json::object& view) {
     // An emerging view has these by default, and any other has not.
     if (view.at(flag) != view.at("emerging")) body[flag] = view.at(flag);
   }
+  if (const json::value* stated = view.if_contains("stated_flags")) {
+    for (const std::string& flag : names_in(*stated)) body[flag] = view.at(flag);
+  }
   for (const std::string& field : names_in(view.at("inherited"))) body.erase(field);
   return body;
 }

@@ -195,3 +195,24 @@ def test_a_value_that_equals_an_emerging_views_default_is_its_own(live):
     assert (stated["inherited"], stated["definition"]) == ([], view["definition"])
     live.run("views", "change", "own", "--no-emerging")
     assert own.items() <= get(live, "/v1/views/own").items()
+
+
+def test_flags_that_were_given_outlast_a_spell_as_an_emerging_view(live):
+    put(live, "flagged", ENERGY, market_neutral=True)
+    for flag in ("--emerging", "--no-emerging"):
+        live.run("views", "change", "flagged", flag)
+    view = get(live, "/v1/views/flagged")
+    assert (view["market_neutral"], view["robust"]) == (True, False)
+
+
+def test_the_members_of_a_lists_group_are_active_without_a_slot(tmp_path):
+    returns = noise(100, 4)
+    returns[:, 1:] = returns[:, 1:2]
+    returns[:84, 1:] = 0
+    with LocalCluster(tmp_path / "data", "--searchers", 1) as cluster:
+        names = names_of(4)[1:]
+        cluster.run("views", "create", "own", "--symbols", ",".join([*names, "NO"]), "--window", 20)
+        cluster.run("feed", write_quotes(tmp_path / "quotes.csv", prices_of(returns)))
+        version = sealed(cluster)
+        assert get(cluster, f"/v1/results/{version}?view=own")["groups"][0]["members"] == names
+        assert get(cluster, f"/v1/symbols?view=own&version={version}")["active"] == names

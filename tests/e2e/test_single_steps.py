@@ -1,6 +1,7 @@
 """A group that one step holds up is marked, by the manual's own words."""
 
 import numpy as np
+import pytest
 
 from support import comove, json_lines
 from support.made_market import START, prices_of, write_quotes
@@ -25,3 +26,14 @@ def test_every_group_that_needs_its_loudest_step_and_the_next_is_marked(tmp_path
             if left < min(0.35, 2 / 3 * mean_correlation(own)) - 0.003:
                 marks.append("rests_on" in group)
     assert len(marks) > 500 and all(marks)
+
+
+@pytest.mark.parametrize("horizon, steps", [(14, 1), (15, 1), (5, 5)])
+def test_a_long_horizon_hides_neither_one_step_nor_a_bell(tmp_path, horizon, steps):
+    returns = np.random.default_rng(3).standard_normal((130, 12))
+    returns[100:100 + steps] += 200 * (-1) ** np.arange(steps)[:, None]
+    flags = f"--json --window 30 --threshold 0.6 --horizon {horizon}".split()
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    groups = [result["groups"][0] for result in json_lines(comove("replay", path, *flags).stdout)
+              if START + 112 <= result["version"] <= START + 125]
+    assert len(groups) == 14 and all("rests_on" in group for group in groups)

@@ -120,8 +120,9 @@ class Series:
         width, mean = self.view.horizon + 1, self.mean_correlation(members)
         loudness = self.units[:, members].sum(1) ** 2
         market = self.market * self.view.market_neutral
-        tried = [(width, 0.1, 2 / 3, after) for after in (0, 1)] if 2 * width < self.size else []
-        tried += [(width + 3, 0.5, 1 / 3, 0)] if 4 * (width + 3) <= self.size else []
+        left = self.size - width
+        tried = [(width, 0.1, 2 / 3, after) for after in (0, 1)] if left >= 3 else []
+        tried += [(width + 3, 0.5, 1 / 3, 0)] if self.size >= 20 and left >= 6 else []
         for width, least_share, kept_share, after in tried:
             last = int(np.convolve(loudness, np.ones(width - after))[:self.size].argmax()) + after
             out = range(max(0, last - width + 1), min(last + 1, self.size))

@@ -188,4 +188,5 @@ def _body_of(view: Document, inherited: list[str]) -> Document:
     own = {"symbols", "threshold", "window", "horizon", "emerging"}
     # An emerging view has these by default, and any other has not.
     own |= {flag for flag in ("market_neutral", "robust") if view[flag] != view["emerging"]}
+    own.update(view.get("stated_flags", []))
     return {name: view[name] for name in own.difference(view["inherited"], inherited)}

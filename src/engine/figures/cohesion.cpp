@@ -12,6 +12,9 @@ namespace {
 
 /// The members of one task. It is fixed, so that sums do not depend on the crew.
 constexpr std::size_t kTaskMembers = 4096;
+/// Over fewer places every correlation is 1 or -1.
+constexpr std::size_t kLeastLeft = 3;
+constexpr std::size_t kLeastEchoWindow = 20;
 
 /// Sums over some members that have variance, each divided by its spread.
 struct Standardised {
@@ -160,11 +163,14 @@ Cohesion cohesion_of(std::span<const Vertex> members, const MemberSeries& series
   // An opening bell rings on for a few steps. Any group loses much without its five loudest in a
   // short window, so it must lose nearly all.
   const Stretch echo{step.width + 3, 0.5, 1.0 / 3};
-  if (2 * step.width < window.length()) {
+  const auto leaves_enough = [&](const Stretch& out) {
+    return out.width + kLeastLeft <= window.length();
+  };
+  if (leaves_enough(step)) {
     whole.rests_on = rests_on(step, members, series, whole, crew);
     if (!whole.rests_on) whole.rests_on = rests_on(step_and_next, members, series, whole, crew);
   }
-  if (!whole.rests_on && 4 * echo.width <= window.length()) {
+  if (!whole.rests_on && window.length() >= kLeastEchoWindow && leaves_enough(echo)) {
     whole.rests_on = rests_on(echo, members, series, whole, crew);
   }
   return whole;

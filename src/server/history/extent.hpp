@@ -25,6 +25,10 @@ struct Extent {
   std::optional<Version> whole_from;
   /// Whether the newest result is that of a list view.
   bool is_list = false;
+
+  bool has_deleted(Version version) const {
+    return deleted_before && version < first.value_or(last + 1s);
+  }
 };
 
 /// Finds extents. Every screen asks, and retention moves slowly, so each is remembered for a

@@ -1,6 +1,7 @@
 #include "history/history.hpp"
 
 #include <algorithm>
+#include <unordered_set>
 #include <utility>
 
 #include "base/memory.hpp"
@@ -63,6 +64,20 @@ json::array sorted_names(std::vector<std::string> names) {
   std::ranges::sort(names);
   names.erase(std::ranges::unique(names).begin(), names.end());
   return array_of(names);
+}
+
+/// A list's symbols need no slot. Its newest result, if it has one, names only some of the unknown.
+std::vector<std::string> active_in(const wire::ListView& list, std::span<const wire::Result> newest,
+                                   const std::vector<std::string>& in_log) {
+  const wire::Result& result = newest.empty() ? wire::Result::default_instance() : newest.front();
+  const auto& unknown = result.unknown_symbols();
+  const bool names_all = !newest.empty() && std::cmp_equal(unknown.size(), result.unknown_count());
+  const std::unordered_set<std::string_view> known(in_log.begin(), in_log.end());
+  std::vector<std::string> active;
+  std::ranges::copy_if(list.symbols(), std::back_inserter(active), [&](const std::string& name) {
+    return std::ranges::count(unknown, name) == 0 && (names_all || known.contains(name));
+  });
+  return active;
 }
 
 }  // namespace
@@ -156,8 +171,7 @@ void History::tell_if_computing(Version last, json::object fields, Reply reply) 
 
 void History::symbols(const Subject& subject, Version version, Reply reply) {
   const std::string key =
-      fmt::format("symbols {} {} {}", count(version), count(subject.hidden_until),
-                  subject.is_list ? subject.view : "");
+      fmt::format("symbols {} {} {}", count(version), count(subject.hidden_until), subject.view);
   const auto begun =
       begin_shared(key, std::move(reply), {.live = is_live(subject, version), .heavy = true});
   if (!begun) {
@@ -167,9 +181,11 @@ void History::symbols(const Subject& subject, Version version, Reply reply) {
   struct Lists {
     std::vector<std::string> known;
     std::vector<std::string> active;
+    bool has_step = false;
   };
   const auto lists = std::make_shared<Lists>();
   const auto take_step = [=](wire::Step& step) {
+    lists->has_step = true;
     lists->active.assign(step.new_symbols().begin(), step.new_symbols().end());
     lists->known = lists->active;
     std::ranges::copy(step.unslotted_symbols(), std::back_inserter(lists->known));
@@ -178,11 +194,7 @@ void History::symbols(const Subject& subject, Version version, Reply reply) {
     std::ranges::move(*summary.mutable_symbols(), std::back_inserter(lists->known));
   };
   const auto make = [=] {
-    if (const lists::Definition& list = query->list) {
-      std::erase_if(lists->active, [&](const std::string& name) {
-        return !std::binary_search(list->symbols().begin(), list->symbols().end(), name);
-      });
-    }
+    if (query->list) lists->active = active_in(*query->list, query->results, lists->known);
     json::object answer;
     answer["version"] = count(version);
     answer["symbols"] = sorted_names(std::move(lists->known));
@@ -193,8 +205,14 @@ void History::symbols(const Subject& subject, Version version, Reply reply) {
     query->reading =
         archive_.summary(take_summary, then(query, [=, this] { compute(query, make); }));
   };
+  const auto check_kept = [=, this] {
+    if (lists->has_step || version == Version{}) return read_summary();
+    read_extent(query, subject.view, [=, this] {
+      query->extent.has_deleted(version) ? explain(query, subject, version) : read_summary();
+    });
+  };
   const auto read_step = [=, this] {
-    query->reading = archive_.steps(version, version, take_step, then(query, read_summary));
+    query->reading = archive_.steps(version, version, take_step, then(query, check_kept));
   };
   if (!subject.is_list) return read_step();
   const auto take = collect(query->results, subject);
@@ -461,8 +479,7 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
     }
     read_extent(query, range.view, [=] {
       std::erase_if(query->outlines, [&](const OutlinePtr& outline) {
-        return query->extent.deleted_before &&
-               outline->version < query->extent.first.value_or(query->extent.last + 1s);
+        return query->extent.has_deleted(outline->version);
       });
       next();
     });

@@ -84,6 +84,9 @@ ViewBody parse_view(std::string_view text) {
   view.set_horizon(read_steps(body, "horizon", 1, wire::kMaxHorizon, 1));
   view.set_market_neutral(read_flag(body, "market_neutral", view.market_neutral()));
   view.set_robust(read_flag(body, "robust", view.robust()));
+  for (const char* flag : {"market_neutral", "robust"}) {
+    if (view.emerging() && body.contains(flag)) parsed.list.add_stated_flags(flag);
+  }
   if (!read_names(body, "symbols", *parsed.list.mutable_symbols())) {
     throw Error("symbols is missing; a PUT gives the whole definition");
   }
@@ -108,6 +111,7 @@ json::object describe_view(const wire::ListView& list, const wire::CatalogEntry&
   fields["revision"] = entry.revision();
   fields["first_version"] = list.defined_after() > 1 ? list.defined_after() + settings.step_s() : 0;
   fields["inherited"] = std::move(inherited);
+  if (!list.stated_flags().empty()) fields["stated_flags"] = screen::array_of(list.stated_flags());
   fields["shares"] = screen::array_of(list.shares());
   return fields;
 }

@@ -150,6 +150,31 @@ TEST_P(ListsOfHistory, GetEveryVersionFromSlowJudges) {
   EXPECT_THAT(audit_lists(scenario.history.logs.back(), desks.seen), IsEmpty());
 }
 
+TEST_P(ListsOfHistory, GetEveryVersionThoughTheLogTakesNoneForAWhile) {
+  const Version start = World::kStart;
+  const RoughLine line{.opens = start - 200s, .history = true, .every_version = true};
+  Scenario scenario(GetParam(), {.lines = {line}});
+  ListDesks desks(scenario);
+  std::optional<Duration> held_until;
+  scenario.world.network().inspector = [&](auto&, auto&, wire::Message& message) {
+    if (!message.has_lists()) return true;
+    const wire::ListMessage inner = lists::list_message(message);
+    if (!inner.has_proposed() || inner.proposed().results(0).version() < count(start - 100s)) {
+      return true;
+    }
+    if (!held_until) held_until = scenario.world.elapsed() + 4s;
+    return scenario.world.elapsed() > *held_until;
+  };
+  ASSERT_TRUE(desks.define("held"));
+  scenario.world.run_for(30s);
+  scenario.world.network().inspector = nullptr;
+  desks.finish();
+  const std::vector<wire::Result>& results = desks.seen.read["held"];
+  ASSERT_GT(results.size(), 100);
+  EXPECT_LT(results.front().version(), count(start - 100s));
+  EXPECT_EQ(results.back().version() - results.front().version() + 1, results.size());
+}
+
 TEST_P(ChangedLists, SkipNoVersionThatAwaitedItsResult) {
   Firm firm(GetParam(), 2);
   World& world = firm.world;

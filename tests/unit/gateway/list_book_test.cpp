@@ -216,6 +216,17 @@ TEST_F(Books, HoldHistoryBackUntilANewDefinitionHasAResult) {
   EXPECT_EQ(book.lag(), lists::kOpenVersions);
 }
 
+TEST_F(Books, TellHowFarAllViewsHaveComeAndWhatOneHasJumpedOver) {
+  EXPECT_EQ(book.reached(), 0);
+  define("a");
+  for (const int version : {101, 102, 103}) seal(version);
+  commit(proposal("a", 101));
+  EXPECT_EQ(std::pair(book.reached(), book.jumped()), std::pair(101L, 0L));
+  commit(proposal("a", 103));
+  book = ListBook(book.save(), catalog);
+  EXPECT_EQ(std::pair(book.reached(), book.jumped()), std::pair(103L, 102L));
+}
+
 TEST_F(Books, RefuseSettingsThatTakeTheNameOfAUsersView) {
   define("default@user:ann");
   EXPECT_THROW(book.require_fit(wire::default_settings()), Error);

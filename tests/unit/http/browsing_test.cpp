@@ -148,8 +148,8 @@ TEST_F(BrowsingTest, WhatRetentionDeletedSaysSoAndRaisesNoEvent) {
   const auto events = get("/v1/events?from=1000").at("events").as_array();
   ASSERT_EQ(events.size(), 1);
   EXPECT_EQ(events[0].at("version"), 1614);
-  for (const char* target :
-       {"/v1/results/1050", "/v1/results/1050?or_earlier=true", "/v1/results/1398/groups/1"}) {
+  for (const char* target : {"/v1/results/1050", "/v1/results/1050?or_earlier=true",
+                             "/v1/results/1398/groups/1", "/v1/symbols?version=1050"}) {
     const auto error = get(target, 404);
     EXPECT_EQ(error.at("cause"), "deleted");
     EXPECT_THAT(error.at("reason").as_string().c_str(), HasSubstr("retention"));

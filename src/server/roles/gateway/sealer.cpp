@@ -143,14 +143,17 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   return {.seal = std::move(seal)};
 }
 
-/// Once it has given up on them, it waits again only after they have caught up.
+/// Once it has given up on them, it waits again only after the slowest has moved. It gives up a
+/// version at a time while none is lost, since all judges or this process may have stood still.
 bool Sealer::waits_for_lists(const Ledger& ledger, Instant now) {
-  const bool they_lag = ledger.lists().lag() >= lists::kOpenVersions / 2;
-  if (!they_lag) {
+  const std::size_t lag = ledger.lists().lag();
+  const bool they_lag = lag >= lists::kOpenVersions / 2;
+  if (lag < std::exchange(list_lag_, lag) || !they_lag) {
     lists_awaited_since_.reset();
   } else if (!lists_awaited_since_ && ledger.turns().most_owed() == 0) {
     lists_awaited_since_ = now;
   }
+  if (they_lag && lag < lists::kOpenVersions && ledger.turns().most_owed() > 0) return true;
   return they_lag && now < lists_awaited_since_.value_or(now) + kListPatience;
 }
 

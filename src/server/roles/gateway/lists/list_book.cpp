@@ -51,6 +51,7 @@ ListBook::ListBook(std::string_view saved, const Catalog& catalog) {
     open_.push_back({state.open(i), state.sealed_at_ns(i)});
   }
   key_ = state.key();
+  jumped_ = state.jumped();
   forgotten_until_ = state.forgotten_until();
   // Format 5 does not say when a view was dropped, so its last result stands for that.
   for (auto& [view, chain] : chains_) {
@@ -74,6 +75,7 @@ std::string ListBook::save() const {
     state.add_sealed_at_ns(open.sealed_at_ns);
   }
   state.set_key(key_);
+  state.set_jumped(jumped_);
   state.set_forgotten_until(forgotten_until_);
   return state.SerializeAsString();
 }
@@ -142,11 +144,22 @@ void ListBook::add_batch(const std::string& serialized) {
   ++key_;
   for (const wire::ListResult& result : batch.results()) {
     key_ = std::max(key_, first_key(result.version()));
+    note_jump(result);
     Chain& chain = chain_of(result.view());
     if (chain.first() == 0) chain.set_first(result.version());
     chain.set_last(result.version());
     chain.set_next_group_id(result.next_group_id());
     chain.clear_absences();
+  }
+}
+
+void ListBook::note_jump(const wire::ListResult& result) {
+  const auto own = std::ranges::lower_bound(open_, result.version(), {}, &Open::version);
+  if (own == open_.begin()) return;
+  const std::int64_t previous = std::prev(own)->version;
+  const auto& absences = chain(result.view()).absences();
+  if (previous > std::max(result.follows(), absences.empty() ? 0 : absences.rbegin()->until())) {
+    jumped_ = std::max(jumped_, previous);
   }
 }
 
@@ -291,6 +304,15 @@ std::size_t ListBook::lag() const {
 bool ListBook::is_owed(std::string_view view) const {
   return !open_.empty() && chain(view).last() < open_.back().version &&
          !lists::is_too_new(oldest_definition(view), open_.back().version);
+}
+
+std::int64_t ListBook::reached() const {
+  if (definitions_.empty()) return 0;
+  std::int64_t least = open_.empty() ? 1 : open_.back().version;
+  for (const auto& [view, list] : definitions_) {
+    if (is_owed(view)) least = std::min(least, std::max<std::int64_t>(chain(view).last(), 1));
+  }
+  return least;
 }
 
 void ListBook::require_fit(const wire::Settings& settings) const {

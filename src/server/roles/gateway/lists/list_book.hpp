@@ -81,6 +81,11 @@ class ListBook {
   /// Whether the newest sealed version awaits a result of this view, which is in force.
   bool is_owed(std::string_view view) const;
 
+  /// No view awaits a result up to this version. At least 1, or 0 if there is no view.
+  std::int64_t reached() const;
+  /// The newest version that a view was in force for, and that its results have jumped over.
+  std::int64_t jumped() const { return jumped_; }
+
   /// Throws Error if the settings would take the name or the steps of a list view.
   void require_fit(const wire::Settings& settings) const;
 
@@ -112,6 +117,7 @@ class ListBook {
   Chain& chain_of(const std::string& view);
   void begin_life(const std::string& view, std::int64_t sealed);
   void end_life(const std::string& view, std::int64_t sealed);
+  void note_jump(const wire::ListResult& result);
   void forget_a_chain();
 
   Definitions definitions_;
@@ -119,6 +125,7 @@ class ListBook {
   std::map<std::string, Chain, std::less<>> chains_;
   std::deque<Open> open_;
   std::int64_t key_ = 0;
+  std::int64_t jumped_ = 0;
   std::int64_t forgotten_until_ = 0;
 };
 
