@@ -141,6 +141,7 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     ProgressLine progress{milestones, quotes};
     Version last_result;
     std::vector<std::string> views;
+    std::optional<Error> list_jump;
     {
       ResultWatch results{cluster, [&](Version reached) { progress.show(reached); }};
       pacer.run(stop);
@@ -153,6 +154,7 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
       }
       last_result = results.wait_for(milestones.first(), milestones.last(), stop);
       views = results.views_at(milestones.last());
+      list_jump = results.list_jump(first_sent.value_or(milestones.first()), milestones.last());
     }
     progress.clear();
     if (stop.stop_requested() && last_result < milestones.last()) {
@@ -160,6 +162,7 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     }
     if (last_result == Version{}) return;
     if (!stop.stop_requested()) check_for_jumps(cluster, views, milestones, first_sent);
+    if (list_jump && !stop.stop_requested()) throw Error(*list_jump);
     fmt::print(stderr, "the newest result is of {}\n", to_text(last_result));
   };
   const Sender sender{ledger, run};

@@ -125,6 +125,7 @@ class AwaitedResults:
                 for view in publishers.get("cluster", {})["views"]:
                     self._wait_for(publishers, view["name"])
                     self._require_no_jump(publishers, view["name"])
+            self._wait_for_lists()
         except Error as error:
             raise Error(f"the quotes are stored, but not all results are in: {error}") from None
 
@@ -145,6 +146,19 @@ class AwaitedResults:
             versions = sum((gap["to"] - gap["from"]) // step + 1 for gap in jumps)
             raise Error(f"the cluster has jumped over {versions} of the versions "
                         f"{jumps[0]['from']} to {jumps[-1]['to']} in view {view}")
+
+    def _wait_for_lists(self) -> None:
+        """List views are private, so the log tells of them only together."""
+        first, last = map(self._version, self._span_ns)
+        reached, moved_at = 0, time.monotonic()
+        while not (head := ask_for_head(self._cluster)).version or 0 < head.lists_reached < last:
+            if head.lists_reached > reached:
+                reached, moved_at = head.lists_reached, time.monotonic()
+            elif time.monotonic() - moved_at > PATIENCE_S:
+                raise Error(f"for {PATIENCE_S} s no list view is known to have come nearer {last}")
+            time.sleep(0.05)
+        if first <= head.lists_jumped <= self._version(self._history_ns):
+            raise Error(f"a list view has jumped over versions up to {head.lists_jumped}")
 
     def _wait_for(self, publishers: Publishers, view: str) -> None:
         step = self._step_s

@@ -150,6 +150,9 @@ class Feed::Worker {
     results.wait_for(first, last);
     require_no_jump(cluster_, results.views_at(last), first,
                     first_version(history_until_, {}, step));
+    if (const auto jump = results.list_jump(first, first_version(history_until_, {}, step))) {
+      throw Error(*jump);
+    }
   }
 
   void go_live() {

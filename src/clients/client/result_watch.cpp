@@ -28,6 +28,7 @@ ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on
                {.on_open = [this] { ask_to_follow(); },
                 .on_message = [this](wire::Message& message) { receive(message.archive()); },
                 .on_roster = [this](const wire::Roster& roster) { follow(roster); }}),
+      asking_(env_.every(50ms, [this] { ask_about_lists(); })),
       thread_([this] { env_.run(); }) {}
 
 ResultWatch::~ResultWatch() {
@@ -46,6 +47,13 @@ void ResultWatch::ask_to_follow() {
   wire::Message message;
   message.mutable_archive()->mutable_follow()->set_results(1);
   gateway_.send(message);
+}
+
+/// Only a Head says how far the list views are.
+void ResultWatch::ask_about_lists() {
+  if (!has_head_ || head_.lists_reached() == 0 || newest_.empty()) return;
+  if (to_version(head_.lists_reached()) < std::ranges::min(std::views::values(newest_)))
+    ask_to_follow();
 }
 
 void ResultWatch::follow(const wire::Roster& roster) {
@@ -70,7 +78,8 @@ void ResultWatch::receive(const wire::ArchiveMessage& message) {
     view->second = std::max(view->second, to_version(message.result().version()));
   }
   if (newest_.empty()) return;
-  const Version reached = std::ranges::min(std::views::values(newest_));
+  Version reached = std::ranges::min(std::views::values(newest_));
+  if (head_.lists_reached() != 0) reached = std::min(reached, to_version(head_.lists_reached()));
   const std::lock_guard lock(mutex_);
   if (reached <= reached_) return;
   reached_ = reached;
@@ -85,6 +94,16 @@ std::vector<std::string> ResultWatch::views_at(Version version) {
     if (closed_until(head_, view.name()) < version) views.push_back(view.name());
   }
   return views;
+}
+
+std::optional<Error> ResultWatch::list_jump(Version first, Version last) {
+  const std::lock_guard lock(mutex_);
+  const Version jumped = to_version(head_.lists_jumped());
+  if (jumped == Version{} || jumped < first || jumped > last) return std::nullopt;
+  return Error(
+      "the quotes are stored, but a list view has jumped over versions up to {}, so those have no "
+      "result in it; `comove replay --view` computes them",
+      count(jumped));
 }
 
 Version ResultWatch::wait_for(Version first, Version last, const std::stop_token& stop,

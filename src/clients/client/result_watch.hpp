@@ -4,11 +4,13 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "base/error.hpp"
 #include "cluster/cluster.hpp"
 #include "runtime/dialer.hpp"
 #include "system/system_env.hpp"
@@ -35,7 +37,12 @@ class ResultWatch {
   /// The views in force, but for those that were added after the version.
   std::vector<std::string> views_at(Version version);
 
+  /// An error if a list view has jumped over one of these versions, which the results have
+  /// reached. Lists are private, so the log tells only the newest jump of any.
+  std::optional<Error> list_jump(Version first, Version last);
+
  private:
+  void ask_about_lists();
   void ask_to_follow();
   void follow(const wire::Roster& roster);
   void receive(const wire::ArchiveMessage& message);
@@ -51,6 +58,7 @@ class ResultWatch {
   std::map<std::string, Version> newest_;  ///< For each view in force.
   bool has_head_ = false;                  ///< Since it last asked to follow.
   Dialer gateway_;
+  Handle asking_;
   std::thread thread_;
 };
 

@@ -241,6 +241,8 @@ wire::Head Ledger::head() const {
   if (!in_turn_reaches_.empty()) head.set_history_from(in_turn_reaches_.front());
   *head.mutable_settings() = settings();
   head.set_settings_serial(settings_serial_);
+  head.set_lists_reached(lists_.reached());
+  head.set_lists_jumped(lists_.jumped());
   head.set_spread_after(count(book().spreads().latest_after()));
   *head.mutable_removals() = gaps_.state().removals();
   // A checkpoint of release 0.2.0 or earlier does not have the last step's views.
