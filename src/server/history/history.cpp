@@ -382,6 +382,10 @@ void History::explain(QueryRef query, const Subject& subject, Version version) {
   const Range range{subject, version, version};
   // A search for whole results passes over one that lacks its graph.
   read_results(query, range, [=, this] {
+    // One that is whole has come since the lookup.
+    if (std::ranges::any_of(query->results, wire::is_whole)) {
+      return refuse({version, version, events::Gap::Cause::kNotYet});
+    }
     if (!query->results.empty()) return refuse(graphless_gap(query->results[0]));
     read_gaps(query, range, [=] { refuse(events::Gap{query->gaps.at(0)}); });
   });

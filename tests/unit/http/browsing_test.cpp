@@ -168,6 +168,20 @@ TEST_F(BrowsingTest, WhatRetentionDeletedHasNoSizesThoughThePublisherShowedIt) {
   EXPECT_EQ(get("/v1/sizes?from=1000&to=1002").at("sizes").as_array().size(), 1);
 }
 
+TEST_F(BrowsingTest, AResultThatComesJustAfterItsLookupWasNotYetThere) {
+  site.log.seal(1000);
+  site.publish(to_version(1000));
+  std::set<std::uint64_t> lookups;
+  site.log.on_query = [&](const wire::Query& query) {
+    if (query.from() == 1001 && lookups.insert(query.id()).second && lookups.size() == 2) {
+      site.log.decide(to_version(1001));
+    }
+  };
+  EXPECT_EQ(get("/v1/results/1001", 404).at("cause"), "not yet");
+  site.log.on_query = nullptr;
+  EXPECT_EQ(get("/v1/results/1001").at("version"), 1001);
+}
+
 TEST_F(BrowsingTest, DetailsBeginLaterIfWindowsReachOverAClosedMarket) {
   fill_log();
   for (wire::Step& step : site.log.steps) step.set_reaches_from(step.version() - 450);
