@@ -13,7 +13,7 @@ from reference.lists import ListWindow, narrowed, view_of
 # Besides the first of each definition and of each fault, one result in so many is recomputed.
 RECOMPUTED_ONE_IN = 8
 # A publisher that begins to follow a list view starts with so many of its results.
-RECALLED_RESULTS = 16
+RECALLED_RESULTS = 64
 
 
 class ListChecker(Checker):

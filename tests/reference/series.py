@@ -118,7 +118,11 @@ class Series:
     def support(self, members, slack):
         """The places that a group rests on, or none. `slack` leans the verdict towards some."""
         width, mean = self.view.horizon + 1, self.mean_correlation(members)
-        loudness = self.units[:, members].sum(1) ** 2
+        together = self.units[:, members].sum(1)
+        if 2 * width >= self.size:
+            lengths = (self.x[:, members] * self.units[:, members]).sum(0)
+            together += (self.x[:, members].mean(0) / np.where(lengths > 0, lengths, np.inf)).sum()
+        loudness = together ** 2
         market = self.market * self.view.market_neutral
         left = self.size - width
         tried = [(width, 0.1, 2 / 3, after) for after in (0, 1)] if left >= 3 else []

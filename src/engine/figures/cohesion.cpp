@@ -58,8 +58,13 @@ Standardised standardise(std::span<const Vertex> members, const MemberSeries& se
   return sums;
 }
 
+struct Measured : Cohesion {
+  /// The mean that has been taken out of `together`.
+  double level = 0;
+};
+
 /// All but `rests_on`, over the window without `width` places from `first` on.
-Cohesion measure(std::span<const Vertex> members, const MemberSeries& series, std::size_t first,
+Measured measure(std::span<const Vertex> members, const MemberSeries& series, std::size_t first,
                  std::size_t width, Crew& crew) {
   const Window& window = series.window();
   const auto left_out = window.places().subspan(first, width);
@@ -82,8 +87,9 @@ Cohesion measure(std::span<const Vertex> members, const MemberSeries& series, st
   }
   // The variance of the sum is the sum of all the correlations, each member's own 1 included.
   const auto pairs = static_cast<double>(members.size() * (members.size() - 1));
-  return {.mean_correlation = std::clamp((squares - all.varying) / pairs, -1.0, 1.0),
-          .together = std::move(all.returns)};
+  return {{.mean_correlation = std::clamp((squares - all.varying) / pairs, -1.0, 1.0),
+           .together = std::move(all.returns)},
+          level};
 }
 
 /// A stretch of places that a group may rest on.
@@ -130,8 +136,14 @@ std::size_t end_of_loudest(std::span<const double> common, std::size_t width) {
 
 /// Tries the stretch in which the members moved most together.
 std::optional<Version> rests_on(const Stretch& stretch, std::span<const Vertex> members,
-                                const MemberSeries& series, const Cohesion& whole, Crew& crew) {
-  const std::span<const double> common = whole.together;
+                                const MemberSeries& series, const Measured& whole, Crew& crew) {
+  const Window& window = series.window();
+  // A step that fills half of the window is no further from the mean than the other places are.
+  std::vector<double> uncentred;
+  if (2 * (std::size_t{window.view().horizon()} + 1) >= window.length()) {
+    for (const double x : whole.together) uncentred.push_back(x + whole.level);
+  }
+  const std::span<const double> common = uncentred.empty() ? whole.together : uncentred;
   const std::size_t width = stretch.width;
   const std::size_t end = end_of_loudest(common, width - stretch.trailing) + stretch.trailing;
   const std::size_t first = end - std::min(end, width - 1);
@@ -139,7 +151,6 @@ std::optional<Version> rests_on(const Stretch& stretch, std::span<const Vertex> 
   const auto within = common.subspan(first, loudest + 1 - first);
   if (dot(within, within) < stretch.least_share * dot(common, common)) return std::nullopt;
 
-  const Window& window = series.window();
   const double left = measure(members, series, first, loudest + 1 - first, crew).mean_correlation;
   const bool rests =
       left < window.threshold_e4() / 1e4 && left < stretch.kept_share * whole.mean_correlation;
@@ -154,7 +165,7 @@ std::optional<Version> rests_on(const Stretch& stretch, std::span<const Vertex> 
 
 Cohesion cohesion_of(std::span<const Vertex> members, const MemberSeries& series, Crew& crew) {
   if (members.size() < 2) return {};
-  Cohesion whole = measure(members, series, 0, 0, crew);
+  Measured whole = measure(members, series, 0, 0, crew);
   const Window& window = series.window();
   // A misprint is in two one-step returns, there and back, and each is in `horizon` of the view's.
   const Stretch step{window.view().horizon() + 1, 0.1, 2.0 / 3};
@@ -173,7 +184,7 @@ Cohesion cohesion_of(std::span<const Vertex> members, const MemberSeries& series
   if (!whole.rests_on && window.length() >= kLeastEchoWindow && leaves_enough(echo)) {
     whole.rests_on = rests_on(echo, members, series, whole, crew);
   }
-  return whole;
+  return std::move(static_cast<Cohesion&>(whole));
 }
 
 }  // namespace comove

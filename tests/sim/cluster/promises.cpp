@@ -20,8 +20,6 @@ constexpr Duration kLateAfter = 2s;
 constexpr Duration kStaleAfter = 2s;
 /// A publisher keeps this many results for screens that resume.
 constexpr int kKeptResults = 64;
-/// It begins to follow a list view with this many.
-constexpr int kRecalledResults = 16;
 /// A screen that leaves more results than this unread is moved to the newest.
 constexpr int kMaxUnread = 16;
 /// A screen looks at its own timer this often.
@@ -112,8 +110,7 @@ bool has_overdue_lines_of(const Message& shown, const wire::Result& stored) {
 /// Whether a publisher need no longer hold the version at the time of `message`. It keeps none of
 /// the results of a view that has been removed.
 bool may_have_dropped(const LogAudit& log, const Message& message, std::int64_t version) {
-  const int kept = is_list_view(message.view) ? kRecalledResults : kKeptResults;
-  return log.results_from(message.view, version + 1, message.at) >= kept ||
+  return log.results_from(message.view, version + 1, message.at) >= kKeptResults ||
          log.has_removed(message.view, version, message.at);
 }
 

@@ -45,6 +45,12 @@ TEST_F(ListsTest, AScreenResumesAtAPublisherThatDidNotFollowItsView) {
   EXPECT_EQ(screen.take(), "3 late; 4; 5; ");
 }
 
+TEST_F(ListsTest, AScreenResumesAsFarBackAsInTheWholeMarket) {
+  compute_to(70);
+  watch({.after = sim::World::kStart + 6s});
+  EXPECT_THAT(screen.take(), testing::StartsWith("7 late; 8 late; "));
+}
+
 TEST_F(ListsTest, OnlyWhatIsWatchedIsFollowed) {
   watch();
   compute_to(20);

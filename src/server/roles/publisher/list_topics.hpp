@@ -19,7 +19,7 @@ namespace comove::publisher {
 class ListTopics {
  public:
   /// A view that is newly watched starts with this many results, for screens that resume.
-  static constexpr std::uint32_t kRecentResults = 16;
+  static constexpr std::uint32_t kRecentResults = 64;
   /// Enough for the sizes and events that a live screen asks for.
   static constexpr std::size_t kKeptOutlines = 320;
 
