@@ -58,10 +58,20 @@ def test_a_revoked_users_positions_are_not_shown_to_the_next(cluster, page):
     visit(page, cluster, ann)
     remember_positions(page)
     cluster.run("tokens", "revoke", "ann")
-    wait_for(lambda: page.run("return localStorage.length") == 0)
     sign_in(page, bob)
     page.await_text("#group-rows", "XOM")
     assert "Secret" not in page.texts(".books .book-name")
+    assert page.run("return localStorage.length") == 0
+
+
+def test_positions_outlast_the_end_of_all_sessions_as_at_a_restore(cluster, page):
+    token = create_token(cluster, "gus", "--user", "gus")
+    visit(page, cluster, token)
+    remember_positions(page)
+    cluster.run("tokens", "revoke", "--all-sessions")
+    sign_in(page, token)
+    page.await_text("#members", "XOM")
+    assert "Secret" in page.texts(".books .book-name")
 
 
 @pytest.mark.parametrize("stored", [None, "comove-interests-1", "comove-interests-2"])

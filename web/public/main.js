@@ -8,7 +8,7 @@ import { Session } from "./data/session.js";
 import { Directory } from "./model/members.js";
 import { Screen } from "./screen.js";
 import { byId, setText } from "./ui/dom.js";
-import { forget, forgetOnHost, recall, recallAnyones, rememberFor } from "./ui/memory.js";
+import { forget, forgetOnHost, recallAnyones, rememberFor } from "./ui/memory.js";
 import { restoreTheme } from "./ui/theme.js";
 
 /** @import { Cluster } from "./data/types.js" */
@@ -25,10 +25,7 @@ let isReplaced = false;
 let ticket = null;
 const session = new Session(
   () => running,
-  (isRevoked) => {
-    if (isRevoked && recall()) forget();
-    leave();
-  },
+  () => leave(),
 );
 const emptyBody = document.body.cloneNode(true);
 let hasLeft = false;
