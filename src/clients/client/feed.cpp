@@ -172,6 +172,9 @@ class Feed::Worker {
     }
     require_no_jump(cluster_, results.views_at(last), first,
                     first_version(history_until_, {}, step));
+    if (const auto jump = results.list_jump(first, first_version(history_until_, {}, step))) {
+      throw Error(*jump);
+    }
   }
 
   void go_live() {
