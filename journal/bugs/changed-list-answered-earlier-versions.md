@@ -18,4 +18,6 @@ The same number mends a kin. After a drop and a return between a seal and its re
 
 **Test.** `tests/e2e/test_changed_list.py`, and `ChangedLists.SkipNoVersionThatAwaitedItsResult`. The simulator checks each result against the definition at its seal, and `ListSabotage.AResultByADefinitionFromAfterItsSealIsCaught` shows that check bite.
 
+The fault campaigns' checker still wanted the definition in force when the log took the result, and so failed a right one on a saturated machine. It now goes by the seal.
+
 **Failed attempts.** The first fix only kept a new definition from earlier versions. Of 28 changes during a file of 3,000 versions, 27 then left 14 or 15 versions without a result. The second let it answer a fed file's versions and the newest live one, whose replay then changed as the result came. On a saturated machine 443 changes still left 3 gaps.

@@ -70,13 +70,27 @@ class ListChecker(Checker):
             if essence(read["definition"]) not in map(essence, possible):
                 yield f"{read['at']:.3f}: {read['view']} is not as it was last confirmed"
 
+    def _may_answer(self, view, result):
+        """The definitions that may have been in force at its seal, or else have begun the view
+        before the next. There are none if the view was dropped when the log took the result."""
+        version = result["version"]
+        at_seal, at_decision = (
+            self._possible(view, time - self._tolerance_s, time + 1)
+            for time in (version + result["stages_ms"][it] / 1000 for it in ("sealed", "decided")))
+        if not any(at_decision):
+            return []
+        found = [one for one in at_seal if one and one["first_version"] <= version]
+        if None in at_seal:
+            made = (change["definition"] for change in self._changes[view])
+            found += [one for one in made if one and one["first_version"] == version + self._step]
+        return found
+
     def _results_are_right(self):
         firsts = {int(fault.start) + self._step for fault in self._faults}
         recomputed = set()
         for name, version, result in self._live_results():
-            decided = version + result["stages_ms"]["decided"] / 1000
-            possible = self._possible(name, decided - self._tolerance_s, decided + 1)
-            named = [one for one in possible if one and one["definition"] == result["definition"]]
+            named = [one for one in self._may_answer(name, result)
+                     if one["definition"] == result["definition"]]
             if not named:
                 yield f"{version} {name}: definition {result['definition']} was not in force"
             elif (result["definition"] not in recomputed or version in firsts

@@ -74,6 +74,12 @@ def name_another_definition(desk):
     first_answer(desk)["definition"] += 1
 
 
+def answer_before_the_first_version(desk):
+    for event in desk.events["defined"]:
+        if event["view"] == STEADY_LIST:
+            event["definition"]["first_version"] = first_answer(desk)["version"] + 2
+
+
 def repeat_a_version(desk):
     desk.events["message"].append(deliveries(desk)[0] | {"at": time.time()})
 
@@ -154,6 +160,7 @@ def test_a_true_record_passes(record):
     (replay_otherwise, "replayable"),
     (leave_a_member_out, "true"),
     (name_another_definition, "true"),
+    (answer_before_the_first_version, "true"),
     (repeat_a_version, "ordered"),
     (call_a_skip_an_absence, "ordered"),
     (deliver_late_unmarked, "timely or marked"),
