@@ -8,4 +8,6 @@
 
 **Fix.** A refused split or retirement gets a second line, with the reason. A split's line has its ratio and time, so a second split of a symbol on one link is no longer taken for a repeat. A caller's repeats of its last refusal are only counted.
 
+**A failed attempt.** Repeats were first told by the user and the words alone. A tester (a model) showed that this hid a second token, and the second refusal of one change. `Users.ARefusalIsNoRepeatOfAnotherTokensOrOfOneBeforeAChange` shows both.
+
 **Test.** `test_a_refused_request_is_in_the_trail_as_such_and_its_repeats_are_counted`.

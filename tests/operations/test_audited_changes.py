@@ -59,8 +59,11 @@ def test_a_refused_request_is_in_the_trail_as_such_and_its_repeats_are_counted(t
         audited(cluster, event="refusal", what="retire line nosuch")
         start_feed(cluster)
         shown = json_lines(cluster.run("watch", "--json", "--count", 1).stdout)[-1]["version"]
+        for ratio in ("2:1", "3:1"):
+            cluster.run("split", "CVX", ratio, "--at", shown + 3600)
         assert cluster.run("split", "XOM", "2:1", "--at", shown - 10, check=False).returncode == 1
         audited(cluster, event="refusal", what="split of XOM, 2:1")
+        assert "older than the ratio" not in cluster.run("audit").stdout
 
         assert comove("audit", "--cluster", own, check=False).returncode == 1
         audited(cluster, who="token:clerk", event="refusal")

@@ -149,6 +149,9 @@ class GuardedLink final : public Link {
     const wire::FeedMessage& feed = message.feed();
     if (!feed.has_split_receipt() && !feed.notice().fatal()) return;
     const std::string change = std::exchange(unanswered_, {});
+    // A correction first learns the stamp of the ratio that it replaces, and is then sent again.
+    const std::int64_t named = feed.split_receipt().split().stated_ns();
+    if (named != 0 && named < feed.split_receipt().stated_ns()) return;
     const std::string& refusal =
         feed.has_notice() ? feed.notice().text() : feed.split_receipt().refusal();
     if (!refusal.empty()) guard_.audit(Event::kRefusal, fmt::format("{}: {}", change, refusal));

@@ -78,7 +78,9 @@ void AuditTrail::record(const Caller& caller, Event event, std::string_view what
   if (!minute_) minute_ = env_.after(1min, [this] { end_minute(); });
   Tally& tally = counts_[{caller.name, event}];
   const std::string_view refusal = event == Event::kRefusal ? without_port(what) : "";
-  const bool repeats = std::exchange(tally.last, refusal) == refusal && !refusal.empty();
+  const std::string request = fmt::format("{} {}", caller.token, refusal);
+  const bool repeats = std::exchange(tally.last, request) == request && !refusal.empty();
+  if (event == Event::kChange) counts_[{caller.name, Event::kRefusal}].last.clear();
   if (event == Event::kChange || (!repeats && tally.written++ < lines_for(caller.name))) {
     add(caller, event, what, 1);
   } else {

@@ -47,6 +47,13 @@ Lives for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
     }
     wire::CatalogChange change;
     if (record.has_catalog() && change.ParseFromString(record.catalog())) catalog.apply(change, {});
+    // A drop settles all that is sealed, whatever is made later.
+    for (auto& [version, definitions] :
+         due | std::views::take(record.has_catalog() ? std::ssize(due) : 0)) {
+      for (auto& [key, list] : definitions) {
+        if (catalog.find(key) == nullptr) list = nullptr;
+      }
+    }
     if (!lives.empty() && (record.has_seal() || record.has_catalog())) {
       for (const auto& [key, entry] : catalog.starting_with(lists::kViewPrefix)) {
         due[lives.rbegin()->first].try_emplace(key, lists::definition_in(&entry));

@@ -394,6 +394,18 @@ TEST(ListSabotage, AResultByADefinitionFromAfterItsSealIsCaught) {
   EXPECT_THAT(audit_lists(log, {}), Contains(HasSubstr("a definition not in force")));
 }
 
+TEST(ListSabotage, AResultAfterItsViewsDropIsCaught) {
+  Firm firm(1, 1);
+  ASSERT_TRUE(firm.desks.drop(view_name(0)));
+  ASSERT_THAT(firm.audit(), IsEmpty());
+
+  LogCopy log = firm.scenario.history.logs.back();
+  const auto last =
+      std::ranges::find_if(log.records.rbegin(), log.records.rend(), &wire::Record::has_lists);
+  std::rotate(log.records.rbegin(), last, last + 1);
+  EXPECT_THAT(audit_lists(log, {}), Contains(HasSubstr("a definition not in force")));
+}
+
 TEST(ListSabotage, AGatewayThatPassesOnAnotherResultIsCaught) {
   const auto inflate = [](wire::PackedResult& packed) { packed.mutable_rest()->set_edges(999); };
   EXPECT_THAT(sabotage("desk", inflate), Contains(HasSubstr("what the log does not")));

@@ -418,6 +418,20 @@ TEST(Users, AnOrderlyStopLosesNoLineOrCountEvenWithoutTheLog) {
   }
 }
 
+TEST(Users, ARefusalIsNoRepeatOfAnotherTokensOrOfOneBeforeAChange) {
+  Firm firm(1);
+  auto& registry = firm.start_registry("p");
+  users::Caller caller = kAnn;
+  for (const char* token : {"a", "a", "b"}) {
+    caller.token = token;
+    registry.audit(caller, users::Event::kRefusal, "no (from host:1)");
+  }
+  registry.audit(caller, users::Event::kChange, "asked");
+  registry.audit(caller, users::Event::kRefusal, "no (from host:2)");
+  firm.world.run_for(5s);
+  EXPECT_EQ(firm.read_trail().lines().size(), 4);
+}
+
 TEST(Users, ASavedLineOutlastsLossesOfPowerAndIsInTheTrailOnce) {
   Firm firm(1);
   sim::Machine& machine = firm.world.machine("p");
