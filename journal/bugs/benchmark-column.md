@@ -11,4 +11,6 @@ One that says ETF, index, sector or currency may be, unless an unknown column ha
 
 **Cost.** A table of nothing but benchmarks needs the heading `Symbol`, and so does `ETF Ticker` beside ISINs or whole numbers of four to six digits.
 
-**Test.** Five cases in `tests/traces/lists/cases.json`, for the command line, Python and the screen.
+**Left.** Another word, as in `Holding,Peer Ticker`, still gives the second column.
+
+**Test.** Six cases in `tests/traces/lists/cases.json`, for the command line, Python and the screen.

@@ -26,4 +26,8 @@ Without the view token, a split at or before a symbol's first price is refused a
 
 **Tried and dropped.** By reasoning: refusing every such row that the log lacks. A file of adjusted prices that starts on a split's day could then not be run again after a kill.
 
+**What the fix broke.** A tester (a model) then found these, which are mended and have tests there: a whole last row of `0.0` was held back after a true move;
+a restarted follower asked the log about every old row with a ratio; a second venue's first tick, or a fall on the next day, made a split late. It also still missed a split near a withdrawn one,
+one written as old for new, and most headings of a list of splits. A file with a late split and no new quote fails each time, and now says so.
+
 **Left.** In a symbol's only row, `1` that is cut from `1.5` looks whole. The run that has the whole row then fails, and names the split.

@@ -8,8 +8,8 @@
 
 **Fix.** No column is dropped that mostly holds different symbols, other than the usual exchanges, currencies and sides. Numeric codes count in the first column, or if one starts with 0.
 
-**Cost.** A table without headings needs one if it also has ISINs, or starts with quantities of four to six digits.
+**Cost.** A table without headings needs one if it also has ISINs or mostly different sectors or countries in capitals, or starts with quantities of four to six digits.
 
-**Left.** `AAPL,7203` above `XOM,6758` is the same text as two positions with their values, and is read so.
+**Left.** `AAPL,7203` above `XOM,6758` is the same text as two positions with their values, and is read so. `5,HSBC` is taken for a numbered row, and gives the name.
 
-**Test.** Four cases in `tests/traces/lists/cases.json`, for the command line, Python and the screen.
+**Test.** Six cases in `tests/traces/lists/cases.json`, for the command line, Python and the screen.

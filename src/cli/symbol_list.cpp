@@ -112,12 +112,17 @@ bool may_be_ticker(const std::string& cell) {
   return is_figure(cell) ? is_numeric_code(cell) : fits(cell, form) && !is_label(cell);
 }
 
+bool is_listable(const std::string& cell) {
+  static const std::regex form{"[A-Z]{2}[^ ]*"};  // As RDSa.L.
+  return (is_plain_symbol(cell) || fits(cell, form)) && !is_label(cell);
+}
+
 /// Numbers after a symbol are values, unless one starts with 0 or has symbols in its column.
 bool may_be_listed(const Cells& cells, bool is_first) {
   std::set<std::string> listed;
   std::set<std::string> codes;
   for (const std::string& cell : cells) {
-    if (is_plain_symbol(cell) && !is_label(cell)) listed.insert(cell);
+    if (is_listable(cell)) listed.insert(cell);
     if (is_numeric_code(cell)) codes.insert(cell);
   }
   if (!listed.empty() || is_first || (!codes.empty() && codes.begin()->starts_with('0'))) {
@@ -215,7 +220,8 @@ std::vector<Cells> columns_of(const std::vector<Cells>& rows) {
 }
 
 /// The symbols of a table with no headings, or none if the rows are no table.
-Cells from_bare_table(const std::vector<Cells>& columns, std::string_view first_line) {
+Cells from_bare_table(const std::vector<Cells>& rows, const std::vector<Cells>& columns,
+                      std::string_view first_line) {
   static const std::regex no_value{"n/?a|nan|none|null|-?inf", std::regex::icase};
   Cells symbols;
   std::size_t most = 0;
@@ -234,7 +240,12 @@ Cells from_bare_table(const std::vector<Cells>& columns, std::string_view first_
   const auto is_rival = [&](const Cells& cells) {
     return cells != symbols && may_be_listed(cells, &cells == columns.data());
   };
-  if (!symbols.empty() && !others.empty() && std::ranges::any_of(columns, is_rival)) {
+  const std::ptrdiff_t width = std::ssize(std::ranges::min(rows, {}, &Cells::size));
+  const auto has_more = [&](const Cells& row) {
+    return std::any_of(row.begin() + width, row.end(), is_listable);
+  };
+  if (!symbols.empty() && !others.empty() &&
+      (std::ranges::any_of(columns, is_rival) || std::ranges::any_of(rows, has_more))) {
     throw unclear_row(first_line);
   }
   bool is_unclear = false;
@@ -252,7 +263,7 @@ Cells without_heading(Lines lines) {
   if (rows.size() == 1 && rows[0][0] == trimmed(lines[0])) return absl::StrSplit(rows[0][0], ' ');
   if (const auto columns = rows.size() > 1 ? columns_of(rows) : std::vector<Cells>{};
       columns.size() > 1) {
-    if (Cells symbols = from_bare_table(columns, lines[0]); !symbols.empty()) return symbols;
+    if (Cells symbols = from_bare_table(rows, columns, lines[0]); !symbols.empty()) return symbols;
   }
   Cells all;
   for (std::size_t at = 0; at < rows.size(); ++at) {
@@ -322,7 +333,7 @@ bool is_rival(const Column& other, const Column& qualified) {
 }
 
 bool is_not_held(const std::string& heading) {
-  static const std::regex form{".*(benchmark|hedge|parent|proxy).*", std::regex::icase};
+  static const std::regex form{"bm[ _.-].*|.*(bench|hedge|parent|proxy).*", std::regex::icase};
   return fits(heading, form);
 }
 

@@ -124,3 +124,31 @@ def test_a_last_row_that_is_cut_inside_its_ratio_waits(cluster, tmp_path, row, l
     path.write_text(text + "\n")
     cluster.run("feed", path, *RESCALE)
     assert logged in cluster.run("export", "quotes").stdout
+
+
+def test_a_whole_last_row_without_a_split_is_sent_after_a_large_move(cluster, tmp_path):
+    (path := tmp_path / "a.csv").write_text(
+        f"date,symbol,close,split\n{date(0)},A,100,0.0\n{date(1)},A,82,0.0")
+    cluster.run("feed", path)
+
+
+@pytest.mark.parametrize("ratio", [1.5, 0.6667])
+def test_a_late_split_fails_beside_a_withdrawn_one_and_as_old_for_new(cluster, tmp_path, ratio):
+    cluster.run("split", "A", "1:1", "--at", f"{date(5)}T00:00Z")
+    cluster.run("feed", prices(tmp_path / "a.csv", range(15)), *RESCALE)
+    late = prices(tmp_path / "b.csv", range(15, 20), f"{date(10)},A,,{ratio}\n")
+    assert "comes after the price" in cluster.run("feed", late, *RESCALE, check=False).stderr
+
+
+def test_a_fall_on_the_day_after_an_adjusted_split_is_not_that_split(cluster, tmp_path):
+    cluster.run("feed", prices(tmp_path / "a.csv", range(15)), *RESCALE)
+    cluster.run("feed", prices(tmp_path / "b.csv", range(15, 20), f"{date(9)},A,,1.5\n"), *RESCALE)
+
+
+@pytest.mark.parametrize("table", ["date,split_ratio\n{},1.5", "symbol,ex_date,ratio\nA,{},1.5",
+                                   "Actions\nticker,execution_date,split_to\nA,{},3"])
+def test_a_list_of_splits_is_refused_under_other_headings_too(tmp_path, table):
+    prices(tmp_path / "a.csv", range(15))
+    (tmp_path / "splits.csv").write_text(table.format(date(10)) + "\n")
+    done = comove("read", tmp_path, *DAILY, *RESCALE, check=False)
+    assert done.returncode == 1 and "splits.csv" in done.stderr

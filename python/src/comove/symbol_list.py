@@ -30,7 +30,7 @@ HEADINGS = [
 ]
 SHORT_HEADINGS = [(CODES, "[Ss]ym|[Cc]odes?|[Rr]ic"), (NAMES, "[Ss]tocks?|[Nn]ames?")]
 """These count only in the first row, and not in capitals, since SYM is a symbol."""
-NOT_HELD = re.compile("(?ai)benchmark|hedge|parent|proxy")
+NOT_HELD = re.compile("(?ai)^bm[ _.-]|bench|hedge|parent|proxy")
 FOREIGN = re.compile(NOT_HELD.pattern + "|currency|etf|index|sector")
 LABEL = re.compile("NYSE|NASDAQ|AMEX|ARCA|BATS|OTC|LSE|TSE|TSX|NSE|BSE|ASX|HKEX|XETRA|XNYS|XNAS|"
                    "XLON|USD|EUR|GBP|JPY|CHF|CAD|AUD|HKD|INR|CNY|LONG|SHORT|BUY|SELL")
@@ -191,7 +191,9 @@ def _without_heading(lines: list[str]) -> list[str]:
         others = [cells for cells in columns if not any(map(_is_in_capitals, cells))]
         rivals = [cells for at, cells in enumerate(columns)
                   if cells != symbols and _may_be_listed(cells, at == 0)]
-        if symbols and others and rivals:
+        width = min(map(len, rows))
+        has_more = any(_is_listable(cell) for row in rows for cell in row[width:])
+        if symbols and others and (rivals or has_more):
             raise _unclear_row(lines[0])
         if symbols and not all(_may_be_symbol(cell) for cells in others for cell in cells):
             return list(symbols)
@@ -227,9 +229,14 @@ def _may_be_ticker(cell: str) -> bool:
     return bool(re.fullmatch(form, cell)) and not LABEL.fullmatch(cell)
 
 
+def _is_listable(cell: str) -> bool:
+    is_symbol = _is_plain_symbol(cell) or re.fullmatch("[A-Z]{2}[^ ]*", cell)  # As RDSa.L.
+    return bool(is_symbol) and not LABEL.fullmatch(cell)
+
+
 def _may_be_listed(cells: tuple[str, ...], is_first: bool) -> bool:
     """Numbers after a symbol are values, unless one starts with 0 or has symbols in its column."""
-    listed = {cell for cell in cells if _is_plain_symbol(cell) and not LABEL.fullmatch(cell)}
+    listed = {cell for cell in cells if _is_listable(cell)}
     codes = {*filter(CODE.fullmatch, cells)}
     if listed or is_first or any(code.startswith("0") for code in codes):
         listed |= codes

@@ -110,7 +110,7 @@ class LogPrices {
     }
   }
 
-  /// Two, since the window that holds `from` may end with a price from before it.
+  /// Two if the window that holds `from` may end with a price from before it.
   std::vector<double> sealed_changes(const std::string& symbol, UnixNanos from, UnixNanos until) {
     // Beyond `max_gap` a change is in no correlation, so it is sought only for a while.
     constexpr std::uint32_t kFurtherSteps = 400;
@@ -125,10 +125,11 @@ class LogPrices {
     });
     if (first < kept_from_) return {};
     std::vector<double> changes;
+    const std::size_t wanted = wire::step_of(settings_) == 24h && from + 24h == first ? 1 : 2;
     MoveFinder finder{symbol};
     std::uint32_t steps_left = settings_.max_gap() + kFurtherSteps;
     const auto take = [&](const wire::Step& step) {
-      if (changes.size() == 2 || steps_left == 0) return env.stop();
+      if (changes.size() == wanted || steps_left == 0) return env.stop();
       --steps_left;
       if (const double move = finder.take(step); move != 0) {
         changes.push_back((kWhole + move) / (kWhole - move));

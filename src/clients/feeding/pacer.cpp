@@ -107,7 +107,10 @@ void Pacer::run(const std::stop_token& stop) {
   }
   if (!has_begun) {
     withdraw();
-    return fail_for_earlier_runs(lost);
+    // No bookmark is stored that could spare the next run.
+    if (!has_newly_missed_splits()) return;
+    throw Error(
+        "a split came too late, and counts as a move; leave out its row, or give --jumps keep");
   }
   // To play a source again once it is over is to play it anew, with another shift.
   if (has_bookmarks && schedule_.pace == Pace::kClock) {

@@ -54,7 +54,7 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
     // A folder or an archive often holds a README, checksums or a list of names beside its data.
     const std::string why = fmt::format("{}: {}", name, why_no_header(start, options));
     if (!input_.is_member() || has_rows_of_prices(start, options)) throw Error("{}", why);
-    if (options.jumps != JumpRule::kKeep && lists_splits(start, options)) {
+    if (options.jumps != JumpRule::kKeep && lists_splits(name, start, options)) {
       throw Error(
           "{}: lists splits, which are read only under the headings of quotes; give it those, or "
           "give --jumps keep if the prices are adjusted",

@@ -174,15 +174,22 @@ bool has_rows_of_prices(std::string_view start, const ReadOptions& options) {
          std::any_of(row.begin() + 1, row.end(), is_value);
 }
 
-bool lists_splits(std::string_view start, const ReadOptions& options) {
-  const Row row = first_row(start, options);
-  const auto is_split = [](const std::string& heading) {
-    return std::ranges::count(headings::kSplit, heading_key(heading)) != 0;
+bool lists_splits(std::string_view file, std::string_view start, const ReadOptions& options) {
+  const auto is_split = [](std::string_view text) {
+    return heading_key(text).find("split") != std::string::npos;
   };
-  const auto is_date = [](const std::string& heading) {
-    return heading_key(heading).ends_with("date");
-  };
-  return is_text(start) && std::ranges::any_of(row, is_split) && std::ranges::any_of(row, is_date);
+  const auto is_date = [](std::string_view text) { return heading_key(text).ends_with("date"); };
+  const bool is_named = is_split(file.substr(file.rfind('/') + 1));
+  if (!is_text(start)) return false;
+  for (std::size_t line = 0; line <= kMaxTitleRows && start.find('\n') != start.npos; ++line) {
+    const Row row = first_row(start.substr(0, start.find('\n') + 1), options);
+    if (row.size() > 1 && std::ranges::any_of(row, is_date) &&
+        (is_named || std::ranges::any_of(row, is_split))) {
+      return true;
+    }
+    start.remove_prefix(start.find('\n') + 1);
+  }
+  return false;
 }
 
 std::string why_no_header(std::string_view start, const ReadOptions& options) {

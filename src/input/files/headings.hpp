@@ -118,7 +118,8 @@ inline constexpr auto kFieldWords = std::to_array<std::string_view>(
 /// Columns that are never symbols, and are not needed.
 inline constexpr auto kOther = std::to_array<std::string_view>(
     {"open", "high", "low", "volume", "size", "qty", "quantity", "vwap", "bidsize", "asksize",
-     "exchange", "dividends", "stocksplits"});
+     "exchange", "dividends", "split", "splits", "splitratio", "splitfactor", "splitcoefficient",
+     "stocksplit", "stocksplits"});
 
 }  // namespace comove::headings
 

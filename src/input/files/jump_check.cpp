@@ -160,13 +160,27 @@ void JumpCheck::take_next(const Batch& row, Census& census) {
   for (const Quote& quote : row.quotes) {
     const double price = price_of(quote, census);
     if (price == 0) continue;
-    const Series& series = series_of(quote, price, census);
+    Series& series = series_of(quote, price, census);
     if (series.earlier ? quote.time > series.earlier->time : quote.time >= series.last.time) {
       take(quote, quote.time, census);
+    } else if (series.earlier && quote.time > series.passed.time) {
+      pass_stored(series, quote, price, census);
     }
   }
   for (const StatedSplit& split : row.splits) {
     settle_until(split.symbol, symbols_[split.symbol].last, census);
+  }
+}
+
+/// A stream's old rows spare the log the question about each ratio that they do not follow.
+void JumpCheck::pass_stored(Series& series, const Quote& row, double price, Census& census) {
+  const EarlierPrice from = std::exchange(series.passed, {row.time, price});
+  const auto found = census.stated_splits().find(census.name_of(row.symbol));
+  if (from.price == 0 || found == census.stated_splits().end()) return;
+  const double moved = price / from.price;
+  const double ratio = stated_ratio(found->second, from.time, row.time, moved);
+  if (ratio != 0 && !follows_split(moved, ratio)) {
+    series.symbol->add_settled({from.time, row.time, ratio});
   }
 }
 

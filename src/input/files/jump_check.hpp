@@ -69,6 +69,8 @@ class JumpCheck {
     std::vector<Stretch> stretches;
     /// The price from before this input, until a row follows it.
     std::optional<EarlierPrice> earlier;
+    /// A stream's last price from before that one.
+    EarlierPrice passed;
     const StoredSymbol* stored = nullptr;
     Symbol* symbol = nullptr;
 
@@ -88,6 +90,7 @@ class JumpCheck {
   double price_of(const Quote& row, const Census& census) const;
   Series& series_of(const Quote& row, double price, Census& census);
   void load_earlier();
+  static void pass_stored(Series& series, const Quote& row, double price, Census& census);
   void take_repeat(Series& series, const Quote& row, double price, Census& census);
   /// The ratio of the split that the log has for the change, or 0. Throws UnclearBar if a new price
   /// belies it.

@@ -1,6 +1,8 @@
 #include "files/last_row.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -41,6 +43,20 @@ bool lacks_decimals(const Layout& layout, std::string_view before, std::string_v
 /// With a whole digit less, a price is a tenth of what it was at most.
 bool lacks_digits(Price now, Price before) {
   return 0 <= now.nanos && now.nanos < before.nanos / 5;
+}
+
+/// Whether a cell that states no split may be the start of a ratio which the change follows.
+bool may_become_ratio(const std::string& cell, double change) {
+  for (int digits = 0; digits < 100; ++digits) {
+    for (const char* mark : {"", "."}) {
+      double ratio = 0;
+      if (absl::SimpleAtod(fmt::format("{}{}{}", cell, mark, digits), &ratio) && ratio > 0 &&
+          log_size(ratio) > std::log(1.2) && follows_split(change, ratio)) {
+        return true;
+      }
+    }
+  }
+  return cell.empty() || (cell == "1" && change > kLeastJump);  // As 1:10.
 }
 
 bool goes_on_changing(const std::filesystem::path& path) {
@@ -90,6 +106,12 @@ bool looks_cut(const Layout& layout, std::string_view before, std::string_view r
     if (previous == backwards.end()) return !last.splits.empty();
     const double ratio = last.splits.empty() ? 1 : last.splits.back().ratio;
     const double change = middle_of(quote) / middle_of(*previous);
+    CsvRows cells{row, layout.separator};
+    if (last.splits.empty() && cells.next() &&
+        !may_become_ratio(absl::StrReplaceAll(std::string{cells.cells().back()}, {{",", "."}}),
+                          change)) {
+      return false;
+    }
     return std::min(log_size(change), rest_of(change, ratio)) > std::log(1.15);
   }
   if (layout.symbol == column) {

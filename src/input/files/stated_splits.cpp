@@ -106,6 +106,8 @@ void JumpCheck::settle_ahead(const StatedSplit& split, const Symbol& symbol,
 /// A stream has passed the price that follows it. Only its last change is still known, and can show
 /// that the prices are adjusted.
 void JumpCheck::settle_passed(const StatedSplit& split, const Symbol& symbol) const {
+  // Each venue's first tick may state the split that the symbol's first did.
+  if (split.time < symbol.first + 24h && symbol.has_settled(symbol.first, split.ratio)) return;
   const auto is_adjusted = [&](SymbolId listing) {
     const Series& series = series_[index(listing)];
     const double change = series.last.price / series.before_last.price;
@@ -120,8 +122,8 @@ void JumpCheck::settle_stored(const StatedSplit& split, const Symbol& symbol,
                               const StoredSymbol& stored, Census& census) const {
   const auto logged = logged_near(stored, split);
   const auto same = logged.find(split.time);
-  if (!options_.stored_moves || has_ratio(logged, 1) ||
-      (same != logged.end() && !differ(same->second, split.ratio))) {
+  if (!options_.stored_moves ||
+      (same != logged.end() && (same->second == 1 || !differ(same->second, split.ratio)))) {
     return;
   }
   const StoredMoves moves = options_.stored_moves(split.symbol, split.time);
@@ -146,7 +148,8 @@ void JumpCheck::settle_stored(const StatedSplit& split, const Symbol& symbol,
 
 bool JumpCheck::holds_as_move(const StoredMoves& moves, double ratio) {
   return !moves.changes || std::ranges::any_of(*moves.changes, [&](double change) {
-    return follows_split(change, ratio);
+    // Some vendors write old shares for new.
+    return follows_split(change, ratio) || rest_of(change, 1 / ratio) < log_size(ratio) / 4;
   });
 }
 

@@ -200,6 +200,25 @@ TEST_F(FileSplits, AStreamRefusesALateOneWhateverCameSince) {
   }
 }
 
+TEST_F(FileSplits, AStreamsStoredRowsSettleTheirOwnRatios) {
+  options.earlier_prices = [] {
+    const UnixNanos time = std::chrono::sys_days{std::chrono::year{2024} / 3 / 7};
+    return std::map<std::string, StoredSymbol>{{"A", {.last = {time, 100}}}};
+  };
+  options.stored_moves = [](const std::string&, UnixNanos) {
+    return StoredMoves{.failure = "asked"};
+  };
+  EXPECT_THAT(followed(two_days(100, 101, "2") + "2024-03-07,A,100,2\n2024-03-08,A,99,2\n"),
+              IsEmpty());
+}
+
+TEST_F(FileSplits, EachVenuesFirstTickMayStateIt) {
+  options.step = 1s;
+  EXPECT_THAT(followed("ts,symbol,exchange,bid,ask,split\n2024-03-06T15:00:01Z,A,N,100,101,1.5\n"
+                       "2024-03-06T15:00:02Z,A,Q,100,101,1.5\n"),
+              IsEmpty());
+}
+
 TEST_F(FileSplits, OneThatSeveralVenuesShowIsFoundOnce) {
   options.step = 1s;
   EXPECT_THAT(splits_in("ts,symbol,exchange,bid,ask,split\n2024-03-05T15:00:01Z,A,N,150,151,1\n"

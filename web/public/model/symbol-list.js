@@ -20,7 +20,7 @@ const HEADINGS = [
   [CODES, /^([Ss]ym|[Cc]odes?|[Rr]ic)$/, true],
   [NAMES, /^([Ss]tocks?|[Nn]ames?)$/, true],
 ];
-const NOT_HELD = /benchmark|hedge|parent|proxy/i;
+const NOT_HELD = /^bm[ _.-]|bench|hedge|parent|proxy/i;
 const FOREIGN = new RegExp(`${NOT_HELD.source}|currency|etf|index|sector`, "i");
 const LABEL = new RegExp(
   "^(NYSE|NASDAQ|AMEX|ARCA|BATS|OTC|LSE|TSE|TSX|NSE|BSE|ASX|HKEX|XETRA|XNYS|XNAS|XLON|" +
@@ -205,7 +205,9 @@ function withoutHeading(lines) {
     const hasRival = columns.some(
       (cells, at) => cells.join() !== symbols?.join() && mayBeListed(cells, at === 0),
     );
-    if (symbols && others.length > 0 && hasRival) throw unclearRow(lines[0]);
+    const width = rows.reduce((least, row) => Math.min(least, row.length), Infinity);
+    const hasMore = rows.some((row) => row.slice(width).some(isListable));
+    if (symbols && others.length > 0 && (hasRival || hasMore)) throw unclearRow(lines[0]);
     if (symbols && !others.every(mayBeSymbols)) return symbols;
     if (symbols ? others.length > 0 : others.some((cells) => cells.every(isFigure))) {
       throw unclearRow(lines[0]);
@@ -241,6 +243,10 @@ const isSentence = (cell) =>
 /** @type {(cell: string) => boolean} */
 const isName = (cell) => /^[A-Z][a-z]| /.test(cell) && !/ equity$/i.test(cell);
 
+/** @type {(cell: string) => boolean} Also such as RDSa.L. */
+const isListable = (cell) =>
+  (isPlainSymbol(cell) || /^[A-Z]{2}[^ ]*$/.test(cell)) && !LABEL.test(cell);
+
 function mayBeTicker(cell = "") {
   if (FIGURE.test(cell)) return CODE.test(cell);
   return (
@@ -253,7 +259,7 @@ function mayBeTicker(cell = "") {
  * @type {(cells: string[], isFirst: boolean) => boolean}
  */
 function mayBeListed(cells, isFirst) {
-  const listed = cells.filter((cell) => isPlainSymbol(cell) && !LABEL.test(cell));
+  const listed = cells.filter(isListable);
   const codes = cells.filter((cell) => CODE.test(cell));
   const hasCodes = listed.length > 0 || isFirst || codes.some((code) => code.startsWith("0"));
   return new Set(hasCodes ? [...listed, ...codes] : listed).size * 2 > cells.length;
