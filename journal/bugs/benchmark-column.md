@@ -11,6 +11,6 @@ One that says ETF, index, sector or currency may be, unless an unknown column ha
 
 **Cost.** A table of nothing but benchmarks needs the heading `Symbol`, and so does `ETF Ticker` beside ISINs or whole numbers of four to six digits.
 
-**Left.** Another word, as in `Holding,Peer Ticker`, still gives the second column.
+A tester (a model) then found `Holding,BM Ticker` and `Holding,Peer Ticker`. Tickers under `Holding`, `Asset` or `RIC` now raise doubt whatever the word before `Ticker`.
 
-**Test.** Six cases in `tests/traces/lists/cases.json`, for the command line, Python and the screen.
+**Test.** Seven cases in `tests/traces/lists/cases.json`, for the command line, Python and the screen.

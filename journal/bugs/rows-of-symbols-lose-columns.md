@@ -10,6 +10,6 @@
 
 **Cost.** A table without headings needs one if it also has ISINs or mostly different sectors or countries in capitals, or starts with quantities of four to six digits.
 
-**Left.** `AAPL,7203` above `XOM,6758` is the same text as two positions with their values, and is read so. `5,HSBC` is taken for a numbered row, and gives the name.
+**Left.** `AAPL,7203` above `XOM,6758` is the same text as two positions with their values, and is read so. If no code has four digits, `5,HSBC` is taken for five shares of HSBC.
 
-**Test.** Six cases in `tests/traces/lists/cases.json`, for the command line, Python and the screen.
+**Test.** Seven cases in `tests/traces/lists/cases.json`, for the command line, Python and the screen.

@@ -121,9 +121,11 @@ bool is_listable(const std::string& cell) {
 bool may_be_listed(const Cells& cells, bool is_first) {
   std::set<std::string> listed;
   std::set<std::string> codes;
+  is_first &= cells[0] != "0" && cells[0] != "1";  // Rows may be numbered.
+  const bool has_short_codes = is_first && std::ranges::any_of(cells, is_numeric_code);
   for (const std::string& cell : cells) {
     if (is_listable(cell)) listed.insert(cell);
-    if (is_numeric_code(cell)) codes.insert(cell);
+    if (has_short_codes ? is_figure(cell) : is_numeric_code(cell)) codes.insert(cell);
   }
   if (!listed.empty() || is_first || (!codes.empty() && codes.begin()->starts_with('0'))) {
     listed.merge(codes);
@@ -382,7 +384,9 @@ Cells from_table(std::string_view head, bool is_first, Lines lines) {
   const Column& best = *std::ranges::max_element(columns, {}, &Column::weight);
   if (best.weight == 0 || is_not_held(best.heading)) throw no_heading(head);
   for (std::size_t at = 0; at < columns.size(); ++at) {
-    if (columns[at].rank == kNone && is_foreign(best.heading) &&
+    static const std::regex held{"holdings?|assets?|ric", std::regex::icase};
+    const bool is_held = best.rank == kQualified && fits(headings[at], held);
+    if (columns[at].rank == kNone && (is_held || is_foreign(best.heading)) &&
         has_tickers(rows, at, best.symbols)) {
       throw no_heading(head);
     }

@@ -149,7 +149,8 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
     if NOT_HELD.search(best.heading):
         raise _no_heading(head)
     for at, heading in enumerate(headings):
-        if _rank(heading, is_first) == NONE and FOREIGN.search(best.heading):
+        is_held = best.rank == QUALIFIED and re.fullmatch("(?ai)holdings?|assets?|ric", heading)
+        if _rank(heading, is_first) == NONE and (is_held or FOREIGN.search(best.heading)):
             tickers = {cell for row in rows for cell in row[at:at + 1] if _may_be_ticker(cell)}
             if len(tickers) > max(1, len({*best.symbols}) * 0.75):
                 raise _no_heading(head)
@@ -238,6 +239,9 @@ def _may_be_listed(cells: tuple[str, ...], is_first: bool) -> bool:
     """Numbers after a symbol are values, unless one starts with 0 or has symbols in its column."""
     listed = {cell for cell in cells if _is_listable(cell)}
     codes = {*filter(CODE.fullmatch, cells)}
+    is_first = is_first and cells[0] not in ("0", "1")  # Rows may be numbered.
+    if is_first and codes:
+        codes = {*filter(FIGURE.fullmatch, cells)}
     if listed or is_first or any(code.startswith("0") for code in codes):
         listed |= codes
     return len(listed) * 2 > len(cells)

@@ -149,7 +149,8 @@ function fromTable(head, isFirst, lines) {
     .sort((a, b) => b.weight - a.weight);
   if (NOT_HELD.test(best.heading)) throw noHeading(head);
   for (const [at, heading] of headings.entries()) {
-    if (rankOf(heading, isFirst) !== NONE || !FOREIGN.test(best.heading)) continue;
+    const isHeld = best.rank === QUALIFIED && /^(holdings?|assets?|ric)$/i.test(heading);
+    if (rankOf(heading, isFirst) !== NONE || !(isHeld || FOREIGN.test(best.heading))) continue;
     const tickers = new Set(holdings.map((row) => row[at]).filter(mayBeTicker));
     if (tickers.size > Math.max(1, new Set(best.symbols).size * 0.75)) throw noHeading(head);
   }
@@ -260,8 +261,10 @@ function mayBeTicker(cell = "") {
  */
 function mayBeListed(cells, isFirst) {
   const listed = cells.filter(isListable);
-  const codes = cells.filter((cell) => CODE.test(cell));
-  const hasCodes = listed.length > 0 || isFirst || codes.some((code) => code.startsWith("0"));
+  const leads = isFirst && !["0", "1"].includes(cells[0]); // Rows may be numbered.
+  const form = leads && cells.some((cell) => CODE.test(cell)) ? FIGURE : CODE;
+  const codes = cells.filter((cell) => form.test(cell));
+  const hasCodes = listed.length > 0 || leads || codes.some((code) => code.startsWith("0"));
   return new Set(hasCodes ? [...listed, ...codes] : listed).size * 2 > cells.length;
 }
 
