@@ -9,6 +9,8 @@
 **Fix.** A peer's checkpoint counts towards the floor, since it shows what was committed. If no log reaches it, all show `no log`, and `found` does not take them for a log that can run.
 The restore then [takes what the source lacks from the older folder](lossy-restore-lost-its-leader.md). This also replaces [the rule for empty gateways](fixesB-1-damaged-backup-looks-empty.md).
 
+**A first try** told of the checkpoint only while the log in memory ended before it. At seed 3238 the source answered between rebuilding its log and storing it, and the older folder won.
+
 **Cost.** Such folders wait for a person. Cursors are void even if the folders turn out to have every entry between them.
 
 **Tests.** `test_a_damaged_and_an_older_folder_restore_what_either_has`, and `LossyRestore.AnOlderFolder*`.

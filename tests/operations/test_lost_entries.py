@@ -127,7 +127,7 @@ def test_a_damaged_backup_on_every_gateway_does_not_hide_its_loss(tmp_path):
         found_after_the_loss(cluster)
 
 
-def put_in_a_nameless_folder(cluster):
+def put_in_a_nameless_folder(cluster, *up_to_date):
     """Leaves all stopped, and gateway-1 with another log's folder that has lost its identity."""
     folder = cluster.folder
     for _ in range(4):
@@ -142,7 +142,7 @@ def put_in_a_nameless_folder(cluster):
     cluster.start()
     send(cluster, "PRECIOUS")
     wait_for(lambda: all(b"PRECIOUS" in segments(folder / name)[0].read_bytes()
-                         for name in cluster.names("gateway")))
+                         for name in up_to_date))
     cluster.stop_nodes(*cluster.names())
     shutil.rmtree(folder / "gateway-1")
     shutil.copytree(folder / "other-gateway-1", folder / "gateway-1",
@@ -171,7 +171,7 @@ def test_nor_does_it_if_it_restarts_once_it_has_heard_one_peer(tmp_path):
 
 def test_nor_does_it_by_a_restore(tmp_path):
     with NodeCluster(tmp_path) as cluster:
-        put_in_a_nameless_folder(cluster)
+        put_in_a_nameless_folder(cluster, "gateway-2")
         shutil.rmtree(tmp_path / "gateway-3")
         cluster.start_nodes(*cluster.names())
         refused = cluster.run("gateways", "found", "--wait", 60, check=False)

@@ -117,7 +117,10 @@ class LogCluster::Process final : public Role, public Listener {
     }
     if (node.damaged && !log_->status().gated && log_->status().seated) {
       node.damaged = false;
-      if (!cluster_.truth_.empty()) cluster_.audit(cluster_.truth_.rbegin()->first);
+      const Index excused =
+          cluster_.accepts_losses ? cluster_.roster_.lineage().damaged_through() : 0;
+      const Index last = cluster_.truth_.empty() ? 0 : cluster_.truth_.rbegin()->first;
+      if (last > excused) cluster_.audit(last);
     }
     if (!cluster_.load_period || log_->pending_bytes() > kMaxPendingBytes) return;
     const double mean = to_millis(5ms) / to_millis(*cluster_.load_period);
@@ -509,7 +512,6 @@ void LogCluster::applied(std::size_t rank, Index index, const Committed& entry) 
 
 /// The majority may be of the committed roster, or of a change that some leader has in force.
 void LogCluster::audit(Index index) {
-  if (index <= roster_.lineage().damaged_through()) return;  // A restore has said it may be lost.
   Voters copies;
   for (const std::size_t rank : members()) {
     copies[seat_of(rank)] = nodes_[rank].damaged || holds(rank, index);

@@ -115,6 +115,8 @@ class LogCluster {
   std::optional<Duration> load_period = 5ms;
   /// The share of entries whose durability is checked, which is slow.
   double audit_share = 1;
+  /// A gate may open without an entry that a restore has said may be lost. The test checks those.
+  bool accepts_losses = false;
   /// Each checkpoint is this much longer than it needs to be.
   std::size_t state_padding = 0;
   /// Sabotage: until it knows of a change, a replica that starts takes its file for the roster.

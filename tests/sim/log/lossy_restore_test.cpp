@@ -17,6 +17,7 @@ class LossyRestore : public Keeping {
     config.segment_bytes = segment_bytes;
     cluster.emplace(seed, replicas, config);
     cluster->audit_share = 0.02;
+    cluster->accepts_losses = true;
     folders.assign(replicas, {});
     had.clear();
     owed.clear();
@@ -140,6 +141,17 @@ TEST_F(LossyRestore, OlderFoldersDoNotGoOnWithoutTheSourceWhileASlowCommandTells
     cluster->tamper = {};
     ASSERT_EQ(check() + cluster->violation(), "") << is_damaged;
   }
+}
+
+TEST_F(LossyRestore, AnOlderFolderWaitsForWhatTheSourceHasOnlyInMemory) {
+  mix_folders(1, 3);
+  run_for(1s);
+  sim::Disk& disk = cluster->disk(1);
+  disk.faults.capacity_bytes -= disk.free_bytes() - LogCluster::small_config().reserve_bytes / 2;
+  cluster->found();
+  run_for(3s);
+  disk.faults = {};
+  EXPECT_EQ(check(), "");
 }
 
 TEST_F(LossyRestore, TheSourceMayLosePowerAtAnyOfItsWrites) {
