@@ -32,7 +32,8 @@ bool keeps(const SeatReport& report, const Roster& roster) {
 /// Whether `roster` is of a restored log that has had no leader yet, as far as `reports` show.
 bool is_unled(const Roster& roster, std::span<const SeatReport> reports) {
   return std::ranges::all_of(reports, [&](const SeatReport& report) {
-    return report.is_blank() || !keeps(report, roster) || report.awaits_leader();
+    return report.is_blank() || report.is_nameless() || !keeps(report, roster) ||
+           report.awaits_leader();
   });
 }
 
@@ -41,6 +42,7 @@ const Roster* find_restore(std::span<const SeatReport> reports) {
   for (const SeatReport& holder : reports) {
     const Roster& roster = holder.roster();
     const auto takes_part = [&](const SeatReport& report) {
+      if (report.is_nameless()) return roster.lineage().ancestors().empty();
       return report.is_blank() || keeps(report, roster) || keeps_parent(report, roster);
     };
     if (!holder.is_blank() && roster.lineage().has_restore() &&

@@ -137,11 +137,7 @@ void Repairer::receive(wire::LogFetched& fetched) {
 
 void Repairer::check() {
   if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
-    if (!draft_->extends && store_.members().seats() == 1 && has_place()) {
-      halt_if_lost(draft_->name, draft_->next);
-    } else if (!draft_->extends && !peers_.ranks().empty()) {
-      store_.archive().note_unrepaired(draft_->name.last->index);
-    }
+    if (!draft_->extends && has_place()) note_if_lost(draft_->name, draft_->next);
     give_up();
   }
   if (needs_peer_) {
@@ -157,14 +153,17 @@ void Repairer::check() {
   }
 }
 
-void Repairer::halt_if_lost(const SegmentName& name, Index index) {
+void Repairer::note_if_lost(const SegmentName& name, Index index) {
   const auto lost = std::make_shared<bool>();
   attempt(
       store_.archive().upkeep_lane(),
       [lost, &folder = store_.folder(), name, index] { *lost = is_lost(folder, name, index); },
       [this, lost, name, index](const std::string&) {
         const bool is_kept = store_.shelf().has(name) || store_.archive().find(index) != nullptr;
-        if (*lost && is_kept) store_.note_lost(name.last->index);
+        if (!*lost || !is_kept) return;
+        lost_.insert(name.last->index);
+        store_.note_lost(name.last->index);
+        if (!peers_.ranks().empty()) store_.archive().note_unrepaired(name.last->index);
       });
 }
 
@@ -240,6 +239,7 @@ void Repairer::write(Entries entries) {
 void Repairer::finish(const Draft& draft) {
   spdlog::info("log: repaired {}", draft.name.text());
   env_.metrics().add("log_repairs", 1);
+  lost_.erase(draft.name.last->index);
   if (draft.name.is_shelved) return store_.shelf().repaired(*draft.sealed);
   if (!draft.extends) return store_.archive().repaired(*draft.sealed);
   store_.archive().prepend(*draft.sealed);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "log/peers.hpp"
@@ -27,13 +29,18 @@ class Repairer {
   /// A peer has the entries from `start` to our oldest.
   void extend(Position start);
 
+  /// Whether all damage to sealed segments is known to last, and is no failure that may pass.
+  bool is_sure_of_damage() const {
+    return std::ranges::includes(lost_, store_.archive().damaged());
+  }
+
  private:
   struct Draft;
 
   void check();
   void start_next();
   /// For the only replica, which could not read the entry `index` of that segment.
-  void halt_if_lost(const SegmentName& name, Index index);
+  void note_if_lost(const SegmentName& name, Index index);
   void give_up();
   bool lacks_history() const;
   void ask_for_start();
@@ -49,6 +56,8 @@ class Repairer {
   Store& store_;
   Reader& reader_;
   Peers& peers_;
+  /// The last index of each segment whose damage was found to last.
+  std::set<Index> lost_;
   std::shared_ptr<Draft> draft_;
   /// The draft's next entry is damaged here.
   bool needs_peer_ = false;

@@ -180,7 +180,8 @@ class Log final : public ReplicatedLog {
     report.set_is_member(members.obstacle().empty() && !members.is_ending() &&
                          members.is_seated() && !members.is_refilling());
     // One that is about to start again does not show the log that it will have.
-    report.set_is_checked(scrubber_.has_checked() && !members.is_ending());
+    report.set_is_checked(scrubber_.has_checked() && repairer_.is_sure_of_damage() &&
+                          !members.is_ending());
     report.set_awaits_leader(members.awaits_leader());
     report.set_runs_since_founding(members.runs_since_founding());
     describe_entries(report);

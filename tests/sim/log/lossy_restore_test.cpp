@@ -1,4 +1,6 @@
 // A restore from damaged, older and empty folders keeps all that is sound, and says if any is lost.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "sim/log/keeping.hpp"
@@ -144,7 +146,14 @@ TEST_F(LossyRestore, OlderFoldersDoNotGoOnWithoutTheSourceWhileASlowCommandTells
 }
 
 TEST_F(LossyRestore, AnOlderFolderWaitsForWhatTheSourceHasOnlyInMemory) {
-  mix_folders(1, 3);
+  begin(1, 3);
+  back_up(0, 30);
+  const Index older_end = had.rbegin()->first;
+  back_up(1, 30);
+  std::string& bytes = open_file(1)->second;
+  bytes.at(bytes.find(had.at(older_end + 1))) ^= 1;
+  owe(1);
+  cluster->roll_back(folders);
   run_for(1s);
   sim::Disk& disk = cluster->disk(1);
   disk.faults.capacity_bytes -= disk.free_bytes() - LogCluster::small_config().reserve_bytes / 2;
@@ -215,7 +224,43 @@ TEST_F(LossyRestore, ASourceThatHasAlsoLostItsIdentityIsRebuilt) {
   EXPECT_EQ(check(), "");
 }
 
-TEST_F(LossyRestore, SoIsOneThatGoesOnAlone) {
+TEST_F(LossyRestore, OneOfNamelessFoldersGoesOnAfterAnInterruption) {
+  begin(1, 3);
+  back_up(0, 30);
+  for (const char* name : {"vote", "roster"}) folders[0].image.erase(name);
+  owe(0);
+  cluster->roll_back(folders[0]);
+  int told = 0;
+  const auto interrupt = [&] {
+    if (told++ == 1) throw std::logic_error("killed");
+  };
+  EXPECT_THROW(cluster->found({}, interrupt), std::logic_error);
+  run_for(1s);
+  cluster->found();
+  EXPECT_EQ(check(), "");
+}
+
+TEST_F(LossyRestore, EntriesThatNothingShowsToBeCommittedAreSetAside) {
+  begin(1, 3);
+  back_up(0, 30);
+  folders[0].image.erase("checkpoint");
+  const std::string newest = had.rbegin()->second;
+  restart(cluster->settle());
+  cluster->settle();
+  back_up(1, 30);
+  open_file(1)->second.resize(find_payload(1, 0.1).value());
+  cluster->roll_back(folders);
+  cluster->found();
+  EXPECT_EQ(check(), "");
+  ASSERT_THAT(files(0, "aside-"), testing::SizeIs(1));
+  EXPECT_THAT(content(0, files(0, "aside-")[0]), HasSubstr(newest));
+
+  // Expected to fail, as the README's known issues say: no checkpoint records where terms end.
+  owe(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check(), ""), "is dropped");
+}
+
+TEST_F(LossyRestore, ASourceThatGoesOnAloneIsRebuilt) {
   begin(1, 3);
   back_up(0, 30);
   spoil(0, 0.5);

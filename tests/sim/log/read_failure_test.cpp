@@ -83,6 +83,28 @@ TEST_F(ReadFailure, OfALeaderMakesItSayWhyAndHandOver) {
   EXPECT_TRUE(await([&] { return is_ready(leader); }));
 }
 
+TEST_F(ReadFailure, OfARestoresSourceMakesNoFollowerSkipASegment) {
+  start(3, [](Config& config) { config.retention.unmarked.max_age = 720h; });
+  rest();
+  cluster->restore(cluster->back_up(0), 0);
+  cluster->disk(0).faults.read_fails = [] { return true; };
+  run_for(10s);
+  cluster->disk(0).faults = {};
+  run_for(10s);
+  for (const std::size_t rank : {1, 2}) EXPECT_THAT(exported(rank), SizeIs(cluster->committed()));
+}
+
+TEST_F(ReadFailure, WhileARestoreChecksTheFilesIsNoLoss) {
+  start(3);
+  rest();
+  cluster->roll_back({cluster->back_up(0), {}, {}});
+  cluster->disk(0).faults.read_fails = [this, end = cluster->world().elapsed() + 5s] {
+    return cluster->world().elapsed() < end;
+  };
+  cluster->found();
+  EXPECT_FALSE(cluster->roster().lineage().restore().has_lost_entries());
+}
+
 TEST_F(ReadFailure, ThatLastsLongCostsThinningNoHistory) {
   start(1, [](Config& config) { config.retention.unmarked.max_age = 1min; });
   rest();

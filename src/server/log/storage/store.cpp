@@ -100,6 +100,7 @@ struct Store::Batch {
   Entries entries;
   /// For TailFiles::cut().
   Entries held;
+  Entries displaced;
 };
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed)
@@ -267,6 +268,10 @@ void Store::put(Entry entry) {
 void Store::place(Entry entry) {
   const Index keep = entry->index() - 1;
   invariant(keep >= committed_ && keep <= last().index, "an entry goes into the uncommitted tail");
+  if (keep < members_.lineage().damaged_through() && keep < last().index) {
+    const Entries more = slice(keep, last().index);
+    displaced_.insert(displaced_.begin(), more.begin(), more.end());
+  }
   while (last().index > keep) {
     cached_bytes_ -= weight(*cache_.back());
     cache_.pop_back();
@@ -335,6 +340,7 @@ void Store::flush() {
                                     .reserve_bytes = reserve_bytes(),
                                     .after = position(stored_)});
   if (mends_after) batch->held = slice(mends_after->index, stored_);
+  batch->displaced = std::exchange(displaced_, {});
   checks_tail_ = false;
   std::size_t bytes = 0;
   for (writing_to_ = stored_; writing_to_ < last().index && bytes < TailFiles::kMaxBatchBytes;) {
@@ -380,6 +386,11 @@ void Store::write(Batch& batch) {
     save_vote(folder_, *batch.vote, batch.copies_members);
     batch.vote_stored = true;
   }
+  if (!batch.displaced.empty()) {
+    set_aside(folder_.disk(), SegmentName{batch.after}.text(),
+              encode_segment(folder_, batch.displaced));
+    batch.displaced.clear();
+  }
   if (batch.reset) {
     Shelf::take_sealed(folder_);
     batch.shelved = Shelf::take_stock(folder_);
@@ -402,6 +413,7 @@ void Store::finish(const Batch& batch, const std::string& error) {
     stored_vote_ = *batch.vote;
     vote_damaged_ = vote_damaged_ && !batch.copies_members;
   }
+  displaced_.insert(displaced_.end(), batch.displaced.begin(), batch.displaced.end());
   if (batch.shelved) shelf_.restock(*batch.shelved);
   if (error.empty()) {
     stored_ = writing_to_;

@@ -198,6 +198,9 @@ class Store {
   Position cache_base_;
   std::deque<Entry> cache_;
   Entries stranded_;
+  /// A restore has not kept them, though they may have been committed. They are yet to be set
+  /// aside.
+  Entries displaced_;
   bool is_rebuilding_ = false;
   std::uint64_t cached_bytes_ = 0;
   Index stored_ = 0;
