@@ -12,6 +12,7 @@ from types import TracebackType
 
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
+from comove.late_history import require_versions
 from comove.line import Line, Phase
 from comove.loop import Loop
 from comove.outbox import BATCH_QUOTES, MAX_BATCH_QUOTES, Totals
@@ -74,6 +75,9 @@ class Feed:
         self._patience_s = min(patience_s, threading.TIMEOUT_MAX)
         self._failure = ""
         self._is_refused = False
+        self._lone_cursor = [0]  # Gets the serial of the last that came without quotes.
+        self._whole = whole
+        self._history_ns: list[int] = []  # Its oldest and newest time.
         self._awaited = AwaitedResults(whole) if every_version else None
         self._loop = Loop()
         self._task = self._loop.create_task(self._line.run())
@@ -227,9 +231,12 @@ class Feed:
 
     def flush(self) -> Totals:
         """Waits until the line is open, and all that was sent is either durable or refused."""
-        sent = self.totals().sent
+        sent, cursor = self.totals().sent, self._lone_cursor
         self.stored_cursor()
         self._wait(lambda: self._outbox.receipt.through >= sent)
+        if self._line.first_receipt.HasField("owed"):  # Earlier releases confirm no such cursor.
+            self._wait(lambda: self._outbox.receipt.ended
+                       or bool(cursor) and self._line.settled_cursor >= cursor[0])
         if self._is_refused and not self._outbox.receipt.ended:
             raise Error(self._failure)  # A restore may have taken back what was acknowledged.
         return self.totals()
@@ -246,6 +253,8 @@ class Feed:
             self.close()
         if self._awaited:
             self._awaited.wait(self._outbox.receipt.step_s)
+            if self._outbox.receipt.late:
+                require_versions(self._whole, self._history_ns, self._outbox.receipt.step_s)
         return self.totals()
 
     def close(self) -> None:
@@ -313,10 +322,14 @@ class Feed:
                 # The line may have vouched for its clock while this call was on its way.
                 stamps = times_ns or [max(stamp, self._line.vouched_ns)] * len(symbols)
                 self._outbox.add_columns(symbols, stamps, bids, asks, cursor)
+                serial.append(self._outbox.marks.cursor_serial)
                 if symbols:
                     self._note_quotes(times_ns, numbers)
 
+            serial: list[int] = []
             self._put(take, len(symbols), numbers)
+            if not symbols:
+                self._lone_cursor = serial
 
     def holding_quotes(self) -> contextlib.AbstractContextManager[bool]:
         """Meanwhile the line neither says that it is idle nor vouches for its clock."""
@@ -370,6 +383,8 @@ class Feed:
     # The rest run on the feed's thread.
 
     def _note_quotes(self, given_ns: list[int] | None, numbers: list[int] | None) -> None:
+        if self._awaited and given_ns and not self._outbox.marks.live:
+            self._history_ns = [min(self._history_ns + given_ns), max(self._history_ns + given_ns)]
         if self._outbox.twin and numbers:
             self._outbox.twin.add(numbers)
         self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given_ns else Basis.CLOCK)
