@@ -205,6 +205,14 @@ def test_flags_that_were_given_outlast_a_spell_as_an_emerging_view(live):
     assert (view["market_neutral"], view["robust"]) == (True, False)
 
 
+def test_a_create_may_be_repeated_though_what_it_stated_was_not_recorded(live):
+    view = put(live, "older", ENERGY, emerging=True)
+    create = ["views", "create", "older", "--symbols", ",".join(ENERGY), "--emerging"]
+    live.run(*create, "--robust", "--threshold", view["threshold"], "--window", view["window"])
+    assert "already" in live.run(*create, "--no-robust", check=False).stderr
+    assert get(live, "/v1/views/older")["revision"] == view["revision"]
+
+
 def test_the_members_of_a_lists_group_are_active_without_a_slot(tmp_path):
     returns = noise(100, 4)
     returns[:, 1:] = returns[:, 1:2]

@@ -57,6 +57,14 @@ bool holds(const std::vector<std::string>& if_match, const Views::Found& found) 
   return if_match.empty() || std::ranges::any_of(if_match, fits);
 }
 
+/// Release 0.6.0 did not record which defaults of an emerging view were stated.
+void omit_unrecorded(wire::ListView& wanted, const wire::ListView& stored) {
+  if (stored.states_threshold() || stored.states_window() || !stored.stated_flags().empty()) return;
+  wanted.clear_states_threshold();
+  wanted.clear_states_window();
+  wanted.clear_stated_flags();
+}
+
 Response changed(std::string_view name) {
   return error_response(Status::precondition_failed,
                         fmt::format("view {} is not as you expect; read it again", name),
@@ -303,6 +311,7 @@ std::optional<Response> Views::put(const Change& change) {
     }
     wanted.set_owner(found->list->owner());
     if (!change.body->states_shares) *wanted.mutable_shares() = found->list->shares();
+    if (change.only_creates) omit_unrecorded(wanted, *found->list);
   } else if (publisher_.knows(name_of(change.name))) {
     return not_a_list(name_of(change.name));
   } else if (who.name != users::kAnyone) {
