@@ -1,8 +1,9 @@
 """A fed file gives every list view every version, or `feed` says that it has not."""
 
+import itertools
 import time
 
-from e2e.test_list_view_api import SMALL, get, put
+from e2e.test_list_view_api import SMALL, ask, get, put
 from e2e.test_list_view_lives import feed_day
 
 from support import LocalCluster, wait_for
@@ -40,3 +41,18 @@ def test_the_last_results_of_lists_are_there_when_the_feed_ends(tmp_path):
             last = feed_day(cluster, day)
             with frozen(cluster.nodes("judge")):
                 assert cluster.get(f"/v1/results/{last}?view=slow")[0] == 200
+
+
+def test_lists_that_come_change_and_go_do_not_fail_a_feed(tmp_path):
+    with LocalCluster(tmp_path / "data", *SMALL) as cluster:
+        cluster.run("views", "list")
+        feed = cluster.spawn("feed", write_quotes(tmp_path / "q.csv", prices_of(noise(1200, 40))))
+        turns = itertools.count()
+        while feed.poll() is None and (turn := next(turns)) < 200:
+            view = VIEWS[turn % 3]
+            if turn % 4 == 3:
+                assert ask(cluster, "DELETE", f"/v1/views/{view}")[0] == 204
+            else:
+                put(cluster, view, names_of(40)[turn % 10:])
+            time.sleep(turn % 5 * 0.02)
+        assert feed.wait(300) == 0
