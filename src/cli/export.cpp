@@ -16,6 +16,7 @@
 #include "files/time_text.hpp"
 #include "market/prices.hpp"
 #include "market/splits.hpp"
+#include "replay/site_ties.hpp"
 #include "replay/site_versions.hpp"
 #include "replay/stored_quotes.hpp"
 #include "replay/tie_order.hpp"
@@ -23,6 +24,10 @@
 
 namespace comove::cli {
 namespace {
+
+void write_rows(std::string_view text) {
+  if (!(std::cout << text)) throw Error("cannot write to standard output");
+}
 
 /// Prints the quotes of one log's records, which it takes in order. The main log's records also
 /// tell for which versions the sites' quotes counted, so it must come first.
@@ -32,8 +37,9 @@ class QuotePrinter {
   using Sites = std::map<std::string, SiteVersions>;
 
   /// `site` is the one whose log this is, or empty. `main` is the head of the main log.
+  /// `ties` is null if only one log is printed.
   QuotePrinter(const wire::Head& main, Sites& sites, const std::string& site, bool prints,
-               bool has_splits)
+               bool has_splits, SiteTies* ties)
       : step_(wire::step_of(main.settings())),
         newest_(to_version(main.version())),
         sites_(sites),
@@ -41,9 +47,8 @@ class QuotePrinter {
         where_(site.empty() ? "" : fmt::format("site {}: ", site)),
         prints_(prints),
         row_end_(has_splits ? ",\n" : "\n"),
-        order_(main.settings(), [](std::string_view text) {
-          if (!(std::cout << text)) throw Error("cannot write to standard output");
-        }) {}
+        ties_(ties),
+        order_(main.settings(), write_rows) {}
 
   void start(const Archive::RecordsStart& start) {
     const bool is_known = stored_.is_in_loss();
@@ -66,6 +71,7 @@ class QuotePrinter {
     if (record.has_prices()) passed_up_ = record.prices().part().number();
     const wire::QuotesRecord& batch = record.quotes();
     const std::span<const Quote> quotes = stored_.take(record);
+    if (ties_ != nullptr) ties_->take(record, quotes, stored_, own_ == nullptr);
     text_.clear();
     row_ends_.clear();
     if (batch.has_site()) {
@@ -91,6 +97,7 @@ class QuotePrinter {
  private:
   void format_rows(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
     for (const Quote& quote : quotes) {
+      const std::size_t begin = text_.size();
       text_ += fmt::format_int(count(quote.time)).c_str();
       text_.append(1, ',').append(stored_.cell(quote)).append(1, ',');
       append_price(text_, quote.bid);
@@ -104,6 +111,10 @@ class QuotePrinter {
       }
       if (version <= newest_) text_ += fmt::format_int(count(version)).c_str();
       text_ += row_end_;
+      const std::string_view row = std::string_view(text_).substr(begin);
+      if (ties_ != nullptr && ties_->holds(row_ends_.size(), quote, stored_.cell(quote), row)) {
+        text_.resize(begin);
+      }
       row_ends_.push_back(text_.size());
     }
   }
@@ -127,6 +138,7 @@ class QuotePrinter {
   bool is_undamaged_ = true;
   std::int64_t passed_up_ = 0;  ///< In the log of a site, the number of the last part.
   StoredQuotes stored_;
+  SiteTies* ties_;
   TieOrder order_;
   std::string text_;
   std::vector<std::size_t> row_ends_;
@@ -195,9 +207,10 @@ void export_quotes(const Options& options) {
   QuotePrinter::Sites sites;
   const bool has_splits = print_opening(logs);
   std::string shortfall;
+  SiteTies ties(main.settings(), write_rows);
   for (OpenLog& log : logs) {
     QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty(),
-                         has_splits);
+                         has_splits, options.site.empty() && logs.size() > 1 ? &ties : nullptr);
     await_query(env, [&](Archive::Done done) {
       return log.archive.records(
           log.summary, [&](const wire::Record& record) { printer.print(record); }, std::move(done),
@@ -209,6 +222,7 @@ void export_quotes(const Options& options) {
     spdlog::warn(log.summary.doubt());
     shortfall = fmt::format("site {} is not linked", log.site);
   }
+  ties.finish();
   if (!std::cout.flush()) throw Error("cannot write to standard output");
   for (const Site& site : cluster.sites) sites.erase(line_of_site(site.name));
   for (const auto& [line, versions] : sites) {

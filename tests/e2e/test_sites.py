@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import time
+from random import Random
 
 import pytest
 
@@ -59,6 +60,31 @@ def test_files_through_sites_give_the_digests_of_one_file(tmp_path):
         assert sorted(",".join(row[:4]) + "\n" for row in stored) == sorted(rows)
         assert all(int(row[4]) == int(row[0]) // 10**9 + 1 for row in stored)
         assert len(exported(cluster, "--site", "west")) == len(rows[3::4])
+
+
+def test_an_export_breaks_ties_between_logs_as_the_main_log_did(tmp_path):
+    declared = [word for line in LINES for word in ("--line", line)]
+    random = Random(1)
+    rows = {line: [f"{(1_700_000_000 + second) * 10**9},{symbol},{price},{price}"
+                   for second in range(30) for symbol in "ABCDEF"
+                   for price in random.sample(range(1000, 1010), 2)] for line in LINES}
+    with LocalCluster(tmp_path / "cluster", *SHORT_WINDOW, *SITES, *declared) as cluster:
+        feeds = []
+        # The main log's line comes last, and is the first in an export.
+        for line in reversed(LINES):
+            file = tmp_path / f"{line}.csv"
+            file.write_text("\n".join(["ts,symbol,bid,ask", *rows[line], ""]))
+            feeds.append(cluster.spawn("feed", file, "--line", line))
+            wait_for(lambda: len(exported(cluster)) == len(feeds) * len(rows["home"]))
+        for feed in feeds:
+            feed.wait(120)
+        wait_for(lambda: gateways_of(cluster, None)[0]["version"] == 1_700_000_030)
+        assert sorted(",".join(row[:4]) for row in exported(cluster)) == sorted(
+            row for line in LINES for row in rows[line])
+        (tmp_path / "export.csv").write_text(cluster.run("export", "quotes").stdout)
+        expected = digests(cluster.run("replay", "--json"))
+    assert len(set(expected.values())) > 20
+    assert digests(comove("replay", tmp_path / "export.csv", "--json", *SHORT_WINDOW)) == expected
 
 
 def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path):
