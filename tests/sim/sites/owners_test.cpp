@@ -240,6 +240,27 @@ TEST_F(LineOwners, AGoneSiteThatSharesNoLineIsTakenBack) {
   for (const std::string& host : sites.hosts("east")) EXPECT_TRUE(sites.status(host).ready());
 }
 
+TEST_F(LineOwners, AGoneSiteThatIsCutOffAsItReturnsTakesNoNewLine) {
+  give_lines("east", {"*"});
+  ASSERT_TRUE(takes("arca", "east"));
+  sites.cut_off("east");
+  call_east_gone();
+  sites.world.network().inspector = [](const auto&, const auto&, wire::Message& message) {
+    return !message.site().has_pulse() && !message.site().has_prices();
+  };
+  sites.world.network().heal();
+  sites.world.run_for(5s);
+  sites.cut_off("east");
+  EXPECT_TRUE(takes("nyse", ""));
+  EXPECT_FALSE(takes("nyse", "east"));
+  sites.kill_producer("nyse");
+  sites.world.network().inspector = nullptr;
+  sites.world.network().heal();
+  sites.world.run_for(5s);
+  EXPECT_TRUE(takes("bats", "east"));
+  EXPECT_THAT(split_lines(), IsEmpty());
+}
+
 TEST_F(LineOwners, ARestoredMainLogLearnsThemAgain) {
   const SiteWorld::Backup backup = sites.back_up("");
   give_lines("east", {"nyse"});

@@ -175,6 +175,8 @@ bool is_gone(const Ledger& ledger, const std::string& site_line) {
   return line != nullptr && line->site().retired() && line->cursor() == kGoneCursor;
 }
 
+bool was_told_gone(const Ledger& ledger) { return told_to_site(ledger).gone(); }
+
 std::string line_in_two_logs(const Ledger& ledger) {
   const wire::LineClaims& told = told_to_site(ledger);
   if (!told.gone()) return {};

@@ -46,6 +46,9 @@ bool is_gone(const Ledger& ledger, const std::string& site_line);
 /// A receipt names this log to a site that is gone.
 inline constexpr wire::LogIdentity kGoneLog = 1;
 
+/// Whether the last that a site has logged from the main log is that it is gone.
+bool was_told_gone(const Ledger& ledger);
+
 /// A line that another log has had too, of a site that has logged that it is gone. Empty if none.
 std::string line_in_two_logs(const Ledger& ledger);
 

@@ -217,7 +217,8 @@ std::string SiteUplink::obstacle() const {
         "both. Stop its gateways, or accept that by `comove retire {}` without --gone",
         cluster_.site, line, line_of_site(cluster_.site));
   }
-  if (known_as_ == kGoneLog) {
+  // Until the main log has taken it back, other logs may take its names.
+  if (known_as_ == kGoneLog || was_told_gone(committed_)) {
     return fmt::format("site {} was called gone, and is yet to be taken back", cluster_.site);
   }
   if (is_refused()) {
