@@ -113,7 +113,7 @@ std::string Window::standstill_notice() const {
            "stands still";
   }
   if (std::string advice = spacing_advice(); !advice.empty()) return advice;
-  if (!is_closed() || places_.back().version == Version{}) return {};
+  if (!is_closed()) return {};
   return "no price is moving, so the market counts as closed and the window stands still";
 }
 

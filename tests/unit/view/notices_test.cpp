@@ -22,6 +22,16 @@ TEST(Notice, SaysThatAMarketInWhichNothingMovesIsClosed) {
   }
 }
 
+TEST(Notice, SaysThatAMarketIsClosedThoughItHasNeverBeenOpen) {
+  Steps steps{settings_for({}, 8, 5000)};
+  steps.settings.set_trading_time(true);
+  Tape tape;
+  for (int i = 0; i < 3; ++i) {
+    tape.push(steps.next(Returns(20)));
+    EXPECT_THAT(tape.windows().front()->notice(), testing::HasSubstr("closed"));
+  }
+}
+
 TEST(Notice, HasEachThatApplies) {
   Steps steps{settings_for({}, 8, 5000)};
   steps.settings.set_trading_time(true);
