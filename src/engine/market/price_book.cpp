@@ -227,7 +227,8 @@ wire::Step PriceBook::seal(Version version, std::uint32_t slot_limit, wire::Trai
   trail_turn_ = (trail_turn_ + 1) % kTrailSeals;
   symbols_.release(unneeded);
   for (const SymbolId symbol : unneeded) twin_ranks_.forget(symbol);
-  if (twin_ranks_.size() > open_.size() + 2 * symbols_.size()) twin_ranks_.prune(sealed_);
+  // The count of open prices must not decide this, since a book that was loaded may have fewer.
+  if (twin_ranks_.size() > 2 * symbols_.size()) twin_ranks_.prune(sealed_);
   return step;
 }
 

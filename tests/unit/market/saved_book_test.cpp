@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "market/number_ranges.hpp"
 #include "market/price_book.hpp"
 #include "wire/settings.hpp"
 
@@ -30,6 +31,27 @@ TEST(SavedBook, IsTheSameWhetherOrNotItWasLoadedWhileQuotesWentBackAndForth) {
   }
   EXPECT_EQ(saved(running).SerializeAsString(), saved(restarted).SerializeAsString());
   EXPECT_EQ(saved(running).open(0).price(0), 2 * 13);
+}
+
+TEST(SavedBook, HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded) {
+  const Version start = to_version(1'700'000'000);
+  PriceBook running(wire::default_settings());
+  for (std::uint64_t number = 1; number <= 8; ++number) {
+    const Quote quote{start + number * 1s, running.symbols().intern("A"), {10}, {10}};
+    const NumberRange range{number, number};
+    wire::TwinNumbers numbers;
+    numbers.set_first(number);
+    *numbers.mutable_stored() = to_wire({&range, 1}, number);
+    running.add({&quote, 1}, numbers);
+  }
+  for (const Duration offset : {20s, 21s, 20s, 21s}) add(running, offset, 10);
+  PriceBook restarted(saved(running));
+  while (const std::optional<Version> version = running.first_open()) {
+    running.seal(*version);
+    restarted.seal(*version);
+    ASSERT_EQ(saved(running).SerializeAsString(), saved(restarted).SerializeAsString());
+  }
+  EXPECT_LE(saved(running).twin_ranks().symbol_size(), 2);
 }
 
 }  // namespace
