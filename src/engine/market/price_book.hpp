@@ -36,7 +36,8 @@ class PriceBook {
   static constexpr std::size_t kMaxReleasedBytes = 2 << 20;
   /// Gaps beyond this are only counted, so that a flood of long symbols cannot burst a record.
   static constexpr std::size_t kMaxGapBytes = 4 << 20;
-  static constexpr std::size_t kMaxQuietTurnBytes = 64 << 10;
+  /// As much as all listed symbols may take, since a whole market can close at once.
+  static constexpr std::size_t kMaxQuietTurnBytes = Listings::kMaxListedBytes;
 
   explicit PriceBook(wire::Settings settings);
   explicit PriceBook(const wire::BookState& state);

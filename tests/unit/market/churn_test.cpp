@@ -366,5 +366,21 @@ TEST(Trail, TellsTheNamesAtAnyVersionWithoutThePresentOnes) {
   }
 }
 
+TEST(Slots, ASealNamesAllWithoutOneThatFallQuietOrComeBackTogether) {
+  constexpr int kNames = 100'000;
+  PriceBook book(settings_of(20, 10));
+  int woke = 0;
+  int fell = 0;
+  for (int i = 0; i < kNames; ++i) add(book, fmt::format("{:060}", i), kT, 100);
+  for (Version version = kT + 1s; version < kT + 8s; version += 1s) {
+    add(book, "OPEN", version - 1ms, 100);
+    const wire::Step step = book.seal(version);
+    woke += step.quiet_turns().woke_size();
+    fell += step.quiet_turns().fell_size();
+  }
+  EXPECT_EQ(woke, kNames + 1);
+  EXPECT_EQ(fell, kNames);
+}
+
 }  // namespace
 }  // namespace comove
