@@ -7,6 +7,7 @@ import logging
 import os
 import random
 import ssl
+import sys
 import time
 from collections.abc import AsyncGenerator, Callable, Generator, Iterable, Mapping
 from functools import partial
@@ -54,6 +55,15 @@ Tagged = tuple[str, GroupsFirstMessage]
 News = asyncio.Queue[Callable[[], list[Tagged] | None]]
 
 log = logging.getLogger("comove")
+
+
+def _now() -> float:
+    """Monotonic seconds that run on while the machine sleeps."""
+    if sys.platform == "linux":
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+    if sys.platform == "darwin":
+        return time.clock_gettime(time.CLOCK_MONOTONIC)
+    return time.monotonic()
 
 
 @overload
@@ -157,12 +167,12 @@ async def _listen(
     # While this is full the socket backs up, and the publisher skips versions and says so.
     news: News = asyncio.Queue(maxsize=1)
     starts = after if isinstance(after, Mapping) else dict.fromkeys(views, after)
-    trackers = {view: Tracker(cluster.step_s, time.monotonic(), starts.get(view), view)
+    trackers = {view: Tracker(cluster.step_s, _now(), starts.get(view), view)
                 for view in views}
     readers = _Readers(cluster, groups_first, news)
     for batch in _batches(views):
         readers.start({view: trackers[view] for view in batch})
-    checked = time.monotonic()
+    checked = _now()
     try:
         while True:
             await readers.replace_ended()
@@ -174,14 +184,14 @@ async def _listen(
             else:
                 shown = tell_trackers() or []
                 # Other views, or links that fail again and again, can keep the queue busy for good.
-                if time.monotonic() >= checked + CHECK_PERIOD_S:
-                    checked = time.monotonic()
+                if _now() >= checked + CHECK_PERIOD_S:
+                    checked = _now()
                     shown += readers.check(is_busy=True)
-            judged = time.monotonic()
+            judged = _now()
             for place, (view, message) in enumerate(shown):
                 # The caller has had a turn since, for each message before this one.
                 if place > 0 and isinstance(message, Groups):
-                    yield view, aged(message, time.monotonic() - judged)
+                    yield view, aged(message, _now() - judged)
                 else:
                     yield view, message
     finally:
@@ -277,7 +287,7 @@ class _Reader:
         self._news = news
 
     def check(self, *, is_busy: bool = False) -> list[Tagged]:
-        now, is_behind = time.monotonic(), is_busy and bool(self.serving)
+        now, is_behind = _now(), is_busy and bool(self.serving)
         return [(view, each) for view, tracker in self.trackers.items()
                 for each in tracker.check(now, is_behind=is_behind)]
 
@@ -285,7 +295,7 @@ class _Reader:
         """Keeps one link, to a publisher that no other link has."""
         while True:
             publisher = self._rotation.take(link)
-            await self._tell_all(Tracker.dialing, link, time.monotonic())
+            await self._tell_all(Tracker.dialing, link, _now())
             trouble = await self._visit(link, publisher)
             log.info("leaving publisher %s: %s", publisher, trouble)
             is_refused = self._refusers.issuperset(self._cluster.publishers)
@@ -379,15 +389,15 @@ class _Reader:
     async def _follow(self, link: int, socket: Socket) -> str:
         """Returns why another publisher is worth trying."""
         has_spare = len(self._cluster.publishers) > LINKS
-        patient_until = time.monotonic() + STALE_PATIENCE_S
+        patient_until = _now() + STALE_PATIENCE_S
         asked = -PROBE_PERIOD_S
         probing = False
         stale: dict[str, str] = {}
         leans = {view: LeanReader() for view in self.trackers}
-        first, shared_at = next(iter(leans)), time.monotonic()
-        while not (len(stale) == len(leans) and has_spare and time.monotonic() >= patient_until):
-            if not probing and time.monotonic() >= asked + PROBE_PERIOD_S:
-                asked, probing = time.monotonic(), True
+        first, shared_at = next(iter(leans)), _now()
+        while not (len(stale) == len(leans) and has_spare and _now() >= patient_until):
+            if not probing and _now() >= asked + PROBE_PERIOD_S:
+                asked, probing = _now(), True
                 await socket.send("time")
                 await self._tell_all(Tracker.probing, link, asked)
             document = json.loads(await _hear(socket))
@@ -402,9 +412,9 @@ class _Reader:
                     stale[view] = message.reason or "stale"
                 case Heartbeat() if message.time_ms is not None:
                     probing = False
-            if len(leans) > 1 and time.monotonic() > shared_at + CHECK_PERIOD_S:
+            if len(leans) > 1 and _now() > shared_at + CHECK_PERIOD_S:
                 # Any view's message shows all of them that the publisher is there.
-                shared_at = time.monotonic()
+                shared_at = _now()
                 await self._tell_all(_take_heartbeat, link, Heartbeat())
             if isinstance(message, Heartbeat) and "for" not in document:
                 await self._tell_all(_take_heartbeat, link, message)
@@ -414,12 +424,12 @@ class _Reader:
 
     def _deliver(self, link: int, view: str, message: Incoming) -> list[Tagged]:
         tracker = self.trackers[view]
-        shown = tracker.receive(link, message, time.monotonic())
+        shown = tracker.receive(link, message, _now())
         if isinstance(message, Stale):
             # The link may close next, and the publisher's reason would go with it.
-            shown = tracker.check(time.monotonic())
+            shown = tracker.check(_now())
         return [(view, each) for each in shown]
 
 
 def _take_heartbeat(tracker: Tracker, link: int, heartbeat: Heartbeat) -> None:
-    tracker.receive(link, heartbeat, time.monotonic())
+    tracker.receive(link, heartbeat, _now())

@@ -1,6 +1,7 @@
 // Keeps WebSockets open to two publishers, and gives what they bring to a Merger.
 
 import { originsOf, secretOf } from "./api.js";
+import { steadyNow } from "./clock.js";
 import { expand } from "./lean.js";
 import { Merger } from "./merger.js";
 import { nextPublisher, zonesOf } from "./rotation.js";
@@ -41,7 +42,7 @@ export class Stream {
     this.#view = view;
     this.#show = show;
     this.#origins = originsOf(cluster);
-    this.#merger = new Merger(cluster.step, performance.now());
+    this.#merger = new Merger(cluster.step, steadyNow());
     this.#merger.covered = after;
     this.#connections = [this.#dial(0, 0, 1)];
     if (this.#origins.length > 1) {
@@ -63,7 +64,7 @@ export class Stream {
     for (const link of this.#connections.keys()) {
       if (live && this.#merger.saysStale(link)) this.#hangUp(link);
     }
-    return this.#merger.resumes(last ?? 0, performance.now());
+    return this.#merger.resumes(last ?? 0, steadyNow());
   }
 
   /**
@@ -82,7 +83,7 @@ export class Stream {
     if (graphs !== null) url.searchParams.set("graphs_after", String(graphs));
     if (link > 0) url.searchParams.set("spare", "true");
     if (this.#merger.covered) url.searchParams.set("after", String(this.#merger.covered));
-    const dialed = performance.now();
+    const dialed = steadyNow();
     this.#merger.dialing(link, dialed);
     const socket = new WebSocket(url, ticket ? ["comove", `ticket.${ticket}`] : []);
     socket.onopen = () => this.#probe(link);
@@ -105,11 +106,11 @@ export class Stream {
       if (!whole) return this.#hangUp(link);
       message = connection.last = whole;
     }
-    this.#merger.receive(link, message, performance.now()).forEach(this.#show);
+    this.#merger.receive(link, message, steadyNow()).forEach(this.#show);
   }
 
   #check() {
-    const now = performance.now();
+    const now = steadyNow();
     const hasSpare = this.#origins.length > this.#connections.length;
     this.#connections.forEach(({ socket, redialAt }, link) => {
       const moves = hasSpare && this.#merger.shouldMove(link, now);
@@ -134,7 +135,7 @@ export class Stream {
   #probe(link) {
     const { socket } = this.#connections[link];
     const isOpen = socket?.readyState === WebSocket.OPEN;
-    if (isOpen && this.#merger.takeProbe(link, performance.now())) socket.send("time");
+    if (isOpen && this.#merger.takeProbe(link, steadyNow())) socket.send("time");
   }
 
   /** @param {number} link */
