@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from comove import Cluster, Error, Feed, publishers
+from comove import Cluster, Error, Feed, Views, publishers
 from support import LocalCluster, wait_for
 from support.cluster import frozen
 from support.nodes import NodeCluster
@@ -24,6 +24,18 @@ def test_finish_names_the_versions_that_have_no_result(tmp_path, monkeypatch):
         monkeypatch.setattr(publishers, "PATIENCE_S", 6)
         with pytest.raises(Error, match=f"versions {START + 1} to {START + 100} have none"):
             feed.finish()
+
+
+def test_finish_waits_for_the_results_of_list_views(tmp_path):
+    with LocalCluster(tmp_path, "--searchers", 1, "--window", 30) as cluster:
+        cluster.run("views", "list")
+        Views(cluster.file).create("slow", [f"S{n}" for n in range(3000)])
+        for last in range(START + 100, START + 400, 100):
+            with Feed(cluster.file, every_version=True) as feed:
+                times = [second * 10**9 for second in range(last - 100, last)]
+                feed.send_many(["S0"] * 100, range(1, 101), times_ns=times)
+            with frozen(cluster.nodes("judge")):
+                assert cluster.get(f"/v1/results/{last}?view=slow")[0] == 200
 
 
 def test_finish_names_the_versions_that_were_jumped_over(tmp_path):
@@ -72,3 +84,16 @@ def test_finish_goes_by_the_step_of_the_log(tmp_path):
         with Feed(by_addresses, every_version=True) as feed:
             times = [time.time_ns() - back * 10**9 for back in (7200, 3600, 2)]
             feed.send_many(["A"] * 3, [1, 2, 3], times_ns=times)
+
+
+def test_finish_fails_for_history_that_comes_after_its_versions(tmp_path):
+    def send(first):
+        with Feed(cluster.file, every_version=True) as feed:
+            times = [(START + first + n) * 10**9 for n in range(30)]
+            feed.send_many(["A"] * 30, range(1, 31), times_ns=times)
+
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        send(1000)
+        send(1029)
+        with pytest.raises(Error, match=f"sealed, so version {START + 1} has no result"):
+            send(0)

@@ -148,8 +148,8 @@ TEST_F(BrowsingTest, WhatRetentionDeletedSaysSoAndRaisesNoEvent) {
   const auto events = get("/v1/events?from=1000").at("events").as_array();
   ASSERT_EQ(events.size(), 1);
   EXPECT_EQ(events[0].at("version"), 1614);
-  for (const char* target :
-       {"/v1/results/1050", "/v1/results/1050?or_earlier=true", "/v1/results/1398/groups/1"}) {
+  for (const char* target : {"/v1/results/1050", "/v1/results/1050?or_earlier=true",
+                             "/v1/results/1398/groups/1", "/v1/symbols?version=1050"}) {
     const auto error = get(target, 404);
     EXPECT_EQ(error.at("cause"), "deleted");
     EXPECT_THAT(error.at("reason").as_string().c_str(), HasSubstr("retention"));
@@ -166,6 +166,20 @@ TEST_F(BrowsingTest, WhatRetentionDeletedHasNoSizesThoughThePublisherShowedIt) {
     EXPECT_EQ(gaps(path + "?from=1000&to=1002"), "1000-1001 deleted; ");
   }
   EXPECT_EQ(get("/v1/sizes?from=1000&to=1002").at("sizes").as_array().size(), 1);
+}
+
+TEST_F(BrowsingTest, AResultThatComesJustAfterItsLookupWasNotYetThere) {
+  site.log.seal(1000);
+  site.publish(to_version(1000));
+  std::set<std::uint64_t> lookups;
+  site.log.on_query = [&](const wire::Query& query) {
+    if (query.from() == 1001 && lookups.insert(query.id()).second && lookups.size() == 2) {
+      site.log.decide(to_version(1001));
+    }
+  };
+  EXPECT_EQ(get("/v1/results/1001", 404).at("cause"), "not yet");
+  site.log.on_query = nullptr;
+  EXPECT_EQ(get("/v1/results/1001").at("version"), 1001);
 }
 
 TEST_F(BrowsingTest, DetailsBeginLaterIfWindowsReachOverAClosedMarket) {
