@@ -15,6 +15,7 @@
 #include "base/error.hpp"
 #include "system/folder_disk.hpp"
 #include "system/link_threads.hpp"
+#include "system/steady_now.hpp"
 #include "system/tcp_link.hpp"
 #include "system/tcp_listener.hpp"
 #include "system/thread_lane.hpp"
@@ -94,7 +95,7 @@ asio::ssl::context* SystemEnv::server_tls() {
   return parts_->server_tls ? &*parts_->server_tls : nullptr;
 }
 
-Instant SystemEnv::now() const { return std::chrono::steady_clock::now(); }
+Instant SystemEnv::now() const { return steady_now(); }
 
 UnixNanos SystemEnv::wall_clock() const { return std::chrono::system_clock::now(); }
 

@@ -5,6 +5,8 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 
+#include "system/steady_now.hpp"
+
 namespace comove::http {
 namespace {
 
@@ -13,7 +15,7 @@ namespace asio = boost::asio;
 /// If screens have been due for this long without a break, they take turns with the sockets.
 constexpr Duration kMaxNeglect = publisher::Audience::kPatience;
 
-Instant now() { return std::chrono::steady_clock::now(); }
+Instant now() { return steady_now(); }
 
 }  // namespace
 
