@@ -97,15 +97,21 @@ TEST_P(Zones, OneReturnsOnEmptyDisksAfterASurvivorHasRestarted) {
 TEST_P(Zones, TheLeadLeavesOneThatIsFarAndStaysAway) {
   prepare();
   far = zone_of.at(scenario.deployment.leader());
-  world.run_for(4s);
-  const std::string leader = scenario.deployment.leader();
-  EXPECT_NE(zone_of.at(leader), far);
-  EXPECT_FALSE(world.run_until([&] { return scenario.deployment.leader() != leader; }, 8s));
+  world.run_for(3s);
   // A slow sync could pass for a wait. Without those, nothing has time even to reach the far zone.
-  for (const NodeSpec& node : nodes) world.machine(node.name).conditions.lane_delay = 100us;
-  const Version from = scenario.now() + 1s;
-  world.run_for(9s);
+  std::map<std::string, Duration> delays;
+  for (const NodeSpec& node : nodes) {
+    delays[node.name] = std::exchange(world.machine(node.name).conditions.lane_delay, 100us);
+  }
+  world.run_for(1s);
+  const std::string leader = scenario.deployment.leader();
+  const Version from = scenario.now();
+  EXPECT_NE(zone_of.at(leader), far);
+  const auto has_moved = [&] { return scenario.deployment.leader() != leader; };
+  EXPECT_FALSE(world.run_until(has_moved, 8s));
   expect_every_version_within(35ms, from);
+  for (const auto& [name, delay] : delays) world.machine(name).conditions.lane_delay = delay;
+  EXPECT_FALSE(world.run_until(has_moved, 8s));
   far.clear();
   expect_recovery_and_promises(scenario);
 }
