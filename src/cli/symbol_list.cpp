@@ -117,6 +117,19 @@ bool is_listable(const std::string& cell) {
   return (is_plain_symbol(cell) || fits(cell, form)) && !is_label(cell);
 }
 
+/// Countries, sectors or ISINs. Some are symbols too, so those do not show it by themselves.
+bool are_traits(const Cells& cells) {
+  static const std::regex sure{
+      "US|USA|UK|GB|JP|CH|HK|CN|SEK|DKK|[A-Z]{2}[A-Z0-9]{9}[0-9]|ENERGY|TECHNOLOGY|FINANCE|"
+      "FINANCIALS?|BANKS|HEALTH( ?CARE)?|UTILITIES|INDUSTRIALS?|MATERIALS|TELECOMS?|"
+      "REAL[ _]?ESTATE|(CONSUMER|COMMUNICATION|INFORMATION)[A-Z _]*"};
+  static const std::regex unsure{"TECH|IT|DE|FR|NL|ES|SE|DK|NO|FI|BE|IE|CA|AU|IN|KR|TW|SG|BR|NOK"};
+  const auto count = [&](const std::regex& form) {
+    return std::ranges::count_if(cells, [&](const std::string& cell) { return fits(cell, form); });
+  };
+  return count(sure) > 0 && count(sure) + count(unsure) == std::ssize(cells);
+}
+
 /// Numbers after a symbol are values, unless one starts with 0 or has symbols in its column.
 bool may_be_listed(const Cells& cells, bool is_first) {
   std::set<std::string> listed;
@@ -130,7 +143,7 @@ bool may_be_listed(const Cells& cells, bool is_first) {
   if (!listed.empty() || is_first || (!codes.empty() && codes.begin()->starts_with('0'))) {
     listed.merge(codes);
   }
-  return listed.size() * 2 > cells.size();
+  return listed.size() * 2 > cells.size() && (is_first || !are_traits(cells));
 }
 
 bool is_name(const std::string& cell) {

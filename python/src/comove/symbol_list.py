@@ -34,6 +34,11 @@ NOT_HELD = re.compile("(?ai)^bm[ _.-]|bench|hedge|parent|proxy")
 FOREIGN = re.compile(NOT_HELD.pattern + "|currency|etf|index|sector")
 LABEL = re.compile("NYSE|NASDAQ|AMEX|ARCA|BATS|OTC|LSE|TSE|TSX|NSE|BSE|ASX|HKEX|XETRA|XNYS|XNAS|"
                    "XLON|USD|EUR|GBP|JPY|CHF|CAD|AUD|HKD|INR|CNY|LONG|SHORT|BUY|SELL")
+TRAIT = re.compile(
+    "US|USA|UK|GB|JP|CH|HK|CN|SEK|DKK|[A-Z]{2}[A-Z0-9]{9}[0-9]|ENERGY|TECHNOLOGY|FINANCE|"
+    "FINANCIALS?|BANKS|HEALTH( ?CARE)?|UTILITIES|INDUSTRIALS?|MATERIALS|TELECOMS?|"
+    "REAL[ _]?ESTATE|(CONSUMER|COMMUNICATION|INFORMATION)[A-Z _]*")
+TRAIT_OR_SYMBOL = re.compile("TECH|IT|DE|FR|NL|ES|SE|DK|NO|FI|BE|IE|CA|AU|IN|KR|TW|SG|BR|NOK")
 CODE = re.compile("[0-9]{4,6}")
 """As in Tokyo, Hong Kong and Shanghai."""
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
@@ -235,6 +240,12 @@ def _is_listable(cell: str) -> bool:
     return bool(is_symbol) and not LABEL.fullmatch(cell)
 
 
+def _are_traits(cells: tuple[str, ...]) -> bool:
+    """Countries, sectors or ISINs. Some are symbols too, so those do not show it by themselves."""
+    rest = [cell for cell in cells if not TRAIT_OR_SYMBOL.fullmatch(cell)]
+    return bool(rest) and all(map(TRAIT.fullmatch, rest))
+
+
 def _may_be_listed(cells: tuple[str, ...], is_first: bool) -> bool:
     """Numbers after a symbol are values, unless one starts with 0 or has symbols in its column."""
     listed = {cell for cell in cells if _is_listable(cell)}
@@ -244,7 +255,7 @@ def _may_be_listed(cells: tuple[str, ...], is_first: bool) -> bool:
         codes = {*filter(FIGURE.fullmatch, cells)}
     if listed or is_first or any(code.startswith("0") for code in codes):
         listed |= codes
-    return len(listed) * 2 > len(cells)
+    return len(listed) * 2 > len(cells) and (is_first or not _are_traits(cells))
 
 
 def _is_name(cell: str) -> bool:

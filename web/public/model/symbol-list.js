@@ -26,6 +26,12 @@ const LABEL = new RegExp(
   "^(NYSE|NASDAQ|AMEX|ARCA|BATS|OTC|LSE|TSE|TSX|NSE|BSE|ASX|HKEX|XETRA|XNYS|XNAS|XLON|" +
     "USD|EUR|GBP|JPY|CHF|CAD|AUD|HKD|INR|CNY|LONG|SHORT|BUY|SELL)$",
 );
+const TRAIT = new RegExp(
+  "^(US|USA|UK|GB|JP|CH|HK|CN|SEK|DKK|[A-Z]{2}[A-Z0-9]{9}[0-9]|ENERGY|TECHNOLOGY|FINANCE|" +
+    "FINANCIALS?|BANKS|HEALTH( ?CARE)?|UTILITIES|INDUSTRIALS?|MATERIALS|TELECOMS?|" +
+    "REAL[ _]?ESTATE|(CONSUMER|COMMUNICATION|INFORMATION)[A-Z _]*)$",
+);
+const TRAIT_OR_SYMBOL = /^(TECH|IT|DE|FR|NL|ES|SE|DK|NO|FI|BE|IE|CA|AU|IN|KR|TW|SG|BR|NOK)$/;
 /** As in Tokyo, Hong Kong and Shanghai. */
 const CODE = /^[0-9]{4,6}$/;
 const FIGURE = /^[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?$/;
@@ -256,10 +262,20 @@ function mayBeTicker(cell = "") {
 }
 
 /**
+ * Countries, sectors or ISINs. Some are symbols too, so those do not show it by themselves.
+ * @type {(cells: string[]) => boolean}
+ */
+function areTraits(cells) {
+  const rest = cells.filter((cell) => !TRAIT_OR_SYMBOL.test(cell));
+  return rest.length > 0 && rest.every((cell) => TRAIT.test(cell));
+}
+
+/**
  * Numbers after a symbol are values, unless one starts with 0 or has symbols in its column.
  * @type {(cells: string[], isFirst: boolean) => boolean}
  */
 function mayBeListed(cells, isFirst) {
+  if (!isFirst && areTraits(cells)) return false;
   const listed = cells.filter(isListable);
   const leads = isFirst && !["0", "1"].includes(cells[0]); // Rows may be numbered.
   const form = leads && cells.some((cell) => CODE.test(cell)) ? FIGURE : CODE;
