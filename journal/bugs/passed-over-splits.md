@@ -20,7 +20,7 @@ Otherwise the log's own returns from that time on are read, and the run fails if
 | An unended last row that is cut inside its ratio | Sent without its split | Held back, if it ends in a point, has no price, or leaves a move of over 15% |
 
 **Cost.** A split from before the input's prices takes two queries in each run, unless the log has it or is younger. A file that lists a missed split is refused until that row is left out, where this ended after 30 days.
-Without the view token, a split at or before a symbol's first price is refused also in a file that is fed again. A true move of over 1.2 times on the day of an announced split needs `--jumps keep`, and so do adjusted prices beside such a list of splits.
+Without the view token, a split at or before a symbol's first price is refused also in a file that is fed again. A true move of over 1.2 times on the day of an announced split needs `--jumps keep`, and so do adjusted prices beside such a list of splits, unless they are headed as adjusted closes.
 
 **Tests.** `tests/e2e/test_late_splits.py`, and `AStreamRefusesALateOneWhateverCameSince`.
 
@@ -28,6 +28,16 @@ Without the view token, a split at or before a symbol's first price is refused a
 
 **What the fix broke.** A tester (a model) then found these, which are mended and have tests there: a whole last row of `0.0` was held back after a true move;
 a restarted follower asked the log about every old row with a ratio; a second venue's first tick, or a fall on the next day, made a split late. It also still missed a split near a withdrawn one,
-one written as old for new, and most headings of a list of splits. A file with a late split and no new quote fails each time, and now says so.
+one written as old for new, and most headings of a list of splits.
 
-**Left.** In a symbol's only row, `1` that is cut from `1.5` looks whole. The run that has the whole row then fails, and names the split.
+The same tester found four more. Their tests are in the same file.
+
+| It showed | Cause | Fix |
+|---|---|---|
+| A vendor's next file states a late split, and has the earlier closes adjusted. Exit 0, and the log kept the move, as in 0.6.0 | The split was settled by the input's old prices, which need not be the log's | The log's change is compared with the input's, and the run fails if they differ by the split. That costs two queries in each run for each old split that the log lacks |
+| A reissued file with a late split and no new quote failed every run | Only a run that sent a quote stored its missed splits | They are added to the stored bookmark, and the next file's bookmark keeps them, up to 12 |
+| A README that speaks of splits, or a table with `lastSplitDate`, got its folder refused | Any line with those words was taken for headings | A cell with digits must stand below the date's heading, which is no sentence, and a company's last split does not count |
+| `adj_close` beside a list of splits was refused | The list was judged by itself | It is refused only beside a file of other prices |
+
+**Left.** In a symbol's only row, `1` that is cut from `1.5` looks whole. The run that has the whole row then fails, and names the split. The text is that of a whole row without a line end, on a day that truly fell by a third: `tests/bugs/test_unstated_ratios.py`.
+A reissue that is headed `adj_close` has its ratios ignored, so it is not compared with the log. Nor is one whose past the log cannot give.

@@ -1,11 +1,12 @@
 """A split that a row states is announced, is in the log, makes no move there, or fails its run."""
 
 import shutil
+import subprocess
 
 import pytest
 
 from e2e.test_unlike_bars import closes, date
-from support import LocalCluster, comove
+from support import BINARY, LocalCluster, comove
 from support.nodes import NodeCluster
 from support.planned import PlannedCluster
 from support.vendor_files import DAILY
@@ -152,3 +153,43 @@ def test_a_list_of_splits_is_refused_under_other_headings_too(tmp_path, table):
     (tmp_path / "splits.csv").write_text(table.format(date(10)) + "\n")
     done = comove("read", tmp_path, *DAILY, *RESCALE, check=False)
     assert done.returncode == 1 and "splits.csv" in done.stderr
+
+
+def test_a_reissued_files_late_split_fails_one_run_of_a_loop(cluster, tmp_path):
+    cluster.run("feed", prices(tmp_path / "a.csv", range(20)), *RESCALE)
+    late = closes(tmp_path / "b.csv", range(5, 15), 10, 1.5)
+    for end, code in (20, 1), (21, 0), (22, 0):
+        done = cluster.run("feed", late, "--after", "stored", *RESCALE, check=False)
+        assert done.returncode == code and "counts as a move" in done.stderr
+        cluster.run("feed", prices(tmp_path / "a.csv", range(end)), *RESCALE)
+    assert cluster.run("export", "quotes").stdout.count("\n") == 1 + 2 * 22
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("stored, code", [(prices, 1), (closes, 0)])
+def test_adjusting_stored_closes_hides_no_late_split(cluster, tmp_path, is_stream, stored, code):
+    cluster.run("feed", stored(tmp_path / "a.csv", range(12)), *RESCALE)
+    path = closes(tmp_path / "b.csv", range(14))
+    path.write_text(text := path.read_text().replace(f",1\n{date(10)},B", f",1.5\n{date(10)},B"))
+    source = ["-", "--follow"] if is_stream else [path]
+    command = [BINARY, "feed", *source, "--after", "stored", *RESCALE, "--cluster", cluster.file]
+    done = subprocess.run(command, input=text, capture_output=True, text=True, timeout=120)
+    assert done.returncode == code == ("comes after the price" in done.stderr), done.stderr
+
+
+@pytest.mark.parametrize("text", [
+    "# Closes\n\nPrices are adjusted for splits, and sorted by date.\nMade by us, in 2024.\n",
+    "symbol,name,lastSplitFactor,lastSplitDate\nA,Acme,2:1,2001-07-19\n"])
+def test_a_file_that_only_speaks_of_splits_is_skipped(tmp_path, text):
+    closes(tmp_path / "a.csv", range(15))
+    (tmp_path / "about.txt").write_text(text)
+    comove("read", tmp_path, *DAILY)
+
+
+@pytest.mark.parametrize("name", ["a.csv", "z.csv"])
+def test_only_adjusted_closes_can_do_without_their_folders_splits(tmp_path, name):
+    (tmp_path / "splits.csv").write_text(f"symbol,ex_date,split_ratio\nA,{date(10)},3:2\n")
+    path = closes(tmp_path / name, range(15))
+    assert "lists splits" in comove("read", tmp_path, *DAILY, check=False).stderr
+    path.write_text(path.read_text().replace("close", "adj_close"))
+    comove("read", tmp_path, *DAILY)

@@ -113,13 +113,19 @@ std::string to_cursor(const Bookmark& bookmark) {
     open.insert(0, words);
     ++opened;
   }
-  std::string missed{bookmark.missed_splits.empty() ? "" : kMissed};
-  for (const std::uint32_t hash : bookmark.missed_splits) missed += fmt::format(" {:x}", hash);
+  const std::string missed = with_missed("", bookmark.missed_splits);
   return fmt::format(
       "{} {} {} {} {} {} {:x} {:x} {:x} {:x} {} {}{} {:x}{}{}", kFormat, count(bookmark.floor),
       count(bookmark.after), bookmark.left_out, bookmark.quotes, bookmark.shift.count(),
       bookmark.opening, bookmark.digest, bookmark.loose_opening, bookmark.loose_digest,
       bookmark.delay.value_or(0s).count(), opened, open, untraced, stretches, missed);
+}
+
+std::string with_missed(std::string_view cursor, std::span<const std::uint32_t> splits) {
+  std::string text{cursor.substr(0, std::min(cursor.find(kMissed), cursor.find(kAside)))};
+  if (!splits.empty()) text += kMissed;
+  for (const std::uint32_t hash : splits) text += fmt::format(" {:x}", hash);
+  return text;
 }
 
 std::string with_aside(std::string_view cursor, const Aside& aside) {
@@ -147,7 +153,6 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) 
   // Releases before 0.5 wrote no more.
   words >> bookmark.loose_opening >> bookmark.loose_digest;
   if (format == kFormat) {
-    bookmark.missed_splits = parse_missed(cursor);
     bookmark.delay = Duration{read_number(words)};
     bookmark.open.resize(std::min<std::size_t>(read_number(words), kMaxOpen));
     for (OpenQuote& quote : bookmark.open) {
@@ -162,6 +167,7 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) 
   for (std::uint64_t first = 0, size = 0; words >> first >> size;) {
     bookmark.unstored.add(first, first + size);
   }
+  bookmark.missed_splits = parse_missed(cursor);
   bookmark.aside = parse_aside(cursor);
   if (has_sites && format == kFirstFormat) {
     bookmark.left_out = bookmark.quotes - std::min(bookmark.quotes, bookmark.unstored.size());

@@ -91,6 +91,8 @@ struct Bookmark {
 std::string to_cursor(const Bookmark& bookmark);
 /// The cursor's own bookmark stays word for word.
 std::string with_aside(std::string_view cursor, const Aside& aside);
+/// The same, with these in place of its missed splits. It drops an aside.
+std::string with_missed(std::string_view cursor, std::span<const std::uint32_t> splits);
 
 /// Nothing if the cursor is another program's, or covers no quote. Until release 0.5.0 a cursor
 /// could come from another log, which may since have lost its quotes. So if the cluster

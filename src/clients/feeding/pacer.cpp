@@ -97,7 +97,7 @@ void Pacer::run(const std::stop_token& stop) {
     splits_.announce_rest(schedule_.shift);
   }
   const bool has_begun = is_resumed_ || feed_.totals().sent != 0;
-  has_left_out_ |= has_begun && has_newly_missed_splits();
+  has_left_out_ |= has_newly_missed_splits();
   if (!is_cut_off()) store_left_out();
   feed_.flush();
   if (is_cut_off() || (has_begun && has_held_back())) {
@@ -107,10 +107,7 @@ void Pacer::run(const std::stop_token& stop) {
   }
   if (!has_begun) {
     withdraw();
-    // No bookmark is stored that could spare the next run.
-    if (!has_newly_missed_splits()) return;
-    throw Error(
-        "a split came too late, and counts as a move; leave out its row, or give --jumps keep");
+    return fail_for_earlier_runs(lost);
   }
   // To play a source again once it is over is to play it anew, with another shift.
   if (has_bookmarks && schedule_.pace == Pace::kClock) {
@@ -149,6 +146,17 @@ bool Pacer::has_newly_missed_splits() const {
   return std::ranges::any_of(splits_.missed(), [&](std::uint32_t hash) {
     return !inherited_ || std::ranges::count(inherited_->missed_splits, hash) == 0;
   });
+}
+
+std::vector<std::uint32_t> Pacer::missed_splits() const {
+  std::vector<std::uint32_t> all{splits_.missed().begin(), splits_.missed().end()};
+  if (!inherited_) return all;
+  for (const std::uint32_t hash : inherited_->missed_splits) {
+    if (all.size() < Bookmark::kMaxMissedSplits && std::ranges::count(all, hash) == 0) {
+      all.push_back(hash);
+    }
+  }
+  return all;
 }
 
 /// A line that goes on may be correcting what it sent, or completing its last window.
@@ -565,7 +573,7 @@ std::string Pacer::cursor() const {
   bookmark.after = after_;
   bookmark.left_out = ledger_.left_out();
   bookmark.unstored = unstored_;
-  bookmark.missed_splits = splits_.missed();
+  bookmark.missed_splits = missed_splits();
   return to_cursor(bookmark);
 }
 
@@ -584,7 +592,8 @@ void Pacer::store_left_out() {
   if (aside.since_bookmark == wire::Floor::NOTHING && stored->aside) {
     aside.since_bookmark = stored->aside->since_bookmark;
   }
-  feed_.send_numbered({}, {}, with_aside(feed_.stored_cursor(), aside),
+  feed_.send_numbered({}, {},
+                      with_aside(with_missed(feed_.stored_cursor(), missed_splits()), aside),
                       Placing{0, stored->quotes, true});
 }
 

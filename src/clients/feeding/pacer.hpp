@@ -138,6 +138,8 @@ class Pacer {
   bool has_held_back() const;
   /// Whether the log lacks splits of the source for which no earlier run has failed.
   bool has_newly_missed_splits() const;
+  /// Earlier runs' too, since a loop over files comes back to each.
+  std::vector<std::uint32_t> missed_splits() const;
   /// Ends a run that has not brought the rest of what the line has had.
   void withdraw();
   std::uint64_t excused_late_quotes();

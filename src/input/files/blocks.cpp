@@ -5,6 +5,7 @@
 #include "files/csv.hpp"
 #include "files/file_name.hpp"
 #include "files/header.hpp"
+#include "files/headings.hpp"
 #include "files/last_row.hpp"
 
 namespace comove {
@@ -28,6 +29,14 @@ std::optional<Block> BlockReader::next(std::string buffer) {
     }
   }
   return std::nullopt;
+}
+
+void BlockReader::check_split_list() const {
+  if (split_list_.empty() || !has_unadjusted_) return;
+  throw Error(
+      "{}: lists splits, which are read only under the headings of quotes; give it those, or "
+      "give --jumps keep if the prices are adjusted",
+      split_list_);
 }
 
 std::optional<Block> BlockReader::open_file(std::string& buffer) {
@@ -54,17 +63,18 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
     // A folder or an archive often holds a README, checksums or a list of names beside its data.
     const std::string why = fmt::format("{}: {}", name, why_no_header(start, options));
     if (!input_.is_member() || has_rows_of_prices(start, options)) throw Error("{}", why);
-    if (options.jumps != JumpRule::kKeep && lists_splits(name, start, options)) {
-      throw Error(
-          "{}: lists splits, which are read only under the headings of quotes; give it those, or "
-          "give --jumps keep if the prices are adjusted",
-          name);
-    }
+    if (options.jumps != JumpRule::kKeep && lists_splits(name, start, options)) split_list_ = name;
+    check_split_list();
     file_ended_ = true;
     report_.skip(Skip::kFile, 1, why);
     return std::nullopt;
   }
   Layout layout = choose_layout(name, input_.is_member(), *header, options);
+  has_unadjusted_ |= std::ranges::any_of(layout.series, [&](const auto& series) {
+    return series.bid >= header->keys.size() ||
+           !is_among(header->keys[series.bid], {headings::kAdjusted});
+  });
+  check_split_list();
   if (layout.has_daily_ids && input_.is_member() && std::filesystem::exists(path_)) {
     layout.symbology = symbology_beside(name);
   }

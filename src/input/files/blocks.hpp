@@ -38,6 +38,7 @@ class BlockReader {
 
  private:
   std::optional<Block> open_file(std::string& buffer);
+  void check_split_list() const;
   ReadOptions open_lobster(const std::string& book);
   std::shared_ptr<const Symbology> symbology_beside(const std::string& file);
   void read_rows(std::string& text, bool is_start);
@@ -52,6 +53,9 @@ class BlockReader {
   Copies copies_;
   std::shared_ptr<const Layout> layout_;
   bool file_ended_ = true;
+  /// A file of splits that was skipped, which only adjusted prices can do without.
+  std::string split_list_;
+  bool has_unadjusted_ = false;
   /// The start of a row that the last block did not finish.
   std::string carried_;
   /// While a LOBSTER message file is open: its book file.

@@ -176,18 +176,24 @@ bool has_rows_of_prices(std::string_view start, const ReadOptions& options) {
 
 bool lists_splits(std::string_view file, std::string_view start, const ReadOptions& options) {
   const auto is_split = [](std::string_view text) {
-    return heading_key(text).find("split") != std::string::npos;
+    // A table of companies may have each one's last split, however old.
+    const std::string key = heading_key(text);
+    return key.find("split") != std::string::npos && !key.starts_with("lastsplit");
   };
   const auto is_date = [](std::string_view text) { return heading_key(text).ends_with("date"); };
   const bool is_named = is_split(file.substr(file.rfind('/') + 1));
   if (!is_text(start)) return false;
   for (std::size_t line = 0; line <= kMaxTitleRows && start.find('\n') != start.npos; ++line) {
     const Row row = first_row(start.substr(0, start.find('\n') + 1), options);
+    start.remove_prefix(start.find('\n') + 1);
     if (row.size() > 1 && std::ranges::any_of(row, is_date) &&
         (is_named || std::ranges::any_of(row, is_split))) {
-      return true;
+      const Row below = first_row(start, options);
+      for (std::size_t at = 0; at < std::min(row.size(), below.size()); ++at) {
+        const bool is_prose = std::ranges::count(row[at], ' ') > 2 && !starts_with_digit(below[at]);
+        if (is_date(row[at]) && has_digit(below[at]) && !is_prose) return true;
+      }
     }
-    start.remove_prefix(start.find('\n') + 1);
   }
   return false;
 }

@@ -172,14 +172,15 @@ void JumpCheck::take_next(const Batch& row, Census& census) {
   }
 }
 
-/// A stream's old rows spare the log the question about each ratio that they do not follow.
-void JumpCheck::pass_stored(Series& series, const Quote& row, double price, Census& census) {
+/// A stream's old rows settle each ratio that they do not follow, as a file's do.
+void JumpCheck::pass_stored(Series& series, const Quote& row, double price, Census& census) const {
   const EarlierPrice from = std::exchange(series.passed, {row.time, price});
   const auto found = census.stated_splits().find(census.name_of(row.symbol));
   if (from.price == 0 || found == census.stated_splits().end()) return;
   const double moved = price / from.price;
   const double ratio = stated_ratio(found->second, from.time, row.time, moved);
   if (ratio != 0 && !follows_split(moved, ratio)) {
+    check_reissue(series, {found->first, row.time, ratio}, from.time, moved);
     series.symbol->add_settled({from.time, row.time, ratio});
   }
 }
@@ -270,6 +271,9 @@ double JumpCheck::take_stated(const Series& series, const Change& change, Census
   const UnixNanos until = change.row.time;
   for (auto next = stated.upper_bound(after); next != stated.end() && next->first <= until;
        ++next) {
+    if (series.earlier) {
+      check_reissue(series, {symbol, until, next->second}, after, change.price / change.from.price);
+    }
     series.symbol->add_settled({after, until, next->second});
   }
   if (is_stream_) {  // It has no end.

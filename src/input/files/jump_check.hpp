@@ -90,7 +90,7 @@ class JumpCheck {
   double price_of(const Quote& row, const Census& census) const;
   Series& series_of(const Quote& row, double price, Census& census);
   void load_earlier();
-  static void pass_stored(Series& series, const Quote& row, double price, Census& census);
+  void pass_stored(Series& series, const Quote& row, double price, Census& census) const;
   void take_repeat(Series& series, const Quote& row, double price, Census& census);
   /// The ratio of the split that the log has for the change, or 0. Throws UnclearBar if a new price
   /// belies it.
@@ -113,6 +113,9 @@ class JumpCheck {
   void settle_passed(const StatedSplit& split, const Symbol& symbol) const;
   void settle_stored(const StatedSplit& split, const Symbol& symbol, const StoredSymbol& stored,
                      Census& census) const;
+  /// For a change that the log has too. Throws Error if only this input has it adjusted.
+  void check_reissue(const Series& series, const StatedSplit& split, UnixNanos after,
+                     double moved) const;
   /// True if it may.
   static bool holds_as_move(const StoredMoves& moves, double ratio);
 

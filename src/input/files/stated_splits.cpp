@@ -146,6 +146,24 @@ void JumpCheck::settle_stored(const StatedSplit& split, const Symbol& symbol,
   if (logged.empty()) census.report().note(describe(split) + " makes no move in the log");
 }
 
+void JumpCheck::check_reissue(const Series& series, const StatedSplit& split, UnixNanos after,
+                              double moved) const {
+  const auto is_the_split = [&](double change) {
+    return std::abs(log_size(change) - log_size(split.ratio)) < log_size(split.ratio) / 4;
+  };
+  // A ratio that row after row repeats is no split, and would cost a query for each.
+  if (!options_.stored_moves || series.symbol->has_settled(after, split.ratio) ||
+      follows_split(moved, split.ratio) || is_the_split(moved) ||
+      !logged_near(*series.stored, split, after).empty()) {
+    return;
+  }
+  const auto changes = options_.stored_moves(split.symbol, split.time).changes;
+  for (const double change : changes.value_or(std::vector<double>{})) {
+    if (!differ(change, moved)) return;
+    if (is_the_split(change / moved)) throw late_split(split);
+  }
+}
+
 bool JumpCheck::holds_as_move(const StoredMoves& moves, double ratio) {
   return !moves.changes || std::ranges::any_of(*moves.changes, [&](double change) {
     // Some vendors write old shares for new.
