@@ -1,5 +1,6 @@
 """A line that asks for every version's result ends well only if it gets them."""
 
+import contextlib
 import dataclasses
 import time
 
@@ -7,6 +8,7 @@ import pytest
 
 from comove import Cluster, Error, Feed, Views, publishers
 from support import LocalCluster, wait_for
+from support.bugs import known_bug, promised
 from support.cluster import frozen
 from support.nodes import NodeCluster
 
@@ -97,3 +99,18 @@ def test_finish_fails_for_history_that_comes_after_its_versions(tmp_path):
         send(1029)
         with pytest.raises(Error, match=f"sealed, so version {START + 1} has no result"):
             send(0)
+
+
+@known_bug("late middle")
+def test_finish_fails_if_the_middle_of_its_history_was_sealed_empty(tmp_path):
+    def send(seconds):
+        with Feed(cluster.file, every_version=True) as feed:
+            feed.send_many(["A"] * len(seconds), [100 + n for n in seconds],
+                           times_ns=[(START + n) * 10**9 for n in seconds])
+
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        send([*range(30), *range(1000, 1030)])
+        with contextlib.suppress(Error):
+            send([*range(1060)])
+            with promised():
+                raise AssertionError("finish() returned")
