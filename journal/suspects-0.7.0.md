@@ -11,7 +11,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | `replace --gone` of a gateway that is only cut off; two processes under one name (N7) | Impossible | A dead gateway and a cut-off one are equally silent. The first must be replaceable without a leader, or the log stays stopped. `tests/bugs/test_gone_gateway.py` lost a quote in 4 runs of 4. Two processes under one name were not tried. |
 | A restore with lost entries voids cursors and twins' numbers; a single gateway stops at any loss (N9) | Not a bug | Nothing says what a damaged entry held, and each case ends in a refusal: `test_lost_entries.py`. |
 | Ways past those refusals | Fixed | [Running producers](bugs/producer-runs-on-through-a-loss.md), [damaged copies](bugs/damaged-copies-hide-their-loss.md), [mixed releases](bugs/newer-found-hides-a-loss.md) |
-| A folder that lost `vote` and `roster` is taken for the peers' log | Fixed, but open if it restarts at once | It overwrote them in 4 runs of 4: [the entry](bugs/nameless-folder-overwrites-a-log.md). |
+| A folder that lost `vote` and `roster` is taken for the peers' log | Fixed | At its start, after a restart, and in a restore: [the entry](bugs/nameless-folder-overwrites-a-log.md). |
 | Histories that parted under 0.4.0 | Not tried | |
 | A backup of a gateway that is being refilled claims too much | Not a bug, by reading | L6 is about `ready` gateways. Such a folder reports the entries before its checkpoint as lacking, and now [cannot lead unrestored](bugs/damaged-copies-hide-their-loss.md). |
 | Replicas prune twins' ranks at different times | Not shown | The 671 tests of simulated clusters, which compare checkpoints with a replay, passed. No run was aimed at it. |
@@ -20,17 +20,17 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | With a zone away, a restart stops the log; two at once wait for all | Not a bug | Promise Z4; `Excused.TwoThatRestartAtOnceWaitForAll`. |
 | A cut-off zone returns as a survivor fails | Fixed | [Pledges](pledges.md); `Excused.TheyStandInForOneOfTheRestThatFailedBeforeTheyReturned`. |
 | A power cut can halt a single gateway | Not a bug, by reading | Promise L8. A hole before sound entries may be unsynced or damaged, so it refuses. |
-| An interrupted `found --restore` | Fixed | [Bug 218](bugs/218-interrupted-restore-cannot-go-on.md), and [a change of leader in it](bugs/restore-sets-its-source-aside.md) |
+| An interrupted `found --restore` | Fixed | [Bug 218](bugs/218-interrupted-restore-cannot-go-on.md), [a change of leader in it](bugs/lossy-restore-lost-its-leader.md), and [older copies that go on meanwhile](bugs/restore-left-its-source-behind.md) |
 | Three empty folders of five start, with two excused | Not a bug | Both holders of the pledge have every entry: `Excused.TheirEmptyDisksDoNotKeepAThirdFromBeingRefilled`. The manual says so. |
 | `status` does not name `found` beside seatless gateways | Fixed | Commit b8899de6; not run again. |
 | A zone lost while a newcomer copies | Fixed | `InZones.AZoneThatIsLostWhileANewcomerHasNoVoteIsExcused` |
-| An unfit gateway blocks recalls, and its own replacement | Recalls are gone; the rest was not tried | [Pledges](pledges.md) |
+| An unfit gateway blocks recalls, and its own replacement | Recalls are gone; the rest is not a bug | [Pledges](pledges.md); `Replacing.AReplicaThatCannotSaveOrSealCanBeReplaced` |
 | After an `add` that seated nobody, nodes need all three | Fixed | [The entry](bugs/majority-of-the-file.md) |
 | `audit` is silent on what retention has cut | Fixed | `Users.AReadOfTheTrailSaysWhatRetentionHasCut` |
 | 0.5.0's `settings --apply` clears `list_reach` | Fixed | [Bug 223](bugs/223-old-client-made-wrong-windows.md) |
 | The backup of an unlimited gateway that was refilled clears cursors | Fixed | `BackupStarts.NorInAReplicaWithoutLimitsThatWasRefilledFromOthers` |
-| `status` never counts list views as stalled | Not tried | True by reading: `StallWatch` knows only whole-market views. |
-| `/v1/sizes` serves deleted versions; a full catalog holds the loop; the lead moves under overload; a seatless gateway misdirects clocks; `up` with a read-only folder; retention by days | Not tried | |
+| `status` never counts list views as stalled | Fixed | [The bug](bugs/status-missed-stalled-lists.md) |
+| `/v1/sizes` serves deleted versions; a full catalog holds the loop; the lead moves under overload; a seatless gateway misdirects clocks; `up` with a read-only folder; retention by days | The first and last were not shown; the rest were not tried | In one run on real processes, `retention_days = 1` dropped a segment of three days ago and kept one of 75 minutes ago. Sizes and results, both read before, then both said `deleted`. |
 | **Sites and sealing** | | |
 | A site's line that ends with late quotes is not owed | Fixed | Shown on real processes, and in two more ways in the simulator. [Entry](bugs/ended-line-at-a-site-unnamed.md); `TheLateQuoteOfALineThatHasEndedIsNotLeftOutUnnamed` and the two after it |
 | A site that is added later has no copy of earlier splits | Fixed | After a restore, a correlation was 0.08 for 0.94. [Entry](bugs/later-site-lacks-a-split.md), which says what is left; `test_so_does_a_site_that_was_added_after_the_split` |
@@ -61,21 +61,21 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A price cut in its decimals is stored (N5) | Impossible | `412.2` is a whole last row, or the start of `412.25`. Refusing would refuse every file without a last line end. `tests/bugs/test_cut_price.py` |
 | One time of long bars, or a regularly thin symbol, counts at other times (N13) | Impossible | At a step of 60 s, a bar of 14:30 counted at 14:30 alone, and at 15:30 in its file. It is also one minute's close, which programs send as it comes. `tests/bugs/test_excerpts.py` |
 | The order of equal times depends on other rows | Impossible | Rows of one time are the same text in either order, and most files are oldest first. Same test. |
-| An empty side's meaning depends on other rows | Not tried | |
+| An empty side's meaning depends on other rows | Not a bug | Two one-sided rows alone were carried forward, and after three whole rows they were skipped. The report said so each time, as the manual does. |
 | An expiry in a path is taken for the day | Impossible | `ES_2024-12-20/q.csv` is named as a day's file is. The report says where the date came from. Same test. |
-| Bars stamped a step apart go unseen | Partly fixed; the rest not tried | `--in-order` now ends with that check, which it had passed over. That has no test of its own. |
-| `--follow` guesses from the first row, and checks only 2 MiB | Not tried | |
+| Bars stamped a step apart go unseen | Partly fixed; daily bars not tried | `test_bars_that_are_stamped_a_bar_apart_fail_the_run`, also with `--in-order` |
+| `--follow` guesses from the first row, and checks only 2 MiB | Fixed for bars and clocks | [follower-misplaces-rows](bugs/follower-misplaces-rows.md). Rows beyond 2 MiB were not tried. |
 | One in nine odd files is misread | Not seen | Of 321 resaved quote files, 210 were read as their sample and 44 refused. The other 67 had a symbol, cell or column changed. Mixed series and clocks were not tried. |
 | TAQ conditions are ignored; Databento's closing quote | Not a bug | A quote of condition `N` was used, as the manual says. No promise filters quotes. Databento was not tried. |
 | An unheaded table's values are read as symbols | Fixed | [values-read-as-symbols](bugs/values-read-as-symbols.md) |
 | More files need a flag (N14); lz4 with an empty frame; a digit under `type` | Not a bug, by reading | Each is a refusal with its remedy, and stores nothing. |
 | Plain `feed` refuses a jump that `comove split` has announced, or names another ratio | Fixed | `test_a_split_that_a_person_has_announced_stops_no_run` |
-| An unstated split of 12, 16 or 35 is rounded | Open, after an attempt that did more harm | [rare-ratio-rounded](bugs/rare-ratio-rounded.md). It gave 0.07 for 0.89. |
+| An unstated split of 12, 16 or 35 is rounded | Fixed | It is refused: [rare-ratio-rounded](bugs/rare-ratio-rounded.md) |
 | `replay --symbols-file` takes symbols over 64 bytes | Fixed | "a symbol of over 64 bytes" in `tests/traces/lists/cases.json` |
 | Only the later of two logs finds a split | Fixed | [splits-between-logs](bugs/splits-between-logs.md) |
 | A true second split is ignored | Not seen | Two of 2:1, five days apart, gave 0.885 for 0.885. Not tried: a move that hides one, and a second line over 30 days late. |
 | An unannounced or late split is a move for good (N5, N15) | Impossible; its silence is fixed | A sealed result never changes, and a split that nobody states is the same prices as a fall. A stated one now fails its run: [late-split-row](bugs/late-split-row-called-rescaled.md). |
-| A restore drops later splits; exports by 0.5.0 omit them | Not tried | |
+| A restore drops later splits; exports by 0.5.0 omit them | Not a bug; 0.5.0 not tried | A split after the backup was lost with its rows, as the manual says. Feeding the file again brought it back, and the window equalled the file's. |
 | Rows that a line's log of 0.5.0 has lost are not sent again | Not a bug, by reading | They are not called stored: `test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from`. |
 | A followed pipe drops rows under the floor (N10) | Not a bug | It left out 10 of 15, said so and exited 1. None was acknowledged. |
 | `--live-from` plays a finished file anew | Not a bug | That is what it is asked to do, at new times. `test_a_paced_file_that_reached_its_end_plays_again` |
@@ -85,9 +85,9 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | Without the view token, `feed` checks no results or jumps | Fixed for stated splits | [stated-split-without-the-view-token](bugs/stated-split-without-the-view-token.md). An unstated jump at a file's start still gets only a warning that nothing was checked. |
 | Twins that return after their line lost its place get their own floor | Fixed, by reading | [208](bugs/208-retired-twins-heed-own-floor.md) |
 | A twin's cursor without quotes is dropped | Fixed | `ATwinsCursorWithoutQuotesIsStoredUnlessThatTwinIsBehind` |
-| Rows refused for a full table or as too old are "stored before" after a kill | Fixed | With 530,000 symbols and a kill, the next run exited 1 with 5,712 refused. `tests/e2e/test_feed_histories.py` has old rows. |
+| Rows refused for a full table or as too old are "stored before" after a kill | Fixed | `tests/e2e/test_feed_histories.py` has both. |
 | `--from-start` of one batch repeats the cursor | Fixed | `test_a_file_that_was_sent_from_its_start_again_goes_on_within_its_last_time` |
-| A large file changes between its two passes | Fixed in the code; not tried | [held-back-row](bugs/held-back-row-stops-a-folder.md). No test replaces such a file. |
+| A large file changes between its two passes | Fixed | [The entry](bugs/large-file-overwritten-in-its-second-pass.md) |
 | `feed - < file` skips the check for a writer | Fixed | `test_a_file_on_standard_input_is_checked_for_a_writer` |
 | A live line waits behind a fed file; a fast file outruns screens; the bound on line names | Not tried | |
 | **List views** | | |
@@ -98,14 +98,14 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A faulty correlator or judge; groups need not be largest | Not tried | |
 | Room for list views is only estimated; one can delay another | Not tried | |
 | A question about a list's group copies the tape | Not tried | |
-| Changing a list view may skip a version | Open | 443 changes during fed files, on a saturated machine, left 3 gaps of 2 versions. `tests/bugs/test_changed_list.py`. No fix has been tried. |
-| At long steps a change waits; a fed file stops waiting for stalled lists | Not tried | |
-| A new definition answers versions before its `first_version` | Fixed for live versions but the newest; open for that one and for fed files | `ListViews.AChangedListAnswersEarlierVersionsOnlyIfTheyAreInTurn`; `tests/bugs/test_changed_list.py` |
+| Changing a list view may skip a version | Fixed | `ChangedLists.SkipNoVersionThatAwaitedItsResult` |
+| At long steps a change waits; a fed file stops waiting for stalled lists | The second is fixed; the first was not tried | [The bug](bugs/fed-file-skipped-list-versions.md). Pauses of 3 and 12 s, and restarts, left no gap. |
+| A new definition answers versions before its `first_version` | Fixed | `tests/e2e/test_changed_list.py` |
 | `clamped` counts an emerging view's earlier window | Not a bug, by reading | Both windows make its edges. concepts.md now says so. |
 | One-version `not kept` skips on views that are dropped and made again | Not tried | A tester's 61 streams had no wrong skip, but those within 2 s of a change were not judged. |
 | A GET differs from the PUT just confirmed | Not reproduced | 60 pairs at two publishers were equal, with no change of settings. |
-| Resuming 25 versions back skips some as `not kept` | Not a bug | Seen again: 11 were announced, and the stream was unbroken. api.md says that a list view starts with its last 16; its table of skips now does too. |
-| A publisher cut off for 17 to 64 steps skips a list's versions | Not tried | By reading, the same bound of 16. |
+| Resuming 25 versions back skips some as `not kept` | Fixed | `ListsTest.AScreenResumesAsFarBackAsInTheWholeMarket` |
+| A publisher cut off for 17 to 64 steps skips a list's versions | Its cause is fixed; not tried | The same bound is now 64. |
 | A stream stays stale after the market takes its name | Fixed | `test_a_stream_is_closed_when_the_market_takes_its_views_name` |
 | A removed market view's name gets 409 | Not a bug | A tester saw it last. It is a refusal, and that name still serves the view's history. api.md now says "or has had it". |
 | A list that is dropped before any result gets `no such view` | Not a bug | Seen. It has no history, and `replay --view` computes its versions. |
@@ -116,7 +116,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A market view hides `energy@user:ann` | Fixed | bugs/market-view-shadowed-a-users-list.md |
 | A starting publisher gives `?views=` 503 | Fixed | `test_a_starting_publisher_accepts_a_stream_of_several_views` |
 | N17: `late_quotes` of a site's version | Fixed earlier; not rerun | bugs/site-version-in-parts-counted-once.md |
-| N17: replay's `quiet` omits names without a slot | Not tried | Bug 229 fixed the false `quiet`. |
+| N17: replay's `quiet` omits names without a slot | Impossible, by reading | It happens only without the quotes, with seals that do not list the quiet. A name quoted at an unchanged price and one not quoted then leave the same seals. `test_seals_that_do_not_name_the_quiet_make_no_quoted_name_quiet` |
 | N18: a share's history starts at its `first_version` | Fixed where it answered wrongly | The hidden part was no gap. `test_a_share_does_not_open_the_lists_that_the_view_had_before` |
 | N18: a restore undoes revocations; a crash loses audit lines | Fixed earlier; not rerun | Bug 213; bugs/audit-line-apart-from-its-change.md |
 | **Events, users and positions** | | |
@@ -127,27 +127,27 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | The drill's unsupported `formed` after all judges restarted | Its likely cause is fixed | [A new judge has the earlier windows](bugs/new-judge-lost-events.md). The drill was not run again. |
 | A group with just over half its members loses its id | Fixed | `Naming.LeavesTheIdWithMostOfTheMembersThoughManyJoinThem` |
 | An emerging view's `clamped` counts the earlier window | Not a bug, by reading | Both windows decide its edges. concepts.md now says so. |
-| Events and `rests_on` against an independent calculation, followers, a step of a day, the slot limit | Not tried | |
+| Events and `rests_on` against an independent calculation, followers, a step of a day, the slot limit | `rests_on` is fixed; the rest was not tried here | [The bug](bugs/long-horizon-had-no-rests-on.md) |
 | Shorts under the longs' symbols; a cut-off export | Fixed | [Two checks](bugs/positions-lost-two-checks.md) |
 | N20: odd positions count only if confirmed | Not a bug | It asks, and adds nothing unasked (`web/test/positions.test.js`). |
 | A confirmed layout hides a new multiplier | Fixed | [The bug](bugs/layout-hid-a-new-multiplier.md) |
 | The editor keeps a removed reader's `manage:` share | Fixed | [The bug](bugs/editor-kept-a-removed-reader.md) |
-| An expired session leaves its view on the page; remembered positions outlast a revocation or a change of user | The second is open; no fix was tried | `tests/bugs/test_next_user.py`. The first is so by reading. |
+| An expired session leaves its view on the page; remembered positions outlast a revocation or a change of user | Fixed | `tests/browser/test_next_user.py`. A token of 26 s cleared its page too. |
 | A dropped shared view ends all of a `subscribe_many` | Not tried | Seen once by a tester, as an error and not a wrong answer. |
 | One key and token for all nodes; any address; no encryption on disk | Not a bug, by reading | Nothing else is promised (security.md, Certificates). |
-| A loopback cluster is open to local users, and its `pass` follows from its id | Not tried | The first is its definition. By reading, the second still holds for someone with a link of 0.5.0. |
+| A loopback cluster is open to local users, and its `pass` follows from its id | The second is open; no fix was built | `tests/bugs/test_derived_pass.py` |
 | A restore undoes revocations (also N18) | Fixed | [Bug 213](bugs/213-restore-revives-access.md) |
 | A cut-off node goes by credentials since revoked | Not tried here | It cannot know of a revocation. It serves nothing private (`Revoked.NothingPrivateIsServedTwoSecondsLater`), and to refuse quotes would stop every cut-off site. |
 | Removal at the provider leaves a session; a changeable `user_claim` | Not tried | security.md has the operator revoke, and the default claim is `sub`. |
 | A crash, or a late commit, loses a change's audit line (also N18) | Fixed for views, tokens and sign-outs | [The bug](bugs/audit-line-apart-from-its-change.md). A crash can still lose the newest other lines, which was not tried. |
-| Splits and retirements are audited before they are accepted; a refused `audit` writes 100 lines | Not tried | |
+| Splits and retirements are audited before they are accepted; a refused `audit` writes 100 lines | Fixed | [The bug](bugs/refused-change-read-as-made.md) |
 | Metrics count private views; health checks skip the Host check; `read_all_books` does nothing | Not a bug, by reading | No name or symbol shows (`test_no_query_command_or_metric_reveals_a_private_view`), and the right opens nothing (`Rights.ReadingAllBooksOpensNoViewAndChangesNothing`). |
 | A new token with a revoked one's name owns its views | Not a bug, by reading | It takes the node token, and is how a token is renewed (security.md). |
 | Named tokens share one pool of seats | Not tried | By reading it is so: 4,096 links with a valid token make a gateway refuse others. |
 | A stream's `hidden_until` is fixed when it opens | Not tried here | See [bug 233](bugs/233-unshared-reader-gets-the-new-list.md): each message is now checked as it is sent. |
 | N18: a share's history starts at its `first_version` | Not a bug, by reading | It keeps earlier lists private. [The hidden part is a gap](bugs/shared-history-had-no-gap.md). |
 | N19: 400 for odd parameters, a foreign `Origin` with a secret, two long ranges | Not a bug, by reading | The first and last are refusals. A browser lends no token, and no cookie counts without a valid one (`test_a_leavers_page_cannot_borrow_another_users_cookie`). |
-| An email without `email_verified` is admitted | Not tried | By reading it is so, only with `user_claim = "email"`. One that is marked unverified is refused. |
+| An email without `email_verified` is admitted | Fixed | [The bug](bugs/unverified-email-was-admitted.md) |
 | libcurl uses a proxy for a plain-HTTP issuer | Fixed, by reading | `users/provider.cpp` turns the proxy off. |
 | A slow stop with a hung provider; 310 teams; several audiences without `azp`; two tabs signing in | Not tried | Each refuses or delays, and lets nobody in. |
 
@@ -168,6 +168,6 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A test of a growing row skips itself | The skip is right. | Its writer is the test's own loop. If that stalls for over 1.5 s, the file really has stopped growing, so the test's premise is gone. It skips on that measured gap alone, whatever `feed` did. |
 | "Names probe, which had passed it or ended", for which CI refused the shelved work | Three causes, each made to happen. That run's own record is gone, so which one struck is unknown. | The system was wrong in [two](bugs/230-231-a-site-holds-a-version.md), and the checker in [the third](bugs/checker-site-stands-still.md). |
 | Two seeds passed over a gap in history | The log was wrong. | [The entry](bugs/seed-721224-gap-over-kept-history.md) |
-| "Timely or marked" failed beside a saturated machine | Likely `comove screens` itself, which read late and went by the publisher's mark. It now goes by its own reading too. The checker is unchanged. | A light `views` campaign kept every promise at a load of 145. The failure itself was not made to happen. |
-| The `zones` campaign failed three runs of four | Not explained, and not seen again since [pledges](pledges.md) | It has passed in each CI run that reached it, and at loads of 20 to 100. |
+| "Timely or marked" failed beside a saturated machine | Made to happen; the checker was wrong. The old runs' records are gone. | [The entry](bugs/checker-blames-a-stalled-screen.md); `test_checker_on_stalls.py` |
+| The `zones` campaign failed three runs of four | Made to happen by starvation, which needs no fault. Not fixed, and no test of its own. | On two shared cores 0.6.0 missed the limit in 8 of 13 scenarios, and 0.7.0 in 9, with six skips; both kept every promise. With every fault replaced by a sleep, 0.6.0 still missed in 2, and its gateways' main threads waited for a core 4 to 13 times as long as they ran. On four cores 0.6.0 missed in 4 and 0.7.0, with list views added and on other cores, in 9. The machine itself paused for 7 and 73 s in the last three runs; the scenarios that this hit are not counted, and those runs showed false ages at the first pause. |
 | `half_refused_batch_moves_the_lead` | Open on a busy machine | It passed 2 of 2 at a load of 25, and showed in 4 of 5 at 50. Those elections followed 19 to 48 ms of silence, against a patience of 15. Its control was not run at that load. |
