@@ -713,3 +713,27 @@ Those that are still open are in the README's known issues.
 | [unverified-email-was-admitted](bugs/unverified-email-was-admitted.md) | An email address that nobody had verified named a user |
 | [rows-of-symbols-lose-columns](bugs/rows-of-symbols-lose-columns.md) | Rows of symbols beside a numeric code still lost columns |
 | [subscribers-gave-up](bugs/subscribers-gave-up.md) | Subscribers gave up on a held token, and on all views for one that was dropped |
+| [active-symbols-were-wrong](bugs/active-symbols-were-wrong.md) | `/v1/symbols` called nobody active |
+| [change-forgot-stated-flags](bugs/change-forgot-stated-flags.md) | A change forgot that a list was market-neutral |
+| [closed-start-had-no-notice](bugs/closed-start-had-no-notice.md) | A market that had never been open had no notice |
+| [copying-gateway-calls-history-deleted](bugs/copying-gateway-calls-history-deleted.md) | A gateway that was copying history had kept results called deleted |
+| [export-breaks-ties-between-logs](bugs/export-breaks-ties-between-logs.md) | An export broke ties between logs otherwise than the cluster had |
+| [failed-reads-in-a-restore](bugs/failed-reads-in-a-restore.md) | A failure to read that passed left one copy, or voided cursors |
+| [fed-file-skipped-list-versions](bugs/fed-file-skipped-list-versions.md) | Lists lost versions of a fed file, and `feed` did not notice |
+| [finish-passed-late-history](bugs/finish-passed-late-history.md) | `finish()` returned though its history had come too late for any result |
+| [flush-passed-a-lone-cursor](bugs/flush-passed-a-lone-cursor.md) | `flush()` did not wait for a cursor without quotes |
+| [follower-misplaces-rows](bugs/follower-misplaces-rows.md) | `feed --follow` stored rows at other times than their file has |
+| [full-disk-sticks-in-a-reset](bugs/full-disk-sticks-in-a-reset.md) | A full gateway that had fallen behind never applied its limit again |
+| [gone-site-cut-off-as-it-returns](bugs/gone-site-cut-off-as-it-returns.md) | A gone site that was cut off as it returned took new lines |
+| [interrupted-replace-unaudited](bugs/interrupted-replace-unaudited.md) | An interrupted `gateways replace` completed with no line in the audit trail |
+| [large-file-overwritten-in-its-second-pass](bugs/large-file-overwritten-in-its-second-pass.md) | A large file that was overwritten while it was read gave parts of both texts |
+| [list-resumed-only-16-results](bugs/list-resumed-only-16-results.md) | A list view resumed only 16 results back |
+| [long-horizon-had-no-rests-on](bugs/long-horizon-had-no-rests-on.md) | No group had `rests_on` at a long horizon |
+| [many-quiet-names-went-unsaid](bugs/many-quiet-names-went-unsaid.md) | `quiet` omitted names when thousands fell quiet together |
+| [nameless-restore-cannot-go-on](bugs/nameless-restore-cannot-go-on.md) | An interrupted restore of nameless folders was refused when given again |
+| [new-result-was-called-graphless](bugs/new-result-was-called-graphless.md) | A whole result was called `no graph` |
+| [pass-follows-from-the-id](bugs/pass-follows-from-the-id.md) | A loopback cluster's pass follows from its id (open) |
+| [replace-hid-its-rewrite](bugs/replace-hid-its-rewrite.md) | `gateways replace` gave up without saying that it had rewritten the cluster file |
+| [replicas-prune-ranks-apart](bugs/replicas-prune-ranks-apart.md) | A gateway that restarted pruned twins' ranks at another seal than its peers |
+| [restore-overwrites-unproven-entries](bugs/restore-overwrites-unproven-entries.md) | A lossy restore wrote barriers over an older folder's last entries (partly open) |
+| [suspend-hid-lateness](bugs/suspend-hid-lateness.md) | After a suspend, old results passed as timely |

@@ -14,7 +14,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A folder that lost `vote` and `roster` is taken for the peers' log | Fixed | At its start, after a restart, and in a restore: [the entry](bugs/nameless-folder-overwrites-a-log.md). |
 | Histories that parted under 0.4.0 | Not tried | |
 | A backup of a gateway that is being refilled claims too much | Not a bug, by reading | L6 is about `ready` gateways. Such a folder reports the entries before its checkpoint as lacking, and now [cannot lead unrestored](bugs/damaged-copies-hide-their-loss.md). |
-| Replicas prune twins' ranks at different times | Not shown | The 671 tests of simulated clusters, which compare checkpoints with a replay, passed. No run was aimed at it. |
+| Replicas prune twins' ranks at different times | Fixed | [Entry](bugs/replicas-prune-ranks-apart.md); `HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded` |
 | Hundreds of readers silence starved gateways | Open; no fix was built | `tests/bugs/test_crowd_of_callers.py` shows it. |
 | One of three restarts while another is down; a full restart needs all | Not a bug | Promises L1 and L2. The disk may be an old copy, so the log waits, and loses nothing. |
 | With a zone away, a restart stops the log; two at once wait for all | Not a bug | Promise Z4; `Excused.TwoThatRestartAtOnceWaitForAll`. |
@@ -35,7 +35,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A site's line that ends with late quotes is not owed | Fixed | Shown on real processes, and in two more ways in the simulator. [Entry](bugs/ended-line-at-a-site-unnamed.md); `TheLateQuoteOfALineThatHasEndedIsNotLeftOutUnnamed` and the two after it |
 | A site that is added later has no copy of earlier splits | Fixed | After a restore, a correlation was 0.08 for 0.94. [Entry](bugs/later-site-lacks-a-split.md), which says what is left; `test_so_does_a_site_that_was_added_after_the_split` |
 | A second `retire --gone` is undone over an old link | Fixed | Shown in the simulator only. [Entry](bugs/site-called-gone-twice.md); `NorIsItWhenItIsCalledGoneForASecondTime` |
-| A gone site comes back and goes on sharing a line | Fixed | [Entry](bugs/gone-site-comes-back.md); `AGoneSiteIsNotTakenBackUnaskedWithALineThatAnotherLogHas`. Not tried: a new cut just as a gone site with no shared line sends its first pulse |
+| A gone site comes back and goes on sharing a line | Fixed | [Entry](bugs/gone-site-comes-back.md); `AGoneSiteIsNotTakenBackUnaskedWithALineThatAnotherLogHas`. So is [a new cut before its first pulse](bugs/gone-site-cut-off-as-it-returns.md) |
 | N7: a site that is called gone has taken a line behind a cut, so rows are stored twice | Impossible | A dead site and one that is cut off look alike to the main log. The first needs its names freed, the second needs them kept. To refuse would bar a dead site's names for good, and with `*` all new names. Expected to fail: `tests/bugs/test_gone_site.py` |
 | N5: unexpected quotes leave results unmarked | Impossible | A line that has passed a version looks the same whether or not an overtaken quote will come, and so does a log whether or not an undeclared backfill will. To wait would seal nothing, and to mark every result would say nothing. Expected to fail: `tests/bugs/test_unexpected_quotes.py` |
 | N2: `overdue_lines` or `silent_lines` may stand for `missing_lines` | Not a bug | The result names the line. A stalled source and a quiet market look alike, so it cannot say more. `Stall.ItsLineIsNamedInEveryStep` |
@@ -45,18 +45,18 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | N8: lines cannot move between logs | Not a bug | The other log refuses the line and says why. `LineOwners`, `RandomFiles`; `test_a_feed_goes_to_a_new_site_under_a_new_name` |
 | N8: `feed` does not resend rows that the old log of a line moved by 0.5.0 has lost | Not a bug | The loss of a log is outside the promises, and `feed` calls the rows left out, not stored. `test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from` |
 | A main log without room refuses a site's prices | Not a bug | The site keeps the quotes, and results name the lines. `PricesThatTheMainLogRefusesNameTheirLine` |
-| Two sites' quotes of one symbol and time have no order | Not tried | From reading, two lines of one log have none that a producer could rely on either |
+| Two sites' quotes of one symbol and time have no order | Fixed | An export replayed otherwise in 13 of 14 versions, and now in none. [Entry](bugs/export-breaks-ties-between-logs.md) |
 | 95 acknowledged quotes counted late while a site's disks were full | Not a bug | A site that cannot store a seal passes no price up, as when it is cut off. Its line is named, and each quote counts later. `QuotesWhoseSealItCannotStoreAreNamedAndCountLater`. The manual named only the cut, and now names this too |
-| The main log knows nothing of a site's wait for declared lines or twins | Fixed | [230 and 231](bugs/230-231-a-site-holds-a-version.md); `SiteHolds`, `Outage`, `Rounds`. The wait for twins goes by the same field, and was not tried by itself |
+| The main log knows nothing of a site's wait for declared lines or twins | Fixed | [230 and 231](bugs/230-231-a-site-holds-a-version.md); `SiteHolds`, `Outage`, `Rounds`. A site's twin, 150 ms behind, filled a loss before each of 24 closes, and no quote was late |
 | A site that awaits a recovering line loses its prompt lines for 30 s | Does not show since 230 and 231 | A recovery of 20 s makes no quote late: `ALongRecoveryCostsNoPromptLineItsQuotes` |
 | After an outage, a tiny line catches up first and the busy one counts late | Fixed | [232](bugs/232-idle-ends-a-recovery.md); `Recovery`, `ALongResendAfterAnOutageIsNotSealedOut`. Not tried again at that load |
 | A change of leader beside quiet lines doubles a wait | Fixed | [Entry](bugs/fixesM-4-election-beside-a-quiet-line.md); `BriefElection.DoesNotDoubleItBesideAQuietLine` |
 | A live line waits 35 s behind a fed file whose results do not come | Not a bug | It is the manual's wait for `every_version`, and it ends. `Paced.ALiveLineGoesOnWithoutResultsThatDoNotCome` |
 | After about 100,000 names of lines, new ones are refused | Not a bug | It is a stated bound, and no cursor is dropped. `NoCursorIsDroppedAndNewNamesAreRefusedAtTheirBound` |
 | A site that cannot reach the main log's leader is cut off | Not tried | Only a cut from all gateways was run, which loses nothing: `ASiteThatIsCutOffGoesOnAndRejoins` |
-| A line in mid-move at the upgrade from 0.5.0 is refused everywhere | Not tried | By the record it is a refusal, with no loss |
-| A skip of 33 versions as `not kept` covered one with no graph | Not tried | |
-| Steps over 1 s, trading time and list views through restores with sites | Not tried | Splits through restores were, see above |
+| A line in mid-move at the upgrade from 0.5.0 is refused everywhere | Not brought about again; no fix | In one try with a build of 0.5.0, the new log refused the line and `retire` worked, so the old one seems not to have given it up. By the record it is a refusal, with no loss |
+| A skip of 33 versions as `not kept` covered one with no graph | Not reproduced | In two resumes from about 90 versions back, 25 without a graph were skipped as `no graph`, and `not kept` covered only 3 that history had whole |
+| Steps over 1 s, trading time and list views through restores with sites | Not a bug | At 2 s in trading time, one restore of the main log and one of a site: 93 market and list results equal their replay, streams are in order, and no quote is late |
 | **Feeds, files and splits** | | |
 | A price cut in its decimals is stored (N5) | Impossible | `412.2` is a whole last row, or the start of `412.25`. Refusing would refuse every file without a last line end. `tests/bugs/test_cut_price.py` |
 | One time of long bars, or a regularly thin symbol, counts at other times (N13) | Impossible | At a step of 60 s, a bar of 14:30 counted at 14:30 alone, and at 15:30 in its file. It is also one minute's close, which programs send as it comes. `tests/bugs/test_excerpts.py` |
@@ -81,7 +81,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | `--live-from` plays a finished file anew | Not a bug | That is what it is asked to do, at new times. `test_a_paced_file_that_reached_its_end_plays_again` |
 | An edit in the middle of a followed file goes unnoticed | Not a bug | The follower exited 0, having stored the rows as they were written. The next run refused the file. |
 | Copies are compared by 32 bits, and refused past the bounds (N11) | Not tried | By reading, each bound ends in a refusal. |
-| A twin's loss is unnamed; a resumed twin pipe is named missing | Not tried | |
+| A twin's loss is unnamed; a resumed twin pipe is named missing | Impossible | A pipe that resumed with its next row and one that had lost a row were both named: the numbers look alike. One that repeated its last row was not. A lone twin's lost row looks like its source's own gap, and was in `late_quotes` from the fill on. To name every gap would name such a line always |
 | Without the view token, `feed` checks no results or jumps | Fixed for stated splits | [stated-split-without-the-view-token](bugs/stated-split-without-the-view-token.md). An unstated jump at a file's start still gets only a warning that nothing was checked. |
 | Twins that return after their line lost its place get their own floor | Fixed, by reading | [208](bugs/208-retired-twins-heed-own-floor.md) |
 | A twin's cursor without quotes is dropped | Fixed | `ATwinsCursorWithoutQuotesIsStoredUnlessThatTwinIsBehind` |
@@ -116,7 +116,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A market view hides `energy@user:ann` | Fixed | bugs/market-view-shadowed-a-users-list.md |
 | A starting publisher gives `?views=` 503 | Fixed | `test_a_starting_publisher_accepts_a_stream_of_several_views` |
 | N17: `late_quotes` of a site's version | Fixed earlier; not rerun | bugs/site-version-in-parts-counted-once.md |
-| N17: replay's `quiet` omits names without a slot | Impossible, by reading | It happens only without the quotes, with seals that do not list the quiet. A name quoted at an unchanged price and one not quoted then leave the same seals. `test_seals_that_do_not_name_the_quiet_make_no_quoted_name_quiet` |
+| N17: replay's `quiet` omits names without a slot | Fixed up to 6 MiB of names in a seal | [Entry](bugs/many-quiet-names-went-unsaid.md). Shown in a unit test only. Seals from before 0.5 lack the facts |
 | N18: a share's history starts at its `first_version` | Fixed where it answered wrongly | The hidden part was no gap. `test_a_share_does_not_open_the_lists_that_the_view_had_before` |
 | N18: a restore undoes revocations; a crash loses audit lines | Fixed earlier; not rerun | Bug 213; bugs/audit-line-apart-from-its-change.md |
 | **Events, users and positions** | | |
@@ -171,3 +171,4 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | "Timely or marked" failed beside a saturated machine | Made to happen; the checker was wrong. The old runs' records are gone. | [The entry](bugs/checker-blames-a-stalled-screen.md); `test_checker_on_stalls.py` |
 | The `zones` campaign failed three runs of four | Made to happen by starvation, which needs no fault. Not fixed, and no test of its own. | On two shared cores 0.6.0 missed the limit in 8 of 13 scenarios, and 0.7.0 in 9, with six skips; both kept every promise. With every fault replaced by a sleep, 0.6.0 still missed in 2, and its gateways' main threads waited for a core 4 to 13 times as long as they ran. On four cores 0.6.0 missed in 4 and 0.7.0, with list views added and on other cores, in 9. The machine itself paused for 7 and 73 s in the last three runs; the scenarios that this hit are not counted, and those runs showed false ages at the first pause. |
 | `half_refused_batch_moves_the_lead` | Open on a busy machine | It passed 2 of 2 at a load of 25, and showed in 4 of 5 at 50. Those elections followed 19 to 48 ms of silence, against a patience of 15. Its control was not run at that load. |
+| Unmarked late results and `no quotes` skips as a machine froze | Explained, and made to happen | Wall clocks moved on and monotonic ones did not. [Entry](bugs/suspend-hid-lateness.md) |
