@@ -34,10 +34,7 @@ struct Options {
 std::string describe(const SeatSurvey& survey, const wire::Seat& seat) {
   const auto found = survey.reports.find(address_of(seat));
   const bool is_down = found == survey.reports.end();
-  const bool is_excused = std::ranges::any_of(survey.reports, [&](const auto& report) {
-    return std::ranges::count(report.second.excused(), seat.name()) > 0;
-  });
-  if (is_excused && seat.votes()) return is_down ? "down, excused" : "excused";
+  if (survey.is_excused(seat.name()) && seat.votes()) return is_down ? "down, excused" : "excused";
   if (is_down) return seat.votes() ? "down" : "down, no vote yet";
   if (!seat.votes()) return "copying the log, no vote yet";
   if (!found->second.ready()) return "not ready";

@@ -121,6 +121,14 @@ bool SeatSurvey::is_ready(const Address& address) const {
   return reports.contains(address) && reports.at(address).ready();
 }
 
+bool SeatSurvey::is_excused(const std::string& name) const {
+  constexpr int kSurvivors = 3;
+  const auto excuses = [&](const auto& report) {
+    return std::ranges::count(report.second.excused(), name) > 0;
+  };
+  return std::ranges::count_if(reports, excuses) >= kSurvivors;
+}
+
 bool SeatSurvey::has_stored(const Address& address, const wire::Roster& roster) const {
   const auto found = reports.find(address);
   if (found == reports.end() || !found->second.durable()) return false;

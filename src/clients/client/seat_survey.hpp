@@ -27,6 +27,9 @@ struct SeatSurvey {
 
   bool is_ready(const Address& address) const;
 
+  /// Whether all three that are left have excused it. Each does so by itself, in its own time.
+  bool is_excused(const std::string& name) const;
+
   /// Whether that gateway has said that its disk has `roster`, or a newer one.
   bool has_stored(const Address& address, const wire::Roster& roster) const;
 };
