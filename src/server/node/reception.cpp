@@ -139,13 +139,12 @@ std::optional<users::Caller> Reception::check(const wire::Message& first, const 
   return found.caller;
 }
 
-Handle Reception::take_seat(const users::Caller& caller) const {
+Handle Reception::take_seat(const users::Caller& caller) {
   if (caller.is_unlimited) return nullptr;
-  const Handle& seats = may(caller, users::Action::kFeed) ? feed_seats_ : view_seats_;
-  if (seats.use_count() > kMaxClients) {
-    throw Error("{} already has {} callers with this token", identity_.name(), kMaxClients);
-  }
-  return seats;
+  ClientLimit& seats = may(caller, users::Action::kFeed) ? feed_seats_ : view_seats_;
+  Handle seat = seats.take(caller.name);
+  if (!seat) throw Error("{} has no room for more callers with this token", identity_.name());
+  return seat;
 }
 
 void Reception::keep_visitor(std::uint64_t ticket, std::unique_ptr<Link>&& link) {

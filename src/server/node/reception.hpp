@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "cluster/cluster.hpp"
+#include "node/client_limit.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
 #include "users/registry.hpp"
@@ -22,9 +23,11 @@ class Reception {
   static constexpr std::size_t kMaxStrangers = 1024;
   /// Status and clock callers. One more is refused.
   static constexpr std::size_t kMaxVisitors = 3 * 4096;
-  /// Clients that may feed, and as many that may not. One more is refused, so neither
-  /// can take the places that the other or the nodes need.
-  static constexpr long kMaxClients = 4096;
+  /// The ClientLimit of those that may feed, and of those that may not. So neither can take the
+  /// places that the other or the nodes need.
+  static constexpr std::size_t kSharedClients = 4096;
+  static constexpr std::size_t kReservedClients = 1024;
+  static constexpr std::size_t kMaxClients = kSharedClients + kReservedClients;
   static constexpr Duration kHelloTimeout = 5s;
 
   /// `identity` holds the pid and data folder to report. The references outlive this.
@@ -47,7 +50,7 @@ class Reception {
   void admit(std::uint64_t ticket, const wire::Message& first);
   /// Nothing if the caller's token cannot be checked yet.
   std::optional<users::Caller> check(const wire::Message& first, const std::string& peer);
-  Handle take_seat(const users::Caller& caller) const;
+  Handle take_seat(const users::Caller& caller);
   void keep_visitor(std::uint64_t ticket, std::unique_ptr<Link>&& link);
 
   Env& env_;
@@ -62,9 +65,8 @@ class Reception {
   std::uint64_t next_ticket_ = 0;
   std::map<std::uint64_t, Stranger> strangers_;
   std::map<std::uint64_t, std::unique_ptr<Link>> visitors_;
-  /// Each client's link shares one of these, which thereby counts them.
-  Handle feed_seats_ = std::make_shared<char>();
-  Handle view_seats_ = std::make_shared<char>();
+  ClientLimit feed_seats_{kSharedClients, kReservedClients};
+  ClientLimit view_seats_{kSharedClients, kReservedClients};
   Handle listener_;
 };
 

@@ -1,3 +1,4 @@
+#include <list>
 #include <set>
 
 #include "catalog/messages.hpp"
@@ -184,6 +185,22 @@ TEST(Users, EachKindOfCredentialMayMakeTheseCallsAndNoOthers) {
   for (const std::string& token : {revoked, std::string("wrong"), std::string()}) {
     EXPECT_EQ(allowed(token), Words{});
   }
+}
+
+TEST(Users, ATokenThatTakesAllTheLinksItCanShutsNobodyOut) {
+  Firm firm(1);
+  wire::Hello hello = firm.cluster.hello("greedy", wire::Hello::CLOCK);
+  hello.set_token(firm.create("greedy", {Right::kRead}));
+  const std::string modest = firm.create("modest", {Right::kRead});
+  const std::vector<Address> leader{{firm.leader(), 1}};
+  std::list<Dialer> crowd;
+  while (crowd.size() < 4200) {
+    crowd.emplace_back(firm.world.machine("reader"), leader, hello, Dialer::Handlers{});
+    if (crowd.size() % 64 == 0) firm.world.run_for(5ms);
+  }
+  EXPECT_FALSE(firm.admits(hello.token(), wire::Hello::CLOCK));
+  EXPECT_TRUE(firm.admits(modest, wire::Hello::CLOCK));
+  EXPECT_TRUE(firm.admits("v", wire::Hello::READ));
 }
 
 TEST(Users, TheViewTokenReadsALogWithoutTheCatalog) {

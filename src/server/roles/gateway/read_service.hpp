@@ -20,8 +20,8 @@ namespace comove {
 /// A gateway's conversations with those who follow or query the committed log.
 class ReadService {
  public:
-  /// Further readers are refused. The view token gets only half of them, so nodes find room.
-  static constexpr std::size_t kMaxReaders = 8192;
+  /// Further readers are refused. The Reception admits fewer clients, so nodes find room.
+  static constexpr std::size_t kMaxReaders = 3 * 4096;
   /// A reader's further queries are declined, and it tries another gateway.
   static constexpr std::size_t kMaxQueries = 8;
   /// The bound of each follower's BacklogWatch. One that falls behind is sent nothing until it has
