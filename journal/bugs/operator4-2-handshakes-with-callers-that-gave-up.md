@@ -16,3 +16,4 @@ Dropping only those that have hung up would not do: a link that is given up ling
 
 **Cost.** The handshakes still take the node's loop, about 13 ms for each reader where OpenSSL prefers P-384, and the gateways' peers have no better place than readers. With 600 readers and
 a tenth of a core for each gateway, the cluster was `ready` after 76 s. Up to 1,024 more descriptors. Beyond that many waiting callers, the oldest is closed and calls again.
+[A later fix](crowd-silenced-gateways.md) took them off the loop.

@@ -31,7 +31,8 @@ struct SystemEnv::Parts {
   std::unique_ptr<Disk> disk;
   Metrics discarded_metrics;
   Metrics* metrics = &discarded_metrics;
-  // After `io`, to which its threads post.
+  // After `io`, to which their threads post.
+  std::unique_ptr<HandshakeQueue> handshakes;
   std::optional<LinkThreads> link_threads;
 
   std::unique_ptr<Link> watch(std::unique_ptr<MovableLink> link) {
@@ -126,7 +127,8 @@ Handle SystemEnv::after(Duration delay, std::function<void()> callback) {
 }
 
 std::unique_ptr<Link> SystemEnv::connect(const Address& address) {
-  return parts_->watch(dial_tcp(io(), client_tls(), metrics(), address));
+  const bool is_node = server_tls() != nullptr;
+  return parts_->watch(dial_tcp(io(), client_tls(), metrics(), address, is_node));
 }
 
 Handle SystemEnv::listen(const Address& address,
@@ -134,15 +136,19 @@ Handle SystemEnv::listen(const Address& address,
   if (client_tls() != nullptr && server_tls() == nullptr) {
     throw Error("cannot listen on {} without the cluster's private key", to_string(address));
   }
+  if (server_tls() != nullptr && !parts_->handshakes) {
+    parts_->handshakes = std::make_unique<HandshakeQueue>(make_lane("handshakes"));
+  }
   const auto adopt = [this, on_accept = std::move(on_accept)](asio::ip::tcp::socket socket) {
-    on_accept(parts_->watch(adopt_tcp(std::move(socket), server_tls(), metrics())));
+    on_accept(parts_->watch(
+        adopt_tcp(std::move(socket), server_tls(), parts_->handshakes.get(), metrics())));
   };
-  return listen_tcp(io(), address, adopt,
-                    server_tls() != nullptr ? Serve::kNewestFirst : Serve::kInTurn);
+  return listen_tcp(io(), address, adopt);
 }
 
 std::unique_ptr<Lane> SystemEnv::make_lane(std::string_view name) {
-  return make_thread_lane(name, [this](std::function<void()> done) { post(std::move(done)); });
+  return make_thread_lane(
+      name, [&io = io()](std::function<void()> done) { asio::post(io, std::move(done)); });
 }
 
 unsigned SystemEnv::cores() const { return count_cores(); }

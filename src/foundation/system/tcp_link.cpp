@@ -1,6 +1,7 @@
 #include "system/tcp_link.hpp"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <atomic>
 #include <boost/asio/connect.hpp>
@@ -42,15 +43,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (tls != nullptr) tls_ = std::make_unique<TlsCodec>(socket_.get_executor(), *tls);
   }
 
-  void dial(const Address& address) {
+  void dial(const Address& address, bool is_node) {
     peer = to_string(address);
-    if (tls_) tls_->call(address.host);
+    if (tls_) tls_->call(address.host, is_node);
     resolve(socket_.get_executor(), address, unless_failed([this](const auto& endpoints) {
               asio::async_connect(socket_, endpoints, unless_failed([this](auto&&) { start(); }));
             }));
   }
 
-  void answer() {
+  void answer(HandshakeQueue* handshakes) {
+    handshakes_ = handshakes;
     error_code ignored;
     const auto caller = socket_.remote_endpoint(ignored);
     peer = to_string(Address{caller.address().to_string(), caller.port()});
@@ -150,6 +152,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void read() {
+    if (key_exchange_) return;
     if (!connected_ || reading_ || (paused_ && state_ == State::kOpen && !is_shaking_hands()))
       return;
     if (read_error_) return soon([this] { fail(describe(read_error_)); });
@@ -168,6 +171,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // Only a move cancels a read.
     if (error && error != asio::error::operation_aborted) return fail(describe(error));
     tls_ ? tls_->filled(bytes) : take(bytes);
+    if (handshakes_ != nullptr && !tls_->has_exchanged_keys()) return exchange_keys();
     tls_ ? decrypt() : deliver();
   }
 
@@ -195,10 +199,26 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool is_shaking_hands() const { return tls_ && !has_shaken_hands_; }
 
-  /// An error waits until the messages that came before it have been delivered.
-  void decrypt() {
-    error_code status;
-    if (is_shaking_hands()) {
+  void exchange_keys() {
+    const auto status = std::make_shared<error_code>();
+    const auto is_wanted = [this] {
+      pollfd hang_up{.fd = socket_.native_handle(), .events = POLLRDHUP};
+      if (::poll(&hang_up, 1, 0) <= 0) return true;
+      soon([this] { fail(describe(asio::error::eof)); });
+      return false;
+    };
+    const auto work = [this, status] { tls_->shake_hands(*status); };
+    const auto done = [self = shared_from_this(), status] {
+      self->key_exchange_.reset();
+      if (self->state_ != State::kClosed) self->decrypt(*status);
+    };
+    key_exchange_ = handshakes_->add(tls_->is_called_by_node(), {is_wanted, work, done});
+  }
+
+  /// `status` is that of the key exchange, if it has just had the input. An error waits until the
+  /// messages that came before it have been delivered.
+  void decrypt(error_code status = {}) {
+    if (is_shaking_hands() && !status) {
       tls_->shake_hands(status);
       has_shaken_hands_ = !status;
     }
@@ -242,7 +262,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void write() {
-    if (!connected_ || writing_) return;
+    if (!connected_ || writing_ || key_exchange_) return;
     if (move_) return soon([this] { go_on_moving(); });
     const std::size_t encrypted = tls_ ? encrypt() : 0;
     if (tls_ && !tls_->output().empty()) {
@@ -314,6 +334,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     socket_.close(ignored);  // NOLINT(bugprone-unused-return-value)
     linger_.cancel();
+    if (key_exchange_) handshakes_->cancel(*key_exchange_);
     report(reason);
   }
 
@@ -325,6 +346,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Metrics& metrics_;
   tcp::socket socket_;
   std::unique_ptr<TlsCodec> tls_;
+  HandshakeQueue* handshakes_ = nullptr;
+  /// While this is set, `tls_` belongs to the queue's lane.
+  std::optional<HandshakeQueue::Place> key_exchange_;
   asio::steady_timer linger_;
   std::deque<wire::Frame> outbox_;
   std::size_t front_written_ = 0;
@@ -379,18 +403,18 @@ class TcpLink final : public MovableLink {
 }  // namespace
 
 std::unique_ptr<MovableLink> dial_tcp(asio::io_context& io, asio::ssl::context* tls,
-                                      Metrics& metrics, const Address& address) {
+                                      Metrics& metrics, const Address& address, bool is_node) {
   auto connection =
       std::make_shared<Connection>(tcp::socket(io), tls, metrics, wire::kMaxFrameBytes);
-  connection->dial(address);
+  connection->dial(address, is_node);
   return std::make_unique<TcpLink>(std::move(connection));
 }
 
 std::unique_ptr<MovableLink> adopt_tcp(tcp::socket socket, asio::ssl::context* tls,
-                                       Metrics& metrics) {
+                                       HandshakeQueue* handshakes, Metrics& metrics) {
   auto connection =
       std::make_shared<Connection>(std::move(socket), tls, metrics, wire::kMaxHelloBytes);
-  connection->answer();
+  connection->answer(handshakes);
   return std::make_unique<TcpLink>(std::move(connection));
 }
 

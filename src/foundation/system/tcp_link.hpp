@@ -11,6 +11,7 @@
 #include "base/time.hpp"
 #include "runtime/link.hpp"
 #include "runtime/metrics.hpp"
+#include "system/handshake_queue.hpp"
 
 namespace comove {
 
@@ -37,10 +38,11 @@ class MovableLink : public Link {
 };
 
 /// Links over TCP, inside TLS unless `tls` is null. Their messages and bytes, before encryption,
-/// are counted in `metrics`, which must outlive them.
+/// are counted in `metrics`, which must outlive them. `handshakes` is null only if `tls` is.
 std::unique_ptr<MovableLink> dial_tcp(boost::asio::io_context& io, boost::asio::ssl::context* tls,
-                                      Metrics& metrics, const Address& address);
+                                      Metrics& metrics, const Address& address, bool is_node);
 std::unique_ptr<MovableLink> adopt_tcp(boost::asio::ip::tcp::socket socket,
-                                       boost::asio::ssl::context* tls, Metrics& metrics);
+                                       boost::asio::ssl::context* tls, HandshakeQueue* handshakes,
+                                       Metrics& metrics);
 
 }  // namespace comove

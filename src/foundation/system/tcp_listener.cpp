@@ -1,10 +1,6 @@
 #include "system/tcp_listener.hpp"
 
-#include <poll.h>
-
-#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <deque>
 
 #include "base/error.hpp"
 
@@ -13,14 +9,6 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
-
-/// Beyond this, the caller that has waited longest is dropped.
-constexpr std::size_t kMaxWaiting = 1024;
-
-bool has_hung_up(tcp::socket& socket) {
-  pollfd watched{.fd = socket.native_handle(), .events = POLLRDHUP};
-  return ::poll(&watched, 1, 0) > 0;
-}
 
 tcp::endpoint endpoint_of(const Address& address) {
   if (address.host == "localhost") return {asio::ip::address_v4::loopback(), address.port};
@@ -31,14 +19,8 @@ tcp::endpoint endpoint_of(const Address& address) {
 
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
-  Listener(asio::io_context& io, const Address& address, std::function<void(tcp::socket)> on_accept,
-           Serve order)
-      : acceptor_(io, endpoint_of(address)),
-        pause_(io),
-        on_accept_(std::move(on_accept)),
-        order_(order) {
-    acceptor_.non_blocking(true);
-  }
+  Listener(asio::io_context& io, const Address& address, std::function<void(tcp::socket)> on_accept)
+      : acceptor_(io, endpoint_of(address)), pause_(io), on_accept_(std::move(on_accept)) {}
 
   void accept() {
     acceptor_.async_accept([alive = weak_from_this()](auto error, tcp::socket socket) {
@@ -46,38 +28,11 @@ class Listener : public std::enable_shared_from_this<Listener> {
       if (!self) return;
       if (error) return self->accept_later();
       self->accept();
-      if (self->order_ == Serve::kInTurn) return self->on_accept_(std::move(socket));
-      self->keep_waiting(std::move(socket));
-      self->serve_soon();
+      self->on_accept_(std::move(socket));
     });
   }
 
  private:
-  void keep_waiting(tcp::socket socket) {
-    if (waiting_.size() == kMaxWaiting) waiting_.pop_front();
-    waiting_.push_back(std::move(socket));
-  }
-
-  /// One caller in each turn of the loop, so that those that are being greeted can finish.
-  void serve_soon() {
-    if (waiting_.empty() || std::exchange(is_serving_, true)) return;
-    asio::post(acceptor_.get_executor(), [alive = weak_from_this()] {
-      if (const auto self = alive.lock()) self->serve_newest();
-    });
-  }
-
-  void serve_newest() {
-    is_serving_ = false;
-    boost::system::error_code error;
-    for (std::size_t taken = 0; taken < kMaxWaiting && !error; ++taken) {
-      if (tcp::socket socket = acceptor_.accept(error); !error) keep_waiting(std::move(socket));
-    }
-    tcp::socket newest = std::move(waiting_.back());
-    waiting_.pop_back();
-    if (!has_hung_up(newest)) on_accept_(std::move(newest));
-    serve_soon();
-  }
-
   void accept_later() {
     pause_.expires_after(50ms);
     pause_.async_wait([alive = weak_from_this()](auto) {
@@ -88,9 +43,6 @@ class Listener : public std::enable_shared_from_this<Listener> {
   tcp::acceptor acceptor_;
   asio::steady_timer pause_;
   std::function<void(tcp::socket)> on_accept_;
-  Serve order_;
-  std::deque<tcp::socket> waiting_;
-  bool is_serving_ = false;
 };
 
 }  // namespace
@@ -100,8 +52,8 @@ bool listens_everywhere(const Address& address) {
 }
 
 Handle listen_tcp(asio::io_context& io, const Address& address,
-                  std::function<void(tcp::socket)> on_accept, Serve order) try {
-  auto listener = std::make_shared<Listener>(io, address, std::move(on_accept), order);
+                  std::function<void(tcp::socket)> on_accept) try {
+  auto listener = std::make_shared<Listener>(io, address, std::move(on_accept));
   listener->accept();
   return listener;
 } catch (const boost::system::system_error& error) {

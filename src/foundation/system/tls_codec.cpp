@@ -1,6 +1,7 @@
 #include "system/tls_codec.hpp"
 
 #include <algorithm>
+#include <string_view>
 
 #include "system/verify_node.hpp"
 
@@ -12,12 +13,28 @@ namespace asio = boost::asio;
 /// The buffer for input doubles between these sizes while reads keep filling it.
 constexpr std::size_t kMinInputBytes = 4 << 10;
 constexpr std::size_t kMaxInputBytes = 256 << 10;
+/// A list of one ALPN protocol, which nodes offer and nobody selects.
+constexpr std::string_view kNodeProtocol = "\013comove-node";
 
 }  // namespace
 
-void TlsCodec::call(const std::string& host) {
+void TlsCodec::call(const std::string& host, bool is_node) {
   side_ = asio::ssl::stream_base::client;
   stream_.set_verify_callback(verify_node(host));
+  if (!is_node) return;
+  const std::vector<unsigned char> protocols(kNodeProtocol.begin(), kNodeProtocol.end());
+  SSL_set_alpn_protos(stream_.native_handle(), protocols.data(), protocols.size());
+}
+
+bool TlsCodec::is_called_by_node() const {
+  const asio::const_buffer& unread = stream_.next_layer().unread;
+  const std::string_view hello(static_cast<const char*>(unread.data()), unread.size());
+  return hello.find(kNodeProtocol) != std::string_view::npos;
+}
+
+bool TlsCodec::has_exchanged_keys() {
+  char first = 0;
+  return SSL_get_finished(stream_.native_handle(), &first, sizeof first) > 0;
 }
 
 std::span<char> TlsCodec::space() {

@@ -20,7 +20,13 @@ class TlsCodec {
       : stream_(Wire{executor}, context) {}
 
   /// Makes this the side that dials, and that checks the other's certificate for `host`.
-  void call(const std::string& host);
+  void call(const std::string& host, bool is_node);
+
+  /// Whether the unread bytes are a hello that says it is a node's. Nothing proves that, so it may
+  /// only decide who is greeted first.
+  bool is_called_by_node() const;
+  /// Whether the costly part of answering a call is done.
+  bool has_exchanged_keys();
 
   /// Where to put bytes from the peer, once decrypt() has used up the last.
   std::span<char> space();

@@ -1,41 +1,95 @@
 #include <gmock/gmock.h>
 
 #include <boost/asio/ip/tcp.hpp>
-#include <thread>
+#include <boost/asio/write.hpp>
+#include <deque>
 
 #include "cluster/credentials.hpp"
 #include "system/system_env.hpp"
-#include "unit/system/held_port.hpp"
+#include "system/tcp_link.hpp"
+#include "system/tls_codec.hpp"
 
 namespace comove {
 namespace {
 
-using boost::asio::ip::tcp;
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using testing::ElementsAre;
 
-TEST(CrowdedListener, WithTlsGreetsTheNewestFirstAndNoneThatHasHungUp) {
-  SystemEnv env{create_credentials({"127.0.0.1"}, 1)};
-  const HeldPort held;
-  std::vector<std::string> greeted;
-  std::vector<std::string> living;
-  const Handle listener = env.listen({"127.0.0.1", held.port()}, [&](std::unique_ptr<Link> link) {
-    greeted.push_back(link->peer());
-    if (greeted.size() == living.size()) env.stop();
-  });
-  std::vector<tcp::socket> callers;
-  for (int i = 0; i < 30; ++i) {
-    tcp::socket& caller = callers.emplace_back(env.io());
-    caller.connect(held.endpoint());
-    if (i % 3 == 0) {
-      living.push_back(to_string(Address{"127.0.0.1", caller.local_endpoint().port()}));
-    } else {
-      caller.shutdown(tcp::socket::shutdown_send);
-    }
+/// Does its work when it is told to.
+struct ManualLane : Lane {
+  void post(std::function<void()> work, std::function<void()> done) override {
+    jobs.emplace_back([work = std::move(work), done = std::move(done)] {
+      work();
+      done();
+    });
   }
-  // On a busy machine, the kernel may pass loopback's packets on a little later.
-  std::this_thread::sleep_for(500ms);
-  const Handle timeout = env.after(30s, [&] { env.stop(); });
-  env.run();
-  EXPECT_THAT(greeted, testing::ElementsAreArray(living.rbegin(), living.rend()));
+
+  std::deque<std::function<void()>> jobs;
+};
+
+/// Its sockets are local pairs, whose bytes arrive at once however busy the machine is.
+class CrowdedListener : public testing::Test {
+ protected:
+  tcp::socket& call(bool is_node = false) {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+    tcp::socket& caller = callers_.emplace_back(env_.io(), tcp::v4(), ends[0]);
+    TlsCodec tls(env_.io().get_executor(), *env_.client_tls());
+    tls.call("127.0.0.1", is_node);
+    TlsCodec::Status status;
+    tls.shake_hands(status);
+    asio::write(caller, asio::buffer(tls.output()));
+    links_.push_back(adopt_tcp(tcp::socket(env_.io(), tcp::v4(), ends[1]), env_.server_tls(),
+                               &queue_, env_.metrics()));
+    poll();
+    return caller;
+  }
+
+  /// The callers, by number, in the order of their answers.
+  std::vector<std::size_t> greet_all() {
+    std::vector<std::size_t> greeted;
+    const auto note_answers = [&] {
+      for (std::size_t i = 0; i < callers_.size(); ++i) {
+        if (callers_[i].available() > 0 && std::ranges::count(greeted, i) == 0)
+          greeted.push_back(i);
+      }
+    };
+    note_answers();
+    EXPECT_THAT(greeted, testing::IsEmpty()) << "the loop has exchanged keys";
+    for (; !lane_->jobs.empty(); lane_->jobs.pop_front()) {
+      lane_->jobs.front()();
+      poll();
+      note_answers();
+    }
+    return greeted;
+  }
+
+ private:
+  void poll() {
+    env_.io().restart();
+    env_.io().poll();
+  }
+
+  SystemEnv env_{create_credentials({"127.0.0.1"}, 1)};
+  std::unique_ptr<ManualLane> new_lane_ = std::make_unique<ManualLane>();
+  ManualLane* lane_ = new_lane_.get();
+  HandshakeQueue queue_{std::move(new_lane_)};
+  std::deque<tcp::socket> callers_;
+  std::vector<std::unique_ptr<Link>> links_;
+};
+
+TEST_F(CrowdedListener, WithTlsGreetsTheNewestFirstAndNoneThatHasHungUp) {
+  for (int i = 0; i < 30; ++i) {
+    tcp::socket& caller = call();
+    if (i % 3 != 0) caller.shutdown(tcp::socket::shutdown_send);
+  }
+  EXPECT_THAT(greet_all(), ElementsAre(0, 27, 24, 21, 18, 15, 12, 9, 6, 3));
+}
+
+TEST_F(CrowdedListener, GreetsNodesBeforeClients) {
+  for (const bool is_node : {false, true, false, true, false}) call(is_node);
+  EXPECT_THAT(greet_all(), ElementsAre(0, 3, 1, 4, 2));
 }
 
 }  // namespace
