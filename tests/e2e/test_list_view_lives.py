@@ -161,6 +161,17 @@ def test_a_version_that_no_judge_reached_replays_by_a_definition_since_dropped(l
         assert replayed_size(live, name, version, version) == len(ENERGY)
 
 
+def test_status_counts_the_lists_that_get_no_result_and_names_none(tmp_path):
+    with LocalCluster(tmp_path, *SMALL) as cluster:
+        start_feed(cluster, history_s=0)
+        cluster.run("views", "create", "secret", "--symbols", ",".join(ENERGY))
+        wait_for(lambda: cluster.latest("secret"))
+        with frozen(cluster.nodes("judge")):
+            wait_for(lambda: "lists (1)" in cluster.run("status", check=False).stdout)
+            assert "secret" not in cluster.run("status", "--json", check=False).stdout
+        cluster.run("status", "--wait", 60)
+
+
 def test_a_starting_publisher_accepts_a_stream_of_several_views(tmp_path):
     with LocalCluster(tmp_path, *SMALL) as cluster:
         publisher = cluster.nodes("publisher")[0]
@@ -184,3 +195,24 @@ def test_a_value_that_equals_an_emerging_views_default_is_its_own(live):
     assert (stated["inherited"], stated["definition"]) == ([], view["definition"])
     live.run("views", "change", "own", "--no-emerging")
     assert own.items() <= get(live, "/v1/views/own").items()
+
+
+def test_flags_that_were_given_outlast_a_spell_as_an_emerging_view(live):
+    put(live, "flagged", ENERGY, market_neutral=True)
+    for flag in ("--emerging", "--no-emerging"):
+        live.run("views", "change", "flagged", flag)
+    view = get(live, "/v1/views/flagged")
+    assert (view["market_neutral"], view["robust"]) == (True, False)
+
+
+def test_the_members_of_a_lists_group_are_active_without_a_slot(tmp_path):
+    returns = noise(100, 4)
+    returns[:, 1:] = returns[:, 1:2]
+    returns[:84, 1:] = 0
+    with LocalCluster(tmp_path / "data", "--searchers", 1) as cluster:
+        names = names_of(4)[1:]
+        cluster.run("views", "create", "own", "--symbols", ",".join([*names, "NO"]), "--window", 20)
+        cluster.run("feed", write_quotes(tmp_path / "quotes.csv", prices_of(returns)))
+        version = sealed(cluster)
+        assert get(cluster, f"/v1/results/{version}?view=own")["groups"][0]["members"] == names
+        assert get(cluster, f"/v1/symbols?view=own&version={version}")["active"] == names

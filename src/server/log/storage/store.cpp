@@ -25,15 +25,6 @@ constexpr std::uint64_t kMaxUnsealedBytes = 512 << 20;
 /// Entries that come this soon after another count as having come with it.
 constexpr Duration kArrivalGrain = 20ms;
 
-/// Throws Error if one of them is there and cannot be opened. That is no damage, to be written
-/// over, but a matter of who owns the file.
-std::vector<SegmentName> open_small_files_and_list_segments(Disk& disk) {
-  for (const std::string& name : disk.list()) {
-    if (name == kVoteFile || name == kCheckpointFile) disk.open(name);
-  }
-  return list_segments(disk);
-}
-
 /// The newest stamp on the disk, leaving out any that follow a leap and have yet to span the
 /// probation: the clock that made them may be the wrong one that is read now.
 std::optional<UnixNanos> newest_stamp(const Archive& archive, const History& history) {
@@ -99,9 +90,10 @@ struct Store::Batch {
   std::optional<Vote> vote;
   bool copies_members = false;
   bool vote_stored = false;
-  /// Set if the log is reset. The batch then leaves what the shelf has in `shelved`.
+  /// Set if the log is reset. The batch then leaves what the shelf has in `shelved`, even if it
+  /// fails later, as retention may have to make room for the rest.
   std::shared_ptr<Shelf::Leftover> reset;
-  Shelf::Stock shelved;
+  std::optional<Shelf::Stock> shelved;
   bool roll = false;
   std::uint64_t reserve_bytes = 0;
   Position after;
@@ -111,8 +103,7 @@ struct Store::Batch {
 };
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed)
-    : Store(env, config, std::move(on_flushed),
-            open_small_files_and_list_segments(clear_if_abandoned(env.disk()))) {}
+    : Store(env, config, std::move(on_flushed), list_segments(clear_if_abandoned(env.disk()))) {}
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
              const std::vector<SegmentName>& names)
@@ -139,12 +130,23 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   if (!is_blank()) members_.upgrade(checkpoints_.latest()->losses().empty() ? 0 : end().index);
   // The first segment is there before a replica first stands for election.
   const bool has_stood = term_ > std::max(kOrigin.term, wire::first_term_of(wire::era_of(term_)));
-  if (tail_.was_damaged() || lacks_end() || (names.empty() && has_stood && is_blank())) {
+  is_rebuilding_ = members_.awaits_leader() && members_.is_source(config.rank) &&
+                   checkpoints_.latest()->index() != 0 &&
+                   checkpoints_.latest()->index() <= members_.lineage().damaged_through();
+  if (is_rebuilding_ && lacks_end()) {
+    spdlog::error("log: some of entries {} to {} are lost here; keeping those that any folder has",
+                  last().index + 1, end().index);
+  }
+  const bool has_lost_end = lacks_end() && !is_rebuilding_;
+  if (tail_.was_damaged() || has_lost_end || (names.empty() && has_stood && is_blank())) {
     members_.halt("entries at the end of its log are damaged or missing",
-                  tail_.has_gaps() || lacks_end() ? end().index : 0);
+                  tail_.has_gaps() || has_lost_end ? end().index : 0);
   }
   for (const Index damaged : archive_.damaged()) {
-    if (archive_.find(damaged)->bytes == 0) note_lost(damaged);
+    const SealedSegment& segment = *archive_.find(damaged);
+    if (members_.seats() == 1 && segment.bytes == 0 && is_lost(folder_, segment.name, damaged)) {
+      note_lost(damaged);
+    }
   }
   vote_damaged_ = stored_vote_.members.roster && !is_vote_whole(folder_);
   if (term_ < last().term) {
@@ -177,25 +179,17 @@ void Store::recover_tail(std::vector<SegmentName> names) {
   committed_ = cache_base_.index;
   const auto lone_checkpoint = is_alone ? std::optional(checkpoint.index()) : std::nullopt;
   for (Entry& entry : tail_.recover(cache_base_, names, lone_checkpoint)) {
-    put(std::move(entry));
+    place(std::move(entry));
   }
-  // Those that lead up to the checkpoint's own entry were committed.
-  stranded_ = tail_.take_stranded();
-  const Position covered{checkpoint.term(), checkpoint.index()};
-  keep_up_to(stranded_, covered);
-  if (stranded_.empty() && last().index < covered.index) {
-    stranded_ = find_set_aside(folder_.disk(), last(), covered);  // By an earlier start.
+  Entries found = tail_.take_stranded();
+  if (lacks_end() || members_.awaits_leader()) {
+    stranded_ = find_stranded(folder_.disk(), std::move(found), last(), end());
   }
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
   checkpoints_.cover(stored_);
   spare_.cover(~Index{0});
   arrivals_.clear();
-}
-
-Entry Store::stranded(Index index) const {
-  const auto found = std::ranges::lower_bound(stranded_, index, {}, &wire::LogEntry::index);
-  return found != stranded_.end() && (*found)->index() == index ? *found : nullptr;
 }
 
 Index Store::first_kept() const {
@@ -207,7 +201,8 @@ Index Store::first_kept() const {
 }
 
 const std::string& Store::trouble() const {
-  for (const std::string* reason : {&error_, &archive_.seal_error(), &checkpoints_.error()}) {
+  for (const std::string* reason :
+       {&error_, &read_error_, &archive_.seal_error(), &checkpoints_.error()}) {
     if (!reason->empty()) return *reason;
   }
   return spare_.error();
@@ -227,24 +222,6 @@ std::uint64_t Store::reserve_bytes() const {
                   config_.reserve_bytes / 2 + 2 * checkpoints_.latest()->state().size());
 }
 
-bool Store::lacks_end() const {
-  return checkpoints_.latest()->index() >
-         std::max(last().index, members_.lineage().damaged_through());
-}
-
-Index Store::covered() const {
-  const Index own = checkpoints_.latest()->index();
-  return last().index < members_.lineage().damaged_through() ? std::max(own, filling_to()) : own;
-}
-
-Index Store::filling_to() const {
-  Index end = 0;
-  for (const Entry& entry : cache_) {
-    if (entry->barrier()) end = std::max<Index>(end, entry->key());
-  }
-  return end;
-}
-
 void Store::note_lost(Index last) {
   if (last <= members_.lineage().damaged_through()) return;
   members_.halt(fmt::format("the segment that ends with entry {} is damaged or missing", last));
@@ -252,8 +229,8 @@ void Store::note_lost(Index last) {
 
 Position Store::end() const {
   const wire::LogCheckpoint& checkpoint = *checkpoints_.latest();
-  return checkpoint.index() > last().index ? Position{checkpoint.term(), checkpoint.index()}
-                                           : last();
+  if (checkpoint.index() <= last().index) return last();
+  return {std::max(checkpoint.term(), last().term), checkpoint.index()};
 }
 
 Entries Store::slice(Index after, Index last) const {
@@ -276,7 +253,18 @@ Position Store::position(Index index) const {
   return segment != nullptr ? segment->name.after : base();
 }
 
+void Store::rebuild_with(Entry entry) {
+  if (term_ < entry->term()) set_vote(entry->term(), 0);
+  place(std::move(entry));
+  commit(std::min(last().index, checkpoints_.latest()->index()));
+}
+
 void Store::put(Entry entry) {
+  members_.note_led();
+  place(std::move(entry));
+}
+
+void Store::place(Entry entry) {
   const Index keep = entry->index() - 1;
   invariant(keep >= committed_ && keep <= last().index, "an entry goes into the uncommitted tail");
   while (last().index > keep) {
@@ -309,6 +297,7 @@ void Store::reset(Position base, Index first_owed) {
   leftover_ = std::make_shared<Shelf::Leftover>(Shelf::Leftover{
       archive_.last(), slice(archive_.last().index, sure), slice(sure, end), clock_.stamp()});
   arrivals_.clear();
+  members_.note_led();
   members_.reset();
   entry_eras_.Clear();
   note_era(entry_eras_, base.index, wire::era_of(base.term));
@@ -324,13 +313,12 @@ void Store::reset(Position base, Index first_owed) {
 }
 
 void Store::flush() {
-  if (writing_since_ || awaiting_archive_) {
+  if (writing_since_ || awaiting_archive_ || (resetting_ && shelf_.is_removing())) {
     return;
   }
   if (!resetting_) {
     tidy();
   }
-  if (resetting_ || stored_ < last().index) members_.note_led();
   const bool has_vote = vote() != stored_vote_ || vote_damaged_;
   const bool roll = env_.now() >= roll_at_;
   const std::optional<Position> mends_after = resetting_ ? std::nullopt : tail_.mends_after();
@@ -393,6 +381,8 @@ void Store::write(Batch& batch) {
     batch.vote_stored = true;
   }
   if (batch.reset) {
+    Shelf::take_sealed(folder_);
+    batch.shelved = Shelf::take_stock(folder_);
     batch.reset->store(folder_);
     tail_.reset(batch.after);
     batch.shelved = Shelf::take_stock(folder_);
@@ -412,6 +402,7 @@ void Store::finish(const Batch& batch, const std::string& error) {
     stored_vote_ = *batch.vote;
     vote_damaged_ = vote_damaged_ && !batch.copies_members;
   }
+  if (batch.shelved) shelf_.restock(*batch.shelved);
   if (error.empty()) {
     stored_ = writing_to_;
     while (!arrivals_.empty() &&
@@ -421,7 +412,6 @@ void Store::finish(const Batch& batch, const std::string& error) {
     if (batch.reset) {
       resetting_ = false;
       leftover_.reset();
-      shelf_.restock(batch.shelved);
     }
     roll_at_ = batch.roll ? env_.now() + config_.segment_age : roll_at_;
     if (!error_.empty()) {
@@ -446,13 +436,13 @@ void Store::scrub_small_files() {
   if (std::exchange(checking_vote_, true)) {
     return;
   }
-  const auto check = [this] {
-    if (!is_vote_whole(folder_)) throw Error("the vote file or its copy is damaged or missing");
-  };
-  attempt(*lane_, check, [this](const std::string& error) {
+  const auto is_whole = std::make_shared<bool>();
+  const auto check = [this, is_whole] { *is_whole = is_vote_whole(folder_); };
+  attempt(*lane_, check, [this, is_whole](const std::string& error) {
     checking_vote_ = false;
-    if (!error.empty() && stored_vote_ != Vote{}) {
-      spdlog::warn("log: {}; rewriting it", error);
+    read_error_ = error;
+    if (!*is_whole && stored_vote_ != Vote{}) {
+      spdlog::warn("log: the vote file or its copy is damaged or missing; rewriting it");
       vote_damaged_ = true;
     }
   });

@@ -68,23 +68,26 @@ class Store {
   /// needs no read, or base() if there is none.
   Position position(Index index) const;
 
-  /// The committed entry at `index`, if start-up found it beyond damage, and otherwise null. It is
-  /// of use only if no peer has it.
-  Entry stranded(Index index) const;
+  /// The sound entries that start-up found beyond damage, in order. Only a restore has a use for
+  /// them.
+  const Entries& stranded() const { return stranded_; }
 
   /// As last(), or the checkpoint's entry if that comes later.
   Position end() const;
-  /// Whether it does, and the log was not founded with that damage.
-  bool lacks_end() const;
-  /// How far a checkpoint goes: this replica's, or the one that a restore is filling the log up to.
-  Index covered() const;
-  /// The latter, by the newest entries that stand for lost ones. 0 if there are none.
-  Index filling_to() const;
+  /// Whether it does.
+  bool lacks_end() const { return end() != last(); }
+
+  /// This is the source of a restore that has recorded a loss, and the Rebuilder has yet to finish.
+  bool is_rebuilding() const { return is_rebuilding_; }
+  /// Only then: adds the entry after last().
+  void rebuild_with(Entry entry);
+  void note_rebuilt() { is_rebuilding_ = false; }
+
   /// Halts a single replica, whose sealed segment that ends at `last` has lost entries, unless the
   /// log was founded with that damage.
   void note_lost(Index last);
 
-  /// Adds `entry`, in place of any at its index or later.
+  /// Adds a leader's `entry`, in place of any at its index or later.
   void put(Entry entry);
   void commit(Index index);
 
@@ -99,6 +102,8 @@ class Store {
   /// shelf, and any that may have been committed are set aside. `first_owed` is the leader's.
   void reset(Position base, Index first_owed = 0);
   bool is_resetting() const { return resetting_; }
+  /// A reset is moving files onto the shelf just now.
+  bool is_shelving() const { return resetting_ && writing_since_; }
 
   Vote vote() const { return {term_, voted_for_, members_.record()}; }
   Term term() const { return term_; }
@@ -119,7 +124,10 @@ class Store {
   /// Keeps the oldest entries a little longer, for a follower that is starting from them. However
   /// often this is called, retention runs half of the time.
   void pause_retention();
-  bool is_retention_paused() const { return env_.now() < retention_resumes_; }
+  /// It also rests while the disk fails reads, or thinning would take sound history for damaged.
+  bool is_retention_paused() const {
+    return env_.now() < retention_resumes_ || !read_error_.empty();
+  }
 
   /// Re-reads the vote, roster and checkpoint files, and rewrites them if they are damaged.
   void scrub_small_files();
@@ -163,6 +171,7 @@ class Store {
         const std::vector<SegmentName>& names);
 
   void recover_tail(std::vector<SegmentName> names);
+  void place(Entry entry);
   /// The entries in memory after `after`, up to `last`.
   Entries slice(Index after, Index last) const;
   void tidy();
@@ -189,6 +198,7 @@ class Store {
   Position cache_base_;
   std::deque<Entry> cache_;
   Entries stranded_;
+  bool is_rebuilding_ = false;
   std::uint64_t cached_bytes_ = 0;
   Index stored_ = 0;
   Index committed_ = 0;
@@ -214,6 +224,8 @@ class Store {
   Instant retry_at_{};
   Instant retention_resumes_{};
   std::string error_;
+  /// Why the disk would not give the vote when it was last checked.
+  std::string read_error_;
   std::unique_ptr<Lane> lane_;
 };
 

@@ -51,7 +51,7 @@ class TailFiles {
   /// Closes the last segment, which ends at `last`, unless it is empty.
   void roll(Position last);
 
-  /// Removes the open segments, shelves the sealed ones, and starts an empty log at `base`.
+  /// Removes the open segments, and starts an empty log at `base`. The Shelf has the sealed ones.
   void reset(Position base);
 
   /// Gives up the oldest segment, for sealing, if it is closed and ends at or before `limit`.
@@ -87,8 +87,9 @@ class TailFiles {
   Entries stranded_;
   bool was_damaged_ = false;
   bool has_gaps_ = false;
-  /// By the file's name, its damaged part, which is set aside before anything replaces it.
-  std::vector<std::pair<std::string, std::string>> remains_;
+  /// By the file's name, its damaged part, which is set aside before anything replaces it. A file
+  /// that could not be read has none, and is set aside whole.
+  std::vector<std::pair<std::string, std::optional<std::string>>> remains_;
 };
 
 }  // namespace comove::log
