@@ -11,8 +11,6 @@
  * 6. The holder of a seat counts for nothing from the entry on that takes its vote.
  * 7. A gate outside the circle does without one peer, if both holders vouch for that one's pledge.
  * 8. A leader that is free again counts no acknowledgement that an outsider sent while it was bound.
- * 9. A gate needs no leader if a majority that is past the gate has left its highest term. A
- *    replica may have left a term only in memory, so every gate takes that over from its peers.
  *
  * Each name in an #ifdef breaks one of them, or the gate itself.
  *
@@ -32,10 +30,6 @@
 /* After this many, an election is still checked, but the run does not go on from it. */
 #ifndef ELECTIONS
 #define ELECTIONS 0
-#endif
-/* Whether a replica may leave its term for one that has no leader. */
-#ifndef LEAVING
-#define LEAVING 0
 #endif
 #define ENTRIES (APPENDS + ELECTIONS)
 
@@ -87,7 +81,6 @@ byte acks[SEATS]; /* Of a leader's last entry, until that is committed. */
 byte late[SEATS]; /* Those that are on their way to it until it is free. */
 #endif
 byte leaders = 0;
-byte left = 0; /* These are beyond their `term`, and follow its leader no more. */
 byte gated = 0; /* These have an old or empty disk, and may answer as if they had nothing. */
 byte fresh = 0; /* A new holder of its seat. It is gated too, but is no disk that has lost data. */
 
@@ -100,7 +93,7 @@ Pledge copies[PLEDGERS * 3];
 
 /* The arguments of a step. They are 0 between steps. */
 byte self, set, old;
-hidden byte i, best, highest, fits, holders, vouchers, absent, is_spoken_for, beyond;
+hidden byte i, best, highest, fits, holders, vouchers, absent, is_spoken_for;
 
 inline append(new_votes) {
   made++;
@@ -134,7 +127,6 @@ inline wipe(who) {
   step_down(who);
   last[who] = 0;
   term[who] = 0;
-  left = left & ~(1 << who);
   set_free(who);
   for (i : 0 .. PLEDGERS - 1) {
     if
@@ -144,8 +136,7 @@ inline wipe(who) {
   }
 }
 
-/* Of `set`: the furthest log, beside the one that `best` starts as, the highest term, and
- * who has left that. */
+/* Of `set`: the furthest log, beside the one that `best` starts as, and the highest term. */
 inline survey() {
   highest = term_of[best];
   for (i : 0 .. SEATS - 1) {
@@ -156,14 +147,11 @@ inline survey() {
     :: else
     fi
   }
-  beyond = 0;
-  for (i : 0 .. SEATS - 1) { beyond = beyond | (has(set & left, i) && term[i] == highest) << i }
 }
 
 inline take_office() {
   elections++;
   newest_term = made + 1;
-  left = left & ~set;
   for (i : 0 .. SEATS - 1) {
     if
     :: has(set, i) -> term[i] = newest_term; step_down(i)
@@ -193,7 +181,6 @@ inline elect() {
 inline follow() {
   step_down(self);
   term[self] = term[old];
-  left = left & ~(1 << self);
   last[self] = last[old];
   acks[old] = (acks[old] == 0 -> 0 : acks[old] | 1 << self & counted_by(old));
 #ifdef LATE_ACK_IS_COUNTED
@@ -263,9 +250,6 @@ inline admit() {
 #else
   term[self] = highest;
 #endif
-#ifndef LEAVING_IS_NOT_PASSED_ON
-  left = left | (beyond != 0) << self;
-#endif
   if
   :: holders != 0 && within(set & CIRCLE, holders | 1 << self) -> take_up_the_pledge()
   :: else
@@ -294,11 +278,8 @@ inline pass_gate() {
   ask_the_circle(absent);
   is_spoken_for = !has(CIRCLE, self) && set == (ALL & ~(1 << absent)) && size(vouchers) >= SPEAKERS;
   ask_the_circle(self);
-  /* A majority of peers that are past the gate, and have left their term or include its leader. */
-#ifdef TERM_NEED_NOT_BE_LEFT
-  beyond = set & ~gated;
-#endif
-  fits = size(beyond & voters(best)) >= MAJORITY;
+  /* A majority of peers that are past the gate, one of them their leader. */
+  fits = false;
   for (i : 0 .. SEATS - 1) {
     fits = fits || (has(set & leaders, i) && term[i] == highest &&
                     size(set & ~gated & voters(last[i])) >= MAJORITY)
@@ -371,10 +352,8 @@ init {
       :: !has(gated, self) ->
         select (old : 0 .. SEATS - 1);
         if
-        :: old != self && has(leaders, old) && term[old] >= term[self] + has(left, self) && may_follow(self, old) ->
+        :: old != self && has(leaders, old) && term[old] >= term[self] && may_follow(self, old) ->
           d_step { follow() }
-        :: LEAVING && gated != 0 && term[old] >= term[self] ->
-          d_step { step_down(self); term[self] = term[old]; left = left | 1 << self }
         :: else
         fi
       :: !has(gated | leaders, self) ->

@@ -9,11 +9,11 @@ TEST(SeatSurvey, CallsAGatewayExcusedOnlyOnceAllThreeSurvivorsDo) {
   SeatSurvey survey;
   for (const char* host : {"a", "b", "c"}) survey.reports[{host, 1}];
   for (auto& [address, report] : survey.reports) {
-    EXPECT_FALSE(survey.is_excused("d"));
-    report.add_excused("d");
+    EXPECT_FALSE(survey.is_excused("gateway-4"));
+    *report.add_excused() = std::string("gateway-4");
   }
-  EXPECT_TRUE(survey.is_excused("d"));
-  EXPECT_FALSE(survey.is_excused("a"));
+  EXPECT_TRUE(survey.is_excused("gateway-4"));
+  EXPECT_FALSE(survey.is_excused("gateway-1"));
 }
 
 }  // namespace
