@@ -248,3 +248,19 @@ def test_no_foreign_page_reads_the_metrics(cluster, header):
     assert opener.open(url).status == 200
     with pytest.raises(urllib.error.HTTPError, match="403"):
         opener.open(urllib.request.Request(url, headers={header: "page.test"}))
+
+
+def test_a_feed_sees_its_results_though_the_first_gateway_keeps_another_log(cluster, tmp_path):
+    cluster.stop_nodes("gateway-1")
+    shutil.copytree(tmp_path / "gateway-1", tmp_path / "abandoned")
+    cluster.start_nodes("gateway-1")
+    cluster.wait_for_gateways()
+    cluster.run("gateways", "found", "--restore")
+    cluster.wait_for_gateways()
+    cluster.stop_nodes("gateway-1")
+    shutil.rmtree(tmp_path / "gateway-1")
+    shutil.copytree(tmp_path / "abandoned", tmp_path / "gateway-1")
+    cluster.start_nodes("gateway-1")
+    wait_for(lambda: cluster.states(cluster.file) == ["other log", "ready", "ready"])
+    (tmp_path / "past.csv").write_text("ts,symbol,bid,ask\n1700000000,A,10.00,10.01\n")
+    assert "the newest result is of" in cluster.run("feed", tmp_path / "past.csv").stderr

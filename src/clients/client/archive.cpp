@@ -332,7 +332,11 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
     return decide(*request);
   }
   if (page.starts_late_at() == 0) return take(*request, std::move(page));
-  if (request->late.empty() || page.starts_late_at() < request->best.starts_late_at()) {
+  // Of two that start alike, the one that names fewer keepers has heard of more.
+  const auto order = [](const wire::Page& p) {
+    return std::pair(p.starts_late_at(), p.keepers_size());
+  };
+  if (request->late.empty() || order(page) < order(request->best)) {
     request->best = std::move(page);
   }
   request->late.insert(gateway);

@@ -11,6 +11,8 @@
 namespace comove {
 namespace {
 
+constexpr Duration kGatewayPatience = 1s;
+
 /// A view gets no result for what was sealed before it was added.
 Version closed_until(const wire::Head& head, const std::string& view) {
   if (std::ranges::count(head.new_views(), view) > 0) return to_version(head.version());
@@ -29,6 +31,7 @@ ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on
                 .on_message = [this](wire::Message& message) { receive(message.archive()); },
                 .on_roster = [this](const wire::Roster& roster) { follow(roster); }}),
       asking_(env_.every(50ms, [this] { ask_about_lists(); })),
+      looking_(env_.every(kGatewayPatience, [this] { leave_a_stalled_gateway(); })),
       thread_([this] { env_.run(); }) {}
 
 ResultWatch::~ResultWatch() {
@@ -54,6 +57,14 @@ void ResultWatch::ask_about_lists() {
   if (!has_head_ || head_.lists_reached() == 0 || newest_.empty()) return;
   if (to_version(head_.lists_reached()) < std::ranges::min(std::views::values(newest_)))
     ask_to_follow();
+}
+
+/// One that has no leader, or keeps another log, answers a call and then has nothing to say.
+void ResultWatch::leave_a_stalled_gateway() {
+  const std::optional<Version> now = gateway_.is_open() ? std::optional(reached_) : std::nullopt;
+  if (std::exchange(last_look_, now) != now || !now) return;
+  last_look_.reset();
+  gateway_.redial("it has no new results");
 }
 
 void ResultWatch::follow(const wire::Roster& roster) {

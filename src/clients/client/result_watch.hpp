@@ -44,6 +44,7 @@ class ResultWatch {
  private:
   void ask_about_lists();
   void ask_to_follow();
+  void leave_a_stalled_gateway();
   void follow(const wire::Roster& roster);
   void receive(const wire::ArchiveMessage& message);
 
@@ -57,8 +58,10 @@ class ResultWatch {
   SystemEnv env_;
   std::map<std::string, Version> newest_;  ///< For each view in force.
   bool has_head_ = false;                  ///< Since it last asked to follow.
+  std::optional<Version> last_look_;       ///< `reached_`, if a gateway was on the line.
   Dialer gateway_;
   Handle asking_;
+  Handle looking_;
   std::thread thread_;
 };
 
