@@ -11,3 +11,6 @@
 **Cost.** If only such a gateway answers, a lookup before its start waits or fails.
 
 **Test.** `Replacing.AReplicaThatIsCopyingSendsReadersToPeersWithTheSameLimit`.
+
+**The fix caused a bug,** which another tester found. With one of five gateways down and one copying, 11 of 30 replays and exports failed, though three ready ones had everything.
+Of equal answers the reader kept the first, and waited for its keepers. It now keeps the one that names fewest: `Keepers.ButNotIfAnotherKnowsThatItHasNoMore`.
