@@ -64,6 +64,13 @@ Membership::Membership(const Config& config, MembersRecord record)
   if (roster().SerializeAsString() == stored.SerializeAsString()) roster_ = record_.roster;
 }
 
+void Membership::forget_hearsay() {
+  wire::Roster listed = first_roster(config_, 0);
+  if (!record_.roster || !is_refilling() || !has_moved(*record_.roster, listed)) return;
+  roster_ = share(std::move(listed));
+  record_ = {};
+}
+
 void Membership::upgrade(Index damaged_through) {
   is_nameless_ = !holds_log() && !record_.predates_lineage;
   if (!is_of_earlier_release() || is_nameless_) return;

@@ -48,6 +48,10 @@ class Membership {
   /// `record` is what the disk says. Throws Error if that is malformed.
   explicit Membership(const Config& config, MembersRecord record = {});
 
+  /// For a disk with no entry and no checkpoint. If it has only heard of the founders, and the
+  /// Config lists none of them, they may have been replaced and not moved. It then has no log.
+  void forget_hearsay();
+
   /// For a disk that has entries. Releases up to 0.4.0 stored no roster, and went by the Config.
   /// Up to 0.5.0 a single replica went on past a loss, which `damaged_through` covers.
   void upgrade(Index damaged_through);

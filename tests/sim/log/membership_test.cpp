@@ -63,6 +63,19 @@ TEST_P(Changing, AFormerLeaderThatMissedTheFourthSeatDoesNotRefuseTheFifth) {
   EXPECT_EQ(serial(), 0U);
 }
 
+TEST_P(Changing, AFolderFromBeforeItsSeatRejoinsWithAFileThatListsNoFounder) {
+  const std::size_t first = cluster.add_machine(other(0));
+  run_for(1s);
+  const sim::DiskImage unseated = cluster.disk(first).durable_image();
+  ASSERT_TRUE(cluster.seat(first));
+  ASSERT_TRUE(cluster.seat(cluster.add_machine(other(1))));
+  const std::size_t last = cluster.add_machine(leader);
+  cluster.file(first) = cluster.file(last);
+  restart_from(first, unseated);
+  ASSERT_TRUE(opens(first, 5s)) << cluster.status(first).dispute;
+  EXPECT_TRUE(cluster.seat(last));
+}
+
 TEST_P(Changing, EveryFounderIsReplacedWhileItRuns) {
   cluster.load_period = 5ms;
   for (const std::size_t seat : {leader, other(0), other(1)}) {

@@ -128,6 +128,7 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   env.disk().sync_names();
   if (checkpoints_.stored() < base().index) checkpoints_.save(spare_.latest());
   recover_tail(names);
+  if (is_blank()) members_.forget_hearsay();
   if (!is_blank()) members_.upgrade(checkpoints_.latest()->losses().empty() ? 0 : end().index);
   // The first segment is there before a replica first stands for election.
   const bool has_stood = term_ > std::max(kOrigin.term, wire::first_term_of(wire::era_of(term_)));
