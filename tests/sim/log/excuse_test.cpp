@@ -231,6 +231,25 @@ TEST_P(Excused, OneThatBootsAloneIsYetToStandInForAFullDisk) {
   EXPECT_TRUE(opens(away[0], 10s));
 }
 
+/// A known issue, so it is expected to fail.
+TEST_P(Excused, TheyAreYetToStandInForTwoTheMomentThatTheyHaveRejoined) {
+  boot_the_two(true);
+  const auto is_ready = [&](std::size_t rank) {
+    const Status status = cluster.status(rank);
+    return !status.gated && !status.catching_up && status.leader && status.is_heard;
+  };
+  // The last of the three is slow to get its withdrawal through.
+  hold = [&](std::size_t from, std::size_t to, const Message& message) {
+    return from == near[1] && std::ranges::count(away, to) == 0 && message.poll().has_pledge() &&
+           message.poll().pledge().circle() == 0;
+  };
+  ASSERT_TRUE(await([&] {
+    return std::ranges::all_of(std::array{leader, near[0], near[1], away[0], away[1]}, is_ready);
+  }));
+  for (const std::size_t rank : {leader, near[0]}) cluster.machine(rank).lose_power();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on()), "goes_on");
+}
+
 TEST_P(Excused, TheirGatesWaitForOneThatHasCountedThemAgainThoughOneHolderStillVouches) {
   drop = [&](std::size_t from, std::size_t to, const Message& message) {
     return from == leader && to == near[0] && message.poll().has_pledge();
