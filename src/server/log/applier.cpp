@@ -16,6 +16,7 @@ Applier::Applier(Store& store, Reader& reader, Listener& listener, std::function
 void Applier::pump() {
   if (const auto checkpoint = store_.checkpoints().latest(); checkpoint->index() > applied_) {
     applied_ = checkpoint->index();
+    known_ = known_by(*checkpoint);
     failed_ = false;
     listener_.on_restore(applied_, checkpoint->state());
   }
@@ -57,6 +58,7 @@ void Applier::apply(const Entries& entries) {
       return;
     }
     ++applied_;
+    known_.add(position_of(*entry));
     failed_ = false;
     if (!entry->barrier()) {
       listener_.on_apply(applied_, entry->payload());

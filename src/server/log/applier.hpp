@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "log/storage/reader.hpp"
+#include "log/storage/salvage.hpp"
 
 namespace comove::log {
 
@@ -22,6 +23,8 @@ class Applier {
   void retry() { resting_ = false; }
 
   Index applied() const { return applied_; }
+  /// The entries that were applied, here or before a checkpoint was made.
+  const KnownEntries& known() const { return known_; }
 
   /// The next entry is damaged, lost, or no longer retained.
   bool is_blocked() const { return failed_ || applied_ < store_.base().index; }
@@ -34,6 +37,7 @@ class Applier {
   Listener& listener_;
   std::function<void()> wake_;
   Index applied_ = kOrigin.index;
+  KnownEntries known_;
   Index previewed_ = 0;
   Handle read_;
   /// Read from the archive, and not yet applied.

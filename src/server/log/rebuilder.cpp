@@ -23,7 +23,8 @@ void write_known(const KnownEntries& known, auto& message) {
 /// Adds this folder's entries that are sure to be in the log that has `known`, and returns the
 /// last.
 Index vouch(const Store& store, KnownEntries& known) {
-  known.add({store.checkpoints().latest()->term(), store.checkpoints().latest()->index()});
+  const KnownEntries covered = known_by(*store.checkpoints().latest());
+  for (const auto& [term, index] : covered.last_by_term) known.add({term, index});
   Index last = store.committed();
   const auto consider = [&](const Entry& entry) {
     if (known.has(*entry)) last = std::max(last, entry->index());
@@ -42,7 +43,8 @@ Rebuilder::Rebuilder(Env& env, const Config& config, Store& store, Reader& reade
     : env_(env), store_(store), reader_(reader), peers_(peers) {
   if (!store.is_rebuilding()) return;
   supplies_.resize(store.members().seats());
-  supplies_[config.rank] = {{store.stranded().begin(), store.stranded().end()}};
+  supplies_[config.rank] = {.entries = {store.stranded().begin(), store.stranded().end()},
+                            .passed = store.last()};
   vouch(store, known_);
   if (store.lacks_end()) ask_anew();
 }
@@ -70,8 +72,11 @@ void Rebuilder::receive(std::size_t peer, const wire::LogFetchRemains& fetch) {
   }
   Entries entries;
   std::size_t bytes = 0;
+  // What comes later is beyond the source's checkpoint, where the source judges it.
+  const Index known_end = std::ranges::max(known.last_by_term | std::views::values);
   for (const Entry& entry : store_.stranded()) {
-    if (entry->index() > last || bytes >= kMessageBytes) break;
+    if (bytes >= kMessageBytes) break;
+    if (last < entry->index() && entry->index() <= known_end) continue;
     if (entry->index() >= first) bytes += weight(*entries.emplace_back(entry));
   }
   send(peer, std::move(remains), entries);
@@ -92,13 +97,16 @@ void Rebuilder::receive(std::size_t peer, wire::LogRemains& remains) {
   for (const wire::LogPosition& position : remains.known()) known_.add(from_wire(position));
   if (known_ != before) return ask_anew();
   if (read_known(remains) != known_) return;
-  Supply& supply = supplies_[peer] = {.next = remains.next()};
+  Supply& supply = supplies_[peer] = {.next = remains.next(), .passed = supplies_[peer].passed};
   const wire::LogCheckpoint& checkpoint = *store_.checkpoints().latest();
   const Eras eras = eras_of(checkpoint);
   for (wire::LogEntry& entry : *remains.mutable_entries()) {
     // What a folder has committed may be of a history that was abandoned.
     const wire::Era era = era_at(eras, entry.index());
-    if (entry.index() <= checkpoint.index() && (era == 0 || era == wire::era_of(entry.term()))) {
+    const bool is_of_era = era == 0 || era == wire::era_of(entry.term());
+    const bool may_go_on = checkpoint.term() != 0 && entry.term() >= checkpoint.term() &&
+                           (!entry.barrier() || entry.key() == 0);
+    if (entry.index() <= checkpoint.index() ? is_of_era : may_go_on) {
       supply.entries.push_back(share(std::move(entry)));
     }
   }
@@ -122,9 +130,10 @@ bool Rebuilder::has_heard_all() {
   const Position last = store_.last();
   bool has_all = true;
   for (std::size_t rank = 0; rank < supplies_.size(); ++rank) {
-    auto& [entries, next, ask_at] = supplies_[rank];
+    auto& [entries, next, ask_at, passed] = supplies_[rank];
     while (!entries.empty() &&
            (entries.front()->index() <= last.index || entries.front()->term() < last.term)) {
+      passed = position_of(*entries.front());
       entries.pop_front();
     }
     if (!entries.empty() || next == 0) continue;
@@ -140,17 +149,30 @@ bool Rebuilder::has_heard_all() {
 }
 
 Entry Rebuilder::next_entry() const {
+  if (!store_.lacks_end()) return next_of_tail();
   const auto order = [](const Entry& entry) { return std::pair(entry->index(), entry->barrier()); };
   Entry found;
   for (const Supply& supply : supplies_) {
-    if (supply.entries.empty()) continue;
+    if (supply.entries.empty() || supply.entries.front()->index() > store_.end().index) continue;
     if (!found || order(supply.entries.front()) < order(found)) found = supply.entries.front();
   }
   const Index index = store_.last().index + 1;
   if (found && found->index() == index) return found;
-  if (!store_.lacks_end()) return nullptr;
   // With the term before the gap, it could pass for an entry that a peer has and that was undone.
   return make_loss({found ? found->term() : store_.end().term, index}, store_.end().index);
+}
+
+Entry Rebuilder::next_of_tail() const {
+  const Position last = store_.last();
+  Entry found;
+  for (const Supply& supply : supplies_) {
+    if (supply.entries.empty()) continue;
+    const Entry& entry = supply.entries.front();
+    const bool goes_on =
+        entry->index() == last.index + 1 && (entry->term() == last.term || supply.passed == last);
+    if (goes_on && (!found || entry->term() > found->term())) found = entry;
+  }
+  return found;
 }
 
 }  // namespace comove::log

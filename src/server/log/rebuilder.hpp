@@ -34,12 +34,16 @@ class Rebuilder {
     /// Where to ask for more, or 0 if there is none.
     Index next = 0;
     Instant ask_at{};
+    /// The entry that it gave before `entries`.
+    Position passed;
   };
 
   /// Asks those whose next entry is not known, and returns whether there are none.
   bool has_heard_all();
   /// What follows the Store's last entry, or null at the end.
   Entry next_entry() const;
+  /// The same beyond the checkpoint, where an entry must be shown to go on from the last.
+  Entry next_of_tail() const;
   void ask_anew();
   void send(std::size_t peer, wire::LogRemains remains, const Entries& entries);
 

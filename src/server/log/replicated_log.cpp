@@ -87,6 +87,7 @@ class Log final : public ReplicatedLog {
     checkpoint.set_state(std::move(state));
     Eras& eras = *checkpoint.mutable_eras() = store_.eras();
     note_era(eras, index + 1, era_at(eras, index));
+    record_term_ends(checkpoint, applier_.known());
     keep_marks(checkpoint, std::move(keep_from), *store_.checkpoints().latest());
     store_.checkpoints().save(std::move(checkpoint));
   }

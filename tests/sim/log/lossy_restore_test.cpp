@@ -1,8 +1,7 @@
 // A restore from damaged, older and empty folders keeps all that is sound, and says if any is lost.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
+#include "log/storage/blocks.hpp"
 #include "sim/log/keeping.hpp"
 #include "sim/world/seeds.hpp"
 
@@ -75,6 +74,20 @@ class LossyRestore : public Keeping {
     owe(0);
     owe(1);
     cluster->roll_back(folders);
+  }
+
+  /// Replica 0 has an older folder with no checkpoint, whose last payload is returned. Its term
+  /// ends in what is cut off replica 1's.
+  std::string cut_across_terms() {
+    begin(1, 3);
+    back_up(0, 30);
+    folders[0].image.erase("checkpoint");
+    std::string newest = had.rbegin()->second;
+    restart(cluster->settle());
+    cluster->settle();
+    back_up(1, 30);
+    open_file(1)->second.resize(find_payload(1, 0.1).value());
+    return newest;
   }
 
   /// What the restored log does wrong, or nothing.
@@ -240,24 +253,87 @@ TEST_F(LossyRestore, OneOfNamelessFoldersGoesOnAfterAnInterruption) {
   EXPECT_EQ(check(), "");
 }
 
+TEST_F(LossyRestore, TheCheckpointShowsThatEntriesOfAnEndedTermWereCommitted) {
+  cut_across_terms();
+  owe(0);
+  cluster->roll_back(folders);
+  cluster->found();
+  EXPECT_EQ(check(), "");
+}
+
+TEST_F(LossyRestore, EntriesThatALaterLeaderUndidAreNotTaken) {
+  // There are more of them than the later leader wrote, so some lie beyond the checkpoint.
+  for (const bool has_hole : {false, true}) {
+    begin(1, 3);
+    give_the_lead_to(0);
+    back_up(0, 30);
+    cluster->tamper = [](std::size_t from, std::size_t, wire::LogMessage& message) {
+      if (from == 0) message.clear_kind();
+      return true;
+    };
+    const std::size_t committed_bytes = open_file(0)->second.size();
+    for (int i = 0; i < 100; ++i) cluster->append(0);
+    run_for(50ms);
+    folders[0] = cluster->back_up(0);
+    ASSERT_GT(open_file(0)->second.size(), committed_bytes);
+    folders[0].image.erase("checkpoint");
+    if (has_hole) spoil(0, 0.5);
+    restart(0);
+    run_for(2s);
+    cluster->tamper = {};
+    cluster->settle();
+    back_up(1, 30);
+    folders[1].image.erase(open_file(1));
+    owe(0);
+    cluster->roll_back(folders);
+    cluster->found();
+    EXPECT_EQ(check() + cluster->violation(), "") << has_hole;
+  }
+}
+
 TEST_F(LossyRestore, EntriesThatNothingShowsToBeCommittedAreSetAside) {
-  begin(1, 3);
-  back_up(0, 30);
-  folders[0].image.erase("checkpoint");
-  const std::string newest = had.rbegin()->second;
-  restart(cluster->settle());
-  cluster->settle();
-  back_up(1, 30);
-  open_file(1)->second.resize(find_payload(1, 0.1).value());
+  const std::string newest = cut_across_terms();
+  // The checkpoint is as 0.6.0 wrote it.
+  std::string& file = folders[1].image.at("checkpoint");
+  const std::size_t header_bytes = stated_block_bytes(file);
+  std::string_view block = std::string_view(file).substr(header_bytes);
+  wire::LogCheckpoint checkpoint;
+  ASSERT_TRUE(take_block(block, checkpoint, "checkpoint"));
+  checkpoint.clear_term_ends();
+  file.resize(header_bytes);
+  put_block(file, checkpoint, "checkpoint");
   cluster->roll_back(folders);
   cluster->found();
   EXPECT_EQ(check(), "");
   ASSERT_THAT(files(0, "aside-"), testing::SizeIs(1));
   EXPECT_THAT(content(0, files(0, "aside-")[0]), HasSubstr(newest));
+}
 
-  // Expected to fail, as the README's known issues say: no checkpoint records where terms end.
-  owe(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check(), ""), "is dropped");
+TEST_F(LossyRestore, ACopyWithOnlyItsCheckpointTakesAllThatIsSoundInADamagedCopy) {
+  for (const std::size_t bare : {0, 1}) {
+    for (const auto& [is_cut, has_hole] : {std::pair(true, false), {false, true}, {true, true}}) {
+      begin(1, 3);
+      const std::size_t other = 1 - bare;
+      std::string checkpoint;
+      for (int term = 0; term < 3; ++term) {
+        back_up(other, 30);
+        if (term == 1) checkpoint = folders[other].image.at("checkpoint");
+        back_up(other, 30);
+        restart(cluster->settle());
+        cluster->settle();
+      }
+      // Nothing would tell of what is cut off after the checkpoint.
+      if (!is_cut) folders[other].image["checkpoint"] = checkpoint;
+      folders[bare] = folders[other];
+      folders[bare].image.erase(open_file(bare));
+      if (has_hole) spoil(other, 0.1);
+      if (is_cut) open_file(other)->second.resize(find_payload(other, 0.2).value());
+      owe(other);
+      cluster->roll_back(folders);
+      cluster->found();
+      EXPECT_EQ(check() + cluster->violation(), "") << bare << is_cut << has_hole;
+    }
+  }
 }
 
 TEST_F(LossyRestore, ASourceThatGoesOnAloneIsRebuilt) {
@@ -298,7 +374,7 @@ class RandomLossyRestores : public LossyRestore, public testing::WithParamInterf
  protected:
   Random& random() { return cluster->world().random(); }
 
-  void harm(std::size_t rank, bool has_one_term) {
+  void harm(std::size_t rank) {
     for (auto bits = random().below(4); bits > 0; --bits) spoil(rank, random().unit());
     const auto cut = random().chance(0.3) ? find_payload(rank, random().unit()) : std::nullopt;
     if (cut && random().chance(0.3)) {
@@ -306,8 +382,7 @@ class RandomLossyRestores : public LossyRestore, public testing::WithParamInterf
     } else if (cut) {
       open_file(rank)->second.resize(*cut);
     }
-    // Without the end, nothing shows that a later leader has kept an earlier one's entries.
-    if (!cut || has_one_term) owe(rank);
+    owe(rank);
   }
 
   /// Kills, power cuts within a write, and outages long enough for an election.
@@ -330,7 +405,6 @@ class RandomLossyRestores : public LossyRestore, public testing::WithParamInterf
 
 TEST_P(RandomLossyRestores, KeepWhatIsSoundThroughAnyFault) {
   begin(GetParam(), GetParam() % 2 == 0 ? 3 : 5, GetParam() % 3 == 0 ? 6 << 10 : 1 << 20);
-  const Term first_term = cluster->status(0).term;
   newest = random().below(cluster->size());
   back_up(newest, 20);
   for (auto more = random().below(cluster->size()); more > 0; --more) {
@@ -341,7 +415,7 @@ TEST_P(RandomLossyRestores, KeepWhatIsSoundThroughAnyFault) {
     if (random().chance(0.2)) folders[random().below(cluster->size())] = folders[newest];
   }
   for (std::size_t rank = 0; rank < cluster->size(); ++rank) {
-    if (!folders[rank].image.empty()) harm(rank, cluster->status(0).term == first_term);
+    if (!folders[rank].image.empty()) harm(rank);
   }
   cluster->roll_back(folders);
   disturb();

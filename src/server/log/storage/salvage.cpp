@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -16,6 +17,8 @@ namespace {
 constexpr std::size_t kSectorBytes = 512;
 /// A failing read is slow, so most of a file is taken in long ones.
 constexpr std::size_t kStretchBytes = 256 << 10;
+/// Each change of leader adds one, and older ones are forgotten.
+constexpr int kMaxTermEnds = 1024;
 
 /// False if the system would not read that part.
 bool read_into(std::string& content, File& file, std::uint64_t offset, std::size_t bytes) {
@@ -97,10 +100,23 @@ bool KnownEntries::has(const wire::LogEntry& entry) const {
   return last != last_by_term.end() && entry.index() <= last->second;
 }
 
-Entries find_stranded(Disk& disk, Entries found, Position after, Position end) {
+KnownEntries known_by(const wire::LogCheckpoint& checkpoint) {
+  KnownEntries known;
+  for (const wire::LogPosition& end : checkpoint.term_ends()) known.add(from_wire(end));
+  known.add({checkpoint.term(), checkpoint.index()});
+  return known;
+}
+
+void record_term_ends(wire::LogCheckpoint& checkpoint, const KnownEntries& committed) {
+  for (const auto& [term, last] : committed.last_by_term | std::views::reverse) {
+    if (term == 0 || checkpoint.term_ends_size() == kMaxTermEnds) return;
+    if (last <= checkpoint.index()) to_wire({term, last}, checkpoint.add_term_ends());
+  }
+}
+
+Entries find_stranded(Disk& disk, Entries found, Position after, Position end, KnownEntries known) {
   std::vector<Entries> files = read_set_aside(disk);
   files.insert(files.begin(), std::move(found));
-  KnownEntries known;
   known.add(end);
   std::map<Index, Entry> kept;
   const auto keep_from = [&](const Entries& file) {

@@ -28,10 +28,17 @@ struct KnownEntries {
   bool operator==(const KnownEntries&) const = default;
 };
 
+/// Those that the checkpoint shows to be committed.
+KnownEntries known_by(const wire::LogCheckpoint& checkpoint);
+
+/// Has the checkpoint record those of `committed` that it covers.
+void record_term_ends(wire::LogCheckpoint& checkpoint, const KnownEntries& committed);
+
 /// The sound entries after `after` of the log that reached `end`, in order: those that lead up to
 /// it, with gaps, and any that go on from it. They come from `found`, which is of one file, and
-/// from what has been set aside of open segments. Blocks.
-Entries find_stranded(Disk& disk, Entries found, Position after, Position end);
+/// from what has been set aside of open segments. That log has `known`. Blocks.
+Entries find_stranded(Disk& disk, Entries found, Position after, Position end,
+                      KnownEntries known = {});
 
 /// Adds a barrier for each lost entry from `after` on, up to `last`. The checkpoint at index
 /// `checkpoint` is needed in their place.

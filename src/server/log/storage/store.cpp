@@ -184,7 +184,8 @@ void Store::recover_tail(std::vector<SegmentName> names) {
   }
   Entries found = tail_.take_stranded();
   if (lacks_end() || members_.awaits_leader()) {
-    stranded_ = find_stranded(folder_.disk(), std::move(found), last(), end());
+    stranded_ =
+        find_stranded(folder_.disk(), std::move(found), last(), end(), known_by(checkpoint));
   }
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
