@@ -1,10 +1,12 @@
 #include "wire/roster.hpp"
 
 #include <algorithm>
+#include <boost/icl/interval_set.hpp>
+#include <functional>
 #include <optional>
+#include <ranges>
 #include <tuple>
 #include <utility>
-#include <vector>
 
 #include "base/error.hpp"
 #include "wire/log_identity.hpp"
@@ -16,6 +18,11 @@ namespace {
 constexpr std::size_t kMaxHostBytes = 253;
 /// A roster has to fit a Hello. The first ancestor is always kept, as it names the whole line.
 constexpr int kMaxAncestors = 128;
+constexpr int kMaxHoles = 24;
+
+using EntryList = google::protobuf::RepeatedPtrField<SeatReport::Entries>;
+using Stretch = boost::icl::left_open_interval<std::uint64_t>;
+using EntrySet = boost::icl::interval_set<std::uint64_t, std::less, Stretch>;
 
 bool is_sound(const Seat& seat) {
   return is_name(seat.name()) && !seat.host().empty() && seat.host().size() <= kMaxHostBytes &&
@@ -54,23 +61,58 @@ const Roster* find_restore(std::span<const SeatReport> reports) {
   return nullptr;
 }
 
-/// Whether `report` lacks entries that none of `reports` has sound.
-bool has_lost(const SeatReport& report, std::span<const SeatReport> reports) {
-  const auto furthest = reach_of(*std::ranges::max_element(reports, {}, reach_of));
-  std::vector<SeatReport::Entries> sound;
-  for (const SeatReport& each : reports) {
-    sound.insert(sound.end(), each.sound().begin(), each.sound().end());
-    // Any other log may end with entries that a later leader has replaced.
-    if (reach_of(each) == furthest) sound.push_back(each.tail());
+EntrySet set_of(const EntryList& list) {
+  EntrySet set;
+  for (const SeatReport::Entries& entries : list) set += Stretch(entries.after(), entries.last());
+  return set;
+}
+
+/// Joins the closest stretches if there are too many.
+EntryList list_of(const EntrySet& set) {
+  EntryList list;
+  for (const Stretch& stretch : set) list.Add(make_entries(stretch.lower(), stretch.upper()));
+  while (list.size() > kMaxHoles) {
+    const int next = std::ranges::min(std::views::iota(1, list.size()), {}, [&](int at) {
+      return list[at].after() - list[at - 1].last();
+    });
+    list[next - 1].set_last(list[next].last());
+    list.DeleteSubrange(next, 1);
   }
-  std::ranges::sort(sound, {}, &SeatReport::Entries::after);
-  return std::ranges::any_of(report.lacking(), [&](const SeatReport::Entries& lacking) {
-    std::uint64_t covered = lacking.after();
-    for (const SeatReport::Entries& entries : sound) {
-      if (entries.after() <= covered) covered = std::max(covered, entries.last());
-    }
-    return covered < lacking.last();
-  });
+  return list;
+}
+
+/// As in Holes.
+struct Losses {
+  EntrySet unsound;
+  EntrySet missing;
+};
+
+/// What `reports` cannot make up for of `lacking`.
+Losses find_losses(EntrySet lacking, std::span<const SeatReport> reports) {
+  const auto furthest = reach_of(*std::ranges::max_element(reports, {}, reach_of));
+  EntrySet partial;
+  for (const SeatReport& each : reports) {
+    lacking -= set_of(each.sound());
+    // Any other log may end with entries that a later leader has replaced.
+    if (reach_of(each) == furthest) lacking -= Stretch(each.tail().after(), each.tail().last());
+    partial += set_of(each.partial());
+  }
+  return {.unsound = lacking, .missing = lacking - partial};
+}
+
+Holes find_holes(const SeatReport& source, std::span<const SeatReport> reports) {
+  EntrySet lacking;
+  for (const SeatReport& report : reports) lacking += set_of(report.lacking());
+  // The source writes an entry in place of each later one that is lost, which leaves no hole.
+  lacking &= Stretch(0, std::ranges::max(source.sound(), {}, &SeatReport::Entries::last).last());
+  Losses losses = find_losses(std::move(lacking), reports);
+  // A damaged segment stays accepted as a whole, though followers have since copied its start.
+  const EntrySet accepted = set_of(source.roster().lineage().holes().unsound());
+  for (const SeatReport& report : reports) losses.unsound += accepted & set_of(report.partial());
+  Holes holes;
+  *holes.mutable_unsound() = list_of(losses.unsound);
+  *holes.mutable_missing() = list_of(losses.missing);
+  return holes;
 }
 
 /// Whether that restore had these gateways, and knew of any loss that they now report.
@@ -171,6 +213,20 @@ bool keeps_parent(const SeatReport& report, const Roster& roster) {
          report.roster().lineage().identity() == *ancestors.rbegin();
 }
 
+SeatReport::Entries make_entries(std::uint64_t after, std::uint64_t last) {
+  SeatReport::Entries entries;
+  entries.set_after(after);
+  entries.set_last(last);
+  return entries;
+}
+
+bool has_lost(const SeatReport& report, std::span<const SeatReport> reports) {
+  const Holes& known = report.roster().lineage().holes();
+  const Losses losses = find_losses(set_of(report.lacking()), reports);
+  return !(losses.unsound - set_of(known.unsound())).empty() ||
+         !(losses.missing - set_of(known.missing())).empty();
+}
+
 Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
   for (const SeatReport& report : reports) {
     if (report.is_blank() || !report.sound().empty()) continue;
@@ -204,6 +260,7 @@ Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
     Restore& restore = *lineage.mutable_restore();
     restore.set_source(source.sender().name());
     restore.set_has_lost_entries(is_damaged || lineage.damaged_through() >= source.last_index());
+    if (lineage.damaged_through() != 0) *lineage.mutable_holes() = find_holes(source, reports);
   }
   return roster;
 }

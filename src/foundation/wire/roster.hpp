@@ -42,6 +42,12 @@ bool is_just_restored(const Roster& roster, std::span<const SeatReport> reports)
 /// Whether the gateway has entries, and they are of the log that `roster` was restored from.
 bool keeps_parent(const SeatReport& report, const Roster& roster);
 
+SeatReport::Entries make_entries(std::uint64_t after, std::uint64_t last);
+
+/// Whether `report` lacks entries that none of `reports` has sound, beyond the holes that its log
+/// was founded with.
+bool has_lost(const SeatReport& report, std::span<const SeatReport> reports);
+
 /// Whether the gateway's log ends before its checkpoint.
 inline bool lacks_end(const SeatReport& report) {
   return !report.lacking().empty() && !report.has_tail();

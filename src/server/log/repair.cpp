@@ -162,7 +162,7 @@ void Repairer::note_if_lost(const SegmentName& name, Index index) {
         const bool is_kept = store_.shelf().has(name) || store_.archive().find(index) != nullptr;
         if (!*lost || !is_kept) return;
         lost_.insert(name.last->index);
-        store_.note_lost(name.last->index);
+        store_.note_lost(name.after.index, name.last->index);
         if (!peers_.ranks().empty()) store_.archive().note_unrepaired(name.last->index);
       });
 }

@@ -248,33 +248,26 @@ class Log final : public ReplicatedLog {
     std::function<void(bool)> callback;
   };
 
-  /// What the log was founded without does not count as lacking.
   void describe_entries(wire::SeatReport& report) const {
-    const auto span = [](Index after, Index last) {
-      wire::SeatReport::Entries entries;
-      entries.set_after(after);
-      entries.set_last(last);
-      return entries;
-    };
+    store_.describe_kept(report);
     const auto lack = [&](Index after, Index last) {
-      const Index known = roster().lineage().damaged_through();
-      if (last > std::max(after, known)) *report.add_lacking() = span(after, last);
+      if (last > after) *report.add_lacking() = wire::make_entries(after, last);
     };
     const Archive& archive = store_.archive();
-    Index sound_after = archive.base().index;
-    lack(archive.first_owed() - 1, sound_after);
-    for (const Index last : archive.damaged()) {
-      const Index after = archive.find(last)->name.after.index;
-      lack(after, last);
-      *report.add_sound() = span(std::exchange(sound_after, last), after);
+    lack(archive.first_owed() - 1, archive.base().index);
+    for (const Index last : archive.damaged()) lack(archive.find(last)->name.after.index, last);
+    for (const SealedSegment& segment : store_.shelf().segments()) {
+      // A single replica halts for it, until a restore has accepted it.
+      if (store_.members().seats() == 1 && store_.shelf().damaged().contains(segment.last())) {
+        lack(segment.name.after.index, segment.last());
+      }
     }
-    *report.add_sound() = span(sound_after, store_.committed());
     if (!store_.lacks_end()) {
-      *report.mutable_tail() = span(store_.committed(), store_.last().index);
-    } else if (store_.members().awaits_leader()) {
+      *report.mutable_tail() = wire::make_entries(store_.committed(), store_.last().index);
+    } else if (!store_.members().awaits_leader() ||
+               store_.end().index > roster().lineage().damaged_through()) {
+      // Otherwise the log was founded without that end, and has yet to fill it in.
       lack(store_.last().index, store_.end().index);
-    } else {
-      *report.add_lacking() = span(store_.last().index, store_.end().index);
     }
   }
 

@@ -1,4 +1,6 @@
 // A restore goes by what the backup records, and not by the limits that it is started with.
+#include <gtest/gtest-spi.h>
+
 #include "sim/log/keeping.hpp"
 
 namespace comove::log {
@@ -126,6 +128,76 @@ TEST_F(BackupStarts, WhatOneFolderLacksIsLostOnlyIfNoOtherHasIt) {
     rot(0, 4);
     rot(1, 4);
   }));
+}
+
+class SecondRestore : public Keeping {
+ protected:
+  void SetUp() override {
+    start(3);
+    rest();
+    sealed = cluster->sealed_segments(0);
+  }
+
+  /// Restores the log from one folder, without the file `lost`. Returns whether cursors are voided.
+  bool voids(std::size_t rank, const std::string& lost = {}) {
+    const Index before = cluster->roster().lineage().damaged_through();
+    LogCluster::Backup backup = cluster->back_up(rank);
+    backup.image.erase(lost);
+    cluster->restore(backup, 0);
+    return has_voided(before);
+  }
+
+  bool all_folders_void() {
+    const wire::Lineage before = cluster->roster().lineage();
+    cluster->roll_back(std::vector{cluster->back_up(0), cluster->back_up(1), cluster->back_up(2)});
+    cluster->found();
+    EXPECT_NE(cluster->roster().lineage().identity(), before.identity());
+    return has_voided(before.damaged_through());
+  }
+
+  bool has_voided(Index before) {
+    cluster->settle();
+    const wire::Lineage lineage = cluster->roster().lineage();
+    EXPECT_EQ(lineage.restore().has_lost_entries(), lineage.damaged_through() > before);
+    cluster->load_period = 5ms;
+    EXPECT_TRUE(cluster->commits(100, 10s));
+    rest();
+    return lineage.damaged_through() > before;
+  }
+
+  std::vector<std::string> sealed;
+};
+
+TEST_F(SecondRestore, ReportsEachMissingSegmentOnce) {
+  for (const std::size_t segment : {4, 2, 5, 0}) {
+    EXPECT_TRUE(voids(0, sealed.at(segment))) << segment;
+    EXPECT_FALSE(voids(0)) << segment;
+  }
+  EXPECT_FALSE(all_folders_void());
+}
+
+TEST_F(SecondRestore, ReportsThatTheRestOfADamagedSegmentIsGone) {
+  for (const std::size_t rank : {1, 2}) cluster->machine(rank).kill();
+  cluster->disk(0).flip_bit(sealed.at(4), 8000);
+  EXPECT_TRUE(voids(0));
+  EXPECT_FALSE(all_folders_void());
+  EXPECT_FALSE(voids(0));
+  EXPECT_TRUE(voids(0, sealed.at(4)));
+}
+
+TEST_F(SecondRestore, ReportsMoreDamageInADamagedSegment) {
+  for (const std::size_t rank : {1, 2}) cluster->machine(rank).kill();
+  cluster->disk(0).flip_bit(sealed.at(4), 8000);
+  EXPECT_TRUE(voids(0));
+  cluster->disk(0).flip_bit(sealed.at(4), 24'000);
+  // Expected to fail, as the README's known issues say: a hole is recorded by whole segments.
+  const bool is_reported = voids(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
+}
+
+TEST_F(SecondRestore, FromAFolderThatWasFilledPastTheLossReportsNone) {
+  EXPECT_TRUE(voids(0, sealed.at(4)));
+  EXPECT_FALSE(voids(1));
 }
 
 }  // namespace

@@ -87,6 +87,27 @@ TEST_F(LoneLoss, ThatTheScrubFindsStopsIt) {
   EXPECT_EQ(cluster->status(0).no_log, "");
 }
 
+TEST_F(LoneLoss, BeforeTheEndOfAnEarlierRestoreStopsItAgain) {
+  const std::vector<std::string> sealed = cluster->sealed_segments(0);
+  const auto expect_loss = [&] {
+    restart(0);
+    ASSERT_TRUE(await([&] { return !cluster->status(0).no_log.empty(); }, 30s));
+    expect_halt();
+    EXPECT_TRUE(found_anew());
+  };
+  for (const std::size_t segment : {6, 2}) {
+    cluster->disk(0).flip_bit(sealed.at(segment), 8000);
+    expect_loss();
+  }
+  for (const std::size_t segment : {4, 3, 6, 0}) {
+    cluster->machine(0).kill();
+    cluster->disk(0).remove(sealed.at(segment));
+    expect_loss();
+  }
+  run_for(30s);
+  EXPECT_EQ(cluster->status(0).no_log, "");
+}
+
 TEST_F(LoneLoss, IsNotWhatALimitHasDropped) {
   for (const Retention& limits :
        {Retention{.unmarked = {.max_bytes = 20'000}}, Retention{.all = {.max_bytes = 20'000}}}) {

@@ -146,7 +146,7 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   for (const Index damaged : archive_.damaged()) {
     const SealedSegment& segment = *archive_.find(damaged);
     if (members_.seats() == 1 && segment.bytes == 0 && is_lost(folder_, segment.name, damaged)) {
-      note_lost(damaged);
+      note_lost(segment.name.after.index, damaged);
     }
   }
   vote_damaged_ = stored_vote_.members.roster && !is_vote_whole(folder_);
@@ -223,8 +223,40 @@ std::uint64_t Store::reserve_bytes() const {
                   config_.reserve_bytes / 2 + 2 * checkpoints_.latest()->state().size());
 }
 
-void Store::note_lost(Index last) {
-  if (last <= members_.lineage().damaged_through()) return;
+void Store::describe_kept(wire::SeatReport& report) const {
+  const auto note_file = [&](const SealedSegment& segment) {
+    if (segment.bytes == 0) return;
+    *report.add_partial() = wire::make_entries(segment.name.after.index, segment.last());
+  };
+  for (const SealedSegment& segment : shelf_.segments()) {
+    // Followers of a log with holes have shelved all that comes before the last one.
+    if (members_.lineage().has_holes() && !shelf_.damaged().contains(segment.last())) {
+      *report.add_sound() = wire::make_entries(segment.name.after.index, segment.last());
+    } else {
+      note_file(segment);
+    }
+  }
+  Index sound_after = base().index;
+  for (const Index last : archive_.damaged()) {
+    const SealedSegment& segment = *archive_.find(last);
+    note_file(segment);
+    *report.add_sound() =
+        wire::make_entries(std::exchange(sound_after, last), segment.name.after.index);
+  }
+  *report.add_sound() = wire::make_entries(sound_after, committed_);
+}
+
+void Store::note_lost(Index after, Index last) {
+  const wire::Lineage& lineage = members_.lineage();
+  // Releases up to 0.6.0 did not record which losses they had accepted.
+  if (!lineage.has_holes() && last <= lineage.damaged_through()) return;
+  if (lineage.has_holes()) {
+    wire::SeatReport report;
+    *report.mutable_roster() = members_.roster();
+    *report.add_lacking() = wire::make_entries(after, last);
+    describe_kept(report);
+    if (!wire::has_lost(report, {&report, 1})) return;
+  }
   members_.halt(fmt::format("the segment that ends with entry {} is damaged or missing", last));
 }
 

@@ -83,9 +83,12 @@ class Store {
   void rebuild_with(Entry entry);
   void note_rebuilt() { is_rebuilding_ = false; }
 
-  /// Halts a single replica, whose sealed segment that ends at `last` has lost entries, unless the
-  /// log was founded with that damage.
-  void note_lost(Index last);
+  /// Fills in `sound` and `partial`.
+  void describe_kept(wire::SeatReport& report) const;
+
+  /// Halts a single replica, whose sealed segment from after `after` to `last` has lost entries,
+  /// unless the log was founded with that damage.
+  void note_lost(Index after, Index last);
 
   /// Adds a leader's `entry`, in place of any at its index or later.
   void put(Entry entry);
