@@ -737,3 +737,11 @@ Those that are still open are in the README's known issues.
 | [replicas-prune-ranks-apart](bugs/replicas-prune-ranks-apart.md) | A gateway that restarted pruned twins' ranks at another seal than its peers |
 | [restore-overwrites-unproven-entries](bugs/restore-overwrites-unproven-entries.md) | A lossy restore wrote barriers over an older folder's last entries (partly open) |
 | [suspend-hid-lateness](bugs/suspend-hid-lateness.md) | After a suspend, old results passed as timely |
+| [crowd-silenced-gateways](bugs/crowd-silenced-gateways.md) | Hundreds of readers that called at once silenced a gateway |
+| [feed-waits-at-a-useless-gateway](bugs/feed-waits-at-a-useless-gateway.md) | `feed` waited for its results at a gateway that could not serve them |
+| [list-said-excused-too-soon](bugs/list-said-excused-too-soon.md) | `gateways list` said "excused" before a survivor could fail |
+| [newcomer-takes-replacements-for-a-move](bugs/newcomer-takes-replacements-for-a-move.md) | A newcomer's old folder took replacements for a move |
+| [one-token-took-every-seat](bugs/one-token-took-every-seat.md) | One named token could shut the others out of a gateway |
+| [pledge-outlasts-ready](bugs/pledge-outlasts-ready.md) | A pledge outlasts `ready` (open) |
+| [repeated-create-failed-after-the-upgrade](bugs/repeated-create-failed-after-the-upgrade.md) | A repeated `views create` failed after the upgrade |
+| [second-loss-went-unreported](bugs/second-loss-went-unreported.md) | After one lossy restore, a later loss went unreported |
