@@ -32,6 +32,24 @@ Its own additions of list views, tokens and splits to the campaigns, the fuzzers
 | `blame_the_probe`; the schema's headers | It picks a version that the probe had passed; a further header | As strict |
 | A restore that has lost steps; `Books.TakeNoResultFromBeforeAViewWasChanged` | Added, and taken back with their fixes | Neither was in 0.6.0. The second's bug is in the README. |
 
+## Changed since `10fc2d56`
+
+Other models, who had written none of these, read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `promises.py` | A screen that stood still is allowed its `unread_ms`. | Required. It was **too loose**, as nothing bounded a running screen's allowance. A test now does. |
+| `test_events_of_today.py` | It waits in history. | Required, and as strict |
+| `Sabotage.DisksThatSkipTheSync` | It also removes checkpoints. | Required, since one that survives now stops the log. The same assertion. |
+| `LogCluster::audit`; the first test of a nameless folder; `list_audit.cpp` | They followed the fixes of restores and lists. | Each was **looser**, and is as strict as before again. |
+| `test_gap_in_the_log.py` | It wants exit 1 and the warning. | Required, and stricter |
+| `Zones.TheLeadLeavesOneThatIsFarAndStaysAway` | Results are timed with fast disks, against 35 ms and not 70. | The test was wrong. It failed 12 of 120 new seeds, and 9 of 120 with that zone switched off, since slow simulated syncs passed for a wait. The new form passes all 120, and would catch a one-way wait. Its first draft timed a later span, and was mended. |
+| `list_promises.py`; the simulator's `promises.cpp` | The definition at the seal; 64 results | Required, and stricter |
+| `reference/series.py` | The bounds of `rests_on` | Required. It copies the product's rule, so a further test checks the marks without it. |
+| Two tests of rare ratios | They want a refusal in place of a ratio. | No wrong ratio passes. It is a cost: an unstated 10:1 on a day that moves 8% is now refused. |
+| Tests that left `tests/bugs` | They lost their marks. | As strict or stricter. The restore onto five now runs only with its command killed at each call. |
+| `list_book_test.cpp`, `engine_test.cpp` | Former definitions | Required, and stricter |
+
 ## Changed in 0.6.0, and doubted since
 
 | Commit | Change | Verdict |

@@ -7,44 +7,58 @@ All testers and fixers were models.
 **Fixed:** bugs 200 to 263, each with its file in [`bugs/`](bugs), and the later finds that have files there without a number.
 
 **Open:** the [README's known issues](../README.md#known-issues). [The table of suspects](suspects-0.7.0.md) says which cannot be fixed, and what was not tried.
-No fix has been tried yet for these:
+These have a fix left to try:
 
 | Open bug | Test | Where to start |
 |---|---|---|
-| A nameless folder that restarts overwrites a log | `test_nameless_folder.py` | `Membership::learn` stores the peers' identity before vetting ends. |
-| A change of leader in a restore with lost entries | `test_interrupted_restore.py` | Only the source has the checkpoint and the sound entries, so only it should lead until the gap is filled. |
-| Positions outlast a revocation; a key after a sign-out | `test_next_user.py` | Only a sign-out erases what is remembered. Store whose it is. |
-| Late split rows are passed over | `test_passed_over_splits.py` | `refuse_past_splits` in `jump_check.cpp` |
-| Benchmarks are taken for holdings | `test_benchmark_column.py` | The three readers of lists |
-| A restore from a damaged and an older folder | `test_mixed_backups.py` | [The entry](bugs/restore-sets-its-source-aside.md) |
-| A gap of retention is called damage after a restore | `OnlyCopy.AGapIsNoDamageAfterARestore` | Record gaps in the file `retained`. |
-| A list that changes while versions await results | `test_changed_list.py` | Keep the old definition until it has answered its versions. |
-| A lone returning gateway beside a full disk | `Excused.OneThatBootsAloneIsYetToStandInForAFullDisk` | [The entry](bugs/rebooted-zone-waits.md) |
-| Hundreds of readers silence gateways | `test_crowd_of_callers.py` | Greet nodes first, and bound other handshakes' share of the loop. |
+| More damage in a segment that is known to be damaged | `SecondRestore.ReportsMoreDamageInADamagedSegment` | [The entry](bugs/second-loss-went-unreported.md). Holes are recorded by segment, not by entry. |
+| A pause that no monotonic clock counts | `test_unseen_pause.py` | Ask the time again when the wall clock jumps. |
+| A loopback cluster's `pass` follows from its id | `test_derived_pass.py` | [The entry](bugs/pass-follows-from-the-id.md) |
+| A follower that is silent through a repeated hour | `test_repeated_hour.py` | [The entry](bugs/follower-misplaces-rows.md) |
+| `finish()` passes a history whose middle was late | `test_awaited_results.py` | [The entry](bugs/finish-passed-late-history.md) |
+| A pledge outlasts `ready`; seed 70794 with zones | `TheyAreYetToStandInForTwoTheMomentThatTheyHaveRejoined` | [The entry](bugs/pledge-outlasts-ready.md) |
+| A lone returning gateway beside a full disk | `Excused.OneThatBootsAloneIsYetToStandInForAFullDisk` | [The entry](bugs/rebooted-zone-waits.md) names a draft of the model. |
 
-Every batch of testers found new bugs, and several came with a fix. They were thickest in stated splits, lists of symbols, and restores with lost entries.
+Every batch of testers found new bugs, and several came with a fix. They were thickest in stated splits, lists of symbols, restores with lost entries, and disks that fail for a while.
 
 ## Leads
 
-- A line whose only quote is 1.25 to 1.35 s late makes every version wait 1.5 s and name it, until it quotes again. That follows the manual's rules.
-- `gateways replace` rewrites the cluster file before it reserves a seat, and may give up without saying so.
-- After a restore, `watch` and `subscribe_many` give up on a held token, even if it is reinstated at once.
-- After a restore with lost entries, `replay --from` once failed far beyond the gap, and lost versions have the cause `deleted`.
-- A split that was announced as 2:1 stands if prices follow 3:1 and no row says so.
-- A damaged, an older and an empty folder that start 3 s before `found --restore` go on from the older, and no loss is reported.
-- A last row that is cut inside its ratio is sent, and the next run is refused.
-- Python reads the rows `AAPL,MSFT,7203` and `XOM,CVX,6758` as two symbols.
-- The `arenas` campaign keeps its promises, but fails its own check of a gauge: 4,345 slots for 4,000 instruments.
+- `gateways replace --gone` that ends while no gateway leads writes no audit line. The `gateways` commands only warn if theirs cannot be logged.
+- A lossy restore whose command is killed, and given again after the gateways have restarted, no longer says that entries are lost. The cursors stay void.
+- A restore's source that restarts just as its log reaches the checkpoint does not ask again for entries beyond it. This is from reading.
+- Thinning takes a segment that would not open at the start for missing. This is from reading too.
+- With a damaged backup and a nearly full disk, `found` says only that the gateway is checking its files.
+- With the main log down, `replace` at a site that never had a line times out.
+- Python's `Feed` notices its own pause by a clock that misses a suspend.
+- At the slot limit, `too_few_moves` leaves out names without a slot. A range as CSV says nothing of its gaps.
+- `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
+- On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.
 - The manual gained a row for a site that cannot store its seal, and a wait for three gateways in a star. Both describe what 0.6.0 did too.
 
-## Checks that are still to run
+## Checks
 
-20,000 seeds of the log and 2,000 each of clusters and sites; so far 1,000 with zones and 200 with sites. One of those, 70794, ends in a documented wait that its test overlooks.
-`together` on a quiet machine, the drill, the outside check after the last fixes, every command of the manual, and three passes of CI in a row.
-The new checkers of list views, tokens and splits have had no second reader. Testers only read, or did not reach, about a dozen smaller fixes, such as those of bug 200, `majority-of-the-file` and `lossy-restore-*`.
+These new seeds ran on `10fc2d56`, which lacks the later fixes of restores and failed reads.
 
-One CI run failed nine tests, at a load of over 300. Three were the checker's own, whose falsification relied on a prompt site. Two had not followed a changed message and a new header.
-One showed [a bug of the screen](bugs/enter-lost-in-the-positions-dialog.md), and one the open bug of changed lists. In two, starved gateways kept changing their leader, so a wait ran out and `replace` refused.
+| Kind | Seeds, about | Failures |
+|---|--:|---|
+| Zones | 6,200 | None |
+| Changes of gateways | 4,200 | Two, from [one bug](bugs/newcomer-takes-replacements-for-a-move.md) |
+| Thinning | 1,400 | None |
+| Sites | 60 | None |
+| Whole clusters | 20 | Two, from [a wrong test](changed-tests-0.7.0.md) of a far zone |
+
+A seed takes a core about 1.4 s with zones, 25 s with sites and 72 s for whole clusters.
+
+**Still to run after the last fixes:** 20,000 seeds of the log and 2,000 each of clusters and sites; `together` and `arenas` on a quiet machine; the drill; the outside check;
+an upgrade under load; the package and the wheel. A tester ran about 45 of the manual's commands, which is not all of them.
+
+**Failed runs of CI.** Each ran beside other builds and tests, at a load of 250 to over 300.
+
+| Commit | Failures |
+|---|---|
+| Before `10fc2d56` | Nine. Three were the checker's own, whose falsification relied on a prompt site. Two had not followed a changed message and a new header. One showed [a bug of the screen](bugs/enter-lost-in-the-positions-dialog.md), and one that of changed lists. In two, starved gateways kept changing their leader. |
+| `faf782ea` | Three. The checker of list views had not followed the rule of the seal. While gateways were replaced, they stalled for up to 1.5 s at a time, and four versions were skipped. A page never showed "Still prices", which is true for only 5 s in that test: starvation is a guess, and six reruns passed. |
+| `8f9da664` | One, which was [a bug of `feed`](bugs/feed-waits-at-a-useless-gateway.md). |
 
 ## Stored formats
 

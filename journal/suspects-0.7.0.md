@@ -15,7 +15,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | Histories that parted under 0.4.0 | Not tried | |
 | A backup of a gateway that is being refilled claims too much | Not a bug, by reading | L6 is about `ready` gateways. Such a folder reports the entries before its checkpoint as lacking, and now [cannot lead unrestored](bugs/damaged-copies-hide-their-loss.md). |
 | Replicas prune twins' ranks at different times | Fixed | [Entry](bugs/replicas-prune-ranks-apart.md); `HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded` |
-| Hundreds of readers silence starved gateways | Open; no fix was built | `tests/bugs/test_crowd_of_callers.py` shows it. |
+| Hundreds of readers silence starved gateways | Fixed | [The entry](bugs/crowd-silenced-gateways.md) |
 | One of three restarts while another is down; a full restart needs all | Not a bug | Promises L1 and L2. The disk may be an old copy, so the log waits, and loses nothing. |
 | With a zone away, a restart stops the log; two at once wait for all | Not a bug | Promise Z4; `Excused.TwoThatRestartAtOnceWaitForAll`. |
 | A cut-off zone returns as a survivor fails | Fixed | [Pledges](pledges.md); `Excused.TheyStandInForOneOfTheRestThatFailedBeforeTheyReturned`. |
@@ -30,7 +30,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | 0.5.0's `settings --apply` clears `list_reach` | Fixed | [Bug 223](bugs/223-old-client-made-wrong-windows.md) |
 | The backup of an unlimited gateway that was refilled clears cursors | Fixed | `BackupStarts.NorInAReplicaWithoutLimitsThatWasRefilledFromOthers` |
 | `status` never counts list views as stalled | Fixed | [The bug](bugs/status-missed-stalled-lists.md) |
-| `/v1/sizes` serves deleted versions; a full catalog holds the loop; the lead moves under overload; a seatless gateway misdirects clocks; `up` with a read-only folder; retention by days | The first and last were not shown; the rest were not tried | In one run on real processes, `retention_days = 1` dropped a segment of three days ago and kept one of 75 minutes ago. Sizes and results, both read before, then both said `deleted`. |
+| `/v1/sizes` serves deleted versions; a full catalog holds the loop; the lead moves under overload; a seatless gateway misdirects clocks; `up` with a read-only folder; retention by days | The first is fixed, the last did not show, and the rest were not tried | [Sizes](bugs/sizes-of-deleted-versions.md). In one run on real processes, `retention_days = 1` dropped a segment of three days ago and kept one of 75 minutes ago. |
 | **Sites and sealing** | | |
 | A site's line that ends with late quotes is not owed | Fixed | Shown on real processes, and in two more ways in the simulator. [Entry](bugs/ended-line-at-a-site-unnamed.md); `TheLateQuoteOfALineThatHasEndedIsNotLeftOutUnnamed` and the two after it |
 | A site that is added later has no copy of earlier splits | Fixed | After a restore, a correlation was 0.08 for 0.94. [Entry](bugs/later-site-lacks-a-split.md), which says what is left; `test_so_does_a_site_that_was_added_after_the_split` |
@@ -57,6 +57,8 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A line in mid-move at the upgrade from 0.5.0 is refused everywhere | Not brought about again; no fix | In one try with a build of 0.5.0, the new log refused the line and `retire` worked, so the old one seems not to have given it up. By the record it is a refusal, with no loss |
 | A skip of 33 versions as `not kept` covered one with no graph | Not reproduced | In two resumes from about 90 versions back, 25 without a graph were skipped as `no graph`, and `not kept` covered only 3 that history had whole |
 | Steps over 1 s, trading time and list views through restores with sites | Not a bug | At 2 s in trading time, one restore of the main log and one of a site: 93 market and list results equal their replay, streams are in order, and no quote is late |
+| A line whose only quote is 1.3 s late is waited for and named in every version | Not a bug | Promise F12: its delay and a new run's caution pass 1.5 s. Seals came at 1,500 ms. The name is needed, as its next quote came 1.53 s late |
+| A late burst of seals leaves a version with no result | Not a bug | In 5 bursts, 18 versions had no whole result. Each was a skip in the stream and a gap in history, and no result lacked a quote unnamed. G9 covers neither a frozen site nor a stalled backfill |
 | **Feeds, files and splits** | | |
 | A price cut in its decimals is stored (N5) | Impossible | `412.2` is a whole last row, or the start of `412.25`. Refusing would refuse every file without a last line end. `tests/bugs/test_cut_price.py` |
 | One time of long bars, or a regularly thin symbol, counts at other times (N13) | Impossible | At a step of 60 s, a bar of 14:30 counted at 14:30 alone, and at 15:30 in its file. It is also one minute's close, which programs send as it comes. `tests/bugs/test_excerpts.py` |
@@ -133,7 +135,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A confirmed layout hides a new multiplier | Fixed | [The bug](bugs/layout-hid-a-new-multiplier.md) |
 | The editor keeps a removed reader's `manage:` share | Fixed | [The bug](bugs/editor-kept-a-removed-reader.md) |
 | An expired session leaves its view on the page; remembered positions outlast a revocation or a change of user | Fixed | `tests/browser/test_next_user.py`. A token of 26 s cleared its page too. |
-| A dropped shared view ends all of a `subscribe_many` | Not tried | Seen once by a tester, as an error and not a wrong answer. |
+| A dropped shared view ends all of a `subscribe_many` | Fixed | [The entry](bugs/subscribers-gave-up.md) |
 | One key and token for all nodes; any address; no encryption on disk | Not a bug, by reading | Nothing else is promised (security.md, Certificates). |
 | A loopback cluster is open to local users, and its `pass` follows from its id | The second is open; no fix was built | `tests/bugs/test_derived_pass.py` |
 | A restore undoes revocations (also N18) | Fixed | [Bug 213](bugs/213-restore-revives-access.md) |
@@ -143,7 +145,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | Splits and retirements are audited before they are accepted; a refused `audit` writes 100 lines | Fixed | [The bug](bugs/refused-change-read-as-made.md) |
 | Metrics count private views; health checks skip the Host check; `read_all_books` does nothing | Not a bug, by reading | No name or symbol shows (`test_no_query_command_or_metric_reveals_a_private_view`), and the right opens nothing (`Rights.ReadingAllBooksOpensNoViewAndChangesNothing`). |
 | A new token with a revoked one's name owns its views | Not a bug, by reading | It takes the node token, and is how a token is renewed (security.md). |
-| Named tokens share one pool of seats | Not tried | By reading it is so: 4,096 links with a valid token make a gateway refuse others. |
+| Named tokens share one pool of seats | Fixed | [The entry](bugs/one-token-took-every-seat.md) |
 | A stream's `hidden_until` is fixed when it opens | Not tried here | See [bug 233](bugs/233-unshared-reader-gets-the-new-list.md): each message is now checked as it is sent. |
 | N18: a share's history starts at its `first_version` | Not a bug, by reading | It keeps earlier lists private. [The hidden part is a gap](bugs/shared-history-had-no-gap.md). |
 | N19: 400 for odd parameters, a foreign `Origin` with a secret, two long ranges | Not a bug, by reading | The first and last are refusals. A browser lends no token, and no cookie counts without a valid one (`test_a_leavers_page_cannot_borrow_another_users_cookie`). |
