@@ -9,8 +9,11 @@ The test failed only if a second ended between the quote's time and the reading 
 
 **Wrong guess.** That a restart had made the gateways forget their newest result.
 
-**Fix.** It goes on to the next gateway after a second on the line without progress. The other followers of the log listen to all gateways at once.
+**Fix.** It goes on to the next gateway after 2 s without a message, and doubles that time until results advance. The other followers of the log listen to all gateways at once.
 
-**Cost.** While results stand still for any reason, `feed` makes a new connection every 2 s.
+**The first try** left after 2 s without progress, whatever was arriving. A tester (a model) showed that on a slow link it then hung up in the middle of the newest results, again and again.
 
-**Test.** `test_a_feed_sees_its_results_though_the_first_gateway_keeps_another_log` failed before the fix.
+**Cost.** While results stand still for any reason, `feed` makes a few new connections.
+
+**Test.** `test_a_feed_sees_its_results_though_the_first_gateway_keeps_another_log` failed before the fix. `ResultWatch.HearsOutAGatewayWhoseAnswerIsLongOnItsWay` covers the slow link,
+and the tester's script, which failed with the first try, passes.

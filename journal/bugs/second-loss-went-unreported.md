@@ -23,6 +23,9 @@ for a single gateway's halt.
 A log that 0.6.0 restored with a loss has no such record. Its next restore reports the holes once more. Until then a single
 gateway goes by `damaged_through`, as it did in 0.6.0.
 
+**The fix caused two bugs,** which another tester found. Shelved segments counted as sound, but the check before a restore did not read them, so a cursor passed over 138 lost rows.
+And when a limit dropped one, it was still owed, so a plain restore reported a loss. The check now reads the shelf, and dropping from it moves what is owed.
+
 **Tests.** `SecondRestore.*` and `LoneLoss.BeforeTheEndOfAnEarlierRestoreStopsItAgain`.
 
 **Still open.** More damage inside a segment that was already accepted as damaged is not reported, unless the whole file goes.

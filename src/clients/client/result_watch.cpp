@@ -11,7 +11,8 @@
 namespace comove {
 namespace {
 
-constexpr Duration kGatewayPatience = 1s;
+constexpr Duration kLookPeriod = 500ms;
+constexpr Duration kLongestSilence = 1min;
 
 /// A view gets no result for what was sealed before it was added.
 Version closed_until(const wire::Head& head, const std::string& view) {
@@ -31,7 +32,7 @@ ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on
                 .on_message = [this](wire::Message& message) { receive(message.archive()); },
                 .on_roster = [this](const wire::Roster& roster) { follow(roster); }}),
       asking_(env_.every(50ms, [this] { ask_about_lists(); })),
-      looking_(env_.every(kGatewayPatience, [this] { leave_a_stalled_gateway(); })),
+      looking_(env_.every(kLookPeriod, [this] { leave_a_stalled_gateway(); })),
       thread_([this] { env_.run(); }) {}
 
 ResultWatch::~ResultWatch() {
@@ -61,9 +62,10 @@ void ResultWatch::ask_about_lists() {
 
 /// One that has no leader, or keeps another log, answers a call and then has nothing to say.
 void ResultWatch::leave_a_stalled_gateway() {
-  const std::optional<Version> now = gateway_.is_open() ? std::optional(reached_) : std::nullopt;
-  if (std::exchange(last_look_, now) != now || !now) return;
-  last_look_.reset();
+  silence_ = gateway_.is_open() ? silence_ + kLookPeriod : Duration{};
+  if (silence_ < max_silence_) return;
+  silence_ = {};
+  max_silence_ = std::min(2 * max_silence_, kLongestSilence);  // The link may only be slow.
   gateway_.redial("it has no new results");
 }
 
@@ -75,6 +77,7 @@ void ResultWatch::follow(const wire::Roster& roster) {
 }
 
 void ResultWatch::receive(const wire::ArchiveMessage& message) {
+  silence_ = {};
   if (message.has_head()) {
     // A later Head means that the views have changed, or that results were left out.
     if (std::exchange(has_head_, true)) return ask_to_follow();
@@ -94,6 +97,7 @@ void ResultWatch::receive(const wire::ArchiveMessage& message) {
   const std::lock_guard lock(mutex_);
   if (reached <= reached_) return;
   reached_ = reached;
+  max_silence_ = kShortestSilence;
   if (on_progress_) on_progress_(reached);
   changed_.notify_all();
 }

@@ -58,7 +58,9 @@ class ResultWatch {
   SystemEnv env_;
   std::map<std::string, Version> newest_;  ///< For each view in force.
   bool has_head_ = false;                  ///< Since it last asked to follow.
-  std::optional<Version> last_look_;       ///< `reached_`, if a gateway was on the line.
+  static constexpr Duration kShortestSilence = 2s;
+  Duration silence_{};
+  Duration max_silence_ = kShortestSilence;
   Dialer gateway_;
   Handle asking_;
   Handle looking_;

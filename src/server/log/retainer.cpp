@@ -67,6 +67,7 @@ bool Retainer::clear_shelf() {
     return false;
   }
   if (is_deleted && history.empty()) store_.history().note_dropped(oldest.last());
+  store_.archive().set_first_owed(std::max(archive.first_owed(), oldest.last() + 1));
   shelf.drop(oldest.last());
   return true;
 }

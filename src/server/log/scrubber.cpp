@@ -38,15 +38,19 @@ void Scrubber::hurry() {
   const bool is_new = env_.now() >= hurry_lapses_;
   hurry_lapses_ = env_.now() + kHurryLife;
   if (!is_new) return;
-  for (Pass* pass : {&segments_, &history_}) {
+  for (Pass* pass : {&segments_, &history_, &shelf_}) {
     pass->check = Pass::Check::kDue;
     if (pass->timer) rest(*pass, 0s);
   }
 }
 
 bool Scrubber::has_checked() const {
-  if (store_.history().empty() && store_.archive().last() == store_.base()) return true;
-  return env_.now() < hurry_lapses_ && !is_hurried(segments_) && !is_hurried(history_);
+  if (store_.history().empty() && store_.shelf().segments().empty() &&
+      store_.archive().last() == store_.base()) {
+    return true;
+  }
+  return env_.now() < hurry_lapses_ && !is_hurried(segments_) && !is_hurried(history_) &&
+         !is_hurried(shelf_);
 }
 
 void Scrubber::read_segments() {

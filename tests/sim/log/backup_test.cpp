@@ -133,7 +133,7 @@ TEST_F(BackupStarts, WhatOneFolderLacksIsLostOnlyIfNoOtherHasIt) {
 class SecondRestore : public Keeping {
  protected:
   void SetUp() override {
-    start(3);
+    start(3, [this](Config& config) { config.retention = retention; });
     rest();
     sealed = cluster->sealed_segments(0);
   }
@@ -165,6 +165,7 @@ class SecondRestore : public Keeping {
     return lineage.damaged_through() > before;
   }
 
+  Retention retention;
   std::vector<std::string> sealed;
 };
 
@@ -198,6 +199,39 @@ TEST_F(SecondRestore, ReportsMoreDamageInADamagedSegment) {
 TEST_F(SecondRestore, FromAFolderThatWasFilledPastTheLossReportsNone) {
   EXPECT_TRUE(voids(0, sealed.at(4)));
   EXPECT_FALSE(voids(1));
+}
+
+TEST_F(SecondRestore, FromSuchAFolderReportsDamageBeforeTheLoss) {
+  EXPECT_TRUE(voids(0, sealed.at(8)));
+  cluster->disk(1).flip_bit(files(1, "earlier-").at(6), 8000);
+  EXPECT_TRUE(voids(1));
+}
+
+TEST_F(SecondRestore, ButNotWhatALimitHasDroppedThere) {
+  EXPECT_TRUE(voids(0, sealed.at(4)));
+  retention.unmarked.max_bytes = 3000;
+  for (const std::string& name : files(1, "segment-")) {
+    retention.unmarked.max_bytes += content(1, name).size();
+  }
+  const std::size_t shelved = files(1, "earlier-").size();
+  restart(1);
+  ASSERT_TRUE(await([&] { return files(1, "earlier-").size() < shelved; }));
+  rest();
+  retention = {};
+  EXPECT_FALSE(voids(1));
+}
+
+TEST_F(SecondRestore, IsNotNeededToKeepWhatCameBeforeTheLossThroughRefills) {
+  EXPECT_TRUE(voids(0, sealed.at(4)));
+  const auto first = *exported(1).begin();
+  for (const std::size_t rank : {0, 1, 2}) {
+    wipe(rank);
+    ASSERT_TRUE(await([&] { return is_ready(rank); }));
+    run_for(5s);
+  }
+  // Expected to fail, as the README's known issues say: a refill copies no shelved segment.
+  const bool is_kept = *exported(1).begin() == first;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 }  // namespace
