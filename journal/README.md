@@ -745,3 +745,4 @@ Those that are still open are in the README's known issues.
 | [pledge-outlasts-ready](bugs/pledge-outlasts-ready.md) | A pledge outlasts `ready` (open) |
 | [repeated-create-failed-after-the-upgrade](bugs/repeated-create-failed-after-the-upgrade.md) | A repeated `views create` failed after the upgrade |
 | [second-loss-went-unreported](bugs/second-loss-went-unreported.md) | After one lossy restore, a later loss went unreported |
+| [refill-leaves-out-the-shelf](bugs/refill-leaves-out-the-shelf.md) | A refill leaves out the quotes before a hole (open) |
