@@ -10,4 +10,4 @@
 
 **Cost.** `feed` ends a moment later, and now fails for anybody's list. Only the newest jump is known, so a later live one hides it.
 
-**Test.** `tests/e2e/test_fed_lists.py`, `test_finish_waits_for_the_results_of_list_views` and `ListsOfHistory.GetEveryVersionThoughTheLogTakesNoneForAWhile`.
+**Test.** `tests/e2e/test_fed_lists.py`, `test_finish_waits_for_the_results_of_list_views` and `ListsOfHistory.GetEveryVersionThoughTheLogTakesNoneForAWhile`. The failure is shown by `test_feed_fails_if_only_a_list_view_has_jumped_over_its_versions` and its twin for `finish()`.

@@ -54,6 +54,23 @@ def test_finish_names_the_versions_that_were_jumped_over(tmp_path):
             feed.finish()
 
 
+def test_finish_fails_if_only_a_list_view_has_jumped_over_its_versions(tmp_path):
+    times = [(START + n) * 10**9 for n in range(100)]
+    with NodeCluster(tmp_path, "window = 30") as cluster:
+        cluster.run("views", "create", "own", "--symbols", "A,B,C")
+        cluster.stop_nodes("judge-1")
+        with Feed(cluster.file, "unpaced", history=True) as feed:
+            feed.send_many(["A"] * 100, range(1, 101), times_ns=times)
+        cluster.wait_until_sealed(START + 100)
+        cluster.write("window = 30", '[[views]]\nname = "later"')
+        cluster.run("settings", "--apply")
+        cluster.start_nodes("judge-1")
+        feed = Feed(cluster.file, every_version=True)
+        feed.send_many(["B"] * 101, range(1, 102), times_ns=[*times, (START + 100) * 10**9])
+        with pytest.raises(Error, match="a list view has jumped over versions"):
+            feed.finish()
+
+
 def test_finish_names_the_versions_that_were_given_up_behind_its_site(tmp_path):
     def sealed():
         return max(node["version"] or 0 for node in cluster.nodes("gateway") if not node["site"])

@@ -37,3 +37,21 @@ def test_a_stored_file_is_not_waited_for_in_a_view_that_was_added_since(tmp_path
         cluster.write("window = 30", '[[views]]\nname = "default"\n[[views]]\nname = "later"')
         cluster.run("settings", "--apply")
         cluster.run("feed", file)
+
+
+def test_feed_fails_if_only_a_list_view_has_jumped_over_its_versions(tmp_path):
+    file = write_minutes(tmp_path / "quotes.csv")
+    with NodeCluster(tmp_path / "cluster", "window = 30") as cluster:
+        cluster.run("views", "create", "own", "--symbols", "A,B,C")
+        cluster.stop_nodes("judge-1")
+        follower = cluster.spawn("feed", file, "--follow")
+        wait_for(lambda: len(cluster.stored()) == 90)
+        follower.kill()
+        cluster.run("retire", "default")
+        cluster.wait_until_sealed(START + 100)
+        cluster.write("window = 30", '[[views]]\nname = "later"')
+        cluster.run("settings", "--apply")
+        cluster.start_nodes("judge-1")
+        again = cluster.run("feed", file, check=False)
+    assert again.returncode == 1
+    assert f"a list view has jumped over versions up to {START + 99}" in again.stderr
