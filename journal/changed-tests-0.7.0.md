@@ -49,6 +49,7 @@ Other models, who had written none of these, read them.
 | Two tests of rare ratios | They want a refusal in place of a ratio. | No wrong ratio passes. It is a cost: an unstated 10:1 on a day that moves 8% is now refused. |
 | Tests that left `tests/bugs` | They lost their marks. | As strict or stricter. The restore onto five now runs only with its command killed at each call. |
 | `list_book_test.cpp`, `engine_test.cpp` | Former definitions | Required, and stricter |
+| `crowded_listener_test.cpp` | It goes by the order of answers. | Required, and as exact. It is **narrower**, as it has no real TCP or thread. `test_order_of_callers.py` has both. |
 
 ## Changed in 0.6.0, and doubted since
 

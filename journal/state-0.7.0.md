@@ -11,6 +11,7 @@ These have a fix left to try:
 
 | Open bug | Test | Where to start |
 |---|---|---|
+| A refill leaves out the quotes before a hole | `SecondRestore.IsNotNeededToKeep...` | [The entry](bugs/refill-leaves-out-the-shelf.md) |
 | More damage in a segment that is known to be damaged | `SecondRestore.ReportsMoreDamageInADamagedSegment` | [The entry](bugs/second-loss-went-unreported.md). Holes are recorded by segment, not by entry. |
 | A pause that no monotonic clock counts | `test_unseen_pause.py` | Ask the time again when the wall clock jumps. |
 | A loopback cluster's `pass` follows from its id | `test_derived_pass.py` | [The entry](bugs/pass-follows-from-the-id.md) |
@@ -18,6 +19,7 @@ These have a fix left to try:
 | `finish()` passes a history whose middle was late | `test_awaited_results.py` | [The entry](bugs/finish-passed-late-history.md) |
 | A pledge outlasts `ready`; seed 70794 with zones | `TheyAreYetToStandInForTwoTheMomentThatTheyHaveRejoined` | [The entry](bugs/pledge-outlasts-ready.md) |
 | A lone returning gateway beside a full disk | `Excused.OneThatBootsAloneIsYetToStandInForAFullDisk` | [The entry](bugs/rebooted-zone-waits.md) names a draft of the model. |
+| Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |
 
 Every batch of testers found new bugs, and several came with a fix. They were thickest in stated splits, lists of symbols, restores with lost entries, and disks that fail for a while.
 
@@ -30,6 +32,9 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - With a damaged backup and a nearly full disk, `found` says only that the gateway is checking its files.
 - With the main log down, `replace` at a site that never had a line times out.
 - Python's `Feed` notices its own pause by a clock that misses a suspend.
+- `feed` takes the roster of any gateway that it asks for results, also of one with another log. This is from reading.
+- 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
+- Python reads `AAPL,7203` as a position. A reissued file that is headed `adj_close` is not compared with the log.
 - At the slot limit, `too_few_moves` leaves out names without a slot. A range as CSV says nothing of its gaps.
 - `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.
@@ -59,6 +64,7 @@ an upgrade under load; the package and the wheel. A tester ran about 45 of the m
 | Before `10fc2d56` | Nine. Three were the checker's own, whose falsification relied on a prompt site. Two had not followed a changed message and a new header. One showed [a bug of the screen](bugs/enter-lost-in-the-positions-dialog.md), and one that of changed lists. In two, starved gateways kept changing their leader. |
 | `faf782ea` | Three. The checker of list views had not followed the rule of the seal. While gateways were replaced, they stalled for up to 1.5 s at a time, and four versions were skipped. A page never showed "Still prices", which is true for only 5 s in that test: starvation is a guess, and six reruns passed. |
 | `8f9da664` | One, which was [a bug of `feed`](bugs/feed-waits-at-a-useless-gateway.md). |
+| `30743a77` | One: [the crowd of readers](bugs/crowd-silenced-gateways.md) had been called fixed too soon. |
 
 ## Stored formats
 

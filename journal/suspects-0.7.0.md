@@ -15,7 +15,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | Histories that parted under 0.4.0 | Not tried | |
 | A backup of a gateway that is being refilled claims too much | Not a bug, by reading | L6 is about `ready` gateways. Such a folder reports the entries before its checkpoint as lacking, and now [cannot lead unrestored](bugs/damaged-copies-hide-their-loss.md). |
 | Replicas prune twins' ranks at different times | Fixed | [Entry](bugs/replicas-prune-ranks-apart.md); `HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded` |
-| Hundreds of readers silence starved gateways | Fixed | [The entry](bugs/crowd-silenced-gateways.md) |
+| Hundreds of readers silence starved gateways | Partly fixed | [The entry](bugs/crowd-silenced-gateways.md) |
 | One of three restarts while another is down; a full restart needs all | Not a bug | Promises L1 and L2. The disk may be an old copy, so the log waits, and loses nothing. |
 | With a zone away, a restart stops the log; two at once wait for all | Not a bug | Promise Z4; `Excused.TwoThatRestartAtOnceWaitForAll`. |
 | A cut-off zone returns as a survivor fails | Fixed | [Pledges](pledges.md); `Excused.TheyStandInForOneOfTheRestThatFailedBeforeTheyReturned`. |

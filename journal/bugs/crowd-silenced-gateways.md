@@ -13,6 +13,9 @@ That mark is not authenticated, and decides nothing but the order. Within each k
 **Not chosen.** A bound on the handshakes' share of the loop: a single one takes nearly the 15 ms of a leader's shortest patience.
 A queue of sockets in the listener: it cannot order callers whose hello is yet to come. A cheaper group: that is for the host's OpenSSL settings to say.
 
-**Tests.** `tests/operations/test_crowd_of_callers.py`, and `CrowdedListener.*`, which now goes by the order in which callers get their answers.
+**Partly open.** The first test, in which the gateway gets a twentieth of a core, passed on a quiet machine and then failed in CI. At a load of 170 it failed 2 runs of 9,
+and none of 9 without readers. So the crowd still counts, probably because the loop must accept and read each caller. `tests/bugs/test_crowd_of_callers.py` keeps its mark.
+
+**Tests.** `test_order_of_callers.py`, in which 151 of 300 readers were greeted before the node, and now 4 to 8. Also `CrowdedListener.*`, which now goes by the order in which callers get their answers.
 
 **Cost.** A thread on each secured node, and two wake-ups for each caller.

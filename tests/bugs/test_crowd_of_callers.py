@@ -1,4 +1,4 @@
-"""A gateway with little processor time goes on answering while hundreds wait for its TLS."""
+"""A gateway greets callers on its loop, and cannot tell a reader from a peer until it has."""
 
 import contextlib
 import json
@@ -7,6 +7,7 @@ import ssl
 import time
 
 from operations.test_procedures import await_gateways
+from support.bugs import known_bug, promised
 from support.cluster import frozen
 from support.planned import PlannedCluster
 
@@ -21,6 +22,7 @@ def client_hello() -> bytes:
     return output.read()
 
 
+@known_bug("of readers that call at once", always=False)
 def test_a_crowd_of_readers_does_not_silence_a_gateway(tmp_path):
     with PlannedCluster(tmp_path) as cluster, contextlib.ExitStack() as readers:
         await_gateways(cluster)
@@ -34,4 +36,5 @@ def test_a_crowd_of_readers_does_not_silence_a_gateway(tmp_path):
             with frozen([gateway]):
                 time.sleep(0.095)
             time.sleep(0.005)
-        assert json.loads(status.stdout.readline())["state"] == "ready"
+        with promised():
+            assert json.loads(status.stdout.readline())["state"] == "ready"
