@@ -36,7 +36,7 @@ The same tester found four more. Their tests are in the same file.
 |---|---|---|
 | A vendor's next file states a late split, and has the earlier closes adjusted. Exit 0, and the log kept the move, as in 0.6.0 | The split was settled by the input's old prices, which need not be the log's | The log's change is compared with the input's, and the run fails if they differ by the split. That costs two queries in each run for each old split that the log lacks |
 | A reissued file with a late split and no new quote failed every run | Only a run that sent a quote stored its missed splits | They are added to the stored bookmark, and the next file's bookmark keeps them, up to 12 |
-| A README that speaks of splits, or a table with `lastSplitDate`, got its folder refused | Any line with those words was taken for headings | A cell with digits must stand below the date's heading, which is no sentence, and a company's last split does not count |
+| A README that speaks of splits, or a table with `lastSplitDate` or `Split Adjusted`, got its folder refused | Any line with those words was taken for headings | A cell with digits must stand below the date's heading, which is no sentence, and those two headings do not count |
 | `adj_close` beside a list of splits was refused | The list was judged by itself | It is refused only beside a file of other prices |
 
 The first is dear. A file of 1,000 symbols' adjusted closes, headed `close`, with one stated split each, was fed again with one more day: 30 s, where it took 0.3 s (one run each, on a busy machine).

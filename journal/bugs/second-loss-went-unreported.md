@@ -31,3 +31,6 @@ And when a limit dropped one, it was still owed, so a plain restore reported a l
 **Still open.** More damage inside a segment that was already accepted as damaged is not reported, unless the whole file goes.
 `SecondRestore.ReportsMoreDamageInADamagedSegment` shows it, as an expected failure. Not yet tried: have the check before a restore
 list a damaged segment's readable entries, and report those as `partial`.
+
+A third bug of this fix is open too. Once a limit has dropped an accepted, damaged segment from the source, nobody has a file for the followers' hole, so a restore calls it newly missing.
+`SecondRestore.NorADamagedSegmentThatALimitHasDropped` shows it. What lies before `first_owed` could be reported as `partial`.

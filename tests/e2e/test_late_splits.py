@@ -179,6 +179,7 @@ def test_adjusting_stored_closes_hides_no_late_split(cluster, tmp_path, is_strea
 
 @pytest.mark.parametrize("text", [
     "# Closes\n\nPrices are adjusted for splits, and sorted by date.\nMade by us, in 2024.\n",
+    "Symbol,Name,Start Date,End Date,Split Adjusted\nA,Acme,2001-07-19,2024-01-31,yes\n",
     "symbol,name,lastSplitFactor,lastSplitDate\nA,Acme,2:1,2001-07-19\n"])
 def test_a_file_that_only_speaks_of_splits_is_skipped(tmp_path, text):
     closes(tmp_path / "a.csv", range(15))

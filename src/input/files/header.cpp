@@ -176,9 +176,10 @@ bool has_rows_of_prices(std::string_view start, const ReadOptions& options) {
 
 bool lists_splits(std::string_view file, std::string_view start, const ReadOptions& options) {
   const auto is_split = [](std::string_view text) {
-    // A table of companies may have each one's last split, however old.
+    // A table of companies may have each one's last split, however old, or say "split adjusted".
     const std::string key = heading_key(text);
-    return key.find("split") != std::string::npos && !key.starts_with("lastsplit");
+    return key.find("split") != std::string::npos && !key.starts_with("lastsplit") &&
+           !key.ends_with("adjusted");
   };
   const auto is_date = [](std::string_view text) { return heading_key(text).ends_with("date"); };
   const bool is_named = is_split(file.substr(file.rfind('/') + 1));

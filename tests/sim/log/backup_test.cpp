@@ -221,6 +221,20 @@ TEST_F(SecondRestore, ButNotWhatALimitHasDroppedThere) {
   EXPECT_FALSE(voids(1));
 }
 
+TEST_F(SecondRestore, NorADamagedSegmentThatALimitHasDropped) {
+  for (const std::size_t rank : {1, 2}) cluster->machine(rank).kill();
+  cluster->disk(0).flip_bit(sealed.at(4), 8000);
+  EXPECT_TRUE(voids(0));
+  retention.unmarked.max_bytes = 10'000;
+  restart(0);
+  cluster->load_period = 5ms;
+  ASSERT_TRUE(await([&] { return files(0, sealed.at(4)).empty(); }));
+  rest();
+  // Expected to fail, as the README's known issues say: the followers' hole now counts as missing.
+  const bool is_reported = all_folders_void();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_reported), "is_reported");
+}
+
 TEST_F(SecondRestore, IsNotNeededToKeepWhatCameBeforeTheLossThroughRefills) {
   EXPECT_TRUE(voids(0, sealed.at(4)));
   const auto first = *exported(1).begin();
