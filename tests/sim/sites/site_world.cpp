@@ -151,6 +151,12 @@ void SiteWorld::give_lines(const std::string& site, const std::vector<std::strin
   for (const std::string& host : hosts(site)) world.machine(host).reboot();
 }
 
+void SiteWorld::give_sites(const std::string& site, const std::vector<Site>& all) {
+  for (const std::string& host : hosts(site)) world.machine(host).kill();
+  views_.at(site).sites = all;
+  for (const std::string& host : hosts(site)) world.machine(host).reboot();
+}
+
 void SiteWorld::limit(const std::string& site, std::uint64_t bytes) {
   for (const std::string& host : hosts(site)) world.machine(host).kill();
   views_.at(site).tuning.retention_bytes = bytes;

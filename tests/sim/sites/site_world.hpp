@@ -84,6 +84,9 @@ class SiteWorld {
   /// Restarts a site's gateways with a cluster file that gives it those lines. No other file does.
   void give_lines(const std::string& site, const std::vector<std::string>& lines);
 
+  /// Restarts a site's gateways with a cluster file that has those sites.
+  void give_sites(const std::string& site, const std::vector<Site>& all);
+
   /// Restarts a site's gateways with that `retention_bytes`.
   void limit(const std::string& site, std::uint64_t bytes);
 

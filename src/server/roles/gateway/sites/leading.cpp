@@ -220,13 +220,7 @@ void Leader::expect_sites() {
 
 /// Sites send a restored main log their prices again, and nobody does that for its own lines, which
 /// may have run since the backup. So each declared one is missing until it restarts or is retired.
-/// The log notes which restore it has done this for, as a claim of its own.
-void Leader::await_declared_lines(wire::LogIdentity restored_as) {
-  const std::string identity = wire::format_identity(restored_as);
-  const auto last = ledger_.claims().find({});
-  if (last != ledger_.claims().end() && std::ranges::count(last->second.heeded(), identity) > 0) {
-    return;
-  }
+void Leader::await_declared_lines() {
   const auto is_site = [](const auto& entry) { return entry.second.has_site(); };
   const bool has_sites = !cluster_.sites.empty() || std::ranges::any_of(ledger_.lines(), is_site);
   for (const std::string& name : ledger_.settings().lines()) {
@@ -236,9 +230,6 @@ void Leader::await_declared_lines(wire::LogIdentity restored_as) {
     request.set_line(name);
     log_run(request, Lines::kForgottenRun, 0);
   }
-  wire::Record record;
-  record.mutable_line_claims()->add_heeded(identity);
-  apply_and_append(record);
 }
 
 void Leader::restore_line(const std::string& line) {
@@ -259,23 +250,6 @@ void Leader::restore_line(const std::string& line) {
 std::string Leader::obstacle_for(const std::string& line) const {
   const Ownership owner = ownership_of(line, ledger_, cluster_);
   return owner.kind == Ownership::kUnknown ? owner.reason : "";
-}
-
-void Leader::take(wire::LineClaims claims) {
-  require_valid(claims);
-  const auto known = ledger_.claims().find(claims.site());
-  if (known != ledger_.claims().end()) {
-    // What all other logs have once left to this site, they do not take back.
-    if (claims.site().empty() && claims.heeded().empty()) {
-      *claims.mutable_heeded() = known->second.heeded();
-    }
-    if (claims.SerializeAsString() == known->second.SerializeAsString()) return;
-  } else if (std::ssize(ledger_.claims()) >= wire::kMaxLines) {
-    throw Error("the main log has known {} sites already: reuse the name of one", wire::kMaxLines);
-  }
-  wire::Record record;
-  *record.mutable_line_claims() = std::move(claims);
-  apply_and_append(record);
 }
 
 /// The parts go into the log ahead of the seal. If a leader is lost between them, the next one
@@ -492,8 +466,10 @@ void Leader::store_from_site(const std::string& site_line, wire::SitePart part,
                    loses_a_split(ledger_.book(), part));
   part.set_behind(line->site().number() - part.previous());
   *logged.mutable_site() = std::move(part);
+  const bool returns = line->site().retired();
   ledger_.apply(logged, quotes);
   appender_.append(std::move(record), {}, std::move(quotes));
+  if (returns) review_round();
 }
 
 }  // namespace comove

@@ -122,21 +122,23 @@ void SiteService::tell_splits(Link& link) const {
 }
 
 void SiteService::tell_claims(Caller& caller) {
-  if (!committed_.claims().contains(caller.session.line)) return;
-  ClaimsBasis basis{committed_.claims_serial(), {}};
-  for (const auto& [site, claims] : committed_.claims()) {
-    if (is_gone(committed_, site)) basis.second.push_back(site);
-  }
-  if (std::exchange(caller.told_claims, basis) == basis) return;
+  const std::uint64_t serial = committed_.claims_serial();
+  if (caller.told_claims == serial) return;
+  std::optional<wire::LineClaims> claims =
+      claims_beside(caller.session.line, committed_, leader_->cluster());
+  if (!claims) return;
+  caller.told_claims = serial;
   wire::Message message;
-  *message.mutable_site()->mutable_claims() = claims_beside(caller.session.line, committed_);
+  *message.mutable_site()->mutable_claims() = std::move(*claims);
   caller.link->send(message);
 }
 
 void SiteService::acknowledge(Caller& caller) {
   if (leader_ == nullptr || !committed_.is_started()) return;
-  if (!caller.told) tell_splits(*caller.link);
   tell_claims(caller);
+  // A site that is gone decides by the claims whether to come back, so they precede any receipt.
+  if (!caller.told_claims) return;
+  if (!caller.told) tell_splits(*caller.link);
   const wire::LineState* line = committed_.find_line(caller.session.line);
   const wire::SiteState& site =
       line == nullptr ? wire::SiteState::default_instance() : line->site();

@@ -6,7 +6,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "roles/gateway/leader.hpp"
@@ -50,13 +49,11 @@ class SiteService {
     std::vector<std::string> lost_lines;
     bool operator==(const News&) const = default;
   };
-  /// All that claims depend on: the ledger's serial of them, and the sites that are retired.
-  using ClaimsBasis = std::pair<std::uint64_t, std::vector<std::string>>;
   struct Caller {
     std::unique_ptr<Link> link;
     Leader::Session session;                 ///< Only its line is set.
     std::optional<News> told;                ///< In its last receipt of this leadership.
-    std::optional<ClaimsBasis> told_claims;  ///< The same for claims.
+    std::optional<std::uint64_t> told_claims;  ///< The same for the ledger's serial of claims.
     bool came_while_gone = false;            ///< And the site has not been taken back since.
     bool paused = false;
     Instant heard_at;

@@ -85,6 +85,7 @@ Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
       claims_[rank] = message.site().claims();
       has_taken_claims_ = false;
       exchange_claims();
+      inform_leader();
     }
   };
   return {.on_message = on_message, .on_close = on_close};
@@ -151,6 +152,8 @@ void SiteUplink::exchange_claims() {
   if (leader_ == nullptr || !target_) return;
   const auto told = claims_.find(target_->gateway);
   if (told != claims_.end() && !std::exchange(has_taken_claims_, true)) leader_->take(told->second);
+  // Others may take what this leader no longer claims, so no successor may think that it has it.
+  if (standing_of(committed_).serial() != standing_of(leader_->ledger()).serial()) return;
   if (std::exchange(claimed_at_, committed_.claims_serial()) == committed_.claims_serial()) return;
   wire::Message message;
   *message.mutable_site()->mutable_claims() = own_claims(committed_, cluster_);
