@@ -28,7 +28,7 @@ answer or obeys the claim.
 
 - A site lists only its 64 lines to the main log. So it must itself name those that it has had and would no longer take, from its shelf of cursors too.
 - Two sites that list `*` each need the other's answer. So the main log always passes on the entries, and withholds only its consent.
-- Consent is never withdrawn, or adding a site would stop new lines at every other until the newcomer had answered.
+- The main log never withdraws its consent ([a site gives it up](bugs/line-in-two-logs.md)), or adding a site would stop new lines at every other until the newcomer had answered.
 - A retired site may return, so it keeps its entries. At first it lost `*`, or the main log could never have opened a line again, and other sites stopped waiting for it.
   A line that it had opened behind its cut was then stored twice. "Not waited for" and "never back" are two statements, so the second is now `retire --gone`.
   Inferring it from a cluster file that lacks the site would not do: after `sites add`, the main log's file lacks it too. A site also counts the

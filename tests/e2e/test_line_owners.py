@@ -1,11 +1,13 @@
 """A line belongs to one log for life, so no cluster file makes `feed` store its rows again."""
 
 import contextlib
+import shutil
 import subprocess
 import time
+from pathlib import Path
 
 from support import BINARY, LocalCluster, comove, wait_for
-from support.cluster import frozen
+from support.cluster import end, frozen
 
 START = 1_700_000_000
 
@@ -130,3 +132,25 @@ def test_retire_leaves_a_declared_line_to_its_site(tmp_path):
         cluster.found()
         cluster.run("feed", write_rows(tmp_path / "quotes.csv", 5), "--line", "tokyo")
         assert stored_prices(cluster) == list(range(1, 6))
+
+
+def test_a_main_log_from_before_a_site_leaves_that_its_line(tmp_path: Path) -> None:
+    file = write_rows(tmp_path / "quotes.csv", 5)
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("status", "--wait", 60)
+        cluster.stop()
+        shutil.copytree(cluster.folder / "gateway-1", tmp_path / "backup")
+        cluster.start()
+        before = add_site(cluster)
+        cluster.run("feed", file, "--line", "tokyo")
+        with frozen(gateways(cluster, True)):
+            end(cluster.supervisor)
+            for folder in cluster.folder.glob("gateway-?"):
+                shutil.rmtree(folder)
+            shutil.copytree(tmp_path / "backup", cluster.folder / "gateway-1")
+            cluster.spawn("up", "--host", "127.0.0.1", "--data", cluster.folder)
+            cluster.found("--main")
+            again = comove("feed", file, "--line", "tokyo", "--cluster", before, check=False)
+        cluster.run("status", "--wait", 60)
+        assert stored_prices(cluster) == list(range(1, 6))
+        assert "belongs to site tokyo" in again.stderr
