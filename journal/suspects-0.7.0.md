@@ -149,7 +149,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A stream's `hidden_until` is fixed when it opens | Not tried here | See [bug 233](bugs/233-unshared-reader-gets-the-new-list.md): each message is now checked as it is sent. |
 | N18: a share's history starts at its `first_version` | Not a bug, by reading | It keeps earlier lists private. [The hidden part is a gap](bugs/shared-history-had-no-gap.md). |
 | N19: 400 for odd parameters, a foreign `Origin` with a secret, two long ranges | Not a bug, by reading | The first and last are refusals. A browser lends no token, and no cookie counts without a valid one (`test_a_leavers_page_cannot_borrow_another_users_cookie`). |
-| An email without `email_verified` is admitted | Fixed | [The bug](bugs/unverified-email-was-admitted.md) |
+| An email without `email_verified` is admitted | Fixed where the provider says otherwise that it is unverified; the rest is not a bug | [The bug](bugs/unverified-email-was-admitted.md) |
 | libcurl uses a proxy for a plain-HTTP issuer | Fixed, by reading | `users/provider.cpp` turns the proxy off. |
 | A slow stop with a hung provider; 310 teams; several audiences without `azp`; two tabs signing in | Not tried | Each refuses or delays, and lets nobody in. |
 

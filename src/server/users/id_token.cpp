@@ -1,6 +1,6 @@
 #include "users/id_token.hpp"
 
-#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <cjose/cjose.h>
 
 #include <algorithm>
@@ -36,6 +36,14 @@ std::vector<std::string> texts_in(const json::object& object, std::string_view k
 double number_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
   return value != nullptr && value->is_number() ? value->to_number<double>() : 0;
+}
+
+/// Whether the claim is there and is not true. Some providers write it as text.
+bool denies(const json::object& object, std::string_view key) {
+  const json::value* value = object.if_contains(key);
+  if (value == nullptr || *value == true) return false;
+  bool is_true = false;
+  return !absl::SimpleAtob(text_in(object, key), &is_true) || !is_true;
 }
 
 bool is_signed_by(cjose_jws_t* token, const json::object& key, std::string_view algorithm) {
@@ -85,10 +93,9 @@ void check_claims(const json::object& claims, const SignOnFile& file, std::strin
     throw Error("the ID token has expired or is not valid yet; check the clocks");
   }
   if (text_in(claims, "nonce") != nonce) throw Error("the ID token is of another sign-in");
-  // Some providers write it as text.
-  const json::value* verified = claims.if_contains("email_verified");
-  if (file.user_claim == "email" && (verified == nullptr || *verified != true) &&
-      !absl::EqualsIgnoreCase(text_in(claims, "email_verified"), "true")) {
+  // The second is Microsoft Entra's, which sends neither unless it is set to.
+  if (file.user_claim == "email" &&
+      (denies(claims, "email_verified") || denies(claims, "xms_edov"))) {
     throw Error("the provider has not verified this email address");
   }
 }

@@ -102,11 +102,29 @@ TEST_F(IdToken, MaySayInTextWhetherAnEmailAddressIsVerified) {
   EXPECT_THAT(with(false), HasSubstr("not verified"));
 }
 
-TEST_F(IdToken, NamesNobodyByAnEmailAddressThatItDoesNotCallVerified) {
-  const std::string token = sign(key_, claims({{"email", "ann@example.com"}}));
-  EXPECT_THAT(refusal(token), HasSubstr("accepted"));
+TEST_F(IdToken, NeedNotSayWhetherAnEmailAddressIsVerified) {
   file_.user_claim = "email";
-  EXPECT_THAT(refusal(token), HasSubstr("not verified"));
+  EXPECT_EQ(refusal(sign(key_, claims({{"email", "ann@example.com"}}))),
+            "accepted user:ann@example.com");
+}
+
+TEST_F(IdToken, NamesNobodyByAnEmailAddressThatItCallsUnverified) {
+  const auto with = [&](boost::json::object changes) {
+    changes["email"] = "ann@example.com";
+    return refusal(sign(key_, claims(changes)));
+  };
+  EXPECT_THAT(with({{"email_verified", false}}), HasSubstr("accepted"));
+  file_.user_claim = "email";
+  for (const char* claim : {"email_verified", "xms_edov"}) {
+    for (const auto& no : boost::json::array{false, "false", "0", 0, "", nullptr}) {
+      EXPECT_THAT(with({{claim, no}}), HasSubstr("not verified")) << claim << no;
+    }
+    for (const auto& yes : boost::json::array{true, "True", "1"}) {
+      EXPECT_EQ(with({{claim, yes}}), "accepted user:ann@example.com") << claim << yes;
+    }
+  }
+  EXPECT_THAT(with({{"email_verified", true}, {"xms_edov", false}}), HasSubstr("not verified"));
+  EXPECT_THAT(with({{"email_verified", false}, {"xms_edov", true}}), HasSubstr("not verified"));
 }
 
 TEST_F(IdToken, IsRefusedUnlessTheProviderHasSignedIt) {
