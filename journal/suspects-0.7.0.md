@@ -112,7 +112,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A removed market view's name gets 409 | Not a bug | A tester saw it last. It is a refusal, and that name still serves the view's history. api.md now says "or has had it". |
 | A list that is dropped before any result gets `no such view` | Not a bug | Seen. It has no history, and `replay --view` computes its versions. |
 | A dropped view's `stale` has `last_version` 0 | Not tried | By reading, a removed market view's has too. |
-| Distant gateways may cost a list its group ids | Not tried | |
+| Distant gateways may cost a list its group ids | Fixed | [The bug](bugs/restarted-judges-renamed-groups.md) |
 | A larger window does not admit inheriting lists again | Fixed | Bug 226, and `Admission.SettingsGiveNoOwnerMoreThanTheirShare` |
 | Racing changes of one view | Not a bug | 48 `views change --add`, 12 at once, gave all 48 symbols. In another run one failed with exit 1, and only its symbol was lacking. |
 | A market view hides `energy@user:ann` | Fixed | bugs/market-view-shadowed-a-users-list.md |

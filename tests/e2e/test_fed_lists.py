@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from pathlib import Path
 
 from e2e.test_list_view_api import SMALL, ask, get, put
 from e2e.test_list_view_lives import feed_day
@@ -55,4 +56,21 @@ def test_lists_that_come_change_and_go_do_not_fail_a_feed(tmp_path):
             else:
                 put(cluster, view, names_of(40)[turn % 10:])
             time.sleep(turn % 5 * 0.02)
+        assert feed.wait(300) == 0
+
+
+def test_nor_does_one_that_is_dropped_and_made_again_between_two_seals(tmp_path: Path) -> None:
+    def sealed() -> int:
+        return max(node["version"] or 0 for node in cluster.nodes("gateway"))
+
+    with LocalCluster(tmp_path / "data", *SMALL) as cluster:
+        cluster.run("views", "list")
+        put(cluster, "book", names_of(40))
+        put(cluster, "holds-the-seal", names_of(40))
+        with frozen(cluster.nodes("judge")):
+            quotes = write_quotes(tmp_path / "q.csv", prices_of(noise(20, 40)))
+            feed = cluster.spawn("feed", quotes)
+            wait_for(sealed)
+            assert ask(cluster, "DELETE", "/v1/views/book")[0] == 204
+            put(cluster, "book", names_of(40))
         assert feed.wait(300) == 0

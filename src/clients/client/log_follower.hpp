@@ -87,6 +87,9 @@ class LogFollower {
   /// them while the view was not in force. Do not call it from on_result.
   void repeat_results(const std::string& view) { chains_.erase(view); }
 
+  /// Restarts the steps from that version or an earlier one. Do not call it from on_step.
+  void repeat_steps(Version from) { steps_->repeat_from(from); }
+
   /// Stops offering the proposals of every other view.
   void withdraw_all_but(std::span<const std::string> views);
 

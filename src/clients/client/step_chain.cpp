@@ -44,6 +44,13 @@ void StepChain::add(wire::Step step) {
   advance_after(0s);
 }
 
+void StepChain::repeat_from(Version start) {
+  pending_.reset();
+  delivered_ = {};
+  history_from_ = start;
+  advance();
+}
+
 void StepChain::advance_after(Duration delay) {
   if (pending_) return;
   pending_ = env_.after(delay, [this] {

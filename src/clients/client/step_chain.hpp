@@ -40,6 +40,9 @@ class StepChain {
   /// Takes steps in any order, and repeats too.
   void add(wire::Step step);
 
+  /// Restarts, with the steps from that version on and their lead-in.
+  void repeat_from(Version start);
+
   /// The newest version known to be sealed, or 0.
   Version newest() const { return newest_; }
 

@@ -130,6 +130,12 @@ void check_lineage(const wire::Result& result, const wire::Result& before, Names
       breaches.push_back(breach(result, "a group's id has another history"));
     }
   }
+  for (const auto& group : result.lapsed()) elders.erase({group.id(), group.since()});
+  for (const wire::Group& group : before.groups()) {
+    if (elders.contains({group.id(), group.since()})) {
+      breaches.push_back(breach(result, "a group of the last result is forgotten"));
+    }
+  }
 }
 
 void check_seen(const ListResults& seen, const ListResults& logged, bool is_whole,

@@ -227,6 +227,32 @@ TEST_F(Books, TellHowFarAllViewsHaveComeAndWhatOneHasJumpedOver) {
   EXPECT_EQ(std::pair(book.reached(), book.jumped()), std::pair(103L, 102L));
 }
 
+TEST_F(Books, TellOfAJumpToTheOldestOpenVersion) {
+  define("a");
+  define("b");
+  commit(proposal("a", 100));
+  commit(proposal("b", 100));
+  for (std::int64_t i = 0; i < std::int64_t{lists::kOpenVersions}; ++i) seal(200 + i);
+  commit(proposal("a", 200));
+  EXPECT_EQ(book.jumped(), 0);
+  seal(300);
+  book = ListBook(book.save(), catalog);
+  commit(proposal("b", 201));
+  EXPECT_EQ(book.jumped(), 200);
+}
+
+TEST_F(Books, CallNoVersionThatADropHasSettledAJump) {
+  define("a");
+  commit(proposal("a", 100));
+  seal(101);
+  define("a", 0, true);
+  define("a");
+  seal(102);
+  book = ListBook(book.save(), catalog);
+  commit(proposal("a", 102));
+  EXPECT_EQ(book.jumped(), 0);
+}
+
 TEST_F(Books, RefuseSettingsThatTakeTheNameOfAUsersView) {
   define("default@user:ann");
   EXPECT_THROW(book.require_fit(wire::default_settings()), Error);

@@ -148,7 +148,8 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
 bool Sealer::waits_for_lists(const Ledger& ledger, Instant now) {
   const std::size_t lag = ledger.lists().lag();
   const bool they_lag = lag >= lists::kOpenVersions / 2;
-  if (lag < std::exchange(list_lag_, lag) || !they_lag) {
+  const std::int64_t reached = ledger.lists().reached();
+  if (reached > std::exchange(lists_reached_, reached) || !they_lag) {
     lists_awaited_since_.reset();
   } else if (!lists_awaited_since_ && ledger.turns().most_owed() == 0) {
     lists_awaited_since_ = now;

@@ -242,7 +242,7 @@ class Sealer {
   std::optional<Instant> owed_since_;
   int owed_ = 0;
   std::optional<Instant> lists_awaited_since_;
-  std::size_t list_lag_ = 0;
+  std::int64_t lists_reached_ = 0;
   /// The versions up to this one are not paced, whoever asked for them.
   Version given_up_until_;
   std::optional<bool> is_window_spoilt_ = false;

@@ -51,6 +51,7 @@ ListBook::ListBook(std::string_view saved, const Catalog& catalog) {
     open_.push_back({state.open(i), state.sealed_at_ns(i)});
   }
   key_ = state.key();
+  before_open_ = state.before_open();
   jumped_ = state.jumped();
   forgotten_until_ = state.forgotten_until();
   // Format 5 does not say when a view was dropped, so its last result stands for that.
@@ -75,6 +76,7 @@ std::string ListBook::save() const {
     state.add_sealed_at_ns(open.sealed_at_ns);
   }
   state.set_key(key_);
+  state.set_before_open(before_open_);
   state.set_jumped(jumped_);
   state.set_forgotten_until(forgotten_until_);
   return state.SerializeAsString();
@@ -121,7 +123,8 @@ void ListBook::begin_life(const std::string& view, std::int64_t sealed) {
   if (!is_dropped(chain)) return;
   wire::Gap& absence = *chain.mutable_absences()->rbegin();
   absence.set_until(sealed);
-  if (absence.after() >= sealed) chain.mutable_absences()->RemoveLast();
+  // An empty absence still says that the drop has settled the versions which awaited results.
+  if (absence.after() >= sealed && chain.last() >= sealed) chain.mutable_absences()->RemoveLast();
 }
 
 void ListBook::end_life(const std::string& view, std::int64_t sealed) {
@@ -135,7 +138,9 @@ void ListBook::end_life(const std::string& view, std::int64_t sealed) {
 
 void ListBook::add(const wire::Step& step) {
   open_.push_back({step.version(), step.sealed_at_ns()});
-  if (open_.size() > lists::kOpenVersions) open_.pop_front();
+  if (open_.size() <= lists::kOpenVersions) return;
+  before_open_ = open_.front().version;
+  open_.pop_front();
 }
 
 void ListBook::add_batch(const std::string& serialized) {
@@ -155,8 +160,7 @@ void ListBook::add_batch(const std::string& serialized) {
 
 void ListBook::note_jump(const wire::ListResult& result) {
   const auto own = std::ranges::lower_bound(open_, result.version(), {}, &Open::version);
-  if (own == open_.begin()) return;
-  const std::int64_t previous = std::prev(own)->version;
+  const std::int64_t previous = own == open_.begin() ? before_open_ : std::prev(own)->version;
   const auto& absences = chain(result.view()).absences();
   if (previous > std::max(result.follows(), absences.empty() ? 0 : absences.rbegin()->until())) {
     jumped_ = std::max(jumped_, previous);

@@ -124,6 +124,7 @@ class ListBook {
   std::map<std::string, lists::Formers, std::less<>> formers_;
   std::map<std::string, Chain, std::less<>> chains_;
   std::deque<Open> open_;
+  std::int64_t before_open_ = 0;
   std::int64_t key_ = 0;
   std::int64_t jumped_ = 0;
   std::int64_t forgotten_until_ = 0;

@@ -21,8 +21,8 @@ class PlacedViews {
   static constexpr Duration kPulsePeriod = 100ms;
   /// A view that is taken away is computed for this long still, while its new judge starts.
   static constexpr Duration kLinger = 2s;
-  /// A draft waits this long if it would skip a version, which another judge may have, or if the
-  /// result before it is still being read.
+  /// A draft waits this long if it would skip a version, which another judge may have. If that is a
+  /// fed file's, this judge then goes back for it.
   static constexpr Duration kPatience = 400ms;
   static constexpr std::size_t kMaxDrafts = 8;
   /// Views that are estimated to cost more have a worker of their own, so no other waits for them.
@@ -48,13 +48,22 @@ class PlacedViews {
     Instant due_at;
   };
 
+  struct Open {
+    std::int64_t version = 0;
+    Version needs_from;
+    bool is_in_turn = false;
+  };
+
   struct View {
     lists::Definition list;
     lists::Formers formers;
     /// The log's last result, or only its version and next id. Null until that is known.
     ResultPtr last;
     ListWorker* worker = nullptr;
-    Instant reads_until;
+    /// `last` is still being read. A result that followed it now would give its groups new ids.
+    bool is_reading = false;
+    /// The version of `last` when the steps were last repeated, which would not help twice.
+    std::optional<std::int64_t> repeated_after;
     /// Each follows the one before, and the first follows `last`.
     std::deque<Draft> drafts;
     std::optional<Instant> taken_away_at;
@@ -67,12 +76,15 @@ class PlacedViews {
   void forget_results();
   bool take_last(const wire::ListResult& stored);
   void take_result(const wire::Result& result);
+  void do_without_last(const std::string& name);
   void take_drafts(std::vector<ListWorker::Draft>& drafts);
   void take_leader(std::uint64_t term);
   static void start_from_last(const std::string& name, View& view);
   static void go_on(const std::string& name, View& view);
   bool choose_worker(const std::string& name, View& view);
   void drop(const std::string& name);
+  std::optional<Version> steps_to_repeat(const View& view) const;
+  void repeat_steps();
   void offer(View& view);
   void offer_all();
   void send_offers();
@@ -82,8 +94,8 @@ class PlacedViews {
   Env& env_;
   wire::ListPulse pulse_;
   std::map<std::string, View> views_;
-  std::deque<std::int64_t> open_;  ///< The versions that can still get results.
-  std::string reported_;           ///< The last view whose cost has been told.
+  std::deque<Open> open_;  ///< The steps that can still get results.
+  std::string reported_;   ///< The last view whose cost has been told.
   wire::ListMessage offers_;
   std::size_t offered_bytes_ = 0;
   Handle offering_;
