@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -11,6 +12,7 @@
 #include "files/best_quotes.hpp"
 #include "files/columns.hpp"
 #include "files/csv.hpp"
+#include "files/later_header.hpp"
 #include "files/path_date.hpp"
 #include "files/series_check.hpp"
 #include "market/prices.hpp"
@@ -58,6 +60,7 @@ class BatchParser {
       } catch (const Error& error) {
         reject_row(rows_.cells(), error);
       }
+      if (has_other_header_) break;
       if (batch_.unclear_date_line == 0 && !times_.seen().dates.unclear.empty()) {
         batch_.unclear_date_line = rows_.line();
       }
@@ -77,14 +80,14 @@ class BatchParser {
 
   void parse_row(Cells cells) {
     check_width(cells);
-    if (!layout_.wants(cells)) return skip(Skip::kUnwanted);
+    if (!layout_.wants(cells)) return pass_over(cells, Skip::kUnwanted);
     auto time = times_.parse(cells[layout_.time], layout_.date ? cells[*layout_.date] : "");
     if (!time) {
-      return skip(Skip::kNoTime);
+      return pass_over(cells, Skip::kNoTime);
     }
     const bool has_unit = layout_.time_style.unit_ns % kSpreadsheetDayNs != 0;
     if (has_unit ? times_.was_before_1970() : *time < kEarliestRealTime) {
-      return skip(Skip::kDated1970);
+      return pass_over(cells, Skip::kDated1970);
     }
     if (layout_.is_stamped_at_end && options_.bar_seconds > 0) {
       // It goes back to its start, or into its own date, and is then like any other bar.
@@ -294,17 +297,26 @@ class BatchParser {
       return heading_key(a) == heading_key(b);
     };
     return (alone && std::ranges::count(headings::kTime, key) != 0) ||
-           std::ranges::equal(cells, layout_.headings, same_key);
+           std::ranges::equal(cells, layout_.headings, same_key) || repeats_top_row(layout_, cells);
   }
 
   void reject_row(Cells cells, const Error& error) {
     if (is_not_data(cells)) {
-      return skip(Skip::kNotData);
+      return pass_over(cells, Skip::kNotData);
     }
-    skip(Skip::kBadRow);
+    pass_over(cells, Skip::kBadRow);
     if (batch_.bad_row.empty()) {
       batch_.bad_row = error.what();
     }
+  }
+
+  void pass_over(Cells cells, Skip why) {
+    has_other_header_ = heads_other_columns(layout_, cells);
+    if (!has_other_header_) return skip(why);
+    refuse(fmt::format(
+        "the row {} has other headings than the file's first, as where files were joined; give "
+        "such files one by one, or their folder",
+        shown(fmt::to_string(fmt::join(cells, std::string_view{&layout_.separator, 1})))));
   }
 
   std::string_view symbol_of(Cells cells, UnixNanos time) {
@@ -374,6 +386,8 @@ class BatchParser {
   UnixNanos last_placed_;
   /// Whether a symbol's time has stepped back further than a change of clocks takes it.
   bool is_unsorted_ = false;
+  /// The layout does not hold for the rows from here on.
+  bool has_other_header_ = false;
   absl::flat_hash_map<std::string, SymbolId> ids_;
   /// In a wide table, the listing of each series that has had a price.
   std::vector<std::optional<SymbolId>> column_listings_;

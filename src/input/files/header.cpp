@@ -20,13 +20,6 @@ constexpr std::size_t kTailBytes = 16 << 10;
 /// A number, a date or a clock time. A symbol can be all digits, so this settles nothing alone.
 bool starts_with_digit(std::string_view cell) { return has_digit(cell.substr(0, 1)); }
 
-/// A date, a clock time, an epoch time or a number with a fraction. No symbol looks so.
-bool is_value(std::string_view cell) {
-  return starts_with_digit(cell) && cell.find_first_not_of("0123456789-+:./ TZ") == cell.npos &&
-         (cell.size() > 9 || cell.find_first_not_of("0123456789TZ.") != cell.npos ||
-          (cell.find('.') != cell.npos && has_digit(cell.substr(cell.size() - 1))));
-}
-
 /// Cells of fixed width with no space between them, as in "2025020302AAA".
 bool is_run_together(std::string_view word) {
   return word.size() > 9 && word.find_first_not_of("0123456789") >= 8 && !is_value(word);
@@ -63,8 +56,7 @@ bool is_field_row(const Row& row) {
 /// Whether these are yfinance's rows of fields and of symbols, in either order.
 bool is_two_level(const Row& upper, const Row& lower) {
   const auto is_label = [](const Row& row) {
-    const std::string key = heading_key(row.front());
-    return key.empty() || key == "price" || key == "ticker";
+    return heading_key(row.front()).empty() || labels_headings(row.front());
   };
   const auto is_full = [](const Row& row) {
     return std::count(row.begin() + 1, row.end(), "") == 0;
@@ -103,6 +95,10 @@ Header make_header(std::string_view start, char separator, CsvRows rows, Row hea
     header.headings.pop_back();
   }
   header.keys = keys_of(header.headings);
+  for (CsvRows top{start.substr(0, header.bytes), separator}; top.next();) {
+    Row& row = header.top_rows.emplace_back(top.row());
+    while (row.size() > 1 && row.back().empty()) row.pop_back();
+  }
   CsvRows below{start.substr(header.bytes), separator};
   for (std::size_t cells = 0; cells < kSampleCells && below.next(); cells += header.keys.size()) {
     header.sample.push_back(below.row());
@@ -167,6 +163,17 @@ Row first_row(std::string_view start, const ReadOptions& options) {
 }
 
 }  // namespace
+
+bool is_value(std::string_view cell) {
+  return starts_with_digit(cell) && cell.find_first_not_of("0123456789-+:./ TZ") == cell.npos &&
+         (cell.size() > 9 || cell.find_first_not_of("0123456789TZ.") != cell.npos ||
+          (cell.find('.') != cell.npos && has_digit(cell.substr(cell.size() - 1))));
+}
+
+bool labels_headings(std::string_view cell) {
+  const std::string key = heading_key(cell);
+  return key == "price" || key == "ticker";
+}
 
 bool has_rows_of_prices(std::string_view start, const ReadOptions& options) {
   const Row row = first_row(start.substr(start.find('\n') + 1), options);

@@ -25,6 +25,8 @@ struct Header {
   /// In a table with two rows of headings, as yfinance writes: each column's Close, Volume, ...
   /// The headings are then the symbols.
   Row fields;
+  /// All that is above the data: titles, headings and units, without empty cells at their ends.
+  std::vector<Row> top_rows;
   /// The first rows, and the last of the text that was given. Each is as long as the headings.
   std::vector<Row> sample;
 
@@ -38,6 +40,12 @@ struct Header {
 /// for the time and numbers below it. Nothing if there is none.
 std::optional<Header> find_header(std::string_view file, std::string_view start,
                                   const ReadOptions& options);
+
+/// A date, a clock time, an epoch time or a number with a fraction. No symbol looks so.
+bool is_value(std::string_view cell);
+
+/// Whether yfinance starts one of its two rows of headings with this cell.
+bool labels_headings(std::string_view cell);
 
 /// Whether the second line is a time and prices, so that the file must not be passed over.
 bool has_rows_of_prices(std::string_view start, const ReadOptions& options);

@@ -335,6 +335,8 @@ Layout choose_layout(std::string_view file, bool is_member, const Header& header
                 .is_member = is_member,
                 .separator = header.separator,
                 .headings = header.headings,
+                .top_rows = header.top_rows,
+                .has_field_row = !header.fields.empty(),
                 .origin = find_origin(header)};
   for (const std::string& where : options.where) {
     const std::size_t equals = where.find('=');
@@ -346,7 +348,9 @@ Layout choose_layout(std::string_view file, bool is_member, const Header& header
            has_digit(header.headings[1]) && row[1] != header.headings[1];
   };
   if (std::ranges::any_of(header.sample, is_next_time)) {
-    throw Error("the times are on rows of their own, and each row of prices needs its time");
+    throw Error(
+        "the times are on rows of their own, and each row of prices needs its time; or files with "
+        "other headings were joined, and belong in a folder");
   }
   const std::set<FoundColumn> ignored = find_ignored(header, is_member, options);
   layout.is_wide = choose_shape(header, options) == Shape::kWide;

@@ -51,6 +51,10 @@ struct Layout {
   bool is_member = false;
   char separator = ',';
   Row headings;
+  /// As Header::top_rows.
+  std::vector<Row> top_rows;
+  /// The headings are symbols, and another row has their fields.
+  bool has_field_row = false;
   Origin origin = Origin::kOther;
   std::size_t time = 0;
   std::optional<std::size_t> date;

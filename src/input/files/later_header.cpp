@@ -1,0 +1,127 @@
+#include "files/later_header.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "files/columns.hpp"
+#include "files/csv.hpp"
+
+namespace comove {
+namespace {
+
+using Cells = std::span<const std::string_view>;
+
+/// As heading_key(), but it keeps the letters of other alphabets.
+std::string full_key(std::string_view heading) {
+  std::string key;
+  for (const char c : heading) {
+    if (absl::ascii_isalnum(c) || !absl::ascii_isascii(c)) key += absl::ascii_tolower(c);
+  }
+  return key;
+}
+
+/// The row as it would be read at the start of its own file.
+std::vector<std::string_view> as_first_row(Cells cells) {
+  std::vector<std::string_view> row{cells.begin(), cells.end()};
+  row[0] = without_byte_order_mark(row[0]);
+  if (row[0].size() > 1 && row[0].starts_with('"') && row[0].ends_with('"')) {
+    row[0] = row[0].substr(1, row[0].size() - 2);
+  }
+  while (row.size() > 1 && row.back().empty()) row.pop_back();
+  return row;
+}
+
+bool has_time_heading(const Layout& layout, Cells row) {
+  for (std::size_t column = 0; column < row.size(); ++column) {
+    const std::string_view cell = row[column];
+    const bool may_be_symbol = column != layout.time && could_be_ticker(cell);
+    if ((!cell.empty() && cell == layout.headings[layout.time]) ||
+        (!may_be_symbol && is_among(heading_key(cell), {headings::kTime}))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// pandas gives the time no heading, and yfinance labels its two rows of headings in that place.
+bool heads_all_but_the_time(const Layout& layout, Cells row) {
+  const Cells rest = row.subspan(1);
+  if (std::ranges::any_of(rest, is_missing)) return false;
+  if (!row[0].empty()) return layout.is_wide && labels_headings(row[0]);
+  const auto is_own = [&](std::string_view cell) {
+    return std::ranges::count(layout.headings, cell) != 0;
+  };
+  if (!layout.is_wide) return std::ranges::any_of(rest, is_own);
+  const bool is_like_first = layout.headings[0].empty() || layout.has_field_row;
+  if (std::ranges::any_of(rest, is_number)) {
+    return is_like_first && std::ranges::any_of(layout.headings, is_number);
+  }
+  // Words for a missing price, and units, mostly recur.
+  const std::size_t distinct = std::set(rest.begin(), rest.end()).size();
+  return layout.has_field_row || (distinct == rest.size() && (is_like_first || distinct > 1));
+}
+
+bool is_header(const Layout& layout, Cells row) {
+  if (row[0].starts_with('#') && !layout.headings[0].starts_with('#')) return false;
+  if (std::ssize(row) - std::ranges::count_if(row, is_missing) < 2) return false;
+  if (!layout.is_wide && std::ranges::any_of(row, is_number)) return false;
+  return has_time_heading(layout, row) ||
+         (heads_all_but_the_time(layout, row) && !repeats_top_row(layout, row));
+}
+
+bool is_read(const Layout& layout, std::size_t column) {
+  const Layout::Series& series = layout.series.front();
+  const std::set<FoundColumn> read{layout.time,  layout.date, layout.symbol, layout.suffix,
+                                   layout.venue, series.bid,  series.ask,    series.split};
+  return read.contains(column) ||
+         std::ranges::any_of(layout.wanted, [&](const auto& one) { return one.first == column; });
+}
+
+/// A column may go by another of its usual names, and one that is not read by any that is not.
+bool keeps_meaning(const Layout& layout, Cells row, std::size_t column) {
+  const std::string& first = layout.headings[column];
+  const bool is_time = column == layout.time;
+  if (layout.is_wide && !is_time && column != layout.date) return row[column] == first;
+  const std::string was = full_key(first);
+  const std::string key = full_key(row[column]);
+  if (key == was) return true;
+  const bool has_moved = std::ranges::count(row, was, full_key) != 0;
+  if (is_time && (key.empty() || was.empty())) return !has_moved;
+  using namespace headings;
+  for (const Keys names : std::initializer_list<Keys>{kTime, kDate, kSymbol, kBid, kAsk, kAdjusted,
+                                                      kPrice, kSplit, kVenue}) {
+    if (is_among(key, {names})) return is_among(was, {names}) && !has_moved;
+  }
+  return !is_read(layout, column);
+}
+
+}  // namespace
+
+bool repeats_top_row(const Layout& layout, Cells cells) {
+  const auto row = as_first_row(cells);
+  return std::ranges::any_of(layout.top_rows,
+                             [&](const Row& top) { return std::ranges::equal(row, top); });
+}
+
+bool heads_other_columns(const Layout& layout, Cells cells) {
+  if (layout.top_rows.empty()) return false;  // Its columns were named for it, as by --header.
+  const std::size_t width = layout.headings.size();
+  // After a file with no last line end, the first heading follows a row's last cell at once.
+  const bool follows_row = cells.size() > width && cells[width - 1].ends_with(layout.headings[0]) &&
+                           std::ranges::any_of(cells.first(width), is_value);
+  if (follows_row) cells = cells.subspan(width - 1);
+  if (std::ranges::any_of(cells.subspan(follows_row ? 1 : 0), is_value)) return false;
+  auto row = as_first_row(cells);
+  if (follows_row) row[0] = layout.headings[0];
+  if (!is_header(layout, row)) return false;
+  if (row.size() != width) return true;
+  for (std::size_t column = 0; column < width; ++column) {
+    if (!keeps_meaning(layout, row, column)) return true;
+  }
+  return false;
+}
+
+}  // namespace comove
