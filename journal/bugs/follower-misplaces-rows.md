@@ -11,6 +11,6 @@
 
 **Cost.** A straggler that is 18 to 24 hours back without a date, or 11 to 12 hours back on a clock that has shown no afternoon, stops the line unless it has `--row-order oldest-first`.
 
-**Left.** As with other bars, the first two rows are stored before their length shows. A stream that is silent for all the first 01:00 hour still has the second taken for it (`tests/bugs/test_repeated_hour.py`). Its rows 00:59 and 01:10 are also those of a stream that was silent for 11 minutes, and to refuse them would stop every follower that night.
+**Left.** As with other bars, the first two rows are stored before their length shows. A stream that is silent for all the first 01:00 hour has [its own entry](follower-silent-through-an-hour.md).
 
 **Test.** `tests/e2e/test_followed_times.py`.

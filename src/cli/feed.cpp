@@ -114,7 +114,9 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
             feeding::Schedule schedule) {
   feeding::Ledger ledger;
   std::optional<feeding::Pacer> pacer;
-  feeding::FollowedFile file{flags.file, flags.read,
+  ReadOptions read = flags.read;
+  read.is_passed = [&](UnixNanos time) { return pacer->is_passed(time); };
+  feeding::FollowedFile file{flags.file, read,
                              [&](bool has_more) { return pacer->keep_waiting(has_more); },
                              flags.numbered};
   schedule.pace = feeding::Pace::kArrival;

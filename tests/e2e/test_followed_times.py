@@ -7,6 +7,8 @@ import pytest
 
 from support import BINARY, LocalCluster, wait_for
 
+NEW_YORK = ["--zone", "America/New_York"]
+
 
 @pytest.fixture
 def cluster(tmp_path):
@@ -50,14 +52,41 @@ def test_a_clock_that_starts_again_stops_it(cluster, hour, form, flags, is_parte
     assert cluster.run("export", "quotes").stdout.count("\n") == 6
 
 
+def night(*clocks: str) -> str:
+    return "time,symbol,bid,ask\n" + "".join(f"2023-11-05 {clock},A,100,101\n" for clock in clocks)
+
+
+def stored_seconds(cluster: LocalCluster) -> list[int]:
+    """From the first 01:00 of that night."""
+    rows = cluster.run("export", "quotes").stdout.splitlines()[1:]
+    return [int(row[:10]) - 1_699_160_400 for row in rows]
+
+
 def test_it_does_not_start_in_an_hour_that_comes_twice(cluster):
     def start_at(clock):
-        rows = f"2023-11-05 {clock},A,100,101\n2023-11-05 01:30:00,A,100,101\n"
-        return follow(cluster, "time,symbol,bid,ask\n" + rows, "", "--zone", "America/New_York")
+        return follow(cluster, night(clock, "01:30:00", "01:05:00"), "", *NEW_YORK)
 
     code, said = start_at("01:20:00")
     assert code == 1 and "comes twice" in said
     assert start_at("00:59:00")[0] == 0
+    assert stored_seconds(cluster) == [-60, 1800, 3900]
+
+
+@pytest.mark.parametrize("later", [[], ["02:00:03"]])
+def test_a_source_that_is_silent_for_the_first_hour_has_nothing_put_there(
+    cluster: LocalCluster, later: list[str]
+) -> None:
+    code, said = follow(cluster, night("00:59:07", "01:10:00", *later), "", *NEW_YORK)
+    assert stored_seconds(cluster) == [-53]
+    assert code == 1 and "input:3: the rows from here on were left out" in said
+
+
+def test_it_goes_on_past_an_hour_that_an_earlier_run_has_settled(cluster: LocalCluster) -> None:
+    follow(cluster, night("00:59:07-04:00", "01:10:00-04:00"))
+    command = [BINARY, "feed", "-", "--follow", "--after", "stored", "--cluster", cluster.file]
+    subprocess.run([*command, *NEW_YORK], input=night("00:59:07", "01:10:00", "02:00:03"),
+                   text=True, timeout=120, check=True)
+    assert stored_seconds(cluster) == [-53, 600, 7203]
 
 
 @pytest.mark.parametrize("prices", ["0,0", "100,200", ","])

@@ -12,7 +12,8 @@ namespace comove::feeding {
 
 FollowedFile::FollowedFile(const std::filesystem::path& path, const ReadOptions& options,
                            FollowedInput::KeepWaiting keep_waiting, bool is_numbered)
-    : input_(path, std::move(keep_waiting)),
+    : input_(path, [this, ask = std::move(keep_waiting)](
+                       bool has_more) { return ask(has_more || stream_.holds_rows()); }),
       stream_(input_.name(), options,
               is_numbered ? std::bind_front(&FollowedFile::take_number, this)
                           : QuoteStream::RowCheck{}) {}

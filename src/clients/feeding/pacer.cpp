@@ -192,8 +192,13 @@ bool Pacer::keep_waiting(bool has_more) {
   }
   if (!is_live_) go_live();
   store_left_out();
-  is_source_dry_ = true;
+  is_source_dry_ = !has_more;
   return !stop_.stop_requested() && !feed_.has_ended();
+}
+
+bool Pacer::is_passed(UnixNanos time) {
+  if (schedule_.after) return time <= *schedule_.after;
+  return schedule_.heeds_floor && count(time) <= feed_.stored_floor().time_ns();
 }
 
 std::span<const Quote> Pacer::read() try {

@@ -89,6 +89,9 @@ class Pacer {
   /// Returns whether it should go on waiting. With `has_more`, the source is only held up.
   bool keep_waiting(bool has_more);
 
+  /// As ReadOptions::is_passed.
+  bool is_passed(UnixNanos time);
+
   /// How many quotes this run has left out, but for a twin's whose numbers its line has.
   std::uint64_t newly_left_out() const { return newly_left_out_; }
 

@@ -36,6 +36,9 @@ void Census::take(const Layout& layout, Batch& batch) {
   file_.open += batch.open;
   if (layout.origin != Origin::kLog) file_.crossed += batch.crossed;
   file_.passes |= batch.times.passes;
+  if (batch.times.last_local || !batch.quotes.empty()) {
+    last_local_ = layout.calendar ? std::nullopt : batch.times.last_local;
+  }
   if (!batch.quotes.empty()) {
     count_packed(layout, batch);
     count_times(layout, batch);

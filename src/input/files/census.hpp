@@ -63,7 +63,7 @@ class Census {
   }
 
   /// Of the last row, or the epoch.
-  UnixNanos last_time() const { return previous_time_; }
+  UnixNanos last_time() const { return last_local_.value_or(previous_time_); }
 
   /// How far every time must move so that no bar counts before it ends.
   Duration bar_delay() const;
@@ -135,6 +135,8 @@ class Census {
   UnixNanos last_epoch_ = UnixNanos::min();
 
   UnixNanos previous_time_;
+  /// As TimeEvidence::last_local.
+  std::optional<UnixNanos> last_local_;
   bool assumed_utc_ = false;
   bool saw_absolute_ = false;
   BarLength bars_;

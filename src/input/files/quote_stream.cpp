@@ -9,6 +9,7 @@
 #include "files/jump_check.hpp"
 #include "files/market_stages.hpp"
 #include "files/opening.hpp"
+#include "files/repeated_hour.hpp"
 
 namespace comove {
 namespace {
@@ -51,11 +52,13 @@ class QuoteStream::Reader {
     if (fault_) std::rethrow_exception(fault_);
   }
 
-  void end_splits() {
+  void end() {
+    if (holds_rows()) refuse_held_rows();
     if (jumps_) jumps_->finish(census_);
   }
 
   std::string_view unfinished() const { return text_; }
+  bool holds_rows() const { return held_bytes_ != 0; }
   bool joins_rows() const { return census_.has_parts(); }
   Duration bar_delay() const { return stages_.bar_delay(); }
 
@@ -72,15 +75,25 @@ class QuoteStream::Reader {
       opening_->check(census_, is_end);
       quotes_ = std::move(unproven);
     }
-    if (text_.size() > LineReader::kMaxLineBytes) {
+    if (holds_rows() && (is_end || held_bytes_ > std::uint64_t{options_.memory_mib} << 20)) {
+      refuse_held_rows();
+    }
+    if (text_.size() - held_bytes_ > LineReader::kMaxLineBytes) {
       throw Error("{}: the row that starts {} has no end within {} bytes; is a quote left open?",
-                  name_, shown(text_), LineReader::kMaxLineBytes);
+                  name_, shown(text_.substr(held_bytes_)), LineReader::kMaxLineBytes);
     }
     if (is_end && layout_ && text_.find_first_not_of(" \t\r") != std::string::npos) {
       throw Error("{}:{}: the input ends in the middle of the row {}, which was left out", name_,
                   lines_ + 1, shown(text_));
     }
-    if (is_end) end_splits();
+    if (is_end) end();
+  }
+
+  [[noreturn]] void refuse_held_rows() const {
+    throw Error(
+        "{}:{}: the rows from here on were left out, since they start in an hour that comes twice, "
+        "{}",
+        name_, lines_ + 1, kUnclearHour);
   }
 
   /// Returns their length.
@@ -93,14 +106,27 @@ class QuoteStream::Reader {
     };
     const std::string_view text = text_;
     std::size_t parsed = 0;
-    std::size_t whole = 0;
+    std::size_t whole = held_bytes_;
+    const auto parse_until = [&](std::size_t end) {
+      parse(text.substr(parsed, end - parsed));
+      parsed = end;
+    };
     while (true) {
       std::size_t row = first_row_size(text.substr(whole), {&layout_->separator, 1}, is_row);
       if (row == 0 && is_end) row = text.substr(whole).find('\n') + 1;
+      if (hour_ && !hour_->take(text.substr(whole, row))) refuse_held_rows();
+      if (hour_ && hour_->is_waiting()) {
+        if (row == 0) return parsed;
+        parse_until(whole - held_bytes_);
+        held_bytes_ += held_rows_.emplace_back(row);
+        whole += row;
+        continue;
+      }
+      held_bytes_ = 0;
+      for (const std::size_t held : std::exchange(held_rows_, {})) parse_until(parsed + held);
       whole += row;
       if (row == 0 || check_row_ || jumps_ || std::exchange(has_stray_quote, false)) {
-        parse(text.substr(parsed, whole - parsed));
-        parsed = whole;
+        parse_until(whole);
       }
       if (row == 0) return whole;
     }
@@ -115,6 +141,7 @@ class QuoteStream::Reader {
       if (header && !header->sample.empty()) {
         layout_ = choose_layout(name_, false, *header, options_);
         guesses_.emplace(*layout_, *header, given_);
+        if (RepeatedHour::concerns(*layout_)) hour_.emplace(*layout_, options_);
         census_.start_file(*layout_, header->lines);
         if (census_.has_bars() &&
             (JumpCheck::follows_jumps(options_) || layout_->states_splits())) {
@@ -204,10 +231,14 @@ class QuoteStream::Reader {
   std::optional<Guesses> guesses_;
   std::optional<Opening> opening_;
   std::optional<JumpCheck> jumps_;
+  std::optional<RepeatedHour> hour_;
   MarketStages stages_;
   /// What has arrived and is not yet parsed.
   std::string text_;
   std::uint64_t lines_ = 0;  ///< How many came before that.
+  /// The sizes of the rows at its start that wait, and their sum.
+  std::vector<std::size_t> held_rows_;
+  std::size_t held_bytes_ = 0;
   std::vector<Quote> quotes_;
   std::exception_ptr fault_;
 };
@@ -222,7 +253,8 @@ std::span<const Quote> QuoteStream::add(std::string_view bytes) {
   return reader_->add(bytes, false);
 }
 std::span<const Quote> QuoteStream::finish() { return reader_->add({}, true); }
-void QuoteStream::stop() { reader_->end_splits(); }
+void QuoteStream::stop() { reader_->end(); }
+bool QuoteStream::holds_rows() const { return reader_->holds_rows(); }
 void QuoteStream::check() const { reader_->check(); }
 std::string_view QuoteStream::unfinished() const { return reader_->unfinished(); }
 Duration QuoteStream::bar_delay() const { return reader_->bar_delay(); }

@@ -13,7 +13,8 @@
 
 namespace comove {
 
-/// Reads CSV as it arrives, from a pipe or a growing file. It does no I/O, and holds back no row.
+/// Reads CSV as it arrives, from a pipe or a growing file. It does no I/O, and holds back only
+/// the rows of a RepeatedHour.
 ///
 /// Quotes come in the order of their rows, even where the time steps back, so the sequence does not
 /// depend on how the bytes were cut. For the same reason the layout is chosen from the headings and
@@ -41,7 +42,7 @@ class QuoteStream {
   std::span<const Quote> finish();
 
   /// In place of finish(), if the input is left before its end. Both settle the stated splits that
-  /// no price has followed, and may throw Error for one.
+  /// no price has followed, and may throw Error for one, or for rows that are held back.
   void stop();
 
   /// Throws the fault that followed the quotes last returned, if any.
@@ -49,6 +50,7 @@ class QuoteStream {
 
   /// What has come and is not yet a whole row.
   std::string_view unfinished() const;
+  bool holds_rows() const;
 
   /// Whether a quote is made of several rows, as the best of venues or with a side carried forward.
   bool joins_rows() const;

@@ -162,6 +162,7 @@ std::optional<UnixNanos> TimeParser::parse_any(std::string_view time, std::strin
     return std::nullopt;
   }
   written_offset_ = {};
+  second_reading_ = {};
   if (!style_.format.empty()) {
     return parse_formatted(time, date);
   }
@@ -342,18 +343,20 @@ UnixNanos TimeParser::from_local(sys_days day, Duration clock) {
       const UnixNanos first = to_version(absl::ToUnixSeconds(found.pre)) + (local - minute);
       const UnixNanos second = to_version(absl::ToUnixSeconds(found.post)) + (local - minute);
       const bool is_skipped = found.kind == absl::TimeZone::TimeInfo::SKIPPED;
-      const bool is_second = last_ - first > 10min;
+      const UnixNanos last = seen_.last_local.value_or(after_);
+      const bool is_second = last - first > 10min;
       seen_.passes.set(is_second ? 1 : 0);
-      if (is_skipped || last_ - second > 10min) {
+      if (is_skipped || last - second > 10min) {
         throw Error("{} {} in {}, {}", absl::FormatCivilTime(civil),
                     is_skipped ? "never comes" : "comes twice", style_.zone->name(), kUnclearHour);
       }
-      return last_ = is_second ? second : first;
+      second_reading_ = second;
+      return seen_.last_local.emplace(is_second ? second : first);
     }
     minute_ = minute;
     offset_ = minute - to_version(absl::ToUnixSeconds(found.pre));
   }
-  return last_ = local - offset_;
+  return seen_.last_local.emplace(local - offset_);
 }
 
 }  // namespace comove

@@ -68,6 +68,8 @@ struct TimeEvidence {
   bool proves_epoch = false;
   /// Which passes of an hour that comes twice the times were put in, by their order.
   std::bitset<2> passes;
+  /// The last that was read in a zone, whether or not its row has a price.
+  std::optional<UnixNanos> last_local;
   /// If a date here is unclear, the times must not be used.
   written::DateEvidence dates;
 };
@@ -76,7 +78,8 @@ struct TimeEvidence {
 class TimeParser {
  public:
   /// `style` must outlive this. `after` is the time of the row before the first.
-  explicit TimeParser(const TimeStyle& style, UnixNanos after = {}) : style_(style), last_(after) {}
+  explicit TimeParser(const TimeStyle& style, UnixNanos after = {})
+      : style_(style), after_(after) {}
 
   /// Nothing if the cell says that it has no time. `date` is the row's date cell, if it has one.
   /// Times before 1970 come back as its first instant. Throws Error with the cause and
@@ -90,6 +93,9 @@ class TimeParser {
   /// The offset from UTC that the last time was written with, which is 0 for an epoch time.
   std::optional<Duration> written_offset() const { return written_offset_; }
 
+  /// If the clocks show the last time twice: when they do so again.
+  std::optional<UnixNanos> second_reading() const { return second_reading_; }
+
  private:
   std::optional<UnixNanos> parse_any(std::string_view time, std::string_view date);
   std::optional<UnixNanos> parse_number(std::string_view text, std::string_view date);
@@ -101,9 +107,10 @@ class TimeParser {
   UnixNanos from_local(std::chrono::sys_days day, Duration clock);
 
   const TimeStyle& style_;
-  UnixNanos last_;
+  UnixNanos after_;
   TimeEvidence seen_;
   std::optional<Duration> written_offset_;
+  std::optional<UnixNanos> second_reading_;
   bool was_before_1970_ = false;
   /// The zone's offset in the local minute that was last asked about.
   std::optional<std::chrono::sys_time<std::chrono::minutes>> minute_;

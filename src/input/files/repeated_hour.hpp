@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "files/layout.hpp"
+
+namespace comove {
+
+/// Decides which rows of a stream must wait, when their local times come twice.
+///
+/// A row is put in the hour's first pass unless the clock has stepped back, which is wrong if its
+/// source was silent for that pass. So it waits, with all that follow it, until the clock does step
+/// back, or a row's second reading has yet to come. That of a live row in the first pass has.
+class RepeatedHour {
+ public:
+  /// Both must outlive this.
+  RepeatedHour(const Layout& layout, const ReadOptions& options)
+      : layout_(layout), options_(options), times_(layout.time_style) {}
+
+  static bool concerns(const Layout& layout);
+
+  /// Takes each whole row in turn. False if the hour is over, and rows still wait.
+  bool take(std::string_view row);
+
+  bool is_waiting() const { return waiting_.has_value(); }
+
+ private:
+  std::optional<UnixNanos> time_of(std::string_view row);
+
+  const Layout& layout_;
+  const ReadOptions& options_;
+  TimeParser times_;
+  bool has_begun_ = false;
+  /// The first reading of the first row that waits.
+  std::optional<UnixNanos> waiting_;
+};
+
+}  // namespace comove
