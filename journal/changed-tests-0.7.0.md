@@ -8,6 +8,7 @@ Its own additions of list views, tokens and splits to the campaigns, the fuzzers
 
 | Test | Change | Verdict |
 |---|---|---|
+| `test_it_does_not_start_in_an_hour_that_comes_twice` | Its control, 00:59 and 01:30, required [the guess that misplaced rows](bugs/follower-silent-through-an-hour.md). Both inputs gained a row that steps back, and the stored times are now checked. | Not yet checked by a second reader |
 | `SiteAbsence.ABacklogThatWaitsAtItsSiteIsNamed` | Replaced by `ABacklogForSealedVersionsDoesNotWaitAtItsSite` | Required, since a site now holds no version that the main log has sealed. Stricter: the same workload, with the exact missing lines, a bound on time, and the exact late lines. |
 | The sites' audit | A late last part after a timely first one is named, and not counted. | Required by `sites.md`. Each window must name the line, and the count must still be exact. |
 | `excuse_test.cpp` | Rewritten for [pledges](pledges.md) | Each test of safety has a successor, and the sabotage still loses an entry. `TheyDoNotCountUntilAllTheRestKnow...` tested a recall, which no longer exists. `NorWithOneWhoseWithdrawalHasReachedNobody` is its like. |
