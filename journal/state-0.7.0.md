@@ -16,7 +16,6 @@ These have a fix left to try:
 | A false loss once retention drops such a segment | `SecondRestore.NorADamagedSegmentThatALimitHasDropped` | The same entry |
 | A pause that no monotonic clock counts | `test_unseen_pause.py` | Ask the time again when the wall clock jumps. |
 | A loopback cluster's `pass` follows from its id | `test_derived_pass.py` | [The entry](bugs/pass-follows-from-the-id.md) |
-| `finish()` passes a history whose middle was late | `test_awaited_results.py` | [The entry](bugs/finish-passed-late-history.md) |
 | A pledge outlasts `ready`; seed 70794 with zones | `TheyAreYetToStandInForTwoTheMomentThatTheyHaveRejoined` | [The entry](bugs/pledge-outlasts-ready.md) |
 | A lone returning gateway beside a full disk | `Excused.OneThatBootsAloneIsYetToStandInForAFullDisk` | [The entry](bugs/rebooted-zone-waits.md) names a draft of the model. |
 | Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |

@@ -10,4 +10,4 @@
 
 **Tests.** `test_finish_fails_for_history_that_comes_after_its_versions` in `python/tests/test_awaited_results.py` and `tests/e2e/test_cpp_producer.py`.
 
-**Left.** A tester (a model) then sent a history whose middle alone had been sealed empty, and `finish()` returned. The libraries keep only a history's first and last time, so they cannot tell that hole from a night. No fix was built: `python/tests/test_awaited_results.py`.
+A late middle has [its own entry](finish-passed-a-late-middle.md).

@@ -1,6 +1,5 @@
 """A line that asks for every version's result ends well only if it gets them."""
 
-import contextlib
 import dataclasses
 import time
 
@@ -8,7 +7,6 @@ import pytest
 
 from comove import Cluster, Error, Feed, Views, publishers
 from support import LocalCluster, wait_for
-from support.bugs import known_bug, promised
 from support.cluster import frozen
 from support.nodes import NodeCluster
 
@@ -118,7 +116,6 @@ def test_finish_fails_for_history_that_comes_after_its_versions(tmp_path):
             send(0)
 
 
-@known_bug("late middle")
 def test_finish_fails_if_the_middle_of_its_history_was_sealed_empty(tmp_path):
     def send(seconds):
         with Feed(cluster.file, every_version=True) as feed:
@@ -127,7 +124,6 @@ def test_finish_fails_if_the_middle_of_its_history_was_sealed_empty(tmp_path):
 
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         send([*range(30), *range(1000, 1030)])
-        with contextlib.suppress(Error):
+        send([*range(30), *range(1000, 1040)])  # A night that it has too is no hole.
+        with pytest.raises(Error, match=f"sealed, so version {START + 31} has no result"):
             send([*range(1060)])
-            with promised():
-                raise AssertionError("finish() returned")

@@ -37,6 +37,14 @@ def test_finish_fails_for_history_that_comes_after_its_versions(tmp_path):
     assert "version 1700000001 has no result" in done.stderr
 
 
+def test_finish_fails_if_the_middle_of_its_history_was_sealed_empty(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        for seconds, code in ([0, 1000], 0), ([0, 1000, 1001], 0), ([0, 500, 1000, 1002], 1):
+            done = produce(cluster, seconds=[1_700_000_000 + n for n in seconds])
+            assert done.returncode == code, done.stderr
+    assert "version 1700000501 has no result" in done.stderr
+
+
 def test_flush_waits_for_a_cursor_without_quotes(tmp_path):
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         assert [produce(cluster, cursor).stdout for cursor in "abcdef"] == ["", *"abcde"]

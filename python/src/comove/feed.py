@@ -77,7 +77,6 @@ class Feed:
         self._is_refused = False
         self._lone_cursor = [0]  # Gets the serial of the last that came without quotes.
         self._whole = whole
-        self._history_ns: list[int] = []  # Its oldest and newest time.
         self._awaited = AwaitedResults(whole) if every_version else None
         self._loop = Loop()
         self._task = self._loop.create_task(self._line.run())
@@ -254,7 +253,7 @@ class Feed:
         if self._awaited:
             self._awaited.wait(self._outbox.receipt.step_s)
             if self._outbox.receipt.late:
-                require_versions(self._whole, self._history_ns, self._outbox.receipt.step_s)
+                require_versions(self._whole, self._awaited.history())
         return self.totals()
 
     def close(self) -> None:
@@ -383,8 +382,6 @@ class Feed:
     # The rest run on the feed's thread.
 
     def _note_quotes(self, given_ns: list[int] | None, numbers: list[int] | None) -> None:
-        if self._awaited and given_ns and not self._outbox.marks.live:
-            self._history_ns = [min(self._history_ns + given_ns), max(self._history_ns + given_ns)]
         if self._outbox.twin and numbers:
             self._outbox.twin.add(numbers)
         self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given_ns else Basis.CLOCK)

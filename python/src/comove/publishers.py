@@ -6,6 +6,7 @@ import itertools
 import json
 import ssl
 import time
+from collections.abc import Iterator
 from typing import Any
 from urllib.parse import urlencode
 
@@ -87,7 +88,8 @@ class AwaitedResults:
         self._unplaced: list[tuple[list[int], bool, int]] = []  # Sent before that was known.
         self._span_ns: list[int] = []
         self._history_ns = 0  # The newest time before the line went live.
-        self._pages: set[int] = set()  # Those that hold its history, counted from 1970.
+        # Those that hold its history, counted from 1970, with a bit for each step that has a quote.
+        self._pages: dict[int, int] = {}
 
     def note(self, times_ns: list[int], is_history: bool, step_s: int) -> None:
         """`step_s` is 0 until the line is open."""
@@ -110,7 +112,15 @@ class AwaitedResults:
         self._span_ns = [min(self._span_ns + times), max(self._span_ns + times)]
         if is_history:
             self._history_ns = self._span_ns[1]
-            self._pages.update(map((PAGE_STEPS * step_ns).__rfloordiv__, times))
+            for step in set(map(step_ns.__rfloordiv__, times)):
+                page, bit = divmod(step, PAGE_STEPS)
+                self._pages[page] = self._pages.get(page, 0) | 1 << bit
+
+    def history(self) -> Iterator[list[int]]:
+        """The versions that its quotes are of, a page at a time."""
+        for page, bits in sorted(self._pages.items()):
+            yield [(page * PAGE_STEPS + bit + 1) * self._step_s
+                   for bit in range(PAGE_STEPS) if bits >> bit & 1]
 
     def wait(self, step_s: int) -> None:
         """Until every view has a result after the newest quote. Raises Error if they stand still

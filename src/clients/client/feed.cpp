@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <thread>
 #include <tuple>
 #include <utility>
@@ -166,12 +167,17 @@ class Feed::Worker {
     const Version last = first_version(newest_, {}, step);
     ResultWatch results(cluster_);
     results.wait_for(first, last);
-    if (totals().late != 0 && history_until_ >= oldest_) {
+    const bool has_late = totals().late != 0;
+    if (has_late && history_until_ >= oldest_) {
       require_quotes_in(cluster_, first);
       require_quotes_in(cluster_, first_version(history_until_, {}, step));
     }
+    const auto check_gap = [&](Version after, Version until) {
+      const auto own = history_.upper_bound(after);
+      if (has_late && own != history_.end() && *own <= until) require_quotes_in(cluster_, *own);
+    };
     require_no_jump(cluster_, results.views_at(last), first,
-                    first_version(history_until_, {}, step));
+                    first_version(history_until_, {}, step), check_gap);
     if (const auto jump = results.list_jump(first, first_version(history_until_, {}, step))) {
       throw Error(*jump);
     }
@@ -244,7 +250,12 @@ class Feed::Worker {
       if (time < kEarliestStamp || time >= open_from) continue;
       oldest_ = std::min(oldest_, time);
       newest_ = std::max(newest_, time);
-      if (!is_live) history_until_ = newest_;
+      if (is_live) continue;
+      history_until_ = newest_;
+      if (time >= noted_ || time < noted_ - step) {
+        noted_ = first_version(time, {}, step);
+        history_.insert(history_.end(), noted_);
+      }
     }
     unplaced_.clear();
     return step;
@@ -385,6 +396,9 @@ class Feed::Worker {
   UnixNanos newest_;
   /// The newest when the line went live. Later versions may be skipped as on any live line.
   UnixNanos history_until_;
+  /// The versions that the history's quotes are of, and the last quote's.
+  std::set<Version> history_;
+  Version noted_;
   bool is_live_ = false;
   /// The times of those that were sent before the step was known, and whether they were live.
   std::vector<std::pair<UnixNanos, bool>> unplaced_;

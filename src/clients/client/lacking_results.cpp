@@ -16,6 +16,13 @@ namespace {
 /// As long as results may stand still, since the gateways may be electing a leader.
 constexpr Duration kPatience = 30s;
 
+std::vector<std::pair<std::int64_t, std::int64_t>> gaps_of(const wire::Result& result) {
+  std::vector<std::pair<std::int64_t, std::int64_t>> gaps{
+      {result.empty_after(), result.gaps().empty() ? result.empty_until() : 0}};
+  for (const wire::Gap& gap : result.gaps()) gaps.emplace_back(gap.after(), gap.until());
+  return gaps;
+}
+
 /// The versions of a range that a view's results have jumped over.
 class Jumps {
  public:
@@ -24,9 +31,7 @@ class Jumps {
   /// Takes the results in order. Versions between two are jumped over unless a gap explains them.
   void add(const wire::Result& result) {
     reached_ = result.version();
-    std::vector<std::pair<std::int64_t, std::int64_t>> gaps{
-        {result.empty_after(), result.gaps().empty() ? result.empty_until() : 0}};
-    for (const wire::Gap& gap : result.gaps()) gaps.emplace_back(gap.after(), gap.until());
+    auto gaps = gaps_of(result);
     gaps.emplace_back(result.version() - result.step_s(), result.version());
     std::ranges::sort(gaps);
     std::int64_t covered = result.follows();
@@ -61,14 +66,19 @@ class Jumps {
 }  // namespace
 
 void require_no_jump(const Cluster& cluster, std::span<const std::string> views, Version first,
-                     Version last) {
+                     Version last, const std::function<void(Version, Version)>& on_gap) {
   if (first > last || last == Version{}) return;
   SystemEnv env{cluster.credentials};
   Archive archive{env, cluster, "feed", kPatience, Archive::Results::kGroupsFirst};
   archive.do_without_absent_gateways();
   for (const std::string& view : views) {
     Jumps jumps{first, last};
-    const auto add = [&](wire::Result& result) { jumps.add(result); };
+    const auto add = [&](wire::Result& result) {
+      jumps.add(result);
+      if (!on_gap) return;
+      for (const auto& [after, until] : gaps_of(result))
+        on_gap(to_version(after), to_version(until));
+    };
     await_query(env, [&](Archive::Done done) {
       return archive.results(view, first, last, add, std::move(done));
     });
