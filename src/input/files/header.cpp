@@ -61,6 +61,9 @@ bool is_two_level(const Row& upper, const Row& lower) {
   const auto is_full = [](const Row& row) {
     return std::count(row.begin() + 1, row.end(), "") == 0;
   };
+  // A long table may start with `ticker` too, above a symbol that has no Latin letter.
+  const auto time = find_heading(keys_of(upper), headings::kTime);
+  if (time && *time < lower.size() && has_digit(lower[*time]) && is_field_row(upper)) return false;
   return upper.size() == lower.size() && is_label(upper) && is_label(lower) && is_full(upper) &&
          is_full(lower) && is_field_row(upper) != is_field_row(lower);
 }

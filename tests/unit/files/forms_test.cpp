@@ -96,6 +96,14 @@ TEST_F(Forms, SymbolsInAWideTableMayBeSpelledLikeHeadings) {
                           "1739284200 T 4 4", "1739284200 600103 6 6"));
 }
 
+TEST_F(Forms, ASymbolWithNoLatinLetterDoesNotMakeItsRowOneOfHeadings) {
+  options.step = 24h;
+  for (const std::string fields : {"close,split_ratio,adj_close", "open,high,close"}) {
+    EXPECT_THAT(read_text("ticker,date," + fields + "\n平安,2025-03-10,1,1,1\n"),
+                ElementsAre("1741564800 平安 1 1"));
+  }
+}
+
 TEST_F(Forms, ZonelessTimesAreUtcAndTheReportSaysSo) {
   const std::string text = kHeader + "2025-02-11 09:30,A,1,2\n2025-07-11 09:30,A,1,2\n";
   EXPECT_THAT(read_text(text), ElementsAre("1739266200 A 1 2", "1752226200 A 1 2"));
