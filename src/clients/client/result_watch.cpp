@@ -26,8 +26,8 @@ Version closed_until(const wire::Head& head, const std::string& view) {
 ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on_progress)
     : on_progress_(std::move(on_progress)),
       env_(cluster.credentials),
-      gateway_(env_, cluster.addresses(RoleKind::kGateway),
-               cluster.hello("feed", wire::Hello::READ),
+      listed_(cluster.addresses(RoleKind::kGateway)),
+      gateway_(env_, listed_, cluster.hello("feed", wire::Hello::READ),
                {.on_open = [this] { ask_to_follow(); },
                 .on_message = [this](wire::Message& message) { receive(message.archive()); },
                 .on_roster = [this](const wire::Roster& roster) { follow(roster); }}),
@@ -73,6 +73,11 @@ void ResultWatch::follow(const wire::Roster& roster) {
   wire::validate(roster);
   std::vector<Address> addresses;
   for (const wire::Seat& seat : roster.seats()) addresses.push_back(address_of(seat));
+  gateway_.move_to(addresses);  // This leaves a gateway that has lost its seat.
+  // The roster may be another log's, so the listed ones are still tried after its own.
+  for (const Address& address : listed_) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
   gateway_.move_to(std::move(addresses));
 }
 

@@ -61,6 +61,7 @@ class ResultWatch {
   static constexpr Duration kShortestSilence = 2s;
   Duration silence_{};
   Duration max_silence_ = kShortestSilence;
+  std::vector<Address> listed_;  ///< The cluster file's gateways.
   Dialer gateway_;
   Handle asking_;
   Handle looking_;
