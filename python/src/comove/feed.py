@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterable, Sized
 from types import TracebackType
 
+from comove.clock import steady_now
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
 from comove.late_history import require_versions
@@ -375,7 +376,7 @@ class Feed:
                 raise Error(failure)
             with self._inbox.hold():
                 has_rung = bell.acquire(timeout=max(self._patience_s, 0))
-                self._line.pulse.note_held(time.monotonic())
+                self._line.pulse.note_held(steady_now())
             if not has_rung:
                 raise Error(f"no acknowledgement in {self._patience_s} s: {self._line.trouble}")
 
@@ -384,7 +385,7 @@ class Feed:
     def _note_quotes(self, given_ns: list[int] | None, numbers: list[int] | None) -> None:
         if self._outbox.twin and numbers:
             self._outbox.twin.add(numbers)
-        self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given_ns else Basis.CLOCK)
+        self._line.pulse.note_quotes(steady_now(), Basis.SOURCE if given_ns else Basis.CLOCK)
         if self._awaited and given_ns:
             self._awaited.note(given_ns, not self._outbox.marks.live, self._outbox.receipt.step_s)
 

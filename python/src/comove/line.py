@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
 from comove.archive_pb2 import Head
+from comove.clock import steady_now
 from comove.cluster import Cluster
 from comove.error import Error
 from comove.feed_pb2 import Batch, FeedMessage, Leadership, OpenLine, Receipt
@@ -239,7 +240,7 @@ class Line:
     def _take_idle(self) -> Batch | None:
         """Idleness is true only of one moment, so it is judged as the batch is sent."""
         was_due, self._idle_is_due = self._idle_is_due, False
-        if was_due and not self.inbox.is_held() and self.pulse.is_idle(time.monotonic()):
+        if was_due and not self.inbox.is_held() and self.pulse.is_idle(steady_now()):
             return Batch(first=self.outbox.next_number(), idle=True)
         return None
 
@@ -249,7 +250,7 @@ class Line:
             if self.inbox:  # A caller may have been stopped before it woke the loop.
                 self.inbox.drain()
                 self.work.set()
-            now, clock_ns = time.monotonic(), time.time_ns()
+            now, clock_ns = steady_now(), time.time_ns()
             self.pulse.beat(now)
             if self.phase is not Phase.LIVE or self.inbox.is_held():
                 continue

@@ -22,7 +22,7 @@ class Basis(enum.Enum):
 
 
 class Pulse:
-    """It has no clock: `now` is monotonic seconds, and `clock_ns` is the wall clock."""
+    """It has no clock: `now` is steady_now(), and `clock_ns` is the wall clock."""
 
     def __init__(self) -> None:
         self.basis = Basis.UNKNOWN

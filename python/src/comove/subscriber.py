@@ -7,8 +7,6 @@ import logging
 import os
 import random
 import ssl
-import sys
-import time
 from collections.abc import AsyncGenerator, Callable, Generator, Iterable, Mapping
 from functools import partial
 from typing import Literal, overload
@@ -16,6 +14,7 @@ from urllib.parse import quote, urlencode
 
 from websockets.exceptions import WebSocketException
 
+from comove.clock import steady_now as _now
 from comove.cluster import Address, Cluster, as_cluster
 from comove.error import Error, Refused
 from comove.lean import LeanReader
@@ -55,15 +54,6 @@ Tagged = tuple[str, GroupsFirstMessage]
 News = asyncio.Queue[Callable[[], list[Tagged] | None]]
 
 log = logging.getLogger("comove")
-
-
-def _now() -> float:
-    """Monotonic seconds that run on while the machine sleeps."""
-    if sys.platform == "linux":
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
-    if sys.platform == "darwin":
-        return time.clock_gettime(time.CLOCK_MONOTONIC)
-    return time.monotonic()
 
 
 @overload
