@@ -20,6 +20,13 @@ def prices(path, days, more=""):
     return path
 
 
+def adjusted(path, days):
+    """It states A's split of day 10, and its closes are headed as adjusted for that."""
+    text = closes(path, days).read_text().replace("close", "adj_close")
+    path.write_text(text.replace(f",1\n{date(10)},B", f",1.5\n{date(10)},B"))
+    return path
+
+
 @pytest.mark.parametrize("stored, first", [(15, 12), (45, 45)], ids=["overlap", "over-30-days"])
 def test_a_late_split_that_the_window_holds_fails_the_run(tmp_path, stored, first):
     with LocalCluster(tmp_path / "data", "--searchers", 1, *DAILY, "--window", 50) as cluster:
@@ -175,6 +182,25 @@ def test_adjusting_stored_closes_hides_no_late_split(cluster, tmp_path, is_strea
     command = [BINARY, "feed", *source, "--after", "stored", *RESCALE, "--cluster", cluster.file]
     done = subprocess.run(command, input=text, capture_output=True, text=True, timeout=120)
     assert done.returncode == code == ("comes after the price" in done.stderr), done.stderr
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("stored, code", [(prices, 1), (closes, 0)])
+def test_nor_does_heading_them_as_adjusted(cluster, tmp_path, is_stream, stored, code):
+    cluster.run("feed", stored(tmp_path / "a.csv", range(12)), *RESCALE)
+    path = adjusted(tmp_path / "b.csv", range(14))
+    source = ["-", "--follow"] if is_stream else [path]
+    command = [BINARY, "feed", *source, "--after", "stored", *RESCALE, "--cluster", cluster.file]
+    done = subprocess.run(command, input=path.read_text(), capture_output=True, text=True,
+                          timeout=120)
+    assert done.returncode == code == ("comes after the price" in done.stderr), done.stderr
+
+
+@pytest.mark.parametrize("stored, is_split", [(prices, True), (closes, False)])
+def test_a_split_between_the_log_and_adjusted_closes_counts(cluster, tmp_path, stored, is_split):
+    cluster.run("feed", stored(tmp_path / "a.csv", range(10)), *RESCALE)
+    cluster.run("feed", adjusted(tmp_path / "b.csv", range(14)), "--after", "stored", *RESCALE)
+    assert ("3:2" in cluster.run("export", "quotes").stdout) == is_split
 
 
 @pytest.mark.parametrize("text", [

@@ -159,6 +159,7 @@ class BatchParser {
     try {
       ratio = split_ratio(cells[*series.split], layout_.price_style.decimal_mark);
     } catch (const Error& error) {
+      if (series.is_adjusted) return;  // The row's own price does not depend on it.
       return refuse(
           fmt::format("under {}: {}, or give --ignore-column {} if the column holds no splits",
                       shown(layout_.headings[*series.split]), error.what(),
@@ -167,7 +168,8 @@ class BatchParser {
     }
     if (ratio == 0) return;
     const std::string_view symbol = layout_.symbol ? symbol_of(cells, time) : series.symbol;
-    if (!symbol.empty()) batch_.splits.push_back({std::string{symbol}, time, ratio});
+    auto& splits = series.is_adjusted ? batch_.adjustments : batch_.splits;
+    if (!symbol.empty()) splits.push_back({std::string{symbol}, time, ratio});
   }
 
   void take(UnixNanos time, SymbolId listing, PriceCell bid, PriceCell ask) {

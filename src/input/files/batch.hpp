@@ -69,6 +69,8 @@ struct Batch {
   BarLength bars;
   /// What the cells of a column of ratios state, whether or not their rows have a price.
   std::vector<StatedSplit> splits;
+  /// The same, beside prices that are headed as adjusted.
+  std::vector<StatedSplit> adjustments;
   /// Those that have rows of their own.
   std::vector<ShareSplit> split_rows;
   TimeEvidence times;

@@ -240,6 +240,7 @@ void Census::check_eve() const {
 /// Keeps what only rows in other batches can give a meaning to.
 void Census::count_bars(const Layout& layout, const Batch& batch, std::span<const SymbolId> ids) {
   for (const StatedSplit& split : batch.splits) stated_[split.symbol][split.time] = split.ratio;
+  for (const auto& [symbol, time, ratio] : batch.adjustments) adjustments_[symbol][time] = ratio;
   if (batch.bars.bars() == 0) return;
   BarLength& bars = layout.is_snapshot ? snapshots_ : bars_;
   bars.add(batch.bars);

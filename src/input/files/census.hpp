@@ -52,6 +52,8 @@ class Census {
   bool has_bars() const { return !ended_file_.empty() || !started_file_.empty() || may_split_; }
   /// By symbol and time: the ratios that the input states, and that no check has taken away.
   std::map<std::string, std::map<UnixNanos, double>>& stated_splits() { return stated_; }
+  /// The same for Batch::adjustments.
+  const auto& adjustments() const { return adjustments_; }
   /// As QuoteSource::splits().
   std::span<const ShareSplit> splits() const { return found_splits_; }
   void add_split(ShareSplit split) { found_splits_.push_back(std::move(split)); }
@@ -145,6 +147,7 @@ class Census {
   std::vector<std::optional<UnixNanos>> last_bars_;
   bool may_split_ = false;
   std::map<std::string, std::map<UnixNanos, double>> stated_;
+  std::map<std::string, std::map<UnixNanos, double>> adjustments_;
   std::vector<ShareSplit> found_splits_;
   /// A file of bars that are stamped with their end, and one of other bars, if there is any.
   std::string ended_file_;

@@ -175,14 +175,28 @@ void JumpCheck::take_next(const Batch& row, Census& census) {
 /// A stream's old rows settle each ratio that they do not follow, as a file's do.
 void JumpCheck::pass_stored(Series& series, const Quote& row, double price, Census& census) const {
   const EarlierPrice from = std::exchange(series.passed, {row.time, price});
-  const auto found = census.stated_splits().find(census.name_of(row.symbol));
-  if (from.price == 0 || found == census.stated_splits().end()) return;
+  if (from.price == 0) return;
   const double moved = price / from.price;
+  check_adjusted(series, row, from.time, moved, census);
+  const auto found = census.stated_splits().find(census.name_of(row.symbol));
+  if (found == census.stated_splits().end()) return;
   const double ratio = stated_ratio(found->second, from.time, row.time, moved);
   if (ratio != 0 && !follows_split(moved, ratio)) {
     check_reissue(series, {found->first, row.time, ratio}, from.time, moved);
     series.symbol->add_settled({from.time, row.time, ratio});
   }
+}
+
+double JumpCheck::check_adjusted(const Series& series, const Quote& row, UnixNanos after,
+                                 double moved, const Census& census) const {
+  const auto found = census.adjustments().find(census.name_of(row.symbol));
+  if (found == census.adjustments().end()) return 0;
+  const double ratio = stated_ratio(found->second, after, row.time, moved);
+  if (ratio != 0 && series.earlier) {
+    check_reissue(series, {found->first, row.time, ratio}, after, moved);
+    series.symbol->add_settled({after, row.time, ratio});
+  }
+  return ratio;
 }
 
 bool JumpCheck::is_unstated_jump(const Change& change, const Census& census) const {
@@ -288,6 +302,8 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   const std::string& symbol = census.name_of(row.symbol);
   const double moved = change.price / change.from.price;
   double ratio = take_stated(series, change, census);
+  const double adjusted = check_adjusted(series, row, change.from.time, moved, census);
+  if (ratio == 0 && change.is_sequel) ratio = adjusted;
   // A new row's split is announced all the same, since the log that has it may not be the line's.
   const bool announces =
       options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;

@@ -113,6 +113,10 @@ class JumpCheck {
   void settle_passed(const StatedSplit& split, const Symbol& symbol) const;
   void settle_stored(const StatedSplit& split, const Symbol& symbol, const StoredSymbol& stored,
                      Census& census) const;
+  /// For a change of prices that are headed as adjusted, which the log's need not be. Gives the
+  /// ratio that is stated for it, or 0, and compares it with the log if that has the change too.
+  double check_adjusted(const Series& series, const Quote& row, UnixNanos after, double moved,
+                        const Census& census) const;
   /// For a change that the log has too. Throws Error if only this input has it adjusted.
   void check_reissue(const Series& series, const StatedSplit& split, UnixNanos after,
                      double moved) const;

@@ -239,8 +239,10 @@ bool is_headed_as_adjusted(std::string_view key) {
   return before.empty() || is_known(before);
 }
 
-/// Gives each series whose prices are not headed as adjusted its column of ratios, if it has one.
-void choose_splits(Layout& layout, const Header& header, const std::set<FoundColumn>& ignored) {
+/// Gives each series its column of ratios, if it has one. Adjusted prices need it only beside a
+/// log.
+void choose_splits(Layout& layout, const Header& header, const std::set<FoundColumn>& ignored,
+                   bool has_log) {
   const bool has_fields = !header.fields.empty();
   if (layout.has_split_rows || (layout.is_wide && !has_fields)) return;
   const Row& keys = has_fields ? header.fields : header.keys;
@@ -256,7 +258,8 @@ void choose_splits(Layout& layout, const Header& header, const std::set<FoundCol
   for (Layout::Series& series : layout.series) {
     const auto found = columns.find(has_fields ? std::string_view{series.symbol} : "");
     if (found == columns.end() || found->second == series.bid) continue;
-    if (!is_headed_as_adjusted(keys[series.bid])) series.split = found->second;
+    series.is_adjusted = is_headed_as_adjusted(keys[series.bid]);
+    if (!series.is_adjusted || has_log) series.split = found->second;
   }
 }
 
@@ -360,7 +363,9 @@ Layout choose_layout(std::string_view file, bool is_member, const Header& header
     choose_long_columns(layout, header, options);
     if (layout.origin == Origin::kOther) choose_unread(layout, header, options, ignored);
   }
-  if (options.jumps != JumpRule::kKeep) choose_splits(layout, header, ignored);
+  if (options.jumps != JumpRule::kKeep) {
+    choose_splits(layout, header, ignored, options.earlier_prices != nullptr);
+  }
   choose_times(layout, header, options);
   layout.price_style = choose_price_style(layout, header, options);
   if (layout.is_wide && header.fields.empty() && options.shape == Shape::kDetect) {

@@ -33,8 +33,11 @@ struct Layout {
     std::size_t ask = 0;
     /// Unless the layout has a symbol column.
     std::string symbol;
-    /// A column of split ratios, beside prices that may not have been adjusted for them.
+    /// A column of split ratios.
     std::optional<std::size_t> split;
+    /// The prices are headed as adjusted, so those ratios say only how they may differ from a
+    /// log's.
+    bool is_adjusted = false;
   };
 
   /// What an unread column says in the sample of a file that is named for its symbol.
@@ -108,7 +111,8 @@ struct Layout {
   }
 
   bool states_splits() const {
-    return std::ranges::any_of(series, [](const Series& one) { return one.split.has_value(); });
+    return std::ranges::any_of(series,
+                               [](const Series& one) { return one.split && !one.is_adjusted; });
   }
 
   bool may_hold_closes() const { return holds_closes || is_snapshot; }
