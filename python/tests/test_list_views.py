@@ -13,6 +13,7 @@ from comove import subscriber
 from comove.symbol_list import symbols_of
 from support import LocalCluster, json_lines, wait_for
 from support import comove as run
+from support.bugs import known_bug, promised
 from support.small_market import BANKS, ENERGY, start_feed
 from support.users import client_file, create_token
 
@@ -144,3 +145,17 @@ def test_a_shared_view_is_followed_by_its_id_and_not_changed(secured, tmp_path):
     owners = {m["for"]: m["view_id"] for m in json_lines(watched.stdout) if m["type"] == "result"}
     assert owners == {"oil": "oil@user:bob", made.id: made.id}
     assert made.id in run("views", "list", "--cluster", bob).stdout
+
+
+@known_bug("unclear list")
+@pytest.mark.parametrize("text, symbols", [
+    ("AAPL,7203\nXOM,6758", ["6758", "7203", "AAPL", "XOM"]),
+    ("Symbol,Weight\nCrude Oil,\nXOM,2", ["Crude Oil", "XOM"]),
+    ("Gold\nNEM\nAEM", ["AEM", "NEM"])])
+def test_a_list_with_two_readings_gets_the_rarer_one_or_is_refused(
+    text: str, symbols: list[str]
+) -> None:
+    with contextlib.suppress(comove.Error):
+        found = symbols_of(text)
+        with promised():
+            assert found == symbols

@@ -449,6 +449,26 @@ Cells symbols_in(Lines lines) {
   return std::ranges::all_of(row, is_name) ? Cells{} : row;
 }
 
+/// A sector's name with a line to itself, above a symbol in capitals. HEALTHCARE is a symbol.
+void refuse_sectors(const Cells& found, Lines lines) {
+  static const std::regex form{
+      "(energy|(information )?technology|financ(e|ials?|ial services)|banks|health( ?care)?|"
+      "utilities|industrials?|(basic )?materials|telecoms?|real estate|(consumer|communication) "
+      "[a-z]+):?",
+      std::regex::icase};
+  for (std::size_t at = 0; at + 1 < found.size(); ++at) {
+    const std::string& name = found[at];
+    if (!has_lower_case(name) || has_lower_case(found[at + 1]) || !fits(name, form)) continue;
+    for (const std::string_view line : lines) {
+      Cells row = cells_of(line);
+      std::erase(row, "");
+      if (row != Cells{name} || trimmed(line) == '"' + name + '"') continue;
+      throw Error("{} may head a sector; remove its line, or quote it if it is a symbol",
+                  shown(name));
+    }
+  }
+}
+
 std::string from_utf16(std::string wide, const std::string& path) {
   std::string text(2 * wide.size(), '\0');
   char* from = wide.data();
@@ -485,9 +505,10 @@ std::set<std::string> parse_symbol_list(std::string_view text) {
     const bool is_empty = std::ranges::all_of(cells_of(line), &std::string::empty);
     if (!is_empty && !line.starts_with("# ") && !line.starts_with("```")) lines.push_back(line);
   }
-  const Cells found = symbols_in(lines);
+  Cells found = symbols_in(lines);
+  std::erase(found, "");
+  refuse_sectors(found, lines);
   std::set<std::string> symbols{found.begin(), found.end()};
-  symbols.erase("");
   for (const std::string& symbol : symbols) {
     if (symbol.size() > kMaxSymbolBytes) throw no_symbol(symbol);
   }

@@ -1,6 +1,7 @@
 """Lists of symbols as people paste or save them. docs/clients.md has the rules."""
 
 import codecs
+import itertools
 import operator
 import os
 import re
@@ -39,6 +40,10 @@ TRAIT = re.compile(
     "FINANCIALS?|BANKS|HEALTH( ?CARE)?|UTILITIES|INDUSTRIALS?|MATERIALS|TELECOMS?|"
     "REAL[ _]?ESTATE|(CONSUMER|COMMUNICATION|INFORMATION)[A-Z _]*")
 TRAIT_OR_SYMBOL = re.compile("TECH|IT|DE|FR|NL|ES|SE|DK|NO|FI|BE|IE|CA|AU|IN|KR|TW|SG|BR|NOK")
+SECTOR = re.compile(
+    "(?ai)(energy|(information )?technology|financ(e|ials?|ial services)|banks|health( ?care)?|"
+    "utilities|industrials?|(basic )?materials|telecoms?|real estate|"
+    "(consumer|communication) [a-z]+):?")
 CODE = re.compile("[0-9]{4,6}")
 """As in Tokyo, Hong Kong and Shanghai."""
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
@@ -72,7 +77,8 @@ def _parse(text: str) -> list[str]:
         text = rest
     lines = [line for line in text.split("\n")
              if any(_cells(line)) and not line.startswith(("# ", "```"))]
-    symbols = _symbols_in(lines)
+    symbols = [*filter(None, _symbols_in(lines))]
+    _refuse_sectors(symbols, lines)
     for symbol in symbols:
         if len(symbol.encode()) > MAX_SYMBOL_BYTES:
             raise _no_symbol(symbol)
@@ -279,6 +285,16 @@ def _refuse_sentences(cells: list[str]) -> None:
     for cell in filter(_is_prose, cells):
         if cell.count(" ") > 3 or re.match("[A-Z].* [a-z]{2}", cell):
             raise _no_symbol(cell)
+
+
+def _refuse_sectors(found: list[str], lines: list[str]) -> None:
+    """A sector's name on its own line, above a symbol in capitals. HEALTHCARE is a symbol."""
+    for name, below in itertools.pairwise(found):
+        if SECTOR.fullmatch(name) and re.search("[a-z]", name) and not re.search("[a-z]", below):
+            for line in lines:
+                if [*filter(None, _cells(line))] == [name] and line.strip(" ") != f'"{name}"':
+                    raise Error(f"{_shown(name)} may head a sector; remove its line, or quote it "
+                                "if it is a symbol")
 
 
 def _shown(text: str) -> str:

@@ -31,6 +31,12 @@ const TRAIT = new RegExp(
     "FINANCIALS?|BANKS|HEALTH( ?CARE)?|UTILITIES|INDUSTRIALS?|MATERIALS|TELECOMS?|" +
     "REAL[ _]?ESTATE|(CONSUMER|COMMUNICATION|INFORMATION)[A-Z _]*)$",
 );
+const SECTOR = new RegExp(
+  "^(energy|(information )?technology|financ(e|ials?|ial services)|banks|health( ?care)?|" +
+    "utilities|industrials?|(basic )?materials|telecoms?|real estate|" +
+    "(consumer|communication) [a-z]+):?$",
+  "i",
+);
 const TRAIT_OR_SYMBOL = /^(TECH|IT|DE|FR|NL|ES|SE|DK|NO|FI|BE|IE|CA|AU|IN|KR|TW|SG|BR|NOK)$/;
 /** As in Tokyo, Hong Kong and Shanghai. */
 const CODE = /^[0-9]{4,6}$/;
@@ -59,7 +65,9 @@ export function parseList(text) {
   const lines = plain
     .split("\n")
     .filter((line) => cellsOf(line).some(Boolean) && !/^(# |```)/.test(line));
-  const symbols = [...new Set(symbolsIn(lines))].filter(Boolean).sort();
+  const found = symbolsIn(lines).filter(Boolean);
+  refuseSectors(found, lines);
+  const symbols = [...new Set(found)].sort();
   const long = symbols.find((one) => new TextEncoder().encode(one).length > MAX_SYMBOL_BYTES);
   if (long) throw noSymbol(long);
   return symbols;
@@ -71,10 +79,27 @@ export function parseList(text) {
  */
 export function formatList(symbols) {
   const lines = symbols.map((one) =>
-    /^[\w.-]+$/.test(one) ? one : `"${one.replaceAll('"', '""')}"`,
+    /^[\w.-]+$/.test(one) && !SECTOR.test(one) ? one : `"${one.replaceAll('"', '""')}"`,
   );
   const hasHeading = symbols.some((one) => rankOf(one, true) > NONE);
   return (hasHeading ? ["Symbol", ...lines] : lines).join("\n");
+}
+
+/**
+ * A sector's name with a line to itself, above a symbol in capitals. HEALTHCARE is a symbol.
+ * @param {string[]} found
+ * @param {string[]} lines
+ */
+function refuseSectors(found, lines) {
+  for (const [at, name] of found.slice(0, -1).entries()) {
+    if (!SECTOR.test(name) || !/[a-z]/.test(name) || /[a-z]/.test(found[at + 1])) continue;
+    for (const line of lines) {
+      if (cellsOf(line).filter(Boolean).join() !== name || line.trim() === `"${name}"`) continue;
+      throw new ListError(
+        `${shown(name)} may head a sector; remove its line, or quote it if it is a symbol`,
+      );
+    }
+  }
 }
 
 /** @param {string} cell */
