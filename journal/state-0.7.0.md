@@ -31,10 +31,8 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - `export` blames retention for a lost `earlier-*` file even without a limit, and can exit with 0. By reading, such a file is removed before `retained` records it.
 - With a damaged backup and a nearly full disk, `found` says only that the gateway is checking its files.
 - With the main log down, `replace` at a site that never had a line times out.
-- Python's `Feed` notices its own pause by a clock that misses a suspend.
-- `feed` takes the roster of any gateway that it asks for results, also of one with another log. This is from reading.
+- `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
-- Python reads `AAPL,7203` as a position. A reissued file that is headed `adj_close` is not compared with the log.
 - At the slot limit, `too_few_moves` leaves out names without a slot. A range as CSV says nothing of its gaps.
 - `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.

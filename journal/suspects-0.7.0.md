@@ -65,17 +65,17 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | The order of equal times depends on other rows | Impossible | Rows of one time are the same text in either order, and most files are oldest first. Same test. |
 | An empty side's meaning depends on other rows | Not a bug | Two one-sided rows alone were carried forward, and after three whole rows they were skipped. The report said so each time, as the manual does. |
 | An expiry in a path is taken for the day | Impossible | `ES_2024-12-20/q.csv` is named as a day's file is. The report says where the date came from. Same test. |
-| Bars stamped a step apart go unseen | Partly fixed; daily bars not tried | `test_bars_that_are_stamped_a_bar_apart_fail_the_run`, also with `--in-order` |
-| `--follow` guesses from the first row, and checks only 2 MiB | Fixed for bars and clocks | [follower-misplaces-rows](bugs/follower-misplaces-rows.md). Rows beyond 2 MiB were not tried. |
+| Bars stamped a step apart go unseen | Fixed for shorter bars; open for daily ones | `test_bars_that_are_stamped_a_bar_apart_fail_the_run`, also with `--in-order`. Daily closes that are dated a day late look like those of a market that closes earlier and follows: `tests/bugs/test_excerpts.py` |
+| `--follow` guesses from the first row, and checks only 2 MiB | Fixed for bars and clocks | [follower-misplaces-rows](bugs/follower-misplaces-rows.md). After 2.5 MB, another header, a clock that turned back and a decimal comma each stopped it. Swapped sides moved no price, and were counted. |
 | One in nine odd files is misread | Not seen | Of 321 resaved quote files, 210 were read as their sample and 44 refused. The other 67 had a symbol, cell or column changed. Mixed series and clocks were not tried. |
-| TAQ conditions are ignored; Databento's closing quote | Not a bug | A quote of condition `N` was used, as the manual says. No promise filters quotes. Databento was not tried. |
+| TAQ conditions are ignored; Databento's closing quote | Not a bug | A quote of condition `N` was used, as the manual says. No promise filters quotes. A Databento row that closes a second counted for the next version, as the manual says. |
 | An unheaded table's values are read as symbols | Fixed | [values-read-as-symbols](bugs/values-read-as-symbols.md) |
 | More files need a flag (N14); lz4 with an empty frame; a digit under `type` | Not a bug, by reading | Each is a refusal with its remedy, and stores nothing. |
 | Plain `feed` refuses a jump that `comove split` has announced, or names another ratio | Fixed | `test_a_split_that_a_person_has_announced_stops_no_run` |
 | An unstated split of 12, 16 or 35 is rounded | Fixed | It is refused: [rare-ratio-rounded](bugs/rare-ratio-rounded.md) |
 | `replay --symbols-file` takes symbols over 64 bytes | Fixed | "a symbol of over 64 bytes" in `tests/traces/lists/cases.json` |
 | Only the later of two logs finds a split | Fixed | [splits-between-logs](bugs/splits-between-logs.md) |
-| A true second split is ignored | Not seen | Two of 2:1, five days apart, gave 0.885 for 0.885. Not tried: a move that hides one, and a second line over 30 days late. |
+| A true second split is ignored | Not seen | Two of 2:1, five days apart, gave 0.885 for 0.885. A thinner line whose next bar came 5 or 45 days after a split logged no second one, and the window equalled the file's. Not tried: a move that hides one. |
 | An unannounced or late split is a move for good (N5, N15) | Impossible; its silence is fixed | A sealed result never changes, and a split that nobody states is the same prices as a fall. A stated one now fails its run: [late-split-row](bugs/late-split-row-called-rescaled.md). |
 | A restore drops later splits; exports by 0.5.0 omit them | Not a bug; 0.5.0 not tried | A split after the backup was lost with its rows, as the manual says. Feeding the file again brought it back, and the window equalled the file's. |
 | Rows that a line's log of 0.5.0 has lost are not sent again | Not a bug, by reading | They are not called stored: `test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from`. |
@@ -91,7 +91,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | `--from-start` of one batch repeats the cursor | Fixed | `test_a_file_that_was_sent_from_its_start_again_goes_on_within_its_last_time` |
 | A large file changes between its two passes | Fixed | [The entry](bugs/large-file-overwritten-in-its-second-pass.md) |
 | `feed - < file` skips the check for a writer | Fixed | `test_a_file_on_standard_input_is_checked_for_a_writer` |
-| A live line waits behind a fed file; a fast file outruns screens; the bound on line names | Not tried | |
+| A live line waits behind a fed file; a fast file outruns screens; the bound on line names | The first is not a bug; the rest were not tried | In one run, a live line waited about 15 s behind 3,000 versions. No old result passed as timely, and its 12 skipped versions were reported as never computed. |
 | **List views** | | |
 | `ResultChain::fetch` skips results after a failed query | Fixed | A simulated `LogFollower` missed 99. `RecentResults.AreMadeUpForThoughASecondOutageFailsTheQuery`. A publisher still skips, as `not kept`, which api.md allows. |
 | A late copy of a creation brings back a dropped view | Fixed | `tests/e2e/test_given_up.py`. A bare HTTP caller must send `Seen-Revision`. |

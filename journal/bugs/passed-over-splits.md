@@ -40,7 +40,7 @@ The same tester found four more. Their tests are in the same file.
 | `adj_close` beside a list of splits was refused | The list was judged by itself | It is refused only beside a file of other prices |
 
 The first is dear. A file of 1,000 symbols' adjusted closes, headed `close`, with one stated split each, was fed again with one more day: 30 s, where it took 0.3 s (one run each, on a busy machine).
-`--jumps keep` or the heading `adj_close` skips the check. Asking for only five steps at first gave 27 s, and was dropped.
+`--jumps keep` skips the check. Asking for only five steps at first gave 27 s, and was dropped.
 
 **Left.** In a symbol's only row, `1` that is cut from `1.5` looks whole. The run that has the whole row then fails, and names the split. The text is that of a whole row without a line end, on a day that truly fell by a third: `tests/bugs/test_unstated_ratios.py`.
-A reissue that is headed `adj_close` has its ratios ignored, so it is not compared with the log. Nor is one whose past the log cannot give.
+A reissue whose past the log cannot give is not compared with it. One that is headed `adj_close` [now is](adjusted-reissue-hides-a-split.md).

@@ -1,7 +1,10 @@
 """A file that says too little is read as the commonest file with the same text would be."""
 
+from pathlib import Path
+
 import pytest
 
+from e2e.test_unlike_bars import date, walks
 from support import comove
 from support.bugs import known_bug, promised
 
@@ -32,3 +35,13 @@ def test_an_expiry_in_the_path_is_not_taken_for_the_day(tmp_path):
     quotes = read(tmp_path / "ES_2024-12-20" / "q.csv", "time,symbol,price\n09:30:00,ES,100\n")
     with promised():
         assert not quotes.startswith("1734687000")
+
+
+@known_bug("excerpts")
+def test_daily_closes_that_are_dated_a_day_apart_are_refused(tmp_path: Path) -> None:
+    for late, name in enumerate(("A.csv", "B.csv")):
+        rows = [f"{date(day + late)},{prices[late]:.4f}\n" for day, prices in enumerate(walks(90))]
+        (tmp_path / name).write_text("date,close\n" + "".join(rows))
+    done = comove("read", tmp_path, "--step", 86400, check=False)
+    with promised():
+        assert done.returncode == 1
