@@ -11,9 +11,6 @@ These have a fix left to try:
 
 | Open bug | Test | Where to start |
 |---|---|---|
-| A refill leaves out the quotes before a hole | `SecondRestore.IsNotNeededToKeep...` | [The entry](bugs/refill-leaves-out-the-shelf.md) |
-| More damage in a segment that is known to be damaged | `SecondRestore.ReportsMoreDamageInADamagedSegment` | [The entry](bugs/second-loss-went-unreported.md). Holes are recorded by segment, not by entry. |
-| A false loss once retention drops such a segment | `SecondRestore.NorADamagedSegmentThatALimitHasDropped` | The same entry |
 | A pause that no monotonic clock counts | `test_unseen_pause.py` | Ask the time again when the wall clock jumps. |
 | A loopback cluster's `pass` follows from its id | `test_derived_pass.py` | [The entry](bugs/pass-follows-from-the-id.md) |
 | A follower that is silent through a repeated hour | `test_repeated_hour.py` | [The entry](bugs/follower-misplaces-rows.md) |
@@ -29,9 +26,6 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - `gateways replace --gone` that ends while no gateway leads writes no audit line. The `gateways` commands only warn if theirs cannot be logged.
 - A lossy restore whose command is killed, and given again after the gateways have restarted, no longer says that entries are lost. The cursors stay void.
 - A restore's source that restarts just as its log reaches the checkpoint does not ask again for entries beyond it. This is from reading.
-- Thinning takes a segment that would not open at the start for missing. This is from reading too.
-- `export` blames retention for a lost `earlier-*` file even without a limit, and can exit with 0. By reading, such a file is removed before `retained` records it.
-- With a damaged backup and a nearly full disk, `found` says only that the gateway is checking its files.
 - With the main log down, `replace` at a site that never had a line times out.
 - Python's `Feed` notices its own pause by a clock that misses a suspend.
 - `feed` takes the roster of any gateway that it asks for results, also of one with another log. This is from reading.

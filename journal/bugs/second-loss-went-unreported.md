@@ -28,9 +28,20 @@ And when a limit dropped one, it was still owed, so a plain restore reported a l
 
 **Tests.** `SecondRestore.*` and `LoneLoss.BeforeTheEndOfAnEarlierRestoreStopsItAgain`.
 
-**Still open.** More damage inside a segment that was already accepted as damaged is not reported, unless the whole file goes.
-`SecondRestore.ReportsMoreDamageInADamagedSegment` shows it, as an expected failure. Not yet tried: have the check before a restore
-list a damaged segment's readable entries, and report those as `partial`.
+## Holes by entry
 
-A third bug of this fix is open too. Once a limit has dropped an accepted, damaged segment from the source, nobody has a file for the followers' hole, so a restore calls it newly missing.
-`SecondRestore.NorADamagedSegmentThatALimitHasDropped` shows it. What lies before `first_owed` could be reported as `partial`.
+Recording whole segments left two more bugs. Further damage in an accepted segment went unreported. And once a limit had dropped such a segment from the source,
+nobody had a file for the followers' hole, so a restore called it newly missing.
+
+**Fix.** The scrub and the repairer now find out which entries of a damaged segment no read can give. Reports and holes list just those, so `partial` and the two kinds of hole are gone.
+Followers [copy the rest of the segment](refill-leaves-out-the-shelf.md), so all folders have the same holes. Holes that are joined record how many sound entries lie between, so a further loss there shows too.
+
+Three smaller bugs, which a model had found by reading or as a tester, went with it:
+
+- The check before a restore waited for a repair to fail, which a nearly full disk never let begin. It now waits only for the scrub.
+- Thinning took a segment that would not open at the start for missing, and left its steps out at once. It now needs the scrub's word for that.
+- Two folders with different entries of one segment damaged counted as a loss.
+
+**Cost.** Each pass of the scrub reads all of a damaged segment, entry by entry.
+
+**Tests.** `SecondRestore.ReportsMoreDamageInADamagedSegment`, `SecondRestore.NorADamagedSegmentThatALimitHasDropped` and `Holes.*`.

@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 #include <set>
+#include <tuple>
 #include <utility>
 
 namespace comove {
@@ -197,9 +198,12 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
   const auto unpack = [each = std::move(each), on_start = std::move(on_start), is_first = true,
                        ended_in_loss = false,
                        was_gap = false](wire::Page& page, Request& request) mutable {
-    const bool is_after_loss = std::exchange(ended_in_loss, page.ends_in_loss());
-    const bool is_after_gap = std::exchange(was_gap, page.starts_late_at() == page.next());
-    const bool is_after_damage = std::exchange(request.has_skipped, false);
+    const bool is_gap = page.starts_late_at() == page.next();
+    // A gateway that was refilled has a gap where the one that it copied had a damaged file.
+    const bool is_damage = is_gap && page.start_is_lost();
+    const bool is_after_loss = std::exchange(ended_in_loss, page.ends_in_loss() && !is_damage);
+    const bool is_after_gap = std::exchange(was_gap, is_gap);
+    const bool is_after_damage = std::exchange(request.has_skipped, is_damage);
     if ((std::exchange(is_first, false) || is_after_loss || is_after_damage) && on_start) {
       RecordsStart start{.is_whole = page.starts_late_at() == 0,
                          .is_start_lost = page.start_is_lost(),
@@ -334,7 +338,7 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
   if (page.starts_late_at() == 0) return take(*request, std::move(page));
   // Of two that start alike, the one that names fewer keepers has heard of more.
   const auto order = [](const wire::Page& p) {
-    return std::pair(p.starts_late_at(), p.keepers_size());
+    return std::tuple(p.starts_late_at(), p.keepers_size(), p.start_is_lost());
   };
   if (request->late.empty() || order(page) < order(request->best)) {
     request->best = std::move(page);

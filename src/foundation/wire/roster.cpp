@@ -1,14 +1,13 @@
 #include "wire/roster.hpp"
 
 #include <algorithm>
-#include <boost/icl/interval_set.hpp>
-#include <functional>
 #include <optional>
 #include <ranges>
 #include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
+#include "wire/entry_set.hpp"
 #include "wire/log_identity.hpp"
 #include "wire/settings.hpp"
 
@@ -18,11 +17,6 @@ namespace {
 constexpr std::size_t kMaxHostBytes = 253;
 /// A roster has to fit a Hello. The first ancestor is always kept, as it names the whole line.
 constexpr int kMaxAncestors = 128;
-constexpr int kMaxHoles = 24;
-
-using EntryList = google::protobuf::RepeatedPtrField<SeatReport::Entries>;
-using Stretch = boost::icl::left_open_interval<std::uint64_t>;
-using EntrySet = boost::icl::interval_set<std::uint64_t, std::less, Stretch>;
 
 bool is_sound(const Seat& seat) {
   return is_name(seat.name()) && !seat.host().empty() && seat.host().size() <= kMaxHostBytes &&
@@ -61,58 +55,24 @@ const Roster* find_restore(std::span<const SeatReport> reports) {
   return nullptr;
 }
 
-EntrySet set_of(const EntryList& list) {
-  EntrySet set;
-  for (const SeatReport::Entries& entries : list) set += Stretch(entries.after(), entries.last());
-  return set;
-}
-
-/// Joins the closest stretches if there are too many.
-EntryList list_of(const EntrySet& set) {
-  EntryList list;
-  for (const Stretch& stretch : set) list.Add(make_entries(stretch.lower(), stretch.upper()));
-  while (list.size() > kMaxHoles) {
-    const int next = std::ranges::min(std::views::iota(1, list.size()), {}, [&](int at) {
-      return list[at].after() - list[at - 1].last();
-    });
-    list[next - 1].set_last(list[next].last());
-    list.DeleteSubrange(next, 1);
-  }
-  return list;
-}
-
-/// As in Holes.
-struct Losses {
-  EntrySet unsound;
-  EntrySet missing;
-};
-
 /// What `reports` cannot make up for of `lacking`.
-Losses find_losses(EntrySet lacking, std::span<const SeatReport> reports) {
+EntrySet find_losses(EntrySet lacking, std::span<const SeatReport> reports) {
   const auto furthest = reach_of(*std::ranges::max_element(reports, {}, reach_of));
-  EntrySet partial;
   for (const SeatReport& each : reports) {
     lacking -= set_of(each.sound());
     // Any other log may end with entries that a later leader has replaced.
     if (reach_of(each) == furthest) lacking -= Stretch(each.tail().after(), each.tail().last());
-    partial += set_of(each.partial());
   }
-  return {.unsound = lacking, .missing = lacking - partial};
+  return lacking;
 }
 
 Holes find_holes(const SeatReport& source, std::span<const SeatReport> reports) {
   EntrySet lacking;
   for (const SeatReport& report : reports) lacking += set_of(report.lacking());
   // The source writes an entry in place of each later one that is lost, which leaves no hole.
-  lacking &= Stretch(0, std::ranges::max(source.sound(), {}, &SeatReport::Entries::last).last());
-  Losses losses = find_losses(std::move(lacking), reports);
-  // A damaged segment stays accepted as a whole, though followers have since copied its start.
-  const EntrySet accepted = set_of(source.roster().lineage().holes().unsound());
-  for (const SeatReport& report : reports) losses.unsound += accepted & set_of(report.partial());
-  Holes holes;
-  *holes.mutable_unsound() = list_of(losses.unsound);
-  *holes.mutable_missing() = list_of(losses.missing);
-  return holes;
+  const Stretch committed(0,
+                          std::ranges::max(source.sound(), {}, &SeatReport::Entries::last).last());
+  return make_holes(find_losses(part_of(lacking, committed), reports));
 }
 
 /// Whether that restore had these gateways, and knew of any loss that they now report.
@@ -222,9 +182,7 @@ SeatReport::Entries make_entries(std::uint64_t after, std::uint64_t last) {
 
 bool has_lost(const SeatReport& report, std::span<const SeatReport> reports) {
   const Holes& known = report.roster().lineage().holes();
-  const Losses losses = find_losses(set_of(report.lacking()), reports);
-  return !(losses.unsound - set_of(known.unsound())).empty() ||
-         !(losses.missing - set_of(known.missing())).empty();
+  return !beyond(known, find_losses(set_of(report.lacking()), reports)).empty();
 }
 
 Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {

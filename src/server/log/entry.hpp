@@ -73,6 +73,8 @@ struct Selection {
   } kind = Kind::kAll;
   /// A read from a file's start first drops the file from the system's cache, which hides damage.
   bool checks_medium = false;
+  /// A read of one stream may begin after a gap in the history.
+  bool crosses_gaps = true;
 
   /// For a check of every entry.
   static Selection scrub(Index first, Index last, std::size_t max_bytes) {

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "log/raft/holdings.hpp"
-
 namespace comove::log {
 namespace {
 
@@ -120,7 +118,9 @@ bool HistoryRepairer::is_expired(Index last) const {
 Index HistoryRepairer::latest_start() const {
   Index latest = 0;
   for (const std::size_t peer : peers_.ranks()) {
-    if (const auto* held = last_word_(peer)) latest = std::max(latest, held->first_marked());
+    const wire::LogHoldings* held = last_word_(peer);
+    // One that is being refilled has deleted nothing.
+    if (held != nullptr && !held->is_copying()) latest = std::max(latest, held->first_marked());
   }
   return latest;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "log/peers.hpp"
+#include "log/raft/holdings.hpp"
 #include "log/storage/reader.hpp"
 
 namespace comove::log {
@@ -21,9 +22,6 @@ namespace comove::log {
 /// It goes through the wanted ranges in passes, from the oldest, one file at a time.
 class HistoryRepairer {
  public:
-  /// Gives what a peer last said that it holds, or null.
-  using LastWord = std::function<const wire::LogHoldings*(std::size_t peer)>;
-
   HistoryRepairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
                   LastWord last_word);
 

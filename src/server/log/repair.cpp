@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace comove::log {
@@ -22,14 +23,32 @@ constexpr const char* kDraftName = "repair.new";
 }  // namespace
 
 struct Repairer::Draft {
+  enum class Kind {
+    kRepair,
+    kExtension,  ///< It goes before the oldest segment, and replaces none.
+    kCopy,       ///< It fills a gap in the shelf. Its entries decide its terms, and where it ends.
+  };
+
   SegmentName name;
   Index next;
-  /// It goes before the oldest segment, and replaces none.
-  bool extends;
+  Kind kind;
+  /// Of the entry before `next`, or 0 if it has none yet.
+  Term term = 0;
   /// These belong to the lane.
   TableBuilder table;
   std::unique_ptr<File> file;
   std::optional<SealedSegment> sealed;
+
+  /// No entries end a copy, and so does a full segment.
+  void advance(const Entries& entries, std::uint64_t segment_bytes) {
+    if (kind == Kind::kCopy && term == 0) name.after.term = entries.front()->term();
+    if (!entries.empty()) term = entries.back()->term();
+    next += entries.size();
+    if (kind == Kind::kCopy &&
+        (entries.empty() || next > name.last->index || table.end() >= segment_bytes)) {
+      name.last = {term, next - 1};
+    }
+  }
 
   void add(const Folder& folder, const Entries& entries, UnixNanos now,
            std::uint64_t reserve_bytes) {
@@ -46,7 +65,7 @@ struct Repairer::Draft {
     }
     file->write(offset, blocks);
     file->sync();
-    if (position_of(*entries.back()) == name.last) {
+    if (Position{term, next - 1} == name.last) {
       sealed = table.seal(*file, name, now);
       folder.disk().rename(kDraftName, name.text());
       folder.disk().sync_names();
@@ -54,12 +73,14 @@ struct Repairer::Draft {
   }
 };
 
-Repairer::Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers)
+Repairer::Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
+                   LastWord last_word)
     : env_(env),
       config_(config),
       store_(store),
       reader_(reader),
       peers_(peers),
+      last_word_(std::move(last_word)),
       serving_(wire::kMaxSeats),
       timer_(env.every(kRepairPeriod, [this] { check(); })) {
   if (lacks_history()) {
@@ -80,8 +101,11 @@ void Repairer::extend(Position start) {
   if (draft_ || !lacks_history() || start < kOrigin || start.index >= store_.base().index ||
       postponed_.contains(store_.base().index))
     return;
-  draft_ = std::make_shared<Draft>(
-      Draft{{start, store_.base()}, start.index + 1, true, TableBuilder(store_.folder())});
+  draft_ = std::make_shared<Draft>(Draft{{start, store_.base()},
+                                         start.index + 1,
+                                         Draft::Kind::kExtension,
+                                         0,
+                                         TableBuilder(store_.folder())});
   read_own();
 }
 
@@ -137,7 +161,11 @@ void Repairer::receive(wire::LogFetched& fetched) {
 
 void Repairer::check() {
   if (needs_peer_ && (peers_.ranks().empty() || ++misses_ > kMaxMisses)) {
-    if (!draft_->extends && has_place()) note_if_lost(draft_->name, draft_->next);
+    needs_peer_ = false;
+    if (draft_->kind == Draft::Kind::kCopy && draft_->term != 0) return write({});
+    if (draft_->kind == Draft::Kind::kRepair && has_place()) {
+      note_if_lost(draft_->name, draft_->next);
+    }
     give_up();
   }
   if (needs_peer_) {
@@ -151,28 +179,66 @@ void Repairer::check() {
     ask_for_start();
     start_next();
   }
+  follow_drops();
+  start_copy();
+}
+
+EntrySet Repairer::uncopied() const {
+  EntrySet offered;
+  for (const std::size_t peer : peers_.ranks()) {
+    const wire::LogHoldings* held = last_word_(peer);
+    if (held != nullptr && store_.members().votes(peer)) offered += wire::set_of(held->earlier());
+  }
+  if (offered.empty()) return offered;
+  const Index dropped = config_.retention.keeps_all() ? 0
+                                                      : std::max(store_.archive().first_owed() - 1,
+                                                                 store_.history().dropped());
+  return wire::part_of(offered, Stretch(dropped, store_.base().index)) - store_.shelf().entries();
+}
+
+void Repairer::start_copy() {
+  if (draft_ || store_.is_resetting() || env_.now() < next_copy_) return;
+  const EntrySet rest = uncopied() - Stretch(0, std::exchange(copied_to_, 0));
+  if (rest.empty()) return;
+  const Stretch next = *rest.begin();
+  const SegmentName name{{.index = next.lower()}, Position{.index = next.upper()}, true};
+  draft_ = std::make_shared<Draft>(
+      Draft{name, next.lower() + 1, Draft::Kind::kCopy, 0, TableBuilder(store_.folder())});
+  read_own();
+}
+
+void Repairer::follow_drops() {
+  if (!store_.archive().lacks_start() || peers_.ranks().empty()) return;
+  const wire::LogHoldings own = describe_holdings(store_, config_);
+  Index first = own.first();
+  for (const std::size_t peer : peers_.ranks()) {
+    const wire::LogHoldings* held = last_word_(peer);
+    if (held == nullptr || !keeps_as_much(*held, own)) return;
+    first = std::min(first, held->first_owed());
+  }
+  store_.archive().set_first_owed(std::max(first, own.first_owed()));
 }
 
 void Repairer::note_if_lost(const SegmentName& name, Index index) {
-  const auto lost = std::make_shared<bool>();
-  attempt(
-      store_.archive().upkeep_lane(),
-      [lost, &folder = store_.folder(), name, index] { *lost = is_lost(folder, name, index); },
-      [this, lost, name, index](const std::string&) {
-        const bool is_kept = store_.shelf().has(name) || store_.archive().find(index) != nullptr;
-        if (!*lost || !is_kept) return;
-        lost_.insert(name.last->index);
-        store_.note_lost(name.after.index, name.last->index);
-        if (!peers_.ranks().empty()) store_.archive().note_unrepaired(name.last->index);
-      });
+  store_.survey(name, [this, name, index] {
+    const SealedSegment* segment = store_.archive().find(index);
+    if (segment != nullptr && segment->lost && contains(*segment->lost, index) &&
+        !peers_.ranks().empty()) {
+      store_.archive().note_unrepaired(name.last->index);
+    }
+  });
 }
 
 void Repairer::give_up() {
   const auto draft = std::exchange(draft_, nullptr);
   const Duration wasted = 1s * (draft->table.end() / kMaxWastedBytesPerSecond);
-  postponed_[draft->name.last->index] =
-      env_.now() + std::clamp(wasted, kMinRetryDelay, kMaxRetryDelay);
-  needs_peer_ = false;
+  const Instant retry_at = env_.now() + std::clamp(wasted, kMinRetryDelay, kMaxRetryDelay);
+  if (draft->kind == Draft::Kind::kCopy) {
+    copied_to_ = draft->name.last->index;
+    next_copy_ = retry_at;
+  } else {
+    postponed_[draft->name.last->index] = retry_at;
+  }
 }
 
 void Repairer::start_next() {
@@ -188,12 +254,13 @@ void Repairer::start_next() {
   last_tried_ = *next;
   const SealedSegment* damaged =
       archived.contains(*next) ? store_.archive().find(*next) : store_.shelf().find(*next);
-  draft_ = std::make_shared<Draft>(
-      Draft{damaged->name, damaged->first(), false, TableBuilder(store_.folder())});
+  draft_ = std::make_shared<Draft>(Draft{damaged->name, damaged->first(), Draft::Kind::kRepair, 0,
+                                         TableBuilder(store_.folder())});
   read_own();
 }
 
 void Repairer::read_own() {
+  if (draft_->kind == Draft::Kind::kCopy) return take_own({});
   const Selection rest{draft_->next, draft_->name.last->index, kCopyBytes};
   const auto take = [this](auto found) { take_own(std::move(found.entries)); };
   if (!draft_->name.is_shelved) {
@@ -212,19 +279,22 @@ void Repairer::take_own(Entries entries) {
 }
 
 bool Repairer::has_place() const {
+  if (draft_->kind == Draft::Kind::kCopy) {
+    return !store_.is_resetting() && contains(uncopied(), draft_->name.after.index + 1) &&
+           !intersects(store_.shelf().entries(), draft_->name.entries());
+  }
   if (draft_->name.is_shelved) return store_.shelf().has(draft_->name);
-  return draft_->extends ? draft_->name.last == store_.base()
-                         : store_.archive().find(draft_->next) != nullptr;
+  return draft_->kind == Draft::Kind::kExtension ? draft_->name.last == store_.base()
+                                                 : store_.archive().find(draft_->next) != nullptr;
 }
 
 void Repairer::write(Entries entries) {
   if (!has_place()) return draft_.reset();
-  draft_->next += entries.size();
+  draft_->advance(entries, config_.segment_bytes);
   auto work = [draft = draft_, &folder = store_.folder(), entries = std::move(entries),
                now = store_.clock().stamp(),
                reserve = store_.reserve_bytes()] { draft->add(folder, entries, now, reserve); };
-  Lane& lane = draft_->name.is_shelved ? store_.shelf().lane() : store_.archive().upkeep_lane();
-  attempt(lane, std::move(work), [this](const std::string& error) {
+  attempt(store_.archive().upkeep_lane(), std::move(work), [this](const std::string& error) {
     if (error.empty() && draft_->next <= draft_->name.last->index) {
       return read_own();
     }
@@ -237,11 +307,17 @@ void Repairer::write(Entries entries) {
 }
 
 void Repairer::finish(const Draft& draft) {
+  if (draft.kind == Draft::Kind::kCopy) {
+    spdlog::info("log: copied {}", draft.name.text());
+    store_.shelf().add(*draft.sealed);
+    copied_to_ = draft.name.last->index;
+    start_next();
+    return start_copy();
+  }
   spdlog::info("log: repaired {}", draft.name.text());
   env_.metrics().add("log_repairs", 1);
-  lost_.erase(draft.name.last->index);
   if (draft.name.is_shelved) return store_.shelf().repaired(*draft.sealed);
-  if (!draft.extends) return store_.archive().repaired(*draft.sealed);
+  if (draft.kind == Draft::Kind::kRepair) return store_.archive().repaired(*draft.sealed);
   store_.archive().prepend(*draft.sealed);
   next_start_ask_ = {};
 }

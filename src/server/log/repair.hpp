@@ -1,13 +1,12 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "log/peers.hpp"
+#include "log/raft/holdings.hpp"
 #include "log/storage/reader.hpp"
 
 namespace comove::log {
@@ -16,9 +15,12 @@ namespace comove::log {
 /// replica if that copy is sound and otherwise from a peer, so a segment is whole again if each
 /// entry survives somewhere. Where nothing is meant to be dropped, it also fetches what peers have
 /// before the oldest segment.
+///
+/// Neither that nor a leader can cross a hole. What peers have before one is copied to the Shelf.
 class Repairer {
  public:
-  Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers);
+  Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
+           LastWord last_word);
 
   /// Serves a peer's repair.
   void receive(std::size_t peer, const wire::LogFetch& fetch);
@@ -29,17 +31,19 @@ class Repairer {
   /// A peer has the entries from `start` to our oldest.
   void extend(Position start);
 
-  /// Whether all damage to sealed segments is known to last, and is no failure that may pass.
-  bool is_sure_of_damage() const {
-    return std::ranges::includes(lost_, store_.archive().damaged());
-  }
+  /// Whether a peer has entries before a hole that this replica should have too, and lacks.
+  bool is_copying() const { return !uncopied().empty(); }
 
  private:
   struct Draft;
 
   void check();
   void start_next();
-  /// For the only replica, which could not read the entry `index` of that segment.
+  EntrySet uncopied() const;
+  void start_copy();
+  /// What the peers' limits drop before it has been copied is no loss here either.
+  void follow_drops();
+  /// No peer has given the entry `index` of that segment.
   void note_if_lost(const SegmentName& name, Index index);
   void give_up();
   bool lacks_history() const;
@@ -56,8 +60,7 @@ class Repairer {
   Store& store_;
   Reader& reader_;
   Peers& peers_;
-  /// The last index of each segment whose damage was found to last.
-  std::set<Index> lost_;
+  LastWord last_word_;
   std::shared_ptr<Draft> draft_;
   /// The draft's next entry is damaged here.
   bool needs_peer_ = false;
@@ -68,6 +71,9 @@ class Repairer {
   /// Until when a failed repair is not tried again, by the last index of its segment.
   std::map<Index, Instant> postponed_;
   Instant next_start_ask_{};
+  /// Copies go round, so that a stretch which no peer gives does not hold up the rest.
+  Index copied_to_ = 0;
+  Instant next_copy_{};
   Handle read_;
   std::vector<Handle> serving_;
   Handle timer_;

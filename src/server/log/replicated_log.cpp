@@ -40,7 +40,7 @@ class Log final : public ReplicatedLog {
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
         rebuilder_(env, config_, store_, reader_, peers_),
-        repairer_(env, config_, store_, reader_, peers_),
+        repairer_(env, config_, store_, reader_, peers_, std::bind_front(&Log::last_word, this)),
         history_repairer_(env, config_, store_, reader_, peers_,
                           std::bind_front(&Log::last_word, this)),
         retainer_(env, config_, store_),
@@ -103,10 +103,16 @@ class Log final : public ReplicatedLog {
   }
 
   Handle read_marked(std::string stream, std::int64_t first_key, std::int64_t last_key,
-                     std::size_t max_bytes, ReadCallback callback, Index from) override {
+                     std::size_t max_bytes, ReadCallback callback, Index from, Gaps gaps) override {
     invariant(!stream.empty(), "a stream has a name");
     constexpr Index kEnd = std::numeric_limits<Index>::max();
-    return select({from, kEnd, max_bytes, std::move(stream), first_key, last_key},
+    return select({.first = from,
+                   .last = kEnd,
+                   .max_bytes = max_bytes,
+                   .stream = std::move(stream),
+                   .first_key = first_key,
+                   .last_key = last_key,
+                   .crosses_gaps = gaps == Gaps::kCross},
                   std::move(callback));
   }
 
@@ -181,7 +187,7 @@ class Log final : public ReplicatedLog {
     report.set_is_member(members.obstacle().empty() && !members.is_ending() &&
                          members.is_seated() && !members.is_refilling());
     // One that is about to start again does not show the log that it will have.
-    report.set_is_checked(scrubber_.has_checked() && repairer_.is_sure_of_damage() &&
+    report.set_is_checked(scrubber_.has_checked() && store_.is_sure_of_damage() &&
                           !members.is_ending());
     report.set_awaits_leader(members.awaits_leader());
     report.set_runs_since_founding(members.runs_since_founding());
@@ -219,12 +225,13 @@ class Log final : public ReplicatedLog {
             .first = store_.base().index + 1,
             .first_kept = store_.first_kept(),
             .first_marked = store_.first_marked(),
+            .first_owed = store_.archive().first_owed(),
             .is_blank = store_.is_blank(),
             .whole = store_.base() == kOrigin,
             .keeps_oldest = store_.first_kept() == kOrigin.index + 1,
             .all_marks = store_.first_marked() == kOrigin.index + 1,
             .has_lost_start = start_record_.has_lost_start(),
-            .copying_history = history_repairer_.is_copying(),
+            .copying_history = history_repairer_.is_copying() || repairer_.is_copying(),
             .applied = applier_.applied(),
             .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
             .disk_bytes = store_.disk_bytes(),
@@ -250,25 +257,16 @@ class Log final : public ReplicatedLog {
   };
 
   void describe_entries(wire::SeatReport& report) const {
-    store_.describe_kept(report);
-    const auto lack = [&](Index after, Index last) {
-      if (last > after) *report.add_lacking() = wire::make_entries(after, last);
-    };
-    const Archive& archive = store_.archive();
-    lack(archive.first_owed() - 1, archive.base().index);
-    for (const Index last : archive.damaged()) lack(archive.find(last)->name.after.index, last);
-    for (const SealedSegment& segment : store_.shelf().segments()) {
-      // A single replica halts for it, until a restore has accepted it.
-      if (store_.members().seats() == 1 && store_.shelf().damaged().contains(segment.last())) {
-        lack(segment.name.after.index, segment.last());
-      }
-    }
+    *report.mutable_sound() = wire::list_of(store_.sound());
+    // This tells how far the log is committed, even if nothing there is sound.
+    *report.add_sound() = wire::make_entries(store_.committed(), store_.committed());
+    *report.mutable_lacking() = wire::list_of(store_.lost());
     if (!store_.lacks_end()) {
       *report.mutable_tail() = wire::make_entries(store_.committed(), store_.last().index);
     } else if (!store_.members().awaits_leader() ||
                store_.end().index > roster().lineage().damaged_through()) {
       // Otherwise the log was founded without that end, and has yet to fill it in.
-      lack(store_.last().index, store_.end().index);
+      *report.add_lacking() = wire::make_entries(store_.last().index, store_.end().index);
     }
   }
 
@@ -482,12 +480,18 @@ class Log final : public ReplicatedLog {
         callback({.error = "this replica is still copying the log"});
       });
     }
-    return reader_.select(std::move(selection), [callback = std::move(callback)](Found found) {
+    return reader_.select(std::move(selection), [this,
+                                                 callback = std::move(callback)](Found found) {
+      // History that has yet to be copied is not to be passed over.
+      if (found.damage_ends != 0 && history_repairer_.is_copying() &&
+          found.damage_ends <= store_.base().index + 1) {
+        found.damage_ends = 0;
+      }
       ReadResult result{
           .more = found.more, .error = std::move(found.error), .damage_ends = found.damage_ends};
       for (const Entry& entry : found.entries) {
         result.records.push_back(
-            {entry->index(), entry->key(), entry->payload(), entry->barrier()});
+            {entry->index(), entry->key(), entry->payload(), entry->barrier(), entry->term() == 0});
       }
       callback(std::move(result));
     });

@@ -36,6 +36,8 @@ struct Record {
   std::string payload;
   /// It has no payload, and stands for an entry that every replica has lost.
   bool is_lost = false;
+  /// With that: it ends a gap before Status::first, which another replica may not have.
+  bool is_gap = false;
 };
 
 struct ReadResult {
@@ -46,7 +48,7 @@ struct ReadResult {
   /// If not empty, this replica cannot answer now (a damaged entry awaits repair, or too many reads
   /// are waiting) and there are no records. Another replica can.
   std::string error;
-  /// If the error is damage in a segment, the next index from which a read may work. Otherwise 0.
+  /// If the error is damage, the next index from which a read may work. Otherwise 0.
   Index damage_ends = 0;
 };
 
@@ -141,13 +143,14 @@ struct Status {
   Index first = 0;           ///< Every entry from here on is retained.
   Index first_kept = 0;      ///< Before this, at most the marked ones. Gaps may follow, to `first`.
   Index first_marked = 0;    ///< Nothing before this is retained.
+  Index first_owed = 0;      ///< Limits explain what is missing before this. Any more is lost.
   bool is_blank = true;      ///< It has no entry and no checkpoint.
   bool whole = true;         ///< Nothing came before `first`.
   bool keeps_oldest = true;  ///< Nothing came before `first_kept`.
   bool all_marks = true;     ///< Nothing came before `first_marked`.
-  /// What came before `first` was lost, and not dropped under a limit.
+  /// A single replica has lost entries before `first`, which no limit has dropped.
   bool has_lost_start = false;
-  /// Marked entries from before `first` are being fetched from other replicas.
+  /// Entries from before `first` are being fetched from other replicas.
   bool copying_history = false;
   Index applied = 0;
   Index committed = 0;
@@ -232,11 +235,15 @@ class ReplicatedLog {
   [[nodiscard]] virtual Handle read(Index first, Index last, std::size_t max_bytes,
                                     ReadCallback callback, Losses losses = Losses::kSkip) = 0;
 
-  /// The same for the entries of `stream` with keys in [first_key, last_key], which may also come
+  /// Whether a read may begin after a gap in the history, or takes that for damage.
+  enum class Gaps { kCross, kFail };
+
+  /// As read(), for the entries of `stream` with keys in [first_key, last_key], which may also come
   /// from the history. Entries before index `from` are left out.
   [[nodiscard]] virtual Handle read_marked(std::string stream, std::int64_t first_key,
                                            std::int64_t last_key, std::size_t max_bytes,
-                                           ReadCallback callback, Index from = 0) = 0;
+                                           ReadCallback callback, Index from = 0,
+                                           Gaps gaps = Gaps::kCross) = 0;
 
   /// The lowest key of `stream` that is retained, if any is.
   virtual std::optional<std::int64_t> first_key(std::string_view stream) const = 0;

@@ -67,7 +67,7 @@ bool Retainer::clear_shelf() {
     return false;
   }
   if (is_deleted && history.empty()) store_.history().note_dropped(oldest.last());
-  store_.archive().set_first_owed(std::max(archive.first_owed(), oldest.last() + 1));
+  store_.archive().note_dropped(oldest.last());
   shelf.drop(oldest.last());
   return true;
 }
@@ -157,7 +157,7 @@ void Retainer::take(SegmentRead read) {
 void Retainer::skip_damage(const SegmentRead& read) {
   draft_.reset();
   if (store_.base() != segment_.name.after) return;
-  const bool is_missing = segment_.bytes == 0;
+  const bool is_missing = segment_.bytes == 0 && segment_.lost == EntrySet(segment_.name.entries());
   if (read.unreadable && !is_missing) {
     if (!unreadable_since_) {
       spdlog::warn("log: cannot read {}, so it is not thinned yet", segment_.name.text());

@@ -60,13 +60,13 @@ void Scrubber::read_segments() {
     bytes_matched_ = archive.bytes_taken();
     return end(segments_);
   }
-  const Index last = archive.find(first)->last();
-  const Selection selection = Selection::scrub(first, last, bytes_per_read(segments_));
-  archive.read(selection, [this, last](const SegmentRead& read) {
+  const SegmentName name = archive.find(first)->name;
+  const Selection selection = Selection::scrub(first, name.last->index, bytes_per_read(segments_));
+  archive.read(selection, [this, name](const SegmentRead& read) {
     const bool is_behind =
         bytes_matched_ + config_.scrub_bytes_per_s < store_.archive().bytes_taken();
     for (const Entry& entry : read.entries) bytes_matched_ += is_behind ? block_bytes(*entry) : 0;
-    go_on(segments_, read.damaged ? last + 1 : read.next, is_behind);
+    read.damaged ? survey(segments_, name) : go_on(segments_, read.next, is_behind);
   });
 }
 
@@ -83,9 +83,13 @@ void Scrubber::read_shelf() {
   if (segment == nullptr) return end(shelf_);
   const Index first = std::max(shelf_.next, segment->first());
   store_.shelf().read(Selection::scrub(first, segment->last(), bytes_per_read(shelf_)),
-                      [this, last = segment->last()](const SegmentRead& read) {
-                        go_on(shelf_, read.damaged ? last + 1 : read.next);
+                      [this, name = segment->name](const SegmentRead& read) {
+                        read.damaged ? survey(shelf_, name) : go_on(shelf_, read.next);
                       });
+}
+
+void Scrubber::survey(Pass& pass, const SegmentName& name) {
+  store_.survey(name, [this, &pass, name] { go_on(pass, name.last->index + 1); });
 }
 
 void Scrubber::rest(Pass& pass, Duration delay) {

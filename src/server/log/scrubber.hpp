@@ -34,6 +34,8 @@ class Scrubber {
   void read_segments();
   void read_history();
   void read_shelf();
+  /// Goes on after a damaged segment, once it is known what that has lost.
+  void survey(Pass& pass, const SegmentName& name);
   void rest(Pass& pass, Duration delay);
   void go_on(Pass& pass, Index next, bool is_behind = false);
   void end(Pass& pass);

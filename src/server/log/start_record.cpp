@@ -27,7 +27,7 @@ StartRecord::StartRecord(Env& env, const Config& config, Store& store)
   for (const auto& gap : then.gaps()) stored_.gaps.insert({gap.first(), gap.last()});
   store.history().set_gaps(stored_.gaps);
   store.archive().set_first_owed(stored_.owed != 0 ? stored_.owed : infer_first_owed(then));
-  if (has_lost_start()) store.note_lost(store.archive().first_owed() - 1, store.base().index);
+  store.halt_if_lost();
   const bool had_limits = has_limits(then);
   // Under looser limits, what was deleted is wanted back.
   if (is_no_tighter(then.all(), now.all())) {
@@ -78,7 +78,7 @@ void StartRecord::poll() {
 void StartRecord::save() {
   const Starts starts = present();
   wire::LogHoldings record = describe_holdings(store_, config_);
-  record.set_first_owed(starts.owed);
+  record.clear_earlier();
   record.set_first(starts.whole);
   record.set_first_marked(starts.marked);
   record.set_first_kept(starts.denied);

@@ -11,6 +11,7 @@ class DamagedExport : public testing::Test {
   struct Exported {
     std::map<std::int64_t, std::string> symbol_of_bid;
     int skips = 0;
+    bool is_start_lost = false;
   };
 
   DamagedExport()
@@ -69,6 +70,30 @@ class DamagedExport : public testing::Test {
     rig.world.run_for(1min);
   }
 
+  /// The number of those records in that segment.
+  int count_of(const std::function<bool(const wire::Record&)>& fits) {
+    const auto file = second_segment("g1");
+    const std::string content = file->read(0, file->size());
+    return static_cast<int>(std::ranges::count_if(records_, [&](const wire::Record& record) {
+      return fits(record) && content.find(record.SerializeAsString()) != std::string::npos;
+    }));
+  }
+
+  void remove_segment(std::size_t n) {
+    sim::Disk& disk = rig.world.machine("g1").sim_disk();
+    disk.remove(log::list_segments(disk).at(n).text());
+    disk.sync_names();
+  }
+
+  void refill_each() {
+    for (const auto& [name, node] : rig.gateways) {
+      rig.world.machine(name).kill();
+      rig.world.machine(name).sim_disk().restore({});
+      rig.world.machine(name).reboot();
+      rig.world.run_for(1min);
+    }
+  }
+
   wire::Summary summarize() {
     return rig
         .query<wire::Summary>(
@@ -77,12 +102,13 @@ class DamagedExport : public testing::Test {
   }
 
   /// What `export quotes` prints, which must be named rightly and reach from end to end.
-  std::optional<Exported> export_quotes() {
+  std::optional<Exported> export_quotes(bool has_start = true) {
     const wire::Summary summary = summarize();
     Exported exported;
     StoredQuotes stored;
     const auto start = [&](const Archive::RecordsStart& at) {
       exported.skips += at.is_after_damage ? 1 : 0;
+      exported.is_start_lost |= at.is_start_lost;
       stored.start(at);
     };
     const auto take = [&](const wire::Record& record) {
@@ -96,7 +122,7 @@ class DamagedExport : public testing::Test {
       return std::nullopt;
     }
     EXPECT_TRUE(std::ranges::includes(sent, exported.symbol_of_bid));
-    EXPECT_TRUE(exported.symbol_of_bid.contains(sent.begin()->first));
+    EXPECT_EQ(exported.symbol_of_bid.contains(sent.begin()->first), has_start);
     EXPECT_TRUE(exported.symbol_of_bid.contains(sent.rbegin()->first));
     return exported;
   }
@@ -140,6 +166,30 @@ TEST_F(DamagedExport, LeavesOutTheQuotesThatOnlyADamagedSealCouldName) {
 TEST_F(DamagedExport, PassesASegmentThatIsCutShort) {
   restore(true, [&] { second_segment("g1")->truncate(second_segment("g1")->size() / 2); });
   EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(24U), testing::Le(8U * 24)));
+}
+
+TEST_F(DamagedExport, GivesTheSameOnceEveryGatewayHasBeenRefilled) {
+  restore(false, [&] {
+    for (const int n : {12, 10, 8, 6}) damage(has_quotes, n);
+  });
+  const std::size_t left_out = count_left_out();
+  refill_each();
+  EXPECT_EQ(count_left_out(), left_out);
+}
+
+TEST_F(DamagedExport, NamesNoQuoteByASealBeyondAMissingSegment) {
+  restore(false, [&] {
+    damage(has_quotes, count_of(has_quotes) - 2);
+    remove_segment(2);
+  });
+  const std::size_t left_out = count_left_out();
+  refill_each();
+  EXPECT_EQ(count_left_out(), left_out);
+}
+
+TEST_F(DamagedExport, DoesNotBlameRetentionForALostStart) {
+  restore(false, [&] { remove_segment(0); });
+  EXPECT_TRUE(export_quotes(false).value().is_start_lost);
 }
 
 TEST_F(DamagedExport, PassesNothingWhileAGatewayThatMayHaveItIsAway) {

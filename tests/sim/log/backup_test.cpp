@@ -1,6 +1,4 @@
 // A restore goes by what the backup records, and not by the limits that it is started with.
-#include <gtest/gtest-spi.h>
-
 #include "sim/log/keeping.hpp"
 
 namespace comove::log {
@@ -191,9 +189,8 @@ TEST_F(SecondRestore, ReportsMoreDamageInADamagedSegment) {
   cluster->disk(0).flip_bit(sealed.at(4), 8000);
   EXPECT_TRUE(voids(0));
   cluster->disk(0).flip_bit(sealed.at(4), 24'000);
-  // Expected to fail, as the README's known issues say: a hole is recorded by whole segments.
-  const bool is_reported = voids(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
+  EXPECT_TRUE(voids(0));
+  for (const std::size_t rank : {0, 1}) EXPECT_FALSE(voids(rank));
 }
 
 TEST_F(SecondRestore, FromAFolderThatWasFilledPastTheLossReportsNone) {
@@ -230,9 +227,7 @@ TEST_F(SecondRestore, NorADamagedSegmentThatALimitHasDropped) {
   cluster->load_period = 5ms;
   ASSERT_TRUE(await([&] { return files(0, sealed.at(4)).empty(); }));
   rest();
-  // Expected to fail, as the README's known issues say: the followers' hole now counts as missing.
-  const bool is_reported = all_folders_void();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_reported), "is_reported");
+  EXPECT_FALSE(all_folders_void());
 }
 
 TEST_F(SecondRestore, IsNotNeededToKeepWhatCameBeforeTheLossThroughRefills) {
@@ -243,9 +238,7 @@ TEST_F(SecondRestore, IsNotNeededToKeepWhatCameBeforeTheLossThroughRefills) {
     ASSERT_TRUE(await([&] { return is_ready(rank); }));
     run_for(5s);
   }
-  // Expected to fail, as the README's known issues say: a refill copies no shelved segment.
-  const bool is_kept = *exported(1).begin() == first;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+  EXPECT_EQ(*exported(1).begin(), first);
 }
 
 }  // namespace

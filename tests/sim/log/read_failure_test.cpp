@@ -117,6 +117,25 @@ TEST_F(ReadFailure, ThatLastsLongCostsThinningNoHistory) {
   EXPECT_TRUE(cluster->reads_every_mark(0));
 }
 
+TEST_F(ReadFailure, NorDoesOneThatBeginsAtTheStart) {
+  Retention retention;
+  start(3, [&](Config& config) { config.retention = retention; });
+  rest();
+  const LogCluster::Backup backup = cluster->back_up(0);
+  const std::string oldest = cluster->sealed_segments(0).front();
+  retention.unmarked.max_bytes = 10'000;
+  for (const std::size_t rank : {0, 1, 2}) {
+    cluster->replace_disk(rank, backup.image);
+    cluster->disk(rank).faults.unopenable = oldest;
+  }
+  for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
+  run_for(10s);
+  for (const std::size_t rank : {0, 1, 2}) cluster->disk(rank).faults = {};
+  run_for(10s);
+  ASSERT_THAT(files(0, oldest), IsEmpty());
+  EXPECT_TRUE(cluster->reads_every_mark(0));
+}
+
 TEST_F(ReadFailure, AnOpenSegmentThatCannotBeReadWholeIsKeptAsItWas) {
   start(3);
   rest();

@@ -78,7 +78,8 @@ std::vector<std::string> Disk::list() {
 }
 
 std::unique_ptr<File> Disk::open(const std::string& name) {
-  if (faults.opens_fail) throw Error("cannot open {}: Too many open files", name);
+  if (faults.opens_fail || name == faults.unopenable)
+    throw Error("cannot open {}: Too many open files", name);
   return std::make_unique<OpenFile>(*this, name);
 }
 

@@ -31,6 +31,8 @@ class Disk final : public comove::Disk {
     std::uint64_t capacity_bytes = std::uint64_t{1} << 40;
     bool syncs_fail = false;
     bool opens_fail = false;
+    /// The same for this file alone.
+    std::string unopenable;
     /// Asked at each read, of any file.
     std::function<bool()> read_fails;
     /// Syncs report success and do nothing. No system survives this: it is for testing checkers.

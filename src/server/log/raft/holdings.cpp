@@ -27,6 +27,10 @@ wire::LogHoldings describe_holdings(const Store& store, const Config& config) {
   holdings.set_first_kept(shelved.empty() ? holdings.first()
                                           : std::min(shelved.front().first(), holdings.first()));
   holdings.set_first_marked(store.first_marked());
+  holdings.set_first_owed(store.archive().first_owed());
+  holdings.set_first_unbroken(store.first_unbroken());
+  *holdings.mutable_earlier() =
+      wire::list_of(wire::part_of(store.sound(), Stretch(0, store.first_unbroken() - 1)));
   set_limit(*holdings.mutable_unmarked(), retention.unmarked);
   set_limit(*holdings.mutable_all(), retention.all);
   // A segment ends a little beyond its size.
@@ -48,10 +52,17 @@ bool covers_marks(const wire::LogHoldings& stayer, const wire::LogHoldings& leav
           is_no_tighter(stayer.all(), leaver.all()) && has_as_much_room);
 }
 
+bool keeps_as_much(const wire::LogHoldings& a, const wire::LogHoldings& b) {
+  return is_no_tighter(a.unmarked(), b.unmarked()) && is_no_tighter(a.all(), b.all());
+}
+
 bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver) {
-  return stayer.first() <= leaver.first_kept() ||
-         (stayer.is_at_limit() && is_no_tighter(stayer.unmarked(), leaver.unmarked()) &&
-          is_no_tighter(stayer.all(), leaver.all()));
+  if (stayer.first() <= leaver.first_kept()) return true;
+  if (stayer.is_at_limit() && keeps_as_much(stayer, leaver)) return true;
+  // A release up to 0.6.0 does not say what it has shelved.
+  return stayer.first() <= leaver.first_unbroken() &&
+         contains(wire::set_of(stayer.earlier()),
+                  wire::part_of(wire::set_of(leaver.earlier()), Stretch(0, stayer.first() - 1)));
 }
 
 }  // namespace comove::log

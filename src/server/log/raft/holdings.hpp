@@ -1,8 +1,14 @@
 #pragma once
 
+#include <cstddef>
+#include <functional>
+
 #include "log/storage/store.hpp"
 
 namespace comove::log {
+
+/// Gives what a peer last said that it holds, or null.
+using LastWord = std::function<const wire::LogHoldings*(std::size_t peer)>;
 
 /// All but what the repairs and the scrub know.
 wire::LogHoldings describe_holdings(const Store& store, const Config& config);
@@ -14,5 +20,7 @@ bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& le
 
 /// Whether `a` keeps at least what `b` does.
 bool is_no_tighter(const wire::LogHoldings::Limit& a, const wire::LogHoldings::Limit& b);
+/// The same for all their limits.
+bool keeps_as_much(const wire::LogHoldings& a, const wire::LogHoldings& b);
 
 }  // namespace comove::log

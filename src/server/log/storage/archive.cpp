@@ -35,7 +35,14 @@ Archive::Archive(Env& env, const Folder& folder, const std::vector<SegmentName>&
 }
 
 void Archive::note_missing(Position end) {
-  if (end.index > last().index) add({.name = {last(), end}, .damaged = true});
+  if (end.index <= last().index) return;
+  const SegmentName name{last(), end};
+  add({.name = name, .damaged = true, .lost = EntrySet(name.entries())});
+}
+
+void Archive::note_lost(const SegmentName& name, std::optional<EntrySet> lost) {
+  SealedSegment* segment = find(name);
+  if (segment != nullptr && damaged_.contains(segment->last())) segment->lost = std::move(lost);
 }
 
 void Archive::note_unrepaired(Index last) {
@@ -127,6 +134,11 @@ void Archive::drop_oldest() {
   segments_.pop_front();
   if (on_drop) on_drop();
   remover_.remove(*upkeep_lane_, name.text());
+}
+
+void Archive::note_dropped(Index last) {
+  first_owed_ = std::max(first_owed(), last + 1);
+  if (on_drop) on_drop();
 }
 
 void Archive::forget(Position base, Index first_owed, std::function<void()> done) {

@@ -35,6 +35,8 @@ class Archive {
   /// The same for those whose damaged entries the peers have been asked for in vain.
   const std::set<Index>& unrepaired() const { return unrepaired_; }
   void note_unrepaired(Index last);
+  /// Sets SealedSegment::lost, if that segment is here and damaged.
+  void note_lost(const SegmentName& name, std::optional<EntrySet> lost);
   std::uint64_t bytes() const { return bytes_; }
   /// Of all the segments that it has taken in, whether or not it still has them.
   std::uint64_t bytes_taken() const { return bytes_taken_; }
@@ -59,8 +61,10 @@ class Archive {
 
   /// Starts to remove the oldest segment. There must be one, and is_removing() must be false.
   void drop_oldest();
-  /// If set, it is called once base() has risen. What it posts to upkeep_lane() is done before any
-  /// file is removed.
+  /// A limit is about to drop the shelved entries up to `last`.
+  void note_dropped(Index last);
+  /// If set, it is called once base() or first_owed() has risen. What it posts to upkeep_lane() is
+  /// done before any file is removed.
   std::function<void()> on_drop;
   /// Whether that is how base() came about.
   bool starts_by_retention() const { return dropped_to_ == base_; }

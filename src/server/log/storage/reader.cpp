@@ -158,6 +158,9 @@ void Reader::advance(const std::shared_ptr<Query>& query) {
         gaps, [&](Range range) { return range.first <= rest.first && rest.first <= range.last; });
     if (gap == gaps.end()) return read_file(query);
     if (!query->found.entries.empty()) return query->finish(true);
+    if (!rest.crosses_gaps) {
+      return query->fail(fmt::format("entry {} is no longer kept", rest.first), gap->last + 1);
+    }
     rest.first = gap->last + 1;
     return advance(query);
   }
@@ -179,9 +182,10 @@ void Reader::read_shelf(const std::shared_ptr<Query>& query) {
   if (!query->found.entries.empty()) return query->finish(true);
   const SealedSegment* next = store_.shelf().seek(query->rest.first);
   const bool is_before_base = next != nullptr && next->first() <= store_.base().index;
-  const Position end = is_before_base ? next->name.after : store_.base();
-  query->add({make_loss(end, end.index)});
-  query->finish(end.index < query->rest.last);
+  const Index end = is_before_base ? next->name.after.index : store_.base().index;
+  // No stored entry lacks a term.
+  query->add({make_loss({.index = end}, end)});
+  query->finish(end < query->rest.last);
 }
 
 void Reader::read_file(const std::shared_ptr<Query>& query) {
@@ -202,7 +206,7 @@ void Reader::read_file(const std::shared_ptr<Query>& query) {
     const Index oldest = is_early ? store_.first_marked() : store_.base().index + 1;
     if (stuck && read.next >= oldest) {
       return waiter->fail(fmt::format("entry {} is damaged here and awaits repair", read.next),
-                          is_thinned ? 0 : end_of_damage(read));
+                          is_thinned ? next_marked(read.next) : end_of_damage(read));
     }
     advance(waiter);
   };

@@ -50,6 +50,11 @@ class TableReader {
   SegmentRead& read_;
 };
 
+bool load_table_of(const SegmentName& name, File& file, wire::SegmentTable& table) {
+  return load_table(file, table) &&
+         std::cmp_equal(table.block_bytes_size(), name.last->index - name.after.index);
+}
+
 void read_range(TableReader& reader, const Selection& selection) {
   Index last = selection.first;
   while (last < selection.last && reader.bytes(selection.first, last) < selection.max_bytes) {
@@ -240,8 +245,7 @@ SegmentRead read_segment(const Folder& folder, const SegmentName& name,
     if (selection.checks_medium && selection.first == name.after.index + 1) file->forget_cache();
     read.damaged = file->read(0, folder.header().size()) != folder.header();
     wire::SegmentTable table;
-    if (!load_table(*file, table) ||
-        std::cmp_not_equal(table.block_bytes_size(), name.last->index - name.after.index)) {
+    if (!load_table_of(name, *file, table)) {
       read.damaged = true;
       read_without_table(scan_segment(folder, file->read(0, file->size()), name), selection, read);
       return read;
@@ -259,11 +263,28 @@ SegmentRead read_segment(const Folder& folder, const SegmentName& name,
   return read;
 }
 
-bool is_lost(const Folder& folder, const SegmentName& name, Index index) {
+EntrySet find_lost(const Folder& folder, const SegmentName& name) {
+  EntrySet lost(name.entries());
   const auto file = open_if_there(folder.disk(), name.text());
-  if (!file || !try_read(folder.disk(), [&] { file->read(0, file->size()); })) return true;
-  const SegmentRead read = read_segment(folder, name, {index, index, 1});
-  return !read.unreadable && read.entries.empty();
+  if (!file || !try_read(folder.disk(), [&] { file->read(0, folder.header().size()); })) {
+    return lost;
+  }
+  wire::SegmentTable table;
+  bool has_table = false;
+  try_read(folder.disk(), [&] { has_table = load_table_of(name, *file, table); });
+  if (!has_table) {
+    Scan scan;
+    try_read(folder.disk(),
+             [&] { scan = scan_segment(folder, file->read(0, file->size()), name); });
+    return lost - Stretch(name.after.index, name.after.index + scan.entries.size());
+  }
+  SegmentRead read;
+  TableReader reader(*file, table, name.after.index + 1, read);
+  for (Index index = name.after.index + 1; index <= name.last->index; ++index) {
+    try_read(folder.disk(), [&] { reader.take(index, index); });
+    if (!std::exchange(read.entries, {}).empty()) lost -= Stretch(index - 1, index);
+  }
+  return lost;
 }
 
 }  // namespace comove::log

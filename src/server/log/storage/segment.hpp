@@ -10,11 +10,15 @@
 #include "comove/log_files.pb.h"
 #include "log/entry.hpp"
 #include "log/storage/footer.hpp"
+#include "wire/entry_set.hpp"
 
 // A segment is a file of consecutive entries. An open one may still grow or be cut back. A sealed
 // one holds only committed entries, ends in a table of them, and never changes. Functions that take
 // a File or a Folder block.
 namespace comove::log {
+
+using wire::EntrySet;
+using wire::Stretch;
 
 /// A segment's name tells its place in the log, so that no damage inside it can hide that.
 struct SegmentName {
@@ -27,6 +31,8 @@ struct SegmentName {
   /// Knows no shelved segment.
   static std::optional<SegmentName> parse(const std::string& text);
   std::string text() const;
+  /// Only of one that has an end.
+  Stretch entries() const { return {after.index, last->index}; }
   bool operator==(const SegmentName&) const = default;
 };
 
@@ -52,6 +58,8 @@ struct SealedSegment {
   std::optional<wire::SegmentSummary> summary;
   /// As found at start-up.
   bool damaged = false;
+  /// What find_lost() last gave. Unset for a sound segment, and while that is not known.
+  std::optional<EntrySet> lost;
 
   Index first() const { return name.after.index + 1; }
   Index last() const { return name.last->index; }
@@ -106,8 +114,8 @@ struct SegmentRead {
 /// `selection` must lie within the sealed segment `name`. Never throws.
 SegmentRead read_segment(const Folder& folder, const SegmentName& name, const Selection& selection);
 
-/// Whether the sealed segment `name` is missing, has a bad sector, or lacks the entry `index`.
-/// Throws Error during a failure that may pass.
-bool is_lost(const Folder& folder, const SegmentName& name, Index index);
+/// The entries of the sealed segment `name` that no read can give. Throws Error during a failure
+/// that may pass.
+EntrySet find_lost(const Folder& folder, const SegmentName& name);
 
 }  // namespace comove::log

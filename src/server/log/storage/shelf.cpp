@@ -22,7 +22,8 @@ void Shelf::Leftover::store(const Folder& folder) {
   }
 }
 
-Shelf::Shelf(Env& env, const Folder& folder) : env_(env), folder_(folder), remover_(env, folder) {
+Shelf::Shelf(Env& env, const Folder& folder, Lane& upkeep_lane)
+    : env_(env), folder_(folder), upkeep_lane_(upkeep_lane), remover_(env, folder) {
   restock(take_stock(folder));
 }
 
@@ -53,11 +54,28 @@ void Shelf::restock(Stock stock) {
   segments_ = std::move(stock);
   bytes_ = 0;
   damaged_.clear();
-  for (const SealedSegment& segment : segments_) {
-    bytes_ += segment.bytes;
-    if (segment.damaged) damaged_.insert(segment.last());
-  }
-  if (!lane_ && !segments_.empty()) lane_ = env_.make_lane("log-shelf");
+  entries_.clear();
+  for (const SealedSegment& segment : segments_) count(segment);
+}
+
+void Shelf::count(const SealedSegment& segment) {
+  bytes_ += segment.bytes;
+  entries_ += segment.name.entries();
+  if (segment.damaged) damaged_.insert(segment.last());
+  if (!lane_) lane_ = env_.make_lane("log-shelf");
+}
+
+void Shelf::add(SealedSegment segment) {
+  invariant(!intersects(entries_, segment.name.entries()), "a copy fills a gap in the shelf");
+  count(segment);
+  const auto next = std::ranges::lower_bound(segments_, segment.last(), {}, &SealedSegment::last);
+  segments_.insert(next, std::move(segment));
+}
+
+void Shelf::note_lost(const SegmentName& name, std::optional<EntrySet> lost) {
+  const Index last = name.last->index;
+  if (!has(name) || !damaged_.contains(last)) return;
+  std::ranges::lower_bound(segments_, last, {}, &SealedSegment::last)->lost = std::move(lost);
 }
 
 const SealedSegment* Shelf::seek(Index index) const {
@@ -104,10 +122,13 @@ void Shelf::repaired(SealedSegment segment) {
 void Shelf::drop(Index index) {
   const auto segment = std::ranges::lower_bound(segments_, index, {}, &SealedSegment::last);
   invariant(segment != segments_.end(), "only a segment on the shelf is dropped");
-  remover_.remove(*lane_, segment->name.text());
+  remover_.remove(upkeep_lane_, segment->name.text());
   bytes_ -= segment->bytes;
   damaged_.erase(segment->last());
-  segments_.erase(segment);
+  entries_ -= segment->name.entries();
+  const auto next = segments_.erase(segment);
+  if (next != segments_.end()) entries_ += next->name.entries();
+  if (next != segments_.begin()) entries_ += std::prev(next)->name.entries();
 }
 
 }  // namespace comove::log

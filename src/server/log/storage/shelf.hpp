@@ -11,8 +11,8 @@
 
 namespace comove::log {
 
-/// The committed entries that this replica had when it was made to start afresh after a gap. Its
-/// peers have dropped them, so this may be the only copy. They are no part of the log that Raft
+/// The committed entries before a gap: those that this replica had when it was made to start
+/// afresh, and those that it has copied from its peers since. They are no part of the log that Raft
 /// ships and replicas apply, but can be read until this replica's own limits drop them.
 class Shelf {
  public:
@@ -31,7 +31,8 @@ class Shelf {
     void store(const Folder& folder);
   };
 
-  Shelf(Env& env, const Folder& folder);
+  /// Its files are written and removed on the Archive's `upkeep_lane`.
+  Shelf(Env& env, const Folder& folder, Lane& upkeep_lane);
 
   /// Moves every sealed segment here, the oldest first, so that a crash leaves no hole. Blocks.
   static void take_sealed(const Folder& folder);
@@ -44,6 +45,8 @@ class Shelf {
   std::uint64_t bytes() const { return bytes_; }
   /// The last index of each segment that needs repair.
   const std::set<Index>& damaged() const { return damaged_; }
+  /// The entries of all its segments, sound or not.
+  const EntrySet& entries() const { return entries_; }
 
   /// The first segment that ends at or after `index`, or null.
   const SealedSegment* seek(Index index) const;
@@ -54,8 +57,10 @@ class Shelf {
   /// Reads the part of `selection` that is in the segment where it starts. Notes any damage.
   void read(Selection selection, std::function<void(SegmentRead)> done);
 
-  /// As Archive::upkeep_lane(). Only while there is a segment.
-  Lane& lane() { return *lane_; }
+  /// As the Archive's.
+  void note_lost(const SegmentName& name, std::optional<EntrySet> lost);
+  /// Takes in a stored segment that overlaps no other.
+  void add(SealedSegment segment);
   void repaired(SealedSegment segment);
 
   /// Starts to remove the segment that holds `index`. is_removing() must be false.
@@ -63,13 +68,17 @@ class Shelf {
   bool is_removing() const { return remover_.is_busy(); }
 
  private:
+  void count(const SealedSegment& segment);
+
   Env& env_;
   const Folder& folder_;
+  Lane& upkeep_lane_;
   Stock segments_;
+  EntrySet entries_;
   std::set<Index> damaged_;
   std::uint64_t bytes_ = 0;
   Remover remover_;
-  /// Made when first needed, as most replicas never shelve anything.
+  /// For reads. Made when first needed, as most replicas never shelve anything.
   std::unique_ptr<Lane> lane_;
 };
 

@@ -114,7 +114,7 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
       folder_(env.disk(), config.cluster_id),
       archive_(env, folder_, names),
       history_(env, folder_, config.history_file_bytes),
-      shelf_(env, folder_),
+      shelf_(env, folder_, archive_.upkeep_lane()),
       clock_(env, config, newest_stamp(archive_, history_)),
       checkpoints_(env, folder_, kCheckpointFile),
       spare_(env, folder_, "checkpoint-spare"),
@@ -146,8 +146,8 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   }
   for (const Index damaged : archive_.damaged()) {
     const SealedSegment& segment = *archive_.find(damaged);
-    if (members_.seats() == 1 && segment.bytes == 0 && is_lost(folder_, segment.name, damaged)) {
-      note_lost(segment.name.after.index, damaged);
+    if (members_.seats() == 1 && segment.bytes == 0) {
+      archive_.note_lost(segment.name, find_lost(folder_, segment.name));
     }
   }
   vote_damaged_ = stored_vote_.members.roster && !is_vote_whole(folder_);
@@ -197,10 +197,9 @@ void Store::recover_tail(std::vector<SegmentName> names) {
 
 Index Store::first_kept() const {
   const Index first = base().index + 1;
-  if (shelf_.segments().empty()) return first;
   // A reader needs the marked entries beside them.
-  const Index shelved = shelf_.segments().front().first();
-  return first_marked() <= shelved ? std::min(shelved, first) : first;
+  const SealedSegment* shelved = shelf_.seek(first_marked());
+  return shelved == nullptr ? first : std::clamp(shelved->first(), first_marked(), first);
 }
 
 const std::string& Store::trouble() const {
@@ -225,41 +224,57 @@ std::uint64_t Store::reserve_bytes() const {
                   config_.reserve_bytes / 2 + 2 * checkpoints_.latest()->state().size());
 }
 
-void Store::describe_kept(wire::SeatReport& report) const {
-  const auto note_file = [&](const SealedSegment& segment) {
-    if (segment.bytes == 0) return;
-    *report.add_partial() = wire::make_entries(segment.name.after.index, segment.last());
-  };
-  for (const SealedSegment& segment : shelf_.segments()) {
-    // Followers of a log with holes have shelved all that comes before the last one.
-    if (members_.lineage().has_holes() && !shelf_.damaged().contains(segment.last())) {
-      *report.add_sound() = wire::make_entries(segment.name.after.index, segment.last());
-    } else {
-      note_file(segment);
-    }
-  }
-  Index sound_after = base().index;
-  for (const Index last : archive_.damaged()) {
-    const SealedSegment& segment = *archive_.find(last);
-    note_file(segment);
-    *report.add_sound() =
-        wire::make_entries(std::exchange(sound_after, last), segment.name.after.index);
-  }
-  *report.add_sound() = wire::make_entries(sound_after, committed_);
+std::vector<const SealedSegment*> Store::damaged_segments() const {
+  std::vector<const SealedSegment*> segments;
+  for (const Index last : shelf_.damaged()) segments.push_back(shelf_.find(last));
+  for (const Index last : archive_.damaged()) segments.push_back(archive_.find(last));
+  return segments;
 }
 
-void Store::note_lost(Index after, Index last) {
+EntrySet Store::sound() const {
+  EntrySet shelved = shelf_.entries();
+  EntrySet logged(Stretch(base().index, committed_));
+  for (const SealedSegment* segment : damaged_segments()) {
+    if (segment->lost) (segment->name.is_shelved ? shelved : logged) -= *segment->lost;
+  }
+  return shelved + logged;
+}
+
+Index Store::first_unbroken() const {
+  const std::set<Index>& unrepaired = archive_.unrepaired();
+  return (unrepaired.empty() ? base().index : *unrepaired.rbegin()) + 1;
+}
+
+EntrySet Store::lost() const {
+  EntrySet owed(Stretch(archive_.first_owed() - 1, committed_));
+  // Nobody else has what a single replica has shelved.
+  if (members_.seats() == 1) owed += shelf_.entries();
+  return owed - sound();
+}
+
+void Store::survey(const SegmentName& name, std::function<void()> done) {
+  const auto lost = std::make_shared<std::optional<EntrySet>>();
+  attempt(
+      archive_.upkeep_lane(), [this, lost, name] { *lost = find_lost(folder_, name); },
+      [this, lost, name, done = std::move(done)](const std::string&) {
+        name.is_shelved ? shelf_.note_lost(name, *lost) : archive_.note_lost(name, *lost);
+        halt_if_lost();
+        done();
+      });
+}
+
+bool Store::is_sure_of_damage() const {
+  return std::ranges::all_of(damaged_segments(),
+                             [](const SealedSegment* it) { return it->lost.has_value(); });
+}
+
+void Store::halt_if_lost() {
   const wire::Lineage& lineage = members_.lineage();
   // Releases up to 0.6.0 did not record which losses they had accepted.
-  if (!lineage.has_holes() && last <= lineage.damaged_through()) return;
-  if (lineage.has_holes()) {
-    wire::SeatReport report;
-    *report.mutable_roster() = members_.roster();
-    *report.add_lacking() = wire::make_entries(after, last);
-    describe_kept(report);
-    if (!wire::has_lost(report, {&report, 1})) return;
-  }
-  members_.halt(fmt::format("the segment that ends with entry {} is damaged or missing", last));
+  const EntrySet news = lineage.has_holes() ? wire::beyond(lineage.holes(), lost())
+                                            : lost() - Stretch(0, lineage.damaged_through());
+  if (news.empty()) return;
+  members_.halt(fmt::format("the segment that holds entry {} is damaged or missing", upper(news)));
 }
 
 Position Store::end() const {

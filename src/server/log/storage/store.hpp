@@ -45,6 +45,8 @@ class Store {
   }
   /// The oldest entry that can be read whole. The shelf may reach back before base().
   Index first_kept() const;
+  /// The first entry after base() and after any segment whose damage lasts. A refill starts there.
+  Index first_unbroken() const;
   Position last() const { return cache_.empty() ? cache_base_ : position_of(*cache_.back()); }
   /// The disk has the log up to here.
   Position stored() const { return resetting_ ? kOrigin : position(stored_); }
@@ -83,12 +85,17 @@ class Store {
   void rebuild_with(Entry entry);
   void note_rebuilt() { is_rebuilding_ = false; }
 
-  /// Fills in `sound` and `partial`.
-  void describe_kept(wire::SeatReport& report) const;
+  /// The committed entries that it has, as far as it knows of damage.
+  EntrySet sound() const;
+  /// The other committed entries, but for those that limits have dropped.
+  EntrySet lost() const;
 
-  /// Halts a single replica, whose sealed segment from after `after` to `last` has lost entries,
-  /// unless the log was founded with that damage.
-  void note_lost(Index after, Index last);
+  /// Finds out which entries of a damaged segment are lost, and calls halt_if_lost().
+  void survey(const SegmentName& name, std::function<void()> done);
+  /// Whether that has worked for each damaged segment, and met no failure that may pass.
+  bool is_sure_of_damage() const;
+  /// Halts a single replica that has lost entries, unless its log was founded without them.
+  void halt_if_lost();
 
   /// Adds a leader's `entry`, in place of any at its index or later.
   void put(Entry entry);
@@ -173,6 +180,8 @@ class Store {
   Store(Env& env, const Config& config, std::function<void()> on_flushed,
         const std::vector<SegmentName>& names);
 
+  /// In the archive and on the shelf.
+  std::vector<const SealedSegment*> damaged_segments() const;
   void recover_tail(std::vector<SegmentName> names);
   void place(Entry entry);
   /// The entries in memory after `after`, up to `last`.

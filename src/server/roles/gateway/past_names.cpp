@@ -29,10 +29,12 @@ class Search : public std::enable_shared_from_this<Search> {
         reached_ >= (of_slots() ? book.reassigned_at() : book.sealed())) {
       return finish_from_present();
     }
+    using enum log::ReplicatedLog::Gaps;
     // Seals of format 1 change no name, so they need not be read.
     reading_ = log_.read_marked(
         kStepStream, count(std::max(reached_ + 1s, book.trail_from())), count(book.sealed()),
-        kReadBytes, [this](const log::ReadResult& result) { take(result); }, from_);
+        kReadBytes, [this](const log::ReadResult& result) { take(result); }, from_,
+        of_slots() ? kCross : kFail);
   }
 
  private:

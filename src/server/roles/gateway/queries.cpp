@@ -262,7 +262,7 @@ Handle find_sealed_before(wire::Page& first, log::Index start, log::ReplicatedLo
     note_failure(page, seals.error, seals.damage_ends);
     reply(page);
   };
-  return log.read_marked(kStepStream, 0, newest, 1, done, start);
+  return log.read_marked(kStepStream, 0, newest, 1, done, start, log::ReplicatedLog::Gaps::kFail);
 }
 
 /// Where a replica's answer to a query for records can start. Only a reader that has the symbols
@@ -324,6 +324,7 @@ Handle read_records(const wire::Query& query, log::ReplicatedLog& log, const Rep
         page.add_records(std::move(stored.payload));
       }
       page.set_next(stored.index + 1);
+      if (stored.is_gap) page.set_starts_late_at(page.next());
     }
     if (!result.more && !page.ends_in_loss()) page.clear_next();
     reply(page);
@@ -430,18 +431,18 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
   // The start of the log can move either way during the read.
   const Reply reply = [=, &log, &ledger,
                        before = late_start(query, log, ledger)](wire::Page& page) {
+    const std::int64_t gap_ends = page.starts_late_at();
     page.set_starts_late_at(std::max(before, late_start(query, log, ledger)));
     if (query.kind() == wire::Query::RECORDS && query.from() != 0 && page.starts_late_at() != 0) {
       const std::int64_t start = page.starts_late_at();
       page.Clear();
       page.set_error("retention has dropped the records that were being read");
       page.set_starts_late_at(start);
-    } else if (page.ends_in_loss() && page.records().empty() && query.from() != 0 &&
-               std::cmp_less_equal(page.next(), log.status().first)) {
-      page.set_starts_late_at(page.next());  // Another replica may have what is a gap here.
+    } else if (gap_ends != 0 && query.from() != 0) {
+      page.set_starts_late_at(gap_ends);  // Another replica may have what is a gap here.
     }
     if (page.starts_late_at() != 0) {
-      page.set_start_is_lost(log.status().has_lost_start);
+      page.set_start_is_lost(std::cmp_greater(page.starts_late_at(), log.status().first_owed));
       for (const std::size_t rank : log.keepers(query.kind() != wire::Query::RECORDS)) {
         page.add_keepers(rank);
       }

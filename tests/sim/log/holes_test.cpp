@@ -1,0 +1,238 @@
+// A log with holes keeps every sound entry around them, and each further loss is reported.
+#include <set>
+
+#include "log/storage/segment.hpp"
+#include "sim/log/keeping.hpp"
+#include "sim/world/seeds.hpp"
+
+namespace comove::log {
+namespace {
+
+using testing::HasSubstr;
+
+class Holes : public Keeping {
+ protected:
+  void begin(std::uint64_t seed = 1, std::size_t replicas = 3) {
+    cluster.emplace(seed, replicas, LogCluster::small_config(),
+                    [this](Config& config) { config.retention = retention; });
+    cluster->audit_share = 0.02;
+    cluster->settle();
+    commit(500);
+    owed = exported(0);
+    backup = cluster->back_up(0);
+    sealed = cluster->sealed_segments(0);
+  }
+
+  void commit(std::size_t entries) {
+    cluster->load_period = 5ms;
+    ASSERT_TRUE(cluster->commits(entries, 300s));
+    rest();
+  }
+
+  /// Damages the first entry from `index` on that is sound in the backup.
+  void spoil(Index index) {
+    const auto entry = owed.lower_bound(index);
+    for (auto& [name, bytes] : backup.image) {
+      const std::size_t at = bytes.find(entry->second);
+      if (at != std::string::npos && !name.starts_with("history-")) bytes[at] ^= 1;
+    }
+    owed.erase(entry);
+  }
+
+  void remove(const std::string& name) {
+    const std::string bytes = backup.image[name];
+    std::erase_if(owed, [&](const auto& it) { return bytes.find(it.second) != std::string::npos; });
+    backup.image.erase(name);
+  }
+
+  /// Returns whether the restore reports a loss.
+  bool restore() {
+    cluster->restore(backup, 0);
+    commit(50);
+    await_all();
+    return cluster->roster().lineage().restore().has_lost_entries();
+  }
+
+  void await_all() {
+    const auto are_ready = [&] {
+      return std::ranges::all_of(cluster->members(), [&](auto rank) { return is_ready(rank); });
+    };
+    ASSERT_TRUE(await(are_ready, 300s));
+  }
+
+  /// The sound entries that are not on the replica's disk just now.
+  std::set<Index> lacked_by(std::size_t rank) {
+    std::string stored;
+    for (const auto& [name, bytes] : cluster->disk(rank).durable_image()) {
+      if (name.starts_with("segment-") || name.starts_with("earlier-")) stored += bytes;
+    }
+    std::set<Index> lacked;
+    for (const auto& [index, payload] : owed) {
+      if (stored.find(payload) == std::string::npos) lacked.insert(index);
+    }
+    return lacked;
+  }
+
+  void refill_each() {
+    for (const std::size_t rank : cluster->members()) {
+      wipe(rank);
+      ASSERT_TRUE(await([&] { return is_ready(rank); }, 300s));
+      ASSERT_THAT(lacked_by(rank), testing::IsEmpty()) << rank;
+    }
+  }
+
+  void withhold_copies() {
+    cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+      if (message.has_fetch()) message.clear_kind();
+      return true;
+    };
+  }
+
+  Retention retention;
+  LogCluster::Backup backup;
+  std::vector<std::string> sealed;
+  std::map<Index, std::string> owed;
+};
+
+TEST_F(Holes, SabotageThatHidesWhatAPeerHasBeforeOneIsCaught) {
+  begin();
+  remove(sealed.at(4));
+  restore();
+  cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+    if (message.has_answer()) message.mutable_answer()->mutable_holdings()->clear_earlier();
+    return true;
+  };
+  wipe(0);
+  await_all();
+  EXPECT_THAT(lacked_by(0), testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(Holes, EachReplicaCanBeReplaced) {
+  begin();
+  remove(sealed.at(4));
+  restore();
+  for (const std::size_t seat : {0, 1, 2}) {
+    const std::size_t newcomer = cluster->add_machine(seat);
+    ASSERT_TRUE(cluster->seat(newcomer, 30s)) << cluster->ask_to_seat(newcomer);
+    cluster->scrap(seat);
+  }
+  await_all();
+  EXPECT_THAT(lacked_by(5), testing::IsEmpty());
+}
+
+TEST_F(Holes, MoreDamageIsReportedHoweverManyThereAre) {
+  for (const std::size_t replicas : {1, 3}) {
+    begin(1, replicas);
+    for (Index index = 10; index < 130; index += 3) spoil(index);
+    EXPECT_TRUE(restore());
+    backup = cluster->back_up(0);
+    EXPECT_FALSE(restore());
+    backup = cluster->back_up(0);
+    spoil(125);
+    EXPECT_TRUE(restore());
+  }
+}
+
+TEST_F(Holes, MoreDamageInADamagedSegmentStopsASingleReplica) {
+  begin(1, 1);
+  spoil(10);
+  EXPECT_TRUE(restore());
+  cluster->disk(0).flip_bit(sealed.at(0), 8 * content(0, sealed.at(0)).find(owed.at(20)));
+  await([&] { return !cluster->status(0).no_log.empty(); }, 30s);
+  EXPECT_THAT(cluster->status(0).no_log, HasSubstr("damaged or missing"));
+}
+
+TEST_F(Holes, ANearlyFullDiskDoesNotHoldUpTheCheckBeforeARestore) {
+  begin();
+  spoil(10);
+  cluster->roll_back({backup, {}, {}});
+  sim::Disk& disk = cluster->disk(0);
+  disk.faults.capacity_bytes -= disk.free_bytes() - LogCluster::small_config().reserve_bytes / 2;
+  EXPECT_TRUE(await([&] {
+    cluster->log(0).check_files();
+    return cluster->log(0).report().is_checked();
+  }));
+}
+
+TEST_F(Holes, WhatEveryLimitDropsBeforeItIsCopiedIsNoLoss) {
+  retention.all.max_age = 60s;
+  begin();
+  remove(sealed.at(4));
+  restore();
+  run_for(30s);
+  withhold_copies();
+  wipe(0);
+  ASSERT_TRUE(await([&] { return is_ready(0); }, 60s));
+  run_for(1s);
+  backup = cluster->back_up(0);
+  cluster->tamper = {};
+  EXPECT_FALSE(restore());
+}
+
+TEST_F(Holes, NorIsADropFromTheShelfThatAPowerCutInterrupts) {
+  begin();
+  remove(sealed.at(8));
+  restore();
+  const sim::DiskImage full = cluster->disk(1).durable_image();
+  retention.unmarked.max_bytes = 50'000;
+  for (int calls = 1; calls < 60; ++calls) {
+    cluster->replace_disk(1, full);
+    cluster->disk(1).faults.calls_until_power_cut = calls;
+    cluster->machine(1).reboot();
+    run_for(300ms);
+    cluster->machine(1).lose_power();
+    cluster->disk(1).faults = {};
+    cluster->machine(1).reboot();
+    const wire::SeatReport report = cluster->log(1).report();
+    ASSERT_FALSE(wire::has_lost(report, {&report, 1})) << calls;
+  }
+  EXPECT_FALSE(cluster->status(1).keeps_oldest);
+}
+
+class RandomHoles : public Holes, public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(RandomHoles, EverySoundEntryOutlastsRefillsAndFaults) {
+  if (GetParam() % 3 == 1) retention.unmarked.max_age = 24h;
+  if (GetParam() % 3 == 2) retention.all.max_bytes = 1 << 30;
+  begin(GetParam(), GetParam() % 4 == 0 ? 5 : 3);
+  Random& random = cluster->world().random();
+  for (auto holes = 1 + random.below(4); holes > 0; --holes) {
+    random.chance(0.6) ? spoil(random.below(300)) : remove(sealed.at(random.below(8)));
+  }
+  EXPECT_TRUE(restore());
+  for (const std::size_t emptied : cluster->members()) {
+    wipe(emptied);
+    for (auto faults = random.below(4); faults > 0; --faults) {
+      const std::size_t rank = random.chance(0.5) ? emptied : random.below(cluster->size());
+      cluster->disk(rank).faults.calls_until_power_cut = 1 + random.below(100);
+      run_for(cluster->world().between(0ms, 1500ms));
+      cluster->machine(rank).lose_power();
+      if (random.chance(0.3)) run_for(3s);
+      cluster->disk(rank).faults = {};
+      cluster->machine(rank).reboot();
+    }
+    ASSERT_TRUE(await([&] { return is_ready(emptied); }, 300s));
+    ASSERT_THAT(lacked_by(emptied), testing::IsEmpty()) << emptied;
+    await_all();
+  }
+  refill_each();
+  commit(20);
+  for (const std::size_t rank : cluster->members()) {
+    std::map<Index, std::string> kept = exported(rank);
+    std::erase_if(kept, [&](const auto& it) {
+      return it.second == "lost" || it.first > owed.rbegin()->first;
+    });
+    EXPECT_TRUE(kept == owed) << rank;
+  }
+  backup = cluster->back_up(1);
+  EXPECT_FALSE(restore());
+  backup = cluster->back_up(random.below(2));
+  spoil(random.below(300));
+  EXPECT_TRUE(restore());
+  refill_each();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, RandomHoles, sim::seeds(24));
+
+}  // namespace
+}  // namespace comove::log
