@@ -11,13 +11,8 @@ These have a fix left to try:
 
 | Open bug | Test | Where to start |
 |---|---|---|
-| A refill leaves out the quotes before a hole | `SecondRestore.IsNotNeededToKeep...` | [The entry](bugs/refill-leaves-out-the-shelf.md) |
-| More damage in a segment that is known to be damaged | `SecondRestore.ReportsMoreDamageInADamagedSegment` | [The entry](bugs/second-loss-went-unreported.md). Holes are recorded by segment, not by entry. |
-| A false loss once retention drops such a segment | `SecondRestore.NorADamagedSegmentThatALimitHasDropped` | The same entry |
 | A pause that no monotonic clock counts | `test_unseen_pause.py` | Ask the time again when the wall clock jumps. |
 | A loopback cluster's `pass` follows from its id | `test_derived_pass.py` | [The entry](bugs/pass-follows-from-the-id.md) |
-| A follower that is silent through a repeated hour | `test_repeated_hour.py` | [The entry](bugs/follower-misplaces-rows.md) |
-| `finish()` passes a history whose middle was late | `test_awaited_results.py` | [The entry](bugs/finish-passed-late-history.md) |
 | A pledge outlasts `ready`; seed 70794 with zones | `TheyAreYetToStandInForTwoTheMomentThatTheyHaveRejoined` | [The entry](bugs/pledge-outlasts-ready.md) |
 | A lone returning gateway beside a full disk | `Excused.OneThatBootsAloneIsYetToStandInForAFullDisk` | [The entry](bugs/rebooted-zone-waits.md) names a draft of the model. |
 | Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |
@@ -29,14 +24,9 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - `gateways replace --gone` that ends while no gateway leads writes no audit line. The `gateways` commands only warn if theirs cannot be logged.
 - A lossy restore whose command is killed, and given again after the gateways have restarted, no longer says that entries are lost. The cursors stay void.
 - A restore's source that restarts just as its log reaches the checkpoint does not ask again for entries beyond it. This is from reading.
-- Thinning takes a segment that would not open at the start for missing. This is from reading too.
-- `export` blames retention for a lost `earlier-*` file even without a limit, and can exit with 0. By reading, such a file is removed before `retained` records it.
-- With a damaged backup and a nearly full disk, `found` says only that the gateway is checking its files.
 - With the main log down, `replace` at a site that never had a line times out.
-- Python's `Feed` notices its own pause by a clock that misses a suspend.
-- `feed` takes the roster of any gateway that it asks for results, also of one with another log. This is from reading.
+- `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
-- Python reads `AAPL,7203` as a position. A reissued file that is headed `adj_close` is not compared with the log.
 - At the slot limit, `too_few_moves` leaves out names without a slot. A range as CSV says nothing of its gaps.
 - `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.

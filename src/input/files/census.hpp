@@ -52,6 +52,8 @@ class Census {
   bool has_bars() const { return !ended_file_.empty() || !started_file_.empty() || may_split_; }
   /// By symbol and time: the ratios that the input states, and that no check has taken away.
   std::map<std::string, std::map<UnixNanos, double>>& stated_splits() { return stated_; }
+  /// The same for Batch::adjustments.
+  const auto& adjustments() const { return adjustments_; }
   /// As QuoteSource::splits().
   std::span<const ShareSplit> splits() const { return found_splits_; }
   void add_split(ShareSplit split) { found_splits_.push_back(std::move(split)); }
@@ -63,7 +65,7 @@ class Census {
   }
 
   /// Of the last row, or the epoch.
-  UnixNanos last_time() const { return previous_time_; }
+  UnixNanos last_time() const { return last_local_.value_or(previous_time_); }
 
   /// How far every time must move so that no bar counts before it ends.
   Duration bar_delay() const;
@@ -135,6 +137,8 @@ class Census {
   UnixNanos last_epoch_ = UnixNanos::min();
 
   UnixNanos previous_time_;
+  /// As TimeEvidence::last_local.
+  std::optional<UnixNanos> last_local_;
   bool assumed_utc_ = false;
   bool saw_absolute_ = false;
   BarLength bars_;
@@ -143,6 +147,7 @@ class Census {
   std::vector<std::optional<UnixNanos>> last_bars_;
   bool may_split_ = false;
   std::map<std::string, std::map<UnixNanos, double>> stated_;
+  std::map<std::string, std::map<UnixNanos, double>> adjustments_;
   std::vector<ShareSplit> found_splits_;
   /// A file of bars that are stamped with their end, and one of other bars, if there is any.
   std::string ended_file_;

@@ -13,7 +13,8 @@
 //
 //  - The main log starts a higher *round* whenever the entries in force change, and when it is
 //    restored. It takes only reports that answer the present round.
-//  - A site draws a *serial* whenever its entries change, and when it is restored. It first gives up
+//  - A site draws a *serial* whenever its entries change, and when it is restored. It first gives
+//  up
 //    the consent that it may no longer have, and takes only consent that bears this serial.
 //  - A restored main log takes no new line and gives no consent until its sites have reported.
 //  - The main log's cluster file stands in for the report of a site that it has no record of.

@@ -51,10 +51,10 @@ class SiteService {
   };
   struct Caller {
     std::unique_ptr<Link> link;
-    Leader::Session session;                 ///< Only its line is set.
-    std::optional<News> told;                ///< In its last receipt of this leadership.
+    Leader::Session session;                   ///< Only its line is set.
+    std::optional<News> told;                  ///< In its last receipt of this leadership.
     std::optional<std::uint64_t> told_claims;  ///< The same for the ledger's serial of claims.
-    bool came_while_gone = false;            ///< And the site has not been taken back since.
+    bool came_while_gone = false;              ///< And the site has not been taken back since.
     bool paused = false;
     Instant heard_at;
     /// Set from a part to the next turn of the loop, so that a backlog does not hold up the log.
