@@ -33,6 +33,16 @@ def test_a_longer_window_has_the_names_that_move_enough_only_there(tmp_path):
     assert {round(trial["instruments"]) for trial in found["trials"]} == {50}
 
 
+def test_one_group_in_each_of_six_windows_calls_for_no_longer_one(tmp_path):
+    draw, rows = random.Random(1), [[100.0] * 30]
+    for _ in range(1900):
+        shared = draw.gauss(0, 1.5)
+        rows.append([price + 0.01 * (draw.gauss(0, 1) + shared * (i < 6))
+                     for i, price in enumerate(rows[-1])])
+    found = calibrate(wide_file(tmp_path / "q.csv", rows))
+    assert (found["window"], found["windows"]) == (300, 6)
+
+
 def test_chance_is_measured_in_groups_that_are_too_small_to_be_listed(tmp_path):
     draw, rows = random.Random(1), [[100.0] * 400]
     for _ in range(700):

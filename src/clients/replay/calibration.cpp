@@ -191,17 +191,21 @@ std::optional<Trial> summarise(std::span<const Ladder> ladders, std::uint32_t ho
     if (rung >= ladder.by_chance.size()) return std::nullopt;
     trial.chance_largest = std::max(trial.chance_largest, largest_of(ladder.by_chance[rung]));
   }
-  const double share = 1.0 / static_cast<double>(ladders.size());
   for (const Ladder& ladder : ladders) {
-    trial.instruments += share * ladder.instruments;
-    trial.edges += share * static_cast<double>(ladder.real[rung].edges);
-    trial.chance_edges += share * static_cast<double>(ladder.by_chance[rung].edges);
-    trial.largest += share * largest_of(ladder.real[rung]);
+    trial.instruments += ladder.instruments;
+    trial.edges += static_cast<double>(ladder.real[rung].edges);
+    trial.chance_edges += static_cast<double>(ladder.by_chance[rung].edges);
+    trial.largest += largest_of(ladder.real[rung]);
     for (const std::uint32_t size : ladder.real[rung].sizes) {
       if (size <= trial.chance_largest || size < ladder.min_size) break;
-      trial.groups += share;
-      trial.members += share * size;
+      trial.groups += 1;
+      trial.members += size;
     }
+  }
+  // They are divided last, since six sixths add up to less than one.
+  for (double* sum : {&trial.instruments, &trial.edges, &trial.chance_edges, &trial.largest,
+                      &trial.groups, &trial.members}) {
+    *sum /= static_cast<double>(ladders.size());
   }
   return trial;
 }
