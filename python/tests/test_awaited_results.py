@@ -127,3 +127,17 @@ def test_finish_fails_if_the_middle_of_its_history_was_sealed_empty(tmp_path):
         send([*range(30), *range(1000, 1040)])  # A night that it has too is no hole.
         with pytest.raises(Error, match=f"sealed, so version {START + 31} has no result"):
             send([*range(1060)])
+
+
+def test_finish_waits_for_what_an_earlier_run_stored_if_nothing_is_left(tmp_path, monkeypatch):
+    with NodeCluster(tmp_path, "window = 30") as cluster:
+        cluster.stop_nodes("judge-1")
+        killed = Feed(cluster.file, every_version=True)
+        killed.send("A", 1, time_ns=START * 10**9)
+        killed.flush()
+        killed.close()
+        with monkeypatch.context() as patch, pytest.raises(Error, match="not all results are in"):
+            patch.setattr(publishers, "PATIENCE_S", 1)
+            Feed(cluster.file, every_version=True).finish()
+        cluster.start_nodes("judge-1")
+        Feed(cluster.file, every_version=True).finish()

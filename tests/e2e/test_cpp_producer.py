@@ -5,6 +5,7 @@ import subprocess
 import time
 
 from support import BINARY, LocalCluster
+from support.nodes import NodeCluster
 
 HOUR = 3600
 
@@ -43,6 +44,14 @@ def test_finish_fails_if_the_middle_of_its_history_was_sealed_empty(tmp_path):
             done = produce(cluster, seconds=[1_700_000_000 + n for n in seconds])
             assert done.returncode == code, done.stderr
     assert "version 1700000501 has no result" in done.stderr
+
+
+def test_finish_waits_for_what_an_earlier_run_stored_if_nothing_is_left(tmp_path):
+    with NodeCluster(tmp_path, "window = 30", gateway=1) as cluster:
+        cluster.stop_nodes("judge-1")
+        subprocess.run([BINARY, "feed", "-", "--follow", "--line", "history", "--cluster",
+                        cluster.file], input=b"ts,symbol,price\n1700000000,A,1\n", check=True)
+        assert "results have stood still" in produce(cluster).stderr
 
 
 def test_flush_waits_for_a_cursor_without_quotes(tmp_path):

@@ -252,6 +252,9 @@ class Feed:
         finally:
             self.close()
         if self._awaited:
+            if not self._outbox.sent and (floor_ns := self._line.first_receipt.floor.time_ns):
+                # An earlier run may have been killed while it waited here.
+                self._awaited.note([floor_ns], False, self._outbox.receipt.step_s)
             self._awaited.wait(self._outbox.receipt.step_s)
             if self._outbox.receipt.late:
                 require_versions(self._whole, self._awaited.history())

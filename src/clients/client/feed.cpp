@@ -161,6 +161,10 @@ class Feed::Worker {
   }
 
   void wait_for_results() {
+    // An earlier run may have been killed while it waited here.
+    if (options_.every_version && totals().sent == 0) {
+      unplaced_.emplace_back(to_time(stored_floor().time_ns()), true);
+    }
     const std::chrono::seconds step = await_results_of({});
     if (oldest_ > newest_ || !ResultWatch::is_allowed(cluster_)) return;
     const Version first = first_version(oldest_, {}, step);
