@@ -53,6 +53,21 @@ class OrderedFile : public QuoteFile {
   }
 
   std::span<const Quote> next() override {
+    if (has_ended_) return {};
+    read_block();
+    has_ended_ = block_.empty();
+    if (options_.has_sequel && (sorter_ || checked_)) end_between_times();
+    return block_;
+  }
+
+  std::span<const ShareSplit> splits() const override { return scan_->census().splits(); }
+  std::span<const std::string> symbols() const override { return stages_.symbols(); }
+  const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
+  std::span<const OpenRow> open_rows() const override { return scan_->report().open_rows; }
+  Duration bar_delay() const override { return stages_.bar_delay(); }
+
+ private:
+  void read_block() {
     do {
       block_ = sorter_ ? sorter_->next() : scan_->next();
       if (block_.empty()) break;
@@ -65,16 +80,19 @@ class OrderedFile : public QuoteFile {
     if (block_.empty() && checked_) end_second_pass();
     if (block_.empty() && !sorter_ && scan_->census().has_bars())
       bar_check_.finish(scan_->census());
-    return block_;
   }
 
-  std::span<const ShareSplit> splits() const override { return scan_->census().splits(); }
-  std::span<const std::string> symbols() const override { return stages_.symbols(); }
-  const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
-  std::span<const OpenRow> open_rows() const override { return scan_->report().open_rows; }
-  Duration bar_delay() const override { return stages_.bar_delay(); }
+  /// A bookmark may be stored at a block's end. Only between two times does it hold for the same
+  /// rows in another order.
+  void end_between_times() {
+    block_.insert(block_.begin(), ties_.begin(), ties_.end());
+    ties_.clear();
+    if (has_ended_ || block_.front().time == block_.back().time) return;
+    const auto last = std::ranges::lower_bound(block_, block_.back().time, {}, &Quote::time);
+    ties_.assign(last, block_.end());
+    block_.erase(last, block_.end());
+  }
 
- private:
   /// The rest of an unfinished file would sort before them, so a later reading would not begin with
   /// the quotes of this one.
   void hold_back_later_rows() {
@@ -135,6 +153,9 @@ class OrderedFile : public QuoteFile {
   std::optional<ReadReport> checked_;
   MarketStages stages_;
   std::vector<Quote> block_;
+  /// The quotes of the last block's last time, which start the next.
+  std::vector<Quote> ties_;
+  bool has_ended_ = false;
 };
 
 }  // namespace

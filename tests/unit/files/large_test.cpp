@@ -109,6 +109,27 @@ TEST_F(Large, AFlippedBitNeverChangesAQuote) {
   }
 }
 
+TEST_F(Large, TheBlocksOfAFedFileEndBetweenTwoTimes) {
+  constexpr int kSymbols = 23;
+  constexpr int kRows = 10'000 * kSymbols;
+  std::string text = "ts,symbol,bid,ask\n";
+  for (int row = 0; row < kRows; ++row) {
+    text += std::to_string(1'700'000'000 + row / kSymbols) + ",S" + std::to_string(row % kSymbols) +
+            ",1,2\n";
+  }
+  options.has_sequel = true;
+  for (const std::uint32_t memory_mib : {1, 1024}) {
+    options.memory_mib = memory_mib;
+    const auto file = open_quote_file(write("q.csv", text), options);
+    std::size_t quotes = 0;
+    for (auto block = file->next(); !block.empty(); block = file->next()) {
+      quotes += block.size();
+      ASSERT_EQ(quotes % kSymbols, 0);
+    }
+    EXPECT_EQ(quotes, kRows);
+  }
+}
+
 TEST_F(Large, JoinedGzipFilesAreOneFile) {
   const Sample sample = make(10, 10);
   write_quote_file(folder / "q.gz", *open_quote_file(write("source.csv", sample.text)));
