@@ -53,7 +53,7 @@ class Tracker:
         self._step_s = step_s
         self._links: dict[int, _Link] = {}
         self._last_version = 0
-        self._awaited: deque[int] = deque()
+        self._awaited: dict[int, Graph | None] = {}  # With the graphs that await earlier ones.
         self._offsets: deque[float] = deque(maxlen=4)
         self._fresh_until = now + step_s + STALE_MARGIN_S
         self._held_until = now  # Until then, newer results are taken to be waiting on their way.
@@ -64,7 +64,7 @@ class Tracker:
     @property
     def graphs_covered(self) -> int | None:
         """The next connection's `graphs_after`, if groups that were shown await their graph."""
-        return self._awaited[0] - self._step_s if self._awaited else None
+        return min(self._awaited) - self._step_s if self._awaited else None
 
     def dialing(self, link: int, now: float) -> None:
         self._links[link] = _Link(now)
@@ -89,13 +89,18 @@ class Tracker:
         state.astray = state.astray or not self.admits(message)
         if state.astray:
             return []
+        shown = self._take(state, message, now)
+        return self._release_graphs(state, now) + shown
+
+    def _take(self, state: _Link, message: Incoming, now: float) -> Shown:
         match message:
             case Groups():
                 state.stale = ""
                 return self._take_result(message, state.dialed, now)
             case Graph():
                 state.graphed = message.version
-                return self._take_graph(message, now)
+                if not message.not_kept and message.version in self._awaited:
+                    self._awaited[message.version] = message
             case Skipped():
                 gap = self._cover(message.first - self._step_s, "changed publisher")
                 return gap + self._cover(message.last, message.reason)
@@ -153,22 +158,19 @@ class Tracker:
         gap = self._cover(result.version - result.step, "changed publisher")
         self.covered = result.version
         if not isinstance(result, Result):
-            self._awaited.append(result.version)
-        if len(self._awaited) > MAX_AWAITED:
-            gap.insert(0, Graph(self._awaited.popleft(), not_kept=True))
+            self._awaited[result.version] = None
         return [*gap, aged(result, age_s - stated_s)]
 
-    def _take_graph(self, graph: Graph, now: float) -> Shown:
-        """Gives up on the earlier graphs that every publisher has passed over."""
-        passed = min(link.graphed for link in self._links.values()
-                     if not link.astray and now - link.heard <= MAX_SILENCE_S)
-        passed = min(passed, graph.version if graph.not_kept else graph.version - 1)
+    def _release_graphs(self, heard: _Link, now: float) -> Shown:
+        """Gives up on those that every current publisher has passed over, or else the one heard."""
+        current = [link.graphed for link in self._links.values()
+                   if not link.astray and not link.stale and now - link.heard <= MAX_SILENCE_S]
+        passed = min(current, default=heard.graphed)
         shown: Shown = []
-        while self._awaited and self._awaited[0] <= passed:
-            shown.append(Graph(self._awaited.popleft(), not_kept=True))
-        if not graph.not_kept and graph.version in self._awaited:
-            self._awaited.remove(graph.version)
-            shown.append(graph)
+        for version, graph in list(self._awaited.items()):
+            if graph is None and version > passed and len(self._awaited) <= MAX_AWAITED:
+                break
+            shown.append(self._awaited.pop(version) or Graph(version, not_kept=True))
         return shown
 
     def _cover(self, last: int, reason: str) -> Shown:

@@ -28,7 +28,7 @@ Merger::Merger(std::chrono::seconds step, std::size_t links, Instant now,
 }
 
 std::optional<Version> Merger::graphs_covered() const {
-  return awaited_.empty() ? std::nullopt : std::optional{awaited_.front() - step_};
+  return awaited_.empty() ? std::nullopt : std::optional{awaited_.begin()->first - step_};
 }
 
 void Merger::dialing(std::size_t link, Instant now) {
@@ -73,9 +73,8 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
         correct_age(state, message, now);
         last_result_ = message.to;
         stale_.reset();
-        if (message.graph_pending) awaited_.push_back(message.to);
+        if (message.graph_pending) awaited_.try_emplace(message.to);
         shown = cover(std::move(message));
-        if (awaited_.size() > kMaxAwaited) shown.insert(shown.begin(), give_up_oldest_graph());
       }
       break;
     case Message::Type::kSkipped:
@@ -85,7 +84,7 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
       break;
     case Message::Type::kGraph:
       state.graphed = message.to;
-      shown = take_graph(std::move(message), now);
+      hold_graph(std::move(message));
       break;
     case Message::Type::kStale:
       state.stale = std::move(message.reason);
@@ -96,32 +95,43 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
       }
       break;
   }
+  const std::vector<Message> graphs = release_graphs(state, now);
+  shown.insert(shown.begin(), graphs.begin(), graphs.end());
   if (auto stale = check(now)) {
     shown.push_back(std::move(*stale));
   }
   return shown;
 }
 
-/// Gives up on the earlier graphs that every publisher has passed over.
-std::vector<Message> Merger::take_graph(Message graph, Instant now) {
-  Version passed = graph.not_kept ? graph.to : graph.to - 1s;
-  for (const LinkState& state : links_) {
-    if (state.open && now - state.heard <= kMaxSilence) passed = std::min(passed, state.graphed);
+void Merger::hold_graph(Message graph) {
+  const auto place = awaited_.find(graph.to);
+  if (graph.not_kept || place == awaited_.end()) return;
+  if (place != awaited_.begin()) {
+    graph.kept_head = std::make_shared<const std::string>(graph.head);
+    graph.head = *graph.kept_head;
   }
-  std::vector<Message> shown;
-  while (!awaited_.empty() && awaited_.front() <= passed) shown.push_back(give_up_oldest_graph());
-  if (!graph.not_kept && std::erase(awaited_, graph.to) > 0) shown.push_back(std::move(graph));
-  return shown;
+  place->second = std::move(graph);
 }
 
-Message Merger::give_up_oldest_graph() {
-  const Version version = awaited_.front();
-  awaited_.erase(awaited_.begin());
-  return {.type = Message::Type::kGraph,
-          .from = version,
-          .to = version,
-          .graph_missing = true,
-          .not_kept = true};
+/// Gives up on those that every current publisher has passed over, or without any, the one heard.
+std::vector<Message> Merger::release_graphs(const LinkState& heard, Instant now) {
+  Version passed = Version::max();
+  for (const LinkState& state : links_) {
+    if (!state.open || state.stale || now - state.heard > kMaxSilence) continue;
+    passed = std::min(passed, state.graphed);
+  }
+  if (passed == Version::max()) passed = heard.graphed;
+  std::vector<Message> shown;
+  for (; !awaited_.empty(); awaited_.erase(awaited_.begin())) {
+    auto& [version, graph] = *awaited_.begin();
+    if (!graph && version > passed && awaited_.size() <= kMaxAwaited) break;
+    shown.push_back(std::move(graph).value_or(Message{.type = Message::Type::kGraph,
+                                                      .from = version,
+                                                      .to = version,
+                                                      .graph_missing = true,
+                                                      .not_kept = true}));
+  }
+  return shown;
 }
 
 void Merger::record_time(LinkState& state, UnixNanos time) {

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <deque>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -48,7 +49,7 @@ class Merger {
   void closed(std::size_t link);
 
   /// What to show now: results, skips and graphs, and perhaps a stale message. Ages are corrected.
-  /// A graph is shown once, and only after its result.
+  /// Graphs are shown once and in order, each after its result.
   std::vector<Message> receive(std::size_t link, Message message, Instant now);
 
   /// Call several times a second. Gives a stale message when the screen goes stale, and again if
@@ -87,8 +88,8 @@ class Merger {
 
   void record_time(LinkState& state, UnixNanos time);
   void correct_age(const LinkState& state, Message& result, Instant now);
-  std::vector<Message> take_graph(Message graph, Instant now);
-  Message give_up_oldest_graph();
+  void hold_graph(Message graph);
+  std::vector<Message> release_graphs(const LinkState& heard, Instant now);
   std::vector<Message> cover(Message message);
 
   std::chrono::seconds step_;
@@ -96,8 +97,8 @@ class Merger {
   std::vector<LinkState> links_;
   std::optional<Version> covered_;
   Version last_result_{};
-  /// The results that were shown without their graphs, oldest first.
-  std::vector<Version> awaited_;
+  /// The results that were shown without their graphs, and the graphs that await earlier ones.
+  std::map<Version, std::optional<Message>> awaited_;
   /// Recent upper bounds on cluster time minus our monotonic clock.
   std::deque<Duration> offsets_;
   Instant fresh_until_;

@@ -3,6 +3,7 @@
 #include <boost/json/object.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -35,6 +36,8 @@ struct Message {
   /// A `graph` message is all head.
   std::string_view head;
   std::string_view groups;
+  /// What `head` points into, if the message has had to outlive what was decoded.
+  std::shared_ptr<const std::string> kept_head;
   /// Equal wherever the groups are. Set by a LeanReader.
   std::uint64_t groups_hash = 0;
   /// The version that a lean result's groups were sent as edits of.

@@ -66,14 +66,19 @@ TEST_F(MergerTest, AGraphIsGivenUpOnceEveryPublisherHasPassedOverIt) {
     groups.graph_pending = true;
     merger.receive(0, groups, at(100));
   }
+  std::string buffer;
   const auto graph = [&](std::size_t link, std::int64_t version) {
-    const Message message{
-        .type = Type::kGraph, .from = to_version(version), .to = to_version(version)};
+    buffer = std::to_string(version);
+    const Message message{.type = Type::kGraph,
+                          .from = to_version(version),
+                          .to = to_version(version),
+                          .head = buffer};
     return merger.receive(link, message, at(100));
   };
-  EXPECT_EQ(brief(graph(1, 102)), "graph 102-102;");
+  EXPECT_EQ(brief(graph(1, 102)), "");
   const std::vector<Message> shown = graph(0, 101);
-  EXPECT_EQ(brief(shown), "graph 100-100;graph 101-101;");
+  EXPECT_EQ(brief(shown), "graph 100-100;graph 101-101;graph 102-102;");
+  EXPECT_EQ(shown.at(2).head, "102");
   EXPECT_EQ(encode(shown.at(0)), R"({"type":"graph","version":100,"not_kept":true})");
 }
 

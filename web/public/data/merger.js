@@ -36,8 +36,11 @@ export class Merger {
   /** @type {Link[]} */
   #links = [];
   #lastResult = 0;
-  /** @type {number[]} The results that were shown without their graphs, oldest first. */
-  #awaited = [];
+  /**
+   * The results that were shown without their graphs, and the graphs that await earlier ones.
+   * @type {Map<number, Graph | null>}
+   */
+  #awaited = new Map();
   #staleReason = "";
   #heard;
   #trustedUntil;
@@ -59,7 +62,7 @@ export class Merger {
 
   /** What a new connection passes as `graphs_after`, or null if no graph is awaited. */
   get graphsCovered() {
-    return this.#awaited.length > 0 ? this.#awaited[0] - this.#step : null;
+    return this.#awaited.size > 0 ? Math.min(...this.#awaited.keys()) - this.#step : null;
   }
 
   /**
@@ -107,7 +110,8 @@ export class Merger {
       if (message.version > this.covered) shown = this.#take(link, message, now);
     } else if (message.type === "graph") {
       link.graphed = message.version;
-      shown = this.#takeGraph(message, now);
+      const isAwaited = !message.not_kept && this.#awaited.has(message.version);
+      if (isAwaited) this.#awaited.set(message.version, message);
     } else if (message.type === "skipped") {
       const before = this.#skipTo(message.from - this.#step, "changed publisher");
       shown = [...before, ...this.#skipTo(message.to, message.reason)];
@@ -117,7 +121,7 @@ export class Merger {
       link.probing = false;
       this.#offsets = [message.time_ms - link.probed, ...this.#offsets].slice(0, OFFSETS_KEPT);
     }
-    return [...shown, ...this.check(now)];
+    return [...this.#releaseGraphs(link, now), ...shown, ...this.check(now)];
   }
 
   /**
@@ -207,9 +211,8 @@ export class Merger {
     this.#heldUntil = inTransit > STALE_MARGIN_MS ? now + MAX_SILENCE_MS : now;
     this.covered = this.#lastResult = result.version;
     this.#staleReason = "";
-    if (result.graph_pending) this.#awaited.push(result.version);
-    const lost = this.#awaited.length > MAX_AWAITED ? this.#giveUp(this.#awaited[0]) : [];
-    return [...lost, ...skipped, { ...result, age_ms: Math.ceil(age), late: age > LATE_MS }];
+    if (result.graph_pending) this.#awaited.set(result.version, null);
+    return [...skipped, { ...result, age_ms: Math.ceil(age), late: age > LATE_MS }];
   }
 
   /** @param {number} now */
@@ -218,26 +221,21 @@ export class Merger {
   }
 
   /**
-   * Gives up on the earlier graphs that every publisher has passed over.
-   * @param {Graph} graph
+   * Gives up on those that every current publisher has passed over, or without any, the one heard.
+   * @param {Link} heard
    * @param {number} now
    */
-  #takeGraph(graph, now) {
-    const passed = this.#alive(now).map(({ graphed }) => graphed);
-    const lost = this.#giveUp(Math.min(graph.version - (graph.not_kept ? 0 : 1), ...passed));
-    if (graph.not_kept || !this.#awaited.includes(graph.version)) return lost;
-    this.#awaited = this.#awaited.filter((version) => version !== graph.version);
-    return [...lost, graph];
-  }
-
-  /**
-   * @param {number} until
-   * @returns {Graph[]}
-   */
-  #giveUp(until) {
-    const lost = this.#awaited.filter((version) => version <= until);
-    this.#awaited = this.#awaited.slice(lost.length);
-    return lost.map((version) => ({ type: "graph", version, not_kept: true }));
+  #releaseGraphs(heard, now) {
+    const current = this.#alive(now).flatMap((link) => (link.stale ? [] : link.graphed));
+    const passed = current.length > 0 ? Math.min(...current) : heard.graphed;
+    /** @type {Graph[]} */
+    const shown = [];
+    for (const [version, graph] of this.#awaited) {
+      if (!graph && version > passed && this.#awaited.size <= MAX_AWAITED) break;
+      shown.push(graph ?? { type: "graph", version, not_kept: true });
+      this.#awaited.delete(version);
+    }
+    return shown;
   }
 
   /**
