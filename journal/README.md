@@ -720,6 +720,9 @@ Those that are still open are in the README's known issues.
 | [export-breaks-ties-between-logs](bugs/export-breaks-ties-between-logs.md) | An export broke ties between logs otherwise than the cluster had |
 | [failed-reads-in-a-restore](bugs/failed-reads-in-a-restore.md) | A failure to read that passed left one copy, or voided cursors |
 | [fed-file-skipped-list-versions](bugs/fed-file-skipped-list-versions.md) | Lists lost versions of a fed file, and `feed` did not notice |
+| [slow-gateway-clock-revived-access](bugs/slow-gateway-clock-revived-access.md) | One gateway's slow clock undid sign-outs, and let expired tokens work |
+| [revoke-overtaken-by-reinstate](bugs/revoke-overtaken-by-reinstate.md) | A revoked token worked if `reinstate` ran at the same time |
+| [graphs-out-of-order](bugs/graphs-out-of-order.md) | Our clients could give graphs out of order |
 | [restarted-judges-renamed-groups](bugs/restarted-judges-renamed-groups.md) | Restarted judges gave a list's groups new ids |
 | [fed-list-jumped-or-seemed-to](bugs/fed-list-jumped-or-seemed-to.md) | A list view jumped over a fed file's versions, or was said to have |
 | [finish-passed-late-history](bugs/finish-passed-late-history.md) | `finish()` returned though its history had come too late for any result |

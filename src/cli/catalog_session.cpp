@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <functional>
 #include <vector>
 
 #include "base/error.hpp"
@@ -16,6 +17,15 @@ namespace comove::cli {
 namespace {
 
 constexpr std::string_view kName = "command";
+constexpr Duration kMaxClockDoubt = 1min;
+
+bool run_until(SystemEnv& env, const std::function<bool()>& holds) {
+  const Handle waiting = env.every(1ms, [&, until = env.now() + CatalogClient::kPatience] {
+    if (holds() || env.now() > until) env.stop();
+  });
+  env.run();
+  return holds();
+}
 
 Cluster with_node_token(const Cluster& cluster) {
   if (!cluster.credentials.secured()) {
@@ -38,16 +48,20 @@ CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster,
              cluster_.hello(kName, wire::Hello::CLOCK)) {
   const auto is_current = [this] { return catalog_.confirmed_at() && clock_.earliest(); };
   const Handle asking = catalog_.confirm([](bool) {});
-  const Handle waiting = env.every(1ms, [&, until = env.now() + CatalogClient::kPatience] {
-    if (is_current() || env.now() > until) env.stop();
-  });
-  env.run();
-  if (!is_current()) throw Error("most gateways do not answer; `comove status` says why");
+  if (!run_until(env, is_current)) {
+    throw Error("most gateways do not answer; `comove status` says why");
+  }
+}
+
+UnixNanos CatalogSession::await_time() {
+  if (run_until(env_, [this] { return latest() - now() < kMaxClockDoubt; })) return now();
+  throw Error("the clocks of the gateways that answer are {} s apart; set them, or start the rest",
+              (latest() - now()) / 1s);
 }
 
 void CatalogSession::change(wire::CatalogChange change, const std::string& what) {
   const users::Caller who{.name = std::string(users::kNodeFile)};
-  users::attach_audit(env_, change, {now(), kName, who, users::Event::kChange, what});
+  users::attach_audit(env_, change, {clock_.likeliest(), kName, who, users::Event::kChange, what});
   auto verdict = wire::CatalogOutcome::UNKNOWN;
   const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
     verdict = outcome.verdict();

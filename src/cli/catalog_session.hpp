@@ -20,8 +20,11 @@ class CatalogSession {
 
   const Catalog& copy() const { return catalog_.copy(); }
 
-  /// The cluster's time, by which entries expire. This machine's may be wrong.
+  /// Bounds on the cluster's time, by which entries expire. This machine's may be wrong.
   UnixNanos now() const { return clock_.earliest().value(); }
+  UnixNanos latest() const { return clock_.latest().value(); }
+  /// Waits until those are close, which takes most gateways' clocks to agree, and gives the first.
+  UnixNanos await_time();
 
   /// Makes the change, together with the line `what` of the audit trail.
   void change(wire::CatalogChange change, const std::string& what);

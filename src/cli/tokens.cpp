@@ -81,7 +81,8 @@ users::Caller holder_of(const Options& options, UnixNanos now) {
   return holder;
 }
 
-void create(const Options& options, CatalogSession& session, UnixNanos now) {
+void create(const Options& options, CatalogSession& session, UnixNanos /*earliest*/) {
+  const UnixNanos now = session.await_time();
   const users::Caller holder = holder_of(options, now);
   if (std::ranges::count(users::held_tokens(session.copy(), now), holder.token,
                          &users::Caller::token) > 0) {
@@ -120,10 +121,7 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
   std::vector<std::string> ended;
   const std::string user = options.full_user();
   std::vector<users::Caller> holders = users::named_tokens(session.copy(), now);
-  for (users::Caller& held : users::held_tokens(session.copy(), now)) {
-    held.token_key = users::held_key(held);
-    holders.push_back(std::move(held));
-  }
+  for (const users::Caller& held : users::held_tokens(session.copy(), now)) holders.push_back(held);
   for (const users::Caller& holder : holders) {
     if (holder.token != options.name && holder.name != user) continue;
     users::revoke_token(change, holder);
@@ -131,7 +129,7 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
   }
   const bool had_tokens = !ended.empty();
   if (!user.empty() || options.all_sessions) {
-    users::end_sessions(change, user, now);
+    users::end_sessions(change, user, session.latest());
     ended.push_back(user.empty() ? "every session" : "every session of " + user);
   }
   if (ended.empty()) throw Error("there is no token {}; `comove tokens` lists them", options.name);

@@ -41,6 +41,11 @@ std::optional<UnixNanos> ClusterClock::latest() const {
   return UnixNanos{env_.now().time_since_epoch() + median_->high};
 }
 
+UnixNanos ClusterClock::likeliest() const {
+  const UnixNanos own = env_.wall_clock();
+  return std::max(earliest().value_or(own), std::min(own, latest().value_or(own)));
+}
+
 wire::Message ClusterClock::make_probe() const {
   wire::Message message;
   message.mutable_clock_probe()->set_sent_ns(env_.now().time_since_epoch().count());

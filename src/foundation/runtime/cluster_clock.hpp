@@ -25,6 +25,10 @@ class ClusterClock {
   /// Cluster time is at most this. Empty until a majority of the gateways has answered.
   std::optional<UnixNanos> latest() const;
 
+  /// The time between those that is nearest to this machine's. They are far apart if one gateway's
+  /// clock is wrong and another was never heard. It is for showing, and must decide nothing.
+  UnixNanos likeliest() const;
+
  private:
   /// Bounds on a gateway's wall clock minus our monotonic clock.
   struct Offset {

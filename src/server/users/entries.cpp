@@ -43,6 +43,8 @@ void add_ending(wire::CatalogChange& change, const std::string& key, UnixNanos n
   if (std::ranges::count(change.writes(), key, &wire::CatalogEntry::key) > 0) return;
   wire::CatalogEntry& entry = *change.add_writes();
   entry.set_key(key);
+  // There is only one ending of everyone's sessions, so it can stay, and needs no clock.
+  if (key == ended_key("", kAllSessions)) return;
   entry.set_expires_ns(count(now + kMaxSessionLength + kClockMargin));
 }
 
@@ -139,9 +141,11 @@ std::string add_token(wire::CatalogChange& change, Caller holder, const Catalog&
 }
 
 void revoke_token(wire::CatalogChange& change, const Caller& holder) {
-  wire::CatalogEntry& entry = *change.add_writes();
-  entry.set_key(holder.token_key);
-  entry.set_removed(true);
+  for (const std::string& key : {holder.token_key, held_key(holder)}) {
+    wire::CatalogEntry& entry = *change.add_writes();
+    entry.set_key(key);
+    entry.set_removed(true);
+  }
 }
 
 void end_session(wire::CatalogChange& change, const Caller& caller, const Catalog& catalog,

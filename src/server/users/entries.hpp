@@ -14,6 +14,7 @@ namespace comove::users {
 
 inline const std::string kTokenPrefix = "token/";
 inline const std::string kEndedPrefix = "ended/";
+inline const std::string kHeldPrefix = "held/";
 /// Every named token starts so.
 inline constexpr std::string_view kTokenMark = "comove_";
 /// The bound on the name of a user or a team. The id of a view has room for its owner's.
@@ -23,6 +24,8 @@ inline constexpr std::size_t kMaxSignOuts = 4096;
 
 /// It holds a hash, so neither the log nor a backup has the token.
 std::string token_key(std::string_view secret);
+/// Where the token is while a restore holds it.
+inline std::string held_key(const Caller& holder) { return kHeldPrefix + holder.token_key; }
 
 /// A Grant's bytes, and back.
 std::string grant_of(const Caller& caller);
@@ -42,8 +45,10 @@ std::vector<Caller> named_tokens(const Catalog& catalog, UnixNanos now,
 /// Adds a token for `holder` to the change, and returns its secret. Throws Error if its name is
 /// taken.
 std::string add_token(wire::CatalogChange& change, Caller holder, const Catalog& catalog);
+/// It ends the token whether or not that is held by the time that the change is made.
 void revoke_token(wire::CatalogChange& change, const Caller& holder);
 
+/// An ending must outlast its sessions, so in these two `now` is not before the cluster's time.
 void end_session(wire::CatalogChange& change, const Caller& caller, const Catalog& catalog,
                  UnixNanos now);
 /// Ends each session that `name` has begun so far. An empty name means everyone's.

@@ -113,6 +113,4 @@ void reinstate(wire::CatalogChange& change, const HeldShares& held, const Catalo
         view.value() + catalog.find(lists::kHeldSharesPrefix + held.view)->value());
 }
 
-std::string held_key(const Caller& holder) { return kHeldPrefix + holder.token_key; }
-
 }  // namespace comove::users

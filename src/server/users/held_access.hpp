@@ -12,8 +12,6 @@
 
 namespace comove::users {
 
-inline const std::string kHeldPrefix = "held/";
-
 /// Whether `catalog` may still grant what it did before its log was restored.
 bool awaits_hold(const Catalog& catalog, const wire::Lineage& log);
 
@@ -35,8 +33,5 @@ std::vector<HeldShares> held_shares(const Catalog& catalog);
 /// These take what the two above have given.
 void reinstate(wire::CatalogChange& change, const Caller& holder, const Catalog& catalog);
 void reinstate(wire::CatalogChange& change, const HeldShares& held, const Catalog& catalog);
-
-/// Where the token is while it is held.
-std::string held_key(const Caller& holder);
 
 }  // namespace comove::users

@@ -7,7 +7,6 @@
 
 #include "base/error.hpp"
 #include "users/entries.hpp"
-#include "users/held_access.hpp"
 
 namespace comove::users {
 namespace {

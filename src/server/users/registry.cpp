@@ -9,7 +9,6 @@
 #include "base/error.hpp"
 #include "cluster/credentials.hpp"
 #include "users/entries.hpp"
-#include "users/held_access.hpp"
 
 namespace comove::users {
 namespace {
@@ -95,7 +94,8 @@ void Registry::flush_audit(std::function<void()> then) {
 
 Registry::Links& Registry::links() {
   if (!links_) {
-    links_ = std::make_unique<Links>(env_, cluster_.at_site(""), node_, [this] { return now(); });
+    links_ =
+        std::make_unique<Links>(env_, cluster_.at_site(""), node_, [this] { return likeliest(); });
   }
   return *links_;
 }
@@ -111,6 +111,12 @@ void Registry::follow() {
 UnixNanos Registry::now() const {
   return (clock_ ? clock_->earliest() : std::nullopt).value_or(env_.wall_clock());
 }
+
+UnixNanos Registry::latest() const {
+  return (clock_ ? clock_->latest() : std::nullopt).value_or(env_.wall_clock());
+}
+
+UnixNanos Registry::likeliest() const { return clock_ ? clock_->likeliest() : env_.wall_clock(); }
 
 void Registry::ask_for_confirmation() {
   // Earlier ones go on, since a distant gateway may take longer than a period.
@@ -133,6 +139,10 @@ bool Registry::is_in_doubt() const {
 
 Finding Registry::identify(std::string_view secret) const {
   Finding found = keys_.identify(secret, copy(), now());
+  if (found.verdict == Verdict::kValid &&
+      verdict_on(found.caller, copy(), latest()) != Verdict::kValid) {
+    found = {Verdict::kUndecided};
+  }
   found.caller.is_in_doubt = !found.caller.is_unlimited && is_in_doubt();
   if (found.may_be_new && is_in_doubt()) found.verdict = Verdict::kUndecided;
   return found;
@@ -169,7 +179,7 @@ void Registry::end_catching_up() {
 
 bool Registry::confirm(Caller& caller) const {
   caller.is_in_doubt = !caller.is_unlimited && is_in_doubt();
-  return verdict_on(caller, copy(), now()) == Verdict::kValid;
+  return verdict_on(caller, copy(), latest()) == Verdict::kValid;
 }
 
 std::optional<Caller> Registry::with_session(Caller caller, Duration length) const {
@@ -177,6 +187,7 @@ std::optional<Caller> Registry::with_session(Caller caller, Duration length) con
   if (caller.session.empty()) caller.session = random_hex(kSessionBytes);
   date_session(caller, *copy());
   caller.until = std::min(caller.until, now() + length);
+  if (caller.until <= latest()) return std::nullopt;
   caller.rights.erase(Right::kFeed);
   caller.lines.clear();
   return caller;
@@ -188,7 +199,7 @@ void Registry::sign_out(std::span<const Caller> callers, std::function<void(bool
   std::set<std::string_view> sessions;
   for (const Caller& caller : callers) {
     if (!sessions.insert(caller.session).second) continue;
-    end_session(change, caller, catalog.copy(), now());
+    end_session(change, caller, catalog.copy(), latest());
     audit_in(change, caller, Event::kSignOut, "");
   }
   const auto slot = sign_outs_.emplace(sign_outs_.end());
@@ -237,7 +248,7 @@ void Registry::audit(const Caller& caller, Event event, std::string_view what,
 void Registry::audit_in(wire::CatalogChange& change, const Caller& caller, Event event,
                         std::string_view what) const {
   if (!cluster_.credentials.secured()) return;
-  attach_audit(env_, change, {now(), node_, caller, event, what});
+  attach_audit(env_, change, {likeliest(), node_, caller, event, what});
 }
 
 }  // namespace comove::users

@@ -44,7 +44,7 @@ class Registry {
   /// sessions. Until it has both, it can check only token files.
   void follow();
   bool is_in_doubt() const;
-  /// The cluster's time, or this machine's until that is known.
+  /// At most the cluster's time, or this machine's until that is known.
   UnixNanos now() const;
 
   Finding identify(std::string_view secret) const;
@@ -97,6 +97,9 @@ class Registry {
   };
 
   Links& links();
+  /// As ClusterClock's, or this machine's time until those are known.
+  UnixNanos latest() const;
+  UnixNanos likeliest() const;
   /// It blocks. With no lines it removes the file.
   bool write_audit_file(const std::string& unsent) const;
   void clear_audit_file_once_sent();

@@ -278,6 +278,50 @@ TEST(Users, AnEndingEndsJustTheEarlierSessionsWhateverAPublishersClockSays) {
   }
 }
 
+/// Starts a registry that hears one right clock and one that is off by `error`. The leader has all.
+users::Registry& start_between_two_clocks(Firm& firm, Duration error) {
+  std::vector<std::string> followers;
+  for (const NodeSpec* gateway : firm.cluster.with_role(RoleKind::kGateway)) {
+    if (gateway->address.host != firm.leader()) followers.push_back(gateway->address.host);
+  }
+  firm.world.machine(followers.at(0)).conditions.clock_error = error;
+  firm.world.run_for(1s);
+  firm.world.network().cut("p", followers.at(1));
+  users::Registry& registry = firm.start_registry("p");
+  firm.world.run_for(1s);
+  return registry;
+}
+
+TEST(Users, OneSlowClockLetsNoExpiredSessionWorkAndUndoesNoSignOut) {
+  Firm firm(1);
+  const auto& other = firm.start_registry("q");
+  firm.world.run_for(1s);
+  const users::Caller brief = other.with_session(kAnn, 1s).value();
+  const users::Caller lasting = other.with_session(kAnn, 1h).value();
+  auto& registry = start_between_two_clocks(firm, -240h);
+  const auto verdict = [](const users::Registry& at, const users::Caller& caller) {
+    return at.identify(at.keys().ticket(caller)).verdict;
+  };
+  EXPECT_EQ(verdict(registry, brief), users::Verdict::kUndecided);
+  users::Caller streaming = brief;
+  EXPECT_FALSE(registry.confirm(streaming));
+  EXPECT_EQ(verdict(registry, lasting), users::Verdict::kValid);
+  EXPECT_FALSE(registry.with_session(kAnn, 1h)) << "it would have expired already";
+
+  registry.sign_out({&lasting, 1}, [](bool is_done) { EXPECT_TRUE(is_done); });
+  firm.world.run_for(1s);
+  firm.create("any", {});
+  firm.world.run_for(1s);
+  EXPECT_EQ(verdict(other, lasting), users::Verdict::kEnded);
+  EXPECT_NE(firm.trail().find(R"("time":"2027-01-15)"), std::string::npos) << firm.trail();
+}
+
+TEST(Users, OneFastClockLengthensNoSession) {
+  Firm firm(1);
+  const auto& registry = start_between_two_clocks(firm, 1h);
+  EXPECT_LE(registry.with_session(kAnn, 2h).value().until, firm.world.true_time() + 2h + 1s);
+}
+
 TEST(Users, ATokenHoldsAtADistantNodeAsSoonAsItIsMade) {
   Firm firm(1);
   firm.world.network().conditions.distance = [](const std::string& from, const std::string& to) {
