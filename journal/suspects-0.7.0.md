@@ -168,7 +168,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | Fewer planted groups are shown in a crash | No failure | That run's checker found none missed that was due. The guess that larger groups outrank them was not tested. |
 | Two checkouts built different release programs | Unknown | The two programs were not kept. It costs only a repeated test. |
 | A test of a growing row skips itself | The skip is right. | Its writer is the test's own loop. If that stalls for over 1.5 s, the file really has stopped growing, so the test's premise is gone. It skips on that measured gap alone, whatever `feed` did. |
-| "Names probe, which had passed it or ended", for which CI refused the shelved work | Three causes, each made to happen. That run's own record is gone, so which one struck is unknown. | The system was wrong in [two](bugs/230-231-a-site-holds-a-version.md), and the checker in [the third](bugs/checker-site-stands-still.md). |
+| "Names probe, which had passed it or ended", for which CI refused the shelved work | Four causes, each made to happen. That run's own record is gone, so which one struck is unknown. | The system was wrong in [two](bugs/230-231-a-site-holds-a-version.md), and the checker in [the third](bugs/checker-site-stands-still.md) and [the fourth](bugs/checker-overlooked-the-sites-seal.md). |
 | Two seeds passed over a gap in history | The log was wrong. | [The entry](bugs/seed-721224-gap-over-kept-history.md) |
 | "Timely or marked" failed beside a saturated machine | Made to happen; the checker was wrong. The old runs' records are gone. | [The entry](bugs/checker-blames-a-stalled-screen.md); `test_checker_on_stalls.py` |
 | The `zones` campaign failed three runs of four | Made to happen by starvation, which needs no fault. Not fixed, and no test of its own. | On two shared cores 0.6.0 missed the limit in 8 of 13 scenarios, and 0.7.0 in 9, with six skips; both kept every promise. With every fault replaced by a sleep, 0.6.0 still missed in 2, and its gateways' main threads waited for a core 4 to 13 times as long as they ran. On four cores 0.6.0 missed in 4 and 0.7.0, with list views added and on other cores, in 9. The machine itself paused for 7 and 73 s in the last three runs; the scenarios that this hit are not counted, and those runs showed false ages at the first pause. |

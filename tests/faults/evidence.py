@@ -17,6 +17,7 @@ from urllib.parse import urlencode
 import numpy as np
 import pandas as pd
 
+from faults import site_seals
 from faults.comparisons import split_rows
 from faults.eras import rules_of
 from faults.line import SECOND, SYMBOL_PREFIX
@@ -48,6 +49,7 @@ def collect(target, folder, note, settings, views, load, desk=None):
             jobs.append(askers.submit(note_history, target, note, view, span, settings))
         for job in jobs:
             job.result()
+    site_seals.collect(target, note)
 
 
 def collect_summaries(target, note, view, newest):

@@ -95,8 +95,7 @@ class Line:
             opening = False
             while True:
                 async with asyncio.timeout(SILENCE_S):
-                    size = int.from_bytes(await reader.readexactly(4), "little")
-                    message = dict(wire.fields(await reader.readexactly(size)))
+                    message = await wire.receive(reader)
                 for kind, body in wire.fields(message.get(wire.FEED, b"")):
                     opening = self._on_message(writer, kind, body, opening)
         finally:

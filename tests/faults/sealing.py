@@ -50,10 +50,16 @@ class Sealing:
         self._grace_ns = settings["grace_ms"] * 10**6
         self._max_wait_s = settings["max_wait_ms"] / 1000
         self._seals, self._runs = _seals(record), _runs(record)
+        self._given_up_at = {
+            (line, version): seal["sealed"]
+            for seal in record.events["site seal"] for line in seal["missing"]
+            for version in self._seals if seal["previous"] < version <= seal["version"]
+        }
 
     def breaches(self):
         yield from self._quotes_follow_the_cuts()
         yield from self._seals_wait()
+        yield from self._sites_wait()
         yield from self._late_load_is_named()
         for symbol, run in self._runs.items():
             yield from self._quotes_count_when_due(symbol, run)
@@ -63,6 +69,10 @@ class Sealing:
 
     def _due(self, stamp_ns):
         return (stamp_ns // (self._step * SECOND) + 1) * self._step
+
+    def _sealed_at(self, line, version, seal):
+        """When the version was closed to the line: by its site, if that went on without it."""
+        return min(seal.at, self._given_up_at.get((line, version), math.inf))
 
     def _is_cut_off(self, line, at):
         """A site that is cut off acknowledges quotes of which the main log knows nothing."""
@@ -111,18 +121,29 @@ class Sealing:
             if seal and set(result["missing_lines"]) != seal.missing:
                 yield f"{result['version']}: the results differ in their missing lines"
 
+    def _sites_wait(self):
+        """A site waits for a line as the main log does, unless that has sealed the version."""
+        for (line, version), at in self._given_up_at.items():
+            is_first = (line, version - self._step) not in self._given_up_at
+            earliest = min(version + self._max_wait_s, self._seals[version].at)
+            if is_first and version - self._step in self._seals and (
+                at < earliest - self._tolerance_s and not self._record.is_lost(version, at)
+            ):
+                yield f"{version} was sealed without {line} at {at:.3f}, before {earliest:.3f}"
+
     def _progress_is_waited_for(self, run):
         for version, seal in self._seals.items():
             was_missing = run.line in self._seals.get(version - self._step, seal).missing
             if run.line not in seal.missing or was_missing or self._is_cut_off(run.line, seal.at):
                 continue
-            before = seal.at - self._tolerance_s
+            at = self._sealed_at(run.line, version, seal)
+            before = at - self._tolerance_s
             moves = any(
                 before - PROGRESS_S < quote.sent and quote.acked < before
                 and quote.acked - quote.stamp_ns / SECOND < LONGEST_WAIT_S
                 for quote in run.quotes
             )
-            if moves and seal.at < version + LONGEST_WAIT_S - self._tolerance_s:
+            if moves and at < version + LONGEST_WAIT_S - self._tolerance_s:
                 yield f"{version} did not wait for {run.line}, which was making progress"
 
     def _late_load_is_named(self):
@@ -141,7 +162,7 @@ class Sealing:
         for quote in run.quotes:
             due, name = self._due(quote.stamp_ns), f"{symbol} at {quote.stamp_ns}"
             missed = self._missed(due, quote.version)
-            sealed = max([due, *(seal.at for _, seal in missed)])
+            sealed = max([due, *(self._sealed_at(run.line, *each) for each in missed)])
             if quote.version > due and quote.acked < sealed - self._tolerance_s:
                 is_unheard = self._is_cut_off(run.line, sealed) or (
                     missed and all(self._stands_still(run, seal) for _, seal in missed)
@@ -185,7 +206,7 @@ class Sealing:
     def _had_passed(self, run, version, seal):
         if self._is_cut_off(run.line, seal.at) or self._stands_still(run, seal):
             return False
-        before = seal.at - self._tolerance_s
+        before = self._sealed_at(run.line, version, seal) - self._tolerance_s
         return run.ended < before or any(
             quote.acked < before and self._passes(quote.stamp_ns, version) for quote in run.quotes
         )

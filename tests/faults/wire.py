@@ -60,6 +60,11 @@ def frame(message):
     return len(body).to_bytes(4, "little") + body
 
 
+async def receive(reader):
+    size = int.from_bytes(await reader.readexactly(4), "little")
+    return dict(fields(await reader.readexactly(size)))
+
+
 def hello(target, purpose, token_key, protocol=1):
     token = target.credential(token_key).encode()
     fields = {1: protocol, 2: target.id.encode(), 3: b"recorder", 4: purpose, 5: token}
