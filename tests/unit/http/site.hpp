@@ -66,6 +66,17 @@ class Site {
 
   Publisher& publisher() { return nodes_[0]->publisher; }
 
+  /// The streams that are open at both publishers.
+  std::size_t screens() const {
+    std::size_t sum = 0;
+    for (const auto& node : nodes_) {
+      wire::NodeStatus status;
+      node->publisher.describe(status);
+      sum += std::stoul(status.detail());
+    }
+    return sum;
+  }
+
   bool has_heard(std::size_t number) const {
     return nodes_[number]->publisher.outlook().settings() &&
            nodes_[number]->publisher.outlook().has_quorum();

@@ -45,9 +45,13 @@ TEST_P(StreamTest, AClientGetsEveryVersionWhileThePublishersRestartInTurn) {
 }
 
 TEST_P(StreamTest, ACrowdReceivesEveryWindow) {
-  Version decided;
+  Version decided = site.now();
+  site.log.decide(decided);
+  // A screen starts at the newest result, so one that connected late would be owed no earlier one.
+  bool have_joined = false;
   const Handle feed = site.env.every(10ms, [&] {
-    if (site.now() > decided) site.log.decide(decided = site.now());
+    have_joined = have_joined || site.screens() >= 50 * links;
+    if (have_joined && site.now() > decided) site.log.decide(decided += 1s);
   });
   const crowd::Options options{
       .screens = 50, .links = links, .threads = 2, .warm_up = 1s, .duration = 1s};
