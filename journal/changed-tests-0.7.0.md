@@ -8,6 +8,7 @@ Its own additions of list views, tokens and splits to the campaigns, the fuzzers
 
 | Test | Change | Verdict |
 |---|---|---|
+| `test_it_does_not_start_in_an_hour_that_comes_twice` | Its control, 00:59 and 01:30, required [the guess that misplaced rows](bugs/follower-silent-through-an-hour.md). Both inputs gained a row that steps back, and the stored times are now checked. | Not yet checked by a second reader |
 | `SiteAbsence.ABacklogThatWaitsAtItsSiteIsNamed` | Replaced by `ABacklogForSealedVersionsDoesNotWaitAtItsSite` | Required, since a site now holds no version that the main log has sealed. Stricter: the same workload, with the exact missing lines, a bound on time, and the exact late lines. |
 | The sites' audit | A late last part after a timely first one is named, and not counted. | Required by `sites.md`. Each window must name the line, and the count must still be exact. |
 | `excuse_test.cpp` | Rewritten for [pledges](pledges.md) | Each test of safety has a successor, and the sabotage still loses an entry. `TheyDoNotCountUntilAllTheRestKnow...` tested a recall, which no longer exists. `NorWithOneWhoseWithdrawalHasReachedNobody` is its like. |
@@ -50,6 +51,7 @@ Other models, who had written none of these, read them.
 | Tests that left `tests/bugs` | They lost their marks. | As strict or stricter. The restore onto five now runs only with its command killed at each call. |
 | `list_book_test.cpp`, `engine_test.cpp` | Former definitions | Required, and stricter |
 | `crowded_listener_test.cpp` | It goes by the order of answers. | Required, and as exact. It is **narrower**, as it has no real TCP or thread. `test_order_of_callers.py` has both. |
+| `IdToken.NamesNobodyByAnEmailAddressThatItDoesNotCallVerified` | Replaced by two. An address without the claim is admitted, as in 0.6.0, and one that either claim denies is refused. | It demanded [a regression](bugs/unverified-email-was-admitted.md). Not yet read by another. |
 
 ## Changed in 0.6.0, and doubted since
 

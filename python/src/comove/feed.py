@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterable, Sized
 from types import TracebackType
 
+from comove.clock import steady_now
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
 from comove.late_history import require_versions
@@ -77,7 +78,6 @@ class Feed:
         self._is_refused = False
         self._lone_cursor = [0]  # Gets the serial of the last that came without quotes.
         self._whole = whole
-        self._history_ns: list[int] = []  # Its oldest and newest time.
         self._awaited = AwaitedResults(whole) if every_version else None
         self._loop = Loop()
         self._task = self._loop.create_task(self._line.run())
@@ -252,9 +252,12 @@ class Feed:
         finally:
             self.close()
         if self._awaited:
+            if not self._outbox.sent and (floor_ns := self._line.first_receipt.floor.time_ns):
+                # An earlier run may have been killed while it waited here.
+                self._awaited.note([floor_ns], False, self._outbox.receipt.step_s)
             self._awaited.wait(self._outbox.receipt.step_s)
             if self._outbox.receipt.late:
-                require_versions(self._whole, self._history_ns, self._outbox.receipt.step_s)
+                require_versions(self._whole, self._awaited.history())
         return self.totals()
 
     def close(self) -> None:
@@ -376,18 +379,16 @@ class Feed:
                 raise Error(failure)
             with self._inbox.hold():
                 has_rung = bell.acquire(timeout=max(self._patience_s, 0))
-                self._line.pulse.note_held(time.monotonic())
+                self._line.pulse.note_held(steady_now())
             if not has_rung:
                 raise Error(f"no acknowledgement in {self._patience_s} s: {self._line.trouble}")
 
     # The rest run on the feed's thread.
 
     def _note_quotes(self, given_ns: list[int] | None, numbers: list[int] | None) -> None:
-        if self._awaited and given_ns and not self._outbox.marks.live:
-            self._history_ns = [min(self._history_ns + given_ns), max(self._history_ns + given_ns)]
         if self._outbox.twin and numbers:
             self._outbox.twin.add(numbers)
-        self._line.pulse.note_quotes(time.monotonic(), Basis.SOURCE if given_ns else Basis.CLOCK)
+        self._line.pulse.note_quotes(steady_now(), Basis.SOURCE if given_ns else Basis.CLOCK)
         if self._awaited and given_ns:
             self._awaited.note(given_ns, not self._outbox.marks.live, self._outbox.receipt.step_s)
 
