@@ -11,6 +11,9 @@
  * 6. The holder of a seat counts for nothing from the entry on that takes its vote.
  * 7. A gate outside the circle does without one peer, if both holders vouch for that one's pledge.
  * 8. A leader that is free again counts no acknowledgement that an outsider sent while it was bound.
+ * 9. A gate needs no leader if a majority that is past the gate has left its highest term. A
+ *    replica may have left a term only in memory, so every gate takes that over from its peers.
+ *    The code calls the next term a fence.
  *
  * Each name in an #ifdef breaks one of them, or the gate itself.
  *
@@ -30,6 +33,10 @@
 /* After this many, an election is still checked, but the run does not go on from it. */
 #ifndef ELECTIONS
 #define ELECTIONS 0
+#endif
+/* Whether a replica may leave its term for one that has no leader. */
+#ifndef LEAVING
+#define LEAVING 0
 #endif
 #define ENTRIES (APPENDS + ELECTIONS)
 
@@ -81,6 +88,7 @@ byte acks[SEATS]; /* Of a leader's last entry, until that is committed. */
 byte late[SEATS]; /* Those that are on their way to it until it is free. */
 #endif
 byte leaders = 0;
+byte left = 0; /* These are beyond their `term`, and follow its leader no more. */
 byte gated = 0; /* These have an old or empty disk, and may answer as if they had nothing. */
 byte fresh = 0; /* A new holder of its seat. It is gated too, but is no disk that has lost data. */
 
@@ -93,7 +101,7 @@ Pledge copies[PLEDGERS * 3];
 
 /* The arguments of a step. They are 0 between steps. */
 byte self, set, old;
-hidden byte i, best, highest, fits, holders, vouchers, absent, is_spoken_for;
+hidden byte i, best, highest, fits, holders, vouchers, absent, is_spoken_for, beyond;
 
 inline append(new_votes) {
   made++;
@@ -127,6 +135,7 @@ inline wipe(who) {
   step_down(who);
   last[who] = 0;
   term[who] = 0;
+  left = left & ~(1 << who);
   set_free(who);
   for (i : 0 .. PLEDGERS - 1) {
     if
@@ -136,7 +145,8 @@ inline wipe(who) {
   }
 }
 
-/* Of `set`: the furthest log, beside the one that `best` starts as, and the highest term. */
+/* Of `set`: the furthest log, beside the one that `best` starts as, the highest term, and
+ * who has left that. */
 inline survey() {
   highest = term_of[best];
   for (i : 0 .. SEATS - 1) {
@@ -147,11 +157,14 @@ inline survey() {
     :: else
     fi
   }
+  beyond = 0;
+  for (i : 0 .. SEATS - 1) { beyond = beyond | (has(set & left, i) && term[i] == highest) << i }
 }
 
 inline take_office() {
   elections++;
   newest_term = made + 1;
+  left = left & ~set;
   for (i : 0 .. SEATS - 1) {
     if
     :: has(set, i) -> term[i] = newest_term; step_down(i)
@@ -181,6 +194,7 @@ inline elect() {
 inline follow() {
   step_down(self);
   term[self] = term[old];
+  left = left & ~(1 << self);
   last[self] = last[old];
   acks[old] = (acks[old] == 0 -> 0 : acks[old] | 1 << self & counted_by(old));
 #ifdef LATE_ACK_IS_COUNTED
@@ -250,6 +264,9 @@ inline admit() {
 #else
   term[self] = highest;
 #endif
+#ifndef LEAVING_IS_NOT_PASSED_ON
+  left = left | (beyond != 0) << self;
+#endif
   if
   :: holders != 0 && within(set & CIRCLE, holders | 1 << self) -> take_up_the_pledge()
   :: else
@@ -278,8 +295,11 @@ inline pass_gate() {
   ask_the_circle(absent);
   is_spoken_for = !has(CIRCLE, self) && set == (ALL & ~(1 << absent)) && size(vouchers) >= SPEAKERS;
   ask_the_circle(self);
-  /* A majority of peers that are past the gate, one of them their leader. */
-  fits = false;
+  /* A majority of peers that are past the gate, and have left their term or include its leader. */
+#ifdef TERM_NEED_NOT_BE_LEFT
+  beyond = set & ~gated;
+#endif
+  fits = size(beyond & voters(best)) >= MAJORITY;
   for (i : 0 .. SEATS - 1) {
     fits = fits || (has(set & leaders, i) && term[i] == highest &&
                     size(set & ~gated & voters(last[i])) >= MAJORITY)
@@ -352,8 +372,10 @@ init {
       :: !has(gated, self) ->
         select (old : 0 .. SEATS - 1);
         if
-        :: old != self && has(leaders, old) && term[old] >= term[self] && may_follow(self, old) ->
+        :: old != self && has(leaders, old) && term[old] >= term[self] + has(left, self) && may_follow(self, old) ->
           d_step { follow() }
+        :: LEAVING && gated != 0 && term[old] >= term[self] ->
+          d_step { step_down(self); term[self] = term[old]; left = left | 1 << self }
         :: else
         fi
       :: !has(gated | leaders, self) ->

@@ -6,6 +6,7 @@
  * A. Three sound voters that hear each other commit, unless one of them is in the manual's wait.
  * B. If three are all that is left and they hear each other, any of them could restart.
  * C. If one of those three then dies, and the other two boot and are heard, their gates open.
+ * D. So does the gate of one that hears two sound voters, and a third whose disk is full.
  *
  * The rules, each of which a name in an #ifdef breaks:
  *
@@ -14,6 +15,7 @@
  * 3. Each withdraws once it, or one of the others that it hears, finds a fourth sound.
  * 4. Either of the others can release it.
  * 5. The two that hold a pledge answer for its maker at the gates of the rest.
+ * 6. Three voters that are past the gate, and elect nobody, leave their term for a gate that asks.
  */
 
 #ifndef FAULTS
@@ -92,6 +94,9 @@ inline test_for_majority() {
 inline test_gate(who) {
   exists = hears(who) == ALL ||
            (size(holders[who] & able(who)) == 2 && within(holders[who], circle[who]));
+#ifndef NOBODY_LEAVES_A_TERM
+  exists = exists || size(hears(who) & votes & ~gated & ~(1 << who)) >= 3;
+#endif
 #ifndef NOBODY_SPEAKS_FOR_THE_SILENT
   for (j : 0 .. 4) {
     exists = exists || ((hears(who) | 1 << j) == ALL && size(holders[j] & able(who) & ~(1 << who)) == 2)
@@ -188,7 +193,9 @@ inline check() {
   stands_in = true;
   for (one : 0 .. 4) {
     stands_in = stands_in && !(has(gated & ~survivors, one) && size(survivors & down) == 1 &&
-                               size(hears(one)) == 4 && size(survivors & able(one)) == 2)
+                               size(hears(one)) == 4 && size(survivors & able(one)) == 2);
+    stands_in = stands_in && !(has(gated, one) && size(able(one)) == 2 &&
+                               (hears(one) & votes & ~gated & filled) != 0)
   }
   assert(stands_in);
 

@@ -31,6 +31,7 @@ def violation(folder, model, words):
     "PLEDGERS=2",
     "APPENDS=2 REPLACED=1",
     "APPENDS=2 REPLACED=3",
+    "LEAVING",
 ])
 def test_no_committed_entry_is_lost(tmp_path, words):
     assert violation(tmp_path, "gate.pml", words) is None
@@ -50,6 +51,8 @@ def test_no_committed_entry_is_lost(tmp_path, words):
     ("ANYBODY_MAY_BE_SILENT", LOST_ENTRY),
     ("ONE_SPEAKS_FOR_THE_SILENT", LOST_ENTRY),
     ("LATE_ACK_IS_COUNTED", LOST_ENTRY),
+    ("TERM_NEED_NOT_BE_LEFT", LOST_ENTRY),
+    ("LEAVING_IS_NOT_PASSED_ON LEAVING", LOST_ENTRY),
 ])
 def test_each_rule_is_needed(tmp_path, words, harm):
     assert harm in violation(tmp_path, "gate.pml", words)
@@ -69,6 +72,7 @@ def test_the_log_goes_on(tmp_path):
     ("FULL_DISK_IS_SOUND", UNSAFE_RESTART),
     ("ONLY_AMONG_FIVE_VOTERS", UNSAFE_RESTART),
     ("NOBODY_SPEAKS_FOR_THE_SILENT", SHUT_GATE),
+    ("NOBODY_LEAVES_A_TERM", SHUT_GATE),
 ])
 def test_each_rule_of_progress_is_needed(tmp_path, words, harm):
     assert harm in violation(tmp_path, "progress.pml", words)

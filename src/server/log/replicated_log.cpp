@@ -212,6 +212,7 @@ class Log final : public ReplicatedLog {
             .leading = told_reign_.has_value(),
             .leader = member_.leader(),
             .is_heard = member_.is_heard(),
+            .awaits_release = member_.awaits_release(),
             .voters = store_.members().names(store_.members().voters()),
             .unheard = store_.members().names(member_.unheard()),
             .excused = store_.members().names(member_.excused()),

@@ -132,6 +132,8 @@ struct Status {
   std::optional<std::size_t> leader;  ///< Its rank.
   /// False if that leader says that nothing from this replica reaches it.
   bool is_heard = true;
+  /// Replicas have been excused and are back, but this one cannot yet work with all the others.
+  bool awaits_release = false;
   /// Those that vote, those from which nothing has lately come, and those without which this
   /// replica could restart.
   std::vector<std::string> voters;

@@ -2,6 +2,8 @@
 // never produce them.
 #include <gtest/gtest.h>
 
+#include <gmock/gmock.h>
+
 #include "sim/log/scripted.hpp"
 
 namespace comove::log {
@@ -214,6 +216,70 @@ TEST_P(GateOfFive, ACandidateDoesNotCountAVoteThatWasLost) {
   EXPECT_FALSE(await([&] { return cluster.status(candidate).leader == candidate; }));
 }
 
+/// The leader counts on an entry that one follower has lost, and stands still. The other three
+/// elect nobody, since one of them cannot store a vote.
+struct Fenced : GateOfFive {
+  Fenced() {
+    store_and_forget(forgetful);
+    cluster.machine(leader).pause(kPause);
+    cluster.disk(failing).faults.syncs_fail = true;
+  }
+
+  void TearDown() override {
+    cluster.disk(failing).faults = {};
+    GateOfFive::TearDown();
+  }
+
+  /// It wakes before another has been elected, and sends its entry to one follower.
+  void wake_the_leader() {
+    for (const std::size_t rank : {forgetful, failing, follower(3)}) separate(leader, rank);
+    starved.clear();
+    run_for(kPause);
+  }
+
+  void forbid_elections() {
+    drop = [](std::size_t, std::size_t, const Message& m) { return m.has_vote_request(); };
+  }
+
+  static constexpr Duration kPause = 3s;
+  const std::size_t forgetful = follower(0);
+  const std::size_t failing = follower(1);
+};
+
+TEST_P(Fenced, OneThatRestartsStandsInForTheFailingDisk) {
+  cluster.machine(leader).lose_power();
+  starved.clear();
+  EXPECT_TRUE(opens(forgetful, 2s));
+  cluster.load_period = 5ms;
+  EXPECT_TRUE(cluster.commits(20, 3s));
+}
+
+TEST_P(Fenced, TheOldLeaderCommitsNothingWithTheLostAcknowledgement) {
+  forbid_elections();
+  ASSERT_TRUE(opens(forgetful, 2s));
+  wake_the_leader();
+  EXPECT_LT(cluster.status(leader).committed, entry);
+}
+
+/// The checkers must object, so the log is not healed afterwards.
+struct FencedSabotage : Fenced {
+  void TearDown() override {}
+};
+
+TEST_P(FencedSabotage, AnEntryIsLostIfThePeersOnlySayThatTheyHaveLeftTheTerm) {
+  forbid_elections();
+  const std::uint64_t fence = cluster.status(failing).term + 1;
+  cluster.tamper = [&, inner = cluster.tamper](std::size_t from, std::size_t to, Message& m) {
+    if (m.has_answer()) m.mutable_answer()->set_fence(fence);
+    return inner(from, to, m);
+  };
+  ASSERT_TRUE(opens(forgetful, 2s));
+  wake_the_leader();
+  EXPECT_THAT(cluster.violation(), testing::HasSubstr("disks"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Fenced, testing::Range(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, FencedSabotage, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, GateOfThree, testing::Range(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, GateOfFive, testing::Range(1, 9));
 

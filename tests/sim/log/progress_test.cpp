@@ -41,6 +41,7 @@ class Siege {
       note_circles();
       if (!survives_a_restart()) return "a restart stops the log" + describe();
       if (makes_swaps && !survives_a_swap()) return "two that boot do not stand in" + describe();
+      if (makes_lone_boots && !survives_a_lone_boot()) return "a lone boot waits" + describe();
     }
     mend_all();
     calm();
@@ -53,6 +54,8 @@ class Siege {
   /// In a swap one of such three dies, and the other two boot.
   bool makes_swaps = false;
   int swaps = 0;
+  /// In one of these a replica boots while a second is dead, and a third has a full disk.
+  bool makes_lone_boots = false;
 
  private:
   static Config make_config() {
@@ -238,6 +241,29 @@ class Siege {
     return true;
   }
 
+  bool survives_a_lone_boot() {
+    mend_all();
+    calm();
+    note_circles();
+    if (newcomer_) return true;
+    const std::size_t booting = random_.below(kSeats);
+    const std::size_t stride = 1 + random_.below(kSeats - 1);
+    const std::size_t dead = (booting + stride) % kSeats;
+    // The full disk must not be left with the only copy of an entry.
+    set_room((dead + stride) % kSeats, false);
+    cluster.world().run_for(cluster.world().between(1s, 2s));
+    spdlog::info("siege: r{} dies, and r{} boots", machine(dead), machine(booting));
+    set_power(only(booting) | only(dead), false);
+    if (random_.chance(0.5)) cluster.replace_disk(machine(booting), {});
+    cluster.world().run_for(cluster.world().between(0s, 3s));
+    set_power(only(booting), true);
+    calm();
+    if (!cluster.commits(3, kPatience)) return false;
+    calm();
+    note_circles();
+    return true;
+  }
+
   bool survives_a_restart() {
     const std::size_t seat = random_.below(kSeats);
     if (!is_one_of_the_last_three(seat)) return true;
@@ -296,6 +322,14 @@ TEST_P(RandomSieges, TwoThatBootStandInForOneOfTheLastThree) {
   EXPECT_EQ(siege.run(), "");
   EXPECT_EQ(siege.cluster.violation(), "");
   RecordProperty("swaps", siege.swaps);
+}
+
+TEST_P(RandomSieges, OneThatBootsStandsInForAFullDisk) {
+  SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}", GetParam()));
+  Siege siege(GetParam());
+  siege.makes_lone_boots = true;
+  EXPECT_EQ(siege.run(), "");
+  EXPECT_EQ(siege.cluster.violation(), "");
 }
 
 /// The first stop in a few seeds, if every answer is changed by `lie`.

@@ -38,6 +38,12 @@ bool is_any_excused(LogCluster& cluster) {
       cluster.members(), [&](std::size_t rank) { return !cluster.status(rank).excused.empty(); });
 }
 
+bool is_any_unreleased(LogCluster& cluster) {
+  return is_any_excused(cluster) || std::ranges::any_of(cluster.members(), [&](std::size_t rank) {
+           return cluster.status(rank).awaits_release;
+         });
+}
+
 /// Does harm at random, but never more than the log promises to survive: a minority of disks has
 /// lost data at any one time, and one replica's sealed files rot. With `thins`, a disk is
 /// harmed only while no other replica is still copying its history.
@@ -379,7 +385,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
     for (; tries < 100 && !is_sound(); ++tries) cluster.world().run_for(200ms);
     ASSERT_LT(tries, 100) << "r" << rank << " is never repaired" << describe(cluster);
   }
-  ASSERT_TRUE(cluster.world().run_until([&] { return !is_any_excused(cluster); }, 5s));
+  ASSERT_TRUE(cluster.world().run_until([&] { return !is_any_unreleased(cluster); }, 5s));
   if (variant.has_zones) testing::Test::RecordProperty("excuses", vandal.excuses);
   for (std::size_t down = 0; down < cluster.members().size() / 2; ++down) {
     cluster.machine(cluster.settle()).lose_power();

@@ -109,6 +109,57 @@ TEST(Gate, DoesWithoutOnePeerIfBothHoldersOfItsPledgeVouchInTheirSecondAnswers) 
   EXPECT_EQ(gate.floor(), (Position{4, 13}));
 }
 
+/// Three of four peers have answered in term 4, and none of them leads.
+struct LeaderlessGate : testing::Test {
+  LeaderlessGate() { hear({1, 2, 3}, 0); }
+
+  /// One round of answers.
+  void hear(std::initializer_list<std::size_t> peers, Term fence, bool is_changing = false) {
+    ++round;
+    for (const std::size_t peer : peers) {
+      wire::LogAnswer said = answer(round, Standing::kFollower, 4, 10 + peer);
+      said.set_fence(fence);
+      said.set_is_changing(is_changing);
+      gate.hear(peer, said, round + 1);
+    }
+  }
+
+  const Membership members{kFive};
+  Gate gate{members, 0};
+  std::uint64_t round = 0;
+};
+
+TEST_F(LeaderlessGate, HasAFloorOnceAMajorityWasFencedAtOneMoment) {
+  EXPECT_EQ(gate.wanted_fence(), 5U);
+  hear({1}, 5);
+  hear({1}, 5);
+  hear({2, 3}, 5);
+  hear({2, 3}, 5);
+  EXPECT_EQ(gate.floor(), std::nullopt);
+  gate.forget(1);
+  hear({1}, 5);
+  EXPECT_EQ(gate.floor(), std::nullopt);
+  hear({1, 2, 3}, 5);
+  EXPECT_EQ(gate.floor(), (Position{4, 13}));
+  EXPECT_EQ(gate.wanted_fence(), 0U);
+}
+
+TEST_F(LeaderlessGate, TrustsNoFenceThatLetsTheHighestTermGoOn) {
+  for (int times = 0; times < 3; ++times) hear({1, 2, 3}, 4);
+  EXPECT_EQ(gate.floor(), std::nullopt);
+}
+
+TEST_F(LeaderlessGate, NorOneDuringAChangeOfMembership) {
+  for (int times = 0; times < 3; ++times) hear({1, 2, 3}, 5, true);
+  EXPECT_EQ(gate.floor(), std::nullopt);
+}
+
+TEST_F(LeaderlessGate, TakesOverAFenceThatIsOnNoDisk) {
+  hear({1}, 5);
+  EXPECT_EQ(gate.term(), 5U);
+  EXPECT_EQ(gate.fence(), 5U);
+}
+
 TEST(Ballot, CountsOnlyVotesThatWereHeldAtOnce) {
   Ballot ballot(5);
   ballot.add_vote(7, 1, 10);

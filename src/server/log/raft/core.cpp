@@ -271,6 +271,18 @@ void Core::receive(std::size_t peer, const wire::LogInvitation& invitation) {
   send_all(deliver(peer, message));
 }
 
+void Core::advance_to(Term term) {
+  if (term <= this->term()) return;
+  // libraft takes a term only from a message. This is from a candidate that it must refuse.
+  raft_message message{.type = RAFT_REQUEST_VOTE};
+  message.request_vote = {.version = kVoteVersion,
+                          .term = term,
+                          .candidate_id = id_of(config_.rank),
+                          .disrupt_leader = true};
+  deliver(config_.rank, message);
+  invariant(this->term() == term && store_.vote().voted_for == 0, "libraft takes a later term");
+}
+
 void Core::flushed() {
   if (store_.is_resetting()) {
     return;

@@ -50,6 +50,9 @@ class Core {
   void receive(std::size_t peer, const wire::LogVote& vote);
   void receive(std::size_t peer, const wire::LogInvitation& invitation);
 
+  /// Moves on to `term` with no vote in it, unless this replica has got that far.
+  void advance_to(Term term);
+
   /// Takes note of what the Store has put on disk.
   void flushed();
 

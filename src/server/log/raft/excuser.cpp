@@ -44,9 +44,25 @@ void Excuser::review(bool stores, bool is_gated, std::uint64_t next_round) {
   }
 }
 
-void Excuser::fill(wire::LogAnswer& answer) const {
+void Excuser::fill(std::size_t asker, wire::LogAnswer& answer, bool leads) const {
   answer.set_sound(sound_.to_ulong());
   answer.set_has_zones(has_zones_);
+  // The pledge of one that is down is never withdrawn.
+  answer.set_excuses(pledges_.leave_out(asker, sound_) || (leads && !pledges_.company()[asker]));
+}
+
+bool Excuser::awaits_release(std::optional<std::size_t> leader) const {
+  if (leader == config_.rank) return false;
+  // A pledge may be made just as the rest return, and at first only its maker knows of it.
+  const Voters uninformed = pledges_.vouched_circle().any() ? Voters{} : ~pledges_.company();
+  for (std::size_t rank = 0; rank < members_.seats(); ++rank) {
+    const wire::LogAnswer* answer = health_.recent(rank);
+    if (answer != nullptr && (answer->excuses() || uninformed[rank])) return true;
+  }
+  // One that was cut off hears the leader before it hears that it was excused meanwhile.
+  const bool may_be_excused = has_zones_ && members_.voters().count() > kCircleSize && leader &&
+                              health_.has_been_out_of_touch(*leader, config_.excuse_after);
+  return may_be_excused || pledges_.awaits_release();
 }
 
 /// With three voters or fewer, or with four sound ones, the gate has another way.

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "log/raft/peer_health.hpp"
@@ -30,7 +31,13 @@ class Excuser {
   /// poll.
   void review(bool stores, bool is_gated, std::uint64_t next_round);
 
-  void fill(wire::LogAnswer& answer) const;
+  void fill(std::size_t asker, wire::LogAnswer& answer, bool leads) const;
+
+  /// Whether a pledge may still keep this replica and another from working together. An outsider
+  /// says so until the pledge is withdrawn, and its maker from then until it is released. A
+  /// leader leaves it all to the outsiders, since a log whose leader is not ready counts as
+  /// stopped.
+  bool awaits_release(std::optional<std::size_t> leader) const;
 
   /// Whether anybody may be excused.
   bool has_zones() const { return has_zones_; }

@@ -41,7 +41,8 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
   from.is_empty = answer.is_refilling();
   from.is_voteless = answer.voteless();
   from.round = answer.round();
-  term_ = std::max(term_, answer.term());
+  raise_fence(answer.fence());
+  term_ = std::max({term_, answer.term(), fence_});
   if (voters_[peer] && !answer.gated() && !from.ungated_term) from.ungated_term = answer.term();
   if (answer.leader() && is_current(answer.term())) lower_floor(stored);
   from.stored = stored;
@@ -51,6 +52,15 @@ bool Gate::hear(std::size_t peer, const wire::LogAnswer& answer, std::uint64_t n
   std::ranges::copy(answer.vouched_circles() | std::views::take(wire::kMaxSeats),
                     from.vouched_circles.begin());
   ask_circle(from.vouches_in);
+  // A change that is half made here may be committed elsewhere, and followed by others.
+  const bool is_witness =
+      voters_[peer] && !answer.gated() && !answer.voteless() && !answer.is_changing();
+  if (is_witness && answer.fence() != 0 && is_current(answer.fence() - 1)) {
+    from.fenced_from = from.fenced_from.value_or(next_round);
+    ask_fenced(answer.round());
+  } else {
+    from.fenced_from.reset();
+  }
 
   for (std::size_t absent = 0; absent < peers_.size(); ++absent) {
     if (absent != rank_) ask_all_but(absent, next_round);
@@ -95,6 +105,23 @@ void Gate::ask_circle(Voters circle) {
   lower_floor(furthest);
 }
 
+void Gate::ask_fenced(std::uint64_t round) {
+  std::size_t fenced = 0;
+  Position furthest = kOrigin;
+  for (const Peer& peer : peers_) {
+    if (!peer.fenced_from || *peer.fenced_from > round || peer.round < round) continue;
+    ++fenced;
+    furthest = std::max(furthest, peer.end);
+  }
+  if (fenced > voters_.count() / 2) lower_floor(furthest);
+}
+
+Term Gate::wanted_fence() const {
+  Term highest = 0;
+  for (const Peer& peer : peers_) highest = std::max(highest, peer.ungated_term.value_or(0));
+  return !floor_ && is_current(highest) ? highest + 1 : 0;
+}
+
 /// Nobody could be elected if the floor were set by a peer that cannot stand.
 Position Gate::furthest_without(std::size_t absent) const {
   Position position = kOrigin;
@@ -132,6 +159,7 @@ Term Gate::first_term(Term stored, std::uint64_t lot) const {
 void Gate::forget(std::size_t peer) {
   peers_[peer].heard = false;
   peers_[peer].vouches_in.reset();
+  peers_[peer].fenced_from.reset();
   second_rounds_ = {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -15,7 +16,7 @@ namespace comove::log {
 /// a term, which it adopts before it takes any part, and a floor. Until its own disk reaches the
 /// floor it does not stand, and votes for nobody below it.
 ///
-/// Any of four kinds of evidence gives a floor:
+/// Any of five kinds of evidence gives a floor:
 /// - Answers from a majority of ungated replicas, and from the leader of their highest term. That
 ///   leader holds every committed entry, and answers only once its disk has all that we once
 ///   acknowledged to it.
@@ -27,6 +28,10 @@ namespace comove::log {
 /// - The second kind without one peer, if the two that hold that one's pledge vouch for it in their
 ///   second answers. They have all that it has promised, or that it counts on us for. Only one may
 ///   be left out, so that we hear a holder of any pledge of our own.
+/// - The first kind without a leader, if at one moment that majority was behind a *fence*: a term
+///   above their highest, below which they take no part. No leader that counts on us for a lost
+///   entry can then commit more than they have. A fence is kept in memory, so that a replica whose
+///   disk is full can take one. So every gate takes over its peers' fences.
 ///
 /// The second holds only while most voters have their disks. If more than half are empty or hold
 /// another log, there is no floor, and the log waits for a person to restore it.
@@ -56,6 +61,12 @@ class Gate {
   /// Empty until there is evidence enough. Later evidence can lower it, so that a peer that loses
   /// its disk does not leave us waiting for an entry that nobody has.
   const std::optional<Position>& floor() const { return floor_; }
+
+  /// The fence that would give a floor, or 0 if there is a floor or too few have answered.
+  Term wanted_fence() const;
+  /// This replica's own, or 0. Its term must be raised to that before it takes any further part.
+  Term fence() const { return fence_; }
+  void raise_fence(Term fence) { fence_ = std::max(fence_, fence); }
 
   /// By their last answers.
   bool are_most_empty() const;
@@ -87,9 +98,13 @@ class Gate {
     std::array<Voters, wire::kMaxSeats> vouched_circles;
     /// From its first answer as an ungated replica.
     std::optional<Term> ungated_term;
+    /// The first round that was sent after it had been seen behind a fence that is high enough.
+    std::optional<std::uint64_t> fenced_from;
   };
 
   void ask_circle(Voters circle);
+  /// Of those that were behind their fences when the poll of that round was sent.
+  void ask_fenced(std::uint64_t round);
   /// `absent` is the peer that is left out, or this replica if none is. Returns true if the last of
   /// the first answers has just come.
   bool ask_all_but(std::size_t absent, std::uint64_t next_round);
@@ -105,6 +120,7 @@ class Gate {
   Voters voters_;
   bool is_vouched_for_ = false;
   Term term_ = 0;
+  Term fence_ = 0;
   /// By who is left out: the round from which answers are second ones.
   std::array<std::optional<std::uint64_t>, wire::kMaxSeats> second_rounds_;
   std::optional<Position> floor_;

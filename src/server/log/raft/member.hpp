@@ -114,6 +114,7 @@ class Member {
   bool is_heard() const { return !leader() || health_.is_heard_by(*leader()); }
   Voters unheard() const { return health_.unheard(); }
   Voters excused() const;
+  bool awaits_release() const { return excuser_.awaits_release(leader()); }
 
   const wire::LogAnswer& last_answer(std::size_t peer) const { return health_.last(peer); }
 
@@ -237,6 +238,8 @@ class Member {
   /// Waits here, with its sender, until the entries that came before it are on disk.
   std::optional<std::pair<std::size_t, wire::LogInvitation>> invitation_;
   std::uint64_t ticks_ = 0;
+  /// For how many of them the gate has wanted a fence.
+  std::uint64_t ticks_without_fence_ = 0;
   Instant last_tick_;
   bool can_apply_ = false;
   std::optional<Index> known_committed_;

@@ -78,6 +78,13 @@ const wire::LogAnswer* PeerHealth::recent(std::size_t peer) const {
   return is_recent ? &from.answer : nullptr;
 }
 
+bool PeerHealth::has_been_out_of_touch(std::size_t peer, Duration length) const {
+  const Peer& from = peers_[peer];
+  if (!from.heard_at) return true;
+  const Instant asked_at = *from.heard_at - from.round_trips.back();
+  return env_.now() - asked_at >= config_.election_timeout * kSilentTimeouts + length;
+}
+
 Duration PeerHealth::majority_round_trip(Case which) const {
   std::vector<Duration> times{Duration{}};
   for (std::size_t peer = 0; peer < peers_.size(); ++peer) {

@@ -32,6 +32,9 @@ class PeerHealth {
   /// The same however old it is. It is empty if there was none.
   const wire::LogAnswer& last(std::size_t peer) const { return peers_[peer].answer; }
 
+  /// Whether the peer may have taken this replica for silent for that long, since it last answered.
+  bool has_been_out_of_touch(std::size_t peer, Duration length) const;
+
   /// The peers from which nothing at all has come for a while, not even behind a backlog.
   Voters unheard() const;
   /// False if the peer has last said that of this replica.

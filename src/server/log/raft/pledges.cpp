@@ -32,6 +32,14 @@ Voters Pledges::company() const {
   return company;
 }
 
+bool Pledges::leave_out(std::size_t peer, Voters pledgers) const {
+  for (std::size_t rank = 0; rank < held_.size(); ++rank) {
+    const Voters circle = circle_of(held_[rank]);
+    if (pledgers[rank] && circle.any() && !circle[peer]) return true;
+  }
+  return !company()[peer] && !awaits_release();
+}
+
 void Pledges::make(Voters circle) {
   invariant(!is_bound(), "a replica has one pledge at a time");
   invariant(circle[rank_] && circle.count() == kCircleSize, "a pledge is made to two others");
