@@ -742,7 +742,8 @@ Those that are still open are in the README's known issues.
 | [list-said-excused-too-soon](bugs/list-said-excused-too-soon.md) | `gateways list` said "excused" before a survivor could fail |
 | [newcomer-takes-replacements-for-a-move](bugs/newcomer-takes-replacements-for-a-move.md) | A newcomer's old folder took replacements for a move |
 | [one-token-took-every-seat](bugs/one-token-took-every-seat.md) | One named token could shut the others out of a gateway |
-| [pledge-outlasts-ready](bugs/pledge-outlasts-ready.md) | A pledge outlasts `ready` (open) |
+| [pledge-outlasts-ready](bugs/pledge-outlasts-ready.md) | A pledge outlasted `ready` |
+| [lone-boot-beside-a-full-disk](bugs/lone-boot-beside-a-full-disk.md) | A gateway that booted beside a dead one and a full disk stayed gated |
 | [repeated-create-failed-after-the-upgrade](bugs/repeated-create-failed-after-the-upgrade.md) | A repeated `views create` failed after the upgrade |
 | [second-loss-went-unreported](bugs/second-loss-went-unreported.md) | After one lossy restore, a later loss went unreported |
 | [refill-leaves-out-the-shelf](bugs/refill-leaves-out-the-shelf.md) | A refill leaves out the quotes before a hole (open) |

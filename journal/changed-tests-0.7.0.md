@@ -12,6 +12,7 @@ Its own additions of list views, tokens and splits to the campaigns, the fuzzers
 | `SiteAbsence.ABacklogThatWaitsAtItsSiteIsNamed` | Replaced by `ABacklogForSealedVersionsDoesNotWaitAtItsSite` | Required, since a site now holds no version that the main log has sealed. Stricter: the same workload, with the exact missing lines, a bound on time, and the exact late lines. |
 | The sites' audit | A late last part after a timely first one is named, and not counted. | Required by `sites.md`. Each window must name the line, and the count must still be exact. |
 | `excuse_test.cpp` | Rewritten for [pledges](pledges.md) | Each test of safety has a successor, and the sabotage still loses an entry. `TheyDoNotCountUntilAllTheRestKnow...` tested a recall, which no longer exists. `NorWithOneWhoseWithdrawalHasReachedNobody` is its like. |
+| The end of each run in `random_faults_test.cpp`, and `TheyStandInForTwoTheMomentThatAllAreReady` | Before they kill two gateways, both also wait until none `awaits_release`, as `ready` [now does](bugs/pledge-outlasts-ready.md). The second lets the held withdrawal go if not all are ready in 2 s. | By its author, and not yet by a second reader: faults, seeds and limits are unchanged, and readiness must come within them. |
 | The log's audit | It counts the disks of excused gateways again. | Required: an excuse is no longer in the roster, and they may stand in. It proves less about the mechanism, but the checks for a lost entry and for a gate that opens without a majority are unchanged. |
 | The Spin model | Pledges, replacements and progress | 14 mutants where there were 5. The two runs with three seats went, as three never excuse. The run with both an entry and an election now takes 4 minutes, so it is no longer in the tests. We repeated it, with no fault in 4,750,742 states, before the rule for a zone that reboots was added. |
 | `RandomZones` | It ends when nobody is excused, where it read the roster. | The same demand |

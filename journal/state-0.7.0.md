@@ -17,8 +17,7 @@ These have a fix left to try:
 | A pause that no monotonic clock counts | `test_unseen_pause.py` | Ask the time again when the wall clock jumps. |
 | A loopback cluster's `pass` follows from its id | `test_derived_pass.py` | [The entry](bugs/pass-follows-from-the-id.md) |
 | `finish()` passes a history whose middle was late | `test_awaited_results.py` | [The entry](bugs/finish-passed-late-history.md) |
-| A pledge outlasts `ready`; seed 70794 with zones | `TheyAreYetToStandInForTwoTheMomentThatTheyHaveRejoined` | [The entry](bugs/pledge-outlasts-ready.md) |
-| A lone returning gateway beside a full disk | `Excused.OneThatBootsAloneIsYetToStandInForAFullDisk` | [The entry](bugs/rebooted-zone-waits.md) names a draft of the model. |
+| A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
 | Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |
 
 Every batch of testers found new bugs, and several came with a fix. They were thickest in stated splits, lists of symbols, restores with lost entries, and disks that fail for a while.

@@ -30,8 +30,5 @@ A gateway had pledged to just those two, and had heard nothing from the second s
 **What still waits.**
 
 - If the survivor died before it had pledged, no rule can help. The other two see the same if it was only cut off from them, and committed with the zone, which then lost its disks.
-- If one gateway of the zone boots, the other stays dead, and the three elect nobody because a disk is full, the log waits for room or for the fifth.
-  The silent one may have led, and may hold a lost acknowledgement. A rule would have to know who led the three's last term, and was not tried.
-  `OneThatBootsAloneIsYetToStandInForAFullDisk` is expected to fail.
 
-A rule for the wait beside a full disk was drafted in the Spin model, in commit 8f54ddaf: a gate needs no leader if a majority has left its highest term. It was not built, so the model is without it again.
+The wait of one gateway that boots beside a full disk was [fixed later](lone-boot-beside-a-full-disk.md), as was [seed 70794](pledge-outlasts-ready.md).

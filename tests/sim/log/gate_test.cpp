@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/log/scripted.hpp"
 
@@ -214,6 +215,21 @@ TEST_P(GateOfFive, ACandidateDoesNotCountAVoteThatWasLost) {
     return from == candidate && to != late;
   };
   EXPECT_FALSE(await([&] { return cluster.status(candidate).leader == candidate; }));
+}
+
+/// A known issue, so it is expected to fail.
+TEST_P(GateOfFive, IsYetToTakeEntriesFromAFailingDiskThatCannotLead) {
+  starved = {follower(1), follower(2), follower(3)};
+  cluster.append(leader);
+  run_for(30ms);
+  cluster.disk(follower(0)).faults.syncs_fail = true;
+  cluster.machine(leader).lose_power();
+  restart_from(follower(1), cluster.disk(follower(1)).durable_image());
+  run_for(20ms);  // The entry may still be on its way.
+  starved.clear();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens(follower(1), 5s)), "opens");
+  cluster.disk(follower(0)).faults = {};
+  EXPECT_TRUE(opens(follower(1), 10s));
 }
 
 /// The leader counts on an entry that one follower has lost, and stands still. The other three
