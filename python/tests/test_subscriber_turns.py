@@ -95,7 +95,7 @@ def test_a_graph_is_given_up_once_every_publisher_has_passed_over_it():
     groups = [(link, result(VERSION + n, graph_pending=True)) for n in range(3) for link in (0, 1)]
     shown = tracked(*groups, (1, graph(VERSION + 2)), (0, graph(VERSION + 1)))
     assert [(each.version - VERSION, each.not_kept) for each in shown[3:]] == [
-        (2, False), (0, True), (1, False)]
+        (0, True), (1, False), (2, False)]
 
 
 def test_a_graph_is_given_up_once_no_publisher_can_hold_it():
