@@ -12,5 +12,6 @@ The campaign can do the same when it restores the main log, which is then behind
 That seal is held to the main log's rules: it must wait `max_wait_ms`, and for a line that makes progress. Until now only the main log's seal was.
 
 **A first attempt** inferred the site's seal from a run that opened after the close. A second reader, a model, found that too wide.
+The reader of this form found that it bounded only the first seal without the line. Later ones must not precede their close.
 
-**Test.** `tests/faults/test_checker_on_site_seals.py`. Its three false records fail.
+**Test.** `tests/faults/test_checker_on_site_seals.py`. Its four false records fail.

@@ -124,11 +124,10 @@ class Sealing:
     def _sites_wait(self):
         """A site waits for a line as the main log does, unless that has sealed the version."""
         for (line, version), at in self._given_up_at.items():
-            is_first = (line, version - self._step) not in self._given_up_at
-            earliest = min(version + self._max_wait_s, self._seals[version].at)
-            if is_first and version - self._step in self._seals and (
-                at < earliest - self._tolerance_s and not self._record.is_lost(version, at)
-            ):
+            before = version - self._step
+            is_first = before in self._seals and (line, before) not in self._given_up_at
+            earliest = min(version + (self._max_wait_s if is_first else 0), self._seals[version].at)
+            if at < earliest - self._tolerance_s and not self._record.is_lost(version, at):
                 yield f"{version} was sealed without {line} at {at:.3f}, before {earliest:.3f}"
 
     def _progress_is_waited_for(self, run):

@@ -57,10 +57,11 @@ def test_a_line_that_returns_between_the_two_seals_is_rightly_named(recorded):
     (lambda _: {"missing": []}, "names probe, which had passed it"),
     (lambda version: {"sealed": version + 600}, "names probe, which had passed it"),
     (lambda version: {"sealed": version + 0.1}, "was sealed without probe"),
+    (lambda version: {"sealed": version - 0.1, "previous": 0}, "was sealed without probe"),
 ])
 def test_only_a_seal_that_waited_for_it_in_vain_excuses_that(recorded, change, breach):
     folder, version = recorded
     record = Record(folder)
     seal = next(seal for seal in record.events["site seal"] if seal["version"] == version)
-    record.events["site seal"] = [seal | change(version) | {"previous": version - 1}]
+    record.events["site seal"] = [seal | {"previous": version - 1} | change(version)]
     assert breach in "\n".join(blames(record, version))
