@@ -41,7 +41,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | N2: `overdue_lines` or `silent_lines` may stand for `missing_lines` | Not a bug | The result names the line. A stalled source and a quiet market look alike, so it cannot say more. `Stall.ItsLineIsNamedInEveryStep` |
 | N16: a line with only a backlog is overdue, not missing | Not a bug | It is still named. `AfterABacklog`; `test_a_delayed_feed_is_named_before_its_first_bar_after_a_backlog` |
 | N17: a late last part makes all of a site's version count as late | Fixed | [Entry](bugs/site-version-in-parts-counted-once.md); `NoTimelyQuoteCountsAsLateWithTheLastPart` |
-| N17: replay's `quiet` omits names without a slot | Not tried | |
+| N17: replay's `quiet` omits names without a slot | Fixed up to 6 MiB of names in a seal | [Entry](bugs/many-quiet-names-went-unsaid.md). `Slots.ThatAReplayGivesAreQuietByTheSealsAsByTheBook` and `test_a_longer_window_does_not_call_quoted_names_quiet` pass. Beyond that bound nothing was run |
 | N8: lines cannot move between logs | Not a bug | The other log refuses the line and says why. `LineOwners`, `RandomFiles`; `test_a_feed_goes_to_a_new_site_under_a_new_name` |
 | N8: `feed` does not resend rows that the old log of a line moved by 0.5.0 has lost | Not a bug | The loss of a log is outside the promises, and `feed` calls the rows left out, not stored. `test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from` |
 | A main log without room refuses a site's prices | Not a bug | The site keeps the quotes, and results name the lines. `PricesThatTheMainLogRefusesNameTheirLine` |
@@ -53,7 +53,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A change of leader beside quiet lines doubles a wait | Fixed | [Entry](bugs/fixesM-4-election-beside-a-quiet-line.md); `BriefElection.DoesNotDoubleItBesideAQuietLine` |
 | A live line waits 35 s behind a fed file whose results do not come | Not a bug | It is the manual's wait for `every_version`, and it ends. `Paced.ALiveLineGoesOnWithoutResultsThatDoNotCome` |
 | After about 100,000 names of lines, new ones are refused | Not a bug | It is a stated bound, and no cursor is dropped. `NoCursorIsDroppedAndNewNamesAreRefusedAtTheirBound` |
-| A site that cannot reach the main log's leader is cut off | Not tried | Only a cut from all gateways was run, which loses nothing: `ASiteThatIsCutOffGoesOnAndRejoins` |
+| A site that cannot reach the main log's leader is cut off | Not a bug | It is a stated limit. In the simulator every version named the site and its line, no quote was lost, and another leader ended the cut: `ASiteThatReachesOnlyFollowersIsNamedAndLosesNothing` |
 | A line in mid-move at the upgrade from 0.5.0 is refused everywhere | Not brought about again; no fix | In one try with a build of 0.5.0, the new log refused the line and `retire` worked, so the old one seems not to have given it up. By the record it is a refusal, with no loss |
 | A skip of 33 versions as `not kept` covered one with no graph | Not reproduced | In two resumes from about 90 versions back, 25 without a graph were skipped as `no graph`, and `not kept` covered only 3 that history had whole |
 | Steps over 1 s, trading time and list views through restores with sites | Not a bug | At 2 s in trading time, one restore of the main log and one of a site: 93 market and list results equal their replay, streams are in order, and no quote is late |

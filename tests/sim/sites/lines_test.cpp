@@ -139,6 +139,27 @@ TEST(Sites, ASiteThatIsCutOffGoesOnAndRejoins) {
   EXPECT_EQ(reported, late.at("east"));
 }
 
+TEST(Sites, ASiteThatReachesOnlyFollowersIsNamedAndLosesNothing) {
+  SiteWorld sites(7);
+  start_lines(sites);
+  sites.run_to_next_close(-30ms);
+  const Version hit = sites.now() + 1s;
+  const std::string leader = sites.leader("");
+  for (const std::string& host : sites.hosts("east")) {
+    sites.world.network().cut(host, leader);
+    sites.world.network().cut(leader, host);
+  }
+  sites.world.run_for(20s);
+  EXPECT_THAT(sites.status(sites.leader("east")).detail(), testing::HasSubstr("CUT OFF"));
+  expect_timely(sites, hit, hit + 18s, 1s, {"east", "site.east"});
+
+  sites.world.machine(leader).kill();
+  sites.world.run_for(8s);
+  expect_timely(sites, sites.now() - 3s, sites.now() - 1s, 1s);
+  sites.world.machine(leader).reboot();
+  EXPECT_THAT(expect_promises(sites), ElementsAre(Key("east")));
+}
+
 TEST(Sites, SilentAndLateLinesAreNamed) {
   SiteWorld sites(8);
   SiteProducer& quiet = sites.produce("east-2");

@@ -35,7 +35,9 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   wire::NodeStatus status;
   gateway_.describe(status);
   wire::SeatReport report = log_.report();
-  report.set_ready(status.ready());
+  // A change of gateways concerns only their own log.
+  report.set_ready(status.ready() ||
+                   (status.state() == kNotLinked && !log_.status().copying_history));
   report.set_obstacle(obstacle);
   *report.mutable_excused() = status.excused();
   return report;

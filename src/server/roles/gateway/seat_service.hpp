@@ -8,6 +8,9 @@
 
 namespace comove {
 
+/// The state of a gateway that has caught up with its log, but whose site takes no quotes.
+inline constexpr const char* kNotLinked = "not linked";
+
 /// Serves `comove gateways`. Each SeatRequest gets one SeatReport, and nothing is remembered
 /// between them: the caller repeats its request until the roster shows the change.
 class SeatService {

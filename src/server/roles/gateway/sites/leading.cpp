@@ -65,6 +65,10 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
     wire::SiteLine& each = *lines.add_lines();
     each.set_name(name);
     each.set_ended(line.ended());
+    if (const TwinRun* twins = ledger.twins().find(name, line.run())) {
+      each.set_twin_run(line.run());
+      each.set_twins_reached_ns(count(twins->reached()));
+    }
     lines.set_backlog_ns(std::max(lines.backlog_ns(), line.timing().backlog_ns()));
     each.set_unquoted(!line.ended() && (line.through() == 0 || line.reached_ns() == 0));
     if (each.unquoted()) each.set_quoted_ns(line.quoted_ns());

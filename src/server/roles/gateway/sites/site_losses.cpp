@@ -34,6 +34,25 @@ void note_lost_lines(wire::SiteState& site, const wire::SitePart& part) {
   lost.erase(std::remove_if(lost.begin(), lost.end(), is_found), lost.end());
 }
 
+/// The main log keeps the prices of twins, but a restored site may have forgotten their holes. If
+/// it has forgotten their run, it cannot tell either what they skip when they return.
+void note_forgotten_twins(wire::LineState& line, const wire::SitePart& part) {
+  const wire::SiteLines& before = line.site().lines();
+  for (const wire::LineHole& hole : before.holes()) {
+    add_loss(line, hole.line(), to_time(hole.from_ns()), to_time(hole.until_ns()));
+  }
+  for (const wire::SiteLine& each : before.lines()) {
+    const auto has_run = [&](const wire::SiteLine& now) {
+      return now.name() == each.name() && now.twin_run() == each.twin_run() && !now.unquoted() &&
+             now.twins_reached_ns() != 0;
+    };
+    if (each.twins_reached_ns() == 0 || std::ranges::any_of(part.lines().lines(), has_run))
+      continue;
+    const UnixNanos reached = to_time(each.twins_reached_ns());
+    add_loss(line, each.name(), reached, reached);
+  }
+}
+
 }  // namespace
 
 void add_loss(wire::LineState& line, const std::string& name, UnixNanos from, UnixNanos until) {
@@ -73,6 +92,7 @@ void note_losses(wire::LineState& line, const wire::SitePart& part) {
     if (from < since)
       add_loss(line, hole.line(), from, std::min(to_time(hole.until_ns()), since - 1ns));
   }
+  if (part.behind() > site.behind()) note_forgotten_twins(line, part);
   note_lost_lines(*line.mutable_site(), part);
 }
 
