@@ -49,7 +49,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | 95 acknowledged quotes counted late while a site's disks were full | Not a bug | A site that cannot store a seal passes no price up, as when it is cut off. Its line is named, and each quote counts later. `QuotesWhoseSealItCannotStoreAreNamedAndCountLater`. The manual named only the cut, and now names this too |
 | The main log knows nothing of a site's wait for declared lines or twins | Fixed | [230 and 231](bugs/230-231-a-site-holds-a-version.md); `SiteHolds`, `Outage`, `Rounds`. A site's twin, 150 ms behind, filled a loss before each of 24 closes, and no quote was late |
 | A site that awaits a recovering line loses its prompt lines for 30 s | Does not show since 230 and 231 | A recovery of 20 s makes no quote late: `ALongRecoveryCostsNoPromptLineItsQuotes` |
-| After an outage, a tiny line catches up first and the busy one counts late | Fixed | [232](bugs/232-idle-ends-a-recovery.md); `Recovery`, `ALongResendAfterAnOutageIsNotSealedOut`. Not tried again at that load |
+| After an outage, a tiny line catches up first and the busy one counts late | Fixed | [232](bugs/232-idle-ends-a-recovery.md); `Recovery`, `ALongResendAfterAnOutageIsNotSealedOut`. At 300,000 quotes a second, with three of five gateways paused for 3 s, no quote was late in three runs. Not tried at the campaign's own load |
 | A change of leader beside quiet lines doubles a wait | Fixed | [Entry](bugs/fixesM-4-election-beside-a-quiet-line.md); `BriefElection.DoesNotDoubleItBesideAQuietLine` |
 | A live line waits 35 s behind a fed file whose results do not come | Not a bug | It is the manual's wait for `every_version`, and it ends. `Paced.ALiveLineGoesOnWithoutResultsThatDoNotCome` |
 | After about 100,000 names of lines, new ones are refused | Not a bug | It is a stated bound, and no cursor is dropped. `NoCursorIsDroppedAndNewNamesAreRefusedAtTheirBound` |

@@ -27,11 +27,15 @@ The main log's *round* and the site's *serial* are that proof. Both are logged, 
 | Order the claims by Raft terms | Terms go back at a restore. |
 | A site never forgets a name that it was told | A line that a restored main log has lost would then be refused by both. |
 
+A model that tested the fix found two faults. A site forgot another's names on the word of a main log that knew that other only from its file, so such word now clears no names.
+And a running line that a restored site had lost could not be retired while an overlapping site was away. The main log now keeps that name for the site, which needs no consent for it.
+
 **Cost.** After a restore, a line that the backup lacks waits for the other logs. If a site never returns, that takes `retire site.NAME --gone`.
-A new or changed list takes a further round trip, and sites that change at once are admitted one after another. `LineClaims` has six more fields.
+A new or changed list takes a further round trip, and sites that change at once are admitted one after another. `LineClaims` has seven more fields.
 A main log whose file lists a site refuses that site's names even before it has run.
 
-**Left open.** A main log cannot wait for a site that neither its backup nor its file knows: it looks like a cluster without sites. Nor does a log know what
+**Left open.** A main log cannot wait for a site that neither its backup nor its file knows: it looks like a cluster without sites. A site that only the file knows looks like one that never ran,
+so a line that it took under an earlier list is not kept for it. Nor does a log know what
 an abandoned later backup holds, which was not run.
 
 **Tests.** `StaleOwners` and the seeded `RandomRestores` in `tests/sim/sites/stale_owners_test.cpp`, where `ASiteThatNeitherBackupNorFileKnowsIsYetToKeepItsLines` is expected to fail;

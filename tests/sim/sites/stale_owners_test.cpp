@@ -123,6 +123,53 @@ TEST_F(StaleOwners, TheClusterFileSpeaksForASiteThatTheMainLogHasNoRecordOf) {
   expect_refused("west-1", "", "site west");
 }
 
+TEST_F(StaleOwners, ThatFileMakesNoSiteForgetTheOthersLines) {
+  give_lines("west", {"east-1"});
+  ASSERT_TRUE(takes("east-1", "west"));
+  give_lines("west", {"west", "west-*"});
+  start_without_west();
+  give_lines("east", {"east", "east-*"});
+  expect_refused("east-1", "east", "another log");
+}
+
+/// A known issue, so it is expected to fail.
+TEST_F(StaleOwners, ThatFileIsYetToKeepALineOfAnEarlierList) {
+  give_lines("west", {"nyse"});
+  ASSERT_TRUE(takes("nyse", "west"));
+  give_lines("west", {"west", "west-*"});
+  start_without_west();
+  offer("nyse", "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(split_lines(), IsEmpty()), "nyse");
+}
+
+TEST_F(StaleOwners, ALineThatARestoredSiteHasLostWaitsForNoOtherSite) {
+  give_lines("west", {"*"});
+  sites.produce("home");
+  ASSERT_TRUE(takes("east", "east"));
+  const SiteWorld::Backup backup = sites.back_up("east");
+  sites.produce("east-1");
+  sites.world.run_for(4s);
+  sites.cut_off("west");
+  restore("east", backup);
+  sites.world.run_for(5s);
+  sites.retire("east-1");
+  EXPECT_TRUE(takes("east-1", "east"));
+}
+
+TEST_F(StaleOwners, NoOtherLogTakesThatLine) {
+  ASSERT_TRUE(takes("east", "east"));
+  const SiteWorld::Backup backup = sites.back_up("east");
+  sites.produce("east-1");
+  sites.world.run_for(4s);
+  sites.cut_off("east");
+  give_lines("east", {"east"});
+  restore("east", backup);
+  heal();
+  expect_refused("east-1", "", "site east");
+  give_lines("west", {"east-1"});
+  expect_refused("east-1", "west", "another log");
+}
+
 TEST_F(StaleOwners, NobodyWaitsForAListedSiteThatNeverRan) {
   start_without_west();
   give_lines("east", {"*"});

@@ -133,7 +133,8 @@ LineWatch::State LineWatch::classify(const wire::LineState& line, const wire::Se
   if (line.ended()) return State::kEnded;
   // A source that is behind for good never catches up. Its history is over once it is idle, or its
   // producer says so and it has stopped gaining: a pipe of history can run dry for a moment too.
-  if (is_backfilling(line) && !idle_ && (!line.timing().live() || is_gaining_)) {
+  if (is_backfilling(line) && !idle_ && (!line.timing().live() || is_gaining_) &&
+      (!retires_ || moves_ > 0)) {
     return State::kBackfilling;
   }
   if (is_untried(line) && now < tried_since_ + kStallPatience) return State::kStarting;

@@ -59,6 +59,8 @@ class LineWatch {
   /// Until when the gateway may have kept the line from being heard.
   Instant held_until() const { return held_until_; }
 
+  /// The run has opened as history only to stay silent. It is no backfill unless it moves.
+  void note_retiring() { retires_ = true; }
   /// Another run has the line, so this watch follows none.
   void note_replaced() { run_ = 0; }
   /// This run has replaced that one. If that was never heard, its patience is not given anew, or a
@@ -122,6 +124,7 @@ class LineWatch {
   std::size_t holds_ =
       0;  ///< Since it was last heard, or the greatest number while it has no link.
   bool is_opened_ = false;
+  bool retires_ = false;
   bool is_said_timely_ = false;  ///< These two since the last move.
   bool is_beside_timely_ = false;
   Mark mark_;

@@ -259,11 +259,13 @@ LineWatch& Sealer::watch(const wire::LineState& line, const wire::Settings& sett
       return name != line.name() && other.state() != State::kAwaited &&
              other.state() != State::kEnded && now < other.heard_at() + kMaxLag;
     };
-    if (!is_declared(line, settings) && is_untried(line) &&
+    const bool retires = line.run() == retiring_run_;
+    if (!retires && !is_declared(line, settings) && is_untried(line) &&
         std::ranges::none_of(watches_, is_active)) {
       gathering_ = {line.name(), now};
     }
     LineWatch next(line, now);
+    if (retires) next.note_retiring();
     if (found != watches_.end() && !line.has_site()) next.succeed(found->second);
     found = watches_.insert_or_assign(line.name(), next).first;
   }

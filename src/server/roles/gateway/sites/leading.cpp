@@ -240,7 +240,8 @@ void Leader::restore_line(const std::string& line) {
   const wire::LineState* known = ledger_.find_line(line);
   const bool is_running = known != nullptr && known->run() != 0 && !known->ended();
   if (is_running || !ledger_.lines().has_room_for(line, ledger_.settings())) return;
-  if (ownership_of(line, ledger_, cluster_).kind != Ownership::kOwn) return;
+  // It needs no consent, since the main log keeps a lost line's name for this site.
+  if (ownership_of(line, ledger_, cluster_).kind == Ownership::kForeign) return;
   spdlog::warn("line {} was running before this log was restored", line);
   wire::OpenLine request;
   request.set_line(line);

@@ -119,7 +119,9 @@ Ownership ownership_in_main(const std::string& line, const Ledger& ledger, const
   const wire::LineState* here = ledger.find_line(line);
   if (here != nullptr && here->run() != 0) return {};
   for (const auto& [site, state] : ledger.lines()) {
-    if (line_at_site(state, line) != nullptr) return foreign(line, named(site));
+    if (line_at_site(state, line) != nullptr || contains(state.site().lost_lines(), line)) {
+      return foreign(line, named(site));
+    }
   }
   for (const auto& [site, claims] : ledger.claims()) {
     if (std::ranges::binary_search(claims.names(), line)) return foreign(line, named(site));
@@ -241,6 +243,7 @@ std::optional<wire::LineClaims> claims_beside(const std::string& site_line, cons
     if (site == site_line) return;
     others.mutable_entries()->MergeFrom(its.entries());
     others.mutable_shares()->MergeFrom(its.shares());
+    if (its.site().empty()) others.set_partial(true);
     if (is_unaware_of(own.entries(), its, ledger, cluster)) others.clear_heeded();
   });
   std::set<std::string> names = names_in(ledger.lines());
@@ -251,6 +254,7 @@ std::optional<wire::LineClaims> claims_beside(const std::string& site_line, cons
   for (const auto& [site, state] : ledger.lines()) {
     if (site == site_line) continue;
     for (const wire::SiteLine& line : state.site().lines().lines()) names.insert(line.name());
+    names.insert(state.site().lost_lines().begin(), state.site().lost_lines().end());
   }
   for (const std::string& name : names) {
     if (others.gone() || closest(own.entries(), name) > 0) others.add_names(name);
@@ -319,7 +323,7 @@ wire::LineClaims standing_after(const wire::LineClaims& told, const Ledger& ledg
     *standing.mutable_heeded() = told.heeded();
     standing.clear_entries();
     standing.clear_shares();
-    standing.clear_names();
+    if (!told.partial()) standing.clear_names();
   }
   *standing.mutable_entries() = united(standing.entries(), told.entries());
   *standing.mutable_shares() = united(standing.shares(), told.shares());
