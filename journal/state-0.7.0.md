@@ -21,9 +21,7 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 
 ## Leads
 
-- `gateways replace --gone` that ends while no gateway leads writes no audit line. The `gateways` commands only warn if theirs cannot be logged.
-- A lossy restore whose command is killed, and given again after the gateways have restarted, no longer says that entries are lost. The cursors stay void.
-- A restore's source that restarts just as its log reaches the checkpoint does not ask again for entries beyond it. This is from reading.
+- The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
 - With the main log down, `replace` at a site that never had a line times out.
 - `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.

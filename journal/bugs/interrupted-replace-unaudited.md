@@ -8,7 +8,8 @@
 
 **Fix.** `replace` and `add` first write that they were asked. With `--gone` and no leader, that is done as soon as one leads.
 
-**Left.** A `--gone` that ends before anyone leads has no line. Gateways could write it themselves, but the command repeats its request every 25 ms on a new link, and they would hold each for 2 s. That was not built.
+**With no leader.** A `--gone` that ended before anyone led still had no line. Its seat is now marked `stands_in`, and the next leader writes the line, with a note in the catalog so that it does so once.
+At a site, the command waited for a leader of the site, though the trail is in the main log. `test_a_stand_in_is_audited_though_its_command_ends_with_no_leader` shows the first.
 
 **A lead beside it.** `add` after an interrupted `replace` put the old address back into the file without a word. That address is the log's, and an older file must be corrected in just that way. It now says so.
 

@@ -95,6 +95,22 @@ std::string name_log(const Cluster& cluster) {
   return cluster.site.empty() ? "The main log" : "The log of site " + cluster.site;
 }
 
+/// The command that made an earlier restore may have been killed before it could.
+void tell_of_losses(const wire::Lineage& lineage, bool is_new) {
+  if (lineage.has_restore() && lineage.damaged_through() != 0) {
+    say(fmt::format(
+        "{} `comove export quotes` shows what is left. A producer that had stored a cursor is "
+        "refused until `comove retire LINE --cursor TEXT` says where it goes on.",
+        is_new && lineage.restore().has_lost_entries()
+            ? "Some of its entries are lost, so it has forgotten how far each line was fed."
+            : "An earlier restore found entries lost, and voided the cursors of that time."));
+  }
+  if (lineage.restore().stranded() == wire::Restore::LEFT_OUT) {
+    say("A folder went on beyond a damaged entry, which the restore could not cross. The later "
+        "quotes were left out, as by an older backup, and are in that folder's `aside-*` files.");
+  }
+}
+
 }  // namespace
 
 GatewayChange::GatewayChange(std::filesystem::path file, std::string_view site,
@@ -125,7 +141,8 @@ SeatSurvey GatewayChange::survey(const wire::SeatRequest& request) {
     addresses_.insert(address);
     answered_.insert(address);
   }
-  if (!unaudited_.empty() && found.leader() != nullptr) {
+  // The trail is in the main log.
+  if (!unaudited_.empty() && (found.leader() != nullptr || !cluster_.site.empty())) {
     audit_change(env_, load_cluster(file_), std::exchange(unaudited_, {}));
   }
   return found;
@@ -264,11 +281,7 @@ void GatewayChange::found(bool forced) {
   say(fmt::format("{} is {}, as {}.", name_log(cluster_),
                   lineage.has_restore() ? "restored from " + lineage.restore().source() : "founded",
                   wire::format_identity(lineage.identity())));
-  if (lineage.restore().has_lost_entries()) {
-    say("Some of its entries are lost, so it has forgotten how far each line was fed. "
-        "`comove export quotes` shows what is left. A producer that had stored a cursor is refused "
-        "until `comove retire LINE --cursor TEXT` says where it goes on.");
-  }
+  tell_of_losses(lineage, true);
   if (!holds_access(lineage)) return;
   std::string held;
   repeat([&]() -> std::string {
@@ -297,6 +310,7 @@ void GatewayChange::leave_alone(const wire::Roster& roster,
   }
   say(fmt::format("{} is already founded, as {}.", name_log(cluster_),
                   wire::format_identity(identity)));
+  tell_of_losses(roster.lineage(), false);
   if (holds_access(roster.lineage())) {
     say("It was once restored. `comove tokens` lists any tokens and shares that are still held.");
   }
@@ -357,6 +371,7 @@ void GatewayChange::stand_in(const wire::Roster& roster, std::size_t rank,
   wire::SeatRequest request;
   *request.mutable_stand_in() =
       wire::with_holder(roster, rank, make_seat(gateway.name, gateway.address));
+  request.mutable_stand_in()->mutable_seats(static_cast<int>(rank))->set_stands_in(true);
   const auto& seats = request.stand_in().seats();
   // A stand-in does not go through the log, so it lasts only as far as gateways have stored it.
   std::string outcome;

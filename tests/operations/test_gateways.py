@@ -132,6 +132,35 @@ def test_every_gateway_is_replaced_under_load(cluster, load):
     load.check()
 
 
+def test_a_link_that_is_made_once_all_the_listed_gateways_are_gone_finds_the_new_ones(cluster):
+    def send_row(price, split=""):
+        feed.stdin.write(f"{time.time_ns()},SPLIT,{price},{split}\n")
+        feed.stdin.flush()
+        wait_for(lambda: f",SPLIT,{price}" in cluster.run("export", "quotes", check=False).stdout)
+
+    command = [BINARY, "feed", "-", "--follow", "--jumps", "rescale", "--cluster", cluster.file]
+    feed = cluster.adopt(subprocess.Popen(command, stdin=subprocess.PIPE, text=True))
+    feed.stdin.write("ts,symbol,price,split\n")
+    send_row(100)
+    for rank, spare in enumerate(SPARES):
+        change(cluster, "replace", f"gateway-{rank + 1}", spare, hosts=[spare])
+    send_row(102)
+    for host in cluster.founders:
+        cluster.stop_machine(host)
+    send_row(51, split=2)
+
+
+def test_a_stand_in_is_audited_though_its_command_ends_with_no_leader(cluster):
+    for host in cluster.founders[1:]:
+        cluster.stop_machine(host)
+    wait_for(lambda: not any("leader" in state for _, state in seats(cluster)))
+    said = change(cluster, "replace", "gateway-2", SPARES[0], "--gone", hosts=SPARES[:1])
+    assert "the log also needs gateway-3" in said
+    cluster.start_machine(cluster.founders[2])
+    leader(cluster)
+    audited(cluster, event="change", what=f"gateway-2 gone, and gave its seat to {SPARES[0]}")
+
+
 def test_a_gateway_of_a_site_is_replaced_and_the_site_grows(tmp_path):
     def at_site():
         lines = cluster.run("gateways", "list", "--site", "east").stdout.splitlines()

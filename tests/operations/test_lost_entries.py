@@ -92,6 +92,10 @@ def test_a_producer_whose_cursor_is_void_is_refused_until_a_person_decides(tmp_p
         assert [resume(line) for line in ("PRECIOUS", "SOUND", "NEW")] == [0, 10, 0]
         refused = cluster.run("retire", "NEW", "--cursor", "", check=False)
         assert "keeps its cursor" in refused.stderr
+        rewound = cluster.run("retire", "SOUND", "--cursor", 4, check=False)
+        assert "keeps its cursor" in rewound.stderr
+        cluster.run("retire", "SOUND", "--cursor", 10)
+        assert resume("SOUND") == 10
         exported = cluster.run("export", "quotes", check=False).stdout
         assert exported.count(",SOUND,") == 10
 
@@ -125,6 +129,32 @@ def test_a_damaged_backup_on_every_gateway_does_not_hide_its_loss(tmp_path):
             shutil.copytree(folder, tmp_path / name)
         cluster.start_nodes(*cluster.names("gateway"))
         found_after_the_loss(cluster)
+
+
+def test_a_loss_is_told_again_after_the_gateways_have_restarted(tmp_path):
+    with NodeCluster(tmp_path, "window = 2\nmin_moves = 1", gateway=1) as cluster:
+        send(cluster, "PRECIOUS")
+        damage_the_precious_entry(cluster)
+        for flags in [], ["--restore"]:
+            cluster.stop_nodes("gateway-1")
+            cluster.start_nodes("gateway-1")
+            cluster.wait_for_gateways()
+            assert "entries lost" in cluster.run("gateways", "found", *flags).stdout
+
+
+def test_a_restore_says_that_it_stops_at_damage_after_the_checkpoint(tmp_path):
+    with NodeCluster(tmp_path) as cluster:
+        for symbol in "BEFORE", "PRECIOUS", "AFTER":
+            send(cluster, symbol)
+        [segment] = segments(tmp_path / "gateway-1")
+        wait_for(lambda: b"AFTER" in segment.read_bytes())
+        cluster.stop_nodes(*cluster.names("gateway"))
+        (tmp_path / "gateway-1" / "checkpoint").unlink(missing_ok=True)
+        flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
+        for name in ("gateway-2", "gateway-3"):
+            shutil.rmtree(tmp_path / name)
+        cluster.start_nodes(*cluster.names("gateway"))
+        assert "The later quotes were left out" in cluster.found()
 
 
 def put_in_a_nameless_folder(cluster, *up_to_date):

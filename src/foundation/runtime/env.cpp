@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "runtime/gateway_addresses.hpp"
+
 namespace comove {
 namespace {
 
@@ -25,6 +27,8 @@ struct Repeater : std::enable_shared_from_this<Repeater> {
 };
 
 }  // namespace
+
+Env::Env() : gateway_addresses(std::make_shared<GatewayAddresses>()) {}
 
 Handle Env::every(Duration period, std::function<void()> callback) {
   auto repeater = std::make_shared<Repeater>(*this, period, std::move(callback));

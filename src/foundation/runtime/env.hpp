@@ -12,6 +12,8 @@
 
 namespace comove {
 
+class GatewayAddresses;
+
 /// Keeps something going: a timer, a listener. Dropping it stops that, and its callback is not
 /// called again. It may be dropped or replaced from inside that callback.
 using Handle = std::shared_ptr<void>;
@@ -35,6 +37,7 @@ class Lane {
 /// Every callback runs on the node's one thread, and never from inside the call that set it up.
 class Env {
  public:
+  Env();
   virtual ~Env() = default;
 
   virtual Instant now() const = 0;
@@ -70,6 +73,8 @@ class Env {
   /// The identity of a single gateway's log that this process has seen take the place of several
   /// gateways', or 0. GatewayDialers that are made later go by it.
   std::uint64_t lone_log = 0;
+  /// They also start from this, which all Envs of a process share.
+  std::shared_ptr<GatewayAddresses> gateway_addresses;
 };
 
 }  // namespace comove

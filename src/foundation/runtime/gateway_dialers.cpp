@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "runtime/gateway_addresses.hpp"
 #include "wire/roster.hpp"
 
 namespace comove {
@@ -22,7 +23,9 @@ GatewayDialers::GatewayDialers(Env& env, const std::vector<Address>& addresses, 
       hello_(std::move(hello)),
       make_handlers_(std::move(make_handlers)) {
   if (addresses.empty()) throw Error("the cluster file lists no gateway");
-  for (const Address& address : addresses) add(address);
+  const std::vector<Address> present = env.gateway_addresses->find(listed_);
+  for (const Address& address : present) add(address);
+  if (present != listed_) start_scouting();
 }
 
 std::size_t GatewayDialers::keepers() const {
@@ -115,8 +118,7 @@ void GatewayDialers::enter(const wire::LogTag& log) {
   if (log.alone() && size() > 1) env_.lone_log = log.identity();
   for (std::size_t rank = 0; rank < size(); ++rank) {
     gateways_[rank].generation.reset();
-    if (!log.has_roster() && rank < listed_.size())
-      gateways_[rank].dialer->move_to({listed_[rank]});
+    if (!log.has_roster() && rank < listed_.size()) move(rank, listed_[rank]);
   }
   if (log.has_roster()) follow(log.roster());
 }
@@ -127,15 +129,26 @@ void GatewayDialers::follow(const wire::Roster& roster) {
   const bool is_of_same_log =
       roster_ && roster_->lineage().identity() == roster.lineage().identity();
   if (!is_of_same_log || roster.serial() > roster_->serial()) roster_ = roster;
-  if (!scout_review_) scout_review_ = env_.every(kScoutReviewPeriod, [this] { review_scout(); });
+  start_scouting();
   std::size_t rank = 0;
   for (const wire::Seat& seat : roster.seats()) {
     if (rank == size()) add(address_of(seat));
     Gateway& gateway = gateways_[rank++];
     if (gateway.generation >= seat.generation()) continue;
     gateway.generation = seat.generation();
-    gateway.dialer->move_to({address_of(seat)});
+    move(rank - 1, address_of(seat));
   }
+}
+
+void GatewayDialers::move(std::size_t rank, const Address& address) {
+  if (rank < listed_.size() && gateways_[rank].dialer->address() != address) {
+    env_.gateway_addresses->note(listed_, rank, address);
+  }
+  gateways_[rank].dialer->move_to({address});
+}
+
+void GatewayDialers::start_scouting() {
+  if (!scout_review_) scout_review_ = env_.every(kScoutReviewPeriod, [this] { review_scout(); });
 }
 
 void GatewayDialers::review_scout() {

@@ -14,7 +14,7 @@
 
 namespace comove {
 
-/// A Dialer for each gateway, by rank. It starts from the cluster file's addresses, and follows
+/// A Dialer for each gateway, by rank. It starts from the process's GatewayAddresses, and follows
 /// what any gateway says of changes: a replaced gateway's link closes and opens again at the new
 /// address, and an added gateway gets the next rank. Do not destroy it from a handler.
 ///
@@ -82,6 +82,8 @@ class GatewayDialers {
   bool is_stray(const wire::LogTag& log) const;
   void enter(const wire::LogTag& log);
   void follow(const wire::Roster& roster);
+  void move(std::size_t rank, const Address& address);
+  void start_scouting();
   void review_scout();
 
   Env& env_;

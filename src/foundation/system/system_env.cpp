@@ -13,6 +13,7 @@
 
 #include "base/cores.hpp"
 #include "base/error.hpp"
+#include "runtime/gateway_addresses.hpp"
 #include "system/folder_disk.hpp"
 #include "system/link_threads.hpp"
 #include "system/steady_now.hpp"
@@ -45,6 +46,8 @@ struct SystemEnv::Parts {
 SystemEnv::SystemEnv(const Credentials& credentials, const std::filesystem::path& data,
                      Metrics* metrics) try
     : parts_(std::make_unique<Parts>()) {
+  static const auto of_process = std::make_shared<GatewayAddresses>();
+  gateway_addresses = of_process;
   if (metrics != nullptr) parts_->metrics = metrics;
   if (!data.empty()) parts_->disk = open_folder(data);
   if (credentials.secured()) {

@@ -75,6 +75,23 @@ Holes find_holes(const SeatReport& source, std::span<const SeatReport> reports) 
   return make_holes(find_losses(part_of(lacking, committed), reports));
 }
 
+/// Entries join the log only if they are shown to go on from its last. A checkpoint stands in for a
+/// lost entry, so none can be passed over beyond the source's.
+Restore::Stranded fate_of_stranded(const SeatReport& report, const SeatReport& source) {
+  const std::pair end(source.last_term(), source.last_index());
+  Restore::Stranded fate = Restore::NONE;
+  std::optional<std::uint64_t> reached;
+  for (const SeatReport::Entries& run : report.stranded()) {
+    const std::pair last(run.term(), run.last());
+    if (last < end) continue;
+    if (run.after() != reached && std::pair(run.term(), run.after()) > end)
+      return Restore::LEFT_OUT;
+    reached = run.last();
+    if (last > end) fate = Restore::JOINED;
+  }
+  return fate;
+}
+
 /// Whether that restore had these gateways, and knew of any loss that they now report.
 bool still_fits(const Roster& restored, std::span<const SeatReport> reports) {
   const Restore& restore = restored.lineage().restore();
@@ -218,6 +235,8 @@ Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
     Restore& restore = *lineage.mutable_restore();
     restore.set_source(source.sender().name());
     restore.set_has_lost_entries(is_damaged || lineage.damaged_through() >= source.last_index());
+    const auto fate = [&](const SeatReport& report) { return fate_of_stranded(report, source); };
+    restore.set_stranded(std::ranges::max(reports | std::views::transform(fate)));
     if (lineage.damaged_through() != 0) *lineage.mutable_holes() = find_holes(source, reports);
   }
   return roster;
@@ -271,6 +290,7 @@ Roster with_holder(Roster roster, std::size_t rank, const Seat& holder) {
   seat.set_host(holder.host());
   seat.set_port(holder.port());
   seat.set_generation(seat.generation() + 1);
+  seat.clear_stands_in();
   validate(roster);
   return roster;
 }

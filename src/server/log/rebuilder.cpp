@@ -46,11 +46,12 @@ Rebuilder::Rebuilder(Env& env, const Config& config, Store& store, Reader& reade
   supplies_[config.rank] = {.entries = {store.stranded().begin(), store.stranded().end()},
                             .passed = store.last()};
   vouch(store, known_);
-  if (store.lacks_end()) ask_anew();
+  ask_anew();
 }
 
 void Rebuilder::ask_anew() {
-  for (const std::size_t peer : peers_.ranks()) supplies_[peer] = {.next = store_.last().index + 1};
+  // The last entry is what shows that one of a later term goes on from it.
+  for (const std::size_t peer : peers_.ranks()) supplies_[peer] = {.next = store_.last().index};
 }
 
 void Rebuilder::receive(std::size_t peer, const wire::LogFetchRemains& fetch) {
@@ -104,7 +105,8 @@ void Rebuilder::receive(std::size_t peer, wire::LogRemains& remains) {
     // What a folder has committed may be of a history that was abandoned.
     const wire::Era era = era_at(eras, entry.index());
     const bool is_of_era = era == 0 || era == wire::era_of(entry.term());
-    const bool may_go_on = checkpoint.term() != 0 && entry.term() >= checkpoint.term() &&
+    const bool may_go_on = (checkpoint.term() != 0 || checkpoint.index() == 0) &&
+                           entry.term() >= checkpoint.term() &&
                            (!entry.barrier() || entry.key() == 0);
     if (entry.index() <= checkpoint.index() ? is_of_era : may_go_on) {
       supply.entries.push_back(share(std::move(entry)));

@@ -261,6 +261,16 @@ class Log final : public ReplicatedLog {
     // This tells how far the log is committed, even if nothing there is sound.
     *report.add_sound() = wire::make_entries(store_.committed(), store_.committed());
     *report.mutable_lacking() = wire::list_of(store_.lost());
+    auto& runs = *report.mutable_stranded();
+    for (const Entry& entry : store_.stranded()) {
+      const Index after = entry->index() - 1;
+      if (runs.empty() || runs.rbegin()->last() != after ||
+          runs.rbegin()->term() != entry->term()) {
+        runs.Add()->set_after(after);
+      }
+      runs.rbegin()->set_last(entry->index());
+      runs.rbegin()->set_term(entry->term());
+    }
     if (!store_.lacks_end()) {
       *report.mutable_tail() = wire::make_entries(store_.committed(), store_.last().index);
     } else if (!store_.members().awaits_leader() ||

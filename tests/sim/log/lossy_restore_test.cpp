@@ -90,6 +90,28 @@ class LossyRestore : public Keeping {
     return newest;
   }
 
+  /// Replica 1's folder has three terms, a checkpoint within the first, and one bad entry after
+  /// that, which is returned. Replica 0's older one ends with the second term.
+  Index spoil_after_the_checkpoint(std::size_t which, std::uint64_t seed = 1,
+                                   std::size_t replicas = 3) {
+    begin(seed, replicas);
+    back_up(1, 5);
+    const Backup first = folders[1];
+    for (const std::size_t rank : {0, 0, 1}) {
+      if (!folders[0].image.empty()) restart(cluster->settle());
+      cluster->settle();
+      back_up(rank, 3);
+    }
+    folders[1].image["checkpoint"] = first.image.at("checkpoint");
+    folders[1].truth = first.truth;
+    const Index bad = first.truth.rbegin()->first + 1 + which;
+    std::string& bytes = open_file(1)->second;
+    std::size_t at = 0;
+    for (Index index = 1; index < bad; ++index) at += stated_block_bytes(bytes.substr(at));
+    bytes.at(at) ^= 1;
+    return bad;
+  }
+
   /// What the restored log does wrong, or nothing.
   std::string check() {
     cluster->load_period = 5ms;
@@ -210,6 +232,56 @@ TEST_F(LossyRestore, SoundEntriesAfterTheCheckpointAreKeptToo) {
   cluster->roll_back(folders);
   cluster->found();
   EXPECT_EQ(check(), "");
+}
+
+TEST_F(LossyRestore, DamageAfterTheCheckpointIsReportedWhereverItLies) {
+  for (const std::size_t replicas : {1, 3}) {
+    for (std::size_t which = 0; spoil_after_the_checkpoint(which) < had.rbegin()->first; ++which) {
+      cluster->file(0).resize(replicas);
+      cluster->roll_back({folders[1], {}, {}});
+      for (std::size_t rank = replicas; rank < 3; ++rank) cluster->scrap(rank);
+      run_for(1s);
+      restart(0);
+      cluster->found(replicas == 1 ? std::vector<std::size_t>{0} : cluster->members());
+      EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::LEFT_OUT) << which;
+      back_up(0, 5);
+      restart(0);
+      for (std::size_t rank = 1; rank < replicas; ++rank) restart(rank);
+      cluster->found();
+      EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE) << which;
+      EXPECT_EQ(cluster->violation(), "");
+    }
+  }
+}
+
+TEST_F(LossyRestore, UnlessAnOlderFolderLeadsPastItToTheRest) {
+  for (std::size_t which = 0;; ++which) {
+    const Index bad = spoil_after_the_checkpoint(which);
+    folders[2] = folders[0];
+    owe(0);
+    owe(1);
+    cluster->roll_back(folders);
+    // Two sound copies would run as they are.
+    cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+      message.clear_kind();
+      return true;
+    };
+    cluster->found();
+    cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+      if (message.has_remains()) message.clear_kind();
+      return true;
+    };
+    run_for(2s);
+    cluster->tamper = {};
+    const wire::Restore::Stranded fate = cluster->roster().lineage().restore().stranded();
+    if (bad == folders[0].truth.rbegin()->first) {
+      // A later term follows, so nothing shows that the older folder's entry is the damaged one.
+      EXPECT_EQ(fate, wire::Restore::LEFT_OUT);
+      break;
+    }
+    EXPECT_EQ(fate, wire::Restore::JOINED) << which;
+    EXPECT_EQ(check() + cluster->violation(), "") << which;
+  }
 }
 
 TEST_F(LossyRestore, ASourceWithOnlyItsCheckpointTakesALongLogFromAnOlderFolder) {
@@ -417,6 +489,17 @@ TEST_P(RandomLossyRestores, KeepWhatIsSoundThroughAnyFault) {
   for (std::size_t rank = 0; rank < cluster->size(); ++rank) {
     if (!folders[rank].image.empty()) harm(rank);
   }
+  cluster->roll_back(folders);
+  disturb();
+  cluster->found({}, [this] { disturb(); });
+  disturb();
+  EXPECT_EQ(check(), "");
+}
+
+TEST_P(RandomLossyRestores, JoinWhatLiesBeyondLateDamageThroughAnyFault) {
+  spoil_after_the_checkpoint(GetParam() % 6, GetParam(), 5);
+  owe(0);
+  owe(1);
   cluster->roll_back(folders);
   disturb();
   cluster->found({}, [this] { disturb(); });

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "runtime/gateway_addresses.hpp"
 #include "sim/world/world.hpp"
 
 namespace comove::sim {
@@ -69,6 +70,7 @@ void Machine::kill() {
   up_ = false;
   running_.reset();
   lone_log = 0;
+  gateway_addresses = std::make_shared<GatewayAddresses>();
   ++life_;
   ready_.clear();
   wake_pending_ = false;

@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "log/storage/blocks.hpp"
+#include "wire/era.hpp"
 
 namespace comove::log {
 namespace {
@@ -114,7 +115,8 @@ void record_term_ends(wire::LogCheckpoint& checkpoint, const KnownEntries& commi
   }
 }
 
-Entries find_stranded(Disk& disk, Entries found, Position after, Position end, KnownEntries known) {
+Entries find_stranded(Disk& disk, Entries found, Position after, Position end, Term term,
+                      KnownEntries known) {
   std::vector<Entries> files = read_set_aside(disk);
   files.insert(files.begin(), std::move(found));
   known.add(end);
@@ -140,6 +142,18 @@ Entries find_stranded(Disk& disk, Entries found, Position after, Position end, K
   for (auto it = kept.upper_bound(after.index); it != kept.end(); ++it) {
     entries.push_back(it->second);
   }
+  const wire::Era era = wire::era_of(std::max(term, end.term));
+  Entries further;
+  for (Entries& file : files) {
+    // One that directly followed `end` would pass for going on from it.
+    std::erase_if(file, [&](const Entry& entry) {
+      return entry->index() <= end.index + 1 || entry->term() < end.term ||
+             wire::era_of(entry->term()) > era;
+    });
+    if (file.empty()) continue;
+    if (further.empty() || position_of(*file.back()) > position_of(*further.back())) further = file;
+  }
+  entries.insert(entries.end(), further.begin(), further.end());
   return entries;
 }
 

@@ -37,7 +37,10 @@ void record_term_ends(wire::LogCheckpoint& checkpoint, const KnownEntries& commi
 /// The sound entries after `after` of the log that reached `end`, in order: those that lead up to
 /// it, with gaps, and any that go on from it. They come from `found`, which is of one file, and
 /// from what has been set aside of open segments. That log has `known`. Blocks.
-Entries find_stranded(Disk& disk, Entries found, Position after, Position end,
+///
+/// After those come any of later terms beyond a gap, up to the era of `term`. Only another folder
+/// can show that they go on from this log.
+Entries find_stranded(Disk& disk, Entries found, Position after, Position end, Term term,
                       KnownEntries known = {});
 
 /// Adds a barrier for each lost entry from `after` on, up to `last`. The checkpoint at index

@@ -132,9 +132,11 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   if (!is_blank()) members_.upgrade(checkpoints_.latest()->losses().empty() ? 0 : end().index);
   // The first segment is there before a replica first stands for election.
   const bool has_stood = term_ > std::max(kOrigin.term, wire::first_term_of(wire::era_of(term_)));
+  const Index saved = checkpoints_.latest()->index();
+  const wire::Lineage& lineage = members_.lineage();
   is_rebuilding_ = members_.awaits_leader() && members_.is_source(config.rank) &&
-                   checkpoints_.latest()->index() != 0 &&
-                   checkpoints_.latest()->index() <= members_.lineage().damaged_through();
+                   ((saved != 0 && saved <= lineage.damaged_through()) ||
+                    lineage.restore().stranded() != wire::Restore::NONE);
   if (is_rebuilding_ && lacks_end()) {
     spdlog::error("log: some of entries {} to {} are lost here; keeping those that any folder has",
                   last().index + 1, end().index);
@@ -183,11 +185,8 @@ void Store::recover_tail(std::vector<SegmentName> names) {
   for (Entry& entry : tail_.recover(cache_base_, names, lone_checkpoint)) {
     place(std::move(entry));
   }
-  Entries found = tail_.take_stranded();
-  if (lacks_end() || members_.awaits_leader()) {
-    stranded_ =
-        find_stranded(folder_.disk(), std::move(found), last(), end(), known_by(checkpoint));
-  }
+  stranded_ = find_stranded(folder_.disk(), tail_.take_stranded(), last(), end(), term_,
+                            known_by(checkpoint));
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
   checkpoints_.cover(stored_);

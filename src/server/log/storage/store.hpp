@@ -79,7 +79,7 @@ class Store {
   /// Whether it does.
   bool lacks_end() const { return end() != last(); }
 
-  /// This is the source of a restore that has recorded a loss, and the Rebuilder has yet to finish.
+  /// This is the source of a restore that has found damage, and the Rebuilder has yet to finish.
   bool is_rebuilding() const { return is_rebuilding_; }
   /// Only then: adds the entry after last().
   void rebuild_with(Entry entry);

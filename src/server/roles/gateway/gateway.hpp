@@ -65,6 +65,7 @@ class Gateway : public Role, private log::Listener {
 
   Env& env_;
   const Cluster& cluster_;
+  std::string name_;
   std::size_t weight_;
   ClusterClock clock_;
   Ledger committed_;
