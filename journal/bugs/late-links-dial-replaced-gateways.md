@@ -9,4 +9,6 @@
 **Fix.** They share the gateways' present addresses, by the list that they were given. That is for the whole process, since blocking clients make an `Env` for each query.
 One that starts from such addresses also asks at the file's while it reaches nobody, in case a restore has gone back there.
 
+**A failed attempt.** Sharing every roster that was heard broke a restore at other addresses: the backup's gateway sent the others' clocks to the old addresses, and they stayed there through their restart. Only a link that knows its log now shares.
+
 **Test.** `test_a_link_that_is_made_once_all_the_listed_gateways_are_gone_finds_the_new_ones`.

@@ -282,6 +282,10 @@ void GatewayChange::found(bool forced) {
                   lineage.has_restore() ? "restored from " + lineage.restore().source() : "founded",
                   wire::format_identity(lineage.identity())));
   tell_of_losses(lineage, true);
+  // The main log's leader writes the line for that log.
+  if (!cluster_.site.empty() && lineage.has_restore()) {
+    audit("restored the log of site " + cluster_.site);
+  }
   if (!holds_access(lineage)) return;
   std::string held;
   repeat([&]() -> std::string {

@@ -179,6 +179,12 @@ def test_a_gateway_of_a_site_is_replaced_and_the_site_grows(tmp_path):
         wait_for(lambda: cluster.nodes("publisher")[0]["version"] > changed_at + 1)
 
 
+def test_the_restore_of_a_site_is_audited(tmp_path):
+    with PlannedCluster(tmp_path, "--site", "east") as cluster:
+        cluster.run("gateways", "found", "--site", "east", "--restore", "--wait", 60)
+        audited(cluster, event="change", what="restored the log of site east")
+
+
 def test_three_grow_to_five_under_load_and_then_survive_two_losses(cluster, load):
     certificate = cluster.credential("node.pem")
     change(cluster, "add", *SPARES[:2], hosts=SPARES[:2])
@@ -271,6 +277,26 @@ def test_a_backup_is_restored_at_other_addresses(cluster):
     wait_for(lambda: all(node["state"] != "no gateway" for node in cluster.nodes()))
     send(cluster, "AFTER")
     assert stored(cluster) == ["KEPT", "AFTER"]
+
+
+def test_a_file_from_after_the_backup_leads_to_the_restored_gateways(cluster):
+    send(cluster, "KEPT")
+    cluster.stop()
+    for host in cluster.founders:
+        shutil.copytree(cluster.folder / host, cluster.folder / "backup" / host)
+    cluster.start()
+    change(cluster, "replace", "gateway-1", SPARES[0], hosts=SPARES[:1])
+    change(cluster, "replace", "gateway-2", SPARES[1], hosts=SPARES[1:2])
+    cluster.stop()
+    later = shutil.copy(cluster.file, cluster.folder / "later.toml")
+    shutil.copy(cluster.folder / "old.toml", cluster.file)
+    for host in cluster.founders:
+        shutil.rmtree(cluster.folder / host)
+        shutil.copytree(cluster.folder / "backup" / host, cluster.folder / host)
+        cluster.start_machine(host)
+    cluster.found("--restore")
+    # This needs most gateways, for the catalog and for the clock.
+    wait_for(lambda: comove("tokens", "--cluster", later, check=False).returncode == 0)
 
 
 def test_a_new_gateway_may_start_from_a_backup_of_another(cluster):

@@ -128,6 +128,11 @@ void GatewayDialers::follow(const wire::Roster& roster) {
   if (identity() != 0 && roster.lineage().identity() != identity()) return;
   const bool is_of_same_log =
       roster_ && roster_->lineage().identity() == roster.lineage().identity();
+  // A link for the clock is told of no log, so only rosters show it a restore.
+  if (roster_ && wire::descends_from(roster_->lineage(), roster.lineage().identity())) return;
+  if (roster_ && !is_of_same_log && wire::may_succeed(roster.lineage(), roster_->lineage())) {
+    for (Gateway& gateway : gateways_) gateway.generation.reset();
+  }
   if (!is_of_same_log || roster.serial() > roster_->serial()) roster_ = roster;
   start_scouting();
   std::size_t rank = 0;
@@ -141,7 +146,8 @@ void GatewayDialers::follow(const wire::Roster& roster) {
 }
 
 void GatewayDialers::move(std::size_t rank, const Address& address) {
-  if (rank < listed_.size() && gateways_[rank].dialer->address() != address) {
+  // A gateway that speaks for no log may have the folder of an abandoned one.
+  if (rank < listed_.size() && identity() != 0) {
     env_.gateway_addresses->note(listed_, rank, address);
   }
   gateways_[rank].dialer->move_to({address});

@@ -92,7 +92,7 @@ class GatewayDialers {
   MakeHandlers make_handlers_;
   /// The first word of the present log and era.
   wire::LogTag log_;
-  /// The newest of that log and era. Gateways tell none while their founders all vote.
+  /// The newest of that log and era. Gateways tell none before a change or a restore.
   std::optional<wire::Roster> roster_;
   std::vector<Gateway> gateways_;
   std::unique_ptr<Dialer> scout_;

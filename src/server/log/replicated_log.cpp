@@ -199,7 +199,9 @@ class Log final : public ReplicatedLog {
 
   const wire::Roster& roster() const override { return store_.members().roster(); }
   SharedRoster changed_roster() const override {
-    return wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
+    // Callers may have a cluster file from after the backup.
+    const bool is_restored = roster().lineage().has_restore() && roster().seats_size() > 1;
+    return is_restored || wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
   }
 
   std::string seat(std::size_t rank, const Replica& holder) override {

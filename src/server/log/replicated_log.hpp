@@ -290,8 +290,8 @@ class ReplicatedLog {
 
   /// Who keeps the log: the newest agreed roster, or until there is one the Config's list.
   virtual const wire::Roster& roster() const = 0;
-  /// The same, but null until the first change. It is for telling others, and the pointer changes
-  /// exactly when they should be told again.
+  /// The same, but null until a change or restore. It is for telling others, and the pointer
+  /// changes exactly when they should be told again.
   virtual SharedRoster changed_roster() const = 0;
 
   /// Works towards `holder` voting in the seat of `rank`, which may be the next new one. Call it on

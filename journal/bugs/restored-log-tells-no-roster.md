@@ -1,0 +1,14 @@
+# After a restore from before a `replace`, programs with the later file missed the leader
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** Quotes were acknowledged, but correlators and judges stayed at a lost version, and `export` said that the gateway does not lead.
+
+**Cause.** Gateways told their roster only if it had been changed. The backup knew of no change, though a later file had been handed out.
+By reading, links for the clock also never took a restored log's roster over a later one of its parent, since they are told of no log.
+
+**Fix.** A restored log of several gateways always tells its roster, and that takes the place of its parent's on any link.
+
+**Cost.** After a restore, as after a change, clients dial the addresses that the gateways have, and not other ones that their own file gives for them.
+
+**Test.** `test_a_file_from_after_the_backup_leads_to_the_restored_gateways`.
