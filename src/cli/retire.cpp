@@ -45,7 +45,8 @@ UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& 
              .if_void = cursor == "" ? kForget : kAdmit},
             {}, kPatience);
   const UnixNanos reached = feed.stored_time();
-  if (cursor && !feed.stored_cursor().empty() && feed.stored_cursor() != *cursor) {
+  if (cursor && !is_site(name) && !feed.stored_cursor().empty() &&
+      feed.stored_cursor() != *cursor) {
     feed.finish();
     throw Error("line \"{}\" has ended, but keeps its cursor, which is not void", name);
   }
