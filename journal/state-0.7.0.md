@@ -21,7 +21,6 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 ## Leads
 
 - The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
-- With the main log down, `replace` at a site that never had a line times out.
 - `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
 - At the slot limit, `too_few_moves` leaves out names without a slot. A range as CSV says nothing of its gaps.
