@@ -11,6 +11,8 @@ These have a fix left to try:
 
 | Open bug | Test | Where to start |
 |---|---|---|
+| Histories that parted under 0.4.0 are joined | `PartedUnder040.*` | [The entry](bugs/histories-parted-under-0.4.0.md) |
+| Sealed damage after the checkpoint stops a restore | `Holes.OneAfterTheCheckpointDoesNotStopARestore` | [The entry](bugs/sealed-damage-after-the-checkpoint.md) |
 | A pause that no monotonic clock counts | `test_unseen_pause.py` | Ask the time again when the wall clock jumps. |
 | A loopback cluster's `pass` follows from its id | `test_derived_pass.py` | [The entry](bugs/pass-follows-from-the-id.md) |
 | A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
@@ -20,6 +22,7 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 
 ## Leads
 
+- `export` leaves out a shelf of under 64 steps whose names lie in the gap after it, and says only that retention has dropped those quotes.
 - The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
 - `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.

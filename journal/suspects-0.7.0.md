@@ -12,7 +12,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A restore with lost entries voids cursors and twins' numbers; a single gateway stops at any loss (N9) | Not a bug | Nothing says what a damaged entry held, and each case ends in a refusal: `test_lost_entries.py`. |
 | Ways past those refusals | Fixed | [Running producers](bugs/producer-runs-on-through-a-loss.md), [damaged copies](bugs/damaged-copies-hide-their-loss.md), [mixed releases](bugs/newer-found-hides-a-loss.md) |
 | A folder that lost `vote` and `roster` is taken for the peers' log | Fixed | At its start, after a restart, and in a restore: [the entry](bugs/nameless-folder-overwrites-a-log.md). |
-| Histories that parted under 0.4.0 | Not tried | |
+| Histories that parted under 0.4.0 | Open | [Entry](bugs/histories-parted-under-0.4.0.md) |
 | A backup of a gateway that is being refilled claims too much | Not a bug, by reading | L6 is about `ready` gateways. Such a folder reports the entries before its checkpoint as lacking, and now [cannot lead unrestored](bugs/damaged-copies-hide-their-loss.md). |
 | Replicas prune twins' ranks at different times | Fixed | [Entry](bugs/replicas-prune-ranks-apart.md); `HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded` |
 | Hundreds of readers silence starved gateways | Partly fixed | [The entry](bugs/crowd-silenced-gateways.md) |

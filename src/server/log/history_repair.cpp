@@ -96,7 +96,14 @@ std::vector<Range> HistoryRepairer::missing() const {
 
 bool HistoryRepairer::is_copying() const {
   return (!peers_.ranks().empty() || !store_.shelf().segments().empty()) &&
-         std::ranges::any_of(missing(), [this](Range range) { return !in_vain_.contains(range); });
+         std::ranges::any_of(missing(), [this](Range range) {
+           return !in_vain_.contains(range) || is_shelved(range);
+         });
+}
+
+bool HistoryRepairer::is_shelved(Range range) const {
+  const SealedSegment* segment = store_.shelf().find(range.first);
+  return segment != nullptr && !store_.shelf().damaged().contains(segment->last());
 }
 
 std::size_t HistoryRepairer::count_damage() const {
@@ -153,7 +160,8 @@ void HistoryRepairer::start_next() {
   std::set<Range> wanted = damaged;
   for (const Range range : missing()) wanted.insert(range);
   for (std::set<Range>* known : {&in_vain_, &denied_, &peers_gaps_}) {
-    std::erase_if(*known, [&](Range range) { return !wanted.contains(range); });
+    std::erase_if(*known,
+                  [&](Range range) { return !wanted.contains(range) || is_shelved(range); });
   }
   if (cursor_ == 0 && wanted.size() == in_vain_.size() && env_.now() < next_pass_) return;
   const auto next = std::ranges::find_if(wanted, [this](Range r) { return r.last >= cursor_; });

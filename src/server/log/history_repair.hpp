@@ -63,6 +63,8 @@ class HistoryRepairer {
   };
 
   std::vector<Range> missing() const;
+  /// Whether its start can be had from the shelf, which may have grown since the peers were asked.
+  bool is_shelved(Range range) const;
   bool is_before_oldest(Range range) const { return range.last < store_.first_marked(); }
   /// As LogHistoryFetched's, for the entries up to `last`.
   bool is_expired(Index last) const;

@@ -228,7 +228,7 @@ class Log final : public ReplicatedLog {
             .first = store_.base().index + 1,
             .first_kept = store_.first_kept(),
             .first_marked = store_.first_marked(),
-            .first_owed = store_.archive().first_owed(),
+            .first_owed = std::max(store_.archive().first_owed(), store_.history().dropped() + 1),
             .is_blank = store_.is_blank(),
             .whole = store_.base() == kOrigin,
             .keeps_oldest = store_.first_kept() == kOrigin.index + 1,

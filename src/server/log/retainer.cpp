@@ -59,7 +59,7 @@ bool Retainer::clear_shelf() {
     return oldest.sealed_at().value_or(now) < now ? oldest.sealed_at()
                                                   : archive.oldest_sealed_at(now);
   };
-  const bool comes_first = history.empty() || oldest.first() <= history.extent().first;
+  const bool comes_first = history.empty() || oldest.first() <= history.oldest().last;
   const bool is_deleted = comes_first && is_past(retention_.all, store_.disk_bytes(), age);
   if (!is_deleted &&
       !(is_past(retention_.unmarked, store_.disk_bytes() - history.bytes(), age) &&

@@ -53,7 +53,16 @@ Index StartRecord::infer_first_owed(const wire::LogHoldings& then) const {
   const History& history = store_.history();
   const bool was_thinned = !history.empty() && history.extent().last >= store_.base().index;
   const bool had_limits = then.has_all() ? has_limits(then) : !config_.retention.keeps_all();
-  return was_thinned || had_limits ? first : kOrigin.index + 1;
+  if (store_.members().lineage().damaged_through() == 0) {
+    // Only limits leave every voter without the same entries, or make one start afresh.
+    const bool all_lack_them =
+        then.first_kept() == store_.first_marked() || !store_.shelf().segments().empty();
+    return was_thinned || had_limits || all_lack_them ? first : kOrigin.index + 1;
+  }
+  // A hole is the reason for the shelf, which no limit has reached yet.
+  const Shelf::Stock& shelved = store_.shelf().segments();
+  const Index kept = shelved.empty() ? first : std::min(first, shelved.front().first());
+  return was_thinned || had_limits ? kept : kOrigin.index + 1;
 }
 
 bool StartRecord::has_lost_start() const {

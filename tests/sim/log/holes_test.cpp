@@ -1,4 +1,6 @@
 // A log with holes keeps every sound entry around them, and each further loss is reported.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "log/storage/segment.hpp"
@@ -187,6 +189,53 @@ TEST_F(Holes, NorIsADropFromTheShelfThatAPowerCutInterrupts) {
     ASSERT_FALSE(wire::has_lost(report, {&report, 1})) << calls;
   }
   EXPECT_FALSE(cluster->status(1).keeps_oldest);
+}
+
+TEST_F(Holes, ALeaderWithNoRecordOfItsDropsStillOwesItsShelf) {
+  retention.all.max_age = 24h;
+  begin();
+  remove(sealed.at(4));
+  restore();
+  for (const std::size_t rank : {1, 2}) {
+    cluster->machine(rank).kill();
+    cluster->disk(rank).remove("retained");
+    cluster->machine(rank).reboot();
+    await_all();
+  }
+  refill_each();
+}
+
+TEST_F(Holes, ASizeLimitDropsTheShelfBeforeTheHistoryThatItNeeds) {
+  begin();
+  remove(sealed.at(8));
+  restore();
+  run_for(6s);
+  retention.all.max_bytes = cluster->status(1).disk_bytes - 8000;
+  restart(1);
+  run_for(2s);
+  const Index oldest = list_shelved(cluster->disk(1)).at(0).after.index + 1;
+  EXPECT_EQ(exported(1).begin()->first, oldest);
+}
+
+TEST_F(Holes, OneAfterTheCheckpointDoesNotStopARestore) {
+  begin();
+  const LogCluster::Backup earlier = backup;
+  commit(200);
+  owed = exported(0);
+  backup = cluster->back_up(0);
+  backup.image["checkpoint"] = earlier.image.at("checkpoint");
+  backup.truth = earlier.truth;
+  spoil(earlier.truth.rbegin()->first + 50);
+  cluster->restore(backup, 0);
+  // Expected to fail, as the README's known issues say: nobody can apply the log past that entry.
+  const bool leads = await([&] { return cluster->leader().has_value(); }, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leads), "leads");
+
+  std::erase_if(backup.image, [&](const auto& file) {
+    const auto name = SegmentName::parse(file.first);
+    return name && (!name->last || name->last->index >= earlier.truth.rbegin()->first + 50);
+  });
+  restore();
 }
 
 class RandomHoles : public Holes, public testing::WithParamInterface<std::uint64_t> {};

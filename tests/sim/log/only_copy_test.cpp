@@ -153,6 +153,21 @@ TEST_F(OnlyCopy, WhatTheOthersDeletedDuringAnOutageIsAGapAndNoDamage) {
   }
 }
 
+TEST_F(OnlyCopy, ItIsNotReadyUntilWhatItHadCanBeRead) {
+  start(3, [](Config& config) {
+    if (config.rank > 0) config.retention.all.max_bytes = 10'000;
+  });
+  rest();
+  const std::map<Index, std::string> had = exported(0);
+  fall_behind(0);
+  cluster->disk(0).faults.refuses_name = [](auto& name) { return name.starts_with("earlier-"); };
+  cluster->machine(0).reboot();
+  run_for(2s);
+  cluster->disk(0).faults = {};
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  EXPECT_EQ(*exported(0).begin(), *had.begin());
+}
+
 TEST_F(OnlyCopy, AGapIsNoDamageAfterARestore) {
   start(3, [](Config& config) {
     if (config.rank > 0) config.retention.all.max_bytes = 10'000;

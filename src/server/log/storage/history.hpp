@@ -42,6 +42,8 @@ class History {
   bool empty() const { return files_.empty(); }
   /// From the first file's start to the last one's end. There must be a file.
   Range extent() const { return {files_.front().held.first, files_.back().held.last}; }
+  /// The same for the first file alone.
+  Range oldest() const { return files_.front().held; }
   /// The stretches between the files.
   const std::vector<Range>& holes() const { return holes_; }
   const std::set<Range>& damaged() const { return damaged_; }
