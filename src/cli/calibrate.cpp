@@ -97,8 +97,9 @@ double groups_shown(const Calibration& calibration) {
 }
 
 void run(const Options& options) {
-  Calibrator as_asked;
-  Calibrator longer(kStretch);
+  WholeMarket market;
+  Calibrator as_asked(market);
+  Calibrator longer(market, kStretch);
   WindowPtr last;
   std::uint64_t slots = 1;
   const auto take = [&](const WindowPtr& window) {
@@ -108,7 +109,8 @@ void run(const Options& options) {
     last = window;
     slots = std::max<std::uint64_t>(slots, window->instruments());
   };
-  options.past.read(to_version(options.from), to_version(options.to), LogReturns::kStored, take);
+  options.past.read(to_version(options.from), to_version(options.to), LogReturns::kStored, take,
+                    std::bind_front(&WholeMarket::take, &market));
 
   const unsigned threads =
       std::clamp<std::uint64_t>(2 * kPairsAtOnce / (slots * slots), 1, count_cores());

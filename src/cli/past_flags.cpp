@@ -86,12 +86,14 @@ std::vector<std::string> PastFlags::list() const {
   return {symbols.begin(), symbols.end()};
 }
 
-void PastFlags::read(Version from, Version to, LogReturns returns, const EachWindow& each) const {
+void PastFlags::read(Version from, Version to, LogReturns returns, const EachWindow& each,
+                     decltype(Selection::on_market) on_market) const {
   if (file_.empty() && cluster_.empty()) throw Error("name a file of quotes, or give --cluster");
   if (from > to) throw Error("--from {} is after --to {}", count(from), count(to));
   Selection selection = selection_;
   selection.from = from;
   selection.to = to;
+  selection.on_market = std::move(on_market);
   selection.symbols = list();
   if (threshold_) selection.threshold_e4 = wire::parse_fraction("--threshold", *threshold_);
   if (!cluster_.empty()) return read_windows(load_cluster(cluster_), returns, selection, each);

@@ -35,7 +35,8 @@ class PastFlags {
   bool reads_cluster() const { return !cluster_.empty(); }
 
   /// As read_windows(). What was read from a file is reported on standard error.
-  void read(Version from, Version to, LogReturns returns, const EachWindow& each) const;
+  void read(Version from, Version to, LogReturns returns, const EachWindow& each,
+            decltype(Selection::on_market) on_market = {}) const;
 
  private:
   wire::Settings file_settings() const;

@@ -3,8 +3,9 @@
 import json
 import math
 import random
+from pathlib import Path
 
-from support import comove
+from support import LocalCluster, comove
 from support.vendor_files import START, text
 
 
@@ -62,3 +63,19 @@ def test_a_window_is_judged_alike_with_and_without_from(tmp_path):
     flags = [tmp_path / "q.csv", "--emerging", "--window", 120, "--to", START + 481]
     whole = calibrate(*flags)
     assert whole["trials"] and calibrate(*flags, "--from", START + 481) == whole
+
+
+def test_a_neutral_list_is_neutral_to_the_whole_market(tmp_path: Path) -> None:
+    """Six of the list's eight names are a sector, and all sixty follow a market."""
+    draw, rows = random.Random(1), [[100.0] * 60]
+    for _ in range(400):
+        market, sector = draw.gauss(0, 2), draw.gauss(0, 2)
+        rows.append([price + 0.01 * (market + draw.gauss(0, 1) + sector * (i < 6))
+                     for i, price in enumerate(rows[-1])])
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--window", 100) as cluster:
+        symbols = ",".join(f"S{i}" for i in range(8))
+        cluster.run("views", "create", "few", "--market-neutral", "--symbols", symbols)
+        cluster.run("feed", wide_file(tmp_path / "q.csv", rows))
+        found = json.loads(cluster.run("calibrate", "--json", "--view", "few").stdout)
+    assert found["recommended"]["largest"] == 6
+    assert found["recommended"]["threshold"] < 0.5, "the market alone gives 0.6"

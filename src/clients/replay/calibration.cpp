@@ -67,18 +67,27 @@ std::size_t places_for(const Window& like, std::uint32_t length) {
   return (like.earlier() ? like.earlier()->length() : 0) + length + Calibrator::kLeadIn;
 }
 
-/// The one-step returns in those places, of every instrument that has moved there, by symbol.
-using Paths = std::map<std::string, std::vector<std::int32_t>>;
-Paths paths_of(std::span<const WindowPtr> windows, std::uint32_t length) {
+struct Paths {
+  const WholeMarket& market;
+  std::vector<Version> versions;
+  /// The one-step returns in those places, of every instrument that has moved there, by symbol.
+  std::map<std::string, std::vector<std::int32_t>> returns;
+};
+
+Paths paths_of(const WholeMarket& market, std::span<const WindowPtr> windows,
+               std::uint32_t length) {
   const auto size = static_cast<std::int64_t>(places_for(*windows.back(), length));
-  Paths paths;
+  Paths paths{market, std::vector<Version>(size)};
   const auto copy = [&](const Window& window, std::int64_t end) {
     const auto places = window.places().last(std::clamp<std::int64_t>(end, 0, window.length()));
+    std::ranges::transform(
+        places, paths.versions.begin() + std::max<std::int64_t>(end, 0) - std::ssize(places),
+        &Place::version);
     for (Vertex v = 0; v < window.instruments(); ++v) {
       const std::string& name = window.symbols().names[v];
       const auto step = [&](const Place& place) { return window.step_at(place, v); };
       if (name.empty() || std::ranges::none_of(places, step)) continue;
-      std::vector<std::int32_t>& path = paths.try_emplace(name, size).first->second;
+      std::vector<std::int32_t>& path = paths.returns.try_emplace(name, size).first->second;
       std::ranges::transform(places, path.begin() + end - std::ssize(places), step);
     }
   };
@@ -103,15 +112,15 @@ WindowPtr window_over(const Paths& paths, const Window& like, std::uint32_t leng
   wire::View& view = *settings.add_views() = like.view();
   view.set_horizon(horizon);
   view.window() != 0 ? view.set_window(length) : settings.set_window(length);
-  for (const auto& [name, path] : paths) step.add_new_symbols(name);
-  const std::size_t end = paths.empty() ? 1 : paths.begin()->second.size();
+  for (const auto& [name, path] : paths.returns) step.add_new_symbols(name);
+  const std::size_t end = paths.returns.empty() ? 1 : paths.versions.size();
   Tape tape;
   for (std::size_t t = end - std::min<std::size_t>(end, reach(view, settings)); t < end; ++t) {
     step.set_previous(step.version());
     step.set_version(step.version() + settings.step_s());
     step.clear_returns();
-    for (const auto& [name, path] : paths) step.add_returns(path[t]);
-    tape.push(step);
+    for (const auto& [name, path] : paths.returns) step.add_returns(path[t]);
+    tape.push(step, paths.market.at(horizon, paths.versions[t]));
     step.clear_new_symbols();
   }
   return tape.windows().front();
@@ -139,14 +148,14 @@ std::vector<Outcome> descend(const Window& window, double limit, std::size_t mos
 
 void flip_signs(Paths& paths, std::uint64_t seed) {
   Random random(seed);
-  for (auto& [name, path] : paths) {
+  for (auto& [name, path] : paths.returns) {
     for (std::int32_t& value : path) value = random.below(2) == 0 ? value : -value;
   }
 }
 
-Ladder climb(std::span<const WindowPtr> sample, std::uint32_t length, std::uint32_t horizon,
-             std::uint64_t seed) {
-  Paths paths = paths_of(sample, length);
+Ladder climb(const WholeMarket& market, std::span<const WindowPtr> sample, std::uint32_t length,
+             std::uint32_t horizon, std::uint64_t seed) {
+  Paths paths = paths_of(market, sample, length);
   const WindowPtr real = window_over(paths, *sample.back(), length, horizon);
   flip_signs(paths, seed);
   Ladder ladder{.min_size = sample.back()->settings().min_size()};
@@ -167,14 +176,15 @@ std::uint32_t largest_of(const Outcome& outcome) {
 
 /// The largest group that further draws of signs give, at a trial's horizon and threshold. A few
 /// windows are enough to choose those, but not to say how far chance can go.
-std::uint32_t largest_by_chance(std::span<const std::vector<WindowPtr>> samples,
+std::uint32_t largest_by_chance(const WholeMarket& market,
+                                std::span<const std::vector<WindowPtr>> samples,
                                 std::uint32_t length, const Trial& trial, unsigned threads) {
   const std::size_t affordable =
       kMostDrawnSlots / std::max<Vertex>(1, samples.back().back()->instruments());
   std::vector<std::uint32_t> largest(std::clamp<std::size_t>(affordable, 1, kMostDraws));
   Crew(threads).for_each(largest.size(), [&](std::size_t draw) {
     const std::vector<WindowPtr>& sample = samples[draw % samples.size()];
-    Paths paths = paths_of(sample, length);
+    Paths paths = paths_of(market, sample, length);
     flip_signs(paths, samples.size() + draw);
     const WindowPtr window = window_over(paths, *sample.back(), length, trial.horizon);
     largest[draw] = largest_of(descend(*window, 0, 1, trial.threshold_e4).front());
@@ -222,6 +232,24 @@ std::optional<Trial> lowest_sound(std::span<const Ladder> ladders, std::uint32_t
 
 }  // namespace
 
+void WholeMarket::take(const Tape& tape, const wire::View& view) {
+  Track::Shape kind = MarketReturns::kind_of(view, tape.settings());
+  for (const std::uint32_t horizon : kHorizons) {
+    kind.horizon = std::min(horizon, wire::reach(tape.settings()));
+    auto& [returns, series] = horizons_[horizon];
+    if (!returns || returns->kind() != kind) returns.emplace(kind);
+    returns->extend(tape, series);
+  }
+}
+
+std::optional<std::int64_t> WholeMarket::at(std::uint32_t horizon, Version version) const {
+  if (horizons_.empty()) return std::nullopt;
+  const MarketReturns::Series& series = horizons_.at(horizon).series;
+  const auto found =
+      std::ranges::lower_bound(series, version, {}, [](auto& it) { return it.first; });
+  return found != series.end() && found->first == version ? found->second : 0;
+}
+
 void Calibrator::take(const WindowPtr& window, bool is_wanted) {
   const WindowPtr before = std::exchange(last_, window);
   const auto age = [&](const WindowPtr& old) { return window->position() - old->position(); };
@@ -261,8 +289,9 @@ Calibration Calibrator::calibrate(unsigned threads) const {
     std::vector<Ladder>& ladders = by_horizon[horizon];
     ladders.resize(samples_.size());
     for (std::size_t i = 0; i < samples_.size(); ++i) {
-      boost::asio::post(pool,
-                        [&, horizon, i] { ladders[i] = climb(samples_[i], length(), horizon, i); });
+      boost::asio::post(pool, [&, horizon, i] {
+        ladders[i] = climb(market_, samples_[i], length(), horizon, i);
+      });
     }
   }
   pool.join();
@@ -284,7 +313,7 @@ Calibration Calibrator::calibrate(unsigned threads) const {
     }
     chosen = summarise(by_horizon[chosen.horizon], chosen.horizon,
                        (kHighestE4 - chosen.threshold_e4) / kStrideE4,
-                       largest_by_chance(samples_, length(), chosen, threads))
+                       largest_by_chance(market_, samples_, length(), chosen, threads))
                  .value_or(chosen);
   }
   return calibration;

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
+#include "view/market_returns.hpp"
 #include "view/window.hpp"
 
 /// Finds the threshold and the horizon at which a market shows groups that chance does not.
@@ -47,10 +49,29 @@ struct Calibration {
   std::optional<Trial> recommended;
 };
 
+/// The whole market's returns at each horizon that is tried, which a list's windows lack.
+class WholeMarket {
+ public:
+  /// As Selection::on_market.
+  void take(const Tape& tape, const wire::View& view);
+
+  /// Empty if it has been shown nothing, since the windows are the market's own.
+  std::optional<std::int64_t> at(std::uint32_t horizon, Version version) const;
+
+ private:
+  struct AtHorizon {
+    std::optional<MarketReturns> returns;
+    MarketReturns::Series series;
+  };
+
+  std::map<std::uint32_t, AtHorizon> horizons_;
+};
+
 class Calibrator {
  public:
   /// It tries windows that are `stretch` times as long as those that it is given.
-  explicit Calibrator(std::uint32_t stretch = 1) : stretch_(stretch) {}
+  explicit Calibrator(const WholeMarket& market, std::uint32_t stretch = 1)
+      : market_(market), stretch_(stretch) {}
 
   /// The longest horizon that is tried, and so how many steps before a window can count in it.
   static constexpr std::uint32_t kLeadIn = 60;
@@ -69,6 +90,7 @@ class Calibrator {
 
   std::uint32_t length() const;
 
+  const WholeMarket& market_;
   std::uint32_t stretch_;
   std::deque<WindowPtr> recent_;
   /// The position of the last window that was considered, and how many in a row have been full.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "comove/settings.pb.h"
 
 namespace comove {
+
+class Tape;
 
 /// Which windows of a file or a log to look at, and how.
 struct Selection {
@@ -26,6 +29,8 @@ struct Selection {
   bool has_every_mover = false;
   /// If not 0, windows before `from` are given too: at least those of this many places.
   std::uint32_t lead_in = 0;
+  /// If set, it is shown the whole market before each window of a market-neutral list.
+  std::function<void(const Tape&, const wire::View&)> on_market;
 
   /// Any that is set replaces the recorded setting.
   std::optional<std::uint32_t> threshold_e4;

@@ -129,6 +129,7 @@ class Selector {
   WindowPtr open_list(const wire::View& view) {
     const Track::Shape kind = MarketReturns::kind_of(view, tape_.settings());
     if (!market_ || market_->kind() != kind) market_.emplace(kind);
+    if (view.market_neutral() && selection_.on_market) selection_.on_market(tape_, view);
     return list_->follow(tape_, view, view.market_neutral() ? &*market_ : nullptr);
   }
 

@@ -51,4 +51,14 @@ std::int64_t MarketReturns::in_lead_in(const Tape& tape, std::size_t entry) {
   return lead_in_[entry];
 }
 
+void MarketReturns::extend(const Tape& tape, Series& series) {
+  follow(tape);
+  const Version last = series.empty() ? Version{} : series.back().first;
+  std::size_t entry = tape.entries_.size();
+  while (entry > 0 && tape.entries_[entry - 1].version > last) --entry;
+  for (; entry < tape.entries_.size(); ++entry) {
+    series.emplace_back(tape.entries_[entry].version, at(tape, entry));
+  }
+}
+
 }  // namespace comove

@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "view/tape.hpp"
@@ -30,6 +31,10 @@ class MarketReturns {
   /// The same with nothing counted as 0: for an entry of the tape's lead-in or, counting on, one
   /// whose horizon goes into that.
   std::int64_t in_lead_in(const Tape& tape, std::size_t entry);
+
+  /// Catches up with the tape, and adds the returns of the versions after the last in `series`.
+  using Series = std::vector<std::pair<Version, std::int64_t>>;
+  void extend(const Tape& tape, Series& series);
 
  private:
   Track::Shape kind_;

@@ -88,6 +88,12 @@ void Tape::push(const wire::Step& step) {
   for (int i = 0; i < step.settings().views_size(); ++i) windows_.push_back(open(i));
 }
 
+void Tape::push(const wire::Step& step, std::optional<std::int64_t> market) {
+  market_ = market;
+  push(step);
+  market_.reset();
+}
+
 void Tape::absorb(const wire::Step& step) {
   check(step);
   const bool follows = step_ && step.previous() == step_->version();
@@ -298,7 +304,10 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
   if (trading_time && (slice->is_zero() || step.after_hours())) {
     pass_over(*slice, gaps_of(step));
   } else {
-    append({version, std::move(slice), add_jumps({}, gaps_of(step))});
+    append({.version = version,
+            .returns = std::move(slice),
+            .gaps = add_jumps({}, gaps_of(step)),
+            .market = market_});
   }
   entries_.back().gaps_left_out += step.gaps_left_out();
   // Late quotes in a step that takes no place belong to an earlier one, so they go with the last.

@@ -32,6 +32,9 @@ class Tape {
   /// Throws Error, and changes nothing, if the step is malformed.
   void push(const wire::Step& step);
 
+  /// The same for a step of only a part of the market, with the whole market's return in its view.
+  void push(const wire::Step& step, std::optional<std::int64_t> market);
+
   /// Takes a step as push() does, but makes no window, and does no work for a view until open() has
   /// been asked for it. This is the quick way to reach a version, or to follow only some views.
   void absorb(const wire::Step& step);
@@ -136,6 +139,8 @@ class Tape {
   /// The last few versions at which prices arrived.
   std::deque<Version> arrivals_;
   bool all_quiet_ = true;
+  /// TapeEntry::market of the step that is being taken.
+  std::optional<std::int64_t> market_;
 };
 
 }  // namespace comove
