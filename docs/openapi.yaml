@@ -179,6 +179,10 @@ paths:
       responses:
         "200":
           description: Oldest first. Skipped versions are left out.
+          headers:
+            Gaps:
+              description: For CSV, if the range has gaps. Each is FROM-TO or one version, and its cause.
+              schema: { type: string }
           content:
             application/json:
               schema:

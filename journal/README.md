@@ -720,6 +720,8 @@ Those that are still open are in the README's known issues.
 | [export-breaks-ties-between-logs](bugs/export-breaks-ties-between-logs.md) | An export broke ties between logs otherwise than the cluster had |
 | [failed-reads-in-a-restore](bugs/failed-reads-in-a-restore.md) | A failure to read that passed left one copy, or voided cursors |
 | [fed-file-skipped-list-versions](bugs/fed-file-skipped-list-versions.md) | Lists lost versions of a fed file, and `feed` did not notice |
+| [calibrate-took-a-list-for-the-market](bugs/calibrate-took-a-list-for-the-market.md) | `calibrate` took a neutral list for the whole market |
+| [csv-range-had-no-gaps](bugs/csv-range-had-no-gaps.md) | A range as CSV said nothing of its gaps |
 | [slow-gateway-clock-revived-access](bugs/slow-gateway-clock-revived-access.md) | One gateway's slow clock undid sign-outs, and let expired tokens work |
 | [revoke-overtaken-by-reinstate](bugs/revoke-overtaken-by-reinstate.md) | A revoked token worked if `reinstate` ran at the same time |
 | [graphs-out-of-order](bugs/graphs-out-of-order.md) | Our clients could give graphs out of order |
@@ -737,7 +739,7 @@ Those that are still open are in the README's known issues.
 | [many-quiet-names-went-unsaid](bugs/many-quiet-names-went-unsaid.md) | `quiet` omitted names when thousands fell quiet together |
 | [nameless-restore-cannot-go-on](bugs/nameless-restore-cannot-go-on.md) | An interrupted restore of nameless folders was refused when given again |
 | [new-result-was-called-graphless](bugs/new-result-was-called-graphless.md) | A whole result was called `no graph` |
-| [pass-follows-from-the-id](bugs/pass-follows-from-the-id.md) | A loopback cluster's pass follows from its id (open) |
+| [pass-follows-from-the-id](bugs/pass-follows-from-the-id.md) | A loopback cluster's pass followed from its id |
 | [replace-hid-its-rewrite](bugs/replace-hid-its-rewrite.md) | `gateways replace` gave up without saying that it had rewritten the cluster file |
 | [replicas-prune-ranks-apart](bugs/replicas-prune-ranks-apart.md) | A gateway that restarted pruned twins' ranks at another seal than its peers |
 | [restore-overwrites-unproven-entries](bugs/restore-overwrites-unproven-entries.md) | A lossy restore wrote barriers over an older folder's last entries (partly open) |

@@ -53,6 +53,7 @@ Other models, who had written none of these, read them.
 | `list_book_test.cpp`, `engine_test.cpp` | Former definitions | Required, and stricter |
 | `crowded_listener_test.cpp` | It goes by the order of answers. | Required, and as exact. It is **narrower**, as it has no real TCP or thread. `test_order_of_callers.py` has both. |
 | `IdToken.NamesNobodyByAnEmailAddressThatItDoesNotCallVerified` | Replaced by two. An address without the claim is admitted, as in 0.6.0, and one that either claim denies is refused. | It demanded [a regression](bugs/unverified-email-was-admitted.md). Not yet read by another. |
+| `Access.APageAtAnotherAddressMustItselfShowASecret` | It takes the pass from `/v1/cluster`, and tries three wrong secrets for one. | The pass is [now random](bugs/pass-follows-from-the-id.md). Not yet read by another. |
 | `MergerTest.AGraphIsGivenUpOnceEveryPublisherHasPassedOverIt`, and its twin in `test_subscriber_turns.py` | The same messages must give the same three graphs, now in order. | It demanded [graphs out of order](bugs/graphs-out-of-order.md). Not yet read by another. |
 
 ## Changed in 0.6.0, and doubted since

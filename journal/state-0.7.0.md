@@ -11,8 +11,6 @@ These have a fix left to try:
 
 | Open bug | Test | Where to start |
 |---|---|---|
-| A pause that no monotonic clock counts | `test_unseen_pause.py` | Ask the time again when the wall clock jumps. |
-| A loopback cluster's `pass` follows from its id | `test_derived_pass.py` | [The entry](bugs/pass-follows-from-the-id.md) |
 | A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
 | Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |
 
@@ -26,7 +24,7 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - With the main log down, `replace` at a site that never had a line times out.
 - `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
-- At the slot limit, `too_few_moves` leaves out names without a slot. A range as CSV says nothing of its gaps.
+- At the slot limit, `too_few_moves` leaves out names without a slot.
 - `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.
 - The manual gained a row for a site that cannot store its seal, and a wait for three gateways in a star. Both describe what 0.6.0 did too.

@@ -137,7 +137,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | An expired session leaves its view on the page; remembered positions outlast a revocation or a change of user | Fixed | `tests/browser/test_next_user.py`. A token of 26 s cleared its page too. |
 | A dropped shared view ends all of a `subscribe_many` | Fixed | [The entry](bugs/subscribers-gave-up.md) |
 | One key and token for all nodes; any address; no encryption on disk | Not a bug, by reading | Nothing else is promised (security.md, Certificates). |
-| A loopback cluster is open to local users, and its `pass` follows from its id | The second is open; no fix was built | `tests/bugs/test_derived_pass.py` |
+| A loopback cluster is open to local users, and its `pass` follows from its id | The first is not a bug; the second is fixed | [The entry](bugs/pass-follows-from-the-id.md) |
 | A restore undoes revocations (also N18) | Fixed | [Bug 213](bugs/213-restore-revives-access.md) |
 | A cut-off node goes by credentials since revoked | Not tried here | It cannot know of a revocation. It serves nothing private (`Revoked.NothingPrivateIsServedTwoSecondsLater`), and to refuse quotes would stop every cut-off site. |
 | Removal at the provider leaves a session; a changeable `user_claim` | Not tried | security.md has the operator revoke, and the default claim is `sub`. |

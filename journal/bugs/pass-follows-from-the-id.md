@@ -1,11 +1,15 @@
-# A loopback cluster's pass follows from its id (open)
+# A loopback cluster's pass followed from its id
 
-**Found by** a model, from reading.
+**Found by** a model, by reading.
 
 **How it showed.** A request with a foreign `Origin` was served, given a pass that was worked out from the cluster's id. Links of release 0.5.0 hold that id.
 
-**Cause.** The publishers of a cluster without credentials share no other secret.
+**Cause.** The publishers of a cluster without credentials shared no other secret.
 
-**No fix has been built.** The log's identity will not do as a key: for the very logs that such links name, it too follows from the id. A random entry in the catalog would do, if the page also took a new pass after a restore.
+**Fix.** The pass is a random entry of the catalog, which the first publisher to need it makes. The page takes a new one when it asks again, which is once a minute.
 
-**Test.** `tests/bugs/test_derived_pass.py` is expected to fail.
+**Keys that would not do.** For the very logs that such links name, the log's identity too follows from the id. Its era is drawn from few values, and changes at each full start.
+
+**Cost.** One entry, and a link from each publisher to each gateway. A publisher's first `/v1/cluster` waits up to 2 s for it. A page behind a proxy must be loaded again after the upgrade.
+
+**Tests.** `tests/e2e/test_pass.py` and `Access.APageAtAnotherAddressMustItselfShowASecret`.

@@ -7,7 +7,7 @@ from support.suspend import Suspender
 
 @known_bug("of a pause that no clock shows", always=False)
 def test_a_publisher_calls_no_old_result_timely_after_it(tmp_path, monkeypatch):
-    suspender = Suspender(tmp_path, monkeypatch, all_clocks=True)
+    suspender = Suspender(tmp_path, monkeypatch, Suspender.ALL)
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         latest = suspender.latest_on_waking(cluster)
     with promised():

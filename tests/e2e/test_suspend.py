@@ -18,18 +18,20 @@ for each in comove.subscribe(sys.argv[1]):
 """
 
 
-def test_a_publisher_is_stale_when_it_wakes(tmp_path, monkeypatch):
-    suspender = Suspender(tmp_path, monkeypatch)
+@pytest.mark.parametrize("clocks", [Suspender.MONOTONIC, Suspender.ALL_BUT_WALL])
+def test_a_publisher_is_stale_when_it_wakes(tmp_path, monkeypatch, clocks):
+    suspender = Suspender(tmp_path, monkeypatch, clocks)
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         latest = suspender.latest_on_waking(cluster)
     assert latest is None or latest["late"]
 
 
 @pytest.mark.parametrize("client", ["watch", "python"])
-def test_a_client_marks_what_came_as_it_slept(tmp_path, monkeypatch, client):
+@pytest.mark.parametrize("clocks", [Suspender.MONOTONIC, Suspender.ALL_BUT_WALL])
+def test_a_client_marks_what_came_as_it_slept(tmp_path, monkeypatch, client, clocks):
     if client == "python":
         monkeypatch.setenv("PYTHONPATH", str(install_python_client(tmp_path)))
-    suspender = Suspender(tmp_path, monkeypatch)
+    suspender = Suspender(tmp_path, monkeypatch, clocks)
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         start_market(cluster)
         reader = cluster.spawn("watch", "--json") if client == "watch" else cluster.adopt(

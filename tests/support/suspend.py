@@ -17,13 +17,13 @@ SHIM = r"""
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
-static volatile struct { long pid, seconds, all; }* missed;
+static volatile struct { long pid, seconds, clocks; }* missed;
 __attribute__((constructor)) static void attach(void) {
   missed = mmap(0, sizeof *missed, PROT_READ, MAP_SHARED, open(CONTROLS, O_RDONLY | O_CLOEXEC), 0);
 }
 int clock_gettime(clockid_t clock, struct timespec* time) {
   const int status = syscall(SYS_clock_gettime, clock, time);
-  if (missed && missed->pid == getpid() && (missed->all || clock == CLOCK_MONOTONIC)) {
+  if (missed && missed->pid == getpid() && (missed->clocks >> (clock & 63) & 1)) {
     time->tv_sec -= missed->seconds;
   }
   return status;
@@ -32,12 +32,15 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 
 
 class Suspender:
-    """For processes that start after it. Only CLOCK_MONOTONIC stands still, or `all_clocks` do."""
+    """For processes that start after it. `clocks` has a bit for each clock that stands still."""
 
     SECONDS = 8
+    MONOTONIC = 1 << time.CLOCK_MONOTONIC
+    ALL_BUT_WALL = ~(1 << time.CLOCK_REALTIME)
+    ALL = ~0
 
-    def __init__(self, folder: Path, patch: pytest.MonkeyPatch, all_clocks: bool = False) -> None:
-        self._controls, self._all_clocks = folder / "missed", all_clocks
+    def __init__(self, folder: Path, patch: pytest.MonkeyPatch, clocks: int = MONOTONIC) -> None:
+        self._controls, self._clocks = folder / "missed", clocks
         self._controls.write_bytes(struct.pack("3l", 0, 0, 0))
         subprocess.run(["cc", "-shared", "-fPIC", f'-DCONTROLS="{self._controls}"', "-xc", "-",
                         "-o", folder / "suspend.so"], input=SHIM, text=True, check=True)
@@ -52,7 +55,7 @@ class Suspender:
                 time.sleep(self.SECONDS + 0.5)
                 stack.enter_context(frozen(peers))
                 with self._controls.open("r+b") as controls:
-                    controls.write(struct.pack("3l", pid, self.SECONDS, self._all_clocks))
+                    controls.write(struct.pack("3l", pid, self.SECONDS, self._clocks))
             yield asleep_at
 
     def latest_on_waking(self, cluster: LocalCluster) -> dict | None:

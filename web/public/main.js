@@ -57,6 +57,7 @@ async function refresh() {
     // The user may have signed in in another tab.
     signInDialog.close();
     running?.screen.setSignedOut(false);
+    if (running && !running.cluster.user && !running.cluster.pass) refreshing.soon();
   } catch (error) {
     if (!running && !signInDialog.open && !hasLeft) {
       setText(byId("facts"), `Cannot start: ${reasonOf(error)}. Trying again.`);
@@ -71,6 +72,7 @@ async function renew({ api, cluster }) {
   // What the screen holds may be private to the user before.
   if (now.user !== cluster.user) leave();
   cluster.ticket = now.ticket;
+  cluster.pass = now.pass ?? cluster.pass;
 }
 
 /** Starts on whichever cluster answers at the page's own address. */

@@ -14,7 +14,7 @@ from urllib.parse import quote, urlencode
 
 from websockets.exceptions import WebSocketException
 
-from comove.clock import steady_now as _now
+from comove.clock import wary_now as _now
 from comove.cluster import Address, Cluster, as_cluster
 from comove.error import Error, Refused
 from comove.lean import LeanReader

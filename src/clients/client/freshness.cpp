@@ -14,7 +14,9 @@ Freshness::Freshness(Env& env, const Cluster& cluster, std::string_view name, On
 
 wire::Result Freshness::mark(wire::Result result, std::chrono::seconds step) {
   const std::optional<UnixNanos> latest = clock_.latest();
-  result.set_late(!latest || *latest - to_version(result.version()) > wire::kLateAfter);
+  result.set_late(!latest ||
+                  *latest + clock_.wall_lead().gained(env_) - to_version(result.version()) >
+                      wire::kLateAfter);
   if (!on_stale_) return result;
 
   const auto [wait, is_first] = waits_.try_emplace(result.view());

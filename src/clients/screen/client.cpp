@@ -216,7 +216,7 @@ void Client::dial(std::size_t link) {
   }
   if (link > 0) target.params().append({"spare", "true"});
   Slot& slot = slots_[link];
-  merger_.dialing(link, env_.now());
+  merger_.dialing(link, read_clock());
   slot.connection = std::make_shared<Connection>(*this, link, options_.publishers[slot.publisher],
                                                  std::string{target.buffer()});
   slot.connection->start();
@@ -239,11 +239,11 @@ void Client::receive(std::size_t link, std::string_view text) {
   if (handlers_.on_arrival && !is_settings) {
     handlers_.on_arrival(link, options_.publishers[slot.publisher], text, message);
   }
-  const Instant judged = env_.now();
+  const Instant judged = read_clock();
   for (Message& shown : merger_.receive(link, std::move(message), judged)) {
     // The handler may have taken long over the skip before a result.
     if (shown.type == Message::Type::kResult) {
-      shown.age += env_.now() - judged;
+      shown.age += read_clock() - judged;
       shown.late = shown.age > kLateAfter;
     }
     handlers_.on_message(shown);
@@ -284,19 +284,24 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
 
 void Client::probe(std::size_t link) {
   Connection& connection = *slots_[link].connection;
-  if (connection.can_probe() && merger_.take_probe(link, env_.now())) {
+  if (connection.can_probe() && merger_.take_probe(link, read_clock())) {
     connection.probe();
   }
 }
 
+Instant Client::read_clock() {
+  unseen_pauses_ += std::exchange(wall_lead_, WallLead(env_)).gained(env_);
+  return env_.now() + unseen_pauses_;
+}
+
 void Client::notice_pause() {
-  const Instant now = env_.now();
+  const Instant now = read_clock();
   if (now - std::exchange(ran_at_, now) > kStaleMargin) merger_.note_pause(now);
 }
 
 void Client::check() {
   notice_pause();
-  const Instant now = env_.now();
+  const Instant now = read_clock();
   const bool has_spare = options_.publishers.size() > slots_.size();
   for (std::size_t link = 0; link < slots_.size(); ++link) {
     if (!slots_[link].connection) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "cluster/cluster.hpp"
+#include "runtime/wall_lead.hpp"
 #include "screen/lean.hpp"
 #include "screen/merger.hpp"
 #include "system/system_env.hpp"
@@ -85,6 +86,9 @@ class Client {
   void receive(std::size_t link, std::string_view text);
   void drop(std::size_t link, std::string_view reason, bool refused = false);
   void probe(std::size_t link);
+  /// The monotonic clock with the wall clock's forward jumps. If that was merely set, results are
+  /// taken for late until a publisher has told the time again.
+  Instant read_clock();
   void notice_pause();
   void check();
 
@@ -99,6 +103,8 @@ class Client {
   std::set<std::size_t> failed_;
   std::optional<std::pair<Address, std::string>> refusal_;
   Merger merger_;
+  WallLead wall_lead_{env_};
+  Duration unseen_pauses_{};
   Instant ran_at_ = env_.now();
   Handle timer_;
 };

@@ -1,6 +1,7 @@
 #include "runtime/cluster_clock.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace comove {
 namespace {
@@ -20,12 +21,12 @@ ClusterClock::ClusterClock(Env& env, const std::vector<Address>& gateways, const
     : env_(env),
       gateways_(env, gateways, for_clock(hello),
                 [this](std::size_t rank) { return add_gateway(rank); }),
-      timer_(env.every(kProbePeriod, [this] { gateways_.send_to_all(make_probe()); })) {}
+      timer_(env.every(kProbePeriod, [this] { ask(); })) {}
 
 Dialer::Handlers ClusterClock::add_gateway(std::size_t rank) {
   answers_.emplace_back();
   const auto on_message = [this, rank](wire::Message& message) {
-    if (message.has_clock_probe()) record(answers_[rank], message.clock_probe());
+    if (message.has_clock_probe()) record(rank, message.clock_probe());
   };
   return {.on_open = [this, rank] { gateways_[rank].send(make_probe()); },
           .on_message = on_message};
@@ -46,13 +47,19 @@ UnixNanos ClusterClock::likeliest() const {
   return std::max(earliest().value_or(own), std::min(own, latest().value_or(own)));
 }
 
-wire::Message ClusterClock::make_probe() const {
+wire::Message ClusterClock::make_probe() {
+  if (std::exchange(asked_lead_, WallLead(env_)).gained(env_) > 0s) {
+    jumped_at_ = env_.now();
+    answered_.clear();
+  }
   wire::Message message;
   message.mutable_clock_probe()->set_sent_ns(env_.now().time_since_epoch().count());
   return message;
 }
 
-void ClusterClock::record(std::deque<Offset>& recent, const wire::ClockProbe& answer) {
+void ClusterClock::record(std::size_t gateway, const wire::ClockProbe& answer) {
+  if (Instant{Duration{answer.sent_ns()}} >= jumped_at_) answered_.insert(gateway);
+  std::deque<Offset>& recent = answers_[gateway];
   const Duration wall{answer.wall_ns()};
   recent.push_back({wall - env_.now().time_since_epoch(), wall - Duration{answer.sent_ns()}});
   if (recent.size() > kRecentAnswers) recent.pop_front();
@@ -87,6 +94,7 @@ void ClusterClock::record(std::deque<Offset>& recent, const wire::ClockProbe& an
   std::ranges::sort(lows, std::greater{});
   std::ranges::sort(highs);
   median_ = Offset{lows[majority - 1], highs[majority - 1]};
+  if (answered_.size() >= majority) answered_lead_ = asked_lead_;
 }
 
 }  // namespace comove

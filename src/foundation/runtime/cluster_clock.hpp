@@ -2,10 +2,12 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "runtime/env.hpp"
 #include "runtime/gateway_dialers.hpp"
+#include "runtime/wall_lead.hpp"
 
 namespace comove {
 
@@ -29,6 +31,13 @@ class ClusterClock {
   /// clock is wrong and another was never heard. It is for showing, and must decide nothing.
   UnixNanos likeliest() const;
 
+  /// As it was when most gateways were asked for the answers that the bounds rest on. Whatever it
+  /// has gained since may be a pause, by which the bounds are too early.
+  const WallLead& wall_lead() const { return answered_lead_; }
+
+  /// Probes the gateways now.
+  void ask() { gateways_.send_to_all(make_probe()); }
+
  private:
   /// Bounds on a gateway's wall clock minus our monotonic clock.
   struct Offset {
@@ -37,14 +46,20 @@ class ClusterClock {
   };
 
   Dialer::Handlers add_gateway(std::size_t rank);
-  wire::Message make_probe() const;
-  void record(std::deque<Offset>& recent, const wire::ClockProbe& answer);
+  wire::Message make_probe();
+  void record(std::size_t gateway, const wire::ClockProbe& answer);
 
   Env& env_;
   /// The latest answers of each gateway.
   std::vector<std::deque<Offset>> answers_;
   /// The most that any has said its log has, or 0. The file lists new ones before they have a seat.
   std::size_t seats_ = 0;
+  /// As of the last probe. Then the time of the first probe since it jumped, and who has answered
+  /// one.
+  WallLead asked_lead_{env_};
+  Instant jumped_at_ = Instant::min();
+  std::set<std::size_t> answered_;
+  WallLead answered_lead_{env_};
   GatewayDialers gateways_;
   std::optional<Offset> median_;
   Handle timer_;

@@ -16,6 +16,8 @@ struct Answer {
   std::string cause;
   /// The document compressed with gzip, if it is long and many will ask for it.
   std::string gzipped;
+  /// Those of a range whose document has no place for them.
+  std::string gaps;
 };
 
 /// The answer with `gzipped`, if it is long.

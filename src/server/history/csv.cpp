@@ -70,4 +70,14 @@ std::string results_csv(std::span<const wire::Result> results, const Names& name
   return out;
 }
 
+std::string gaps_text(std::span<const events::Gap> gaps) {
+  std::string text;
+  for (const events::Gap& gap : gaps) {
+    const std::string to = gap.to != gap.from ? fmt::format("-{}", count(gap.to)) : "";
+    text += fmt::format("{}{}{} {}", text.empty() ? "" : ", ", count(gap.from), to,
+                        documents::history_cause(gap.cause));
+  }
+  return text;
+}
+
 }  // namespace comove::history

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "comove/result.pb.h"
+#include "events/lineage.hpp"
 #include "history/names.hpp"
 
 namespace comove::history {
@@ -12,5 +13,9 @@ namespace comove::history {
 /// each group. Text that a spreadsheet would run as a formula, or would turn into another text as
 /// it does 0700 and MAR1, gets an apostrophe in front.
 std::string results_csv(std::span<const wire::Result> results, const Names& names);
+
+/// Such as "100-159 no quotes, 161 not yet". It is short, since proxies bound the head of an
+/// answer.
+std::string gaps_text(std::span<const events::Gap> gaps);
 
 }  // namespace comove::history

@@ -267,16 +267,22 @@ void History::read_result(QueryRef query, const Subject& subject, Version versio
 }
 
 void History::results(const Range& range, Format format, Reply reply) {
+  const auto gaps = std::make_shared<std::string>();
+  reply.send = [gaps, send = std::move(reply.send)](Answer answer) {
+    answer.gaps = *gaps;
+    send(std::move(answer));
+  };
   const auto begun = begin(std::move(reply), {.heavy = true});
   if (!begun) {
     return;
   }
   const auto query = *begun;
   const auto encode = [=, this] {
-    if (format == Format::kCsv) {
-      return compute(query, [=, this] { return results_csv(query->results, names_); });
-    }
     read_gaps(query, range, [=, this] {
+      if (format == Format::kCsv) {
+        *gaps = gaps_text(query->gaps);
+        return compute(query, [=, this] { return results_csv(query->results, names_); });
+      }
       compute(query, [=] {
         if (!range.groups_first) keep_whole(query->results, query->gaps, range.step);
         return range_json(range, query->gaps, "results",

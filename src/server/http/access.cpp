@@ -31,6 +31,7 @@ std::vector<std::string_view> shown_secrets(const Request& request) {
 Access::Access(Env& env, const Cluster& cluster, const std::string& node)
     : cluster_(cluster),
       registry_(env, cluster, node),
+      pass_(env, cluster, node),
       scheme_(cluster.credentials.secured() ? "https://" : "http://"),
       // Cookies ignore ports, so two clusters on one host need two names.
       cookie_name_("__Host-comove-" + registry_.keys().sign("cookie").substr(0, 8)) {
@@ -67,13 +68,22 @@ void Access::check_origin(const Request& request) const {
   if (!is_from_foreign_page(request)) return;
   // The page of a ticket that has ended has to learn that.
   const auto is_ours = [this](std::string_view secret) {
-    if (!cluster_.credentials.secured()) return users::is_same_secret(secret, pass());
+    if (!cluster_.credentials.secured()) {
+      return !secret.empty() && users::is_same_secret(secret, pass());
+    }
     const Verdict verdict = identify(secret).verdict;
     return verdict != Verdict::kUnknown;
   };
   if (std::ranges::none_of(shown_secrets(request), is_ours)) {
     throw Refusal(Status::forbidden, "only pages from this cluster's publishers may read from it");
   }
+}
+
+bool Access::awaits_pass(const Request& request) {
+  if (cluster_.credentials.secured()) return false;
+  const bool needs_it = request.target().starts_with("/v1/cluster") ||
+                        (is_from_foreign_page(request) && !shown_secrets(request).empty());
+  return needs_it && pass_.fetch();
 }
 
 bool Access::is_from_foreign_page(const Request& request) const {

@@ -6,6 +6,7 @@
 
 #include "cluster/cluster.hpp"
 #include "http/message.hpp"
+#include "http/pass.hpp"
 #include "users/registry.hpp"
 
 namespace comove::http {
@@ -57,8 +58,10 @@ class Access {
   /// The caller has a session.
   std::string ticket(const users::Caller& caller) const { return registry_.keys().ticket(caller); }
 
-  /// What stands in for a ticket in a cluster without credentials. It is signed with the id.
-  std::string pass() const { return registry_.keys().sign("pass"); }
+  /// Empty in a cluster with credentials, and until it is known.
+  std::string pass() const { return pass_.value(); }
+  /// Whether the request is to wait, as it needs the pass, which is on its way.
+  bool awaits_pass(const Request& request);
 
   const std::string& cookie_name() const { return cookie_name_; }
 
@@ -74,6 +77,7 @@ class Access {
 
   const Cluster& cluster_;
   users::Registry registry_;
+  Pass pass_;
   std::string scheme_;
   std::string cookie_name_;
   std::vector<std::string> publishers_;

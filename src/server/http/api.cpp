@@ -101,6 +101,7 @@ history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson
     Response response =
         make_response(Status::ok, "text/csv; charset=utf-8", std::move(answer.text));
     response.set(Field::content_disposition, fmt::format(R"(attachment; filename="{}.csv")", name));
+    if (!answer.gaps.empty()) response.set("Gaps", answer.gaps);
     respond(std::move(response));
   };
   return {std::move(send), caller.is_waiting};
@@ -181,6 +182,16 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
       finder_(env, views_, history_, publisher) {}
 
 void Api::handle(const Request& request, Caller caller) {
+  if (publisher_.awaits_time() || (publisher_.has_quorum() && access_.awaits_pass(request))) {
+    const auto slot = put_off_.emplace(put_off_.end());
+    *slot = env_.after(5ms, [this, slot, request = request, caller = std::move(caller)] {
+      const Handle own = std::move(*slot);
+      put_off_.erase(slot);
+      publisher_.refresh();
+      handle(request, caller);
+    });
+    return;
+  }
   if (!must_catch_up(request)) return answer(request, std::move(caller));
   access_.registry().catch_up([this, request = request, caller = std::move(caller)] {
     publisher_.refresh();
@@ -522,7 +533,7 @@ Response Api::describe_cluster(const users::Caller& who) {
       fields["ticket"] = access_.ticket(access_.begin_session(who, "by token, at /v1/cluster"));
     }
     fields["user"] = who.name;
-  } else {
+  } else if (!access_.pass().empty()) {
     fields["pass"] = access_.pass();
   }
   return json_response(
@@ -538,7 +549,7 @@ void Api::add_headers(Response& response, std::string_view origin) const {
   response.set("X-Content-Type-Options", "nosniff");
   if (!origin.empty()) {
     response.set(Field::access_control_allow_origin, origin);
-    response.set(Field::access_control_expose_headers, "ETag, Retry-After");
+    response.set(Field::access_control_expose_headers, "ETag, Gaps, Retry-After");
   }
 }
 

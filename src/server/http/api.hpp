@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <string>
 #include <vector>
@@ -80,6 +81,8 @@ class Api {
   history::Answer names_;
   Views views_;
   ViewFinder finder_;
+  /// The requests that wait for the time or for the pass.
+  std::list<Handle> put_off_;
 };
 
 }  // namespace comove::http

@@ -46,7 +46,8 @@ TEST(Access, APageAtAnotherAddressMustItselfShowASecret) {
     Site site{secured};
     const Access access{site.env, site.cluster, "test"};
     const std::string ticket = ticket_for(site.cluster, site.now() + 1h);
-    const std::string secret = secured ? ticket : access.pass();
+    const auto pass = [&] { return boost::json::parse(site.get("/v1/cluster").body()).at("pass"); };
+    const std::string secret = secured ? ticket : std::string(pass().as_string());
     const auto open_with = [&](const std::string& headers) {
       return site.get("/v1/stream", std::string(kUpgrade).append(origin).append(headers), 1)
           .result();
@@ -56,7 +57,10 @@ TEST(Access, APageAtAnotherAddressMustItselfShowASecret) {
     };
     EXPECT_EQ(site.get("/main.js", origin).result(), Status::ok);
     EXPECT_EQ(open_with(offer(secret)), Status::switching_protocols);
-    EXPECT_EQ(open_with(offer(secured ? access.pass() : site.cluster.id)), Status::forbidden);
+    for (const std::string& wrong :
+         {users::Keyring{site.cluster}.sign("pass"), site.cluster.id, std::string()}) {
+      EXPECT_EQ(open_with(offer(wrong)), Status::forbidden);
+    }
     EXPECT_EQ(open_with(header("Cookie", access.cookie_name() + "=" + ticket)), Status::forbidden);
   }
 }

@@ -133,7 +133,7 @@ export class Api {
     /** @type {Cluster} */
     const cluster = await this.#json("/v1/cluster");
     if (!this.#cluster) this.#origins = originsOf(cluster);
-    this.ticket = secretOf(cluster);
+    this.ticket = secretOf(cluster) ?? (cluster.user ? null : this.ticket);
     return (this.#cluster = cluster);
   }
 

@@ -60,6 +60,7 @@ Handle Audience::seat(const Subscription& subscription, Wake wake) {
 
 void Audience::take(BulletinPtr bulletin, Instant now) {
   const bool has_ticked = bulletin->ticks != bulletin_->ticks;
+  const bool was_silent = bulletin_->unseen_pause() > 0s;
   if (has_ticked) {
     rows_.remove_if([](const Row& row) {
       return row.free.size() == row.seats.size() && !row.result.deadline && !row.rest.deadline;
@@ -68,7 +69,7 @@ void Audience::take(BulletinPtr bulletin, Instant now) {
   for (Row& row : rows_) {
     // Results of list views come in many bulletins, each of which is news to few rows.
     const bool is_redone = row.watch && bulletin->find(*row.watch) != bulletin_->find(*row.watch);
-    if (row.watch && !is_redone && !has_ticked) continue;
+    if (row.watch && !is_redone && !has_ticked && !was_silent) continue;
     const Instant deadline = now + (row.spare ? kPatience : 0s);
     const Channel* before = channel_of(row, *bulletin_);
     const Channel* channel = channel_of(row, *bulletin);
@@ -82,7 +83,7 @@ void Audience::take(BulletinPtr bulletin, Instant now) {
     const bool is_resettled = std::exchange(row.settings_changes, bulletin->settings_changes) !=
                               bulletin->settings_changes;
     if (!std::exchange(row.was_current, is_current) || !is_current || channel != before ||
-        is_redone || is_resettled || now >= row.quiet_until) {
+        is_redone || is_resettled || was_silent || now >= row.quiet_until) {
       begin(row, row.rest, deadline + 2 * kPatience);
     }
   }

@@ -4,7 +4,12 @@ namespace comove::publisher {
 
 Moment Bulletin::moment(Instant now) const {
   if (!clock_offset) return {now};
-  return {now, UnixNanos{now.time_since_epoch() + *clock_offset}};
+  return {now, UnixNanos{now.time_since_epoch() + *clock_offset + unseen_pause()}};
+}
+
+bool Bulletin::awaits_time(Instant now) const {
+  constexpr Duration kPatience = 500ms;
+  return unseen_pause() > 0s && now < doubts_since.value_or(now) + kPatience;
 }
 
 const Topic* Bulletin::find(std::string_view view) const {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -74,6 +75,10 @@ struct Bulletin {
   bool has_quorum = false;
   /// At least cluster time minus the monotonic clock. Empty until the gateways have been heard.
   std::optional<Duration> clock_offset;
+  /// By how much that may have become too small, through a pause that only the wall clock shows.
+  std::function<Duration()> unseen_pause = [] { return Duration{}; };
+  /// Since when the publisher has known of such a one.
+  std::optional<Instant> doubts_since;
   /// One for each view in force.
   std::map<std::string, Topic, std::less<>> topics;
   std::map<std::string, RemovedView, std::less<>> removed;
@@ -81,6 +86,9 @@ struct Bulletin {
   std::vector<std::shared_ptr<const ListTopic>> lists;
 
   Moment moment(Instant now) const;
+  /// Whether to say nothing for now. The wall clock may only have been set, which the gateways'
+  /// next answers will show.
+  bool awaits_time(Instant now) const;
 
   /// Null unless the view is in force.
   const Topic* find(std::string_view view) const;

@@ -34,6 +34,7 @@ class Outlook {
 
   /// Whether it is linked to the log and has heard the time from a majority.
   bool has_quorum() const { return bulletin_->has_quorum; }
+  bool awaits_time() const { return bulletin_->awaits_time(env_.now()); }
 
   /// How often the log has lost what it had delivered. Whatever was read before then may be wrong.
   std::uint64_t rewinds() const { return bulletin_->rewinds; }

@@ -49,6 +49,7 @@ std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now
   if (now >= loaded_by_) wish_.revision = 1;
   attach(bulletin);
   const Moment moment = bulletin.moment(now);
+  if (bulletin.awaits_time(now)) return {};
   std::optional<Outgoing> message = wish_.watch ? list_news(bulletin, moment) : notice(bulletin);
   if (!message && !wish_.watch) message = news(bulletin, moment);
   if (message && message->late) ++counts_->late_results;
