@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "events/detector.hpp"
@@ -18,6 +19,8 @@ constexpr std::uint32_t kCooling = 4 * kSpell;
 constexpr std::uint32_t kCrowdMemory = 30;
 constexpr std::size_t kMostCrowds = 20;
 constexpr std::size_t kCrowdSample = 32;
+/// Added to the first number if courses have their donors, which those of 0.6.0 lack.
+constexpr std::uint32_t kHasDonors = 32;
 
 /// What is remembered of a group that is listed, or has been within a spell.
 struct Course {
@@ -36,12 +39,18 @@ struct Course {
   std::uint32_t grown = 0;
   /// Its largest size in each spell of `sound`, the present one first.
   std::array<std::uint32_t, 5> sizes{};
+  /// While it may still form: the older group that it has most members from, and how many.
+  std::uint32_t donor = 0;
+  std::uint32_t taken = 0;
 
-  void for_each_number(auto visit) {
+  void for_each_number(auto visit, bool has_donor = true) {
     for (auto* number : {&id, &absent, &sound, &rising, &larger, &arrived, &formed, &grown}) {
       visit(*number);
     }
     std::ranges::for_each(sizes, visit);
+    if (!has_donor || arrived == 0) return;
+    visit(donor);
+    visit(taken);
   }
 };
 
@@ -95,10 +104,10 @@ int count_shared(const auto& a, const auto& b) {
 /// The courses of the previous result, and their groups' members.
 class Past {
  public:
-  Past(const wire::Result& previous, Reader& numbers) : previous_(previous) {
+  Past(const wire::Result& previous, Reader& numbers, bool has_donors) : previous_(previous) {
     while (!numbers.rest.empty()) {
       Course& course = courses_.emplace_back();
-      course.for_each_number([&](std::uint32_t& number) { number = numbers.next(); });
+      course.for_each_number([&](std::uint32_t& number) { number = numbers.next(); }, has_donors);
       course.formed -= std::min(course.formed, 1U);
       course.grown -= std::min(course.grown, 1U);
       if (course.arrived > 0)
@@ -122,6 +131,29 @@ class Past {
       found->arrived = least == 0 ? 0 : most;
     });
     return found;
+  }
+
+  /// A group can shed a piece a member at a time, so that no two results show it to be the same.
+  void follow_donor(Course& course, const wire::Group& group, const wire::Result& result) const {
+    const auto members_of = [](const wire::Result& in, std::uint32_t id) -> const auto& {
+      const auto is_it = [id](const wire::Group& each) { return low_half(each.id()) == id; };
+      const auto found = std::ranges::find_if(in.groups(), is_it);
+      return (found != in.groups().end() ? *found : wire::Group::default_instance()).members();
+    };
+    const std::uint32_t returned =
+        count_shared(members_of(previous_, course.id), members_of(result, course.donor));
+    course.taken -= std::min(course.taken, returned);
+    for (const wire::Group& elder : previous_.groups()) {
+      const Course* old = of(elder.id());
+      if (old == nullptr || old->arrived > 0) continue;
+      const std::uint32_t shared = count_shared(elder.members(), group.members());
+      if (old->id == course.donor) {
+        course.taken += shared;
+      } else if (shared > course.taken) {
+        course.donor = old->id;
+        course.taken = shared;
+      }
+    }
   }
 
   /// The search cuts a cluster that is drawing together in several ways, and only one is news.
@@ -168,6 +200,7 @@ std::uint32_t note_size(Course& course, std::uint32_t size) {
 
 /// Moves the course on by a result that lists its group, and raises the group's event.
 void advance(Course& course, const wire::Group& group, const Past& past, wire::Result& result) {
+  if (course.arrived > 0) past.follow_donor(course, group, result);
   course.id = low_half(group.id());
   course.absent = 0;
   const bool is_rising = !group.trend().earlier().empty();
@@ -180,7 +213,8 @@ void advance(Course& course, const wire::Group& group, const Past& past, wire::R
   const std::uint32_t before = note_size(course, group.members_size());
   if (course.rising == kSpell && course.arrived > 0) {
     const std::uint32_t age = std::exchange(course.arrived, 0);
-    if (has_risen(group.trend(), age, result.window()) && !past.has_kin_formed(group)) {
+    const bool is_shed = std::cmp_greater(2 * course.taken, group.members_size());
+    if (has_risen(group.trend(), age, result.window()) && !is_shed && !past.has_kin_formed(group)) {
       add_event(result, wire::StoredEvent::FORMED, group, 0);
     }
     course.formed = kCooling;
@@ -204,7 +238,9 @@ void follow_groups(wire::Result& result, const Past& past, std::uint32_t known) 
                        .absent = course->absent + 1,
                        .arrived = course->arrived,
                        .formed = course->formed,
-                       .grown = course->grown});
+                       .grown = course->grown,
+                       .donor = course->donor,
+                       .taken = course->taken});
   }
   for (Course& course : courses) {
     course.for_each_number([&](std::uint32_t number) { result.add_spells(number); });
@@ -267,10 +303,11 @@ void state_events(wire::Result& result, const wire::Result& previous,
   }
   if (is_filling(result) || result.no_quotes()) return;
   Reader numbers{{previous.spells().data(), static_cast<std::size_t>(previous.spells_size())}};
-  const std::uint32_t known = std::min(numbers.next(), kSpell);
-  result.add_spells(known + 1);
+  const std::uint32_t first = numbers.next();
+  const std::uint32_t known = std::min(first % kHasDonors, kSpell);
+  result.add_spells(kHasDonors + known + 1);
   if (result.emerging()) return follow_crowds(result, groups, read_crowds(numbers), known > 0);
-  follow_groups(result, Past(previous, numbers), known);
+  follow_groups(result, Past(previous, numbers, first >= kHasDonors), known);
 }
 
 }  // namespace comove::events

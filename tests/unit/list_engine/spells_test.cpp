@@ -78,6 +78,17 @@ TEST(Spells, TwoNewPiecesThatJoinHaveFormedOnce) {
   EXPECT_THAT(chain.play(20, 11), ElementsAre(Pair(12, wire::StoredEvent::FORMED)));
 }
 
+TEST(Spells, GoOnFromThoseOfRelease060) {
+  Chain chain;
+  chain.play(1, 12);
+  chain.last.clear_spells();
+  for (const int number : {16, 1, 0, 10, 10, 0, 10, 0, 0, 12, 0, 0, 0, 0,  //
+                           7,  8, 0, 0,  0,  9, 0,  0, 0, 0,  0, 0, 0}) {
+    chain.last.add_spells(number);
+  }
+  EXPECT_THAT(chain.play(20, 12), ElementsAre(Pair(5, wire::StoredEvent::FORMED)));
+}
+
 TEST(Spells, ANightIsNoPartOfASpell) {
   Chain chain;
   chain.play(15, 0);
