@@ -720,6 +720,8 @@ Those that are still open are in the README's known issues.
 | [export-breaks-ties-between-logs](bugs/export-breaks-ties-between-logs.md) | An export broke ties between logs otherwise than the cluster had |
 | [failed-reads-in-a-restore](bugs/failed-reads-in-a-restore.md) | A failure to read that passed left one copy, or voided cursors |
 | [fed-file-skipped-list-versions](bugs/fed-file-skipped-list-versions.md) | Lists lost versions of a fed file, and `feed` did not notice |
+| [held-access-refused-repeated-commands](bugs/held-access-refused-repeated-commands.md) | After a restore, repeated commands were refused |
+| [list-called-a-shed-piece-formed](bugs/list-called-a-shed-piece-formed.md) | A list view raised `formed` for a piece that an old group had shed |
 | [calibrate-took-a-list-for-the-market](bugs/calibrate-took-a-list-for-the-market.md) | `calibrate` took a neutral list for the whole market |
 | [csv-range-had-no-gaps](bugs/csv-range-had-no-gaps.md) | A range as CSV said nothing of its gaps |
 | [slow-gateway-clock-revived-access](bugs/slow-gateway-clock-revived-access.md) | One gateway's slow clock undid sign-outs, and let expired tokens work |

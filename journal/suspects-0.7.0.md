@@ -97,21 +97,21 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A late copy of a creation brings back a dropped view | Fixed | `tests/e2e/test_given_up.py`. A bare HTTP caller must send `Seen-Revision`. |
 | A value that equals the default counts as inherited | Fixed | Only emerging views had it. `test_a_value_that_equals_an_emerging_views_default_is_its_own` |
 | A list's window forgets steps beyond the reach | Not a bug | concepts.md defines it so. Live results, replay and the reference agree in `test_list_views_agree.py`. |
-| A faulty correlator or judge; groups need not be largest | Not tried | |
+| A faulty correlator or judge; groups need not be largest | Not a bug, by reading | guarantees.md assumes that both compute correctly, and promises no largest group. |
 | Room for list views is only estimated; one can delay another | Not tried | |
 | A question about a list's group copies the tape | Not tried | |
 | Changing a list view may skip a version | Fixed | `ChangedLists.SkipNoVersionThatAwaitedItsResult` |
 | At long steps a change waits; a fed file stops waiting for stalled lists | The second is fixed; the first was not tried | [The bug](bugs/fed-file-skipped-list-versions.md). Pauses of 3 and 12 s, and restarts, left no gap. |
 | A new definition answers versions before its `first_version` | Fixed | `tests/e2e/test_changed_list.py` |
 | `clamped` counts an emerging view's earlier window | Not a bug, by reading | Both windows make its edges. concepts.md now says so. |
-| One-version `not kept` skips on views that are dropped and made again | Not tried | A tester's 61 streams had no wrong skip, but those within 2 s of a change were not judged. |
+| One-version `not kept` skips on views that are dropped and made again | Not reproduced | A live view was dropped and made again 25 times, after 0 to 2.5 s. Its stream had four skips, all `view not in force`, and history agreed on each version. |
 | A GET differs from the PUT just confirmed | Not reproduced | 60 pairs at two publishers were equal, with no change of settings. |
 | Resuming 25 versions back skips some as `not kept` | Fixed | `ListsTest.AScreenResumesAsFarBackAsInTheWholeMarket` |
-| A publisher cut off for 17 to 64 steps skips a list's versions | Its cause is fixed; not tried | The same bound is now 64. |
+| A publisher cut off for 17 to 64 steps skips a list's versions | Fixed | The same bound is now 64. A publisher that was paused for 30 steps skipped nothing in two lists' streams. A cut was not tried. |
 | A stream stays stale after the market takes its name | Fixed | `test_a_stream_is_closed_when_the_market_takes_its_views_name` |
 | A removed market view's name gets 409 | Not a bug | A tester saw it last. It is a refusal, and that name still serves the view's history. api.md now says "or has had it". |
 | A list that is dropped before any result gets `no such view` | Not a bug | Seen. It has no history, and `replay --view` computes its versions. |
-| A dropped view's `stale` has `last_version` 0 | Not tried | By reading, a removed market view's has too. |
+| A dropped view's `stale` has `last_version` 0 | Seen in 25 of 25 drops, and left | api.md allows 0 where the publisher knows of none, and it counts none for a view that is not in force. Our clients give their own last version. |
 | Distant gateways may cost a list its group ids | Fixed | [The bug](bugs/restarted-judges-renamed-groups.md) |
 | A larger window does not admit inheriting lists again | Fixed | Bug 226, and `Admission.SettingsGiveNoOwnerMoreThanTheirShare` |
 | Racing changes of one view | Not a bug | 48 `views change --add`, 12 at once, gave all 48 symbols. In another run one failed with exit 1, and only its symbol was lacking. |

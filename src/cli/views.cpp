@@ -244,11 +244,25 @@ void require_shared(const json::object& view, const Words& unshared) {
   }
 }
 
+/// A view whose shares a restore holds shows none, and even a PUT of it as it is drops those.
+bool drop_held_shares(const json::object& view, const Options& options, Publishers& publishers) {
+  if (!view.at("shares").as_array().empty()) return false;
+  const Publishers::Answer answer =
+      send_in_order(publishers, {.method = "PUT",
+                                 .path = path_of(options.name),
+                                 .headers = if_match(view.at("revision")),
+                                 .body = screen::compact(body_of(view))});
+  return answer.status == kChanged || answer.value().at("revision") != view.at("revision");
+}
+
 void change(const Options& options, Publishers& publishers) {
   const std::optional<Names> symbols = given_list(options);
   for (int races = 0;; ++races) {
     const json::object view = publishers.ask({.path = path_of(options.name)}).value();
-    if (races == 0) require_shared(view, options.unshare);
+    if (races == 0 && !options.unshare.empty()) {
+      if (drop_held_shares(view, options, publishers)) continue;
+      require_shared(view, options.unshare);
+    }
     const Publishers::Answer answer = send_in_order(
         publishers, {.method = "PUT",
                      .path = path_of(options.name),

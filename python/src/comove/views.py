@@ -111,7 +111,10 @@ class Views:
         with self._publishers() as publishers:
             while True:
                 view = publishers.get(_path(name), {})
-                if races == 0:
+                if races == 0 and unshared:
+                    if _drop_held_shares(publishers, name, view):
+                        races += 1
+                        continue
                     _require_shared(view["shares"], unshared)
                 body = _body_of(view, inherited) | named
                 body["symbols"] = sorted(added.union(body["symbols"]) - removed)
@@ -169,6 +172,20 @@ def _named(**fields: object) -> Document:
 
 def _words(given: str | Iterable[str]) -> list[str]:
     return [given] if isinstance(given, str) else list(given)
+
+
+def _drop_held_shares(publishers: Publishers, name: str, view: Document) -> bool:
+    """A view whose shares a restore holds shows none, and even a PUT of it as it is drops those."""
+    if view["shares"]:
+        return False
+    try:
+        condition = {"If-Match": f'"{view["revision"]}"'}
+        after = _send(publishers, "PUT", name, _body_of(view, []), condition)
+    except Refused as refusal:
+        if refusal.cause != "changed":
+            raise
+        return True
+    return bool(after["revision"] != view["revision"])
 
 
 def _require_shared(shares: list[str], unshared: list[str]) -> None:

@@ -154,7 +154,8 @@ users::Caller Access::begin_session(const users::Caller& caller, std::string_vie
   const std::optional<users::Caller> session = registry_.with_session(caller, length);
   if (!session) {
     throw Refusal(Status::service_unavailable,
-                  "this publisher signs nobody in until it reaches the log; try again");
+                  "this publisher signs nobody in until it reaches the log, and most gateways' "
+                  "clocks agree; try again");
   }
   if (ticket(*session).size() > kMaxTicketBytes) {
     throw Refusal(Status::forbidden,
@@ -166,8 +167,8 @@ users::Caller Access::begin_session(const users::Caller& caller, std::string_vie
 
 Refusal cannot_check() {
   return Refusal(Status::service_unavailable,
-                 "this publisher cannot check named tokens or sessions until it reaches the log; "
-                 "try again");
+                 "this publisher cannot check named tokens or sessions until it reaches the log, "
+                 "and most gateways' clocks agree; try again");
 }
 
 void require(const users::Caller& caller, users::Action action) {

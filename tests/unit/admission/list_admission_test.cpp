@@ -156,6 +156,14 @@ TEST(Admission, BoundsEachOwnersRateOfChange) {
   EXPECT_EQ(firm.put(list_of("hers", 12, "ann")), "made");
 }
 
+TEST(Admission, ALowBoundOnTheTimeCostsAnOwnerNoChanges) {
+  Firm firm;
+  firm.now += 240h;
+  ASSERT_EQ(firm.put(list_of("hers", 10, "ann")), "made");
+  const auto next = admit(list_of("hers", 11, "ann"), firm.catalog, firm.settings, firm.now - 240h);
+  EXPECT_TRUE(std::holds_alternative<wire::CatalogChange>(next));
+}
+
 TEST(Admission, SharingKeepsTheDefinitionAndARepeatWritesNothing) {
   Firm firm;
   wire::ListView list = list_of("a", 10);
