@@ -6,7 +6,8 @@
 
 **Cause.** The publishers of a cluster without credentials shared no other secret.
 
-**Fix.** The pass is a random entry of the catalog, which the first publisher to need it makes. The page takes a new one when it asks again, which is once a minute.
+**Fix.** The pass is a random entry of the catalog, which the first publisher to need it makes. A stale page asks for it again, since a restore can bring another.
+At first it did so only once a minute, and a publisher that had yet to read the pass gave 403 for the right one, not 503. A model tester found both.
 
 **Keys that would not do.** For the very logs that such links name, the log's identity too follows from the id. Its era is drawn from few values, and changes at each full start.
 

@@ -148,3 +148,5 @@ restoreTheme();
 recallAnyones();
 refreshing.now();
 setInterval(() => refreshing.soon(), REFRESH_MS);
+// A restore may have brought another pass, and a browser is not told why a stream is refused.
+setInterval(() => running?.cluster.pass && running.screen.isStale && refreshing.soon(), RETRY_MS);

@@ -230,6 +230,10 @@ export class Screen {
     if (newest) this.#alerts.follow(newest.result, newest.circles, interests);
   }
 
+  get isStale() {
+    return Boolean(this.#scene.stale);
+  }
+
   get #navigation() {
     return this.#source.navigation;
   }

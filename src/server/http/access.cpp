@@ -66,11 +66,13 @@ void Access::check_host(const Request& request) const {
 
 void Access::check_origin(const Request& request) const {
   if (!is_from_foreign_page(request)) return;
+  if (!cluster_.credentials.secured() && pass().empty() && !shown_secrets(request).empty()) {
+    throw Refusal(Status::service_unavailable,
+                  "this publisher cannot check a pass until it reaches the log; try again");
+  }
   // The page of a ticket that has ended has to learn that.
   const auto is_ours = [this](std::string_view secret) {
-    if (!cluster_.credentials.secured()) {
-      return !secret.empty() && users::is_same_secret(secret, pass());
-    }
+    if (!cluster_.credentials.secured()) return users::is_same_secret(secret, pass());
     const Verdict verdict = identify(secret).verdict;
     return verdict != Verdict::kUnknown;
   };
