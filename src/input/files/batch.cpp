@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -60,7 +59,6 @@ class BatchParser {
       } catch (const Error& error) {
         reject_row(rows_.cells(), error);
       }
-      if (has_other_header_) break;
       if (batch_.unclear_date_line == 0 && !times_.seen().dates.unclear.empty()) {
         batch_.unclear_date_line = rows_.line();
       }
@@ -80,7 +78,10 @@ class BatchParser {
 
   void parse_row(Cells cells) {
     check_width(cells);
-    if (!layout_.wants(cells)) return pass_over(cells, Skip::kUnwanted);
+    if (!layout_.wants(cells)) {
+      if (is_value(cells[layout_.time])) mark_data();
+      return pass_over(cells, Skip::kUnwanted);
+    }
     auto time = times_.parse(cells[layout_.time], layout_.date ? cells[*layout_.date] : "");
     if (!time) {
       return pass_over(cells, Skip::kNoTime);
@@ -89,6 +90,7 @@ class BatchParser {
     if (has_unit ? times_.was_before_1970() : *time < kEarliestRealTime) {
       return pass_over(cells, Skip::kDated1970);
     }
+    mark_data();
     if (layout_.is_stamped_at_end && options_.bar_seconds > 0) {
       // It goes back to its start, or into its own date, and is then like any other bar.
       time = std::chrono::ceil<std::chrono::seconds>(*time) -
@@ -302,9 +304,22 @@ class BatchParser {
            std::ranges::equal(cells, layout_.headings, same_key) || repeats_top_row(layout_, cells);
   }
 
+  bool is_time(std::string_view cell) const try {
+    TimeParser times{layout_.time_style};
+    return has_digit(cell) &&
+           (layout_.date ? times.parse("0:00", cell) : times.parse(cell, "")) >= kEarliestRealTime;
+  } catch (const Error&) {
+    return false;
+  }
+
   void reject_row(Cells cells, const Error& error) {
     if (is_not_data(cells)) {
       return pass_over(cells, Skip::kNotData);
+    }
+    // Under other headings, a row of data may have its time and price anywhere.
+    if (std::ranges::count_if(cells, has_digit) > 1 &&
+        std::ranges::any_of(cells, [&](std::string_view cell) { return is_time(cell); })) {
+      mark_data();
     }
     pass_over(cells, Skip::kBadRow);
     if (batch_.bad_row.empty()) {
@@ -313,12 +328,14 @@ class BatchParser {
   }
 
   void pass_over(Cells cells, Skip why) {
-    has_other_header_ = heads_other_columns(layout_, cells);
-    if (!has_other_header_) return skip(why);
-    refuse(fmt::format(
-        "the row {} has other headings than the file's first, as where files were joined; give "
-        "such files one by one, or their folder",
-        shown(fmt::to_string(fmt::join(cells, std::string_view{&layout_.separator, 1})))));
+    mark_headings(layout_, cells, rows_.line(), batch_.marks);
+    skip(why);
+  }
+
+  void mark_data() {
+    if (batch_.marks.empty() || batch_.marks.back().kind != RowMark::kData) {
+      batch_.marks.push_back({RowMark::kData, rows_.line()});
+    }
   }
 
   std::string_view symbol_of(Cells cells, UnixNanos time) {
@@ -388,8 +405,6 @@ class BatchParser {
   UnixNanos last_placed_;
   /// Whether a symbol's time has stepped back further than a change of clocks takes it.
   bool is_unsorted_ = false;
-  /// The layout does not hold for the rows from here on.
-  bool has_other_header_ = false;
   absl::flat_hash_map<std::string, SymbolId> ids_;
   /// In a wide table, the listing of each series that has had a price.
   std::vector<std::optional<SymbolId>> column_listings_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/quote_source.hpp"
+#include "files/later_header.hpp"
 #include "files/layout.hpp"
 #include "files/read_report.hpp"
 
@@ -80,6 +81,7 @@ struct Batch {
   /// What was wrong with the first bad row.
   std::string bad_row;
   std::optional<Misreading> misread;
+  std::vector<RowMark> marks;
   /// By a calendar: the first row that may be an eastern midnight, which no row of an intraday file
   /// is. The lead is of rows that come hours or less after their symbol's last, over the others.
   std::optional<Misreading> eve;

@@ -1,5 +1,7 @@
 #include "files/census.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "files/csv.hpp"
@@ -24,7 +26,20 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
   }
 }
 
+std::uint64_t Census::first_joined_line(const Layout& layout, const Batch& batch) const {
+  const auto join = JoinCheck{file_.joins}.take(layout, batch.marks, lines_before_);
+  return join ? join->data_line : 0;
+}
+
 void Census::take(const Layout& layout, Batch& batch) {
+  if (const auto join = file_.joins.take(layout, batch.marks, lines_before_)) {
+    throw Error(
+        "{}:{}: the row {} has other headings than the file's first, as where files were joined; "
+        "give such files one by one, or their folder",
+        layout.file, join->header.line,
+        shown(fmt::to_string(
+            fmt::join(join->header.headings, std::string_view{&layout.separator, 1}))));
+  }
   if (batch.unclear_date_line != 0) {
     throw UnclearDate("{}: {}", place(layout, batch.unclear_date_line),
                       ask_for_date_order(batch.times.dates.unclear));

@@ -31,6 +31,9 @@ class Census {
   /// Comes before a file's batches. Its first row follows `header_lines` lines.
   void start_file(const Layout& layout, std::uint64_t header_lines);
 
+  /// The next batch's first row that is under other headings than the file's, or 0.
+  std::uint64_t first_joined_line(const Layout& layout, const Batch& batch) const;
+
   /// Counts the batch, and gives its quotes the numbers that their listings have in the input.
   void take(const Layout& layout, Batch& batch);
 
@@ -98,6 +101,7 @@ class Census {
     std::int64_t intraday_lead = 0;
     /// By listing: its last time that had no zone.
     absl::flat_hash_map<SymbolId, UnixNanos> clocks;
+    JoinCheck joins;
   };
 
   void check_file() const;

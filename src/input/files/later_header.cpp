@@ -46,30 +46,60 @@ bool has_time_heading(const Layout& layout, Cells row) {
   return false;
 }
 
+/// NA is a symbol too.
+bool is_blank(std::string_view cell) {
+  return cell.empty() || (is_missing(cell) && !could_be_ticker(cell));
+}
+
+bool is_label(std::string_view cell) { return cell.ends_with(':'); }
+
+/// Not a figure such as 1.2%, or #REF! and the like.
+bool is_name(std::string_view cell) {
+  const auto is_letter = [](char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); };
+  return std::ranges::any_of(cell, is_letter) && !is_missing(cell) && !is_number(cell) &&
+         !cell.starts_with('#');
+}
+
+/// As in Tokyo, Hong Kong and Shanghai.
+bool is_code(std::string_view cell) {
+  return cell.size() >= 4 && cell.size() <= 6 && std::ranges::all_of(cell, absl::ascii_isdigit);
+}
+
+bool has_lower_case(std::string_view cell) {
+  return std::ranges::any_of(cell, absl::ascii_islower);
+}
+
 /// pandas gives the time no heading, and yfinance labels its two rows of headings in that place.
 bool heads_all_but_the_time(const Layout& layout, Cells row) {
   const Cells rest = row.subspan(1);
-  if (std::ranges::any_of(rest, is_missing)) return false;
+  if (std::ranges::any_of(rest, is_blank) || std::ranges::any_of(rest, is_label)) return false;
   if (!row[0].empty()) return layout.is_wide && labels_headings(row[0]);
   const auto is_own = [&](std::string_view cell) {
     return std::ranges::count(layout.headings, cell) != 0;
   };
   if (!layout.is_wide) return std::ranges::any_of(rest, is_own);
-  const bool is_like_first = layout.headings[0].empty() || layout.has_field_row;
-  if (std::ranges::any_of(rest, is_number)) {
-    return is_like_first && std::ranges::any_of(layout.headings, is_number);
-  }
   // Words for a missing price, and units, mostly recur.
-  const std::size_t distinct = std::set(rest.begin(), rest.end()).size();
-  return layout.has_field_row || (distinct == rest.size() && (is_like_first || distinct > 1));
+  if (!layout.has_field_row && std::set(rest.begin(), rest.end()).size() != rest.size()) {
+    return false;
+  }
+  const std::span symbols = std::span{layout.headings}.subspan(1);
+  if (!layout.headings[0].empty() && !layout.has_field_row) {
+    return rest.size() > 1 && std::ranges::any_of(rest, is_name) &&
+           std::ranges::none_of(rest, is_number) &&
+           (std::ranges::none_of(rest, has_lower_case) ||
+            std::ranges::any_of(symbols, has_lower_case));
+  }
+  return std::ranges::any_of(rest, is_name) ||
+         (std::ranges::any_of(symbols, is_number) && std::ranges::all_of(rest, is_number)) ||
+         (!layout.has_whole_prices && std::ranges::all_of(rest, is_code));
 }
 
 bool is_header(const Layout& layout, Cells row) {
   if (row[0].starts_with('#') && !layout.headings[0].starts_with('#')) return false;
-  if (std::ssize(row) - std::ranges::count_if(row, is_missing) < 2) return false;
+  if (std::ssize(row) - std::ranges::count_if(row, is_blank) < 2) return false;
   if (!layout.is_wide && std::ranges::any_of(row, is_number)) return false;
-  return has_time_heading(layout, row) ||
-         (heads_all_but_the_time(layout, row) && !repeats_top_row(layout, row));
+  return layout.top_rows.empty() || has_time_heading(layout, row) ||
+         heads_all_but_the_time(layout, row);
 }
 
 bool is_read(const Layout& layout, std::size_t column) {
@@ -106,22 +136,63 @@ bool repeats_top_row(const Layout& layout, Cells cells) {
                              [&](const Row& top) { return std::ranges::equal(row, top); });
 }
 
-bool heads_other_columns(const Layout& layout, Cells cells) {
-  if (layout.top_rows.empty()) return false;  // Its columns were named for it, as by --header.
+void mark_headings(const Layout& layout, Cells cells, std::uint64_t line,
+                   std::vector<RowMark>& marks) {
   const std::size_t width = layout.headings.size();
   // After a file with no last line end, the first heading follows a row's last cell at once.
   const bool follows_row = cells.size() > width && cells[width - 1].ends_with(layout.headings[0]) &&
                            std::ranges::any_of(cells.first(width), is_value);
   if (follows_row) cells = cells.subspan(width - 1);
-  if (std::ranges::any_of(cells.subspan(follows_row ? 1 : 0), is_value)) return false;
+  if (std::ranges::any_of(cells.subspan(follows_row ? 1 : 0), is_value)) return;
   auto row = as_first_row(cells);
   if (follows_row) row[0] = layout.headings[0];
-  if (!is_header(layout, row)) return false;
-  if (row.size() != width) return true;
-  for (std::size_t column = 0; column < width; ++column) {
-    if (!keeps_meaning(layout, row, column)) return true;
+  if (!is_header(layout, row)) return;
+  if (follows_row) marks.push_back({RowMark::kData, line});
+  bool is_same = row.size() == width && !layout.top_rows.empty();
+  for (std::size_t column = 0; is_same && column < width; ++column) {
+    is_same = keeps_meaning(layout, row, column);
   }
-  return false;
+  if (is_same) {
+    // One of two rows of headings says nothing of the other.
+    if (!layout.has_field_row) marks.push_back({RowMark::kSameHeadings, line});
+  } else if (!repeats_top_row(layout, row)) {
+    marks.push_back({RowMark::kOtherHeadings, line, Row(row.begin(), row.end())});
+  }
+}
+
+std::optional<JoinCheck::Join> JoinCheck::take(const Layout& layout, std::span<const RowMark> marks,
+                                               std::uint64_t lines_before) {
+  for (const auto& [kind, line, headings] : marks) {
+    if (kind == RowMark::kData) {
+      if (awaiting_data_) return Join{*awaiting_data_, line};
+      has_data_ = true;
+    } else if (kind == RowMark::kSameHeadings) {
+      awaiting_data_.reset();
+    } else if (!has_data_) {
+      if (above_data_.size() < kMaxTitleRows) above_data_.push_back(headings);
+    } else if (!awaiting_data_ && changes_columns(layout, headings)) {
+      awaiting_data_ = RowMark{kind, lines_before + line, headings};
+    }
+  }
+  return std::nullopt;
+}
+
+bool JoinCheck::changes_columns(const Layout& layout, const Row& headings) const {
+  if (std::ranges::count(above_data_, headings) != 0) return false;
+  if (!layout.top_rows.empty()) return true;
+  // --header says what the columns hold, whatever the file calls them. So only a move counts.
+  const auto has_moved_from = [&](const Row& first) {
+    for (std::size_t column = 0; column < std::min(first.size(), headings.size()); ++column) {
+      if ((layout.is_wide || is_read(layout, column)) && headings[column] != first[column] &&
+          is_name(first[column]) && std::ranges::count(headings, first[column]) != 0) {
+        return true;
+      }
+    }
+    return false;
+  };
+  return headings.size() == layout.headings.size() &&
+         (above_data_.empty() ? has_moved_from(layout.headings)
+                              : std::ranges::any_of(above_data_, has_moved_from));
 }
 
 }  // namespace comove

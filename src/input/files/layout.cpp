@@ -368,6 +368,13 @@ Layout choose_layout(std::string_view file, bool is_member, const Header& header
   }
   choose_times(layout, header, options);
   layout.price_style = choose_price_style(layout, header, options);
+  layout.has_whole_prices = std::ranges::any_of(header.sample, [&](const Row& row) {
+    return has_digit(row[layout.time]) &&
+           std::ranges::any_of(layout.series, [&](const Layout::Series& series) {
+             const std::string& price = row[series.bid];
+             return !price.empty() && price.find_first_not_of("0123456789") == std::string::npos;
+           });
+  });
   if (layout.is_wide && header.fields.empty() && options.shape == Shape::kDetect) {
     pass_over_dates(layout, header);
     refuse_fields(layout, header);

@@ -58,6 +58,8 @@ struct Layout {
   std::vector<Row> top_rows;
   /// The headings are symbols, and another row has their fields.
   bool has_field_row = false;
+  /// Some price of the sample is written with digits alone.
+  bool has_whole_prices = false;
   Origin origin = Origin::kOther;
   std::size_t time = 0;
   std::optional<std::size_t> date;

@@ -171,7 +171,7 @@ class QuoteStream::Reader {
     std::uint64_t first = 0;
     for (const std::uint64_t line :
          {options_.skip_bad_rows ? 0 : bad.first_line, batch.unclear_date_line,
-          batch.misread ? batch.misread->first : 0}) {
+          batch.misread ? batch.misread->first : 0, census_.first_joined_line(*layout_, batch)}) {
       if (line != 0 && (first == 0 || line < first)) first = line;
     }
     return first;

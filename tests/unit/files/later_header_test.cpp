@@ -1,6 +1,8 @@
 /// Files that were joined end to end are never read under the first one's headings if theirs
 /// differ.
 
+#include <fmt/format.h>
+
 #include "files/quote_stream.hpp"
 #include "fixture.hpp"
 
@@ -17,6 +19,14 @@ class LaterHeader : public FileTest {
   static std::string joined(const std::string& first, const std::string& later) {
     return first + "\n" + kFirstRow + later + "\n" + kLaterRow;
   }
+
+  /// The quotes of a stream that gets the text a byte at a time.
+  std::size_t count_trickled(std::string_view text) {
+    QuoteStream stream{"quotes.csv", options};
+    std::size_t quotes = 0;
+    for (const char byte : text) quotes += stream.add({&byte, 1}).size();
+    return quotes + stream.finish().size();
+  }
 };
 
 TEST_F(LaterHeader, OtherColumnsAreRefusedInAFileAndInAStream) {
@@ -32,6 +42,11 @@ TEST_F(LaterHeader, OtherColumnsAreRefusedInAFileAndInAStream) {
       {"#Date,AAA,BBB", "#Date,CCC,DDD"},
       {",AAA,BBB", ",CCC,DDD"},
       {",7203,6758", ",9984,8306"},
+      {",AAA,BBB", ",NA,RY"},
+      {",AAA,BBB", ",RY,7203"},
+      {",AAA,BBB", ",7203,6758"},
+      {"Price,Close,Close\nTicker,AAA,BBB", "Price,Close,Close\nTicker,NA,CCC"},
+      {"Date,AAA,BBB", "Date,CCC,DDD\n,USD,EUR"},
       {"Price,Close,Close\nTicker,AAA,BBB\nDate,,", "Price,Close,Close\nTicker,CCC,DDD\nDate,,"},
       {",Close,Close\n,AAA,BBB", ",Open,Open\n,AAA,BBB"},
       {"ts,open,price", "ts,price,open"},
@@ -81,6 +96,12 @@ TEST_F(LaterHeader, RowsThatChangeNoColumnAreStillSkipped) {
                         {"Date,AAA,BBB", "# time, in UTC"},
                         {"Date,AAA,BBB", "Date:,2025-03-10"},
                         {",AAA,BBB", ",100,110"},
+                        {",AAA,BBB", ",1.2%,-0.4%"},
+                        {",AAA,BBB", ",(1.2),(3.4)"},
+                        {",AAA,BBB", ",#VALUE!,#REF!"},
+                        {",AAA,BBB", ",Source:,Bloomberg"},
+                        {",AAA,BBB", ",NA,2500"},
+                        {"Date,AAA,BBB", ",Closed,Good Friday"},
                         {"Date,7203,6758", ",2500,3100"},
                         {"ts,price,size", "Time,Last,Volume"},
                         {"ts,price,size", "oops,T,halted"}};
@@ -89,6 +110,49 @@ TEST_F(LaterHeader, RowsThatChangeNoColumnAreStillSkipped) {
   }
   options.header = "ts,bid,ask";
   EXPECT_EQ(read_text(joined("Time,Buy,Sell", "Time,Buy,Sell")).size(), 2);
+}
+
+TEST_F(LaterHeader, RowsAboveAndBelowTheDataAreNoneAlsoInAnEqualJoin) {
+  options.skip_bad_rows = true;
+  options.bar_seconds = 0;
+  options.shape = Shape::kWide;  // A stream asks for it, if its first row has only words.
+  const std::string head = "Date,AAA,BBB\n";
+  const Members ends = {{head + ",Apple Inc,3M Co\n", ""},
+                        {head + ",US0378331005,US88579Y1010\n,USD,EUR\n", ""},
+                        {",AAA,BBB\n,Apple Inc,3M Co\n", ""},
+                        {"Time,UTC\n" + head, ""},
+                        {head, ",BUY,SELL\n"},
+                        {head, "Date:,14 March 2025\n"}};
+  const auto expected = read_text(head + kFirstRow + kLaterRow);
+  for (const auto& [top, foot] : ends) {
+    for (const std::string& middle : {std::string{}, foot + top}) {
+      const std::string text = fmt::format("{}{}{}{}{}", top, kFirstRow, middle, kLaterRow, foot);
+      SCOPED_TRACE(text);
+      EXPECT_EQ(read_text(text), expected);
+      EXPECT_EQ(count_trickled(text), 4);
+    }
+  }
+}
+
+TEST_F(LaterHeader, IsRefusedThoughItsRowsArriveLater) {
+  EXPECT_THAT([&] { count_trickled(joined(",AAA,BBB", ",CCC,DDD")); },
+              testing::ThrowsMessage<Error>(HasSubstr("quotes.csv:3: the row \",CCC,DDD\" has")));
+}
+
+TEST_F(LaterHeader, WholePricesWithNoTimeAreNoCodes) {
+  EXPECT_EQ(count_trickled(",AAA,BBB\n2025-03-10 10:00:01,2500,3100\n,2501,3101\n"
+                           "2025-03-10 10:00:02,2502,3102\n"),
+            4);
+}
+
+TEST_F(LaterHeader, UnderGivenNamesTheFilesOwnHeadingsMayChangeButNotMove) {
+  options.skip_bad_rows = true;
+  options.header = "ts,open,price";
+  EXPECT_THAT(error_in(joined("Zeit,Erster,Kurs", "Zeit,Kurs,Erster")),
+              HasSubstr("has other headings"));
+  EXPECT_THAT(error_in(joined("", "ts,price,open")), HasSubstr("has other headings"));
+  EXPECT_EQ(read_text(joined("Zeit,Erster,Kurs", "Zeit,Anfang,Letzter")).size(), 2);
+  EXPECT_EQ(read_text(joined("ts,price,open", "ts,price,open")).size(), 2);
 }
 
 }  // namespace
