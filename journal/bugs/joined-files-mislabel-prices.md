@@ -12,8 +12,8 @@ A follower first stores the rows above it. A repeated title, row of units or pai
 
 **Not chosen.** Reading on under the new headings. Blocks are parsed apart from each other, and a folder of the files already gives the right reading.
 
-**Cost.** A wide table's symbols must be spelled alike in both headers: `BRK.B` and `BRK-B` were one symbol. A wide table's row with an empty time and a different word in each cell is taken for headings.
+**Cost.** A wide table's symbols must be spelled alike in both headers: `BRK.B` and `BRK-B` were one symbol. [It also refused sound files](sound-files-refused-as-joined.md).
 
-**Left.** With `--header`, the flag alone names the columns. A second header is still a bad row if it has no known heading for the time.
+**Left.** A second header is still a bad row if it has no known heading for the time.
 
 **Tests.** `tests/unit/files/later_header_test.cpp`. Before the fix, the program misread such joins with exit 0.

@@ -79,18 +79,18 @@ class BatchParser {
   void parse_row(Cells cells) {
     check_width(cells);
     if (!layout_.wants(cells)) {
-      if (is_value(cells[layout_.time])) mark_data();
+      if (!is_in_data() && std::ranges::count_if(cells, has_digit) > 1) mark_data();
       return pass_over(cells, Skip::kUnwanted);
     }
     auto time = times_.parse(cells[layout_.time], layout_.date ? cells[*layout_.date] : "");
     if (!time) {
       return pass_over(cells, Skip::kNoTime);
     }
+    mark_data();
     const bool has_unit = layout_.time_style.unit_ns % kSpreadsheetDayNs != 0;
     if (has_unit ? times_.was_before_1970() : *time < kEarliestRealTime) {
       return pass_over(cells, Skip::kDated1970);
     }
-    mark_data();
     if (layout_.is_stamped_at_end && options_.bar_seconds > 0) {
       // It goes back to its start, or into its own date, and is then like any other bar.
       time = std::chrono::ceil<std::chrono::seconds>(*time) -
@@ -317,7 +317,7 @@ class BatchParser {
       return pass_over(cells, Skip::kNotData);
     }
     // Under other headings, a row of data may have its time and price anywhere.
-    if (std::ranges::count_if(cells, has_digit) > 1 &&
+    if (!is_in_data() && std::ranges::count_if(cells, has_digit) > 1 &&
         std::ranges::any_of(cells, [&](std::string_view cell) { return is_time(cell); })) {
       mark_data();
     }
@@ -332,10 +332,12 @@ class BatchParser {
     skip(why);
   }
 
+  bool is_in_data() const {
+    return !batch_.marks.empty() && batch_.marks.back().kind == RowMark::kData;
+  }
+
   void mark_data() {
-    if (batch_.marks.empty() || batch_.marks.back().kind != RowMark::kData) {
-      batch_.marks.push_back({RowMark::kData, rows_.line()});
-    }
+    if (!is_in_data()) batch_.marks.push_back({RowMark::kData, rows_.line()});
   }
 
   std::string_view symbol_of(Cells cells, UnixNanos time) {

@@ -35,7 +35,8 @@ void Census::take(const Layout& layout, Batch& batch) {
   if (const auto join = file_.joins.take(layout, batch.marks, lines_before_)) {
     throw Error(
         "{}:{}: the row {} has other headings than the file's first, as where files were joined; "
-        "give such files one by one, or their folder",
+        "give such files one by one, or their folder, or else --header if the columns stay the "
+        "same",
         layout.file, join->header.line,
         shown(fmt::to_string(
             fmt::join(join->header.headings, std::string_view{&layout.separator, 1}))));

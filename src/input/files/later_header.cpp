@@ -53,7 +53,15 @@ bool is_blank(std::string_view cell) {
 
 bool is_label(std::string_view cell) { return cell.ends_with(':'); }
 
-/// Not a figure such as 1.2%, or #REF! and the like.
+/// As 1.2M, $1.50, (3) or 12bp. Symbols look like 7203.T or 1INCH.
+bool is_figure(std::string_view cell) {
+  if (!has_digit(cell) || absl::ascii_isalpha(cell[0])) return false;
+  const std::size_t mark = cell.find_first_of(".,");
+  return (mark != cell.npos && has_digit(cell.substr(mark + 1, 1))) || cell.starts_with('(') ||
+         cell.ends_with('%') || cell.ends_with("bp");
+}
+
+/// Not a number, or #REF! and the like.
 bool is_name(std::string_view cell) {
   const auto is_letter = [](char c) { return absl::ascii_isalpha(c) || !absl::ascii_isascii(c); };
   return std::ranges::any_of(cell, is_letter) && !is_missing(cell) && !is_number(cell) &&
@@ -72,7 +80,7 @@ bool has_lower_case(std::string_view cell) {
 /// pandas gives the time no heading, and yfinance labels its two rows of headings in that place.
 bool heads_all_but_the_time(const Layout& layout, Cells row) {
   const Cells rest = row.subspan(1);
-  if (std::ranges::any_of(rest, is_blank) || std::ranges::any_of(rest, is_label)) return false;
+  if (std::ranges::any_of(rest, is_blank) || std::ranges::any_of(rest, is_figure)) return false;
   if (!row[0].empty()) return layout.is_wide && labels_headings(row[0]);
   const auto is_own = [&](std::string_view cell) {
     return std::ranges::count(layout.headings, cell) != 0;
@@ -89,13 +97,18 @@ bool heads_all_but_the_time(const Layout& layout, Cells row) {
            (std::ranges::none_of(rest, has_lower_case) ||
             std::ranges::any_of(symbols, has_lower_case));
   }
+  const auto is_amount = [](std::string_view cell) { return is_number(cell) && !is_code(cell); };
+  const bool has_numbers = std::ranges::any_of(symbols, is_number);
+  if (!has_numbers && std::ranges::any_of(rest, is_amount)) return false;
   return std::ranges::any_of(rest, is_name) ||
-         (std::ranges::any_of(symbols, is_number) && std::ranges::all_of(rest, is_number)) ||
-         (!layout.has_whole_prices && std::ranges::all_of(rest, is_code));
+         ((has_numbers || !layout.has_whole_prices) && std::ranges::all_of(rest, is_number));
 }
 
 bool is_header(const Layout& layout, Cells row) {
   if (row[0].starts_with('#') && !layout.headings[0].starts_with('#')) return false;
+  if (std::ranges::any_of(row, is_label) && std::ranges::none_of(layout.headings, is_label)) {
+    return false;
+  }
   if (std::ssize(row) - std::ranges::count_if(row, is_blank) < 2) return false;
   if (!layout.is_wide && std::ranges::any_of(row, is_number)) return false;
   return layout.top_rows.empty() || has_time_heading(layout, row) ||

@@ -76,6 +76,8 @@ TEST_F(LaterHeader, IsSeenAfterARowWithNoLineEndAndAmongUnwantedRows) {
   EXPECT_THAT(error_in("symbol,ts,open,price\nA,1741964400,1,2\n"
                        "symbol,ts,price,open\nA,1741964401,2,1\n"),
               HasSubstr("quotes.csv:3: the row \"symbol,ts,price,open\" has other headings"));
+  EXPECT_THAT(error_in("symbol,ts,price\nA,1741964400,1\nts,symbol,price\n1741964401,A,2\n"),
+              HasSubstr("has other headings"));
 }
 
 TEST_F(LaterHeader, TheSameHeadingsArePassedOverWithTheirTitlesAndUnits) {
@@ -101,6 +103,9 @@ TEST_F(LaterHeader, RowsThatChangeNoColumnAreStillSkipped) {
                         {",AAA,BBB", ",#VALUE!,#REF!"},
                         {",AAA,BBB", ",Source:,Bloomberg"},
                         {",AAA,BBB", ",NA,2500"},
+                        {",AAA,BBB", ",Total,100"},
+                        {",AAA,BBB", ",1.2M,3.4K"},
+                        {",AAA,BBB", "Date:,14 March 2025"},
                         {"Date,AAA,BBB", ",Closed,Good Friday"},
                         {"Date,7203,6758", ",2500,3100"},
                         {"ts,price,size", "Time,Last,Volume"},
