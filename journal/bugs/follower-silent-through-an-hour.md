@@ -13,6 +13,7 @@ Rows without a price show a step back too. Their times were forgotten at the end
 
 **Cost.** A stream in a zone with summer time has each time parsed twice, which was not measured. A backlog whose rows were all in the first pass is now refused, as its file is. A pipe's rows that waited in vain are not stored.
 
-**Left.** A step back of up to 10 minutes is taken for a straggler, in files too. So is a row that follows a silence of 50 minutes or more within a file's second pass.
+**Left.** A step back of up to 10 minutes is taken for a straggler, in files too. So is a row that follows a silence of 50 minutes or more within a file's second pass (`tests/bugs/test_repeated_hour.py`).
+Both are the rows 01:02, 01:55 and 02:01, so to move or refuse the one would spoil the other, which is commoner and which 0.6.0 reads rightly.
 
 **Tests.** `tests/unit/files/repeated_hour_test.cpp`, and `test_a_source_that_is_silent_for_the_first_hour_has_nothing_put_there`.

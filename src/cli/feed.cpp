@@ -115,7 +115,9 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
   feeding::Ledger ledger;
   std::optional<feeding::Pacer> pacer;
   ReadOptions read = flags.read;
-  read.is_passed = [&](UnixNanos time) { return pacer->is_passed(time); };
+  read.is_passed = [&](UnixNanos time, std::string_view row, std::uint64_t place) {
+    return pacer->is_passed(time, flags.numbered ? feeding::leading_number(row).first : place);
+  };
   feeding::FollowedFile file{flags.file, read,
                              [&](bool has_more) { return pacer->keep_waiting(has_more); },
                              flags.numbered};

@@ -2,6 +2,7 @@
 
 import datetime
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -87,6 +88,50 @@ def test_it_goes_on_past_an_hour_that_an_earlier_run_has_settled(cluster: LocalC
     subprocess.run([*command, *NEW_YORK], input=night("00:59:07", "01:10:00", "02:00:03"),
                    text=True, timeout=120, check=True)
     assert stored_seconds(cluster) == [-53, 600, 7203]
+
+
+def follow_file(cluster: LocalCluster, path: Path, clocks: list[str], *flags: str) -> None:
+    """A bad last row ends the run, once all before it is stored."""
+    path.write_text(night(*clocks) + "the end\n")
+    done = cluster.run("feed", path, "--follow", *NEW_YORK, *flags, check=False)
+    assert "is it cut short?" in done.stderr
+
+
+def test_a_twin_returns_over_the_first_pass_that_it_stored(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    path, twin = tmp_path / "night.csv", ["--twin", "night"]
+    follow_file(cluster, path, ["00:59:07-04:00", "01:10:00-04:00"], *twin)
+    path.write_text(night("00:59:07", "01:10:00", "01:20:00", "02:00:03"))
+    done = cluster.run("feed", path, "--follow", *NEW_YORK, *twin, check=False)
+    assert "csv:4: the rows from here on were left out" in done.stderr
+    follow_file(cluster, path, ["00:59:07", "01:10:00", "02:00:03"], *twin)
+    assert stored_seconds(cluster) == [-53, 600, 7203]
+
+
+def test_so_does_one_whose_rows_have_numbers(cluster: LocalCluster) -> None:
+    command = [BINARY, "feed", "-", "--follow", "--numbered", "--twin", "night", *NEW_YORK]
+    for clocks in (["00:59:07-04:00", "01:10:00-04:00"], ["00:59:07", "01:10:00", "02:00:03"]):
+        rows = "".join(f"{10 * n or 'seq'},{row}\n"
+                       for n, row in enumerate(night(*clocks).splitlines()))
+        subprocess.run([*command, "--cluster", cluster.file], input=rows, text=True, timeout=120,
+                       check=True)
+    assert stored_seconds(cluster) == [-53, 600, 7203]
+
+
+@pytest.mark.parametrize("twin", [[], ["--twin", "night"]])
+def test_a_time_that_got_a_file_past_the_hour_holds_for_that_file_alone(
+    cluster: LocalCluster, tmp_path: Path, twin: list[str]
+) -> None:
+    path, clocks = tmp_path / "night.csv", ["00:59:07", "01:10:00", "02:00:03"]
+    path.write_text(night("00:59:07-04:00", "01:10:00-04:00"))
+    cluster.run("feed", path, "--after", "2023-11-05T07:00Z")
+    path.write_text(night("00:58:00", "01:11:00", "02:00:03"))
+    done = cluster.run("feed", path, "--follow", *NEW_YORK, check=False)
+    assert "comes twice" in done.stderr and stored_seconds(cluster) == []
+    follow_file(cluster, path, clocks, *twin)
+    follow_file(cluster, path, [*clocks, "02:00:04"], *twin)
+    assert stored_seconds(cluster) == [7203, 7204]
 
 
 @pytest.mark.parametrize("prices", ["0,0", "100,200", ","])

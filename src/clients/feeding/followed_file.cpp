@@ -10,6 +10,13 @@
 
 namespace comove::feeding {
 
+std::pair<std::uint64_t, std::string_view> leading_number(std::string_view row) {
+  std::uint64_t number = 0;
+  const char* digits = row.data() + std::min(row.find_first_not_of(" \""), row.size());
+  const char* end = std::from_chars(digits, row.data() + row.size(), number).ptr;
+  return {number, end == digits ? row : row.substr(end - row.data())};
+}
+
 FollowedFile::FollowedFile(const std::filesystem::path& path, const ReadOptions& options,
                            FollowedInput::KeepWaiting keep_waiting, bool is_numbered)
     : input_(path, [this, ask = std::move(keep_waiting)](
@@ -42,9 +49,7 @@ void FollowedFile::take_number(std::string_view row, std::uint64_t line, std::si
     throw Error("{}:{}: the row has {} quotes, and --numbered needs a row for each", input_.name(),
                 line, quotes);
   }
-  std::uint64_t number = 0;
-  const char* digits = row.data() + std::min(row.find_first_not_of(" \""), row.size());
-  const char* end = std::from_chars(digits, row.data() + row.size(), number).ptr;
+  const auto [number, rest] = leading_number(row);
   if (first_number_ == 0) first_number_ = number;
   if (quotes == 0) return;
   if (first_number_ > 1 && stream_.joins_rows()) {
@@ -53,7 +58,7 @@ void FollowedFile::take_number(std::string_view row, std::uint64_t line, std::si
         "twin must read from row 1, and its first is {}; give it all the rows, or whole quotes",
         input_.name(), line, first_number_);
   }
-  if (end == digits || std::string_view{",;|\t\" "}.find(*end) == std::string_view::npos) {
+  if (rest == row || rest.find_first_of(",;|\t\" ") != 0) {
     throw Error("{}:{}: with --numbered, the first column must be a whole number", input_.name(),
                 line);
   }

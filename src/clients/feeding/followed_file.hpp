@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/quote_source.hpp"
@@ -8,6 +10,9 @@
 #include "files/quote_stream.hpp"
 
 namespace comove::feeding {
+
+/// The number that a row starts with, or 0, and the rest of the row.
+std::pair<std::uint64_t, std::string_view> leading_number(std::string_view row);
 
 /// The quotes of a pipe or of a growing file, in the order of its rows, each as soon as its row is
 /// whole. Unlike those of other sources, their times may step back.

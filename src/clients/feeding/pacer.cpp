@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "files/time_text.hpp"
 #include "market/number_ranges.hpp"
 #include "market/prices.hpp"
 
@@ -73,6 +74,11 @@ void Pacer::run(const std::stop_token& stop) {
   if (schedule_.market) not_before_ = schedule_.market->earliest(feed_);
   const bool has_bookmarks = !peek().empty() && schedule_.bookmarks != Bookmarks::kNone;
   const std::uint64_t lost = block_.empty() ? 0 : start();
+  if (std::exchange(presumed_passed_, std::nullopt) > after_) {
+    withdraw();
+    throw Error("nothing was sent, since some rows are in an hour that comes twice, {}",
+                kUnclearHour);
+  }
   before_first_close_ = feed_.totals().sent;
   if (const auto next = next_time(); next && has_bookmarks) {
     const Version first = first_version(*next, {}, schedule_.step);
@@ -196,9 +202,17 @@ bool Pacer::keep_waiting(bool has_more) {
   return !stop_.stop_requested() && !feed_.has_ended();
 }
 
-bool Pacer::is_passed(UnixNanos time) {
+bool Pacer::is_passed(UnixNanos time, std::uint64_t number) {
+  // A twin's floor is that from before its name.
+  if (!schedule_.twin.empty() && number <= feed_.stored_number()) return true;
   if (schedule_.after) return time <= *schedule_.after;
-  return schedule_.heeds_floor && count(time) <= feed_.stored_floor().time_ns();
+  if (!schedule_.heeds_floor) return false;
+  if (time <= after_ || count(time) <= feed_.stored_floor().time_ns()) return true;
+  if (!presumed_passed_ || schedule_.bookmarks != Bookmarks::kResume) return false;
+  const std::optional<Bookmark> stored = parse_bookmark(feed_.stored_cursor());
+  if (!stored || time > stored->after) return false;
+  presumed_passed_ = std::max(*presumed_passed_, time);
+  return true;
 }
 
 std::span<const Quote> Pacer::read() try {

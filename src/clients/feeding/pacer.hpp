@@ -89,8 +89,8 @@ class Pacer {
   /// Returns whether it should go on waiting. With `has_more`, the source is only held up.
   bool keep_waiting(bool has_more);
 
-  /// As ReadOptions::is_passed.
-  bool is_passed(UnixNanos time);
+  /// As ReadOptions::is_passed. `number` is the one that a twin gives the row's first quote.
+  bool is_passed(UnixNanos time, std::uint64_t number);
 
   /// How many quotes this run has left out, but for a twin's whose numbers its line has.
   std::uint64_t newly_left_out() const { return newly_left_out_; }
@@ -172,6 +172,9 @@ class Pacer {
   /// As in Bookmark.
   UnixNanos floor_ = UnixNanos::min();
   UnixNanos after_ = UnixNanos::min();
+  /// The first block is read before it is known to be the bookmark's. Until then, the newest time
+  /// that was called passed only because of the bookmark's `after`.
+  std::optional<UnixNanos> presumed_passed_ = UnixNanos::min();
   /// While a bookmark is being checked: where in the block to go back to if it is another source's.
   /// The block then grows instead of being replaced.
   std::optional<std::pair<std::size_t, BookmarkKeeper>> way_back_;

@@ -37,6 +37,7 @@ class QuoteStream::Reader {
 
   std::span<const Quote> add(std::string_view bytes, bool is_end) {
     check();
+    earlier_quotes_ += quotes_.size();
     quotes_.clear();
     text_ += bytes;
     try {
@@ -111,10 +112,16 @@ class QuoteStream::Reader {
       parse(text.substr(parsed, end - parsed));
       parsed = end;
     };
+    std::size_t row = 0;
+    const std::function is_passed = [&](UnixNanos time) {
+      parse_until(whole);
+      const std::uint64_t place = earlier_quotes_ + quotes_.size() + 1;
+      return options_.is_passed && options_.is_passed(time, text.substr(whole, row), place);
+    };
     while (true) {
-      std::size_t row = first_row_size(text.substr(whole), {&layout_->separator, 1}, is_row);
+      row = first_row_size(text.substr(whole), {&layout_->separator, 1}, is_row);
       if (row == 0 && is_end) row = text.substr(whole).find('\n') + 1;
-      if (hour_ && !hour_->take(text.substr(whole, row))) refuse_held_rows();
+      if (hour_ && !hour_->take(text.substr(whole, row), is_passed)) refuse_held_rows();
       if (hour_ && hour_->is_waiting()) {
         if (row == 0) return parsed;
         parse_until(whole - held_bytes_);
@@ -203,6 +210,7 @@ class QuoteStream::Reader {
 
   void take(std::string_view rows, Batch& batch) {
     if (batch.times.passes.any() && census_.report().quotes == 0 &&
+        !(hour_ && hour_->has_clear_start()) &&
         parse_next(before_line(rows, batch.opening_line + 1)).times.passes.any()) {
       throw Error("{}: starts in an hour that comes twice, {}", name_, kUnclearHour);
     }
@@ -240,6 +248,7 @@ class QuoteStream::Reader {
   std::vector<std::size_t> held_rows_;
   std::size_t held_bytes_ = 0;
   std::vector<Quote> quotes_;
+  std::uint64_t earlier_quotes_ = 0;
   std::exception_ptr fault_;
 };
 

@@ -109,8 +109,9 @@ struct ReadOptions {
   std::function<std::map<std::string, StoredSymbol>()> earlier_prices;
   /// Called after that, for a split among the prices that may be stored. May be empty.
   std::function<StoredMoves(const std::string& symbol, UnixNanos from)> stored_moves;
-  /// Whether a stream's quotes of that time were sent earlier, or are to be left out. May be empty.
-  std::function<bool(UnixNanos)> is_passed;
+  /// Whether the quotes of a stream's row were sent earlier, or are to be left out. `place` counts
+  /// the stream's quotes up to the row's first. May be empty.
+  std::function<bool(UnixNanos time, std::string_view row, std::uint64_t place)> is_passed;
 
   /// The settings that the quotes are read for. The step decides whether a bar's time must move,
   /// the gap which jumps make a return, and the spread which quotes are reported as unusable.

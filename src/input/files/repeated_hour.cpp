@@ -20,21 +20,23 @@ bool RepeatedHour::concerns(const Layout& layout) {
   return zone && !layout.calendar && zone->NextTransition(absl::UnixEpoch(), &any);
 }
 
-bool RepeatedHour::take(std::string_view row) {
+bool RepeatedHour::take(std::string_view row, const std::function<bool(UnixNanos)>& is_passed) {
   const std::optional<UnixNanos> time = time_of(row);
   if (!time) return true;
   const auto has_quote = [&] {
     return !parse_batch(layout_, row, options_, BatchOrder::kAsWritten).quotes.empty();
   };
+  const std::optional<UnixNanos> second = times_.second_reading();
   if (!has_begun_) {
-    has_begun_ = has_quote();  // A stream that starts in the hour is refused without a wait.
+    has_clear_start_ = second.value_or(*time) == *time;
+    // A stream that starts in the hour is refused without a wait.
+    has_begun_ = has_clear_start_ || has_quote();
     return true;
   }
-  const std::optional<UnixNanos> second = times_.second_reading();
   if (!second) return !waiting_ || *time <= *waiting_;
   if (*time == *second || *second > std::chrono::system_clock::now() + kMostAhead) {
     waiting_.reset();
-  } else if (!waiting_ && !(options_.is_passed && options_.is_passed(*time)) && has_quote()) {
+  } else if (!waiting_ && has_quote() && !is_passed(*time)) {
     waiting_ = time;
   }
   return true;

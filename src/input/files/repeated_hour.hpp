@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -20,8 +21,12 @@ class RepeatedHour {
 
   static bool concerns(const Layout& layout);
 
-  /// Takes each whole row in turn. False if the hour is over, and rows still wait.
-  bool take(std::string_view row);
+  /// Takes each whole row in turn. False if the hour is over, and rows still wait. One that
+  /// would be the first to wait does not if `is_passed`, which is given its first reading.
+  bool take(std::string_view row, const std::function<bool(UnixNanos)>& is_passed);
+
+  /// Whether a time with only one reading came no later than the first quote.
+  bool has_clear_start() const { return has_clear_start_; }
 
   bool is_waiting() const { return waiting_.has_value(); }
 
@@ -32,6 +37,7 @@ class RepeatedHour {
   const ReadOptions& options_;
   TimeParser times_;
   bool has_begun_ = false;
+  bool has_clear_start_ = false;
   /// The first reading of the first row that waits.
   std::optional<UnixNanos> waiting_;
 };

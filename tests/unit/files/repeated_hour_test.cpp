@@ -16,9 +16,10 @@ using testing::IsEmpty;
 /// A night on which New York's clocks go back, after its row of 00:59.
 class Night {
  public:
-  explicit Night(std::string date = "2023-11-05") : date_(std::move(date)) {
+  explicit Night(std::string date = "2023-11-05", std::string_view price = "100")
+      : date_(std::move(date)) {
     stream.add("time,symbol,price\n");
-    add("00:59");
+    add("00:59", price);
   }
 
   /// Gives the minutes after the first 01:00 of the quotes that come out.
@@ -55,6 +56,12 @@ TEST(RepeatedHour, TheRowsThatShowTheStepBackNeedNoPrice) {
   Night quiet;
   quiet.add("01:50", "");
   EXPECT_THAT(quiet.add("01:05"), ElementsAre(65));
+}
+
+TEST(RepeatedHour, NorDoesTheRowBeforeTheHour) {
+  Night night{"2023-11-05", ""};
+  EXPECT_THAT(night.add("01:50"), IsEmpty());
+  EXPECT_THAT(night.add("01:05"), ElementsAre(50, 65));
 }
 
 TEST(RepeatedHour, OnePassAloneIsRefusedIfItHasAPrice) {
