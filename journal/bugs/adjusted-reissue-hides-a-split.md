@@ -6,11 +6,9 @@
 
 **Cause.** Ratios beside adjusted prices were not read. They change nothing within the file, but the log's prices need not be adjusted.
 
-**Fix.** `feed` reads them, and uses them only against the log. A stored change that differs from the file's by the ratio fails the run. One from the log's last price to the file's next counts as under `close`.
+**Fix.** `feed` reads them, and uses them only against the log. A stored change that differs from the file's by the ratio fails the run. One from the log's last price to the file's next counted as under `close`, which [logged a false split](adjusted-closes-gave-a-false-split.md).
 A cell that cannot be read is still no error there.
 
 **Cost.** Such a file now pays the two queries for each old split in each run, which took about 30 ms a split under `close`. `--jumps keep` skips them.
-
-**Left, by reading.** Under either heading, a split that is dated after the first new bar is not held against the log's last price. That change counts as an unstated one.
 
 **Tests.** `test_nor_does_heading_them_as_adjusted` and `test_a_split_between_the_log_and_adjusted_closes_counts` in `tests/e2e/test_late_splits.py`.

@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -201,6 +202,41 @@ def test_a_split_between_the_log_and_adjusted_closes_counts(cluster, tmp_path, s
     cluster.run("feed", stored(tmp_path / "a.csv", range(10)), *RESCALE)
     cluster.run("feed", adjusted(tmp_path / "b.csv", range(14)), "--after", "stored", *RESCALE)
     assert ("3:2" in cluster.run("export", "quotes").stdout) == is_split
+
+
+@pytest.mark.parametrize("heading", ["close", "adj_close"])
+def test_so_does_one_that_is_dated_after_the_first_new_bar(
+    cluster: LocalCluster, tmp_path: Path, heading: str
+) -> None:
+    cluster.run("feed", prices(tmp_path / "a.csv", range(8)), *RESCALE)
+    path = adjusted(tmp_path / "b.csv", range(14))
+    path.write_text(path.read_text().replace("adj_close", heading))
+    asked = cluster.run("feed", path, "--after", "stored", check=False)
+    assert asked.returncode == 1 and "--jumps rescale" in asked.stderr
+    for _ in range(2):
+        cluster.run("feed", path, "--after", "stored", *RESCALE)
+        assert cluster.run("export", "quotes").stdout.count("3:2") == 1
+
+
+@pytest.mark.parametrize("first", [0, 10])
+def test_a_true_fall_of_adjusted_closes_on_a_splits_day_is_no_split(
+    cluster: LocalCluster, tmp_path: Path, first: int
+) -> None:
+    head = "date,symbol,adj_close,split_ratio\n"
+    rows = [f"{date(day)},A,{100 + day % 2},1\n" for day in range(10)]
+    (tmp_path / "a.csv").write_text(head + "".join(rows))
+    (tmp_path / "b.csv").write_text(head + "".join(rows[first:]) + f"{date(10)},A,88,1.25\n")
+    for name in ("a.csv", "b.csv"):
+        cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE)
+    assert "5:4" not in cluster.run("export", "quotes").stdout
+
+
+def test_a_ratio_beside_an_adjusted_close_needs_no_line_end(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    rows = [f"{date(day)},A,{close},1" for day, close in enumerate([100, 101, 100, 75])]
+    (tmp_path / "a.csv").write_text("\n".join(["date,symbol,adj_close,split_ratio", *rows]))
+    cluster.run("feed", tmp_path / "a.csv")
 
 
 @pytest.mark.parametrize("text", [

@@ -39,6 +39,23 @@ double stated_ratio(const std::map<UnixNanos, double>& stated, UnixNanos after, 
   });
 }
 
+/// The ratio by which the input has adjusted the log's last price, if it states that for a later
+/// time, and else 0. A move alone does not show it, since the log may be adjusted too.
+double reissued_ratio(const std::string& symbol, EarlierPrice stored, EarlierPrice own,
+                      Census& census) {
+  if (own.price == 0 || own.time != stored.time) return 0;
+  const double factor = stored.price / own.price;
+  for (const auto* all : {&std::as_const(census.stated_splits()), &census.adjustments()}) {
+    const auto found = all->find(symbol);
+    if (found == all->end()) continue;
+    const double ratio = stated_ratio(found->second, stored.time, UnixNanos::max(), 1 / factor);
+    if (ratio == 0 || !differ(ratio, 1)) continue;
+    if (!differ(ratio, factor)) return ratio;
+    if (!differ(1 / ratio, factor)) return 1 / ratio;  // Some vendors write old shares for new.
+  }
+  return 0;
+}
+
 bool corrects(double stated, double logged, double change) {
   return stated != 0 && differ(stated, logged) && rest_of(change, stated) < rest_of(change, logged);
 }
@@ -124,6 +141,7 @@ void JumpCheck::take(const Quote& row, UnixNanos since, Census& census) {
   Series& series = series_of(row, price, census);
   const bool is_sequel = series.earlier && row.time > series.earlier->time;
   if (is_sequel) series.last = *std::exchange(series.earlier, std::nullopt);
+  if (series.earlier) series.passed = {row.time, price};
   if (series.last.price != 0 && row.time == series.last.time) {
     return take_repeat(series, row, price, census);
   }
@@ -187,16 +205,14 @@ void JumpCheck::pass_stored(Series& series, const Quote& row, double price, Cens
   }
 }
 
-double JumpCheck::check_adjusted(const Series& series, const Quote& row, UnixNanos after,
-                                 double moved, const Census& census) const {
+void JumpCheck::check_adjusted(const Series& series, const Quote& row, UnixNanos after,
+                               double moved, const Census& census) const {
   const auto found = census.adjustments().find(census.name_of(row.symbol));
-  if (found == census.adjustments().end()) return 0;
+  if (found == census.adjustments().end()) return;
   const double ratio = stated_ratio(found->second, after, row.time, moved);
-  if (ratio != 0 && series.earlier) {
-    check_reissue(series, {found->first, row.time, ratio}, after, moved);
-    series.symbol->add_settled({after, row.time, ratio});
-  }
-  return ratio;
+  if (ratio == 0) return;
+  check_reissue(series, {found->first, row.time, ratio}, after, moved);
+  series.symbol->add_settled({after, row.time, ratio});
 }
 
 bool JumpCheck::is_unstated_jump(const Change& change, const Census& census) const {
@@ -302,8 +318,9 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   const std::string& symbol = census.name_of(row.symbol);
   const double moved = change.price / change.from.price;
   double ratio = take_stated(series, change, census);
-  const double adjusted = check_adjusted(series, row, change.from.time, moved, census);
-  if (ratio == 0 && change.is_sequel) ratio = adjusted;
+  if (series.earlier) check_adjusted(series, row, change.from.time, moved, census);
+  if (ratio == 0 && change.is_sequel)
+    ratio = reissued_ratio(symbol, change.from, series.passed, census);
   // A new row's split is announced all the same, since the log that has it may not be the line's.
   const bool announces =
       options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;

@@ -69,7 +69,7 @@ class JumpCheck {
     std::vector<Stretch> stretches;
     /// The price from before this input, until a row follows it.
     std::optional<EarlierPrice> earlier;
-    /// A stream's last price from before that one.
+    /// This input's last price that is no later than that one.
     EarlierPrice passed;
     const StoredSymbol* stored = nullptr;
     Symbol* symbol = nullptr;
@@ -113,10 +113,10 @@ class JumpCheck {
   void settle_passed(const StatedSplit& split, const Symbol& symbol) const;
   void settle_stored(const StatedSplit& split, const Symbol& symbol, const StoredSymbol& stored,
                      Census& census) const;
-  /// For a change of prices that are headed as adjusted, which the log's need not be. Gives the
-  /// ratio that is stated for it, or 0, and compares it with the log if that has the change too.
-  double check_adjusted(const Series& series, const Quote& row, UnixNanos after, double moved,
-                        const Census& census) const;
+  /// For a change that the log has too, of prices that are headed as adjusted. The log's need not
+  /// be.
+  void check_adjusted(const Series& series, const Quote& row, UnixNanos after, double moved,
+                      const Census& census) const;
   /// For a change that the log has too. Throws Error if only this input has it adjusted.
   void check_reissue(const Series& series, const StatedSplit& split, UnixNanos after,
                      double moved) const;

@@ -87,7 +87,9 @@ bool looks_cut(const Layout& layout, std::string_view before, std::string_view r
                const ReadOptions& options) {
   const Batch last = parse_batch(layout, row, options, BatchOrder::kAsWritten);
   const std::size_t column = layout.headings.size() - 1;
-  const bool ends_in_ratio = std::ranges::count(layout.series, column, &Layout::Series::split) != 0;
+  const bool ends_in_ratio = std::ranges::any_of(layout.series, [&](const Layout::Series& series) {
+    return series.split == column && !series.is_adjusted;
+  });
   if (ends_in_ratio && row.ends_with('.')) return true;
   if (last.quotes.empty()) {
     // Without a price, nothing but its ratio is a reason for the row.

@@ -1,0 +1,17 @@
+# Adjusted closes gave a false split, and hid one that was dated after the first new bar
+
+**Found by** a model tester, in [the fix for `adj_close`](adjusted-reissue-hides-a-split.md).
+
+**It showed.** The log and the file were both adjusted, and the first new bar stated 5:4 and truly fell 12%. `feed` logged a split. A last row with no line end and a large move was called cut. 0.6.0 did neither.
+And as in 0.6.0, a log of traded prices got a fall of 33% from a file that was adjusted for a 3:2 on its second new day.
+
+**Cause.** The size of the move decided whether the log was adjusted, and only that move's own ratio was asked.
+
+**Fix.** The input's price at the log's last time is held against the log's. If they differ, to within 2%, by a ratio that is stated for any later time, the split lies before the first new bar.
+Otherwise a ratio beside adjusted closes announces nothing. Nor does it make a row look cut.
+
+**Cost.** The split is logged where the stored prices change, which may be before its true date.
+
+**Left.** Input that starts after the log's last price has nothing to compare, and a stream has sent its first new bar before a later row states the split: `tests/bugs/test_adjusted_sequel.py`. Judging by the move was the attempt that failed.
+
+**Tests.** In `tests/e2e/test_late_splits.py`: `test_so_does_one_that_is_dated_after_the_first_new_bar` and the two after it.
