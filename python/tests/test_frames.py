@@ -368,6 +368,17 @@ def test_a_quote_that_the_cluster_refuses_is_no_frame_error(tmp_path):
     assert not isinstance(raised.value, comove.FrameError)
 
 
+def test_send_frame_raises_for_its_own_refused_quotes(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"ts": [1_700_000_000, 4_000_000_000], "symbol": "A", "price": 1})
+    with cluster_for_bars(tmp_path) as cluster, comove.Feed(cluster.file) as feed:
+        with pytest.raises(comove.Error, match="refused 1 quotes") as raised:
+            comove.send_frame(feed, frame, binary=BINARY)
+        assert not isinstance(raised.value, comove.FrameError)
+        feed.send_billionths(["A"], [10**9], [10**9], [4 * 10**18], None)
+        comove.send_frame(feed, frame[:1].assign(symbol="B"), binary=BINARY)
+        assert feed.totals() == comove.Totals(4, 2, 2)
+
+
 def test_a_unix_second_may_be_a_float(tmp_path):
     wide = closes()
     start, end = wide.index[150].timestamp(), wide.index[200].timestamp()

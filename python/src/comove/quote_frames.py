@@ -51,7 +51,8 @@ def send_frame(
 ) -> None:
     """Sends a frame's quotes in the order of their times, as `comove feed` would those of a file.
 
-    `cursor` is as for Feed.send_many(). If the frame is refused, nothing is sent.
+    `cursor` is as for Feed.send_many(). If the frame is refused, nothing is sent. It waits until
+    the quotes are stored, and raises Error if the cluster refuses some.
     """
     import numpy
 
@@ -71,7 +72,11 @@ def send_frame(
         count = int.from_bytes(packed[-8:], "little")
         times, places, bids, asks = numpy.frombuffer(packed, "<i8", 4 * count).reshape(-1, 4).T
         names = numpy.array(packed[32 * count:-8].decode().split("\n"), dtype=object)[places]
+        refused_before = feed.flush().refused
         feed.send_billionths(names.tolist(), bids.tolist(), asks.tolist(), times.tolist(), cursor)
+    if refused := feed.flush().refused - refused_before:
+        raise Error(f"the cluster refused {refused} quotes, as it does a bar that has yet to end, "
+                    "and stored the rest; the logger `comove` gives its reason")
 
 
 def _may_state_split(frame: "DataFrame") -> bool:
