@@ -15,6 +15,5 @@ Names in capitals are symbols as before.
 |---|---|
 | `Gold / NEM / AEM`, where the first is a heading | Three symbols |
 | `AAPL,7203 / XOM,6758`, which are four symbols | Two positions with their values. One such row alone is two symbols. |
-| `Crude Oil,` in a table, which is a symbol without its weight | A section's heading |
 
 **Tests.** Four cases in `tests/traces/lists/cases.json`. `test_a_list_with_two_readings_gets_the_rarer_one_or_is_refused` in `python/tests/test_list_views.py` is expected to fail.

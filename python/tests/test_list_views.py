@@ -150,7 +150,6 @@ def test_a_shared_view_is_followed_by_its_id_and_not_changed(secured, tmp_path):
 @known_bug("unclear list")
 @pytest.mark.parametrize("text, symbols", [
     ("AAPL,7203\nXOM,6758", ["6758", "7203", "AAPL", "XOM"]),
-    ("Symbol,Weight\nCrude Oil,\nXOM,2", ["Crude Oil", "XOM"]),
     ("Gold\nNEM\nAEM", ["AEM", "NEM"])])
 def test_a_list_with_two_readings_gets_the_rarer_one_or_is_refused(
     text: str, symbols: list[str]

@@ -180,14 +180,23 @@ Error unclear_row(std::string_view line) {
       shown(line));
 }
 
+Error label_in(std::string_view cell) {
+  return Error(
+      "the text before the colon in {} may be a label; remove it, or give each symbol its own "
+      "line, in double quotes",
+      shown(cell));
+}
+
 /// A feed may have such a symbol as Crude Oil.
-void refuse_sentences(const Cells& cells) {
+bool is_sentence(const std::string& cell) {
   static const std::regex form{"[A-Z].* [a-z]{2}.*"};
-  for (const std::string& cell : cells) {
-    if (!is_prose(cell)) continue;
-    if (std::ranges::count(cell, ' ') > 3 || fits(cell.substr(0, kMaxHeadingLength), form))
-      throw no_symbol(cell);
-  }
+  return is_prose(cell) &&
+         (std::ranges::count(cell, ' ') > 3 || fits(cell.substr(0, kMaxHeadingLength), form));
+}
+
+void refuse_sentences(const Cells& cells) {
+  const auto found = std::ranges::find_if(cells, is_sentence);
+  if (found != cells.end()) throw no_symbol(*found);
 }
 
 std::size_t count_filled(const Cells& row) { return row.size() - std::ranges::count(row, ""); }
@@ -238,6 +247,12 @@ std::vector<Cells> columns_of(const std::vector<Cells>& rows) {
 Cells from_bare_table(const std::vector<Cells>& rows, const std::vector<Cells>& columns,
                       std::string_view first_line) {
   static const std::regex no_value{"n/?a|nan|none|null|-?inf", std::regex::icase};
+  static const std::regex labelled{".*[a-z].*: *[A-Z][^a-z]*"};
+  if (std::ranges::all_of(rows, [](const Cells& row) {
+        return fits(row[0], labelled) && is_in_capitals(row[1]);
+      })) {
+    throw label_in(rows[0][0]);
+  }
   Cells symbols;
   std::size_t most = 0;
   std::vector<const Cells*> others;
@@ -374,13 +389,29 @@ bool yields_to(const Column& qualified, const Column& other) {
          !fits(other.heading, names) && !std::ranges::all_of(other.symbols, is_figure);
 }
 
+/// A row that was taken for a note, though it starts with what may be a symbol.
+void refuse_unclear_notes(const std::vector<Cells>& rows, const Column& first) {
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    const std::string& cell = rows[at][0];
+    if (cell == first.cells[at] || is_sentence(cell) || is_no_symbol(cell) ||
+        cell.find(':') != std::string::npos) {
+      continue;
+    }
+    throw Error("{} may be a symbol or a heading; remove its line, or fill in its row",
+                shown(cell));
+  }
+}
+
 Cells from_table(std::string_view head, bool is_first, Lines lines) {
   const Cells headings = cells_of(head);
   std::string used{kSeparators};
   std::erase_if(used, [&](char each) { return head.find(each) == std::string_view::npos; });
+  if (used.empty()) used = kSeparators;
   std::vector<Cells> rows;
   for (const std::string& line : join_quoted(lines)) {
-    rows.push_back(cells_of(line, used.empty() ? kSeparators : used));
+    Cells& row = rows.emplace_back(cells_of(line, used));
+    const bool ends_empty = used.find(trimmed(line).back()) != std::string::npos;
+    if (ends_empty && row.size() < headings.size()) row.emplace_back();
   }
   std::erase(rows, headings);
   std::vector<Column> columns;
@@ -418,6 +449,7 @@ Cells from_table(std::string_view head, bool is_first, Lines lines) {
     throw Error("another table starts at {}; leave only one", shown(absl::StrJoin(row, ",")));
   }
   refuse_sentences(best.symbols);
+  if (&best == columns.data()) refuse_unclear_notes(rows, best);
   return best.symbols;
 }
 
@@ -508,6 +540,10 @@ std::set<std::string> parse_symbol_list(std::string_view text) {
   Cells found = symbols_in(lines);
   std::erase(found, "");
   refuse_sectors(found, lines);
+  for (const std::string& symbol : found) {
+    const bool has_label = (symbol + ' ').find(": ") != std::string::npos;
+    if (has_label && text.find('"' + symbol + '"') == text.npos) throw label_in(symbol);
+  }
   std::set<std::string> symbols{found.begin(), found.end()};
   for (const std::string& symbol : symbols) {
     if (symbol.size() > kMaxSymbolBytes) throw no_symbol(symbol);

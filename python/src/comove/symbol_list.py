@@ -44,6 +44,7 @@ SECTOR = re.compile(
     "(?ai)(energy|(information )?technology|financ(e|ials?|ial services)|banks|health( ?care)?|"
     "utilities|industrials?|(basic )?materials|telecoms?|real estate|"
     "(consumer|communication) [a-z]+):?")
+LABELLED = re.compile(".*[a-z].*: *[A-Z][^a-z]*")
 CODE = re.compile("[0-9]{4,6}")
 """As in Tokyo, Hong Kong and Shanghai."""
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
@@ -80,6 +81,8 @@ def _parse(text: str) -> list[str]:
     symbols = [*filter(None, _symbols_in(lines))]
     _refuse_sectors(symbols, lines)
     for symbol in symbols:
+        if ": " in f"{symbol} " and f'"{symbol}"' not in text:
+            raise _label_in(symbol)
         if len(symbol.encode()) > MAX_SYMBOL_BYTES:
             raise _no_symbol(symbol)
     return symbols
@@ -136,7 +139,8 @@ class _Column(NamedTuple):
 def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
     headings = _cells(head)
     used = "".join(filter(head.__contains__, SEPARATORS)) or SEPARATORS
-    rows = [row for line in _join_quoted(lines) if (row := _cells(line, used)) != headings]
+    rows = [[*row, ""] if line.rstrip(" ")[-1] in used and len(row) < len(headings) else row
+            for line in _join_quoted(lines) if (row := _cells(line, used)) != headings]
 
     def cell_in(row: list[str], at: int) -> str:
         cell = row[at] if at < len(row) else ""
@@ -174,6 +178,10 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
         if any(re.fullmatch(PLAIN_HEADING, cell, re.ASCII) for cell in row):
             raise Error(f"another table starts at {_shown(','.join(row))}; leave only one")
     _refuse_sentences(best.symbols)
+    for (cell, *_), kept in zip(rows, best.cells if best.heading == headings[0] else []):
+        if not (cell == kept or _is_sentence(cell) or NO_SYMBOL.fullmatch(cell) or ":" in cell):
+            raise Error(f"{_shown(cell)} may be a symbol or a heading; remove its line, or fill in "
+                        "its row")
     return best.symbols
 
 
@@ -194,6 +202,9 @@ def _without_heading(lines: list[str]) -> list[str]:
         return [word for line in lines for word in line.split(" ")]
     columns = [cells for cells in zip(*rows) if any(cells)] if len(rows) > 1 else []
     if len(columns) > 1:
+        if all(len(row[0]) <= MAX_HEADING_LENGTH and LABELLED.fullmatch(row[0])
+               and _is_in_capitals(row[1]) for row in rows):
+            raise _label_in(rows[0][0])
         for first, *rest in columns:
             is_word = re.search("[a-z]", first) and not NO_VALUE.fullmatch(first)
             if is_word and all(map(FIGURE.fullmatch, rest)):
@@ -280,11 +291,14 @@ def _is_prose(cell: str) -> bool:
     return bool(re.search("[a-z]", words[0])) and not re.fullmatch("(?ai)[a-z]|equity", words[-1])
 
 
-def _refuse_sentences(cells: list[str]) -> None:
+def _is_sentence(cell: str) -> bool:
     """A feed may have such a symbol as Crude Oil."""
-    for cell in filter(_is_prose, cells):
-        if cell.count(" ") > 3 or re.match("[A-Z].* [a-z]{2}", cell):
-            raise _no_symbol(cell)
+    return _is_prose(cell) and (cell.count(" ") > 3 or bool(re.match("[A-Z].* [a-z]{2}", cell)))
+
+
+def _refuse_sentences(cells: list[str]) -> None:
+    for cell in filter(_is_sentence, cells):
+        raise _no_symbol(cell)
 
 
 def _refuse_sectors(found: list[str], lines: list[str]) -> None:
@@ -303,6 +317,11 @@ def _shown(text: str) -> str:
 
 def _no_symbol(cell: str) -> Error:
     return Error(f"{_shown(cell)} is not a symbol; remove its line")
+
+
+def _label_in(cell: str) -> Error:
+    return Error(f"the text before the colon in {_shown(cell)} may be a label; remove it, or give "
+                 "each symbol its own line, in double quotes")
 
 
 def _unclear_row(line: str) -> Error:

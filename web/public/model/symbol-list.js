@@ -38,6 +38,7 @@ const SECTOR = new RegExp(
   "i",
 );
 const TRAIT_OR_SYMBOL = /^(TECH|IT|DE|FR|NL|ES|SE|DK|NO|FI|BE|IE|CA|AU|IN|KR|TW|SG|BR|NOK)$/;
+const LABELLED = /^.*[a-z].*: *[A-Z][^a-z]*$/;
 /** As in Tokyo, Hong Kong and Shanghai. */
 const CODE = /^[0-9]{4,6}$/;
 const FIGURE = /^[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?$/;
@@ -67,6 +68,8 @@ export function parseList(text) {
     .filter((line) => cellsOf(line).some(Boolean) && !/^(# |```)/.test(line));
   const found = symbolsIn(lines).filter(Boolean);
   refuseSectors(found, lines);
+  const labelled = found.find((one) => /:( |$)/.test(one) && !plain.includes(`"${one}"`));
+  if (labelled) throw labelIn(labelled);
   const symbols = [...new Set(found)].sort();
   const long = symbols.find((one) => new TextEncoder().encode(one).length > MAX_SYMBOL_BYTES);
   if (long) throw noSymbol(long);
@@ -160,7 +163,11 @@ const yieldsTo = (qualified, other) =>
 function fromTable(head, isFirst, lines) {
   const headings = cellsOf(head);
   const used = [...SEPARATORS].filter((one) => head.includes(one)).join("") || SEPARATORS;
-  const rows = joinQuoted(lines).map((line) => cellsOf(line, used));
+  const rows = joinQuoted(lines).map((line) => {
+    const row = cellsOf(line, used);
+    const endsEmpty = new RegExp(`[${used}] *$`).test(line);
+    return endsEmpty && row.length < headings.length ? [...row, ""] : row;
+  });
   const isNote = (/** @type {string[]} */ row) =>
     isProse(row[0]) && (row.length < headings.length || row.filter(Boolean).length === 1);
   const holdings = rows.filter((row) => row.join() !== headings.join());
@@ -196,6 +203,13 @@ function fromTable(head, isFirst, lines) {
   if (other) throw new ListError(`another table starts at ${shown(other.join())}; leave only one`);
   const prose = best.symbols.find(isSentence);
   if (prose) throw noSymbol(prose);
+  for (const [at, [cell]] of best.heading === headings[0] ? holdings.entries() : []) {
+    if (cell === best.cells[at] || isSentence(cell) || NO_SYMBOL.test(cell)) continue;
+    if (cell.includes(":")) continue;
+    throw new ListError(
+      `${shown(cell)} may be a symbol or a heading; remove its line, or fill in its row`,
+    );
+  }
   return best.symbols;
 }
 
@@ -224,6 +238,9 @@ function withoutHeading(lines) {
     .filter((cells) => cells.every((cell) => cell !== undefined) && cells.some(Boolean));
   const isFigure = (/** @type {string} */ cell) => FIGURE.test(cell);
   if (columns.length > 1) {
+    const isLabelled = (/** @type {string[]} */ [first, second]) =>
+      first.length <= MAX_HEADING_LENGTH && LABELLED.test(first) && isInCapitals(second);
+    if (rows.every(isLabelled)) throw labelIn(rows[0][0]);
     const isHeaded = (/** @type {string[]} */ [first, ...rest]) =>
       /[a-z]/.test(first) && !NO_VALUE.test(first) && rest.every(isFigure);
     if (columns.some(isHeaded)) throw noHeading(lines[0]);
@@ -335,3 +352,10 @@ function cellsOf(line, separators = SEPARATORS) {
     (double?.replaceAll('""', '"') ?? single ?? bare).trim(),
   );
 }
+
+/** @type {(cell: string) => ListError} */
+const labelIn = (cell) =>
+  new ListError(
+    `the text before the colon in ${shown(cell)} may be a label; remove it, or give each symbol ` +
+      "its own line, in double quotes",
+  );
