@@ -199,7 +199,9 @@ class Log final : public ReplicatedLog {
 
   const wire::Roster& roster() const override { return store_.members().roster(); }
   SharedRoster changed_roster() const override {
-    return wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
+    // Callers may have a cluster file from after the backup.
+    const bool is_restored = roster().lineage().has_restore() && roster().seats_size() > 1;
+    return is_restored || wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
   }
 
   std::string seat(std::size_t rank, const Replica& holder) override {
@@ -262,6 +264,16 @@ class Log final : public ReplicatedLog {
     // This tells how far the log is committed, even if nothing there is sound.
     *report.add_sound() = wire::make_entries(store_.committed(), store_.committed());
     *report.mutable_lacking() = wire::list_of(store_.lost());
+    auto& runs = *report.mutable_stranded();
+    for (const Entry& entry : store_.stranded()) {
+      const Index after = entry->index() - 1;
+      if (runs.empty() || runs.rbegin()->last() != after ||
+          runs.rbegin()->term() != entry->term()) {
+        runs.Add()->set_after(after);
+      }
+      runs.rbegin()->set_last(entry->index());
+      runs.rbegin()->set_term(entry->term());
+    }
     if (!store_.lacks_end()) {
       *report.mutable_tail() = wire::make_entries(store_.committed(), store_.last().index);
     } else if (!store_.members().awaits_leader() ||
