@@ -21,6 +21,7 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 ## Leads
 
 - `export` leaves out a shelf of under 64 steps whose names lie in the gap after it, and says only that retention has dropped those quotes.
+- A backup from after a `replace`, started elsewhere and not yet restored, sends its callers to the original gateways. This is from reading.
 - The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
 - `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.

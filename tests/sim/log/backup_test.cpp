@@ -144,6 +144,21 @@ TEST_F(BackupStarts, WhatOneFolderLacksIsLostOnlyIfNoOtherHasIt) {
   }));
 }
 
+using RestoredRoster = Keeping;
+
+TEST_F(RestoredRoster, IsNotToldByACopyThatIsStartedElsewhere) {
+  start(3);
+  rest();
+  cluster->restore(cluster->back_up(0), 0);
+  cluster->settle();
+  const std::size_t copy = cluster->add_machine(0);
+  cluster->file(copy).resize(1);
+  cluster->put_back(cluster->back_up(0), copy);
+  cluster->machine(copy).reboot();
+  EXPECT_NE(cluster->log(0).changed_roster(), nullptr);
+  EXPECT_EQ(cluster->log(copy).changed_roster(), nullptr);
+}
+
 using PartedUnder040 = Keeping;
 
 TEST_F(PartedUnder040, TheShorterHistoryIsNotJoinedToTheLonger) {
