@@ -50,8 +50,10 @@ double reissued_ratio(const std::string& symbol, EarlierPrice stored, EarlierPri
     if (found == all->end()) continue;
     const double ratio = stated_ratio(found->second, stored.time, UnixNanos::max(), 1 / factor);
     if (ratio == 0 || !differ(ratio, 1)) continue;
-    if (!differ(ratio, factor)) return ratio;
-    if (!differ(1 / ratio, factor)) return 1 / ratio;  // Some vendors write old shares for new.
+    // Some vendors write old shares for new, and many adjust for dividends too.
+    for (const double each : {ratio, 1 / ratio}) {
+      if (log_size(factor / each) < log_size(each) / 2) return each;
+    }
   }
   return 0;
 }
