@@ -14,6 +14,7 @@ import comove
 from comove.frame_text import write_frames
 from comove.publishers import Publishers
 from support import BINARY, LocalCluster, json_lines
+from support.cluster import frozen
 from support import comove as run
 from support.nodes import NodeCluster
 
@@ -376,7 +377,17 @@ def test_send_frame_raises_for_its_own_refused_quotes(tmp_path: Path) -> None:
         assert not isinstance(raised.value, comove.FrameError)
         feed.send_billionths(["A"], [10**9], [10**9], [4 * 10**18], None)
         comove.send_frame(feed, frame[:1].assign(symbol="B"), binary=BINARY)
-        assert feed.totals() == comove.Totals(4, 2, 2)
+        assert feed.flush() == comove.Totals(4, 2, 2)
+
+
+def test_send_frame_does_not_wait_for_its_history_to_be_stored(tmp_path):
+    frame = pd.DataFrame({"ts": [1_700_000_000], "symbol": "A", "price": 1})
+    with cluster_for_bars(tmp_path) as cluster, comove.Feed(cluster.file) as feed:
+        comove.send_frame(feed, frame, binary=BINARY)
+        feed.flush()
+        with frozen(cluster.nodes("gateway")):
+            comove.send_frame(feed, frame.assign(symbol="B"), binary=BINARY)
+            assert feed.totals() == comove.Totals(2, 1, 0)
 
 
 def test_a_unix_second_may_be_a_float(tmp_path):

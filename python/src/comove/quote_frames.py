@@ -12,6 +12,7 @@ import os
 import re
 import subprocess
 import tempfile
+import time
 import warnings
 from collections.abc import Iterable
 from pathlib import Path
@@ -51,8 +52,8 @@ def send_frame(
 ) -> None:
     """Sends a frame's quotes in the order of their times, as `comove feed` would those of a file.
 
-    `cursor` is as for Feed.send_many(). If the frame is refused, nothing is sent. It waits until
-    the quotes are stored, and raises Error if the cluster refuses some.
+    `cursor` is as for Feed.send_many(). If the frame is refused, nothing is sent. If it has a time
+    that is yet to come, the call waits for the cluster, and raises Error if that refuses quotes.
     """
     import numpy
 
@@ -72,9 +73,11 @@ def send_frame(
         count = int.from_bytes(packed[-8:], "little")
         times, places, bids, asks = numpy.frombuffer(packed, "<i8", 4 * count).reshape(-1, 4).T
         names = numpy.array(packed[32 * count:-8].decode().split("\n"), dtype=object)[places]
-        refused_before = feed.flush().refused
+        # History is not waited for: the cluster may hold it for a line that this thread sends next.
+        is_ahead = bool((times > time.time_ns()).any())
+        refused_before = feed.flush().refused if is_ahead else 0
         feed.send_billionths(names.tolist(), bids.tolist(), asks.tolist(), times.tolist(), cursor)
-    if refused := feed.flush().refused - refused_before:
+    if is_ahead and (refused := feed.flush().refused - refused_before):
         raise Error(f"the cluster refused {refused} quotes, as it does a bar that has yet to end, "
                     "and stored the rest; the logger `comove` gives its reason")
 
