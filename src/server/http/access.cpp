@@ -31,6 +31,7 @@ std::vector<std::string_view> shown_secrets(const Request& request) {
 Access::Access(Env& env, const Cluster& cluster, const std::string& node)
     : cluster_(cluster),
       registry_(env, cluster, node),
+      pass_(env, cluster, node),
       scheme_(cluster.credentials.secured() ? "https://" : "http://"),
       // Cookies ignore ports, so two clusters on one host need two names.
       cookie_name_("__Host-comove-" + registry_.keys().sign("cookie").substr(0, 8)) {
@@ -65,6 +66,10 @@ void Access::check_host(const Request& request) const {
 
 void Access::check_origin(const Request& request) const {
   if (!is_from_foreign_page(request)) return;
+  if (!cluster_.credentials.secured() && pass().empty() && !shown_secrets(request).empty()) {
+    throw Refusal(Status::service_unavailable,
+                  "this publisher cannot check a pass until it reaches the log; try again");
+  }
   // The page of a ticket that has ended has to learn that.
   const auto is_ours = [this](std::string_view secret) {
     if (!cluster_.credentials.secured()) return users::is_same_secret(secret, pass());
@@ -74,6 +79,13 @@ void Access::check_origin(const Request& request) const {
   if (std::ranges::none_of(shown_secrets(request), is_ours)) {
     throw Refusal(Status::forbidden, "only pages from this cluster's publishers may read from it");
   }
+}
+
+bool Access::awaits_pass(const Request& request) {
+  if (cluster_.credentials.secured()) return false;
+  const bool needs_it = request.target().starts_with("/v1/cluster") ||
+                        (is_from_foreign_page(request) && !shown_secrets(request).empty());
+  return needs_it && pass_.fetch();
 }
 
 bool Access::is_from_foreign_page(const Request& request) const {
@@ -144,7 +156,8 @@ users::Caller Access::begin_session(const users::Caller& caller, std::string_vie
   const std::optional<users::Caller> session = registry_.with_session(caller, length);
   if (!session) {
     throw Refusal(Status::service_unavailable,
-                  "this publisher signs nobody in until it reaches the log; try again");
+                  "this publisher signs nobody in until it reaches the log, and most gateways' "
+                  "clocks agree; try again");
   }
   if (ticket(*session).size() > kMaxTicketBytes) {
     throw Refusal(Status::forbidden,
@@ -156,8 +169,8 @@ users::Caller Access::begin_session(const users::Caller& caller, std::string_vie
 
 Refusal cannot_check() {
   return Refusal(Status::service_unavailable,
-                 "this publisher cannot check named tokens or sessions until it reaches the log; "
-                 "try again");
+                 "this publisher cannot check named tokens or sessions until it reaches the log, "
+                 "and most gateways' clocks agree; try again");
 }
 
 void require(const users::Caller& caller, users::Action action) {

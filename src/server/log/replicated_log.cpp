@@ -199,7 +199,11 @@ class Log final : public ReplicatedLog {
 
   const wire::Roster& roster() const override { return store_.members().roster(); }
   SharedRoster changed_roster() const override {
-    return wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
+    // Callers may have a cluster file from after the backup. But a copy that is started elsewhere
+    // must not send them to the original.
+    const bool is_restored = roster().lineage().has_restore() && roster().seats_size() > 1 &&
+                             store_.members().is_seated();
+    return is_restored || wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
   }
 
   std::string seat(std::size_t rank, const Replica& holder) override {
@@ -226,7 +230,7 @@ class Log final : public ReplicatedLog {
             .first = store_.base().index + 1,
             .first_kept = store_.first_kept(),
             .first_marked = store_.first_marked(),
-            .first_owed = store_.archive().first_owed(),
+            .first_owed = std::max(store_.archive().first_owed(), store_.history().dropped() + 1),
             .is_blank = store_.is_blank(),
             .whole = store_.base() == kOrigin,
             .keeps_oldest = store_.first_kept() == kOrigin.index + 1,
@@ -262,6 +266,16 @@ class Log final : public ReplicatedLog {
     // This tells how far the log is committed, even if nothing there is sound.
     *report.add_sound() = wire::make_entries(store_.committed(), store_.committed());
     *report.mutable_lacking() = wire::list_of(store_.lost());
+    auto& runs = *report.mutable_stranded();
+    for (const Entry& entry : store_.stranded()) {
+      const Index after = entry->index() - 1;
+      if (runs.empty() || runs.rbegin()->last() != after ||
+          runs.rbegin()->term() != entry->term()) {
+        runs.Add()->set_after(after);
+      }
+      runs.rbegin()->set_last(entry->index());
+      runs.rbegin()->set_term(entry->term());
+    }
     if (!store_.lacks_end()) {
       *report.mutable_tail() = wire::make_entries(store_.committed(), store_.last().index);
     } else if (!store_.members().awaits_leader() ||
