@@ -755,4 +755,35 @@ Those that are still open are in the README's known issues.
 | [lone-boot-beside-a-full-disk](bugs/lone-boot-beside-a-full-disk.md) | A gateway that booted beside a dead one and a full disk stayed gated |
 | [repeated-create-failed-after-the-upgrade](bugs/repeated-create-failed-after-the-upgrade.md) | A repeated `views create` failed after the upgrade |
 | [second-loss-went-unreported](bugs/second-loss-went-unreported.md) | After one lossy restore, a later loss went unreported |
-| [refill-leaves-out-the-shelf](bugs/refill-leaves-out-the-shelf.md) | A refill leaves out the quotes before a hole (open) |
+| [refill-leaves-out-the-shelf](bugs/refill-leaves-out-the-shelf.md) | A refill left out the quotes before a hole |
+| [adjusted-closes-gave-a-false-split](bugs/adjusted-closes-gave-a-false-split.md) | Adjusted closes gave a false split, and hid one that was dated after the first new bar |
+| [adjusted-reissue-hides-a-split](bugs/adjusted-reissue-hides-a-split.md) | A file headed `adj_close` hid a split that the log held as a move |
+| [bookmark-inside-a-timestamp](bugs/bookmark-inside-a-timestamp.md) | A killed `feed_frames` refused the same pieces in another order |
+| [calibrate-rounds-a-group-away](bugs/calibrate-rounds-a-group-away.md) | `calibrate` said that most windows held no group, when each held one |
+| [checker-overlooked-the-sites-seal](bugs/checker-overlooked-the-sites-seal.md) | The checker blamed a result for naming a line that its site had sealed without |
+| [ci-crowd-connects-after-its-window](bugs/ci-crowd-connects-after-its-window.md) | A test's crowd connected after the one window that it measured |
+| [damage-after-the-checkpoint](bugs/damage-after-the-checkpoint.md) | A restore dropped the entries beyond late damage without a word |
+| [export-around-holes](bugs/export-around-holes.md) | `export` blamed retention for a loss, and could not name the quotes between two holes |
+| [feed-follows-a-foreign-roster](bugs/feed-follows-a-foreign-roster.md) | The roster of another log led `feed` away from its results |
+| [finish-passed-a-late-middle](bugs/finish-passed-a-late-middle.md) | `finish()` returned though the middle of its history had come too late |
+| [first-row-taken-for-headings](bugs/first-row-taken-for-headings.md) | A long table's first row was taken for a second row of headings |
+| [follower-silent-through-an-hour](bugs/follower-silent-through-an-hour.md) | A follower that was silent through the first 01:00 hour had the second stored an hour early |
+| [histories-parted-under-0.4.0](bugs/histories-parted-under-0.4.0.md) | Histories that parted under 0.4.0 are joined (open) |
+| [interrupted-retire-holds-results](bugs/interrupted-retire-holds-results.md) | An interrupted `retire` held all results for 5 s |
+| [joined-files-mislabel-prices](bugs/joined-files-mislabel-prices.md) | Files that were joined end to end were read under the first one's headings |
+| [labels-lost-symbols](bugs/labels-lost-symbols.md) | A list lost symbols that had a label, or no weight |
+| [late-links-dial-replaced-gateways](bugs/late-links-dial-replaced-gateways.md) | Links that were made on first use dialled gateways that had all been replaced |
+| [line-in-two-logs](bugs/line-in-two-logs.md) | One line could be stored in two logs |
+| [loss-told-only-once](bugs/loss-told-only-once.md) | A killed restore, given again after a restart, did not tell of its loss |
+| [python-feed-misses-a-suspend](bugs/python-feed-misses-a-suspend.md) | Python's `Feed` did not notice that its machine had slept |
+| [replace-waits-for-an-unlinked-site](bugs/replace-waits-for-an-unlinked-site.md) | `gateways replace` never ended at a site that was not linked |
+| [restored-log-tells-no-roster](bugs/restored-log-tells-no-roster.md) | After a restore from before a `replace`, programs with the later file missed the leader |
+| [restored-site-forgets-twins-holes](bugs/restored-site-forgets-twins-holes.md) | After a site was restored, results no longer named what its twins had lost |
+| [resumed-finish-does-not-wait](bugs/resumed-finish-does-not-wait.md) | `finish()` did not wait for results if an earlier run had stored everything |
+| [retire-rewinds-a-cursor](bugs/retire-rewinds-a-cursor.md) | `retire --cursor`, given again, wound a sound cursor back |
+| [sealed-damage-after-the-checkpoint](bugs/sealed-damage-after-the-checkpoint.md) | A restore never ends if a sealed entry after the checkpoint is lost (open) |
+| [sector-taken-for-a-symbol](bugs/sector-taken-for-a-symbol.md) | A sector's heading in a list was taken for a symbol |
+| [send-frame-only-logged-a-refusal](bugs/send-frame-only-logged-a-refusal.md) | `send_frame` only logged a quote that the cluster refused |
+| [shelf-beside-limits](bugs/shelf-beside-limits.md) | Four faults of the shelf beside limits |
+| [sound-files-refused-as-joined](bugs/sound-files-refused-as-joined.md) | Sound files were refused as joined, and some joined ones were still misread |
+| [twin-stopped-at-a-repeated-hour](bugs/twin-stopped-at-a-repeated-hour.md) | A twin could not return over a repeated hour that it had stored |

@@ -8,11 +8,11 @@ Its own additions of list views, tokens and splits to the campaigns, the fuzzers
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_it_does_not_start_in_an_hour_that_comes_twice` | Its control, 00:59 and 01:30, required [the guess that misplaced rows](bugs/follower-silent-through-an-hour.md). Both inputs gained a row that steps back, and the stored times are now checked. | Not yet checked by a second reader |
+| `test_it_does_not_start_in_an_hour_that_comes_twice` | Its control, 00:59 and 01:30, required [the guess that misplaced rows](bugs/follower-silent-through-an-hour.md). Both inputs gained a row that steps back, and the stored times are now checked. | Required, and stricter |
 | `SiteAbsence.ABacklogThatWaitsAtItsSiteIsNamed` | Replaced by `ABacklogForSealedVersionsDoesNotWaitAtItsSite` | Required, since a site now holds no version that the main log has sealed. Stricter: the same workload, with the exact missing lines, a bound on time, and the exact late lines. |
 | The sites' audit | A late last part after a timely first one is named, and not counted. | Required by `sites.md`. Each window must name the line, and the count must still be exact. |
 | `excuse_test.cpp` | Rewritten for [pledges](pledges.md) | Each test of safety has a successor, and the sabotage still loses an entry. `TheyDoNotCountUntilAllTheRestKnow...` tested a recall, which no longer exists. `NorWithOneWhoseWithdrawalHasReachedNobody` is its like. |
-| The end of each run in `random_faults_test.cpp`, and `TheyStandInForTwoTheMomentThatAllAreReady` | Before they kill two gateways, both also wait until none `awaits_release`, as `ready` [now does](bugs/pledge-outlasts-ready.md). The second lets the held withdrawal go if not all are ready in 2 s. | By its author, and not yet by a second reader: faults, seeds and limits are unchanged, and readiness must come within them. |
+| The end of each run in `random_faults_test.cpp`, and `TheyStandInForTwoTheMomentThatAllAreReady` | Before they kill two gateways, both also wait until none `awaits_release`, as `ready` [now does](bugs/pledge-outlasts-ready.md). The second lets the held withdrawal go if not all are ready in 2 s. | The first was wrong, and keeps its faults, seeds and 5 s. Its last kills can come later, so it is slightly narrower. The second still fails if `ready` comes early, but allows 4 s for it, not 2. |
 | The log's audit | It counts the disks of excused gateways again. | Required: an excuse is no longer in the roster, and they may stand in. It proves less about the mechanism, but the checks for a lost entry and for a gate that opens without a majority are unchanged. |
 | The Spin model | Pledges, replacements and progress | 14 mutants where there were 5. The two runs with three seats went, as three never excuse. The run with both an entry and an election now takes 4 minutes, so it is no longer in the tests. We repeated it, with no fault in 4,750,742 states, before the rule for a zone that reboots was added. |
 | `RandomZones` | It ends when nobody is excused, where it read the roster. | The same demand |
@@ -52,9 +52,11 @@ Other models, who had written none of these, read them.
 | Tests that left `tests/bugs` | They lost their marks. | As strict or stricter. The restore onto five now runs only with its command killed at each call. |
 | `list_book_test.cpp`, `engine_test.cpp` | Former definitions | Required, and stricter |
 | `crowded_listener_test.cpp` | It goes by the order of answers. | Required, and as exact. It is **narrower**, as it has no real TCP or thread. `test_order_of_callers.py` has both. |
-| `IdToken.NamesNobodyByAnEmailAddressThatItDoesNotCallVerified` | Replaced by two. An address without the claim is admitted, as in 0.6.0, and one that either claim denies is refused. | It demanded [a regression](bugs/unverified-email-was-admitted.md). Not yet read by another. |
-| `Access.APageAtAnotherAddressMustItselfShowASecret` | It takes the pass from `/v1/cluster`, and tries three wrong secrets for one. | The pass is [now random](bugs/pass-follows-from-the-id.md). Not yet read by another. |
-| `MergerTest.AGraphIsGivenUpOnceEveryPublisherHasPassedOverIt`, and its twin in `test_subscriber_turns.py` | The same messages must give the same three graphs, now in order. | It demanded [graphs out of order](bugs/graphs-out-of-order.md). Not yet read by another. |
+| `IdToken.NamesNobodyByAnEmailAddressThatItDoesNotCallVerified` | Replaced by two. An address without the claim is admitted, as in 0.6.0, and one that either claim denies is refused. | It demanded [a regression](bugs/unverified-email-was-admitted.md). It is **looser** where no claim is sent, and stricter otherwise. |
+| `Access.APageAtAnotherAddressMustItselfShowASecret` | It takes the pass from `/v1/cluster`, and tries three wrong secrets for one. | The pass is [now random](bugs/pass-follows-from-the-id.md). As strict. |
+| `MergerTest.AGraphIsGivenUpOnceEveryPublisherHasPassedOverIt`, and its twin in `test_subscriber_turns.py` | The same messages must give the same three graphs, now in order. | It demanded [graphs out of order](bugs/graphs-out-of-order.md). Stricter. |
+| `sealing.py`, again | A site's line is judged [at its site's seal](bugs/checker-overlooked-the-sites-seal.md). | The checker was wrong. As strict, once every such seal was bounded. |
+| `StreamTest.ACrowdReceivesEveryWindow` | It [publishes once its screens have connected](bugs/ci-crowd-connects-after-its-window.md). | The test was wrong. The same assertions, but **narrower**: no screen joins while results flow. |
 
 ## Changed in 0.6.0, and doubted since
 
