@@ -16,6 +16,8 @@ These have a fix left to try:
 | A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
 | Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |
 
+A branch of 65 commits after `e4327aa1` was lost before it had passed CI. Its fixes were made again from notes, so some of its smaller finds may be open and unlisted.
+
 Every batch of testers found new bugs, and several came with a fix. They were thickest in stated splits, lists of symbols, restores with lost entries, and disks that fail for a while.
 
 ## Leads
@@ -25,6 +27,13 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
 - `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
+- `replay --from` took 25 s of processor time where 0.6.0 took 6, in one run.
+- In 31 of 72 restores, most of them with random damage, `found` reported a loss though no quote was missing.
+- A twins' line with no hole was named for 65 s after its site's restore, with a window of 30.
+- History briefly gives `no graph` or `view not in force` for versions that then get results.
+- `status` says `ready` while a restored main log holds back new lines. A new site waits for a listed site with `*` that has never run.
+- Restoring an earlier backup of the main log and then a later one may put a line into two logs. This is from reading.
+- `broke_up` is raised when half of a group merely halts.
 - At the slot limit, `too_few_moves` leaves out names without a slot.
 - `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.
@@ -42,13 +51,16 @@ These new seeds ran on `10fc2d56`, which lacks the later fixes of restores and f
 | Sites | 60 | None |
 | Whole clusters | 20 | Two, from [a wrong test](changed-tests-0.7.0.md) of a far zone |
 
+After the last change of the gate, 300 new seeds passed with zones, sieges and changes. Before the last fixes in their areas, so did 3,800 of restores, 800 of holes and 600 of lines' owners.
+
 A seed takes a core about 1.4 s with zones, 25 s with sites and 72 s for whole clusters.
 
 **Still to run after the last fixes:** 20,000 seeds of the log and 2,000 each of clusters and sites; `together` and `arenas` on a quiet machine; the drill; the outside check;
 an upgrade under load; the package and the wheel. A tester ran about 45 of the manual's commands, which is not all of them.
-No tester has run the fix of seed 101087, the pruning of twins' ranks, `email_verified`, `rests_on` at long horizons, or the last fixes of splits and lists.
+No tester has run the fix of seed 101087, the pruning of twins' ranks, or a change of an unlinked site's gateways.
+On `e4327aa1`, three upgrades under load lost nothing. The drill, at a load of 180, kept every promise and missed 14 limits of time. A tester's own checker found no lost quote or wrong group through about 750 faults.
 
-**Failed runs of CI.** Each ran beside other builds and tests, at a load of 250 to over 300.
+**Failed runs of CI.** Most ran beside other builds and tests, at a load of 200 to over 300.
 
 | Commit | Failures |
 |---|---|
@@ -56,6 +68,9 @@ No tester has run the fix of seed 101087, the pruning of twins' ranks, `email_ve
 | `faf782ea` | Three. The checker of list views had not followed the rule of the seal. While gateways were replaced, they stalled for up to 1.5 s at a time, and four versions were skipped. A page never showed "Still prices", which is true for only 5 s in that test: starvation is a guess, and six reruns passed. |
 | `8f9da664` | One, which was [a bug of `feed`](bugs/feed-waits-at-a-useless-gateway.md). |
 | `30743a77` | One: [the crowd of readers](bugs/crowd-silenced-gateways.md) had been called fixed too soon. |
+| A branch that is lost | Four runs. One had a line that was too long, and in one a browser test starved. The third had the failure below and [a wrong test of a crowd](bugs/ci-crowd-connects-after-its-window.md), and the fourth [a wrong check of sites](bugs/checker-overlooked-the-sites-seal.md). |
+| `e4327aa1` | One, in `test_fed_lists.py`. It was a bug: `feed` reported that a list view had jumped over versions. |
+| `e23a8cb0` | One. A test of Python's subscriber still demanded [graphs out of order](bugs/graphs-out-of-order.md). |
 
 ## Stored formats
 
@@ -70,14 +85,14 @@ Those who write to the log speak protocol 5.
 
 ## What the fixes cost
 
-Each entry names its own cost. On the main path, `db16f8da` ran in turn with 0.6.0 on an idle machine of 32 cores, by the [usual command](../docs/performance/baseline.md).
+Each entry names its own cost. On the main path, `9c14e7e7` ran in turn with 0.6.0 on an idle machine of 32 cores, by the [usual command](../docs/performance/baseline.md).
 Cells are the median of three runs, with their range, in milliseconds. The digests were equal.
 
 | Job | Build | Groups, p50 | Groups, p99 | Whole, p99 | Acknowledged, p99 | Cores |
 |---|---|--:|--:|--:|--:|--:|
-| `desk` | 0.6.0 | 11.0 (9.9-11.1) | 13.0 (12.1-13.9) | 36.5 (34.5-38.1) | 8.3 (7.4-8.5) | 2.21 |
-| | 0.7.0 | 10.6 (10.0-10.7) | 13.1 (13.1-13.5) | 38.2 (34.3-39.0) | 7.4 (7.3-8.7) | 2.14 |
-| `market` | 0.6.0 | 18.4 (18.3-18.5) | 26.2 (26.2-27.5) | 75.4 (73.4-78.2) | 10.5 (10.0-11.5) | 3.42 |
-| | 0.7.0 | 18.9 (17.3-20.4) | 28.9 (28.5-29.8) | 75.4 (70.1-80.7) | 10.3 (9.2-10.7) | 3.59 |
+| `desk` | 0.6.0 | 10.5 (9.6-10.7) | 13.6 (13.0-15.8) | 37.3 (37.1-38.6) | 8.3 (7.8-8.4) | 2.13 |
+| | 0.7.0 | 10.6 (10.0-11.9) | 13.6 (13.3-15.5) | 38.3 (34.8-38.9) | 8.1 (7.8-8.2) | 2.20 |
+| `market` | 0.6.0 | 18.5 (18.2-19.4) | 26.0 (25.2-30.1) | 80.6 (79.0-81.7) | 10.5 (10.4-12.4) | 3.45 |
+| | 0.7.0 | 18.3 (17.2-19.0) | 27.5 (24.7-28.0) | 71.0 (70.9-71.9) | 10.1 (9.8-11.4) | 3.43 |
 
-Only `market`'s p99 of groups is clearly worse, by 2.7 ms. Its cause was not looked for. That build lacks the later fixes, among them a judge's 120 further steps.
+No time is clearly worse. But a whole run, with its start and end, took 3 s longer and 14% more processor time. The cause was not looked for.
