@@ -1,0 +1,16 @@
+"""A wide table with a row of names and one of units is read under the names."""
+
+from pathlib import Path
+
+from support import comove
+from support.bugs import known_bug, promised
+
+
+@known_bug("names for symbols")
+def test_the_header_gives_the_symbols(tmp_path: Path) -> None:
+    head = ["Date,AAA,BBB", ",Apple Inc,Boeing Co", ",USD,EUR"]
+    rows = [f"2025-03-{day},100.{day},50.{day}" for day in range(10, 20)]
+    (tmp_path / "a.csv").write_text("\n".join([*head, *rows, ""]))
+    done = comove("read", tmp_path / "a.csv", "--step", 86400)
+    with promised():
+        assert done.stdout.count(",AAA,") == len(rows)
