@@ -682,7 +682,7 @@ Those that are still open are in the README's known issues.
 | [own-value-counted-as-inherited](bugs/own-value-counted-as-inherited.md) | A value that a user had set counted as inherited |
 | [pasted-rows-still-lose-symbols](bugs/pasted-rows-still-lose-symbols.md) | Pasted rows of symbols still lost a column |
 | [producer-runs-on-through-a-loss](bugs/producer-runs-on-through-a-loss.md) | Producers that ran on through a restore were not told of its lost entries |
-| [rare-ratio-rounded](bugs/rare-ratio-rounded.md) | An unstated split of 12:1 was taken out as 10:1 (open) |
+| [rare-ratio-rounded](bugs/rare-ratio-rounded.md) | An unstated split of 12:1 was taken out as 10:1 |
 | [rebooted-zone-waits](bugs/rebooted-zone-waits.md) | A zone that had lost power could not stand in for a dead survivor |
 | [restore-sets-its-source-aside](bugs/restore-sets-its-source-aside.md) | A change of leader during a restore with lost entries stopped the log for good |
 | [skipped-version-got-a-result](bugs/skipped-version-got-a-result.md) | A version that a drop had skipped got a result |
@@ -695,10 +695,10 @@ Those that are still open are in the README's known issues.
 | [judge-grows-overnight](bugs/judge-grows-overnight.md) | In trading time, a judge's memory grew all night |
 | [revoked-token-told-no-quorum](bugs/revoked-token-told-no-quorum.md) | A revoked token was told that the gateways have no quorum |
 | [settings-outlast-their-audit-line](bugs/settings-outlast-their-audit-line.md) | A change of settings could outlast its audit line |
-| [benchmark-column](bugs/benchmark-column.md) | A list of holdings is read as its benchmarks (open) |
-| [gap-called-damage](bugs/gap-called-damage.md) | A restore onto one gateway calls a gap of retention damage (open) |
-| [passed-over-splits](bugs/passed-over-splits.md) | `feed` passes over some rows that state a split (open) |
-| [positions-outlast-a-revocation](bugs/positions-outlast-a-revocation.md) | The next user of a browser saw a revoked user's positions (open) |
+| [benchmark-column](bugs/benchmark-column.md) | A list of holdings is read as its benchmarks |
+| [gap-called-damage](bugs/gap-called-damage.md) | A restore onto one gateway calls a gap of retention damage |
+| [passed-over-splits](bugs/passed-over-splits.md) | `feed` passes over some rows that state a split |
+| [positions-outlast-a-revocation](bugs/positions-outlast-a-revocation.md) | The next user of a browser saw a revoked user's positions |
 | [arena-slots-counted-twice](bugs/arena-slots-counted-twice.md) | `comove_arena_slots` exceeded the number of instruments |
 | [checker-blames-a-stalled-screen](bugs/checker-blames-a-stalled-screen.md) | "Timely or marked" failed when the checker's own screens stood still |
 | [lossy-restore-lost-its-leader](bugs/lossy-restore-lost-its-leader.md) | A change of leader in a restore with lost entries dropped sound quotes, or stalled |
@@ -787,3 +787,10 @@ Those that are still open are in the README's known issues.
 | [shelf-beside-limits](bugs/shelf-beside-limits.md) | Four faults of the shelf beside limits |
 | [sound-files-refused-as-joined](bugs/sound-files-refused-as-joined.md) | Sound files were refused as joined, and some joined ones were still misread |
 | [twin-stopped-at-a-repeated-hour](bugs/twin-stopped-at-a-repeated-hour.md) | A twin could not return over a repeated hour that it had stored |
+| [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock is outside the certificate's life never joins, and `status` calls an expired one down |
+| [footer-and-prefix-in-a-list](bugs/footer-and-prefix-in-a-list.md) | A list takes a footer for a symbol, and refuses names with an exchange's prefix |
+| [late-damage-on-most-gateways](bugs/late-damage-on-most-gateways.md) | With folders on most gateways, a restore drops the entries beyond late damage without a word |
+| [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacks a true `formed` in a correlated market |
+| [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header make the names its symbols |
+| [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signs nobody in |
+| [copy-sends-callers-to-the-original](bugs/copy-sends-callers-to-the-original.md) | A copy from after a `replace` sends its callers to the original (open) |

@@ -7,10 +7,11 @@ All testers and fixers were models.
 **Fixed:** bugs 200 to 263, each with its file in [`bugs/`](bugs), and the later finds that have files there without a number.
 
 **Open:** the [README's known issues](../README.md#known-issues). [The table of suspects](suspects-0.7.0.md) says which cannot be fixed, and what was not tried.
-These have a fix left to try:
+These have a fix left to try, as do the other entries that [the index](README.md) marks as open:
 
 | Open bug | Test | Where to start |
 |---|---|---|
+| A copy sends callers to the original | `test_copy_beside_the_original.py` | [The entry](bugs/copy-sends-callers-to-the-original.md) |
 | Histories that parted under 0.4.0 are joined | `PartedUnder040.*` | [The entry](bugs/histories-parted-under-0.4.0.md) |
 | Sealed damage after the checkpoint stops a restore | `Holes.OneAfterTheCheckpointDoesNotStopARestore` | [The entry](bugs/sealed-damage-after-the-checkpoint.md) |
 | A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
@@ -23,7 +24,6 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 ## Leads
 
 - `export` leaves out a shelf of under 64 steps whose names lie in the gap after it, and says only that retention has dropped those quotes.
-- A backup from after a `replace`, started elsewhere and not yet restored, sends its callers to the original gateways. This is from reading.
 - The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
 - `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
