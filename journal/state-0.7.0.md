@@ -34,6 +34,7 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - `status` says `ready` while a restored main log holds back new lines. A new site waits for a listed site with `*` that has never run.
 - Restoring an earlier backup of the main log and then a later one may put a line into two logs. This is from reading.
 - `broke_up` is raised when half of a group merely halts.
+- Just after a refill, `export` can omit sound quotes and exit with 0 if the oldest shelved segment is cut short. With a middle segment deleted it warned, and exited with 0. Each was seen once.
 - At the slot limit, `too_few_moves` leaves out names without a slot.
 - `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.

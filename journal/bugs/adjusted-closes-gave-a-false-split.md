@@ -7,10 +7,11 @@ And as in 0.6.0, a log of traded prices got a fall of 33% from a file that was a
 
 **Cause.** The size of the move decided whether the log was adjusted, and only that move's own ratio was asked.
 
-**Fix.** The input's price at the log's last time is held against the log's. If they differ, to within half its size, by a ratio that is stated for any later time, the split lies before the first new bar.
+**Fix.** The input's price at the log's last time is held against the log's. If they differ, to within a tenth and half its size, by a ratio that is stated for any later time, the split lies before the first new bar.
 Otherwise a ratio beside adjusted closes announces nothing. Nor does it make a row look cut.
 
 **A first attempt** wanted the ratio to within 2%. A model tester showed that a dividend of 3% then hid the split: `test_a_dividend_does_not_hide_it`.
+**A second** allowed half the ratio's size. Another tester showed that it logged 10:1 for 20:1.
 
 **Cost.** The split is logged where the stored prices change, which may be before its true date.
 

@@ -218,14 +218,16 @@ def test_so_does_one_that_is_dated_after_the_first_new_bar(
         assert cluster.run("export", "quotes").stdout.count("3:2") == 1
 
 
-def test_a_dividend_does_not_hide_it(cluster, tmp_path):
-    for name, days, factor in ("a.csv", 10, 1), ("b.csv", 11, 0.97 / 1.5):
+@pytest.mark.parametrize("stated, rest, logged", [(1.5, 0.97, "3:2"), (10, 0.5, "20:1")])
+def test_a_dividend_does_not_hide_it(cluster, tmp_path, stated, rest, logged):
+    """Nor does a further split pass for a dividend."""
+    for name, days, factor in ("a.csv", 10, 1), ("b.csv", 11, rest / stated):
         (tmp_path / name).write_text("date,symbol,adj_close,split_ratio\n" + "".join(
-            f"{date(day)},A,{(100 + day % 2) * factor:.4f},{1.5 if day == 10 else 1}\n"
+            f"{date(day)},A,{(100 + day % 2) * factor:.4f},{stated if day == 10 else 1}\n"
             for day in range(days)
         ))
         cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE)
-    assert "3:2" in cluster.run("export", "quotes").stdout
+    assert logged in cluster.run("export", "quotes").stdout
 
 
 @pytest.mark.parametrize("first", [0, 10])

@@ -21,6 +21,8 @@ constexpr auto kRoundFactors = std::to_array<double>(
 /// A rescaled price keeps five digits, and stays usable.
 constexpr double kLeastRescaled = 1e-5;
 constexpr double kMostRescaled = 1e9;
+/// As a logarithm. A larger remainder of a stated ratio is a further split.
+constexpr double kMostDividend = 0.1;
 
 /// Of the ratios that are stated after one time and up to another, the one that fits the change
 /// best, or all together if they do. It is 0 if none is stated.
@@ -52,7 +54,7 @@ double reissued_ratio(const std::string& symbol, EarlierPrice stored, EarlierPri
     if (ratio == 0 || !differ(ratio, 1)) continue;
     // Some vendors write old shares for new, and many adjust for dividends too.
     for (const double each : {ratio, 1 / ratio}) {
-      if (log_size(factor / each) < log_size(each) / 2) return each;
+      if (log_size(factor / each) < std::min(log_size(each) / 2, kMostDividend)) return each;
     }
   }
   return 0;
