@@ -793,4 +793,5 @@ Those that are still open are in the README's known issues.
 | [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacks a true `formed` in a correlated market |
 | [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header make the names its symbols |
 | [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signs nobody in |
-| [copy-sends-callers-to-the-original](bugs/copy-sends-callers-to-the-original.md) | A copy from after a `replace` sends its callers to the original (open) |
+| [copy-sends-callers-to-the-original](bugs/copy-sends-callers-to-the-original.md) | A copy from after a `replace` sent its callers to the original |
+| [forwarded-ports-after-a-restore](bugs/forwarded-ports-after-a-restore.md) | After a restore, clients left their forwarded ports |

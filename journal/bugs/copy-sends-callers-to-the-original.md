@@ -1,12 +1,18 @@
-# A copy from after a `replace` sends its callers to the original (open)
+# A copy from after a `replace` sent its callers to the original
 
 **Found by** a model tester, on real processes. 0.6.0 does it too.
 
 **How it showed.** A cluster had had a `replace`. Its backup was started on another host, under a file with one gateway, as in a test of a restore. `feed` with that file stored its quote in the original's log.
 With the original gone, nodes that started before `found` stayed at `no gateway`. `status` gave no reason, where 0.6.0 did.
 
-**Cause, by reading.** `changed_roster` lets a gateway without a seat tell a roster that has been changed.
+**Cause.** `changed_roster` let a gateway without a seat tell a roster that has been changed.
 
-**No fix was tried.** The like case after a restore [is fixed](restored-log-tells-no-roster.md). A gateway that has been replaced has no seat either, and must go on telling.
+**Fix.** A gateway that has been replaced has no seat either, and must go on telling. But its cluster file names some gateway of its roster, and the copy's names none.
+So one without a seat tells nothing if its file had no gateway in common with the first roster that it held.
 
-**Test.** `tests/bugs/test_copy_beside_the_original.py` is expected to fail.
+**A failed attempt.** Looking only at the roster on the disk mended a copy onto one gateway. With three or five, the empty ones learnt the roster from the copy, and told it in its place.
+The tester had reported a copy onto three as sound, which held only for a log that had never had a `replace`.
+
+**Cost.** A replaced gateway that is restarted with a file of which every gateway has since been replaced no longer sends callers on. The manual says to stop it anyway.
+
+**Test.** `tests/operations/test_copy_beside_the_original.py`, onto one, three and five gateways. All three fail without the fix.

@@ -12,6 +12,6 @@ By reading, links for the clock also never took a restored log's roster over a l
 **The fix caused a bug,** which another model tester found. A copy of a restored log that was started elsewhere, with another number of gateways, sent its callers to the original.
 So a gateway without a seat tells only a changed roster, as before: `RestoredRoster.IsNotToldByACopyThatIsStartedElsewhere`.
 
-**Cost.** After a restore, as after a change, clients dial the addresses that the gateways have, and not other ones that their own file gives for them.
+**Cost.** At first it broke [forwarded ports](forwarded-ports-after-a-restore.md).
 
 **Test.** `test_a_file_from_after_the_backup_leads_to_the_restored_gateways`.

@@ -12,7 +12,7 @@ from comove.cluster import Address, Cluster
 from comove.error import Error
 from comove.feed_pb2 import FeedMessage, Forward, Leadership
 from comove.link import Link
-from comove.message_pb2 import Hello, LogTag, Message
+from comove.message_pb2 import Hello, Keepalive, LogTag, Message
 from comove.roster_pb2 import Roster
 
 PROTOCOL = 1
@@ -22,6 +22,16 @@ SCOUT_MESSAGES = 5
 ELECTION_BITS = 16
 """The bits of a term above these are its era, which is new whenever all gateways have started."""
 ANOTHER_LOG = "two logs are never joined: "
+
+
+def _as_told_at(dialed: Address, message: Message) -> Message:
+    """Drops a roster in which no gateway has moved, if `dialed` is a way of the caller's own."""
+    bearers: list[Keepalive | LogTag] = [message.keepalive, message.keepalive.log]
+    for bearer in bearers:
+        seats = bearer.roster.seats
+        if seats and not any(seat.generation or (seat.host, seat.port) == dialed for seat in seats):
+            bearer.ClearField("roster")
+    return message
 
 
 class Listener(Protocol):
@@ -170,7 +180,7 @@ class LeaderLink:
             with contextlib.closing(await Link.dial(address, self._tls)) as link:
                 self._greet(link)
                 for _ in range(SCOUT_MESSAGES):
-                    news = (await link.receive()).keepalive
+                    news = _as_told_at(address, await link.receive()).keepalive
                     self._enter_era(news.log)
                     self._follow(news.roster)
 
@@ -213,7 +223,7 @@ class LeaderLink:
     async def _converse(self, gateway: Address, link: Link) -> None:
         """Ends only by an exception."""
         self._greet(link)
-        while not (message := await link.receive()).HasField("refusal"):
+        while not (message := _as_told_at(gateway, await link.receive())).HasField("refusal"):
             if message.keepalive.HasField("log"):
                 self._check(message.keepalive.log)
                 self._notice_fall(gateway, message.keepalive.log.era)

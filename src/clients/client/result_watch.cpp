@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "runtime/gateway_addresses.hpp"
 #include "wire/roster.hpp"
 #include "wire/settings.hpp"
 
@@ -71,6 +72,7 @@ void ResultWatch::leave_a_stalled_gateway() {
 
 void ResultWatch::follow(const wire::Roster& roster) {
   wire::validate(roster);
+  if (!is_to_follow(roster, gateway_.address())) return;
   std::vector<Address> addresses;
   for (const wire::Seat& seat : roster.seats()) addresses.push_back(address_of(seat));
   gateway_.move_to(addresses);  // This leaves a gateway that has lost its seat.

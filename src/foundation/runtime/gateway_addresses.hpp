@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <mutex>
 #include <vector>
 
 #include "runtime/link.hpp"
+#include "wire/roster.hpp"
 
 namespace comove {
 
@@ -31,5 +33,11 @@ class GatewayAddresses {
   mutable std::mutex mutex_;
   std::map<List, List> heard_;
 };
+
+/// Whether a caller goes by a roster that it was told at `dialed`. It does not if no gateway has
+/// moved, and it reaches them by ways of its own, such as forwarded ports.
+inline bool is_to_follow(const wire::Roster& roster, const Address& dialed) {
+  return wire::was_changed(roster) || std::ranges::count(roster.seats(), dialed, address_of) > 0;
+}
 
 }  // namespace comove

@@ -14,6 +14,11 @@ namespace {
 
 constexpr Duration kScoutReviewPeriod = 500ms;
 
+wire::LogTag as_told_at(const Address& dialed, wire::LogTag log) {
+  if (!is_to_follow(log.roster(), dialed)) log.clear_roster();
+  return log;
+}
+
 }  // namespace
 
 GatewayDialers::GatewayDialers(Env& env, const std::vector<Address>& addresses, wire::Hello hello,
@@ -60,7 +65,9 @@ void GatewayDialers::send_to_all(const wire::Message& message) const {
 
 void GatewayDialers::add(const Address& address) {
   Dialer::Handlers handlers = make_handlers_(size());
-  handlers.on_roster = [this](const wire::Roster& roster) { follow(roster); };
+  handlers.on_roster = [this, rank = size()](const wire::Roster& roster) {
+    if (is_to_follow(roster, gateways_[rank].dialer->address())) follow(roster);
+  };
   handlers.on_log = [this, rank = size()](const wire::LogTag& log) { check(rank, log); };
   gateways_.push_back(
       {std::make_unique<Dialer>(env_, std::vector{address}, hello_, std::move(handlers))});
@@ -88,7 +95,7 @@ void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
     gateway.objection.clear();
     // Only disks that were all put back take a gateway to an earlier era.
     if (log.era() < std::exchange(gateway.era, log.era())) log_.clear_era();
-    return enter(log);
+    return enter(as_told_at(gateway.dialer->address(), log));
   }
   why = fmt::format("{}the gateway at {} {}", wire::kAnotherLog,
                     to_string(gateway.dialer->address()), why);
@@ -161,8 +168,11 @@ void GatewayDialers::review_scout() {
   if (std::ranges::any_of(gateways_, [](const Gateway& each) { return each.dialer->is_open(); })) {
     scout_.reset();
   } else if (!scout_) {
-    const Dialer::Handlers handlers{.on_roster = [this](const auto& roster) { follow(roster); },
-                                    .on_log = [this](const auto& log) { enter(log); }};
+    Dialer::Handlers handlers;
+    handlers.on_roster = [this](const wire::Roster& roster) {
+      if (is_to_follow(roster, scout_->address())) follow(roster);
+    };
+    handlers.on_log = [this](const auto& log) { enter(as_told_at(scout_->address(), log)); };
     scout_ = std::make_unique<Dialer>(env_, listed_, hello_, handlers);
   }
 }

@@ -22,6 +22,10 @@ bool has_moved(const wire::Roster& stored, const wire::Roster& listed) {
          std::ranges::equal(stored.seats(), listed.seats(), std::not_fn(wire::is_same_holder));
 }
 
+bool share_a_holder(const wire::Roster& a, const wire::Roster& b) {
+  return std::ranges::find_first_of(a.seats(), b.seats(), wire::is_same_holder) != a.seats().end();
+}
+
 /// That of a log which was stored without one. Every replica works it out alone, and a backup gets
 /// the same. A single replica's may be a second log that an earlier release founded beside that of
 /// several.
@@ -60,6 +64,7 @@ Membership::Membership(const Config& config, MembersRecord record)
   wire::validate(stored);
   wire::Roster placed = stored;
   if (has_moved(stored, roster())) *placed.mutable_seats() = roster().seats();
+  started_elsewhere_ = !share_a_holder(placed, roster());
   set_roster(std::move(placed), lineage_of(stored));
   if (roster().SerializeAsString() == stored.SerializeAsString()) roster_ = record_.roster;
 }
@@ -177,6 +182,7 @@ void Membership::learn(const wire::Roster& roster) {
     throw Error("{}{}", wire::kAnotherLog, why);
   }
   if (holds_log()) return adopt(roster);
+  started_elsewhere_ = !share_a_holder(roster, first_roster(config_, 0));
   set_roster(roster, lineage_of(roster));
   record_ = {.roster = roster_, .is_refilling = true};
 }

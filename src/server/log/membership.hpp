@@ -98,6 +98,10 @@ class Membership {
     return rank < seats() && address_of(seat(rank)) == replica.address;
   }
 
+  /// It has no seat, and the Config had no gateway in common with the first roster that it had, as
+  /// with a backup on other machines. Its callers do not mean the gateways of its roster.
+  bool is_elsewhere() const { return started_elsewhere_ && !is_seated(); }
+
   /// This process has lost a seat in which it took part. Its successor may make promises in its
   /// name, so it can have the seat again only after a restart, and through the gate.
   void retire() { retired_ = true; }
@@ -174,6 +178,7 @@ class Membership {
   Entry change_;
   bool is_nameless_ = false;
   bool retired_ = false;
+  bool started_elsewhere_ = false;
   bool runs_since_founding_ = false;
 };
 

@@ -199,8 +199,8 @@ class Log final : public ReplicatedLog {
 
   const wire::Roster& roster() const override { return store_.members().roster(); }
   SharedRoster changed_roster() const override {
-    // Callers may have a cluster file from after the backup. But a copy that is started elsewhere
-    // must not send them to the original.
+    if (store_.members().is_elsewhere()) return nullptr;
+    // Callers may have a cluster file from after the backup.
     const bool is_restored = roster().lineage().has_restore() && roster().seats_size() > 1 &&
                              store_.members().is_seated();
     return is_restored || wire::was_changed(roster()) ? store_.members().agreed() : nullptr;
