@@ -31,7 +31,6 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - A twins' line with no hole was named for 65 s after its site's restore, with a window of 30.
 - History briefly gives `no graph` or `view not in force` for versions that then get results.
 - `status` says `ready` while a restored main log holds back new lines. A new site waits for a listed site with `*` that has never run.
-- Restoring an earlier backup of the main log and then a later one may put a line into two logs. This is from reading.
 - `broke_up` is raised when half of a group merely halts.
 - Just after a refill, `export` can omit sound quotes and exit with 0 if the oldest shelved segment is cut short. With a middle segment deleted it warned, and exited with 0. Each was seen once.
 - At the slot limit, `too_few_moves` leaves out names without a slot.

@@ -40,6 +40,8 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | N5: unexpected quotes leave results unmarked | Impossible | A line that has passed a version looks the same whether or not an overtaken quote will come, and so does a log whether or not an undeclared backfill will. To wait would seal nothing, and to mark every result would say nothing. Expected to fail: `tests/bugs/test_unexpected_quotes.py` |
 | N2: `overdue_lines` or `silent_lines` may stand for `missing_lines` | Not a bug | The result names the line. A stalled source and a quiet market look alike, so it cannot say more. `Stall.ItsLineIsNamedInEveryStep` |
 | N16: a line with only a backlog is overdue, not missing | Not a bug | It is still named. `AfterABacklog`; `test_a_delayed_feed_is_named_before_its_first_bar_after_a_backlog` |
+| A main log that has no record of a site gives away its lines while it is out of reach | Impossible | With neither backup nor file naming the site, the log is that of a cluster without sites. If only the file names it, it looks like a site that has never run, for which no new cluster could wait. `ASiteThatNeitherBackupNorFileKnowsIsYetToKeepItsLines`, `ThatFileIsYetToKeepALineOfAnEarlierList` |
+| A restore to an earlier backup, and then to a later one, puts a line into two logs | Impossible to prevent; it is not reported either | After the first restore, the line looks like one that never ran, and another log must be free to take it. To refuse the second restore would lose quotes that only its backup has. Shown in the simulator: `ALaterBackupOfTheMainLogIsYetToKeepItsLines` |
 | N17: a late last part makes all of a site's version count as late | Fixed | [Entry](bugs/site-version-in-parts-counted-once.md); `NoTimelyQuoteCountsAsLateWithTheLastPart` |
 | N17: replay's `quiet` omits names without a slot | Fixed up to 6 MiB of names in a seal | [Entry](bugs/many-quiet-names-went-unsaid.md). `Slots.ThatAReplayGivesAreQuietByTheSealsAsByTheBook` and `test_a_longer_window_does_not_call_quoted_names_quiet` pass. Beyond that bound nothing was run |
 | N8: lines cannot move between logs | Not a bug | The other log refuses the line and says why. `LineOwners`, `RandomFiles`; `test_a_feed_goes_to_a_new_site_under_a_new_name` |

@@ -36,7 +36,7 @@ A main log whose file lists a site refuses that site's names even before it has 
 
 **Left open.** A main log cannot wait for a site that neither its backup nor its file knows: it looks like a cluster without sites. A site that only the file knows looks like one that never ran,
 so a line that it took under an earlier list is not kept for it. Nor does a log know what
-an abandoned later backup holds, which was not run.
+an abandoned later backup holds: `ALaterBackupOfTheMainLogIsYetToKeepItsLines`.
 
 **Tests.** `StaleOwners` and the seeded `RandomRestores` in `tests/sim/sites/stale_owners_test.cpp`, where `ASiteThatNeitherBackupNorFileKnowsIsYetToKeepItsLines` is expected to fail;
 `test_a_main_log_from_before_a_site_leaves_that_its_line`, which exported 10 quotes for 5 rows. Without the fix, 13 of 30 seeds stored a line twice.

@@ -193,6 +193,18 @@ TEST_F(StaleOwners, ASiteThatNeitherBackupNorFileKnowsIsYetToKeepItsLines) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(split_lines(), IsEmpty()), "east-1");
 }
 
+/// A known issue, so it is expected to fail.
+TEST_F(StaleOwners, ALaterBackupOfTheMainLogIsYetToKeepItsLines) {
+  const SiteWorld::Backup early = sites.back_up("");
+  ASSERT_TRUE(takes("nyse", ""));
+  const SiteWorld::Backup late = sites.back_up("");
+  restore("", early);
+  give_lines("east", {"nyse"});
+  ASSERT_TRUE(takes("nyse", "east"));
+  restore("", late);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(split_lines(), IsEmpty()), "nyse");
+}
+
 TEST_F(StaleOwners, ARestoredSiteTakesOnlyItsOldLinesUntilItHasHeardTheOthers) {
   give_lines("east", {"*"});
   ASSERT_TRUE(takes("old", "east"));
