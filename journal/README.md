@@ -753,6 +753,9 @@ Those that are still open are in the README's known issues.
 | [one-token-took-every-seat](bugs/one-token-took-every-seat.md) | One named token could shut the others out of a gateway |
 | [pledge-outlasts-ready](bugs/pledge-outlasts-ready.md) | A pledge outlasted `ready` |
 | [lone-boot-beside-a-full-disk](bugs/lone-boot-beside-a-full-disk.md) | A gateway that booted beside a dead one and a full disk stayed gated |
+| [pledge-withdrawn-before-the-floor](bugs/pledge-withdrawn-before-the-floor.md) | A gateway gave up the pledge that would have let it rejoin |
+| [leaver-withholds-the-only-checkpoint](bugs/leaver-withholds-the-only-checkpoint.md) | A replacement stopped the log for good, though one gateway had what the others needed |
+| [siege-fills-a-disk-at-boot](bugs/siege-fills-a-disk-at-boot.md) | A siege demanded progress where the manual names a wait |
 | [repeated-create-failed-after-the-upgrade](bugs/repeated-create-failed-after-the-upgrade.md) | A repeated `views create` failed after the upgrade |
 | [second-loss-went-unreported](bugs/second-loss-went-unreported.md) | After one lossy restore, a later loss went unreported |
 | [refill-leaves-out-the-shelf](bugs/refill-leaves-out-the-shelf.md) | A refill left out the quotes before a hole |

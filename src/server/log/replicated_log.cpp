@@ -337,8 +337,11 @@ class Log final : public ReplicatedLog {
     if (message.poll().check_files()) scrubber_.hurry();
     if (message.has_fetch_remains()) return rebuilder_.receive(peer, message.fetch_remains());
     if (message.has_remains()) return rebuilder_.receive(peer, *message.mutable_remains());
-    // Until then it takes no part in repairs, which could mix two histories.
-    if (!member_.is_vetted()) return member_.receive(peer, message);
+    // Until then it takes no part in repairs, which could mix two histories. But no leader vets a
+    // replica that is losing its vote, and that change may need what only this one has.
+    const bool is_served = (message.has_fetch() || message.has_fetch_checkpoint()) &&
+                           member_.shares_history_with(peer);
+    if (!member_.is_vetted() && !is_served) return member_.receive(peer, message);
     if (message.has_fetch()) {
       repairer_.receive(peer, message.fetch());
     } else if (message.has_fetched()) {

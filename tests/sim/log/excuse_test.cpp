@@ -228,6 +228,19 @@ TEST_P(Excused, TheyAlsoStandInForItAfterABoot) {
   EXPECT_EQ(wire::era_of(cluster.status(away[0]).term), era);
 }
 
+TEST_P(Excused, OneThatRestartsKeepsItsPledgeUntilThatHasGivenItAFloor) {
+  cluster.machine(near[0]).lose_power();
+  let_the_two_return();
+  separate_from_the_two(near[0]);
+  ASSERT_TRUE(goes_on());
+  // A follower does not vouch while it is writing.
+  stall(near[1], true);
+  cluster.machine(near[0]).reboot();
+  run_for(300ms);
+  stall(near[1], false);
+  EXPECT_TRUE(opens(near[0], 3s));
+}
+
 TEST_P(Excused, OneThatBootsAloneStandsInForAFullDisk) {
   sim::Disk& disk = cluster.disk(near[0]);
   disk.faults.capacity_bytes -= disk.free_bytes();

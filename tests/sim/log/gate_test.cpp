@@ -217,6 +217,30 @@ TEST_P(GateOfFive, ACandidateDoesNotCountAVoteThatWasLost) {
   EXPECT_FALSE(await([&] { return cluster.status(candidate).leader == candidate; }));
 }
 
+/// The manual's wait. Two have lost an entry that only the dead leader still has, and one of them
+/// cannot store it again. The two that have rejoined know nothing of it.
+TEST_P(GateOfFive, WaitsForTheDeadOneIfAFullDiskHasNotRejoined) {
+  const std::size_t full = follower(0);
+  const std::size_t booting = follower(1);
+  const sim::DiskImage old_full = cluster.disk(full).durable_image();
+  const sim::DiskImage old_booting = cluster.disk(booting).durable_image();
+  starved = {follower(2), follower(3)};
+  cluster.append(leader);
+  ASSERT_TRUE(cluster.commits(1, 1s));
+  starved.insert(full);
+  restart_from(full, old_full);
+  sim::Disk& disk = cluster.disk(full);
+  disk.faults.capacity_bytes -= disk.free_bytes();
+  run_for(1s);
+  cluster.machine(leader).lose_power();
+  restart_from(booting, old_booting);
+  EXPECT_FALSE(opens(booting, 5s));
+  starved.clear();
+  cluster.machine(leader).reboot();
+  EXPECT_TRUE(opens(booting, 5s));
+  disk.faults = {};
+}
+
 /// A known issue, so it is expected to fail.
 TEST_P(GateOfFive, IsYetToTakeEntriesFromAFailingDiskThatCannotLead) {
   starved = {follower(1), follower(2), follower(3)};

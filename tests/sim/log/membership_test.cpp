@@ -12,7 +12,7 @@ using testing::HasSubstr;
 
 class Changing : public Scripted {
  protected:
-  Changing() : Scripted(3) {}
+  explicit Changing(Config config = {}) : Scripted(3, std::move(config)) {}
 
   /// The founders that do not lead. Unlike follower(), it ignores added machines.
   std::size_t other(std::size_t n) const { return (leader + 1 + n) % 3; }
@@ -44,6 +44,39 @@ class Changing : public Scripted {
     });
   }
 };
+
+struct ChangingWithShortLogs : Changing {
+  ChangingWithShortLogs() : Changing({.retention = {.all = {.max_bytes = 1}}, .segment_bytes = 1024}) {}
+};
+
+/// The change cannot commit until the one that stays has caught up, which takes a checkpoint. The
+/// leader has lost its own, and sends nothing to the leaver.
+TEST_P(ChangingWithShortLogs, ALeaverThatHasRestartedGivesTheOnlyCheckpoint) {
+  const std::size_t stayer = other(0);
+  const std::size_t leaver = other(1);
+  drop = [&](std::size_t, std::size_t to, const Message& m) {
+    return to == stayer && m.has_append();
+  };
+  const Index left_at = cluster.status(stayer).committed;
+  cluster.load_period = 5ms;
+  ASSERT_TRUE(await([&] { return cluster.status(leader).first > left_at + 1; }, 10s));
+  const std::size_t newcomer = cluster.add_machine(leaver);
+  run_for(1s);
+  ASSERT_TRUE(await([&] {
+    cluster.ask_to_seat(newcomer);
+    return cluster.status(leader).voters.size() == 2;
+  }));
+  run_for(100ms);
+  sim::DiskImage image = cluster.disk(leader).durable_image();
+  std::erase_if(image, [](const auto& file) { return file.first.starts_with("checkpoint"); });
+  restart_from(leaver, cluster.disk(leaver).durable_image());
+  restart_from(leader, image);
+  drop = nullptr;
+  EXPECT_TRUE(cluster.commits(10, 10s));
+  EXPECT_TRUE(cluster.seat(newcomer));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ChangingWithShortLogs, testing::Range(1, 5));
 
 TEST_P(Changing, ThreeGrowToFiveAndThenSurviveTheLossOfTwo) {
   cluster.load_period = 5ms;

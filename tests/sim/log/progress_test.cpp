@@ -56,6 +56,8 @@ class Siege {
   int swaps = 0;
   /// In one of these a replica boots while a second is dead, and a third has a full disk.
   bool makes_lone_boots = false;
+  /// How often that third had never rejoined, and the log waited for the second.
+  int waits_for_all = 0;
 
  private:
   static Config make_config() {
@@ -249,8 +251,11 @@ class Siege {
     const std::size_t booting = random_.below(kSeats);
     const std::size_t stride = 1 + random_.below(kSeats - 1);
     const std::size_t dead = (booting + stride) % kSeats;
+    const std::size_t full = (dead + stride) % kSeats;
+    // If all five have only just been powered, `calm` has seen no change and has let no time pass.
+    const bool fills_at_boot = survey() == std::array<Voters, kSeats>{};
     // The full disk must not be left with the only copy of an entry.
-    set_room((dead + stride) % kSeats, false);
+    set_room(full, false);
     cluster.world().run_for(cluster.world().between(1s, 2s));
     spdlog::info("siege: r{} dies, and r{} boots", machine(dead), machine(booting));
     set_power(only(booting) | only(dead), false);
@@ -258,6 +263,12 @@ class Siege {
     cluster.world().run_for(cluster.world().between(0s, 3s));
     set_power(only(booting), true);
     calm();
+    // The manual's wait: only two have rejoined, so the gate needs all the others.
+    if (fills_at_boot && cluster.status(machine(full)).gated) {
+      ++waits_for_all;
+      set_power(only(dead), true);
+      calm();
+    }
     if (!cluster.commits(3, kPatience)) return false;
     calm();
     note_circles();
@@ -327,6 +338,21 @@ TEST_P(RandomSieges, TwoThatBootStandInForOneOfTheLastThree) {
 TEST_P(RandomSieges, OneThatBootsStandsInForAFullDisk) {
   SCOPED_TRACE(fmt::format("COMOVE_SEEDS={}", GetParam()));
   Siege siege(GetParam());
+  siege.makes_lone_boots = true;
+  EXPECT_EQ(siege.run(), "");
+  EXPECT_EQ(siege.cluster.violation(), "");
+  RecordProperty("waits_for_all", siege.waits_for_all);
+}
+
+TEST(FixedSieges, OneOfTheLastThreeRestartsJustAsTheOtherTwoReturn) {
+  Siege siege(907772);
+  siege.makes_swaps = true;
+  EXPECT_EQ(siege.run(), "");
+  EXPECT_EQ(siege.cluster.violation(), "");
+}
+
+TEST(FixedSieges, ADiskFillsBeforeItsReplicaHasRejoined) {
+  Siege siege(900614);
   siege.makes_lone_boots = true;
   EXPECT_EQ(siege.run(), "");
   EXPECT_EQ(siege.cluster.violation(), "");

@@ -420,6 +420,10 @@ TEST_P(RandomZones, LoseNothingAndHeal) {
   run_seed(seed, seed % 10 == 1 ? 3 : 5, {.changes_members = seed % 2 == 1, .has_zones = true});
 }
 
+TEST(FixedZones, HealIfOnlyALeaverHasACheckpoint) {
+  run_seed(906471, 3, {.changes_members = true, .has_zones = true});
+}
+
 TEST_P(RandomZones, LoseNothingIfAZoneStandsInForASurvivor) {
   const std::uint64_t seed = GetParam();
   run_seed(seed, 5, {.changes_members = seed % 2 == 1, .has_zones = true, .swaps = true});

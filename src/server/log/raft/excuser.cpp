@@ -16,7 +16,8 @@ Excuser::Excuser(Env& env, const Config& config, const Membership& members,
       pledges_(pledges),
       has_zones_(config.has_zone) {}
 
-void Excuser::review(bool stores, bool is_gated, std::uint64_t next_round) {
+void Excuser::review(bool stores, bool is_gated, bool is_asking, std::uint64_t next_round) {
+  is_asking_ = is_asking;
   Voters storing;
   Voters sound;
   for (std::size_t rank = 0; rank < members_.seats(); ++rank) {
@@ -33,6 +34,7 @@ void Excuser::review(bool stores, bool is_gated, std::uint64_t next_round) {
 
   const Voters circle = pledges_.company();
   if (!pledges_.is_bound() || (circle & ~storing).none()) whole_at_ = env_.now();
+  if (is_asking) return;
   if (pledges_.is_bound()) {
     const bool is_broken = env_.now() - whole_at_ > config_.excuse_after;
     const Voters able = sound_for(circle) | (is_broken ? storing & voters : Voters{});
@@ -47,8 +49,9 @@ void Excuser::review(bool stores, bool is_gated, std::uint64_t next_round) {
 void Excuser::fill(std::size_t asker, wire::LogAnswer& answer, bool leads) const {
   answer.set_sound(sound_.to_ulong());
   answer.set_has_zones(has_zones_);
-  // The pledge of one that is down is never withdrawn.
-  answer.set_excuses(pledges_.leave_out(asker, sound_) || (leads && !pledges_.company()[asker]));
+  // The pledge of one that is down, or that has no floor, is never withdrawn.
+  const Voters pledgers = Voters(sound_).set(config_.rank, !is_asking_);
+  answer.set_excuses(pledges_.leave_out(asker, pledgers) || (leads && !pledges_.company()[asker]));
 }
 
 bool Excuser::awaits_release(std::optional<std::size_t> leader) const {

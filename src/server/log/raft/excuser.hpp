@@ -17,6 +17,7 @@ namespace comove::log {
 /// - It withdraws as soon as it, or one of the two, finds a fourth sound.
 /// - It also withdraws if one of the three cannot store for a while, and another can that is still
 ///   catching up.
+/// - It does neither while it asks for a floor, since its pledge may be its only way to get one.
 ///
 /// So a pledge holds the log up only if this replica loses both of the two before it has learnt
 /// that others are back. No rule can avoid that wait, and still let one of three restart
@@ -27,9 +28,9 @@ class Excuser {
   Excuser(Env& env, const Config& config, const Membership& members, const PeerHealth& health,
           Pledges& pledges);
 
-  /// `stores` and `is_gated` are as in this replica's answers. `next_round` is that of its next
-  /// poll.
-  void review(bool stores, bool is_gated, std::uint64_t next_round);
+  /// `stores` and `is_gated` are as in this replica's answers. `is_asking` says that it has no floor
+  /// yet. `next_round` is that of its next poll.
+  void review(bool stores, bool is_gated, bool is_asking, std::uint64_t next_round);
 
   void fill(std::size_t asker, wire::LogAnswer& answer, bool leads) const;
 
@@ -54,6 +55,7 @@ class Excuser {
   Pledges& pledges_;
   /// Replicas pass it on, so that it does not matter whose cluster file had the zones.
   bool has_zones_;
+  bool is_asking_ = true;
   Voters sound_;
   Instant sound_since_ = env_.now();
   /// When all of the circle could last store.

@@ -104,6 +104,8 @@ class Member {
   /// second case the replica must stop at once.
   bool is_vetted() const { return !is_gated() || known_committed_.has_value(); }
   bool is_abandoned() const { return vetting_.is_abandoned(); }
+  /// Whether the peer may be given what this disk has committed, even before it is vetted.
+  bool shares_history_with(std::size_t peer) const { return vetting_.is_shared_with(peer); }
 
   /// Whether the gate is open and the disk also has the checkpoint that its log needs. A replica
   /// that lacks only that can stand: its log may be the one from which a peer makes the checkpoint.

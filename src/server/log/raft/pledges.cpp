@@ -37,7 +37,7 @@ bool Pledges::leave_out(std::size_t peer, Voters pledgers) const {
     const Voters circle = circle_of(held_[rank]);
     if (pledgers[rank] && circle.any() && !circle[peer]) return true;
   }
-  return !company()[peer] && !awaits_release();
+  return pledgers[rank_] && !company()[peer] && !awaits_release();
 }
 
 void Pledges::make(Voters circle) {

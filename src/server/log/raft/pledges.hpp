@@ -35,8 +35,8 @@ class Pledges {
   bool is_bound() const { return !company().all(); }
   /// Whether it is bound by a pledge that it has withdrawn, or by one of an earlier boot.
   bool awaits_release() const { return is_bound() && (!own_ || own_->circle() == 0); }
-  /// Whether `peer` is left out by a pledge that is not known to be withdrawn: this replica's own,
-  /// or one that it holds for any of `pledgers`.
+  /// Whether `peer` is left out by a pledge of any of `pledgers` that is not known to be withdrawn:
+  /// this replica's own, or one that it holds.
   bool leave_out(std::size_t peer, Voters pledgers) const;
   /// Whether an acknowledgement that comes now may be counted.
   bool trusts(std::size_t peer) const { return company()[peer] && !excused_in_round_[peer]; }

@@ -13,6 +13,10 @@ void Vetting::hear(std::size_t peer, const wire::LogAnswer& answer) {
       std::max(answer.settled(), store_.members().is_nameless() ? answer.stored().index() : 0);
   const Index common = std::min(theirs, ours);
   opponents_[peer] = differ_at(store_.eras(), answer.eras(), common);
+  const wire::Era era = era_at(store_.eras(), store_.settled());
+  sharers_[peer] = !answer.gated() && !store_.members().is_nameless() && era != 0 &&
+                   answer.stored().index() >= store_.settled() &&
+                   era_at(answer.eras(), store_.settled()) == era;
   const Voters voters = store_.members().voters();
   is_abandoned_ = is_abandoned_ || (opponents_[peer] && !answer.gated()) ||
                   (opponents_ & voters).count() > voters.count() / 2;

@@ -24,8 +24,15 @@ class Vetting {
   /// Whether the change that made this roster was lost in a restore.
   bool is_undone(const wire::Roster& roster) const;
 
+  /// Whether the peer is past the gate, and has entries of the same era as far as this disk has
+  /// committed any.
+  bool is_shared_with(std::size_t peer) const { return sharers_[peer]; }
+
   /// The peer may have restarted with another disk.
-  void forget(std::size_t peer) { opponents_.reset(peer); }
+  void forget(std::size_t peer) {
+    opponents_.reset(peer);
+    sharers_.reset(peer);
+  }
 
   /// It never turns false again.
   bool is_abandoned() const { return is_abandoned_; }
@@ -34,6 +41,7 @@ class Vetting {
   const Store& store_;
   /// Those that have committed other entries than this replica has.
   Voters opponents_;
+  Voters sharers_;
   bool is_abandoned_ = false;
 };
 
