@@ -146,7 +146,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     socket_.set_option(tcp::no_delay(true), ignored);  // NOLINT(bugprone-unused-return-value)
     connected_ = true;
-    if (tls_) return decrypt();
+    if (tls_ && handshakes_ == nullptr) return decrypt();
     write();
     read();
   }

@@ -18,41 +18,45 @@ constexpr std::string_view kNodeProtocol = "\013comove-node";
 
 }  // namespace
 
+TlsCodec::Stream& TlsCodec::stream() {
+  return stream_ ? *stream_ : stream_.emplace(wire_, context_);
+}
+
 void TlsCodec::call(const std::string& host, bool is_node) {
   side_ = asio::ssl::stream_base::client;
-  stream_.set_verify_callback(verify_node(host));
+  stream().set_verify_callback(verify_node(host));
   if (!is_node) return;
   const std::vector<unsigned char> protocols(kNodeProtocol.begin(), kNodeProtocol.end());
-  SSL_set_alpn_protos(stream_.native_handle(), protocols.data(), protocols.size());
+  SSL_set_alpn_protos(stream().native_handle(), protocols.data(), protocols.size());
 }
 
 bool TlsCodec::is_called_by_node() const {
-  const asio::const_buffer& unread = stream_.next_layer().unread;
+  const asio::const_buffer& unread = wire_.unread;
   const std::string_view hello(static_cast<const char*>(unread.data()), unread.size());
   return hello.find(kNodeProtocol) != std::string_view::npos;
 }
 
 bool TlsCodec::has_exchanged_keys() {
   char first = 0;
-  return SSL_get_finished(stream_.native_handle(), &first, sizeof first) > 0;
+  return stream_ && SSL_get_finished(stream_->native_handle(), &first, sizeof first) > 0;
 }
 
 std::span<char> TlsCodec::space() {
-  const bool was_full = stream_.next_layer().unread.data() == input_.data() + input_.size();
+  const bool was_full = wire_.unread.data() == input_.data() + input_.size();
   if (was_full) input_.resize(std::clamp(2 * input_.size(), kMinInputBytes, kMaxInputBytes));
   return input_;
 }
 
 void TlsCodec::shake_hands(Status& status) {
-  stream_.handshake(side_, status);  // NOLINT(bugprone-unused-return-value)
+  stream().handshake(side_, status);  // NOLINT(bugprone-unused-return-value)
 }
 
 std::size_t TlsCodec::decrypt(std::span<char> into, Status& status) {
-  return stream_.read_some(asio::buffer(into.data(), into.size()), status);
+  return stream().read_some(asio::buffer(into.data(), into.size()), status);
 }
 
 std::size_t TlsCodec::encrypt(std::span<const asio::const_buffer> buffers, Status& status) {
-  return stream_.write_some(buffers, status);
+  return stream().write_some(buffers, status);
 }
 
 std::size_t TlsCodec::Wire::read_some(asio::mutable_buffer into, Status& status) {

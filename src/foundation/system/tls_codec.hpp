@@ -3,6 +3,7 @@
 #include <boost/asio/any_io_executor.hpp>
 #include <boost/asio/ssl.hpp>
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -12,12 +13,17 @@ namespace comove {
 
 /// TLS between buffers, with no socket. Asio's own asynchronous stream moves one record of 16 KiB
 /// for each system call and turn of the loop, so a busy node could not write as fast as it read.
+///
+/// OpenSSL's state is made at its first use, so a caller that waits for its key exchange costs the
+/// loop little time and no more memory than its hello.
 class TlsCodec {
  public:
   using Status = boost::system::error_code;
 
   TlsCodec(const boost::asio::any_io_executor& executor, boost::asio::ssl::context& context)
-      : stream_(Wire{executor}, context) {}
+      : context_(context), wire_{executor} {}
+  TlsCodec(const TlsCodec&) = delete;
+  TlsCodec& operator=(const TlsCodec&) = delete;
 
   /// Makes this the side that dials, and that checks the other's certificate for `host`.
   void call(const std::string& host, bool is_node);
@@ -30,7 +36,7 @@ class TlsCodec {
 
   /// Where to put bytes from the peer, once decrypt() has used up the last.
   std::span<char> space();
-  void filled(std::size_t bytes) { stream_.next_layer().unread = {input_.data(), bytes}; }
+  void filled(std::size_t bytes) { wire_.unread = {input_.data(), bytes}; }
 
   /// These go as far as the bytes received allow. Their `status` is then would_block.
   void shake_hands(Status& status);
@@ -40,7 +46,7 @@ class TlsCodec {
   std::size_t encrypt(std::span<const boost::asio::const_buffer> buffers, Status& status);
 
   /// The bytes for the peer that the calls above have made. The caller empties it.
-  std::string& output() { return stream_.next_layer().output; }
+  std::string& output() { return wire_.output; }
 
  private:
   /// What Asio's stream takes for its socket.
@@ -58,7 +64,13 @@ class TlsCodec {
     std::string output;
   };
 
-  boost::asio::ssl::stream<Wire> stream_;
+  using Stream = boost::asio::ssl::stream<Wire&>;
+
+  Stream& stream();
+
+  boost::asio::ssl::context& context_;
+  Wire wire_;
+  std::optional<Stream> stream_;
   boost::asio::ssl::stream_base::handshake_type side_ = boost::asio::ssl::stream_base::server;
   std::vector<char> input_;
 };

@@ -65,6 +65,20 @@ class CrowdedListener : public testing::Test {
     return greeted;
   }
 
+  /// For how many callers the listener makes OpenSSL's state meanwhile.
+  static int count_states(const std::function<void()>& during) {
+    static int states = 0;
+    const int index = SSL_get_ex_new_index(
+        0, nullptr,
+        [](void* ssl, void*, CRYPTO_EX_DATA*, int, long, void*) {
+          states += SSL_is_server(static_cast<SSL*>(ssl));
+        },
+        nullptr, nullptr);
+    during();
+    CRYPTO_free_ex_index(CRYPTO_EX_INDEX_SSL, index);
+    return std::exchange(states, 0);
+  }
+
  private:
   void poll() {
     env_.io().restart();
@@ -85,6 +99,15 @@ TEST_F(CrowdedListener, WithTlsGreetsTheNewestFirstAndNoneThatHasHungUp) {
     if (i % 3 != 0) caller.shutdown(tcp::socket::shutdown_send);
   }
   EXPECT_THAT(greet_all(), ElementsAre(0, 27, 24, 21, 18, 15, 12, 9, 6, 3));
+}
+
+TEST_F(CrowdedListener, SpendsNoStateOfTlsOnACallerUntilItsTurnHasCome) {
+  constexpr int kCallers = 10;
+  const auto call_all = [this] {
+    for (int i = 0; i < kCallers; ++i) call();
+  };
+  EXPECT_EQ(count_states(call_all), 0);
+  EXPECT_EQ(count_states([this] { greet_all(); }), kCallers);
 }
 
 TEST_F(CrowdedListener, GreetsNodesBeforeClients) {
