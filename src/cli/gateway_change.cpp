@@ -106,8 +106,8 @@ void tell_of_losses(const wire::Lineage& lineage, bool is_new) {
             : "An earlier restore found entries lost, and voided the cursors of that time."));
   }
   if (lineage.restore().stranded() == wire::Restore::LEFT_OUT) {
-    say("A folder went on beyond a damaged entry, which the restore could not cross. The later "
-        "quotes were left out, as by an older backup, and are in that folder's `aside-*` files.");
+    say("A folder went on beyond a damaged entry, or beyond where the log went on without it. The "
+        "later quotes were left out, as by an older backup, and are in its `aside-*` files.");
   }
 }
 
@@ -263,21 +263,30 @@ std::vector<wire::SeatReport> GatewayChange::gather_founders(bool forced,
   return reports;
 }
 
-void GatewayChange::found(bool forced) {
+bool GatewayChange::found(bool forced) {
   std::optional<wire::Roster> viable;
   std::vector<wire::SeatReport> reports = gather_founders(forced, viable);
-  if (viable && !wire::is_just_restored(*viable, reports)) return leave_alone(*viable, reports);
+  if (viable && !wire::is_just_restored(*viable, reports)) {
+    leave_alone(*viable, reports);
+    return true;
+  }
   wire::Roster roster = viable ? *viable : wire::plan_founding(reports, env_.entropy());
   // An empty gateway joins a log that can run by itself.
   if (viable) std::erase_if(reports, [&](const auto& it) { return !keeps_parent(it, roster); });
   tell_founders(roster, reports);
+  wire::Lineage& lineage = *roster.mutable_lineage();
   await({}, [&](const SeatSurvey& found) {
     const wire::SeatReport* leader = found.leader();
-    return leader != nullptr && leader->roster().lineage().identity() == roster.lineage().identity()
-               ? ""
-               : "no gateway leads; `comove status` says why";
+    if (leader == nullptr || leader->roster().lineage().identity() != lineage.identity()) {
+      return "no gateway leads; `comove status` says why";
+    }
+    // The old log may have gone on without them before its gateways were told.
+    if (lineage.restore().stranded() == wire::Restore::JOINED &&
+        wire::has_passed_over(*leader, reports)) {
+      lineage.mutable_restore()->set_stranded(wire::Restore::LEFT_OUT);
+    }
+    return "";
   });
-  const wire::Lineage& lineage = roster.lineage();
   say(fmt::format("{} is {}, as {}.", name_log(cluster_),
                   lineage.has_restore() ? "restored from " + lineage.restore().source() : "founded",
                   wire::format_identity(lineage.identity())));
@@ -286,7 +295,11 @@ void GatewayChange::found(bool forced) {
   if (!cluster_.site.empty() && lineage.has_restore()) {
     audit("restored the log of site " + cluster_.site);
   }
-  if (!holds_access(lineage)) return;
+  if (holds_access(lineage)) tell_of_held_access();
+  return lineage.restore().stranded() != wire::Restore::LEFT_OUT;
+}
+
+void GatewayChange::tell_of_held_access() {
   std::string held;
   repeat([&]() -> std::string {
     try {

@@ -53,8 +53,9 @@ class GatewayChange {
 
   /// Has the file's gateways found a log, which starts from any entries that they have, and waits
   /// until one leads. Unless it is `forced`, it leaves alone a log that can run as it is. It goes
-  /// on with a restore that is half made, and reports one that has just been made.
-  void found(bool forced);
+  /// on with a restore that is half made, and reports one that has just been made. Returns false
+  /// if that has left out sound entries.
+  bool found(bool forced);
 
   /// Has the gateways tell every caller who they are, which they do once the roster has changed.
   void publish(const wire::Roster& roster, std::size_t rank);
@@ -83,6 +84,7 @@ class GatewayChange {
   void leave_alone(const wire::Roster& roster, const std::vector<wire::SeatReport>& reports);
 
   bool holds_access(const wire::Lineage& lineage) const;
+  void tell_of_held_access();
 
   /// Repeats `request` until `obstacle` has nothing to say of the answers.
   void await(const wire::SeatRequest& request,

@@ -122,12 +122,14 @@ void warn_of_reverted(const GatewayChange& change, const std::vector<NodeSpec>& 
 
 void found(const Options& given) {
   Options options = given;
-  options.begin().found(options.restore);
-  if (!options.site.empty() || options.only_main || options.restore) return;
-  for (const Site& site : load_cluster(options.cluster).sites) {
-    options.site = site.name;
-    options.begin().found(false);
+  bool is_whole = options.begin().found(options.restore);
+  if (options.site.empty() && !options.only_main && !options.restore) {
+    for (const Site& site : load_cluster(options.cluster).sites) {
+      options.site = site.name;
+      is_whole = options.begin().found(false) && is_whole;
+    }
   }
+  if (!is_whole) throw Error("the restored log runs, but sound quotes were left out of it");
 }
 
 void add(const Options& options) {

@@ -15,6 +15,7 @@ from pathlib import Path
 from faults.target import Target
 from faults.wan import Wan
 from support import BINARY, comove, wait_for
+from support.cluster import found
 
 SUBNET = "192.0.2"
 CLIENT = f"{SUBNET}.254"
@@ -195,7 +196,7 @@ class Rig:
 
     def found(self):
         """Founds or restores the logs that cannot run as they are."""
-        comove("gateways", "found", "--cluster", self.target.file, "--wait", 60)
+        found(self.target.file)
 
     def wait(self, expect):
         comove("status", "--cluster", self.target.file, "--wait", 60, "--expect", expect)

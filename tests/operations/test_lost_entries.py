@@ -6,9 +6,10 @@ import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from faults.acts import flip_bit, segments
-from operations.test_procedures import await_gateways, send
+from operations.test_procedures import await_gateways, send, stored
 from operations.test_released_formats import MOVED, RELEASES, SYMBOLS, file_of, has_moves, restore
 from operations.test_upgraded_site import RELEASE
 from support import BINARY, json_lines, wait_for
@@ -154,7 +155,29 @@ def test_a_restore_says_that_it_stops_at_damage_after_the_checkpoint(tmp_path):
         for name in ("gateway-2", "gateway-3"):
             shutil.rmtree(tmp_path / name)
         cluster.start_nodes(*cluster.names("gateway"))
-        assert "The later quotes were left out" in cluster.found()
+        said = cluster.run("gateways", "found", "--wait", 60, check=False)
+        assert "The later quotes were left out" in said.stdout and said.returncode == 1
+
+
+def test_so_does_one_of_damaged_copies_that_have_elected_a_leader(tmp_path: Path) -> None:
+    with NodeCluster(tmp_path) as cluster:
+        names, backup = cluster.names("gateway"), tmp_path / "gateway-1"
+        for symbol in "BEFORE", "PRECIOUS", "AFTER":
+            send(cluster, symbol)
+        wait_for(lambda: any(b"AFTER" in file.read_bytes() for file in segments(backup)))
+        cluster.stop_nodes(*names)
+        (backup / "checkpoint").unlink(missing_ok=True)
+        segment = next(file for file in segments(backup) if b"PRECIOUS" in file.read_bytes())
+        flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
+        for name in names[1:]:
+            shutil.rmtree(tmp_path / name)
+            shutil.copytree(backup, tmp_path / name)
+        cluster.start_nodes(*names)
+        cluster.wait_for_gateways()
+        said = cluster.run("gateways", "found", "--restore", "--wait", 60, check=False)
+        assert "The later quotes were left out" in said.stdout and said.returncode == 1
+        cluster.wait_for_gateways()
+        assert "BEFORE" in stored(cluster)
 
 
 def put_in_a_nameless_folder(cluster, *up_to_date):

@@ -5,9 +5,11 @@
 #include <ranges>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "base/error.hpp"
 #include "wire/entry_set.hpp"
+#include "wire/era.hpp"
 #include "wire/log_identity.hpp"
 #include "wire/settings.hpp"
 
@@ -17,6 +19,8 @@ namespace {
 constexpr std::size_t kMaxHostBytes = 253;
 /// A roster has to fit a Hello. The first ancestor is always kept, as it names the whole line.
 constexpr int kMaxAncestors = 128;
+/// Where an empty log ends.
+constexpr std::uint64_t kOriginIndex = 1;
 
 bool is_sound(const Seat& seat) {
   return is_name(seat.name()) && !seat.host().empty() && seat.host().size() <= kMaxHostBytes &&
@@ -92,9 +96,40 @@ Restore::Stranded fate_of_stranded(const SeatReport& report, const SeatReport& s
   return fate;
 }
 
+/// As Restore::ends_at. Nobody could apply the log beyond such an entry.
+std::uint64_t find_forced_end(std::span<const SeatReport> reports) {
+  EntrySet lost;
+  for (const SeatReport& report : reports) lost += set_of(report.lacking());
+  for (const SeatReport& report : reports) {
+    lost -= set_of(report.sound());
+    lost -= Stretch(report.tail().after(), report.tail().last());
+    lost -= Stretch(0, report.applied());
+  }
+  return lost.empty() ? 0 : lost.begin()->lower();
+}
+
+/// Has `report` tell of no entry after `end`, unless that is 0.
+void cut(SeatReport& report, std::uint64_t end) {
+  if (end == 0 || report.last_index() <= end) return;
+  report.set_last_index(end);
+  *report.mutable_lacking() = list_of(part_of(set_of(report.lacking()), Stretch(0, end)));
+}
+
+std::uint64_t highest_term(std::span<const SeatReport> reports) {
+  std::uint64_t term = 0;
+  for (const SeatReport& report : reports) {
+    term = std::max(term, report.last_term());
+    for (const SeatReport::Entries& last : report.aside()) term = std::max(term, last.term());
+  }
+  return term;
+}
+
 /// Whether that restore had these gateways, and knew of any loss that they now report.
-bool still_fits(const Roster& restored, std::span<const SeatReport> reports) {
+bool still_fits(const Roster& restored, std::vector<SeatReport> reports) {
   const Restore& restore = restored.lineage().restore();
+  for (SeatReport& report : reports) {
+    if (!keeps(report, restored)) cut(report, restore.ends_at());
+  }
   const auto fits = [&](const Seat& seat, const SeatReport& report) {
     const bool has_news =
         has_lost(report, reports) && (keeps(report, restored) || !restore.has_lost_entries());
@@ -202,7 +237,19 @@ bool has_lost(const SeatReport& report, std::span<const SeatReport> reports) {
   return !beyond(known, find_losses(set_of(report.lacking()), reports)).empty();
 }
 
-Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
+bool has_passed_over(const SeatReport& log, std::span<const SeatReport> reports) {
+  const auto is_replaced = [&](const SeatReport::Entries& last) {
+    return std::ranges::any_of(log.eras(), [&](const LogPlace& start) {
+      return start.era() > era_of(last.term()) && start.index() <= last.last();
+    });
+  };
+  return std::ranges::any_of(reports, [&](const SeatReport& report) {
+    return std::ranges::any_of(report.aside(), is_replaced);
+  });
+}
+
+Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot) {
+  std::vector<SeatReport> reports(folders.begin(), folders.end());
   for (const SeatReport& report : reports) {
     if (report.is_blank() || !report.sound().empty()) continue;
     throw Error("{} runs an older release, which does not say what its folder has lost; {}",
@@ -210,6 +257,12 @@ Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
   }
   const Roster* restored = find_restore(reports);
   if (restored != nullptr && still_fits(*restored, reports)) return *restored;
+  const SeatReport& source = *std::ranges::max_element(reports, {}, reach_of);
+  const std::uint64_t forced_end = find_forced_end(reports);
+  if (forced_end == kOriginIndex) {
+    throw Error("no folder has a checkpoint or the log's first entry, so none can be restored");
+  }
+  for (SeatReport& report : reports) cut(report, forced_end);
   Roster roster;
   roster.set_format(kRosterFormat);
   Lineage& lineage = *roster.mutable_lineage();
@@ -226,17 +279,21 @@ Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot) {
     inherit_generations(roster, *parent);
   }
   lineage.set_identity(lot | 1);
-  const SeatReport& source = *std::ranges::max_element(reports, {}, reach_of);
   const bool is_damaged =
       lacks_end(source) ||
       std::ranges::any_of(reports, [&](const auto& report) { return has_lost(report, reports); });
-  if (is_damaged) lineage.set_damaged_through(end);
+  if (is_damaged || (forced_end != 0 && lineage.damaged_through() > end)) {
+    lineage.set_damaged_through(end);
+  }
   if (!source.is_blank()) {
     Restore& restore = *lineage.mutable_restore();
     restore.set_source(source.sender().name());
     restore.set_has_lost_entries(is_damaged || lineage.damaged_through() >= source.last_index());
     const auto fate = [&](const SeatReport& report) { return fate_of_stranded(report, source); };
     restore.set_stranded(std::ranges::max(reports | std::views::transform(fate)));
+    if (forced_end != 0 || has_passed_over(source, reports)) restore.set_stranded(Restore::LEFT_OUT);
+    restore.set_last_term(highest_term(reports));
+    restore.set_ends_at(forced_end);
     if (lineage.damaged_through() != 0) *lineage.mutable_holes() = find_holes(source, reports);
   }
   return roster;

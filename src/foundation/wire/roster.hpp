@@ -25,10 +25,10 @@ bool is_same_holder(const Seat& a, const Seat& b);
 /// rosters a single gateway's. Otherwise they are not of one log, whatever their identities.
 bool have_same_founders(const Roster& a, const Roster& b);
 
-/// The first roster of a new log. `reports` are those of its gateways, by rank. If any has entries,
+/// The first roster of a new log. `folders` are its gateways' reports, by rank. If any has entries,
 /// the log is restored from theirs. Throws Error if those are of several logs. `lot` is random.
 /// If they are in the middle of such a restore, or have just made it, this is that log's roster.
-Roster plan_founding(std::span<const SeatReport> reports, std::uint64_t lot);
+Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot);
 
 /// Puts `reports` in the order in which their gateways are to be told of `roster`. The source
 /// leaves the old log last, or the rest of that could go on without what only the source has. The
@@ -47,6 +47,10 @@ SeatReport::Entries make_entries(std::uint64_t after, std::uint64_t last);
 /// Whether `report` lacks entries that none of `reports` has sound, beyond the holes that its log
 /// was founded with.
 bool has_lost(const SeatReport& report, std::span<const SeatReport> reports);
+
+/// Whether the gateway of `log` has gone on in a later era without entries that any of `reports`
+/// has set aside.
+bool has_passed_over(const SeatReport& log, std::span<const SeatReport> reports);
 
 /// Whether the gateway's log ends before its checkpoint.
 inline bool lacks_end(const SeatReport& report) {

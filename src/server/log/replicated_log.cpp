@@ -276,6 +276,13 @@ class Log final : public ReplicatedLog {
       runs.rbegin()->set_last(entry->index());
       runs.rbegin()->set_term(entry->term());
     }
+    for (const Position last : store_.aside_ends()) {
+      if (last.term <= roster().lineage().restore().last_term()) continue;
+      (*report.add_aside() = wire::make_entries(last.index - 1, last.index)).set_term(last.term);
+    }
+    *report.mutable_eras() = store_.eras();
+    report.set_applied(
+        std::max({applier_.applied(), store_.checkpoints().latest()->index(), store_.base().index}));
     if (!store_.lacks_end()) {
       *report.mutable_tail() = wire::make_entries(store_.committed(), store_.last().index);
     } else if (!store_.members().awaits_leader() ||

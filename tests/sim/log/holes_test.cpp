@@ -1,8 +1,7 @@
 // A log with holes keeps every sound entry around them, and each further loss is reported.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
+#include "base/error.hpp"
 #include "log/storage/segment.hpp"
 #include "sim/log/keeping.hpp"
 #include "sim/world/seeds.hpp"
@@ -217,26 +216,150 @@ TEST_F(Holes, ASizeLimitDropsTheShelfBeforeTheHistoryThatItNeeds) {
   EXPECT_EQ(exported(1).begin()->first, oldest);
 }
 
-TEST_F(Holes, OneAfterTheCheckpointDoesNotStopARestore) {
-  begin();
-  const LogCluster::Backup earlier = backup;
-  commit(200);
-  owed = exported(0);
-  backup = cluster->back_up(0);
-  backup.image["checkpoint"] = earlier.image.at("checkpoint");
-  backup.truth = earlier.truth;
-  spoil(earlier.truth.rbegin()->first + 50);
-  cluster->restore(backup, 0);
-  // Expected to fail, as the README's known issues say: nobody can apply the log past that entry.
-  const bool leads = await([&] { return cluster->leader().has_value(); }, 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leads), "leads");
+class LateHoles : public Holes {
+ protected:
+  /// Leaves the backup with many sealed entries after its checkpoint, and returns the first.
+  Index outrun_the_checkpoint(std::uint64_t seed = 1, std::size_t replicas = 3) {
+    begin(seed, replicas);
+    const LogCluster::Backup earlier = backup;
+    commit(200);
+    owed = exported(0);
+    backup = cluster->back_up(0);
+    sealed = cluster->sealed_segments(0);
+    backup.image["checkpoint"] = earlier.image.at("checkpoint");
+    backup.truth = earlier.truth;
+    return earlier.truth.rbegin()->first + 1;
+  }
 
-  std::erase_if(backup.image, [&](const auto& file) {
-    const auto name = SegmentName::parse(file.first);
-    return name && (!name->last || name->last->index >= earlier.truth.rbegin()->first + 50);
-  });
-  restore();
+  /// The log must go on from just before `lost`, and the sound entries after it be set aside.
+  void expect_end_before(Index lost, std::size_t holder = 0) {
+    const wire::Restore restored = cluster->roster().lineage().restore();
+    EXPECT_EQ(restored.stranded(), wire::Restore::LEFT_OUT);
+    commit(50);
+    await_all();
+    std::string aside;
+    for (const std::string& name : files(holder, "aside-")) aside += content(holder, name);
+    for (const std::size_t rank : cluster->members()) {
+      const std::set<Index> lacked = lacked_by(rank);
+      for (const auto& [index, payload] : owed) {
+        ASSERT_EQ(lacked.contains(index), index >= lost) << index;
+        ASSERT_TRUE(index < lost || aside.find(payload) != std::string::npos) << index;
+      }
+    }
+  }
+};
+
+TEST_F(LateHoles, OneAfterTheCheckpointDoesNotStopARestore) {
+  for (const std::size_t replicas : {1, 3}) {
+    const Index lost = outrun_the_checkpoint(1, replicas) + 50;
+    spoil(lost);
+    EXPECT_FALSE(restore());
+    expect_end_before(lost);
+    backup = cluster->back_up(0);
+    EXPECT_FALSE(restore());
+    EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
+    EXPECT_EQ(cluster->violation(), "");
+  }
 }
+
+TEST_F(LateHoles, NorDoesASegmentThatIsMissingThere) {
+  for (const std::size_t replicas : {1, 3}) {
+    outrun_the_checkpoint(1, replicas);
+    const std::string missing = sealed.at(sealed.size() - 2);
+    remove(missing);
+    EXPECT_FALSE(restore());
+    expect_end_before(SegmentName::parse(missing)->after.index + 1);
+    EXPECT_EQ(cluster->violation(), "");
+  }
+}
+
+TEST_F(LateHoles, TheLogIsNotCutIfAnotherFolderHasTheEntryOrACheckpointBeyondIt) {
+  for (const bool has_entry : {true, false}) {
+    const Index lost = outrun_the_checkpoint() + 50;
+    LogCluster::Backup other = backup;
+    const std::string checkpoint = content(0, "checkpoint");
+    const auto truth = cluster->back_up(0).truth;
+    spoil(lost);
+    if (!has_entry) {
+      other = backup;
+      other.image["checkpoint"] = checkpoint;
+      other.truth = truth;
+    }
+    cluster->roll_back({backup, other, {}});
+    cluster->found();
+    EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
+    commit(50);
+    await_all();
+    EXPECT_THAT(lacked_by(2), testing::IsEmpty());
+    EXPECT_EQ(cluster->violation(), "");
+  }
+}
+
+TEST_F(LateHoles, WithNoCheckpointAndNoFirstEntryTheRestoreIsRefused) {
+  begin();
+  backup.image.erase("checkpoint");
+  std::string& bytes = backup.image[sealed.at(0)];
+  bytes.at(stated_block_bytes(bytes)) ^= 1;
+  EXPECT_THROW(cluster->restore(backup, 0), Error);
+}
+
+class RandomCutRestores : public LateHoles, public testing::WithParamInterface<std::uint64_t> {};
+
+TEST_P(RandomCutRestores, KeepAllBeforeTheLostEntryThroughAnyFault) {
+  const Index first = outrun_the_checkpoint(GetParam(), GetParam() % 3 * 2 + 1);
+  Random& random = cluster->world().random();
+  const Index lost = first + random.below(120);
+  const bool has_earlier_hole = random.chance(0.3);
+  if (has_earlier_hole) spoil(random.below(300));
+  spoil(lost);
+  if (random.chance(0.3)) spoil(lost + random.below(30));
+  std::vector<LogCluster::Backup> folders(cluster->size());
+  for (LogCluster::Backup& folder : folders) {
+    if (random.chance(0.4)) folder = backup;
+  }
+  const std::size_t holder = random.below(folders.size());
+  folders[holder] = backup;
+  cluster->roll_back(folders);
+  const auto disturb = [&] {
+    for (auto faults = random.below(4); faults > 0; --faults) {
+      const std::size_t rank = random.chance(0.5) ? holder : random.below(cluster->size());
+      run_for(cluster->world().between(0ms, random.chance(0.5) ? 10ms : 1500ms));
+      cluster->machine(rank).lose_power();
+      cluster->disk(rank).faults.calls_until_power_cut = 1 + random.below(40);
+      cluster->machine(rank).reboot();
+      cluster->machine(rank).lose_power();
+      cluster->disk(rank).faults = {};
+      cluster->machine(rank).reboot();
+    }
+  };
+  cluster->found({}, disturb);
+  disturb();
+  EXPECT_EQ(cluster->roster().lineage().restore().has_lost_entries(), has_earlier_hole);
+  expect_end_before(lost, holder);
+}
+
+TEST_F(LateHoles, ThePowerMayFailAtAnyWriteOfTheCut) {
+  for (int calls = 1; calls < 40; ++calls) {
+    const Index lost = outrun_the_checkpoint(calls) + 50;
+    spoil(lost);
+    cluster->roll_back({backup, {}, {}});
+    std::size_t told = 0;
+    const auto before_the_source = [&] {
+      if (++told < cluster->size()) return;
+      cluster->log(0).found(cluster->log(1).roster());
+      cluster->disk(0).faults.calls_until_power_cut = calls;
+      run_for(1s);
+      cluster->machine(0).lose_power();
+      cluster->disk(0).faults = {};
+      cluster->machine(0).reboot();
+    };
+    cluster->found({}, before_the_source);
+    expect_end_before(lost);
+    ASSERT_EQ(cluster->violation(), "") << calls;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, RandomCutRestores, sim::seeds(24));
 
 class RandomHoles : public Holes, public testing::WithParamInterface<std::uint64_t> {};
 

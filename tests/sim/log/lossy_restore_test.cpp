@@ -254,6 +254,42 @@ TEST_F(LossyRestore, DamageAfterTheCheckpointIsReportedWhereverItLies) {
   }
 }
 
+TEST_F(LossyRestore, AlsoIfMostFoldersHaveGoneOnBeforeTheCommandComes) {
+  for (const bool are_older : {false, true}) {
+    for (const Duration wait : {0ms, 100ms, 200ms, 3000ms}) {
+      spoil_after_the_checkpoint(1);
+      if (!are_older) folders[0] = folders[1];
+      folders[2] = folders[0];
+      cluster->roll_back(folders);
+      run_for(wait);
+      if (wait > 1s) std::ranges::for_each(cluster->members(), [&](auto rank) { restart(rank); });
+      cluster->found();
+      const wire::Restore::Stranded fate = cluster->roster().lineage().restore().stranded();
+      EXPECT_TRUE(fate == wire::Restore::LEFT_OUT ||
+                  (are_older && wait < 1s && fate == wire::Restore::JOINED));
+      back_up(0, 5);
+      for (const std::size_t rank : cluster->members()) restart(rank);
+      cluster->found();
+      EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
+      EXPECT_EQ(cluster->violation(), "");
+    }
+  }
+}
+
+TEST_F(LossyRestore, ButNotDamageThatTheLeaderHasMadeGood) {
+  begin(1, 3);
+  back_up(0, 30);
+  spoil(0, 0.5);
+  cluster->replace_disk(0, folders[0].image);
+  cluster->machine(0).reboot();
+  cluster->settle();
+  ASSERT_THAT(files(0, "aside-"), testing::SizeIs(1));
+  for (const std::size_t rank : cluster->members()) restart(rank);
+  cluster->settle();
+  cluster->found();
+  EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
+}
+
 TEST_F(LossyRestore, UnlessAnOlderFolderLeadsPastItToTheRest) {
   for (std::size_t which = 0;; ++which) {
     const Index bad = spoil_after_the_checkpoint(which);

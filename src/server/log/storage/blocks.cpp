@@ -23,6 +23,8 @@ std::uint64_t checksum(const unsigned char* block, std::size_t body_bytes, std::
                               kind.empty() ? 0 : XXH3_64bits(kind.data(), kind.size()));
 }
 
+}  // namespace
+
 void move_aside(Disk& disk, const std::string& file, const std::string& name) {
   const std::vector<std::string> taken = disk.list();
   std::string free;
@@ -33,8 +35,6 @@ void move_aside(Disk& disk, const std::string& file, const std::string& name) {
   disk.sync_names();
   spdlog::warn("log: what cannot be used of {} is kept as {}", name, free);
 }
-
-}  // namespace
 
 void put_block(std::string& out, const Stored& message, std::string_view kind) {
   const std::size_t start = out.size();

@@ -68,6 +68,8 @@ void remove_file(Disk& disk, const std::string& name);
 
 /// Renames the file, so that the log ignores it from now on and nothing ever deletes it.
 void set_aside(Disk& disk, const std::string& name);
+/// The same, as if `file` had been called `name`.
+void move_aside(Disk& disk, const std::string& file, const std::string& name);
 /// Keeps `content`, which comes from the file `name`, in the same way.
 void set_aside(Disk& disk, const std::string& name, std::string_view content);
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/error.hpp"
-#include "log/storage/blocks.hpp"
+#include "log/storage/segment.hpp"
 #include "wire/era.hpp"
 
 namespace comove::log {
@@ -46,6 +46,8 @@ bool looks_like_entry(std::string_view bytes, Index first, Index last) {
          input.ReadTag() == kTermTag;
 }
 
+}  // namespace
+
 std::vector<Entries> read_set_aside(Disk& disk) {
   std::vector<Entries> files;
   for (const std::string& name : disk.list()) {
@@ -59,7 +61,34 @@ std::vector<Entries> read_set_aside(Disk& disk) {
   return files;
 }
 
-}  // namespace
+std::set<Position> find_ends(const std::vector<Entries>& files) {
+  std::set<Position> ends;
+  for (const Entries& file : files) {
+    const auto last =
+        std::find_if(file.rbegin(), file.rend(), [](const Entry& it) { return !it->barrier(); });
+    if (last != file.rend()) ends.insert(position_of(**last));
+  }
+  return ends;
+}
+
+void cut_segments(const Folder& folder, Index end) {
+  Disk& disk = folder.disk();
+  const std::vector<SegmentName> names = list_segments(disk);
+  // In this order, a crash at any point leaves a log without new holes.
+  for (const SegmentName& name : names | std::views::reverse) {
+    if (name.after.index > end) {
+      set_aside(disk, name.text());
+    } else if (name.last && name.last->index > end) {
+      const SegmentName open{name.after};
+      const std::string content = read_around_bad_sectors(*disk.open(name.text()));
+      Entries kept = scan_segment(folder, content, name).entries;
+      std::erase_if(kept, [&](const Entry& entry) { return entry->index() > end; });
+      write_open_segment(folder, open, kept, "tail.new");
+      // Under that name, what is sound beyond any earlier damage is found again.
+      move_aside(disk, name.text(), open.text());
+    }
+  }
+}
 
 std::string read_around_bad_sectors(File& file) {
   std::string content(file.size(), '\0');
@@ -115,10 +144,8 @@ void record_term_ends(wire::LogCheckpoint& checkpoint, const KnownEntries& commi
   }
 }
 
-Entries find_stranded(Disk& disk, Entries found, Position after, Position end, Term term,
+Entries find_stranded(std::vector<Entries> files, Position after, Position end, Term term,
                       KnownEntries known) {
-  std::vector<Entries> files = read_set_aside(disk);
-  files.insert(files.begin(), std::move(found));
   known.add(end);
   std::map<Index, Entry> kept;
   const auto keep_from = [&](const Entries& file) {

@@ -2,13 +2,16 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "log/entry.hpp"
+#include "log/storage/blocks.hpp"
 #include "runtime/disk.hpp"
 
-// What can still be had from a damaged open segment.
+// What can still be had from a damaged segment at the end of the log.
 namespace comove::log {
 
 /// The whole file, with zeros for any sector that the system will not read. Blocks.
@@ -34,13 +37,22 @@ KnownEntries known_by(const wire::LogCheckpoint& checkpoint);
 /// Has the checkpoint record those of `committed` that it covers.
 void record_term_ends(wire::LogCheckpoint& checkpoint, const KnownEntries& committed);
 
+/// The sound entries of each open segment that has been set aside. Blocks.
+std::vector<Entries> read_set_aside(Disk& disk);
+
+/// The last entry with a payload in each of `files`.
+std::set<Position> find_ends(const std::vector<Entries>& files);
+
+/// Sets aside the segments that go beyond `end`. What leads up to it stays as an open segment. It
+/// may be repeated after a crash. Blocks.
+void cut_segments(const Folder& folder, Index end);
+
 /// The sound entries after `after` of the log that reached `end`, in order: those that lead up to
-/// it, with gaps, and any that go on from it. They come from `found`, which is of one file, and
-/// from what has been set aside of open segments. That log has `known`. Blocks.
+/// it, with gaps, and any that go on from it. They come from `files`. That log has `known`.
 ///
 /// After those come any of later terms beyond a gap, up to the era of `term`. Only another folder
 /// can show that they go on from this log.
-Entries find_stranded(Disk& disk, Entries found, Position after, Position end, Term term,
+Entries find_stranded(std::vector<Entries> files, Position after, Position end, Term term,
                       KnownEntries known = {});
 
 /// Adds a barrier for each lost entry from `after` on, up to `last`. The checkpoint at index

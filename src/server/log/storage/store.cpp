@@ -84,6 +84,16 @@ bool is_vote_whole(const Folder& folder) {
   return vote.SerializeAsString() == copy.SerializeAsString();
 }
 
+/// Does to the files what an earlier run or a restore has left to be done before they are used.
+std::vector<SegmentName> prepare_segments(Disk& disk, const Config& config) {
+  const Folder folder(clear_if_abandoned(disk), config.cluster_id);
+  const MembersRecord members = load_vote(folder).members;
+  if (members.awaits_leader && members.roster) {
+    if (const Index end = members.roster->lineage().restore().ends_at()) cut_segments(folder, end);
+  }
+  return list_segments(disk);
+}
+
 }  // namespace
 
 struct Store::Batch {
@@ -104,7 +114,7 @@ struct Store::Batch {
 };
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed)
-    : Store(env, config, std::move(on_flushed), list_segments(clear_if_abandoned(env.disk()))) {}
+    : Store(env, config, std::move(on_flushed), prepare_segments(env.disk(), config)) {}
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
              const std::vector<SegmentName>& names)
@@ -185,8 +195,10 @@ void Store::recover_tail(std::vector<SegmentName> names) {
   for (Entry& entry : tail_.recover(cache_base_, names, lone_checkpoint)) {
     place(std::move(entry));
   }
-  stranded_ = find_stranded(folder_.disk(), tail_.take_stranded(), last(), end(), term_,
-                            known_by(checkpoint));
+  std::vector<Entries> unused = read_set_aside(folder_.disk());
+  unused.insert(unused.begin(), tail_.take_stranded());
+  aside_ends_ = find_ends(unused);
+  stranded_ = find_stranded(std::move(unused), last(), end(), term_, known_by(checkpoint));
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
   checkpoints_.cover(stored_);

@@ -73,6 +73,9 @@ class Store {
   /// The sound entries that start-up found beyond damage, in order. Only a restore has a use for
   /// them.
   const Entries& stranded() const { return stranded_; }
+  /// The last entry with a payload among those, and in each open segment that start-up found set
+  /// aside.
+  const std::set<Position>& aside_ends() const { return aside_ends_; }
 
   /// As last(), or the checkpoint's entry if that comes later.
   Position end() const;
@@ -210,6 +213,7 @@ class Store {
   Position cache_base_;
   std::deque<Entry> cache_;
   Entries stranded_;
+  std::set<Position> aside_ends_;
   /// A restore has not kept them, though they may have been committed. They are yet to be set
   /// aside.
   Entries displaced_;
