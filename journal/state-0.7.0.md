@@ -11,7 +11,6 @@ These have a fix left to try, as do the other entries that [the index](README.md
 
 | Open bug | Test | Where to start |
 |---|---|---|
-| A copy sends callers to the original | `test_copy_beside_the_original.py` | [The entry](bugs/copy-sends-callers-to-the-original.md) |
 | Histories that parted under 0.4.0 are joined | `PartedUnder040.*` | [The entry](bugs/histories-parted-under-0.4.0.md) |
 | Sealed damage after the checkpoint stops a restore | `Holes.OneAfterTheCheckpointDoesNotStopARestore` | [The entry](bugs/sealed-damage-after-the-checkpoint.md) |
 | A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
@@ -32,7 +31,6 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - A twins' line with no hole was named for 65 s after its site's restore, with a window of 30.
 - History briefly gives `no graph` or `view not in force` for versions that then get results.
 - `status` says `ready` while a restored main log holds back new lines. A new site waits for a listed site with `*` that has never run.
-- Restoring an earlier backup of the main log and then a later one may put a line into two logs. This is from reading.
 - `broke_up` is raised when half of a group merely halts.
 - Just after a refill, `export` can omit sound quotes and exit with 0 if the oldest shelved segment is cut short. With a middle segment deleted it warned, and exited with 0. Each was seen once.
 - At the slot limit, `too_few_moves` leaves out names without a slot.
