@@ -781,7 +781,7 @@ Those that are still open are in the README's known issues.
 | [restored-site-forgets-twins-holes](bugs/restored-site-forgets-twins-holes.md) | After a site was restored, results no longer named what its twins had lost |
 | [resumed-finish-does-not-wait](bugs/resumed-finish-does-not-wait.md) | `finish()` did not wait for results if an earlier run had stored everything |
 | [retire-rewinds-a-cursor](bugs/retire-rewinds-a-cursor.md) | `retire --cursor`, given again, wound a sound cursor back |
-| [sealed-damage-after-the-checkpoint](bugs/sealed-damage-after-the-checkpoint.md) | A restore never ends if a sealed entry after the checkpoint is lost (open) |
+| [sealed-damage-after-the-checkpoint](bugs/sealed-damage-after-the-checkpoint.md) | A restore never ended if a sealed entry after the checkpoint was lost |
 | [sector-taken-for-a-symbol](bugs/sector-taken-for-a-symbol.md) | A sector's heading in a list was taken for a symbol |
 | [send-frame-only-logged-a-refusal](bugs/send-frame-only-logged-a-refusal.md) | `send_frame` only logged a quote that the cluster refused |
 | [shelf-beside-limits](bugs/shelf-beside-limits.md) | Four faults of the shelf beside limits |
@@ -789,7 +789,7 @@ Those that are still open are in the README's known issues.
 | [twin-stopped-at-a-repeated-hour](bugs/twin-stopped-at-a-repeated-hour.md) | A twin could not return over a repeated hour that it had stored |
 | [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock is outside the certificate's life never joins, and `status` calls an expired one down |
 | [footer-and-prefix-in-a-list](bugs/footer-and-prefix-in-a-list.md) | A list takes a footer for a symbol, and refuses names with an exchange's prefix |
-| [late-damage-on-most-gateways](bugs/late-damage-on-most-gateways.md) | With folders on most gateways, a restore drops the entries beyond late damage without a word |
+| [late-damage-on-most-gateways](bugs/late-damage-on-most-gateways.md) | With folders on most gateways, a restore dropped the entries beyond late damage without a word |
 | [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacks a true `formed` in a correlated market |
 | [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header make the names its symbols |
 | [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signs nobody in |

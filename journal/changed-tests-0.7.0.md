@@ -56,6 +56,7 @@ Other models, who had written none of these, read them.
 | `Access.APageAtAnotherAddressMustItselfShowASecret` | It takes the pass from `/v1/cluster`, and tries three wrong secrets for one. | The pass is [now random](bugs/pass-follows-from-the-id.md). As strict. |
 | `MergerTest.AGraphIsGivenUpOnceEveryPublisherHasPassedOverIt`, and its twin in `test_subscriber_turns.py` | The same messages must give the same three graphs, now in order. | It demanded [graphs out of order](bugs/graphs-out-of-order.md). Stricter. |
 | `sealing.py`, again | A site's line is judged [at its site's seal](bugs/checker-overlooked-the-sites-seal.md). | The checker was wrong. As strict, once every such seal was bounded. |
+| `found` in `tests/support` and in the fault rig | It accepts exit 1 if the log runs but [left out quotes](bugs/late-damage-on-most-gateways.md), which used to be exit 0. Two tests demand that exit. | Not yet read by another |
 | `StreamTest.ACrowdReceivesEveryWindow` | It [publishes once its screens have connected](bugs/ci-crowd-connects-after-its-window.md). | The test was wrong. The same assertions, but **narrower**: no screen joins while results flow. |
 
 ## Changed in 0.6.0, and doubted since

@@ -12,7 +12,6 @@ These have a fix left to try, as do the other entries that [the index](README.md
 | Open bug | Test | Where to start |
 |---|---|---|
 | Histories that parted under 0.4.0 are joined | `PartedUnder040.*` | [The entry](bugs/histories-parted-under-0.4.0.md) |
-| Sealed damage after the checkpoint stops a restore | `Holes.OneAfterTheCheckpointDoesNotStopARestore` | [The entry](bugs/sealed-damage-after-the-checkpoint.md) |
 | A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
 | Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |
 

@@ -13,7 +13,7 @@ They cannot be kept, since only a checkpoint can stand in for a lost entry. The 
 - The source now always asks its peers, from its last entry on. It used to ask only if its log ended before its checkpoint, so a restart just there lost the rest.
 - It answers no poll until it is done. Otherwise a folder that was as long as its own could lead without those entries.
 
-**Left.** [Folders on most gateways still drop them in silence](late-damage-on-most-gateways.md).
+**Not enough.** [Folders on most gateways still dropped them in silence](late-damage-on-most-gateways.md).
 
 **Cost.** Each start reads the `aside-*` files of open segments. `SeatReport` and `Restore` gain a field.
 

@@ -1,11 +1,19 @@
-# A restore never ends if a sealed entry after the checkpoint is lost (open)
+# A restore never ended if a sealed entry after the checkpoint was lost
 
 **Found by** a model tester, on real processes. 0.6.0 does the same.
 
 **How it showed.** A backup was taken between a seal and the next checkpoint, and one entry between the two was damaged. `gateways found` waited for a leader without end.
 
-**Cause.** The restore accepts the entry as a hole, but only a checkpoint can stand in for a lost entry.
+**Cause.** The restore accepted the entry as a hole, but only a checkpoint can stand in for a lost entry.
 
-**Not fixed.** It was found too late for an attempt. The restore should record where the log ends, and each founder set aside what follows, as [in an open segment](damage-after-the-checkpoint.md).
+**Fix.** If no folder has the entry, and no checkpoint covers it, the restore records that the log ends before it (`Restore.ends_at`). Until it has had a leader, each founder sets aside what follows at its start.
+The command reports that, as [for an open segment](damage-after-the-checkpoint.md), and exits with 1. If that would leave no entry at all, it refuses.
 
-**Test.** `Holes.OneAfterTheCheckpointDoesNotStopARestore` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Rename the sealed segment to an open one, and let recovery cut it | By reading: a single gateway would halt again at the damage. |
+| Look for entries to join in all the later segments | By reading: without a checkpoint that is the whole log, in memory. Only the segment with the damage is searched. |
+
+**Cost.** The quotes after the entry are only in `aside-*` files. With the checkpoint lost too, that may be most of the log.
+
+**Tests.** `LateHoles.*` and `RandomCutRestores`.

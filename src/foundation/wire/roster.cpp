@@ -291,7 +291,8 @@ Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot) {
     restore.set_has_lost_entries(is_damaged || lineage.damaged_through() >= source.last_index());
     const auto fate = [&](const SeatReport& report) { return fate_of_stranded(report, source); };
     restore.set_stranded(std::ranges::max(reports | std::views::transform(fate)));
-    if (forced_end != 0 || has_passed_over(source, reports)) restore.set_stranded(Restore::LEFT_OUT);
+    if (forced_end != 0 || has_passed_over(source, reports))
+      restore.set_stranded(Restore::LEFT_OUT);
     restore.set_last_term(highest_term(reports));
     restore.set_ends_at(forced_end);
     if (lineage.damaged_through() != 0) *lineage.mutable_holes() = find_holes(source, reports);

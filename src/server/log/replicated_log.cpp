@@ -281,8 +281,8 @@ class Log final : public ReplicatedLog {
       (*report.add_aside() = wire::make_entries(last.index - 1, last.index)).set_term(last.term);
     }
     *report.mutable_eras() = store_.eras();
-    report.set_applied(
-        std::max({applier_.applied(), store_.checkpoints().latest()->index(), store_.base().index}));
+    report.set_applied(std::max(
+        {applier_.applied(), store_.checkpoints().latest()->index(), store_.base().index}));
     if (!store_.lacks_end()) {
       *report.mutable_tail() = wire::make_entries(store_.committed(), store_.last().index);
     } else if (!store_.members().awaits_leader() ||
