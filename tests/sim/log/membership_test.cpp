@@ -46,7 +46,8 @@ class Changing : public Scripted {
 };
 
 struct ChangingWithShortLogs : Changing {
-  ChangingWithShortLogs() : Changing({.retention = {.all = {.max_bytes = 1}}, .segment_bytes = 1024}) {}
+  ChangingWithShortLogs()
+      : Changing({.retention = {.all = {.max_bytes = 1}}, .segment_bytes = 1024}) {}
 };
 
 /// The change cannot commit until the one that stays has caught up, which takes a checkpoint. The

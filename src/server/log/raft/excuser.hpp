@@ -28,8 +28,8 @@ class Excuser {
   Excuser(Env& env, const Config& config, const Membership& members, const PeerHealth& health,
           Pledges& pledges);
 
-  /// `stores` and `is_gated` are as in this replica's answers. `is_asking` says that it has no floor
-  /// yet. `next_round` is that of its next poll.
+  /// `stores` and `is_gated` are as in this replica's answers. `is_asking` says that it has no
+  /// floor yet. `next_round` is that of its next poll.
   void review(bool stores, bool is_gated, bool is_asking, std::uint64_t next_round);
 
   void fill(std::size_t asker, wire::LogAnswer& answer, bool leads) const;
