@@ -2,6 +2,7 @@
 
 import dataclasses
 import time
+from pathlib import Path
 
 import pytest
 
@@ -127,6 +128,23 @@ def test_finish_fails_if_the_middle_of_its_history_was_sealed_empty(tmp_path):
         send([*range(30), *range(1000, 1040)])  # A night that it has too is no hole.
         with pytest.raises(Error, match=f"sealed, so version {START + 31} has no result"):
             send([*range(1060)])
+
+
+def test_finish_tells_a_stray_old_quote_from_history_that_comes_late(tmp_path: Path) -> None:
+    def send(before: int, old: list[int], after: list[int]) -> None:
+        with Feed(cluster.file, every_version=True) as feed:
+            for second in before, before + 1:
+                feed.send("A", 2, time_ns=(START + second) * 10**9)
+            feed.heartbeat((START + before + 1) * 10**9)
+            wait_for(lambda: cluster.get(f"/v1/results/{START + before + 1}")[0] == 200)
+            for second in old + after:
+                feed.send("A", 3, time_ns=(START + second) * 10**9)
+
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        send(1000, [0, 0], [1002])
+        for before, old, after in (1010, [0, 1], [1012]), (1020, [1, 0], [1022]), (1030, [0], []):
+            with pytest.raises(Error, match=f"sealed, so version {START + 1} has no result"):
+                send(before, old, after)
 
 
 def test_finish_waits_for_what_an_earlier_run_stored_if_nothing_is_left(tmp_path, monkeypatch):

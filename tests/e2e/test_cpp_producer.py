@@ -3,6 +3,7 @@
 import re
 import subprocess
 import time
+from pathlib import Path
 
 from support import BINARY, LocalCluster
 from support.nodes import NodeCluster
@@ -52,6 +53,15 @@ def test_finish_waits_for_what_an_earlier_run_stored_if_nothing_is_left(tmp_path
         subprocess.run([BINARY, "feed", "-", "--follow", "--line", "history", "--cluster",
                         cluster.file], input=b"ts,symbol,price\n1700000000,A,1\n", check=True)
         assert "results have stood still" in produce(cluster).stderr
+
+
+def test_finish_tells_a_stray_old_quote_from_history_that_comes_late(tmp_path: Path) -> None:
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        for seconds, code in (([1000], 0), ([1001, 0, 0, 1002], 0), ([1003, 0, 1, 1004], 1),
+                              ([1005, 1, 0, 1006], 1), ([1007, 0], 1)):
+            done = produce(cluster, seconds=[1_700_000_000 + n for n in seconds])
+            assert done.returncode == code, done.stderr
+            assert not code or "version 1700000001 has no result" in done.stderr
 
 
 def test_flush_waits_for_a_cursor_without_quotes(tmp_path):

@@ -90,6 +90,8 @@ class AwaitedResults:
         self._history_ns = 0  # The newest time before the line went live.
         # Those that hold its history, counted from 1970, with a bit for each step that has a quote.
         self._pages: dict[int, int] = {}
+        self._newest_step = 0
+        self._behind: set[int] = set()  # The steps since the history last had its newest one.
 
     def note(self, times_ns: list[int], is_history: bool, step_s: int) -> None:
         """`step_s` is 0 until the line is open."""
@@ -112,9 +114,21 @@ class AwaitedResults:
         self._span_ns = [min(self._span_ns + times), max(self._span_ns + times)]
         if is_history:
             self._history_ns = self._span_ns[1]
-            for step in set(map(step_ns.__rfloordiv__, times)):
-                page, bit = divmod(step, PAGE_STEPS)
-                self._pages[page] = self._pages.get(page, 0) | 1 << bit
+            for step, _ in itertools.groupby(map(step_ns.__rfloordiv__, times)):
+                if step < self._newest_step:
+                    self._behind.add(step)
+                    continue
+                if len(self._behind) == 1:  # Strays, as any line may have, are only late quotes.
+                    self._behind.clear()
+                self._newest_step = step
+                self._count(step)
+
+    def _count(self, *steps: int) -> None:
+        """Takes these, and those that are behind, for the history's."""
+        for step in *steps, *self._behind:
+            page, bit = divmod(step, PAGE_STEPS)
+            self._pages[page] = self._pages.get(page, 0) | 1 << bit
+        self._behind.clear()
 
     def history(self) -> Iterator[list[int]]:
         """The versions that its quotes are of, a page at a time."""
@@ -126,6 +140,7 @@ class AwaitedResults:
         """Until every view has a result after the newest quote. Raises Error if they stand still
         or have jumped over a version of the history, or if no publisher answers."""
         self._place_all(step_s)
+        self._count()
         cluster = self._cluster
         may_see = cluster.publishers and (cluster.view_token or not cluster.authority)
         if not self._span_ns or not may_see:

@@ -172,8 +172,9 @@ class Feed::Worker {
     ResultWatch results(cluster_);
     results.wait_for(first, last);
     const bool has_late = totals().late != 0;
-    if (has_late && history_until_ >= oldest_) {
-      require_quotes_in(cluster_, first);
+    history_.merge(behind_);
+    if (has_late && !history_.empty()) {
+      require_quotes_in(cluster_, *history_.begin());
       require_quotes_in(cluster_, first_version(history_until_, {}, step));
     }
     const auto check_gap = [&](Version after, Version until) {
@@ -258,11 +259,22 @@ class Feed::Worker {
       history_until_ = newest_;
       if (time >= noted_ || time < noted_ - step) {
         noted_ = first_version(time, {}, step);
-        history_.insert(history_.end(), noted_);
+        note_in_history(noted_);
       }
     }
     unplaced_.clear();
     return step;
+  }
+
+  void note_in_history(Version version) {
+    if (!history_.empty() && version < *history_.rbegin()) {
+      behind_.insert(version);
+      return;
+    }
+    // Strays, as any line may have, are only late quotes.
+    if (behind_.size() > 1) history_.merge(behind_);
+    behind_.clear();
+    history_.insert(history_.end(), version);
   }
 
   bool is_full() const { return sent_ - state_.through >= options_.max_unacked; }
@@ -403,6 +415,8 @@ class Feed::Worker {
   /// The versions that the history's quotes are of, and the last quote's.
   std::set<Version> history_;
   Version noted_;
+  /// The versions since the history last had its newest one.
+  std::set<Version> behind_;
   bool is_live_ = false;
   /// The times of those that were sent before the step was known, and whether they were live.
   std::vector<std::pair<UnixNanos, bool>> unplaced_;
