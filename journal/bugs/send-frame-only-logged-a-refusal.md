@@ -10,6 +10,8 @@
 
 **A first attempt** waited in every call. A model tester sent 40,000 steps on each of two lines from one thread. The leader held the first for the second, and after 5 s sealed without it.
 
+[A long frame that ended in the future](long-frame-held-a-second-line.md) still did that.
+
 **Left.** That still happens if such a frame ends in the future, as another tester saw once. Quotes that are refused for another reason, such as a full table of symbols, still show only in the totals and the log. The manual now says so.
 
 **Cost.** Such a call waits for an acknowledgement, also while the gateways are down. A quote that another thread has refused meanwhile counts too.

@@ -390,6 +390,18 @@ def test_send_frame_does_not_wait_for_its_history_to_be_stored(tmp_path):
             assert feed.totals() == comove.Totals(2, 1, 0)
 
 
+def test_nor_for_history_that_ends_in_the_future_beside_another_feed(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"ts": [1_700_000_000, 4_000_000_000], "symbol": "A", "price": 1})
+    with (cluster_for_bars(tmp_path) as cluster,
+          comove.Feed(cluster.file, "a", history=True) as feed,
+          comove.Feed(cluster.file, "b", history=True)):
+        feed.flush()
+        with frozen(cluster.nodes("gateway")), pytest.warns(match="yet to come"):
+            comove.send_frame(feed, frame, binary=BINARY)
+            assert feed.totals() == comove.Totals(2, 0, 0)
+    assert feed.totals() == comove.Totals(2, 1, 1)
+
+
 def test_a_unix_second_may_be_a_float(tmp_path):
     wide = closes()
     start, end = wide.index[150].timestamp(), wide.index[200].timestamp()

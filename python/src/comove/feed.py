@@ -21,6 +21,9 @@ from comove.publishers import AwaitedResults
 from comove.pulse import Basis
 from comove.values import Cursor, Price, listed, to_cursor, to_nanos, to_prices, to_time
 
+_running: set[Line] = set()
+"""The lines of this process's feeds."""
+
 
 def _check_columns(columns: list[Sized | None], times_ns: list[int] | None, cursor: bytes) -> None:
     lengths = [len(column) for column in (*columns, times_ns) if column is not None]
@@ -82,6 +85,7 @@ class Feed:
         self._loop = Loop()
         self._task = self._loop.create_task(self._line.run())
         self._thread = threading.Thread(target=self._run, name=f"comove {line}", daemon=True)
+        _running.add(self._line)
         self._thread.start()
 
     def stored_cursor(self) -> bytes:
@@ -296,6 +300,8 @@ class Feed:
                 self._failure = str(error) or "the feed is closed"
                 self._is_refused = isinstance(error, Error)
                 self._inbox.ring()
+            finally:
+                _running.discard(self._line)
 
     def _check_numbers(self, numbers: list[int] | None, has_times: bool) -> None:
         if self._outbox.twin:
@@ -337,6 +343,10 @@ class Feed:
     def holding_quotes(self) -> contextlib.AbstractContextManager[bool]:
         """Meanwhile the line neither says that it is idle nor vouches for its clock."""
         return self._inbox.hold()
+
+    def may_await_its_caller(self) -> bool:
+        """Whether the cluster may hold its history for a line that the same thread sends next."""
+        return self._line.phase is Phase.HISTORY and len(_running) > 1
 
     def _require_own_process(self) -> None:
         if os.getpid() != self._process:

@@ -54,6 +54,7 @@ def send_frame(
 
     `cursor` is as for Feed.send_many(). If the frame is refused, nothing is sent. If it has a time
     that is yet to come, the call waits for the cluster, and raises Error if that refuses quotes.
+    History only gets a warning for that while the process has another feed open.
     """
     import numpy
 
@@ -75,9 +76,13 @@ def send_frame(
         names = numpy.array(packed[32 * count:-8].decode().split("\n"), dtype=object)[places]
         # History is not waited for: the cluster may hold it for a line that this thread sends next.
         is_ahead = bool((times > time.time_ns()).any())
-        refused_before = feed.flush().refused if is_ahead else 0
+        waits = is_ahead and not feed.may_await_its_caller()
+        refused_before = feed.flush().refused if waits else 0
         feed.send_billionths(names.tolist(), bids.tolist(), asks.tolist(), times.tolist(), cursor)
-    if is_ahead and (refused := feed.flush().refused - refused_before):
+    if is_ahead and not waits:
+        warnings.warn("the frame has times that are yet to come, which the cluster may refuse; "
+                      "finish() gives their count", stacklevel=2)
+    if waits and (refused := feed.flush().refused - refused_before):
         raise Error(f"the cluster refused {refused} quotes, as it does a bar that has yet to end, "
                     "and stored the rest; the logger `comove` gives its reason")
 
