@@ -1,12 +1,14 @@
-# A list takes a footer for a symbol, and refuses names with an exchange's prefix
+# A list took a footer for a symbol, and refused names that 0.6.0 read
 
-**Open. No fix was tried,** for lack of time. Both came with [the fix for labels](labels-lost-symbols.md), which stays, since lists lost symbols in silence without it.
+**Found by** models: the second by a tester. All came with [the fix for labels](labels-lost-symbols.md).
 
-**Found by** models: the second by a tester.
-
-| It shows | Cause, by reading | 0.6.0 |
+| It showed | Cause | Fix, in the command line, Python and the screen |
 |---|---|---|
-| Under `Symbol,Weight,Note`, the footer `Portfolio Total,5,` becomes a symbol. | An empty last cell now counts, so the row is a full one. | The same. It was fixed in between. |
-| With no headings, rows such as `Apple Inc. (XNAS:AAPL)`, `AAPL`, `190` are refused. | The pattern of a label matches a colon inside parentheses. | It read them. |
+| Under `Symbol,Weight,Note`, the footer `Portfolio Total,5,` became a symbol. | Only three kinds of total were known. | Up to two words before `Total`, and an average, are no symbol. `TOTAL` and `Gold Total Return` still are. |
+| With no headings, rows such as `Apple Inc. (XNAS:AAPL)`, `AAPL`, `190` were refused. | The pattern of a label matched a colon inside parentheses. | It does not. |
+| `Crude Oil,` with no weight was refused. | It has the form of a section's heading. | It is a symbol if half of the table's others are such names, unless it is a sector's. |
 
-**Tests.** The expected failures in `python/tests/test_list_views.py`. The command line does the same.
+**Left.** Among tickers, `Crude Oil,` and `Common Stocks,` look alike and need different answers, so both are refused. 0.6.0 took both for symbols.
+A full row such as `Net Assets,5` looks like `Crude Oil,5`, and is a symbol, which the view reports as unknown.
+
+**Tests.** Six cases in `tests/traces/lists/cases.json`, from "names with an exchange's prefix" on.

@@ -11,6 +11,6 @@ An empty last cell counts as a cell. A name that is alone in its row, in the col
 
 **Not chosen.** Reading that name as a symbol, since the heading `Common Stocks,` has the same form.
 
-**Cost.** A symbol such as `NYSE: XOM` needs quotes, and `Crude Oil` needs a full row in a table. The fix also caused [two bugs that are open](footer-and-prefix-in-a-list.md).
+**Cost.** A symbol such as `NYSE: XOM` needs quotes, and `Crude Oil` needs a full row in a table. The fix also caused [three further bugs](footer-and-prefix-in-a-list.md).
 
 **Tests.** Ten cases in `tests/traces/lists/cases.json`, from "labels before pairs of symbols" on.

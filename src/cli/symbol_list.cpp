@@ -78,7 +78,9 @@ bool is_numeric_code(const std::string& cell) {
 
 /// What a table has in place of a symbol.
 bool is_no_symbol(const std::string& cell) {
-  static const std::regex form{"-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?"};
+  static const std::regex form{
+      "-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otals?:?( .*)?|Cash( .*)?|"
+      "([A-Za-z]+ ){1,2}([Tt]otals?|TOTALS?):?|(Weighted )?Average"};
   return fits(cell.substr(0, kMaxHeadingLength), form);
 }
 
@@ -128,6 +130,15 @@ bool are_traits(const Cells& cells) {
     return std::ranges::count_if(cells, [&](const std::string& cell) { return fits(cell, form); });
   };
   return count(sure) > 0 && count(sure) + count(unsure) == std::ssize(cells);
+}
+
+bool is_sector(const std::string& cell) {
+  static const std::regex form{
+      "(energy|(information )?technology|financ(e|ials?|ial services)|banks|health( ?care)?|"
+      "utilities|industrials?|(basic )?materials|telecoms?|real estate|(consumer|communication) "
+      "[a-z]+):?",
+      std::regex::icase};
+  return fits(cell, form);
 }
 
 /// Numbers after a symbol are values, unless one starts with 0 or has symbols in its column.
@@ -247,7 +258,7 @@ std::vector<Cells> columns_of(const std::vector<Cells>& rows) {
 Cells from_bare_table(const std::vector<Cells>& rows, const std::vector<Cells>& columns,
                       std::string_view first_line) {
   static const std::regex no_value{"n/?a|nan|none|null|-?inf", std::regex::icase};
-  static const std::regex labelled{".*[a-z].*: *[A-Z][^a-z]*"};
+  static const std::regex labelled{"(?!.*[(][^)]*:).*[a-z].*: *[A-Z][^a-z]*"};
   if (std::ranges::all_of(rows, [](const Cells& row) {
         return fits(row[0], labelled) && is_in_capitals(row[1]);
       })) {
@@ -389,17 +400,24 @@ bool yields_to(const Column& qualified, const Column& other) {
          !fits(other.heading, names) && !std::ranges::all_of(other.symbols, is_figure);
 }
 
-/// A row that was taken for a note, though it starts with what may be a symbol.
-void refuse_unclear_notes(const std::vector<Cells>& rows, const Column& first) {
+/// Also those of the rows that were taken for notes, if half of the others are such names.
+Cells with_lone_names(const std::vector<Cells>& rows, const Column& first) {
+  Cells symbols = first.symbols;
+  const auto names = std::ranges::count_if(symbols, is_prose);
+  const bool lists_names = names > 0 && names * 2 >= std::ssize(symbols);
   for (std::size_t at = 0; at < rows.size(); ++at) {
     const std::string& cell = rows[at][0];
     if (cell == first.cells[at] || is_sentence(cell) || is_no_symbol(cell) ||
         cell.find(':') != std::string::npos) {
       continue;
     }
-    throw Error("{} may be a symbol or a heading; remove its line, or fill in its row",
-                shown(cell));
+    if (!lists_names || is_sector(cell)) {
+      throw Error("{} may be a symbol or a heading; remove its line, or fill in its row",
+                  shown(cell));
+    }
+    symbols.push_back(cell);
   }
+  return symbols;
 }
 
 Cells from_table(std::string_view head, bool is_first, Lines lines) {
@@ -449,8 +467,7 @@ Cells from_table(std::string_view head, bool is_first, Lines lines) {
     throw Error("another table starts at {}; leave only one", shown(absl::StrJoin(row, ",")));
   }
   refuse_sentences(best.symbols);
-  if (&best == columns.data()) refuse_unclear_notes(rows, best);
-  return best.symbols;
+  return &best == columns.data() ? with_lone_names(rows, best) : best.symbols;
 }
 
 /// The headings are the widest row that surely has one, since a title may have one too.
@@ -483,14 +500,9 @@ Cells symbols_in(Lines lines) {
 
 /// A sector's name with a line to itself, above a symbol in capitals. HEALTHCARE is a symbol.
 void refuse_sectors(const Cells& found, Lines lines) {
-  static const std::regex form{
-      "(energy|(information )?technology|financ(e|ials?|ial services)|banks|health( ?care)?|"
-      "utilities|industrials?|(basic )?materials|telecoms?|real estate|(consumer|communication) "
-      "[a-z]+):?",
-      std::regex::icase};
   for (std::size_t at = 0; at + 1 < found.size(); ++at) {
     const std::string& name = found[at];
-    if (!has_lower_case(name) || has_lower_case(found[at + 1]) || !fits(name, form)) continue;
+    if (!has_lower_case(name) || has_lower_case(found[at + 1]) || !is_sector(name)) continue;
     for (const std::string_view line : lines) {
       Cells row = cells_of(line);
       std::erase(row, "");

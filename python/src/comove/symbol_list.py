@@ -44,13 +44,14 @@ SECTOR = re.compile(
     "(?ai)(energy|(information )?technology|financ(e|ials?|ial services)|banks|health( ?care)?|"
     "utilities|industrials?|(basic )?materials|telecoms?|real estate|"
     "(consumer|communication) [a-z]+):?")
-LABELLED = re.compile(".*[a-z].*: *[A-Z][^a-z]*")
+LABELLED = re.compile("(?!.*[(][^)]*:).*[a-z].*: *[A-Z][^a-z]*")
 CODE = re.compile("[0-9]{4,6}")
 """As in Tokyo, Hong Kong and Shanghai."""
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
 FIGURE = re.compile("[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?")
 NO_VALUE = re.compile("(?ai)n/?a|nan|none|null|-?inf")
-NO_SYMBOL = re.compile("-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?")
+NO_SYMBOL = re.compile("-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otals?:?( .*)?|Cash( .*)?|"
+                       "([A-Za-z]+ ){1,2}([Tt]otals?|TOTALS?):?|(Weighted )?Average")
 """What a table has in place of a symbol."""
 
 
@@ -178,11 +179,21 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
         if any(re.fullmatch(PLAIN_HEADING, cell, re.ASCII) for cell in row):
             raise Error(f"another table starts at {_shown(','.join(row))}; leave only one")
     _refuse_sentences(best.symbols)
-    for (cell, *_), kept in zip(rows, best.cells if best.heading == headings[0] else []):
-        if not (cell == kept or _is_sentence(cell) or NO_SYMBOL.fullmatch(cell) or ":" in cell):
+    return _with_lone_names(rows, best) if best.heading == headings[0] else best.symbols
+
+
+def _with_lone_names(rows: list[list[str]], first: _Column) -> list[str]:
+    """Also those of the rows that were taken for notes, if half of the others are such names."""
+    symbols = list(first.symbols)
+    lists_names = sum(map(_is_prose, symbols)) * 2 >= len(symbols) > 0
+    for (cell, *_), kept in zip(rows, first.cells):
+        if cell == kept or _is_sentence(cell) or NO_SYMBOL.fullmatch(cell) or ":" in cell:
+            continue
+        if not lists_names or SECTOR.fullmatch(cell):
             raise Error(f"{_shown(cell)} may be a symbol or a heading; remove its line, or fill in "
                         "its row")
-    return best.symbols
+        symbols.append(cell)
+    return symbols
 
 
 def _join_quoted(lines: list[str]) -> Iterator[str]:

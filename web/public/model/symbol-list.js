@@ -38,13 +38,16 @@ const SECTOR = new RegExp(
   "i",
 );
 const TRAIT_OR_SYMBOL = /^(TECH|IT|DE|FR|NL|ES|SE|DK|NO|FI|BE|IE|CA|AU|IN|KR|TW|SG|BR|NOK)$/;
-const LABELLED = /^.*[a-z].*: *[A-Z][^a-z]*$/;
+const LABELLED = /^(?!.*[(][^)]*:).*[a-z].*: *[A-Z][^a-z]*$/;
 /** As in Tokyo, Hong Kong and Shanghai. */
 const CODE = /^[0-9]{4,6}$/;
 const FIGURE = /^[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?$/;
 const NO_VALUE = /^(n\/?a|nan|none|null|-?inf)$/i;
 /** What a table has in place of a symbol. */
-const NO_SYMBOL = /^(-*|[Nn]\/[Aa]|((Grand|Account) |Sub)?[Tt]otal( .*)?|Cash( .*)?)$/;
+const NO_SYMBOL = new RegExp(
+  "^(-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otals?:?( .*)?|Cash( .*)?|" +
+    "([A-Za-z]+ ){1,2}([Tt]otals?|TOTALS?):?|(Weighted )?Average)$",
+);
 
 /** A text that has no sure reading as a list. The message is for the user. */
 export class ListError extends Error {}
@@ -203,14 +206,20 @@ function fromTable(head, isFirst, lines) {
   if (other) throw new ListError(`another table starts at ${shown(other.join())}; leave only one`);
   const prose = best.symbols.find(isSentence);
   if (prose) throw noSymbol(prose);
+  // A row that was taken for a note is a symbol's, if half of the others are such names.
+  const symbols = [...best.symbols];
+  const listsNames = symbols.length > 0 && symbols.filter(isProse).length * 2 >= symbols.length;
   for (const [at, [cell]] of best.heading === headings[0] ? holdings.entries() : []) {
     if (cell === best.cells[at] || isSentence(cell) || NO_SYMBOL.test(cell)) continue;
     if (cell.includes(":")) continue;
-    throw new ListError(
-      `${shown(cell)} may be a symbol or a heading; remove its line, or fill in its row`,
-    );
+    if (!listsNames || SECTOR.test(cell)) {
+      throw new ListError(
+        `${shown(cell)} may be a symbol or a heading; remove its line, or fill in its row`,
+      );
+    }
+    symbols.push(cell);
   }
-  return best.symbols;
+  return symbols;
 }
 
 /**
