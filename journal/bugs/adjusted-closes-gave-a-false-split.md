@@ -15,6 +15,6 @@ Otherwise a ratio beside adjusted closes announces nothing. Nor does it make a r
 
 **Cost.** The split is logged where the stored prices change, which may be before its true date.
 
-**Left.** Input that starts after the log's last price has nothing to compare, and a stream has sent its first new bar before a later row states the split: `tests/bugs/test_adjusted_sequel.py`. Judging by the move was the attempt that failed.
+Input that starts after the log's last price, and streams, have [their own entry](adjusted-sequel-made-a-move.md), as has the present limit of a dividend.
 
 **Tests.** In `tests/e2e/test_late_splits.py`: `test_so_does_one_that_is_dated_after_the_first_new_bar` and the two after it.

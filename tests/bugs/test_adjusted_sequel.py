@@ -1,28 +1,23 @@
-"""Nothing compares the log with input that is adjusted for a split, but for a price of both."""
+"""Without a price of both, only the move tells whether the log is adjusted as the input is."""
 
 from pathlib import Path
 
-import pytest
-
-from e2e.test_followed_times import follow
-from e2e.test_late_splits import RESCALE, adjusted, prices
+from e2e.test_late_splits import RESCALE
+from e2e.test_unlike_bars import date
 from support import LocalCluster
 from support.bugs import known_bug, promised
 from support.vendor_files import DAILY
 
+HEADER = "date,symbol,adj_close,split_ratio\n"
+
 
 @known_bug("adjusted sequel")
-@pytest.mark.parametrize("is_stream", [False, True])
-def test_a_log_of_traded_prices_gets_no_fall_from_adjusted_ones(
-    tmp_path: Path, is_stream: bool
-) -> None:
+def test_a_rise_of_a_fifth_does_not_hide_the_adjustment(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_text(f"{HEADER}{date(0)},A,150,1\n{date(1)},A,150,1\n")
+    (tmp_path / "b.csv").write_text(f"{HEADER}{date(2)},A,120,1\n{date(3)},A,121,1.5\n")
     with LocalCluster(tmp_path / "data", "--searchers", 1, *DAILY) as cluster:
-        cluster.run("feed", prices(tmp_path / "a.csv", range(8)), *RESCALE)
-        path = adjusted(tmp_path / "b.csv", range(7 if is_stream else 8, 14))
-        if is_stream:
-            code = follow(cluster, path.read_text(), "", *RESCALE)[0]
-        else:
-            code = cluster.run("feed", path, *RESCALE, check=False).returncode
+        cluster.run("feed", tmp_path / "a.csv", *RESCALE)
+        code = cluster.run("feed", tmp_path / "b.csv", *RESCALE, check=False).returncode
         quotes = cluster.run("export", "quotes").stdout
         with promised():
             assert code == 1 or "3:2" in quotes

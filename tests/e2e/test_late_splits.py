@@ -2,10 +2,12 @@
 
 import shutil
 import subprocess
+from math import prod
 from pathlib import Path
 
 import pytest
 
+from e2e.test_followed_times import follow
 from e2e.test_unlike_bars import closes, date
 from support import BINARY, LocalCluster, comove
 from support.nodes import NodeCluster
@@ -228,6 +230,66 @@ def test_a_dividend_does_not_hide_it(cluster, tmp_path, stated, rest, logged):
         ))
         cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE)
     assert logged in cluster.run("export", "quotes").stdout
+
+
+@pytest.mark.parametrize("stated, dividend, logged", [
+    ({10: 2, 14: 1.5}, 1, "3:1"), ({10: 10, 14: 2}, 1, "20:1"),
+    ({13: 1.5}, 0.9, "3:2"), ({13: 0.5}, 0.88, "1:2"), ({13: 10}, 0.9, "10:1")])
+def test_the_overlap_gives_the_whole_ratio(
+    cluster: LocalCluster, tmp_path: Path, stated: dict[int, float], dividend: float, logged: str
+) -> None:
+    for name, days, factor in ("a.csv", 10, 1), ("b.csv", 16, dividend / prod(stated.values())):
+        (tmp_path / name).write_text("date,symbol,close,split_ratio\n" + "".join(
+            f"{date(day)},A,{100 * factor:.4f},{stated.get(day, 1)}\n" for day in range(days)))
+        cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE)
+    assert f",{logged}\n" in cluster.run("export", "quotes").stdout
+
+
+@pytest.mark.parametrize("heading", ["adj_close", "close"])
+@pytest.mark.parametrize("last", [7, 9])
+def test_adjusted_closes_that_start_after_the_logs_traded_ones_ask_for_the_split(
+    cluster: LocalCluster, tmp_path: Path, heading: str, last: int
+) -> None:
+    cluster.run("feed", prices(tmp_path / "a.csv", range(last + 1)), *RESCALE)
+    path = adjusted(tmp_path / "b.csv", range(last + 1, 14))
+    path.write_text(path.read_text().replace("adj_close", heading))
+    done = cluster.run("feed", path, *RESCALE, check=False)
+    if (heading, last) != ("close", 9):  # Whose first price may be as it traded.
+        assert done.returncode == 1 and "seem not to be" in done.stderr
+        at = done.stderr.partition("--at ")[2].split()[0]
+        cluster.run("split", "A", "3:2", "--at", at)
+        cluster.run("feed", path, *RESCALE)
+    assert cluster.run("export", "quotes").stdout.count("3:2") == 1
+
+
+@pytest.mark.parametrize("first", [7, 8])
+def test_such_a_stream_stops_at_the_row_that_states_it(
+    cluster: LocalCluster, tmp_path: Path, first: int
+) -> None:
+    cluster.run("feed", prices(tmp_path / "a.csv", range(8)), *RESCALE)
+    text = adjusted(tmp_path / "b.csv", range(first, 14)).read_text()
+    code, said = follow(cluster, text, "", *RESCALE)
+    assert code == 1 and "seem not to be" in said
+
+
+def test_so_does_a_file_whose_first_bar_states_only_one_of_two(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    head = "date,symbol,close,split_ratio\n"
+    (tmp_path / "a.csv").write_text(f"{head}{date(0)},A,300,1\n{date(1)},A,300,1\n")
+    (tmp_path / "b.csv").write_text(f"{head}{date(2)},A,100,2\n{date(3)},A,101,1.5\n")
+    cluster.run("feed", tmp_path / "a.csv", *RESCALE)
+    done = cluster.run("feed", tmp_path / "b.csv", *RESCALE, check=False)
+    assert done.returncode == 1 and "seem not to be" in done.stderr
+
+
+def test_a_split_with_a_large_dividend_is_refused(cluster: LocalCluster, tmp_path: Path) -> None:
+    for name, days, factor in ("a.csv", 10, 1), ("b.csv", 11, 0.85 / 1.25):
+        (tmp_path / name).write_text("date,symbol,adj_close,split_ratio\n" + "".join(
+            f"{date(day)},A,{100 * factor:.4f},{1.25 if day == 10 else 1}\n" for day in range(days)
+        ))
+        done = cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE, check=False)
+    assert done.returncode == 1 and "seem not to be" in done.stderr
 
 
 @pytest.mark.parametrize("first", [0, 10])

@@ -21,8 +21,9 @@ constexpr auto kRoundFactors = std::to_array<double>(
 /// A rescaled price keeps five digits, and stays usable.
 constexpr double kLeastRescaled = 1e-5;
 constexpr double kMostRescaled = 1e9;
-/// As a logarithm. A larger remainder of a stated ratio is a further split.
-constexpr double kMostDividend = 0.1;
+/// The logarithm of 1.2, up to which no ratio counts as a split. A larger remainder of a stated
+/// ratio may be a further one.
+constexpr double kMostDividend = 0.182;
 
 /// Of the ratios that are stated after one time and up to another, the one that fits the change
 /// best, or all together if they do. It is 0 if none is stated.
@@ -317,14 +318,45 @@ double JumpCheck::take_stated(const Series& series, const Change& change, Census
   return stated_ratio(stated, after, until, change.price / change.from.price);
 }
 
+void JumpCheck::check_seam(Series& series, const Change& change, double stated,
+                           const Census& census) const {
+  if (!series.seam) return;
+  Seam& seam = *series.seam;
+  const std::string& symbol = census.name_of(change.row.symbol);
+  const double moved = change.price / change.from.price;
+  const auto found = census.adjustments().find(symbol);
+  if (stated == 0 && found != census.adjustments().end()) {
+    stated = stated_ratio(found->second, change.from.time, change.row.time, moved);
+  }
+  if (stated == 0 || (!change.is_sequel && follows_split(moved, stated))) return;
+  seam.adjusted *= stated;
+  // Some vendors write old shares for new.
+  const auto fits = [&](double ratio) {
+    return seam.is_exact ? log_size(seam.change) > log_size(ratio) / 4
+                         : rest_of(seam.change, ratio) < log_size(ratio) / 4;
+  };
+  if (!fits(stated) && !fits(1 / stated) && !fits(seam.adjusted)) return;
+  throw UnclearBar(
+      change.row, census, {},
+      fmt::format("the prices of {} are adjusted for a split here, and those in the cluster seem "
+                  "not to be: these start at {:.3g} times the last of those; announce the split "
+                  "with `comove split` and --at {} unless that time is sealed, or give --jumps "
+                  "keep if that is a true move",
+                  shown(symbol), seam.change, seam.time.time_since_epoch() / 1s));
+}
+
 void JumpCheck::take_change(Series& series, const Change& change, Census& census) {
   const Quote& row = change.row;
   const std::string& symbol = census.name_of(row.symbol);
   const double moved = change.price / change.from.price;
   double ratio = take_stated(series, change, census);
   if (series.earlier) check_adjusted(series, row, change.from.time, moved, census);
-  if (ratio == 0 && change.is_sequel)
-    ratio = reissued_ratio(symbol, change.from, series.passed, census);
+  if (change.is_sequel) {
+    if (const double all = reissued_ratio(symbol, change.from, series.passed, census); all != 0) {
+      const bool is_traded = ratio != 0 && follows_split(change.price / series.passed.price, ratio);
+      ratio = is_traded ? all * ratio : all;
+    }
+  }
   // A new row's split is announced all the same, since the log that has it may not be the line's.
   const bool announces =
       options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;
@@ -332,6 +364,13 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   const bool is_known = logged != 0 && !(series.earlier && corrects(ratio, logged, moved));
   if (is_known) series.symbol->add_settled({change.from.time, row.time, logged});
   if (is_known && !announces) return;
+  if (change.is_sequel && !is_known) {
+    if (series.passed.time == change.from.time) {
+      series.seam = {row.time, series.passed.price / change.from.price, true};
+    } else if (row.time - change.from.time <= options_.max_gap * options_.step) {
+      series.seam = {row.time, moved};
+    }
+  }
   // Some vendors write old shares for new. Only a jump proves that.
   const bool is_inverse = ratio != 0 && rest_of(moved, 1 / ratio) < log_size(ratio) / 2;
   if (is_inverse && is_jump(change.from.price, change.price, kLeastJump)) {
@@ -345,7 +384,14 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
                     shown(symbol), ratio, change.from.price, change.price));
   }
   const bool is_stated = ratio != 0 && follows_split(moved, ratio);
-  if (!is_stated && !is_unstated_jump(change, census)) return;
+  if (!is_stated && !is_unstated_jump(change, census)) {
+    return check_seam(series, change, ratio, census);
+  }
+  if (change.is_sequel && series.seam) {
+    // What a stated split leaves of the move may be a later one.
+    series.seam->change *= ratio;
+    if (series.seam->is_exact || !is_stated) series.seam.reset();
+  }
   std::string what = fmt::format("{} jumps from {}{} to {} at {}", shown(symbol), change.from.price,
                                  change.is_sequel ? ", its last price in the cluster," : "",
                                  change.price, in_utc(row.time));

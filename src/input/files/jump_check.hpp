@@ -62,6 +62,17 @@ class JumpCheck {
     bool has_settled(UnixNanos time, double ratio) const;
   };
 
+  /// The step from the log's last price to this input's, while no split accounts for it.
+  struct Seam {
+    /// Of the first new price.
+    UnixNanos time;
+    /// If the input has the log's last time too, this is between those two prices, and is no move.
+    double change = 1;
+    bool is_exact = false;
+    /// The product of the later splits for which the input is adjusted.
+    double adjusted = 1;
+  };
+
   struct Series {
     EarlierPrice last;
     /// The last price of an earlier time than that one's.
@@ -71,6 +82,7 @@ class JumpCheck {
     std::optional<EarlierPrice> earlier;
     /// This input's last price that is no later than that one.
     EarlierPrice passed;
+    std::optional<Seam> seam;
     const StoredSymbol* stored = nullptr;
     Symbol* symbol = nullptr;
 
@@ -101,6 +113,9 @@ class JumpCheck {
   /// Settles the splits that are stated within the change. Returns their ratio, or 0.
   double take_stated(const Series& series, const Change& change, Census& census);
   void take_change(Series& series, const Change& change, Census& census);
+  /// Throws UnclearBar if the input is adjusted for a split within the change, and the log seems
+  /// not to be. `stated` is as from take_stated().
+  void check_seam(Series& series, const Change& change, double stated, const Census& census) const;
   UnixNanos as_logged(UnixNanos time, const Census& census);
   void add_split(const std::string& symbol, UnixNanos time, double ratio, Census& census) const;
 
