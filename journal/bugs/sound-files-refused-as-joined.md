@@ -15,8 +15,6 @@ Under `--header`, a later header counts if the heading of a column that is read 
 
 **Cost.** A follower that gets such a header ahead of its rows calls it a bad row. With `--skip-bad-rows` it stops at the first row below.
 
-**Left.** Those new names under `--header`, and codes with no heading of the time among whole prices, which look like prices with no time: `tests/bugs/test_unseen_joins.py`.
-So are later headers with one symbol that looks like a figure, such as `,DDD,EEE,700` and `,2Y,5Y,1.5Y`, whatever the prices. No fix was tried for those.
-Between two rows of a table with no heading of the time, a row such as `,Closed,Holiday` is refused, since they may be symbols. So is one of codes, and under any header one such as `,USD,EUR` or `Time,UTC`. 0.6.0 skipped them, and `--header` still does.
+[A later fix](joins-with-figures-for-symbols.md) took up symbols that look like figures, and says what is left.
 
 **Tests.** `tests/unit/files/later_header_test.cpp`, of which four failed before the fix.

@@ -1,9 +1,11 @@
 #include "files/header.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/text.hpp"
 #include "files/csv.hpp"
@@ -82,12 +84,33 @@ bool is_title(const Row& headings, const Row& below) {
   return width(headings) < 2 || (is_header && width(below) >= width(headings));
 }
 
-/// `rows` has just read the last row of headings. A row of units below them is passed over.
+/// Whether every heading after the first is different, and starts as a ticker does.
+bool is_symbol_row(const Row& row) {
+  const auto is_symbol = [](std::string_view cell) {
+    cell = cell.substr(0, cell.find(' '));
+    return !cell.empty() && std::ranges::none_of(cell, absl::ascii_islower);
+  };
+  return !row.front().empty() && !is_field_row(row) &&
+         std::all_of(row.begin() + 1, row.end(), is_symbol) &&
+         std::set(row.begin(), row.end()).size() == row.size();
+}
+
+/// The names, currencies or the like of those columns.
+bool describes(const Row& row, const Row& headings) {
+  return row.size() == headings.size() && row.front().empty() &&
+         std::ranges::none_of(row, has_digit);
+}
+
+/// `rows` has just read the last row of headings. A row of units below them is passed over, and
+/// below symbols so are further rows that describe them.
 Header make_header(std::string_view start, char separator, CsvRows rows, Row headings) {
   const std::uint64_t line = rows.line();
   if (CsvRows ahead = rows;
       line != 0 && ahead.next() && std::ranges::none_of(ahead.cells(), has_digit)) {
     rows.next();
+    if (describes(ahead.row(), headings) && is_symbol_row(headings)) {
+      while (ahead.next() && describes(ahead.row(), headings)) rows.next();
+    }
   }
   Header header{.separator = separator,
                 .line = line,

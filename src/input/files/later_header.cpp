@@ -1,6 +1,7 @@
 #include "files/later_header.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <set>
@@ -77,10 +78,37 @@ bool has_lower_case(std::string_view cell) {
   return std::ranges::any_of(cell, absl::ascii_islower);
 }
 
+/// As in a holiday's row.
+bool says_closed(std::string_view cell) {
+  const std::string key = heading_key(cell);
+  return key.ends_with("closed") || key.ends_with("holiday");
+}
+
+/// Whether most cells are tickers. The others may then look like figures, as 700 and 1.5Y do.
+bool is_mostly_symbols(Cells cells) {
+  const auto is_symbol = [](std::string_view cell) {
+    return is_name(cell) && !has_lower_case(cell) && !is_figure(cell);
+  };
+  return std::ranges::count_if(cells, is_symbol) * 2 > std::ssize(cells);
+}
+
+/// Whether a row's whole numbers cannot be prices that lack their time.
+bool are_no_prices(const Layout& layout, Cells row) {
+  if (layout.whole_prices.empty()) return true;
+  return std::ranges::any_of(layout.whole_prices, [&](const auto& entry) {
+    const auto& [column, range] = entry;
+    double code = 0;
+    return column < row.size() && absl::SimpleAtod(std::string{row[column]}, &code) &&
+           (code * kLeastJump < range.first || code > range.second * kLeastJump);
+  });
+}
+
 /// pandas gives the time no heading, and yfinance labels its two rows of headings in that place.
 bool heads_all_but_the_time(const Layout& layout, Cells row) {
   const Cells rest = row.subspan(1);
-  if (std::ranges::any_of(rest, is_blank) || std::ranges::any_of(rest, is_figure)) return false;
+  if (std::ranges::any_of(rest, is_blank) || std::ranges::any_of(rest, says_closed)) return false;
+  const bool has_symbols = layout.is_wide && is_mostly_symbols(rest);
+  if (!has_symbols && std::ranges::any_of(rest, is_figure)) return false;
   if (!row[0].empty()) return layout.is_wide && labels_headings(row[0]);
   const auto is_own = [&](std::string_view cell) {
     return std::ranges::count(layout.headings, cell) != 0;
@@ -90,6 +118,7 @@ bool heads_all_but_the_time(const Layout& layout, Cells row) {
   if (!layout.has_field_row && std::set(rest.begin(), rest.end()).size() != rest.size()) {
     return false;
   }
+  if (has_symbols) return rest.size() > 1 || layout.headings[0].empty() || layout.has_field_row;
   const std::span symbols = std::span{layout.headings}.subspan(1);
   if (!layout.headings[0].empty() && !layout.has_field_row) {
     return rest.size() > 1 && std::ranges::any_of(rest, is_name) &&
@@ -101,7 +130,7 @@ bool heads_all_but_the_time(const Layout& layout, Cells row) {
   const bool has_numbers = std::ranges::any_of(symbols, is_number);
   if (!has_numbers && std::ranges::any_of(rest, is_amount)) return false;
   return std::ranges::any_of(rest, is_name) ||
-         ((has_numbers || !layout.has_whole_prices) && std::ranges::all_of(rest, is_number));
+         (std::ranges::all_of(rest, is_number) && (has_numbers || are_no_prices(layout, row)));
 }
 
 bool is_header(const Layout& layout, Cells row) {

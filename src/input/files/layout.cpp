@@ -299,6 +299,20 @@ PriceStyle choose_price_style(const Layout& layout, const Header& header,
       options.price_decimals.value_or(fixed_point && integers ? 9 : 0)};
 }
 
+void note_whole_prices(Layout& layout, const Header& header) {
+  for (const Row& row : header.sample) {
+    if (!has_digit(row[layout.time])) continue;
+    for (const Layout::Series& series : layout.series) {
+      const std::string& text = row[series.bid];
+      if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) continue;
+      const double price = std::strtod(text.c_str(), nullptr);
+      auto& [least, most] = layout.whole_prices.try_emplace(series.bid, price, price).first->second;
+      least = std::min(least, price);
+      most = std::max(most, price);
+    }
+  }
+}
+
 }  // namespace
 
 void SideCounts::add(const Layout& layout, std::string_view bid, std::string_view ask) {
@@ -368,13 +382,7 @@ Layout choose_layout(std::string_view file, bool is_member, const Header& header
   }
   choose_times(layout, header, options);
   layout.price_style = choose_price_style(layout, header, options);
-  layout.has_whole_prices = std::ranges::any_of(header.sample, [&](const Row& row) {
-    return has_digit(row[layout.time]) &&
-           std::ranges::any_of(layout.series, [&](const Layout::Series& series) {
-             const std::string& price = row[series.bid];
-             return !price.empty() && price.find_first_not_of("0123456789") == std::string::npos;
-           });
-  });
+  note_whole_prices(layout, header);
   if (layout.is_wide && header.fields.empty() && options.shape == Shape::kDetect) {
     pass_over_dates(layout, header);
     refuse_fields(layout, header);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -58,8 +59,8 @@ struct Layout {
   std::vector<Row> top_rows;
   /// The headings are symbols, and another row has their fields.
   bool has_field_row = false;
-  /// Some price of the sample is written with digits alone.
-  bool has_whole_prices = false;
+  /// By column, the least and the most of the sample's prices that are written with digits alone.
+  std::map<std::size_t, std::pair<double, double>> whole_prices;
   Origin origin = Origin::kOther;
   std::size_t time = 0;
   std::optional<std::size_t> date;

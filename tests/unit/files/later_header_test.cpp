@@ -45,6 +45,9 @@ TEST_F(LaterHeader, OtherColumnsAreRefusedInAFileAndInAStream) {
       {",AAA,BBB", ",NA,RY"},
       {",AAA,BBB", ",RY,7203"},
       {",AAA,BBB", ",7203,6758"},
+      {",AAA,BBB", ",DDD,EEE,700"},
+      {",AAA,BBB", ",2Y,5Y,1.5Y"},
+      {"Date,AAA,BBB", ",RY,TD,7203"},
       {"Price,Close,Close\nTicker,AAA,BBB", "Price,Close,Close\nTicker,NA,CCC"},
       {"Date,AAA,BBB", "Date,CCC,DDD\n,USD,EUR"},
       {"Price,Close,Close\nTicker,AAA,BBB\nDate,,", "Price,Close,Close\nTicker,CCC,DDD\nDate,,"},
@@ -107,6 +110,8 @@ TEST_F(LaterHeader, RowsThatChangeNoColumnAreStillSkipped) {
                         {",AAA,BBB", ",1.2M,3.4K"},
                         {",AAA,BBB", "Date:,14 March 2025"},
                         {"Date,AAA,BBB", ",Closed,Good Friday"},
+                        {",AAA,BBB", ",Closed,Holiday"},
+                        {"Date,AAA,BBB", ",MARKET CLOSED,GOOD FRIDAY"},
                         {"Date,7203,6758", ",2500,3100"},
                         {"ts,price,size", "Time,Last,Volume"},
                         {"ts,price,size", "oops,T,halted"}};
@@ -148,6 +153,23 @@ TEST_F(LaterHeader, WholePricesWithNoTimeAreNoCodes) {
   EXPECT_EQ(count_trickled(",AAA,BBB\n2025-03-10 10:00:01,2500,3100\n,2501,3101\n"
                            "2025-03-10 10:00:02,2502,3102\n"),
             4);
+}
+
+TEST_F(LaterHeader, CodesAreFarFromWholePrices) {
+  EXPECT_THAT(error_in(",AAA,BBB\n2025-03-10 10:00:01,2500,3100\n,7203,6758\n"
+                       "2025-03-10 10:00:02,2502,3102\n"),
+              HasSubstr("has other headings"));
+}
+
+TEST_F(LaterHeader, SeveralRowsUnderTheSymbolsDoNotTakeTheirPlace) {
+  const auto expected = read_text("Date,AAA,BBB\n" + kFirstRow + kLaterRow);
+  for (const char* top : {"Date,AAA,BBB\n,Apple Inc,Boeing Co\n,USD,EUR\n",
+                          "Date,AAA,BBB\n,USD,EUR\n,Apple,Boeing\n,Nasdaq,NYSE\n",
+                          "Date,Apple Inc,Boeing Co\n,AAA,BBB\n,USD,EUR\n",
+                          "Date,PX_LAST,PX_LAST\n,AAA,BBB\n,USD,EUR\n"}) {
+    EXPECT_EQ(read_text(top + kFirstRow + kLaterRow), expected) << top;
+    EXPECT_EQ(count_trickled(top + kFirstRow + kLaterRow), 4) << top;
+  }
 }
 
 TEST_F(LaterHeader, UnderGivenNamesTheFilesOwnHeadingsMayChangeButNotMove) {
