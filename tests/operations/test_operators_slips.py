@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 import pytest
 
@@ -264,3 +265,22 @@ def test_a_feed_sees_its_results_though_the_first_gateway_keeps_another_log(clus
     wait_for(lambda: cluster.states(cluster.file) == ["other log", "ready", "ready"])
     (tmp_path / "past.csv").write_text("ts,symbol,bid,ask\n1700000000,A,10.00,10.01\n")
     assert "the newest result is of" in cluster.run("feed", tmp_path / "past.csv").stderr
+
+
+def test_nor_does_it_take_the_results_of_a_lone_gateway_at_that_address(
+    cluster: NodeCluster, tmp_path: Path
+) -> None:
+    for name, second in ("later.csv", 1_700_000_100), ("past.csv", 1_700_000_000):
+        (tmp_path / name).write_text(f"ts,symbol,bid,ask\n{second},A,10.00,10.01\n")
+    lone = NodeCluster(tmp_path / "lone", gateway=1)
+    text = lone.file.read_text().replace(f"nodes{lone.port}", f"nodes{cluster.port}")
+    lone.file.write_text(text)
+    with lone:
+        lone.run("feed", tmp_path / "later.csv")
+        lone.stop_nodes(*lone.names())
+        cluster.stop_nodes("gateway-1")
+        lone.file.write_text(text.replace(f"port = {lone.port + 2}", f"port = {cluster.port + 2}"))
+        lone.start_nodes("gateway-1")
+        lone.wait_for_gateways()
+        said = cluster.run("feed", tmp_path / "past.csv").stderr
+    assert "the newest result is of version 1700000001" in said

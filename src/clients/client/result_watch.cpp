@@ -31,7 +31,8 @@ ResultWatch::ResultWatch(const Cluster& cluster, std::function<void(Version)> on
       gateway_(env_, listed_, cluster.hello("feed", wire::Hello::READ),
                {.on_open = [this] { ask_to_follow(); },
                 .on_message = [this](wire::Message& message) { receive(message.archive()); },
-                .on_roster = [this](const wire::Roster& roster) { follow(roster); }}),
+                .on_roster = [this](const wire::Roster& roster) { follow(roster); },
+                .on_log = [this](const wire::LogTag& log) { leave_a_stray(log); }}),
       asking_(env_.every(50ms, [this] { ask_about_lists(); })),
       looking_(env_.every(kLookPeriod, [this] { leave_a_stalled_gateway(); })),
       thread_([this] { env_.run(); }) {}
@@ -68,6 +69,11 @@ void ResultWatch::leave_a_stalled_gateway() {
   silence_ = {};
   max_silence_ = std::min(2 * max_silence_, kLongestSilence);  // The link may only be slow.
   gateway_.redial("it has no new results");
+}
+
+/// As producers and queries do, so its results are not those of the log that took the quotes.
+void ResultWatch::leave_a_stray(const wire::LogTag& log) {
+  if (log.alone() && listed_.size() > 1) gateway_.redial("it keeps a log alone");
 }
 
 void ResultWatch::follow(const wire::Roster& roster) {

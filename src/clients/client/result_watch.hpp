@@ -45,6 +45,7 @@ class ResultWatch {
   void ask_about_lists();
   void ask_to_follow();
   void leave_a_stalled_gateway();
+  void leave_a_stray(const wire::LogTag& log);
   void follow(const wire::Roster& roster);
   void receive(const wire::ArchiveMessage& message);
 
