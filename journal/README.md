@@ -791,10 +791,16 @@ Those that are still open are in the README's known issues.
 | [sound-files-refused-as-joined](bugs/sound-files-refused-as-joined.md) | Sound files were refused as joined, and some joined ones were still misread |
 | [twin-stopped-at-a-repeated-hour](bugs/twin-stopped-at-a-repeated-hour.md) | A twin could not return over a repeated hour that it had stored |
 | [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock is outside the certificate's life never joins, and `status` calls an expired one down |
-| [footer-and-prefix-in-a-list](bugs/footer-and-prefix-in-a-list.md) | A list takes a footer for a symbol, and refuses names with an exchange's prefix |
+| [footer-and-prefix-in-a-list](bugs/footer-and-prefix-in-a-list.md) | A list took a footer for a symbol, and refused names that 0.6.0 read |
+| [joins-with-figures-for-symbols](bugs/joins-with-figures-for-symbols.md) | Later headers with a symbol such as `700` went unseen, and a holiday's row was refused |
+| [adjusted-sequel-made-a-move](bugs/adjusted-sequel-made-a-move.md) | Adjusted closes made a false move after a log's traded ones |
+| [move-hides-a-second-split](bugs/move-hides-a-second-split.md) | A large move hides a second split (open) |
+| [finish-failed-for-a-stray](bugs/finish-failed-for-a-stray.md) | `finish()` failed for one old quote in the middle of a history |
+| [long-frame-held-a-second-line](bugs/long-frame-held-a-second-line.md) | A long frame that ended in the future made a second line late |
+| [feed-took-a-lone-gateways-results](bugs/feed-took-a-lone-gateways-results.md) | `feed` took the results of a lone gateway with another log |
 | [late-damage-on-most-gateways](bugs/late-damage-on-most-gateways.md) | With folders on most gateways, a restore dropped the entries beyond late damage without a word |
 | [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacks a true `formed` in a correlated market |
-| [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header make the names its symbols |
+| [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header made the names its symbols |
 | [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signs nobody in |
 | [copy-sends-callers-to-the-original](bugs/copy-sends-callers-to-the-original.md) | A copy from after a `replace` sent its callers to the original |
 | [forwarded-ports-after-a-restore](bugs/forwarded-ports-after-a-restore.md) | After a restore, clients left their forwarded ports |

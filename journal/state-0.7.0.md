@@ -23,7 +23,6 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 
 - `export` leaves out a shelf of under 64 steps whose names lie in the gap after it, and says only that retention has dropped those quotes.
 - The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
-- `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
 - `replay --from` took 25 s of processor time where 0.6.0 took 6, in one run.
 - In 31 of 72 restores, most of them with random damage, `found` reported a loss though no quote was missing.

@@ -77,7 +77,11 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | An unstated split of 12, 16 or 35 is rounded | Fixed | It is refused: [rare-ratio-rounded](bugs/rare-ratio-rounded.md) |
 | `replay --symbols-file` takes symbols over 64 bytes | Fixed | "a symbol of over 64 bytes" in `tests/traces/lists/cases.json` |
 | Only the later of two logs finds a split | Fixed | [splits-between-logs](bugs/splits-between-logs.md) |
-| A true second split is ignored | Not seen | Two of 2:1, five days apart, gave 0.885 for 0.885. A thinner line whose next bar came 5 or 45 days after a split logged no second one, and the window equalled the file's. Not tried: a move that hides one. |
+| A true second split is ignored | Impossible to rule out | Two of 2:1, five days apart, gave 0.885 for 0.885. A thinner line whose next bar came 5 or 45 days after a split logged no second one, and the window equalled the file's. But [a rise of half hides one](bugs/move-hides-a-second-split.md). |
+| Adjusted closes after a log's traded ones | Fixed; impossible where a large move hides it and no price is of both | [The entry](bugs/adjusted-sequel-made-a-move.md) |
+| Unseen joins | Fixed; impossible under `--header`, and for codes of the prices' size | [The entry](bugs/joins-with-figures-for-symbols.md) |
+| Names and units under a wide table's header; a list's footer | Fixed | [The table](bugs/names-under-a-header-become-symbols.md), [the list](bugs/footer-and-prefix-in-a-list.md) |
+| `feed` takes the results of another log | Fixed for a lone gateway | [The entry](bugs/feed-took-a-lone-gateways-results.md) |
 | An unannounced or late split is a move for good (N5, N15) | Impossible; its silence is fixed | A sealed result never changes, and a split that nobody states is the same prices as a fall. A stated one now fails its run: [late-split-row](bugs/late-split-row-called-rescaled.md). |
 | A restore drops later splits; exports by 0.5.0 omit them | Not a bug; 0.5.0 not tried | A split after the backup was lost with its rows, as the manual says. Feeding the file again brought it back, and the window equalled the file's. |
 | Rows that a line's log of 0.5.0 has lost are not sent again | Not a bug, by reading | They are not called stored: `test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from`. |
@@ -160,7 +164,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | Failure | Verdict | Evidence |
 |---|---|---|
 | The 0.5.0 drill's `formed` that the checker rejected | **Explained, and made to happen.** A judge that has just started lacks the older steps, as 0.6.0's `api.md` says. So it calls a group that is back at an earlier height `formed`, where one that ran on raises nothing. The rise is real. | A real cluster was fed 2,400 steps of ten groups that come and go, with the drill's window and horizon, for two seeds. With no restart the checker rejected 0 of 513 events. With both judges killed every 200 steps it rejected 14 of 510. The four that we read were `formed`, 19 to 86 steps after a restart, such as 0.84 after 0.54, 0.30, 0.54 and 0.85. This was before `bugs/new-judge-lost-events.md` was fixed, and was not run again. |
-| `gen_new_start_makes_false_return` fails with an IndexError | The script is wrong. | Its second `gen` lasts 3 s, and the mended `gen` is silent for 12 s, so there is no row to read. That failed 5 of 5 runs, and three of them were traced. With `--seconds 20` it passed 3 of 3, with a silence of 13 s and no false group. |
+| `gen_new_start_makes_false_return` fails with an IndexError | The script is wrong. | Its second `gen` lasts 3 s, and the mended `gen` is silent for 12 s, so there is no row to read. That failed 5 of 5 runs, and three of them were traced. With `--seconds 20` it passed 3 of 3, with a silence of 13 s and no false group. A second model repeated both. `test_a_generator_with_a_new_start_leaves_a_gap` is stricter: it demands exactly that gap. |
 | `restarted_judge_never_gets_graphs` does not become live | Judges do not stall, given the cores. | Unchanged, it passed 2 of 2 on 32 shared cores at a load near 100: 14 Mbit/s to a judge, and none of 8 views stale. |
 | `export_joins_two_logs` once lost its leader while it set up | Not seen again | It passed 2 of 2. Its own producer gives up at any change of leader, and nothing promises that there is none. |
 | A leader changed with no injected fault | It takes only a short stall. That run's own cause is not known. | At a load near 100, one of five small clusters with no fault elected a new leader 31 ms after it had last heard the old one. The harm, a doubled wait, is fixed. |
