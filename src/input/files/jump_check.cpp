@@ -318,6 +318,33 @@ double JumpCheck::take_stated(const Series& series, const Change& change, Census
   return stated_ratio(stated, after, until, change.price / change.from.price);
 }
 
+double JumpCheck::sequel_ratio(const Series& series, const Change& change, double stated,
+                               Census& census) {
+  const double all =
+      reissued_ratio(census.name_of(change.row.symbol), change.from, series.passed, census);
+  if (all == 0) return stated;
+  const bool is_traded = stated != 0 && follows_split(change.price / series.passed.price, stated);
+  return is_traded ? all * stated : all;
+}
+
+std::optional<JumpCheck::Seam> JumpCheck::seam_of(const Series& series,
+                                                  const Change& change) const {
+  const UnixNanos time = change.row.time;
+  if (series.passed.time == change.from.time) {
+    return Seam{time, series.passed.price / change.from.price, true};
+  }
+  if (time - change.from.time > options_.max_gap * options_.step) return std::nullopt;
+  return Seam{time, change.price / change.from.price};
+}
+
+void JumpCheck::Series::take_from_seam(double stated) {
+  if (seam && !seam->is_exact && stated != 0) {
+    seam->change *= stated;
+  } else {
+    seam.reset();
+  }
+}
+
 void JumpCheck::check_seam(Series& series, const Change& change, double stated,
                            const Census& census) const {
   if (!series.seam) return;
@@ -351,12 +378,7 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   const double moved = change.price / change.from.price;
   double ratio = take_stated(series, change, census);
   if (series.earlier) check_adjusted(series, row, change.from.time, moved, census);
-  if (change.is_sequel) {
-    if (const double all = reissued_ratio(symbol, change.from, series.passed, census); all != 0) {
-      const bool is_traded = ratio != 0 && follows_split(change.price / series.passed.price, ratio);
-      ratio = is_traded ? all * ratio : all;
-    }
-  }
+  if (change.is_sequel) ratio = sequel_ratio(series, change, ratio, census);
   // A new row's split is announced all the same, since the log that has it may not be the line's.
   const bool announces =
       options_.jumps == JumpRule::kRescale && !change.is_sequel && !series.earlier;
@@ -364,13 +386,7 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
   const bool is_known = logged != 0 && !(series.earlier && corrects(ratio, logged, moved));
   if (is_known) series.symbol->add_settled({change.from.time, row.time, logged});
   if (is_known && !announces) return;
-  if (change.is_sequel && !is_known) {
-    if (series.passed.time == change.from.time) {
-      series.seam = {row.time, series.passed.price / change.from.price, true};
-    } else if (row.time - change.from.time <= options_.max_gap * options_.step) {
-      series.seam = {row.time, moved};
-    }
-  }
+  if (change.is_sequel && !is_known) series.seam = seam_of(series, change);
   // Some vendors write old shares for new. Only a jump proves that.
   const bool is_inverse = ratio != 0 && rest_of(moved, 1 / ratio) < log_size(ratio) / 2;
   if (is_inverse && is_jump(change.from.price, change.price, kLeastJump)) {
@@ -384,14 +400,9 @@ void JumpCheck::take_change(Series& series, const Change& change, Census& census
                     shown(symbol), ratio, change.from.price, change.price));
   }
   const bool is_stated = ratio != 0 && follows_split(moved, ratio);
-  if (!is_stated && !is_unstated_jump(change, census)) {
+  if (!is_stated && !is_unstated_jump(change, census))
     return check_seam(series, change, ratio, census);
-  }
-  if (change.is_sequel && series.seam) {
-    // What a stated split leaves of the move may be a later one.
-    series.seam->change *= ratio;
-    if (series.seam->is_exact || !is_stated) series.seam.reset();
-  }
+  if (change.is_sequel) series.take_from_seam(is_stated ? ratio : 0);
   std::string what = fmt::format("{} jumps from {}{} to {} at {}", shown(symbol), change.from.price,
                                  change.is_sequel ? ", its last price in the cluster," : "",
                                  change.price, in_utc(row.time));

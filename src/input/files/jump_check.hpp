@@ -87,6 +87,8 @@ class JumpCheck {
     Symbol* symbol = nullptr;
 
     long double scale_at(UnixNanos time) const;
+    /// For a split at the first new price. What a stated one leaves of a move may be a later one.
+    void take_from_seam(double stated);
   };
 
   /// A change of price, from `from` to the row's.
@@ -113,6 +115,10 @@ class JumpCheck {
   /// Settles the splits that are stated within the change. Returns their ratio, or 0.
   double take_stated(const Series& series, const Change& change, Census& census);
   void take_change(Series& series, const Change& change, Census& census);
+  /// The whole ratio between the log's last price and the first new one, or 0.
+  static double sequel_ratio(const Series& series, const Change& change, double stated,
+                             Census& census);
+  std::optional<Seam> seam_of(const Series& series, const Change& change) const;
   /// Throws UnclearBar if the input is adjusted for a split within the change, and the log seems
   /// not to be. `stated` is as from take_stated().
   void check_seam(Series& series, const Change& change, double stated, const Census& census) const;

@@ -162,13 +162,14 @@ TEST_F(LaterHeader, CodesAreFarFromWholePrices) {
 }
 
 TEST_F(LaterHeader, SeveralRowsUnderTheSymbolsDoNotTakeTheirPlace) {
-  const auto expected = read_text("Date,AAA,BBB\n" + kFirstRow + kLaterRow);
+  const std::string rows = kFirstRow + kLaterRow;
+  const auto expected = read_text("Date,AAA,BBB\n" + rows);
   for (const char* top : {"Date,AAA,BBB\n,Apple Inc,Boeing Co\n,USD,EUR\n",
                           "Date,AAA,BBB\n,USD,EUR\n,Apple,Boeing\n,Nasdaq,NYSE\n",
                           "Date,Apple Inc,Boeing Co\n,AAA,BBB\n,USD,EUR\n",
                           "Date,PX_LAST,PX_LAST\n,AAA,BBB\n,USD,EUR\n"}) {
-    EXPECT_EQ(read_text(top + kFirstRow + kLaterRow), expected) << top;
-    EXPECT_EQ(count_trickled(top + kFirstRow + kLaterRow), 4) << top;
+    EXPECT_EQ(read_text(top + rows), expected) << top;
+    EXPECT_EQ(count_trickled(top + rows), 4) << top;
   }
 }
 
