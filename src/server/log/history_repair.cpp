@@ -173,7 +173,7 @@ void HistoryRepairer::start_next() {
   }
   const bool repairs = damaged.contains(*next);
   cursor_ = repairs ? next->first : std::max(cursor_, next->first);
-  job_ = Job{*next, repairs, std::make_shared<History::Draft>(cursor_)};
+  job_ = Job{*next, repairs, std::make_shared<History::Draft>(cursor_), store_.is_resetting()};
   read_own();
 }
 
@@ -268,6 +268,7 @@ void HistoryRepairer::store_draft() {
 
 void HistoryRepairer::give_up(Index next, bool in_vain) {
   const Range wanted = job_->wanted;
+  in_vain = in_vain && !job_->is_early;
   // A range may take several jobs, and may have grown backwards since the pass went by.
   if (const Index first = job_->draft->range.first; first != stretch_.end) {
     stretch_ = {first, first, first};

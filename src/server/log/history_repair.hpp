@@ -41,6 +41,8 @@ class HistoryRepairer {
     /// It replaces a damaged file, and is of no use until it is complete.
     bool repairs = false;
     std::shared_ptr<History::Draft> draft;
+    /// It began during a reset, so the shelf may have gained what it did not find.
+    bool is_early = false;
     /// The peers that have yet to decline the draft's next entry. The first has been asked.
     std::deque<std::size_t> peers;
     /// The earliest later entry that a peer has offered instead.

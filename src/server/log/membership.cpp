@@ -187,8 +187,18 @@ void Membership::learn(const wire::Roster& roster) {
   record_ = {.roster = roster_, .is_refilling = true};
 }
 
+bool Membership::disproves_move(const wire::Roster& theirs) const {
+  return record_.roster && has_moved(*record_.roster, roster()) && is_ours(theirs) &&
+         theirs.seats_size() > 1 && share_a_holder(theirs, roster());
+}
+
 void Membership::yield_to(const wire::Roster& foreign, bool is_blank) {
   wire::validate(foreign);
+  if (!is_ending() && disproves_move(foreign)) {
+    spdlog::warn("log: the gateways have not all moved, as one in the cluster file still has a seat");
+    next_ = record_;
+    next_->roster = share(foreign);
+  }
   if (is_ending() || !wire::may_succeed(foreign.lineage(), lineage())) return;
   if (is_blank && is_refilling() && wire::descends_from(foreign.lineage(), lineage().identity())) {
     next_ = MembersRecord{.roster = share(foreign), .is_refilling = true};

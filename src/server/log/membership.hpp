@@ -149,7 +149,8 @@ class Membership {
   void learn(const wire::Roster& roster);
 
   /// Takes note of a roster that cannot be learnt. If its log has been restored from this one, a
-  /// single replica halts, and one that is still empty goes over to it.
+  /// single replica halts, and one that is still empty goes over to it. If it shows that the log
+  /// has not moved as the Config made it seem, this replica starts again with it.
   void yield_to(const wire::Roster& foreign, bool is_blank);
 
   /// These follow the Store's log. The changes of a log that this one was restored from are void.
@@ -163,6 +164,9 @@ class Membership {
   bool is_ours(const wire::Roster& roster) const {
     return lineage_of(roster).identity() == lineage().identity();
   }
+  /// Whether this replica has inferred a move that it has yet to store, and the same log runs with
+  /// another roster, in which one of the Config's replicas has a seat.
+  bool disproves_move(const wire::Roster& theirs) const;
   void set_roster(wire::Roster roster, const wire::Lineage& lineage);
   void note_roster() {
     record_ = {.roster = roster_, .is_refilling = is_refilling(), .awaits_leader = awaits_leader()};

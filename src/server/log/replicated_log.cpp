@@ -237,6 +237,7 @@ class Log final : public ReplicatedLog {
             .all_marks = store_.first_marked() == kOrigin.index + 1,
             .has_lost_start = start_record_.has_lost_start(),
             .copying_history = history_repairer_.is_copying() || repairer_.is_copying(),
+            .awaits_shelf = awaits_shelf(),
             .applied = applier_.applied(),
             .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
             .disk_bytes = store_.disk_bytes(),
@@ -290,6 +291,13 @@ class Log final : public ReplicatedLog {
       // Otherwise the log was founded without that end, and has yet to fill it in.
       *report.add_lacking() = wire::make_entries(store_.last().index, store_.end().index);
     }
+  }
+
+  bool awaits_shelf() const {
+    const Shelf::Stock& shelved = store_.shelf().segments();
+    return store_.is_resetting() ||
+           (!shelved.empty() && shelved.front().first() < store_.first_kept() &&
+            history_repairer_.is_copying());
   }
 
   std::size_t count_damage() const {

@@ -154,6 +154,8 @@ struct Status {
   bool has_lost_start = false;
   /// Entries from before `first` are being fetched from other replicas.
   bool copying_history = false;
+  /// It has entries from before `first_kept`, which it will soon be able to give.
+  bool awaits_shelf = false;
   Index applied = 0;
   Index committed = 0;
   std::uint64_t disk_bytes = 0;

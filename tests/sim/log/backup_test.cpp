@@ -159,6 +159,28 @@ TEST_F(RestoredRoster, IsNotToldByACopyThatIsStartedElsewhere) {
   EXPECT_EQ(cluster->log(copy).changed_roster(), nullptr);
 }
 
+using BackupOfAFounder = Keeping;
+
+TEST_F(BackupOfAFounder, TwoNewcomersOnItDoNotTakeTheirFileForAMoveOfTheLog) {
+  start(3);
+  rest();
+  const sim::DiskImage backup = cluster->disk(0).durable_image();
+  const std::size_t first = cluster->add_machine(0);
+  ASSERT_TRUE(cluster->seat(first));
+  const std::array newcomers{cluster->add_machine(1), cluster->add_machine(2)};
+  for (const std::size_t rank : newcomers) {
+    cluster->file(rank) = {cluster->replica(first), cluster->replica(newcomers[0]),
+                           cluster->replica(newcomers[1])};
+    cluster->replace_disk(rank, backup);
+  }
+  for (const std::size_t rank : newcomers) cluster->machine(rank).reboot();
+  run_for(3s);
+  for (const std::size_t rank : newcomers) ASSERT_FALSE(cluster->status(rank).seated);
+  cluster->load_period = 5ms;
+  for (const std::size_t rank : newcomers) ASSERT_TRUE(cluster->seat(rank));
+  EXPECT_TRUE(cluster->commits(20, 5s));
+}
+
 using PartedUnder040 = Keeping;
 
 TEST_F(PartedUnder040, TheShorterHistoryIsNotJoinedToTheLonger) {

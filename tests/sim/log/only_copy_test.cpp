@@ -1,5 +1,6 @@
 // A replica drops committed entries only under its own limits, or once they are held elsewhere.
 #include "log/storage/age_clock.hpp"
+#include "log/storage/segment.hpp"
 #include "sim/log/keeping.hpp"
 
 namespace comove::log {
@@ -166,6 +167,75 @@ TEST_F(OnlyCopy, ItIsNotReadyUntilWhatItHadCanBeRead) {
   cluster->disk(0).faults = {};
   ASSERT_TRUE(await([&] { return is_ready(0); }));
   EXPECT_EQ(*exported(0).begin(), *had.begin());
+}
+
+TEST_F(OnlyCopy, NorIfItsOldestSegmentIsCutShort) {
+  start(3, [](Config& config) {
+    if (config.rank > 0) config.retention.all.max_bytes = 10'000;
+  });
+  rest();
+  fall_behind(0);
+  const auto oldest = cluster->disk(0).open(cluster->sealed_segments(0).at(0));
+  oldest->truncate(oldest->size() / 2);
+  cluster->disk(0).faults.refuses_name = [](auto& name) { return name.starts_with("earlier-"); };
+  cluster->machine(0).reboot();
+  run_for(2s);
+  cluster->disk(0).faults = {};
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  EXPECT_TRUE(cluster->status(0).keeps_oldest);
+}
+
+TEST_F(OnlyCopy, UntilThenItDoesNotSayWhereItsQuotesStart) {
+  start(3, [](Config& config) {
+    if (config.rank > 0) config.retention.all.max_bytes = 10'000;
+  });
+  rest();
+  fall_behind(0);
+  cluster->disk(0).faults.refuses_name = [](auto& name) { return name.starts_with("history-"); };
+  cluster->machine(0).reboot();
+  const auto hides_them = [&] {
+    return !cluster->status(0).keeps_oldest && !cluster->status(0).awaits_shelf;
+  };
+  EXPECT_FALSE(await(hides_them, 3s));
+  EXPECT_TRUE(cluster->status(0).awaits_shelf);
+  cluster->disk(0).faults = {};
+  EXPECT_FALSE(await(hides_them, 3s));
+  EXPECT_FALSE(cluster->status(0).awaits_shelf);
+}
+
+TEST_F(OnlyCopy, ASegmentThatItHadLostIsNotTakenForPartOfTheGap) {
+  start(3, [](Config& config) {
+    if (config.rank > 0) config.retention.all.max_bytes = 10'000;
+  });
+  rest();
+  fall_behind(0);
+  const std::string name = cluster->sealed_segments(0).at(2);
+  const SegmentName lost = SegmentName::parse(name).value();
+  cluster->disk(0).remove(name);
+  for (int starts = 0; starts < 2; ++starts) {
+    starts == 0 ? cluster->machine(0).reboot() : restart(0);
+    ASSERT_TRUE(await([&] { return is_ready(0); }));
+    std::optional<ReadResult> result;
+    const Handle read = cluster->log(0).read(
+        lost.after.index + 1, lost.last->index, 5000, [&](ReadResult r) { result = std::move(r); },
+        ReplicatedLog::Losses::kReport);
+    ASSERT_TRUE(await([&] { return result.has_value(); }));
+    EXPECT_EQ(result->damage_ends, lost.last->index + 1);
+  }
+}
+
+TEST_F(OnlyCopy, ItKeepsItsLastEntriesThoughTheirTermHasEnded) {
+  start(3, [](Config& config) {
+    if (config.rank > 0) config.retention.all.max_bytes = 10'000;
+  });
+  give_the_lead_to(0);
+  fill_the_open_segment(0);
+  const std::map<Index, std::string> had = exported(0);
+  fall_behind(0);
+  cluster->disk(0).remove("checkpoint");
+  cluster->machine(0).reboot();
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  EXPECT_THAT(exported(0), testing::Contains(*had.rbegin()));
 }
 
 TEST_F(OnlyCopy, AGapIsNoDamageAfterARestore) {

@@ -9,6 +9,13 @@
 
 namespace comove::log {
 
+void Shelf::Leftover::mark_losses(const Folder& folder) {
+  for (; !beyond_repair.empty(); beyond_repair.pop_back()) {
+    const std::string name = beyond_repair.back().text();
+    if (!std::ranges::binary_search(folder.disk().list(), name)) folder.disk().create(name)->sync();
+  }
+}
+
 void Shelf::Leftover::store(const Folder& folder) {
   if (!committed.empty()) {
     const SegmentName name{after, position_of(*committed.back()), true};

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <set>
+#include <vector>
 
 #include "log/storage/remover.hpp"
 #include "log/storage/segment.hpp"
@@ -26,7 +27,12 @@ class Shelf {
     /// They follow those, and nobody can tell any more whether they were committed.
     Entries doubtful;
     UnixNanos now;
+    /// The damaged segments that no peer keeps any more.
+    std::vector<SegmentName> beyond_repair;
 
+    /// Makes an empty file for each of those that has none, so that its loss does not pass for part
+    /// of a gap. Blocks, and may be repeated if it throws.
+    void mark_losses(const Folder& folder);
     /// Shelves the first kind and sets the second aside. Blocks, and may be repeated if it throws.
     void store(const Folder& folder);
   };

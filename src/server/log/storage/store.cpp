@@ -355,12 +355,16 @@ void Store::commit(Index index) {
 }
 
 void Store::reset(Position base, Index first_owed) {
-  // The leader of the base's term wrote one log, so any earlier entry of that term is committed.
+  KnownEntries known = known_by(*checkpoints_.latest());
+  known.add(base);
   const Index end = std::max(committed_, std::min(last().index, base.index));
   Index sure = end;
-  while (sure > committed_ && position(sure).term != base.term) --sure;
+  while (sure > committed_ && !known.has(*entry(sure))) --sure;
   leftover_ = std::make_shared<Shelf::Leftover>(Shelf::Leftover{
       archive_.last(), slice(archive_.last().index, sure), slice(sure, end), clock_.stamp()});
+  for (const Index last : archive_.damaged()) {
+    if (last < first_owed) leftover_->beyond_repair.push_back(archive_.find(last)->name);
+  }
   arrivals_.clear();
   members_.note_led();
   members_.reset();
@@ -452,6 +456,7 @@ void Store::write(Batch& batch) {
     batch.displaced.clear();
   }
   if (batch.reset) {
+    batch.reset->mark_losses(folder_);
     Shelf::take_sealed(folder_);
     batch.shelved = Shelf::take_stock(folder_);
     batch.reset->store(folder_);

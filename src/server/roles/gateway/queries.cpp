@@ -511,6 +511,9 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
             : "the gateway is catching up");
     return reply_now(page, reply);
   }
+  const bool wants_oldest =
+      query.kind() == wire::Query::RECORDS && query.all_symbols() && query.from() == 0;
+  if (wants_oldest && status.awaits_shelf) return decline("the gateway is copying history", reply);
   const std::int64_t known = known_until(query, status, committed);
   if (query.to() <= known) return read(query, log, committed, reply);
   if (status.leading) return read_confirmed(query, log, committed, reply);
