@@ -793,6 +793,8 @@ Those that are still open are in the README's known issues.
 | [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock is outside the certificate's life never joins, and `status` calls an expired one down |
 | [footer-and-prefix-in-a-list](bugs/footer-and-prefix-in-a-list.md) | A list takes a footer for a symbol, and refuses names with an exchange's prefix |
 | [late-damage-on-most-gateways](bugs/late-damage-on-most-gateways.md) | With folders on most gateways, a restore dropped the entries beyond late damage without a word |
+| [export-passes-over-the-shelf](bugs/export-passes-over-the-shelf.md) | After a long outage, `export` left out a gateway's own quotes and exited with 0 |
+| [seeded-newcomers-elect-a-second-leader](bugs/seeded-newcomers-elect-a-second-leader.md) | Two newcomers on an old backup elected a second leader |
 | [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacks a true `formed` in a correlated market |
 | [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header make the names its symbols |
 | [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signs nobody in |

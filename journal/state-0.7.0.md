@@ -21,7 +21,6 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 
 ## Leads
 
-- `export` leaves out a shelf of under 64 steps whose names lie in the gap after it, and says only that retention has dropped those quotes.
 - The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
 - `feed` takes the results of any listed gateway, also of one that runs another log. This is from reading.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
@@ -31,7 +30,6 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - History briefly gives `no graph` or `view not in force` for versions that then get results.
 - `status` says `ready` while a restored main log holds back new lines. A new site waits for a listed site with `*` that has never run.
 - `broke_up` is raised when half of a group merely halts.
-- Just after a refill, `export` can omit sound quotes and exit with 0 if the oldest shelved segment is cut short. With a middle segment deleted it warned, and exited with 0. Each was seen once.
 - At the slot limit, `too_few_moves` leaves out names without a slot.
 - `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.

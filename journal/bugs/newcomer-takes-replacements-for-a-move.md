@@ -17,5 +17,5 @@ It counted as empty at every gate already.
 
 **Test.** `AFolderFromBeforeItsSeatRejoinsWithAFileThatListsNoFounder` in `tests/sim/log/membership_test.cpp` fails in 8 seeds of 8 without the fix.
 
-**What is left.** A move is still inferred, and not recorded. By reading only, a stand-in on a copy of a founder's folder from before the first change
-can be misread in the same way. An empty folder mends that.
+**What is left.** A move is still inferred, and not recorded. A copy of a founder's folder from before the first change
+was misread in the same way, which [a peer now corrects](seeded-newcomers-elect-a-second-leader.md).

@@ -195,7 +195,8 @@ bool Membership::disproves_move(const wire::Roster& theirs) const {
 void Membership::yield_to(const wire::Roster& foreign, bool is_blank) {
   wire::validate(foreign);
   if (!is_ending() && disproves_move(foreign)) {
-    spdlog::warn("log: the gateways have not all moved, as one in the cluster file still has a seat");
+    spdlog::warn(
+        "log: the gateways have not all moved, as one in the cluster file still has a seat");
     next_ = record_;
     next_->roster = share(foreign);
   }
