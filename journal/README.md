@@ -798,3 +798,4 @@ Those that are still open are in the README's known issues.
 | [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signs nobody in |
 | [copy-sends-callers-to-the-original](bugs/copy-sends-callers-to-the-original.md) | A copy from after a `replace` sent its callers to the original |
 | [forwarded-ports-after-a-restore](bugs/forwarded-ports-after-a-restore.md) | After a restore, clients left their forwarded ports |
+| [grown-test-awaits-another-log](bugs/grown-test-awaits-another-log.md) | A simulation waited for a gateway that keeps another log |

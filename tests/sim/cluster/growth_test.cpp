@@ -52,6 +52,16 @@ class GrownFromOne : public Seeded {
     scenario.faults.inject(Fault::kKill, kOldProducer, 10ms);
   }
 
+  /// A disk from before the growth keeps another log, and the manual has the operator empty it.
+  bool settles() {
+    if (scenario.settle(30s)) return true;
+    if (is_empty_or_grown() || scenario.deployment.status(kFirst).state() != "other log") {
+      return false;
+    }
+    scenario.faults.inject(Fault::kWipe, kFirst, 10ms);
+    return scenario.settle(30s);
+  }
+
   Scenario scenario{GetParam(), {.grows = true}};
   World& world = scenario.world;
 };
@@ -64,7 +74,7 @@ TEST_P(GrownFromOne, LosesNoAcknowledgedQuoteWhenTheFirstIsWipedAndHasItsOldFile
       scenario.faults.inject_any();
     }
     world.run_for(6s);
-    ASSERT_TRUE(scenario.settle(30s)) << scenario.describe();
+    ASSERT_TRUE(settles()) << scenario.describe();
   }
   EXPECT_GT(last_run().acked, 0U);
   expect_promises(scenario);
