@@ -799,8 +799,11 @@ Those that are still open are in the README's known issues.
 | [long-frame-held-a-second-line](bugs/long-frame-held-a-second-line.md) | A long frame that ended in the future made a second line late |
 | [feed-took-a-lone-gateways-results](bugs/feed-took-a-lone-gateways-results.md) | `feed` took the results of a lone gateway with another log |
 | [late-damage-on-most-gateways](bugs/late-damage-on-most-gateways.md) | With folders on most gateways, a restore dropped the entries beyond late damage without a word |
+| [export-passes-over-the-shelf](bugs/export-passes-over-the-shelf.md) | After a long outage, `export` left out a gateway's own quotes and exited with 0 |
+| [seeded-newcomers-elect-a-second-leader](bugs/seeded-newcomers-elect-a-second-leader.md) | Two newcomers on an old backup elected a second leader |
 | [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacks a true `formed` in a correlated market |
 | [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header made the names its symbols |
 | [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signs nobody in |
 | [copy-sends-callers-to-the-original](bugs/copy-sends-callers-to-the-original.md) | A copy from after a `replace` sent its callers to the original |
 | [forwarded-ports-after-a-restore](bugs/forwarded-ports-after-a-restore.md) | After a restore, clients left their forwarded ports |
+| [grown-test-awaits-another-log](bugs/grown-test-awaits-another-log.md) | A simulation waited for a gateway that keeps another log |
