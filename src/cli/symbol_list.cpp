@@ -127,7 +127,10 @@ bool are_traits(const Cells& cells) {
       "REAL[ _]?ESTATE|(CONSUMER|COMMUNICATION|INFORMATION)[A-Z _]*"};
   static const std::regex unsure{"TECH|IT|DE|FR|NL|ES|SE|DK|NO|FI|BE|IE|CA|AU|IN|KR|TW|SG|BR|NOK"};
   const auto count = [&](const std::regex& form) {
-    return std::ranges::count_if(cells, [&](const std::string& cell) { return fits(cell, form); });
+    return std::ranges::count_if(cells, [&](std::string cell) {
+      if (cell.ends_with('.')) cell.pop_back();
+      return fits(absl::AsciiStrToUpper(cell), form);
+    });
   };
   return count(sure) > 0 && count(sure) + count(unsure) == std::ssize(cells);
 }
@@ -225,6 +228,16 @@ std::size_t closing_quote(std::string_view text) {
   return at;
 }
 
+/// The comma of a company's name ends none.
+std::size_t end_of_cell(std::string_view line, std::string_view separators) {
+  std::size_t end = line.find_first_of(separators);
+  while (end < line.size() &&
+         (line.substr(end, 6) == ", Inc." || line.substr(end, 6) == ", Ltd.")) {
+    end = line.find_first_of(separators, end + 1);
+  }
+  return end;
+}
+
 Cells cells_of(std::string_view line, std::string_view separators = kSeparators) {
   Cells cells;
   while (!(line = trimmed(line)).empty()) {
@@ -235,7 +248,7 @@ Cells cells_of(std::string_view line, std::string_view separators = kSeparators)
       cells.push_back(absl::StrReplaceAll(inside, {{R"("")", "\""}}));
       line = trimmed(quoted.substr(end + 1));
     } else {
-      const std::string_view cell = line.substr(0, line.find_first_of(separators));
+      const std::string_view cell = line.substr(0, end_of_cell(line, separators));
       cells.emplace_back(trimmed(cell));
       line.remove_prefix(cell.size());
     }
@@ -257,7 +270,9 @@ std::vector<Cells> columns_of(const std::vector<Cells>& rows) {
 /// The symbols of a table with no headings, or none if the rows are no table.
 Cells from_bare_table(const std::vector<Cells>& rows, const std::vector<Cells>& columns,
                       std::string_view first_line) {
-  static const std::regex no_value{"n/?a|nan|none|null|-?inf", std::regex::icase};
+  static const std::regex no_value{
+      "n/?a|nan|none|null|-?inf|(about|approx[.]?|ca[.]|circa) [$]?[0-9][0-9.,]*%?",
+      std::regex::icase};
   static const std::regex labelled{"(?!.*[(][^)]*:).*[a-z].*: *[A-Z][^a-z]*"};
   if (std::ranges::all_of(rows, [](const Cells& row) {
         return fits(row[0], labelled) && is_in_capitals(row[1]);
@@ -420,6 +435,18 @@ Cells with_lone_names(const std::vector<Cells>& rows, const Column& first) {
   return symbols;
 }
 
+/// A stray separator ahead of the symbol moves it to the right.
+void refuse_moved_symbols(const std::vector<Cells>& rows, std::size_t width, std::size_t at) {
+  for (const Cells& row : rows) {
+    if (at == 0 || row.size() <= width || !is_listable(row[at + row.size() - width])) continue;
+    const std::string& cell = row[at];
+    if (cell.empty() || is_numeric_code(cell) || (is_in_capitals(cell) && !cell.ends_with('.')))
+      continue;
+    throw Error("{} has more cells than headings; put double quotes around text with a comma",
+                shown(absl::StrJoin(row, ",")));
+  }
+}
+
 Cells from_table(std::string_view head, bool is_first, Lines lines) {
   const Cells headings = cells_of(head);
   std::string used{kSeparators};
@@ -466,6 +493,7 @@ Cells from_table(std::string_view head, bool is_first, Lines lines) {
     if (std::ranges::none_of(row, is_plain_heading)) continue;
     throw Error("another table starts at {}; leave only one", shown(absl::StrJoin(row, ",")));
   }
+  refuse_moved_symbols(rows, headings.size(), &best - columns.data());
   refuse_sentences(best.symbols);
   return &best == columns.data() ? with_lone_names(rows, best) : best.symbols;
 }
@@ -538,7 +566,10 @@ std::set<std::string> parse_symbol_list(std::string_view text) {
                                                                     {"’", "'"},
                                                                     {"\r", "\n"}});
   text = trimmed(plain);
-  if (text.starts_with('[') && text.ends_with(']')) text = text.substr(1, text.size() - 2);
+  if ((text.starts_with('[') && text.ends_with(']')) ||
+      (text.find_first_of("({") == 0 && text.find_first_of(")}") == text.size() - 1)) {
+    text = text.substr(1, text.size() - 2);
+  }
   if (const std::size_t colon = text.find(':');
       colon < text.size() && rank_of(std::string{text.substr(0, colon)}) != kNone) {
     text.remove_prefix(colon + 1);

@@ -618,6 +618,17 @@ def test_a_followed_pipe_of_single_series_goes_on(cluster, tmp_path, name):
     assert follow(cluster, READ[name].save(tmp_path)).returncode == 0
 
 
+@pytest.mark.parametrize("hours, cause", [((1, 12), "from 12 to 1"), ((0, 23), "as at midnight")])
+def test_a_clock_that_turns_back_is_seen_with_the_newest_row_first(tmp_path, hours, cause):
+    rows = [f"{hour:02}:{minute:02}:07,A,{100 + minute % 3},{104 + minute % 3}\n"
+            for hour, last in zip(hours, (9, 59)) for minute in range(last, last - 10, -1)]
+    (tmp_path / "q.csv").write_text("".join(["time,symbol,bid,ask\n", *rows]))
+    read = ["read", tmp_path / "q.csv", "--date", "2025-03-10"]
+    done = comove(*read, check=False)
+    assert done.returncode == 1 and cause in done.stderr and "newest-first" in done.stderr
+    comove(*read, "--row-order", "newest-first")
+
+
 def many_rows(count):
     """Enough for several blocks, as (number, price)."""
     chance = random.Random(3)

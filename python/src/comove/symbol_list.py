@@ -49,7 +49,8 @@ CODE = re.compile("[0-9]{4,6}")
 """As in Tokyo, Hong Kong and Shanghai."""
 OPEN_CELL = re.compile(f'(^|[{SEPARATORS}])"[^"]*$')
 FIGURE = re.compile("[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?")
-NO_VALUE = re.compile("(?ai)n/?a|nan|none|null|-?inf")
+NO_VALUE = re.compile("(?ai)n/?a|nan|none|null|-?inf|"
+                      "(about|approx[.]?|ca[.]|circa) [$]?[0-9][0-9.,]*%?")
 NO_SYMBOL = re.compile("-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otals?:?( .*)?|Cash( .*)?|"
                        "([A-Za-z]+ ){1,2}([Tt]otals?|TOTALS?):?|(Weighted )?Average")
 """What a table has in place of a symbol."""
@@ -72,7 +73,7 @@ def symbols_of(given: Symbols) -> list[str]:
 
 def _parse(text: str) -> list[str]:
     text = text.translate(TIDY).strip(" \n")
-    if text.startswith("[") and text.endswith("]"):
+    if text.startswith("[") and text.endswith("]") or re.fullmatch("[({][^)}]*[)}]", text):
         text = text[1:-1]
     label, colon, rest = text.partition(":")
     if colon and _rank(label) > NONE:
@@ -178,8 +179,20 @@ def _from_table(head: str, is_first: bool, lines: list[str]) -> list[str]:
     for row in rows:
         if any(re.fullmatch(PLAIN_HEADING, cell, re.ASCII) for cell in row):
             raise Error(f"another table starts at {_shown(','.join(row))}; leave only one")
+    _refuse_moved_symbols(rows, len(headings), headings.index(best.heading))
     _refuse_sentences(best.symbols)
     return _with_lone_names(rows, best) if best.heading == headings[0] else best.symbols
+
+
+def _refuse_moved_symbols(rows: list[list[str]], width: int, at: int) -> None:
+    """A stray separator ahead of the symbol moves it to the right."""
+    for row in rows:
+        if at == 0 or len(row) <= width or not _is_listable(row[at + len(row) - width]):
+            continue
+        cell = row[at]
+        if cell and not CODE.fullmatch(cell) and (cell.endswith(".") or not _is_in_capitals(cell)):
+            raise Error(f"{_shown(','.join(row))} has more cells than headings; put double quotes "
+                        "around text with a comma")
 
 
 def _with_lone_names(rows: list[list[str]], first: _Column) -> list[str]:
@@ -270,7 +283,8 @@ def _is_listable(cell: str) -> bool:
 
 def _are_traits(cells: tuple[str, ...]) -> bool:
     """Countries, sectors or ISINs. Some are symbols too, so those do not show it by themselves."""
-    rest = [cell for cell in cells if not TRAIT_OR_SYMBOL.fullmatch(cell)]
+    plain = [cell.removesuffix(".").upper() for cell in cells]
+    rest = [cell for cell in plain if not TRAIT_OR_SYMBOL.fullmatch(cell)]
     return bool(rest) and all(map(TRAIT.fullmatch, rest))
 
 
@@ -345,6 +359,7 @@ def _no_heading(line: str) -> Error:
 
 
 def _cells(line: str, separators: str = SEPARATORS) -> list[str]:
-    cell = f"""(?=.) *(?:=?"((?:[^"]|"")*)"|'([^']*)'|([^{separators}]*)) *[{separators}]?"""
+    plain = f"(?:, Inc[.]|, Ltd[.]|[^{separators}])*"  # The comma of a company's name ends none.
+    cell = f"""(?=.) *(?:=?"((?:[^"]|"")*)"|'([^']*)'|({plain})) *[{separators}]?"""
     return [(double.replace('""', '"') + single + bare).strip(" ")
             for double, single, bare in re.findall(cell, line)]

@@ -197,10 +197,10 @@ class BatchParser {
   /// A symbol's clock that turns back leaves two stretches under one time, or in the wrong order.
   void check_step(UnixNanos before, UnixNanos time) {
     if (!is_unsorted_ && ends_summer(layout_, options_, before, time)) refuse(kSummerEnds);
-    if (before - time <= 1h || layout_.newest_first || options_.row_order != RowOrder::kDetect)
-      return;
-    is_unsorted_ = !options_.is_followed;
-    if (const auto question = ask_if_clock_wraps(times_.seen(), before - time)) refuse(*question);
+    const Duration back = layout_.newest_first ? time - before : before - time;
+    if (back <= 1h || options_.row_order != RowOrder::kDetect) return;
+    is_unsorted_ = !options_.is_followed && !layout_.newest_first;
+    if (const auto question = ask_if_clock_wraps(layout_, times_.seen(), back)) refuse(*question);
   }
 
   /// The row has two readings. That is not for --skip-bad-rows to pass over.
@@ -438,7 +438,8 @@ bool ends_summer(const Layout& layout, const ReadOptions& options, UnixNanos bef
          come_twice(time, before, zone.value_or(absl::TimeZone{}));
 }
 
-std::optional<std::string> ask_if_clock_wraps(const TimeEvidence& seen, Duration back) {
+std::optional<std::string> ask_if_clock_wraps(const Layout& layout, const TimeEvidence& seen,
+                                              Duration back) {
   const std::string_view how =
       seen.took_day && back > 18h && back < 24h
           ? "as at midnight, and the date stays; give each row its own calendar date"
@@ -447,8 +448,8 @@ std::optional<std::string> ask_if_clock_wraps(const TimeEvidence& seen, Duration
           : "";
   if (how.empty()) return std::nullopt;
   return fmt::format(
-      "the clock turns back {}, or --row-order oldest-first if the rows are only out of order",
-      how);
+      "the clock turns back {}, or --row-order {}-first if the rows are only out of order", how,
+      layout.newest_first ? "newest" : "oldest");
 }
 
 Batch parse_batch(const Layout& layout, std::string_view text, const ReadOptions& options,

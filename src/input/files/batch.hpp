@@ -97,7 +97,8 @@ bool ends_summer(const Layout& layout, const ReadOptions& options, UnixNanos bef
                  UnixNanos time);
 
 /// The question to ask, if a symbol's time steps back as a clock does that starts again.
-std::optional<std::string> ask_if_clock_wraps(const TimeEvidence& seen, Duration back);
+std::optional<std::string> ask_if_clock_wraps(const Layout& layout, const TimeEvidence& seen,
+                                              Duration back);
 
 inline constexpr std::string_view kSummerEnds =
     "the clock turns back an hour, as when summer time ends; give --zone a name such as "

@@ -214,7 +214,7 @@ void Census::check_clocks(const Layout& layout, const Batch& batch, std::span<co
     UnixNanos& clock = file_.clocks.try_emplace(ids[i], *listing.opening).first->second;
     const UnixNanos before = std::exchange(clock, *listing.closing);
     if (options_.is_followed && options_.row_order == RowOrder::kDetect) {
-      if (const auto question = ask_if_clock_wraps(seen, before - *listing.opening)) {
+      if (const auto question = ask_if_clock_wraps(layout, seen, before - *listing.opening)) {
         throw Error("{}: {}", place(layout, batch.opening_line), *question);
       }
     }

@@ -42,7 +42,8 @@ const LABELLED = /^(?!.*[(][^)]*:).*[a-z].*: *[A-Z][^a-z]*$/;
 /** As in Tokyo, Hong Kong and Shanghai. */
 const CODE = /^[0-9]{4,6}$/;
 const FIGURE = /^[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?$/;
-const NO_VALUE = /^(n\/?a|nan|none|null|-?inf)$/i;
+const NO_VALUE =
+  /^(n\/?a|nan|none|null|-?inf|(about|approx[.]?|ca[.]|circa) [$]?[0-9][0-9.,]*%?)$/i;
 /** What a table has in place of a symbol. */
 const NO_SYMBOL = new RegExp(
   "^(-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otals?:?( .*)?|Cash( .*)?|" +
@@ -64,7 +65,7 @@ export function parseList(text) {
     .replace(/[‘’]/g, "'")
     .replaceAll("\u00a0", " ")
     .replaceAll("\r", "\n")
-    .replace(/^[ \n]*\[([^]*)\][ \n]*$/, "$1")
+    .replace(/^[ \n]*(?:\[([^]*)\]|[({]([^)}]*)[)}])[ \n]*$/, "$1$2")
     .replace(/^[ \n]*([^:]*):/, (all, label) => (rankOf(label) > NONE ? "" : all));
   const lines = plain
     .split("\n")
@@ -204,6 +205,7 @@ function fromTable(head, isFirst, lines) {
   }
   const other = holdings.find((row) => row.some((cell) => PLAIN_HEADING.test(cell)));
   if (other) throw new ListError(`another table starts at ${shown(other.join())}; leave only one`);
+  refuseMovedSymbols(holdings, headings.length, headings.indexOf(best.heading));
   const prose = best.symbols.find(isSentence);
   if (prose) throw noSymbol(prose);
   // A row that was taken for a note is a symbol's, if half of the others are such names.
@@ -220,6 +222,21 @@ function fromTable(head, isFirst, lines) {
     symbols.push(cell);
   }
   return symbols;
+}
+
+/**
+ * A stray separator ahead of the symbol moves it to the right.
+ * @type {(rows: string[][], width: number, at: number) => void}
+ */
+function refuseMovedSymbols(rows, width, at) {
+  for (const row of rows) {
+    if (at === 0 || row.length <= width || !isListable(row[at + row.length - width])) continue;
+    const cell = row[at];
+    if (!cell || CODE.test(cell) || (isInCapitals(cell) && !cell.endsWith("."))) continue;
+    throw new ListError(
+      `${shown(row.join())} has more cells than headings; put double quotes around text with a comma`,
+    );
+  }
 }
 
 /**
@@ -317,7 +334,8 @@ function mayBeTicker(cell = "") {
  * @type {(cells: string[]) => boolean}
  */
 function areTraits(cells) {
-  const rest = cells.filter((cell) => !TRAIT_OR_SYMBOL.test(cell));
+  const plain = cells.map((cell) => cell.replace(/[.]$/, "").toUpperCase());
+  const rest = plain.filter((cell) => !TRAIT_OR_SYMBOL.test(cell));
   return rest.length > 0 && rest.every((cell) => TRAIT.test(cell));
 }
 
@@ -356,7 +374,8 @@ const noHeading = (line) =>
 
 /** @param {string} line */
 function cellsOf(line, separators = SEPARATORS) {
-  const cell = `(?=.) *(?:=?"((?:[^"]|"")*)"|'([^']*)'|([^${separators}]*)) *[${separators}]?`;
+  const plain = `(?:, Inc[.]|, Ltd[.]|[^${separators}])*`; // The comma of a company's name ends none.
+  const cell = `(?=.) *(?:=?"((?:[^"]|"")*)"|'([^']*)'|(${plain})) *[${separators}]?`;
   return [...line.matchAll(new RegExp(cell, "g"))].map(([, double, single, bare]) =>
     (double?.replaceAll('""', '"') ?? single ?? bare).trim(),
   );
