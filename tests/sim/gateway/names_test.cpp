@@ -135,12 +135,12 @@ class LostEntries : public testing::Test {
     }
   }
 
-  void lose(int seconds) {
+  void lose(int seconds, bool from_the_start = false) {
     const auto open_segment = [this](const std::string& gateway) {
       sim::Disk& disk = rig.world.machine(gateway).sim_disk();
       return disk.open(log::list_segments(disk).back().text());
     };
-    const std::uint64_t kept = open_segment("g1")->size();
+    const std::uint64_t kept = from_the_start ? 0 : open_segment("g1")->size();
     quote_for(seconds);
     rig.world.run_for(3s);
     rig.world.machine(std::exchange(host, fmt::format("a{}", turn))).kill();
@@ -189,12 +189,25 @@ TEST_F(LostEntries, DoNotMisnameASlotThatChangedHandsAmongThem) {
   EXPECT_TRUE(std::ranges::equal(gap[1].new_symbols(), named.new_symbols()));
 }
 
-TEST_F(LostEntries, AreRefusedIfTheSealsThatWouldNameLaterQuotesAreLostToo) {
+TEST_F(LostEntries, QuotesThatOnlyLostSealsCouldNameAreLeftOutAndTheRestGiven) {
   lose(15);
   quote_for(10);
   lose(15);
   quote_for(10);
-  EXPECT_FALSE(name_quotes(rig).has_value());
+  const Named named = name_quotes(rig).value();
+  EXPECT_TRUE(named.starts.back().is_after_damage);
+  EXPECT_TRUE(std::ranges::includes(symbol_of_bid, named.symbol_of_bid));
+  EXPECT_GE(named.symbol_of_bid.size(), 28U * 24);
+}
+
+TEST_F(LostEntries, AtTheVeryStartDoNotHideTheRest) {
+  lose(0, true);
+  quote_for(10);
+  const Named named = name_quotes(rig).value();
+  EXPECT_TRUE(named.starts.back().is_after_loss);
+  EXPECT_FALSE(named.starts.back().is_after_damage);
+  EXPECT_TRUE(std::ranges::includes(symbol_of_bid, named.symbol_of_bid));
+  EXPECT_GE(named.symbol_of_bid.size(), 10U * 24);
 }
 
 TEST(Slots, InstrumentsBeyondWhatTheCorrelatorsHoldAreStoredAndLeftOut) {

@@ -52,7 +52,7 @@ class Search : public std::enable_shared_from_this<Search> {
       const Version version = to_version(record.seal().version());
       if (to_version(record.seal().previous()) != reached_ &&
           version != ledger_.book().trail_from()) {
-        return finish({.resumes_at = version});
+        return finish({.damage_ends = stored.index, .resumes_at = version});
       }
       reached_ = version;
       reader_.take(of_slots() ? record.trail().slots() : record.trail().table());

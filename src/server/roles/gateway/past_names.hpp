@@ -20,7 +20,7 @@ struct PastNames {
   std::vector<std::string> names;
   /// If not empty, why this replica cannot tell now.
   std::string error;
-  /// As in log::ReadResult.
+  /// As in log::ReadResult, or the index of the seal of `resumes_at`.
   log::Index damage_ends = 0;
   /// If not 0, the log has lost seals that would tell the names, and goes on with this version.
   Version resumes_at;

@@ -238,7 +238,9 @@ void note_failure(wire::Page& page, const std::string& error, log::Index damage_
 /// Adds the table of symbols, as it stood at position `start`, where the page begins.
 Handle name_symbols(wire::Page& first, log::Index start, log::ReplicatedLog& log,
                     const Ledger& ledger, const Reply& reply) {
-  if (!first.error().empty()) return reply_now(first, reply);
+  // After a loss the reader asks for the names again.
+  const bool needs_none = first.records().empty() && first.ends_in_loss();
+  if (!first.error().empty() || needs_none) return reply_now(first, reply);
   const Version sealed = to_version(first.sealed_before());
   const auto done = [page = std::move(first), reply](PastNames& found) mutable {
     if (found.resumes_at != Version{}) {
