@@ -169,6 +169,7 @@ options that lost.
 | [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |
 | [changed-tests-0.7.0](changed-tests-0.7.0.md) | A review of the tests that release 0.7.0 changed, and of those that 0.6.0 had loosened |
 | [suspects-0.7.0](suspects-0.7.0.md) | A verdict on each suspect of 0.6.0, and on its unexplained failures |
+| [variants-0.7.0](variants-0.7.0.md) | What 0.7.0 and 0.6.0 make of resaved files and lists |
 | [state-0.7.0](state-0.7.0.md) | What is fixed and open, the leads, the formats and the cost |
 | [last-known-issues](last-known-issues.md) | The last fixes of losses and wrong answers, and what no rule closes |
 
@@ -791,6 +792,8 @@ Those that are still open are in the README's known issues.
 | [sound-files-refused-as-joined](bugs/sound-files-refused-as-joined.md) | Sound files were refused as joined, and some joined ones were still misread |
 | [twin-stopped-at-a-repeated-hour](bugs/twin-stopped-at-a-repeated-hour.md) | A twin could not return over a repeated hour that it had stored |
 | [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock is outside the certificate's life never joins, and `status` calls an expired one down |
+| [clock-wraps-with-the-newest-first](bugs/clock-wraps-with-the-newest-first.md) | A clock that turns back went unseen if the newest row came first |
+| [stray-comma-in-a-list](bugs/stray-comma-in-a-list.md) | A stray comma or round brackets cost a list its symbols |
 | [footer-and-prefix-in-a-list](bugs/footer-and-prefix-in-a-list.md) | A list took a footer for a symbol, and refused names that 0.6.0 read |
 | [joins-with-figures-for-symbols](bugs/joins-with-figures-for-symbols.md) | Later headers with a symbol such as `700` went unseen, and a holiday's row was refused |
 | [adjusted-sequel-made-a-move](bugs/adjusted-sequel-made-a-move.md) | Adjusted closes made a false move after a log's traded ones |

@@ -69,7 +69,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | An expiry in a path is taken for the day | Impossible | `ES_2024-12-20/q.csv` is named as a day's file is. The report says where the date came from. Same test. |
 | Bars stamped a step apart go unseen | Fixed for shorter bars; open for daily ones | `test_bars_that_are_stamped_a_bar_apart_fail_the_run`, also with `--in-order`. Daily closes that are dated a day late look like those of a market that closes earlier and follows: `tests/bugs/test_excerpts.py` |
 | `--follow` guesses from the first row, and checks only 2 MiB | Fixed for bars and clocks | [follower-misplaces-rows](bugs/follower-misplaces-rows.md). After 2.5 MB, another header, a clock that turned back and a decimal comma each stopped it. Swapped sides moved no price, and were counted. |
-| One in nine odd files is misread | Not seen | Of 321 resaved quote files, 210 were read as their sample and 44 refused. The other 67 had a symbol, cell or column changed. Mixed series and clocks were not tried. |
+| One in nine odd files is misread | Two of 41 were; fixed | Of 321 resaved quote files, 210 were read as their sample and 44 refused. The other 67 had a symbol, cell or column changed. Of 22 model-written inputs with mixed series, 18 were refused. Four give two series one symbol, with no column to tell them apart, and are read as they state: the manual says so. Of 19 with odd clocks, 6 were right, 10 refused, and [two misread](bugs/clock-wraps-with-the-newest-first.md). The last, without `--zone`, turns back half an hour where no market is, and was sorted as UTC, as its report said. |
 | TAQ conditions are ignored; Databento's closing quote | Not a bug | A quote of condition `N` was used, as the manual says. No promise filters quotes. A Databento row that closes a second counted for the next version, as the manual says. |
 | An unheaded table's values are read as symbols | Fixed | [values-read-as-symbols](bugs/values-read-as-symbols.md) |
 | More files need a flag (N14); lz4 with an empty frame; a digit under `type` | Not a bug, by reading | Each is a refusal with its remedy, and stores nothing. |
@@ -81,14 +81,15 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | Adjusted closes after a log's traded ones | Fixed; impossible where a large move hides it and no price is of both | [The entry](bugs/adjusted-sequel-made-a-move.md) |
 | Unseen joins | Fixed; impossible under `--header`, and for codes of the prices' size | [The entry](bugs/joins-with-figures-for-symbols.md) |
 | Names and units under a wide table's header; a list's footer | Fixed | [The table](bugs/names-under-a-header-become-symbols.md), [the list](bugs/footer-and-prefix-in-a-list.md) |
+| Files that 0.6.0 read rightly are refused | Fixed, but for texts with two readings | [The comparison](variants-0.7.0.md) |
 | `feed` takes the results of another log | Fixed for a lone gateway | [The entry](bugs/feed-took-a-lone-gateways-results.md) |
 | An unannounced or late split is a move for good (N5, N15) | Impossible; its silence is fixed | A sealed result never changes, and a split that nobody states is the same prices as a fall. A stated one now fails its run: [late-split-row](bugs/late-split-row-called-rescaled.md). |
-| A restore drops later splits; exports by 0.5.0 omit them | Not a bug; 0.5.0 not tried | A split after the backup was lost with its rows, as the manual says. Feeding the file again brought it back, and the window equalled the file's. |
+| A restore drops later splits; exports by 0.5.0 omit them | Not a bug | A split after the backup was lost with its rows, as the manual says. Feeding the file again brought it back, and the window equalled the file's. A build of 0.5.0 exported this release's log without its 3:2, with exit 0, and 0.6.0 with it. That program knows no splits, and the changelog of 0.6.0 warns of it. |
 | Rows that a line's log of 0.5.0 has lost are not sent again | Not a bug, by reading | They are not called stored: `test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from`. |
 | A followed pipe drops rows under the floor (N10) | Not a bug | It left out 10 of 15, said so and exited 1. None was acknowledged. |
 | `--live-from` plays a finished file anew | Not a bug | That is what it is asked to do, at new times. `test_a_paced_file_that_reached_its_end_plays_again` |
 | An edit in the middle of a followed file goes unnoticed | Not a bug | The follower exited 0, having stored the rows as they were written. The next run refused the file. |
-| Copies are compared by 32 bits, and refused past the bounds (N11) | Not tried | By reading, each bound ends in a refusal. |
+| Copies are compared by 32 bits, and refused past the bounds (N11) | Not a bug | After 4.4 million quotes on a real cluster, equal and differing copies of the first 50 were refused with the cause. Of the last, equal ones were acknowledged and differing ones were fatal. Each number was stored once. One differing copy in 2^32 is acknowledged, as the protocol says: no collision was made. |
 | A twin's loss is unnamed; a resumed twin pipe is named missing | Impossible | A pipe that resumed with its next row and one that had lost a row were both named: the numbers look alike. One that repeated its last row was not. A lone twin's lost row looks like its source's own gap, and was in `late_quotes` from the fill on. To name every gap would name such a line always |
 | Without the view token, `feed` checks no results or jumps | Fixed for stated splits | [stated-split-without-the-view-token](bugs/stated-split-without-the-view-token.md). An unstated jump at a file's start still gets only a warning that nothing was checked. |
 | Twins that return after their line lost its place get their own floor | Fixed, by reading | [208](bugs/208-retired-twins-heed-own-floor.md) |
@@ -97,7 +98,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | `--from-start` of one batch repeats the cursor | Fixed | `test_a_file_that_was_sent_from_its_start_again_goes_on_within_its_last_time` |
 | A large file changes between its two passes | Fixed | [The entry](bugs/large-file-overwritten-in-its-second-pass.md) |
 | `feed - < file` skips the check for a writer | Fixed | `test_a_file_on_standard_input_is_checked_for_a_writer` |
-| A live line waits behind a fed file; a fast file outruns screens; the bound on line names | The first is not a bug; the rest were not tried | In one run, a live line waited about 15 s behind 3,000 versions. No old result passed as timely, and its 12 skipped versions were reported as never computed. |
+| A live line waits behind a fed file; a fast file outruns screens; the bound on line names | Not a bug | In one run, a live line waited about 15 s behind 3,000 versions. No old result passed as timely, and its 12 skipped versions were reported as never computed. A slow subscriber to a file of 3,000 versions got 1,580 results, all late, and skips for the rest, each version once. History had all 3,000. Of 4,300 names with cursors of 4 KiB, 27 were refused with the cause. The other quotes were stored, and each cursor that was read back was whole. |
 | **List views** | | |
 | `ResultChain::fetch` skips results after a failed query | Fixed | A simulated `LogFollower` missed 99. `RecentResults.AreMadeUpForThoughASecondOutageFailsTheQuery`. A publisher still skips, as `not kept`, which api.md allows. |
 | A late copy of a creation brings back a dropped view | Fixed | `tests/e2e/test_given_up.py`. A bare HTTP caller must send `Seen-Revision`. |

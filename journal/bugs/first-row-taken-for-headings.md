@@ -10,7 +10,9 @@
 
 **Test.** `Forms.ASymbolWithNoLatinLetterDoesNotMakeItsRowOneOfHeadings`.
 
-## The comparison, after the last change to the readers
+## The comparison at that time
+
+[The last one](../variants-0.7.0.md) came after fixes of both rows of the second table.
 
 The samples were 95 quote files, from the tests and with further columns of splits, and 37 lists from `tests/traces/lists`. They gave 7,052 files. Some were read under several flags, so each release made 9,805 runs.
 

@@ -17,7 +17,7 @@ At first that also refused `XOM,ENERGY,100` and `AAPL,US,100`, which 0.6.0 read.
 | Countries that are all symbols too: `SAP,DE,7203 / ENI,IT,6758` | The same text, as six symbols with Deere and Gartner |
 | Other words in capitals: `XOM,OIL,7203 / NEM,GOLD,6758` | The same text, as six symbols |
 | Quantities first: `6758,SONY / 7267,HONDA` | The same text, as Tokyo's codes and their names |
-| From `variants`, a word in the first row of a column of figures: `AAPL,about 1200.5 / MSFT,2401.0`, or a stray tab and `more` after `AAPL` | Unknown headings: `ID,value 2024 / MSFT,2401.0`, of which `ID` became a symbol |
+| From `variants`, a word other than `about` or the like in the first row of a column of figures, or a stray tab and `more` after `AAPL` | Unknown headings: `ID,value 2024 / MSFT,2401.0`, of which `ID` became a symbol |
 
 **Left.** `AAPL,7203` above `XOM,6758` is the same text as two positions with their values, and is read so. If no code has four digits, `5,HSBC` is taken for five shares of HSBC.
 
