@@ -13,6 +13,8 @@ So one without a seat tells nothing if its file had no gateway in common with th
 **A failed attempt.** Looking only at the roster on the disk mended a copy onto one gateway. With three or five, the empty ones learnt the roster from the copy, and told it in its place.
 The tester had reported a copy onto three as sound, which held only for a log that had never had a `replace`.
 
-**Cost.** A replaced gateway that is restarted with a file of which every gateway has since been replaced no longer sends callers on. The manual says to stop it anyway.
+That rule alone silenced the last founder to be replaced, once it was restarted with its old file, as a model tester found. So the folder now records its `home`: the address at which it last ran with its roster's gateways.
 
-**Test.** `tests/operations/test_copy_beside_the_original.py`, onto one, three and five gateways. All three fail without the fix.
+**Cost.** One more field in `vote` and `roster`. Such a founder is still silent if it was replaced under 0.6.0.
+
+**Test.** `tests/operations/test_copy_beside_the_original.py`, onto one, three and five gateways. All three fail without the fix. `test_the_last_replaced_gateway_sends_callers_on_after_its_restart` fails without `home`.

@@ -96,6 +96,18 @@ def test_replaced_gateways_that_start_empty_take_no_part(cluster):
     assert stored(cluster) == ["BEFORE"]
 
 
+def test_the_last_replaced_gateway_sends_callers_on_after_its_restart(cluster):
+    for rank, name in enumerate(GATEWAYS):
+        cluster.move(name, 6 + rank)
+    wait_for(lambda: cluster.states(cluster.first_file)[2] == "no seat")
+    cluster.stop_nodes(*GATEWAYS)
+    cluster.start_nodes("gateway-3", file=cluster.first_file)
+    quotes = cluster.folder / "late.csv"
+    quotes.write_text("ts,symbol,bid,ask\n1700000000,SENTON,10,10.01\n")
+    comove("feed", quotes, "--cluster", cluster.first_file, timeout=90)
+    assert stored(cluster) == ["SENTON"]
+
+
 def test_wiped_former_gateways_acknowledge_nothing_while_the_present_ones_are_away(cluster):
     for rank, name in enumerate(GATEWAYS):
         cluster.move(name, 6 + rank)

@@ -79,7 +79,7 @@ void lay_out_with_sites(Cluster& cluster, std::span<const Machine> machines, con
   const bool has_spare = main.size() >= kUsualGateways * (unplaced + 1);
   if (!has_spare && cluster.sites.size() > named) {
     throw Error(
-        "{} quotes a second need {} sites, and so {} machines beside the main log, where "
+        "{} quotes a second need {} sites, and so {} machines with the main log's, where "
         "the hosts file has {}",
         demand.rate, cluster.sites.size(), kUsualGateways * (unplaced + 1), main.size());
   }

@@ -64,7 +64,7 @@ Membership::Membership(const Config& config, MembersRecord record)
   wire::validate(stored);
   wire::Roster placed = stored;
   if (has_moved(stored, roster())) *placed.mutable_seats() = roster().seats();
-  started_elsewhere_ = !share_a_holder(placed, roster());
+  started_elsewhere_ = record_.home != own_address() && !share_a_holder(placed, roster());
   set_roster(std::move(placed), lineage_of(stored));
   if (roster().SerializeAsString() == stored.SerializeAsString()) roster_ = record_.roster;
 }
@@ -99,6 +99,13 @@ void Membership::set_roster(wire::Roster roster, const wire::Lineage& lineage) {
   roster.set_format(wire::kRosterFormat);
   *roster.mutable_lineage() = lineage;
   roster_ = share(std::move(roster));
+}
+
+void Membership::note_roster() {
+  record_ = {.roster = roster_,
+             .is_refilling = is_refilling(),
+             .awaits_leader = awaits_leader(),
+             .home = is_elsewhere() ? record_.home : own_address()};
 }
 
 std::vector<std::string> Membership::names(Voters ranks) const {

@@ -31,6 +31,8 @@ struct MembersRecord {
   bool predates_lineage = false;
   /// It was made a founder of a restored log, and has had no entry since.
   bool awaits_leader = false;
+  /// The address at which it last ran with the roster's gateways. Empty before release 0.7.0.
+  std::string home;
 
   bool operator==(const MembersRecord&) const = default;
 };
@@ -98,8 +100,8 @@ class Membership {
     return rank < seats() && address_of(seat(rank)) == replica.address;
   }
 
-  /// It has no seat, and the Config had no gateway in common with the first roster that it had, as
-  /// with a backup on other machines. Its callers do not mean the gateways of its roster.
+  /// It has no seat, its disk is new at this address, and the Config had no gateway in common with
+  /// its first roster, as with a backup on other machines. Its callers do not mean those gateways.
   bool is_elsewhere() const { return started_elsewhere_ && !is_seated(); }
 
   /// This process has lost a seat in which it took part. Its successor may make promises in its
@@ -168,9 +170,8 @@ class Membership {
   /// another roster, in which one of the Config's replicas has a seat.
   bool disproves_move(const wire::Roster& theirs) const;
   void set_roster(wire::Roster roster, const wire::Lineage& lineage);
-  void note_roster() {
-    record_ = {.roster = roster_, .is_refilling = is_refilling(), .awaits_leader = awaits_leader()};
-  }
+  void note_roster();
+  std::string own_address() const { return to_string(config_.replicas[config_.rank].address); }
   void adopt(const wire::Roster& roster);
 
   const Config& config_;

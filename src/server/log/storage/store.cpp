@@ -52,7 +52,8 @@ Vote load_vote(const Folder& folder) {
             {.is_refilling = stored.is_refilling(),
              .halt = stored.halt(),
              .predates_lineage = !stored.tells_lineage(),
-             .awaits_leader = stored.awaits_leader()}};
+             .awaits_leader = stored.awaits_leader(),
+             .home = stored.home()}};
   if (stored.has_roster() || stored.promised().has_lineage()) {
     vote.members.roster = std::make_shared<const wire::Roster>(
         stored.has_roster() ? stored.roster() : stored.promised());
@@ -68,6 +69,7 @@ void save_vote(const Folder& folder, const Vote& vote, bool with_copy) {
   stored.set_halt(members.halt);
   stored.set_tells_lineage(!members.predates_lineage);
   stored.set_awaits_leader(members.awaits_leader);
+  stored.set_home(members.home);
   if (with_copy) folder.save(kRosterFile, stored);
   stored.set_term(vote.term);
   stored.set_voted_for(vote.voted_for);
