@@ -69,7 +69,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | An expiry in a path is taken for the day | Impossible | `ES_2024-12-20/q.csv` is named as a day's file is. The report says where the date came from. Same test. |
 | Bars stamped a step apart go unseen | Fixed for shorter bars; open for daily ones | `test_bars_that_are_stamped_a_bar_apart_fail_the_run`, also with `--in-order`. Daily closes that are dated a day late look like those of a market that closes earlier and follows: `tests/bugs/test_excerpts.py` |
 | `--follow` guesses from the first row, and checks only 2 MiB | Fixed for bars and clocks | [follower-misplaces-rows](bugs/follower-misplaces-rows.md). After 2.5 MB, another header, a clock that turned back and a decimal comma each stopped it. Swapped sides moved no price, and were counted. |
-| One in nine odd files is misread | Two of 41 were; fixed | Of 321 resaved quote files, 210 were read as their sample and 44 refused. The other 67 had a symbol, cell or column changed. Of 22 model-written inputs with mixed series, 18 were refused. Four give two series one symbol, with no column to tell them apart, and are read as they state: the manual says so. Of 19 with odd clocks, 6 were right, 10 refused, and [two misread](bugs/clock-wraps-with-the-newest-first.md). The last, without `--zone`, turns back half an hour where no market is, and was sorted as UTC, as its report said. |
+| One in nine odd files is misread | Two of 41 were; fixed | Of 321 resaved quote files, 210 were read as their sample and 44 refused. The other 67 had a symbol, cell or column changed. Of 22 model-written inputs with mixed series, 18 were refused. Four give two series one symbol, with no column to tell them apart, and are read as they state: the manual says so. Of 19 with odd clocks, 7 were right, 9 refused, and [two misread](bugs/clock-wraps-with-the-newest-first.md). The last, without `--zone`, turns back half an hour where no market is, and was sorted as UTC, as its report said. |
 | TAQ conditions are ignored; Databento's closing quote | Not a bug | A quote of condition `N` was used, as the manual says. No promise filters quotes. A Databento row that closes a second counted for the next version, as the manual says. |
 | An unheaded table's values are read as symbols | Fixed | [values-read-as-symbols](bugs/values-read-as-symbols.md) |
 | More files need a flag (N14); lz4 with an empty frame; a digit under `type` | Not a bug, by reading | Each is a refusal with its remedy, and stores nothing. |
