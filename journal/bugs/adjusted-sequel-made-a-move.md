@@ -8,6 +8,8 @@
 | 2:1 on the first new bar and 3:2 later were logged as 2:1. 0.6.0 logged 3:1. | The price of both was not asked if that bar stated a ratio. | It is asked first. |
 | A dividend of a tenth hid a 3:2. With 10:1 it stopped the run, which 0.6.0 read. | A remainder of over a tenth was taken for a further split. | The limit is 1.2, under which no ratio counts as a split. |
 
+**A first attempt** multiplied by the first new bar's ratio again if the price truly moved that way. A model tester got 9:4 for 3:2.
+
 **Not chosen.** Announcing the split from the move alone, which [gave a false one](adjusted-closes-gave-a-false-split.md).
 
 **Cost.** Pieces of one adjusted file are refused if a true move between them is that near to a ratio in the later piece. `--jumps keep` sends them.

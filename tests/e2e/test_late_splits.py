@@ -245,6 +245,20 @@ def test_the_overlap_gives_the_whole_ratio(
     assert f",{logged}\n" in cluster.run("export", "quotes").stdout
 
 
+@pytest.mark.parametrize("later, logged", [(1, "3:2"), (2, "3:1")])
+def test_the_first_new_bars_ratio_counts_once_though_the_price_falls_by_as_much(
+    cluster: LocalCluster, tmp_path: Path, later: int, logged: str
+) -> None:
+    """With a later split, the file is adjusted for that one alone."""
+    old = 300 / (2 if later == 2 else 1.5)
+    for name, rows in (("a.csv", ["300,1"] * 2),
+                       ("b.csv", [f"{old},1"] * 2 + [f"{old * 0.7},1.5", f"{old * 0.7},{later}"])):
+        (tmp_path / name).write_text("date,symbol,close,split_ratio\n" + "".join(
+            f"{date(day)},A,{row}\n" for day, row in enumerate(rows)))
+        cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE)
+    assert f",{logged}\n" in cluster.run("export", "quotes").stdout
+
+
 @pytest.mark.parametrize("heading", ["adj_close", "close"])
 @pytest.mark.parametrize("last", [7, 9])
 def test_adjusted_closes_that_start_after_the_logs_traded_ones_ask_for_the_split(

@@ -95,6 +95,20 @@ bool is_symbol_row(const Row& row) {
          std::set(row.begin(), row.end()).size() == row.size();
 }
 
+/// Whether a row with no time may hold the symbols, and the one above it their names or the like.
+bool may_hold_symbols(const Row& row) {
+  static const std::set<std::string_view> traits{"USD", "EUR", "GBP",  "GBX",    "JPY", "CHF",
+                                                 "CAD", "AUD", "HKD",  "INR",    "CNY", "SEK",
+                                                 "NOK", "DKK", "NYSE", "NASDAQ", "LSE", "XETRA"};
+  const auto is_ticker = [](std::string_view cell) {
+    return cell.ends_with(" Equity") || cell.ends_with(" Index") ||
+           (cell.find(' ') == cell.npos && std::ranges::none_of(cell, absl::ascii_islower) &&
+            !traits.contains(cell));
+  };
+  return std::set(row.begin(), row.end()).size() == row.size() &&
+         std::count_if(row.begin() + 1, row.end(), is_ticker) * 2 >= std::ssize(row) - 1;
+}
+
 /// The names, currencies or the like of those columns.
 bool describes(const Row& row, const Row& headings) {
   return row.size() == headings.size() && row.front().empty() &&
@@ -108,7 +122,8 @@ Header make_header(std::string_view start, char separator, CsvRows rows, Row hea
   if (CsvRows ahead = rows;
       line != 0 && ahead.next() && std::ranges::none_of(ahead.cells(), has_digit)) {
     rows.next();
-    if (describes(ahead.row(), headings) && is_symbol_row(headings)) {
+    if (describes(ahead.row(), headings) && is_symbol_row(headings) &&
+        !may_hold_symbols(ahead.row())) {
       while (ahead.next() && describes(ahead.row(), headings)) rows.next();
     }
   }

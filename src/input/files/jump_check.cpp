@@ -42,16 +42,16 @@ double stated_ratio(const std::map<UnixNanos, double>& stated, UnixNanos after, 
   });
 }
 
-/// The ratio by which the input has adjusted the log's last price, if it states that for a later
-/// time, and else 0. A move alone does not show it, since the log may be adjusted too.
+/// The ratio by which the input has adjusted the log's last price, if it states that for a time
+/// after `after`, and else 0. A move alone does not show it, since the log may be adjusted too.
 double reissued_ratio(const std::string& symbol, EarlierPrice stored, EarlierPrice own,
-                      Census& census) {
+                      UnixNanos after, Census& census) {
   if (own.price == 0 || own.time != stored.time) return 0;
   const double factor = stored.price / own.price;
   for (const auto* all : {&std::as_const(census.stated_splits()), &census.adjustments()}) {
     const auto found = all->find(symbol);
     if (found == all->end()) continue;
-    const double ratio = stated_ratio(found->second, stored.time, UnixNanos::max(), 1 / factor);
+    const double ratio = stated_ratio(found->second, after, UnixNanos::max(), 1 / factor);
     if (ratio == 0 || !differ(ratio, 1)) continue;
     // Some vendors write old shares for new, and many adjust for dividends too.
     for (const double each : {ratio, 1 / ratio}) {
@@ -320,10 +320,15 @@ double JumpCheck::take_stated(const Series& series, const Change& change, Census
 
 double JumpCheck::sequel_ratio(const Series& series, const Change& change, double stated,
                                Census& census) {
-  const double all =
-      reissued_ratio(census.name_of(change.row.symbol), change.from, series.passed, census);
+  const auto reissued_after = [&](UnixNanos time) {
+    return reissued_ratio(census.name_of(change.row.symbol), change.from, series.passed, time,
+                          census);
+  };
+  const double all = reissued_after(change.from.time);
   if (all == 0) return stated;
-  const bool is_traded = stated != 0 && follows_split(change.price / series.passed.price, stated);
+  // The input may be adjusted for the later splits alone, and show this bar's as it traded.
+  const bool is_traded = stated != 0 && reissued_after(change.row.time) == all &&
+                         follows_split(change.price / series.passed.price, stated);
   return is_traded ? all * stated : all;
 }
 

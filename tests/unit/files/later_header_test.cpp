@@ -161,13 +161,27 @@ TEST_F(LaterHeader, CodesAreFarFromWholePrices) {
               HasSubstr("has other headings"));
 }
 
+TEST_F(LaterHeader, SomeSymbolsMayLookLikeFiguresInAJoinOfEqualWidth) {
+  for (const char* later : {",7203,6758,9984", ",DDD,EEE,700", ",2Y,5Y,1.5Y"}) {
+    EXPECT_THAT(error_in(fmt::format(",AAA,BBB,CCC\n2025-03-10 10:00:01,2500,3100,900\n{}\n"
+                                     "2025-03-10 10:00:02,2502,3102,901\n",
+                                     later)),
+                HasSubstr("has other headings"))
+        << later;
+  }
+}
+
 TEST_F(LaterHeader, SeveralRowsUnderTheSymbolsDoNotTakeTheirPlace) {
   const std::string rows = kFirstRow + kLaterRow;
   const auto expected = read_text("Date,AAA,BBB\n" + rows);
-  for (const char* top : {"Date,AAA,BBB\n,Apple Inc,Boeing Co\n,USD,EUR\n",
-                          "Date,AAA,BBB\n,USD,EUR\n,Apple,Boeing\n,Nasdaq,NYSE\n",
-                          "Date,Apple Inc,Boeing Co\n,AAA,BBB\n,USD,EUR\n",
-                          "Date,PX_LAST,PX_LAST\n,AAA,BBB\n,USD,EUR\n"}) {
+  for (const char* top :
+       {"Date,AAA,BBB\n,Apple Inc,Boeing Co\n,USD,EUR\n",
+        "Date,AAA,BBB\n,USD,EUR\n,Apple,Boeing\n,Nasdaq,NYSE\n",
+        "Date,Apple Inc,Boeing Co\n,AAA,BBB\n,USD,EUR\n",
+        "Date,APPLE INC,BOEING CO\n,AAA,BBB\n,USD,USD\n",
+        "Date,US0378331005,US0970231058\n,AAA,BBB\n,USD,USD\n",
+        "Date,NASDAQ,NYSE\n,AAA,BBB\n,USD,USD\n", "Date,AAA,BBB\n,APPLE INC,BOEING CO\n,USD,USD\n",
+        "Date,PX_LAST,PX_LAST\n,AAA,BBB\n,USD,EUR\n"}) {
     EXPECT_EQ(read_text(top + rows), expected) << top;
     EXPECT_EQ(count_trickled(top + rows), 4) << top;
   }
