@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "log/applier.hpp"
+#include "log/crosscheck.hpp"
 #include "log/history_repair.hpp"
 #include "log/raft/holdings.hpp"
 #include "log/raft/member.hpp"
@@ -39,6 +40,7 @@ class Log final : public ReplicatedLog {
         member_(env, config_, store_, reader_, peers_, [this] { return holdings(); }),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
+        crosscheck_(env, store_, reader_, peers_),
         rebuilder_(env, config_, store_, reader_, peers_),
         repairer_(env, config_, store_, reader_, peers_, std::bind_front(&Log::last_word, this)),
         history_repairer_(env, config_, store_, reader_, peers_,
@@ -360,6 +362,7 @@ class Log final : public ReplicatedLog {
     if (message.has_fetch()) {
       repairer_.receive(peer, message.fetch());
     } else if (message.has_fetched()) {
+      crosscheck_.receive(peer, message.fetched());
       repairer_.receive(*message.mutable_fetched());
     } else if (message.has_history_fetch()) {
       history_repairer_.receive(peer, message.history_fetch());
@@ -403,7 +406,7 @@ class Log final : public ReplicatedLog {
 
   void turn() {
     turn_.reset();
-    if (member_.is_abandoned()) {
+    if (member_.is_abandoned() || crosscheck_.is_abandoned()) {
       mark_abandoned(env_.disk());
       throw StartAgain(
           "log: this folder holds a history that was abandoned when the log was restored; its "
@@ -540,6 +543,7 @@ class Log final : public ReplicatedLog {
   Member member_;
   Applier applier_;
   Scrubber scrubber_;
+  Crosscheck crosscheck_;
   Rebuilder rebuilder_;
   Repairer repairer_;
   HistoryRepairer history_repairer_;

@@ -181,33 +181,67 @@ TEST_F(BackupOfAFounder, TwoNewcomersOnItDoNotTakeTheirFileForAMoveOfTheLog) {
   EXPECT_TRUE(cluster->commits(20, 5s));
 }
 
-using PartedUnder040 = Keeping;
+class PartedUnder040 : public Keeping {
+ protected:
+  void TearDown() override {}  // The cluster's own checkers know only one history.
 
-TEST_F(PartedUnder040, TheShorterHistoryIsNotJoinedToTheLonger) {
-  start(3);
-  rest();
-  const auto folder_of = [&](const char* history, Index last) {
+  LogCluster::Backup folder_of(const char* history, Index last, Position after = kOrigin) {
     sim::Disk disk(cluster->world().random());
     Entries entries;
-    for (Index index = 2; index <= last; ++index) {
+    for (Index index = after.index + 1; index <= last; ++index) {
       wire::LogEntry entry;
       entry.set_index(index);
       entry.set_term(2);
       entry.set_payload(fmt::format("<{}{}>", history, index));
       entries.push_back(share(std::move(entry)));
     }
-    write_sealed_segment(Folder(disk, "test"), {kOrigin, Position{2, last}}, entries, "x.new", {});
-    return LogCluster::Backup{.image = disk.durable_image(), .roster = cluster->roster()};
-  };
-  cluster->roll_back(folder_of("kept", 20));
-  run_for(2s);
-  cluster->put_back(folder_of("abandoned", 10), 0);
-  cluster->machine(0).reboot();
-  run_for(5s);
-  // Expected to fail, as the README's known issues say: both have the same terms and era.
-  const bool are_alike = exported(0) == exported(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_alike), "are_alike");
-  start(3);  // The cluster's own checkers have had cause to complain too.
+    write_sealed_segment(Folder(disk, "test"), {after, Position{2, last}}, entries, "x.new", {});
+    wire::StoredVote vote;
+    vote.set_term(2);
+    Folder(disk, "test").save("vote", vote);
+    return {.image = disk.durable_image(), .roster = cluster->roster()};
+  }
+
+  /// Runs a log of 20 entries, and starts replica 0 on a folder with the first ten of `history`.
+  void join(const char* history, bool have_peers_dropped_them = false) {
+    start(3);
+    rest();
+    cluster->roll_back(folder_of("kept", 20));
+    run_for(2s);
+    ASSERT_TRUE(cluster->leader().has_value());
+    for (std::size_t rank = 1; have_peers_dropped_them && rank < 3; ++rank) {
+      cluster->machine(rank).kill();
+      cluster->disk(rank).remove(cluster->sealed_segments(rank).at(0));
+      const auto [name, bytes] = *folder_of("kept", 20, {2, 10}).image.begin();
+      cluster->disk(rank).create(name)->write(0, bytes);
+    }
+    cluster->put_back(folder_of(history, 10), 0);
+    cluster->machine(0).reboot();
+    for (std::size_t rank = 1; have_peers_dropped_them && rank < 3; ++rank) restart(rank);
+    run_for(5s);
+    ASSERT_TRUE(is_ready(0));
+  }
+};
+
+TEST_F(PartedUnder040, TheShorterHistoryIsNotJoinedToTheLonger) {
+  join("abandoned");
+  EXPECT_EQ(exported(0), exported(1));
+  EXPECT_EQ(exported(0).at(10), "<kept10>");
+  EXPECT_THAT(files(1, "aside-"), testing::IsEmpty());
+}
+
+TEST_F(PartedUnder040, AnOlderFolderOfTheSameHistoryIsKept) {
+  join("kept");
+  EXPECT_EQ(exported(0), exported(1));
+  EXPECT_THAT(files(0, "aside-"), testing::IsEmpty());
+}
+
+TEST_F(PartedUnder040, NorIsTheShorterJoinedOnceThePeersHaveDroppedItsEntries) {
+  join("abandoned", true);
+  ASSERT_EQ(exported(0).at(11), "<kept11>");
+  // Expected to fail, as the README's known issues say: nothing is left to compare.
+  const bool is_apart = exported(0)[10] != "<abandoned10>";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_apart), "is_apart");
 }
 
 class SecondRestore : public Keeping {

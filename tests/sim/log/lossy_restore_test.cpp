@@ -1,4 +1,6 @@
 // A restore from damaged, older and empty folders keeps all that is sound, and says if any is lost.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "log/storage/blocks.hpp"
@@ -148,6 +150,23 @@ TEST_F(LossyRestore, AnOlderFolderGivesWhatTheNewestHasLost) {
   cluster->found();
   EXPECT_EQ(check(), "");
   EXPECT_EQ(owed.size(), had.size() - 1);
+}
+
+TEST_F(LossyRestore, NoLossIsReportedIfTheFoldersHaveEveryEntryBetweenThem) {
+  begin(1, 3);
+  back_up(0, 30);
+  folders[1] = folders[0];
+  spoil(0, 0.2);
+  spoil(1, 0.5);
+  owe(0);
+  owe(1);
+  ASSERT_EQ(owed.size(), had.size());
+  cluster->roll_back(folders);
+  cluster->found();
+  EXPECT_EQ(check(), "");
+  // Expected to fail, as the README's known issues say: that is decided before they are joined.
+  const bool has_lost = cluster->roster().lineage().restore().has_lost_entries();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_lost), "has_lost");
 }
 
 TEST_F(LossyRestore, AnOlderFolderDoesNotGoOnBesideADamagedOneBeforeTheCommandComes) {
@@ -415,6 +434,10 @@ TEST_F(LossyRestore, EntriesThatNothingShowsToBeCommittedAreSetAside) {
   EXPECT_EQ(check(), "");
   ASSERT_THAT(files(0, "aside-"), testing::SizeIs(1));
   EXPECT_THAT(content(0, files(0, "aside-")[0]), HasSubstr(newest));
+  // Expected to fail, as the README's known issues say: a later leader might have undone it.
+  const std::map<Index, std::string> kept = exported(0);
+  const bool is_kept = std::ranges::any_of(kept, [&](auto& it) { return it.second == newest; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 TEST_F(LossyRestore, ACopyWithOnlyItsCheckpointTakesAllThatIsSoundInADamagedCopy) {
