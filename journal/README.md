@@ -771,7 +771,7 @@ Those that are still open are in the README's known issues.
 | [finish-passed-a-late-middle](bugs/finish-passed-a-late-middle.md) | `finish()` returned though the middle of its history had come too late |
 | [first-row-taken-for-headings](bugs/first-row-taken-for-headings.md) | A long table's first row was taken for a second row of headings |
 | [follower-silent-through-an-hour](bugs/follower-silent-through-an-hour.md) | A follower that was silent through the first 01:00 hour had the second stored an hour early |
-| [histories-parted-under-0.4.0](bugs/histories-parted-under-0.4.0.md) | Histories that parted under 0.4.0 are joined (open) |
+| [histories-parted-under-0.4.0](bugs/histories-parted-under-0.4.0.md) | Histories that parted under 0.4.0 were joined (partly open) |
 | [interrupted-retire-holds-results](bugs/interrupted-retire-holds-results.md) | An interrupted `retire` held all results for 5 s |
 | [joined-files-mislabel-prices](bugs/joined-files-mislabel-prices.md) | Files that were joined end to end were read under the first one's headings |
 | [labels-lost-symbols](bugs/labels-lost-symbols.md) | A list lost symbols that had a label, or no weight |
@@ -799,6 +799,7 @@ Those that are still open are in the README's known issues.
 | [long-frame-held-a-second-line](bugs/long-frame-held-a-second-line.md) | A long frame that ended in the future made a second line late |
 | [feed-took-a-lone-gateways-results](bugs/feed-took-a-lone-gateways-results.md) | `feed` took the results of a lone gateway with another log |
 | [late-damage-on-most-gateways](bugs/late-damage-on-most-gateways.md) | With folders on most gateways, a restore dropped the entries beyond late damage without a word |
+| [restore-reports-a-loss-that-it-repairs](bugs/restore-reports-a-loss-that-it-repairs.md) | A restore reports a loss that it goes on to repair (open) |
 | [export-stops-at-lost-seals](bugs/export-stops-at-lost-seals.md) | After a restore that had lost seals, `export quotes` could stop for good |
 | [export-passes-over-the-shelf](bugs/export-passes-over-the-shelf.md) | After a long outage, `export` left out a gateway's own quotes and exited with 0 |
 | [seeded-newcomers-elect-a-second-leader](bugs/seeded-newcomers-elect-a-second-leader.md) | Two newcomers on an old backup elected a second leader |

@@ -11,7 +11,7 @@ These have a fix left to try, as do the other entries that [the index](README.md
 
 | Open bug | Test | Where to start |
 |---|---|---|
-| Histories that parted under 0.4.0 are joined | `PartedUnder040.*` | [The entry](bugs/histories-parted-under-0.4.0.md) |
+| A restore reports a loss that it repairs | `LossyRestore.NoLossIsReported...` | [The entry](bugs/restore-reports-a-loss-that-it-repairs.md) |
 | A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
 | Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |
 
@@ -24,7 +24,6 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 - The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
 - `replay --from` took 25 s of processor time where 0.6.0 took 6, in one run.
-- In 31 of 72 restores, most of them with random damage, `found` reported a loss though no quote was missing.
 - A twins' line with no hole was named for 65 s after its site's restore, with a window of 30.
 - History briefly gives `no graph` or `view not in force` for versions that then get results.
 - `status` says `ready` while a restored main log holds back new lines. A new site waits for a listed site with `*` that has never run.

@@ -8,11 +8,14 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | **The log and its operator** | | |
 | A single gateway's backup, or older copies of most disks, started without a restore (N6) | Impossible | A folder after an orderly stop, and a copy of it put back later, have the same bytes. The first must run, or no cluster returns from a power cut by itself. [The options](restores.md); `tests/bugs/test_unrestored_copy.py`. |
 | Plain `found` after a loss of disks restores what is left | Not a bug | Promises L5 and L6. The command says "restored from" or "founded", and names a loss: `test_restoring.py`, `test_lost_entries.py`. |
-| `replace --gone` of a gateway that is only cut off; two processes under one name (N7) | Impossible | A dead gateway and a cut-off one are equally silent. The first must be replaceable without a leader, or the log stays stopped. `tests/bugs/test_gone_gateway.py` lost a quote in 4 runs of 4. Two processes under one name were not tried. |
+| `replace --gone` of a gateway that is only cut off; two processes under one name (N7) | Impossible | A dead gateway and a cut-off one are equally silent. The first must be replaceable without a leader, or the log stays stopped. `tests/bugs/test_gone_gateway.py` lost a quote in 4 runs of 4. A second process under one name is refused on the same folder or address, and shows `no seat` at another, with a copy or an empty folder. On real processes no quote was lost. Two machines that both answer at one address were not run. |
 | A restore with lost entries voids cursors and twins' numbers; a single gateway stops at any loss (N9) | Not a bug | Nothing says what a damaged entry held, and each case ends in a refusal: `test_lost_entries.py`. |
 | Ways past those refusals | Fixed | [Running producers](bugs/producer-runs-on-through-a-loss.md), [damaged copies](bugs/damaged-copies-hide-their-loss.md), [mixed releases](bugs/newer-found-hides-a-loss.md) |
 | A folder that lost `vote` and `roster` is taken for the peers' log | Fixed | At its start, after a restart, and in a restore: [the entry](bugs/nameless-folder-overwrites-a-log.md). |
-| Histories that parted under 0.4.0 | Open | [Entry](bugs/histories-parted-under-0.4.0.md) |
+| Histories that parted under 0.4.0 | Partly fixed | Impossible once the peers have dropped the entry. [Entry](bugs/histories-parted-under-0.4.0.md) |
+| A restore from a cut folder of 0.6.0 leaves out an older folder's last quotes | Impossible, by argument | Entries that the next leader kept, and entries that it undid, can leave the same bytes. [Entry](bugs/restore-overwrites-unproven-entries.md); `EntriesThatNothingShowsToBeCommittedAreSetAside` |
+| `found` reports a loss though no quote is missing | Open | It errs towards a refusal. [Entry](bugs/restore-reports-a-loss-that-it-repairs.md) |
+| An interrupted `retire` with a change of leader | Fixed | Results were held for 5 s in the simulator. [Entry](bugs/interrupted-retire-holds-results.md); `NorIfTheLeaderChangesJustThen` |
 | A backup of a gateway that is being refilled claims too much | Not a bug, by reading | L6 is about `ready` gateways. Such a folder reports the entries before its checkpoint as lacking, and now [cannot lead unrestored](bugs/damaged-copies-hide-their-loss.md). |
 | Replicas prune twins' ranks at different times | Fixed | [Entry](bugs/replicas-prune-ranks-apart.md); `HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded` |
 | Hundreds of readers silence starved gateways | Partly fixed | [The entry](bugs/crowd-silenced-gateways.md) |

@@ -10,6 +10,8 @@
 
 **A first attempt** logged such a run as live. A site then still waited 1.5 s, and a producer that sets `existing` would have lost its `history`.
 
-**Cost.** Such a producer is waited for as a backfill only from its first quote. The log does not record this, so by reading, a change of leader before the next seal brings the wait back once.
+**Cost.** Such a producer is waited for as a backfill only from its first quote.
+
+**Not enough.** Only the leader knew of it, so a change of leader before the next seal brought the wait back. The run's record now says so.
 
 **Test.** `InterruptedRetire` in `tests/sim/sites`. A version took 5,003 ms, and now takes under a second.

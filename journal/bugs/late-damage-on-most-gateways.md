@@ -11,6 +11,8 @@ Beside an older sound folder it had 60, though each quote was sound in some fold
 It then exits with 1, as it now does whenever it leaves out sound quotes. A restore records the highest term that it saw, so the next one does not report them again.
 If the plan was to join them, the command checks again once the log leads, since the old log may elect between the survey and the founding. No test holds that moment open.
 
+Each folder used to be judged alone, so two copies that led past each other's damage were reported too. A model tester found that once it made the command fail. Their runs are now followed together (`NothingIsLeftOutIfEachCopyLeadsPastTheDamageInTheOther`).
+
 **Why they are not kept.** The election would have to wait. But a power cut can leave a hole before sound entries of a batch that was never synced, and the log must then start by itself.
 Such a folder has the same bytes as a damaged one. After the election, new quotes may have been acknowledged in those places.
 

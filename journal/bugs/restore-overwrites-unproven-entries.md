@@ -17,7 +17,11 @@ Beyond the checkpoint, the source takes an entry that goes on from its last: it 
 The first fix only set the entries aside. Taking them unproven could put quotes into the log that its checkpoint never saw.
 
 **Limits.** A checkpoint of 0.6.0 records no ends, so with it such entries are still only set aside.
-By reading, a source that restarts just when its log has reached the checkpoint does not ask again for what lies beyond. That stays in the peer's `aside-*` file.
+
+**No fix exists for that.** An older folder ends with a batch that its leader had stored just before it crashed. In one history the next leader kept the batch.
+In the other it undid it, and the producer sent it again, which was refused if its prices had gone stale, or stored with other seals around it. The newer folder is cut before that place.
+Its checkpoint holds the state at its own entry, and nothing of the way there, so both histories can leave the same bytes. To take the batch would give the second a log that its results never came from.
+To refuse would leave both without any log. So the restore reports the loss, voids the cursors, and keeps the batch aside.
 
 **Cost.** About 16 bytes of a checkpoint for each term.
 

@@ -7,7 +7,9 @@
 **Cause.** The restore accepted the entry as a hole, but only a checkpoint can stand in for a lost entry.
 
 **Fix.** If no folder has the entry, and no checkpoint covers it, the restore records that the log ends before it (`Restore.ends_at`). Until it has had a leader, each founder sets aside what follows at its start.
-The command reports that, as [for an open segment](damage-after-the-checkpoint.md), and exits with 1. If that would leave no entry at all, it refuses.
+The command reports that, as [for an open segment](damage-after-the-checkpoint.md), and exits with 1.
+
+If no folder has a checkpoint or the first entry, it refuses. The first rule for that saw only damage in a sealed segment. A model tester then had an empty log founded in silence, with that entry in an open one, and an endless wait with the first segment missing.
 
 | Option | Verdict |
 |---|---|
@@ -16,4 +18,4 @@ The command reports that, as [for an open segment](damage-after-the-checkpoint.m
 
 **Cost.** The quotes after the entry are only in `aside-*` files. With the checkpoint lost too, that may be most of the log.
 
-**Tests.** `LateHoles.*` and `RandomCutRestores`.
+**Tests.** `LateHoles.*`, `LossyRestore.WithNoCheckpointAndABadFirstEntryNoEmptyLogIsFounded` and `RandomCutRestores`.

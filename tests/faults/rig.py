@@ -15,7 +15,6 @@ from pathlib import Path
 from faults.target import Target
 from faults.wan import Wan
 from support import BINARY, comove, wait_for
-from support.cluster import found
 
 SUBNET = "192.0.2"
 CLIENT = f"{SUBNET}.254"
@@ -194,9 +193,11 @@ class Rig:
         start(self.units.values())
         self.wait("up")
 
-    def found(self):
+    def found(self, may_leave_out: bool = False) -> None:
         """Founds or restores the logs that cannot run as they are."""
-        found(self.target.file)
+        done = comove("gateways", "found", "--cluster", self.target.file, "--wait", 60,
+                      check=not may_leave_out)
+        assert done.returncode == 0 or "the restored log runs, but" in done.stderr, done.stderr
 
     def wait(self, expect):
         comove("status", "--cluster", self.target.file, "--wait", 60, "--expect", expect)

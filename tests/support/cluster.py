@@ -22,13 +22,6 @@ def comove(*arguments, check=True, timeout=300):
     return done
 
 
-def found(file: Path, *flags: object) -> str:
-    """What `gateways found` says. A log that runs without some sound quotes counts as restored."""
-    done = comove("gateways", "found", "--cluster", file, "--wait", 60, *flags, check=False)
-    assert done.returncode == 0 or "the restored log runs, but" in done.stderr, done.stderr
-    return done.stdout
-
-
 def json_lines(text):
     return [json.loads(line) for line in text.splitlines()]
 
@@ -111,7 +104,7 @@ class LocalCluster:
 
     def found(self, *flags):
         """Founds or restores the logs that cannot run as they are."""
-        return found(self.file, *flags)
+        return self.run("gateways", "found", "--wait", 60, *flags).stdout
 
     def stop(self):
         """Ends every process, the newest first, even if one of them has to be killed."""

@@ -79,21 +79,49 @@ Holes find_holes(const SeatReport& source, std::span<const SeatReport> reports) 
   return make_holes(find_losses(part_of(lacking, committed), reports));
 }
 
-/// Entries join the log only if they are shown to go on from its last. A checkpoint stands in for a
-/// lost entry, so none can be passed over beyond the source's.
-Restore::Stranded fate_of_stranded(const SeatReport& report, const SeatReport& source) {
-  const std::pair end(source.last_term(), source.last_index());
-  Restore::Stranded fate = Restore::NONE;
+/// A term and an index.
+using End = std::pair<std::uint64_t, std::uint64_t>;
+
+/// How far the stranded entries of `report` are shown to go on from `end`.
+End extend(End end, const SeatReport& report) {
   std::optional<std::uint64_t> reached;
   for (const SeatReport::Entries& run : report.stranded()) {
-    const std::pair last(run.term(), run.last());
-    if (last < end) continue;
-    if (run.after() != reached && std::pair(run.term(), run.after()) > end)
-      return Restore::LEFT_OUT;
+    if (End(run.term(), run.last()) < end) continue;
+    if (run.after() != reached && End(run.term(), run.after()) > end) break;
     reached = run.last();
-    if (last > end) fate = Restore::JOINED;
+    end = {run.term(), run.last()};
   }
-  return fate;
+  return end;
+}
+
+/// Entries join the log only if they are shown to go on from its last. A checkpoint stands in for a
+/// lost entry, so none can be passed over beyond the source's.
+Restore::Stranded fate_of_stranded(std::span<const SeatReport> reports, const SeatReport& source) {
+  const End logged(source.last_term(), source.last_index());
+  End end = logged;
+  // One folder may lead past the damage in another.
+  for (End before; std::exchange(before, end) != end;) {
+    for (const SeatReport& report : reports) end = extend(end, report);
+  }
+  for (const SeatReport& report : reports) {
+    for (const SeatReport::Entries& run : report.stranded()) {
+      if (End(run.term(), run.last()) > end) return Restore::LEFT_OUT;
+    }
+  }
+  return end == logged ? Restore::NONE : Restore::JOINED;
+}
+
+/// Whether the folders have entries, and nothing to start applying them from.
+bool lack_a_start(std::span<const SeatReport> reports) {
+  const auto has_entries = [](const SeatReport& report) {
+    return !report.is_blank() || !report.stranded().empty() || !report.aside().empty();
+  };
+  const auto has_start = [](const SeatReport& report) {
+    const EntrySet held =
+        set_of(report.sound()) + Stretch(report.tail().after(), report.tail().last());
+    return !report.has_no_checkpoint() || contains(held, kOriginIndex + 1);
+  };
+  return std::ranges::any_of(reports, has_entries) && std::ranges::none_of(reports, has_start);
 }
 
 /// As Restore::ends_at. Nobody could apply the log beyond such an entry.
@@ -258,10 +286,11 @@ Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot) {
   const Roster* restored = find_restore(reports);
   if (restored != nullptr && still_fits(*restored, reports)) return *restored;
   const SeatReport& source = *std::ranges::max_element(reports, {}, reach_of);
-  const std::uint64_t forced_end = find_forced_end(reports);
-  if (forced_end == kOriginIndex) {
-    throw Error("no folder has a checkpoint or the log's first entry, so none can be restored");
+  if (lack_a_start(reports)) {
+    throw Error("no folder has a checkpoint or the log's first entry, so none can be restored; {}",
+                "use another backup, or move the folders away to found an empty log");
   }
+  const std::uint64_t forced_end = find_forced_end(reports);
   for (SeatReport& report : reports) cut(report, forced_end);
   Roster roster;
   roster.set_format(kRosterFormat);
@@ -289,8 +318,7 @@ Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot) {
     Restore& restore = *lineage.mutable_restore();
     restore.set_source(source.sender().name());
     restore.set_has_lost_entries(is_damaged || lineage.damaged_through() >= source.last_index());
-    const auto fate = [&](const SeatReport& report) { return fate_of_stranded(report, source); };
-    restore.set_stranded(std::ranges::max(reports | std::views::transform(fate)));
+    restore.set_stranded(fate_of_stranded(reports, source));
     if (forced_end != 0 || has_passed_over(source, reports))
       restore.set_stranded(Restore::LEFT_OUT);
     restore.set_last_term(highest_term(reports));

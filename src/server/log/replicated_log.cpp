@@ -284,6 +284,7 @@ class Log final : public ReplicatedLog {
       (*report.add_aside() = wire::make_entries(last.index - 1, last.index)).set_term(last.term);
     }
     *report.mutable_eras() = store_.eras();
+    report.set_has_no_checkpoint(store_.checkpoints().latest()->index() <= kOrigin.index);
     report.set_applied(std::max(
         {applier_.applied(), store_.checkpoints().latest()->index(), store_.base().index}));
     if (!store_.lacks_end()) {

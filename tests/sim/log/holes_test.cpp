@@ -303,6 +303,13 @@ TEST_F(LateHoles, WithNoCheckpointAndNoFirstEntryTheRestoreIsRefused) {
   EXPECT_THROW(cluster->restore(backup, 0), Error);
 }
 
+TEST_F(LateHoles, SoItIsIfTheFirstSegmentIsMissing) {
+  begin();
+  backup.image.erase("checkpoint");
+  remove(sealed.at(0));
+  EXPECT_THROW(cluster->restore(backup, 0), Error);
+}
+
 class RandomCutRestores : public LateHoles, public testing::WithParamInterface<std::uint64_t> {};
 
 TEST_P(RandomCutRestores, KeepAllBeforeTheLostEntryThroughAnyFault) {

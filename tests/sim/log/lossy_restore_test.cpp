@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/error.hpp"
 #include "log/storage/blocks.hpp"
 #include "sim/log/keeping.hpp"
 #include "sim/world/seeds.hpp"
@@ -292,6 +293,32 @@ TEST_F(LossyRestore, AlsoIfMostFoldersHaveGoneOnBeforeTheCommandComes) {
       EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
       EXPECT_EQ(cluster->violation(), "");
     }
+  }
+}
+
+TEST_F(LossyRestore, WithNoCheckpointAndABadFirstEntryNoEmptyLogIsFounded) {
+  begin(1, 3);
+  back_up(0, 30);
+  folders[0].image.erase("checkpoint");
+  std::string& bytes = open_file(0)->second;
+  bytes.at(stated_block_bytes(bytes)) ^= 1;
+  cluster->roll_back(folders);
+  EXPECT_THROW(cluster->found(), Error);
+}
+
+TEST_F(LossyRestore, NothingIsLeftOutIfEachCopyLeadsPastTheDamageInTheOther) {
+  for (const std::size_t first : {0, 1}) {
+    spoil_after_the_checkpoint(2, 1, 5);
+    const Backup one = folders[1];
+    spoil_after_the_checkpoint(6, 1, 5);
+    folders[0] = one;
+    std::swap(folders[0], folders[first]);
+    owe(0);
+    owe(1);
+    cluster->roll_back(folders);
+    cluster->found();
+    EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::JOINED);
+    EXPECT_EQ(check() + cluster->violation(), "");
   }
 }
 

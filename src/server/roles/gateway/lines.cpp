@@ -247,6 +247,7 @@ void Lines::start_run(const wire::RunRecord& record, const wire::Settings& setti
   line.set_through(record.through());
   line.set_history(record.history());
   line.set_every_version(record.every_version());
+  line.set_existing(record.existing());
   if (record.site()) line.mutable_site();
   lines_[record.line()] = std::move(line);
 }

@@ -259,7 +259,8 @@ LineWatch& Sealer::watch(const wire::LineState& line, const wire::Settings& sett
       return name != line.name() && other.state() != State::kAwaited &&
              other.state() != State::kEnded && now < other.heard_at() + kMaxLag;
     };
-    const bool retires = line.run() == retiring_run_;
+    // Such a run may be there only to end its line, so no quotes are expected of it, or beside it.
+    const bool retires = line.existing();
     if (!retires && !is_declared(line, settings) && is_untried(line) &&
         std::ranges::none_of(watches_, is_active)) {
       gathering_ = {line.name(), now};

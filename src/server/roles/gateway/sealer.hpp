@@ -147,8 +147,6 @@ class Sealer {
 
   /// A run of the line has started. If it is one of twins, it may have had the line before.
   void note_new_run(const std::string& line);
-  /// That new run is only to end its line, so no quotes are expected of it, or beside it.
-  void note_retiring(std::uint64_t run) { retiring_run_ = run; }
 
   /// The gateway itself held the lines up until `now`, so the waits start again for all that may
   /// have had something to say.
@@ -264,7 +262,6 @@ class Sealer {
   std::deque<Passage> passages_;
   std::map<std::string, LineWatch> watches_;
   std::map<std::string, Word> words_;
-  std::optional<std::uint64_t> retiring_run_;
 };
 
 }  // namespace comove
