@@ -1,6 +1,9 @@
 // A restore from damaged, older and empty folders keeps all that is sound, and says if any is lost.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
+#include "base/error.hpp"
 #include "log/storage/blocks.hpp"
 #include "sim/log/keeping.hpp"
 #include "sim/world/seeds.hpp"
@@ -150,6 +153,23 @@ TEST_F(LossyRestore, AnOlderFolderGivesWhatTheNewestHasLost) {
   EXPECT_EQ(owed.size(), had.size() - 1);
 }
 
+TEST_F(LossyRestore, NoLossIsReportedIfTheFoldersHaveEveryEntryBetweenThem) {
+  begin(1, 3);
+  back_up(0, 30);
+  folders[1] = folders[0];
+  spoil(0, 0.2);
+  spoil(1, 0.5);
+  owe(0);
+  owe(1);
+  ASSERT_EQ(owed.size(), had.size());
+  cluster->roll_back(folders);
+  cluster->found();
+  EXPECT_EQ(check(), "");
+  // Expected to fail, as the README's known issues say: that is decided before they are joined.
+  const bool has_lost = cluster->roster().lineage().restore().has_lost_entries();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_lost), "has_lost");
+}
+
 TEST_F(LossyRestore, AnOlderFolderDoesNotGoOnBesideADamagedOneBeforeTheCommandComes) {
   mix_folders(1, 3);
   run_for(3s);
@@ -273,6 +293,32 @@ TEST_F(LossyRestore, AlsoIfMostFoldersHaveGoneOnBeforeTheCommandComes) {
       EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
       EXPECT_EQ(cluster->violation(), "");
     }
+  }
+}
+
+TEST_F(LossyRestore, WithNoCheckpointAndABadFirstEntryNoEmptyLogIsFounded) {
+  begin(1, 3);
+  back_up(0, 30);
+  folders[0].image.erase("checkpoint");
+  std::string& bytes = open_file(0)->second;
+  bytes.at(stated_block_bytes(bytes)) ^= 1;
+  cluster->roll_back(folders);
+  EXPECT_THROW(cluster->found(), Error);
+}
+
+TEST_F(LossyRestore, NothingIsLeftOutIfEachCopyLeadsPastTheDamageInTheOther) {
+  for (const std::size_t first : {0, 1}) {
+    spoil_after_the_checkpoint(2, 1, 5);
+    const Backup one = folders[1];
+    spoil_after_the_checkpoint(6, 1, 5);
+    folders[0] = one;
+    std::swap(folders[0], folders[first]);
+    owe(0);
+    owe(1);
+    cluster->roll_back(folders);
+    cluster->found();
+    EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::JOINED);
+    EXPECT_EQ(check() + cluster->violation(), "");
   }
 }
 
@@ -415,6 +461,10 @@ TEST_F(LossyRestore, EntriesThatNothingShowsToBeCommittedAreSetAside) {
   EXPECT_EQ(check(), "");
   ASSERT_THAT(files(0, "aside-"), testing::SizeIs(1));
   EXPECT_THAT(content(0, files(0, "aside-")[0]), HasSubstr(newest));
+  // Expected to fail, as the README's known issues say: a later leader might have undone it.
+  const std::map<Index, std::string> kept = exported(0);
+  const bool is_kept = std::ranges::any_of(kept, [&](auto& it) { return it.second == newest; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 TEST_F(LossyRestore, ACopyWithOnlyItsCheckpointTakesAllThatIsSoundInADamagedCopy) {
