@@ -6,7 +6,7 @@
 
 **Cause.** `ResultWatch` did not look at a gateway's log, as producers and queries do.
 
-**Fix.** It hangs up on one that is `alone`, if the cluster file lists several.
+**Fix.** It hangs up on one that is `alone`, if the cluster file lists several and it was not restored from the log that was followed.
 
 **Left.** A whole second cluster with the same id, at some of the addresses, cannot be told from the first by a program that has just started.
 

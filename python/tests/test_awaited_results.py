@@ -145,6 +145,8 @@ def test_finish_tells_a_stray_old_quote_from_history_that_comes_late(tmp_path: P
         for before, old, after in (1010, [0, 1], [1012]), (1020, [1, 0], [1022]), (1030, [0], []):
             with pytest.raises(Error, match=f"sealed, so version {START + 1} has no result"):
                 send(before, old, after)
+        with pytest.raises(Error, match=f"sealed, so version {START + 1006} has no result"):
+            send(1000, [1040, 1005], [1041])  # Within the history it is no stray.
 
 
 def test_finish_waits_for_what_an_earlier_run_stored_if_nothing_is_left(tmp_path, monkeypatch):

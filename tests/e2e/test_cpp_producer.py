@@ -64,6 +64,14 @@ def test_finish_tells_a_stray_old_quote_from_history_that_comes_late(tmp_path: P
             assert not code or "version 1700000001 has no result" in done.stderr
 
 
+def test_one_late_version_within_the_history_is_no_stray(tmp_path: Path) -> None:
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        for seconds, code in ([0, 9], 0), ([0, 10, 5, 11], 1):
+            done = produce(cluster, seconds=[1_700_000_000 + n for n in seconds])
+            assert done.returncode == code, done.stderr
+    assert "version 1700000006 has no result" in done.stderr
+
+
 def test_flush_waits_for_a_cursor_without_quotes(tmp_path):
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         assert [produce(cluster, cursor).stdout for cursor in "abcdef"] == ["", *"abcde"]

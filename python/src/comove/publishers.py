@@ -90,7 +90,7 @@ class AwaitedResults:
         self._history_ns = 0  # The newest time before the line went live.
         # Those that hold its history, counted from 1970, with a bit for each step that has a quote.
         self._pages: dict[int, int] = {}
-        self._newest_step = 0
+        self._first_step = self._newest_step = 0
         self._behind: set[int] = set()  # The steps since the history last had its newest one.
 
     def note(self, times_ns: list[int], is_history: bool, step_s: int) -> None:
@@ -118,8 +118,10 @@ class AwaitedResults:
                 if step < self._newest_step:
                     self._behind.add(step)
                     continue
-                if len(self._behind) == 1:  # Strays, as any line may have, are only late quotes.
+                # Strays from before the history, as any line may have, are only late quotes.
+                if len(self._behind) == 1 and min(self._behind) < self._first_step:
                     self._behind.clear()
+                self._first_step = min(self._first_step or step, step, *self._behind)
                 self._newest_step = step
                 self._count(step)
 

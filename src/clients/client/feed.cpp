@@ -271,8 +271,9 @@ class Feed::Worker {
       behind_.insert(version);
       return;
     }
-    // Strays, as any line may have, are only late quotes.
-    if (behind_.size() > 1) history_.merge(behind_);
+    // Strays from before the history, as any line may have, are only late quotes.
+    if (behind_.size() == 1 && *behind_.begin() < *history_.begin()) behind_.clear();
+    history_.merge(behind_);
     behind_.clear();
     history_.insert(history_.end(), version);
   }

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "runtime/gateway_addresses.hpp"
+#include "wire/log_identity.hpp"
 #include "wire/roster.hpp"
 #include "wire/settings.hpp"
 
@@ -71,9 +72,12 @@ void ResultWatch::leave_a_stalled_gateway() {
   gateway_.redial("it has no new results");
 }
 
-/// As producers and queries do, so its results are not those of the log that took the quotes.
+/// As producers and queries do, unless it was restored from the log that is known.
 void ResultWatch::leave_a_stray(const wire::LogTag& log) {
-  if (log.alone() && listed_.size() > 1) gateway_.redial("it keeps a log alone");
+  const bool is_known = log.identity() == log_ || wire::descends_from(log, log_);
+  if (log.alone() && listed_.size() > 1 && !is_known)
+    return gateway_.redial("it keeps a log alone");
+  log_ = log.identity();
 }
 
 void ResultWatch::follow(const wire::Roster& roster) {

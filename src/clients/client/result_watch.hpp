@@ -63,6 +63,7 @@ class ResultWatch {
   Duration silence_{};
   Duration max_silence_ = kShortestSilence;
   std::vector<Address> listed_;  ///< The cluster file's gateways.
+  std::uint64_t log_ = 0;        ///< The identity of the last log that was followed.
   Dialer gateway_;
   Handle asking_;
   Handle looking_;
