@@ -593,6 +593,10 @@ components:
         missing_lines: { $ref: "#/components/schemas/Names" }
         window: { type: integer, description: Steps. }
         too_few_moves: { type: integer }
+        horizon: { type: integer, description: Steps. }
+        market_neutral: { const: true }
+        robust: { const: true }
+        emerging: { const: true }
         late_quotes: { type: object, additionalProperties: { type: integer } }
         lines:
           type: array

@@ -791,7 +791,7 @@ Those that are still open are in the README's known issues.
 | [shelf-beside-limits](bugs/shelf-beside-limits.md) | Four faults of the shelf beside limits |
 | [sound-files-refused-as-joined](bugs/sound-files-refused-as-joined.md) | Sound files were refused as joined, and some joined ones were still misread |
 | [twin-stopped-at-a-repeated-hour](bugs/twin-stopped-at-a-repeated-hour.md) | A twin could not return over a repeated hour that it had stored |
-| [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock is outside the certificate's life never joins, and `status` calls an expired one down |
+| [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock was before the certificate's start never joined, and `status` called an expired one down |
 | [clock-wraps-with-the-newest-first](bugs/clock-wraps-with-the-newest-first.md) | A clock that turns back went unseen if the newest row came first |
 | [stray-comma-in-a-list](bugs/stray-comma-in-a-list.md) | A stray comma or round brackets cost a list its symbols |
 | [footer-and-prefix-in-a-list](bugs/footer-and-prefix-in-a-list.md) | A list took a footer for a symbol, and refused names that 0.6.0 read |
@@ -805,9 +805,15 @@ Those that are still open are in the README's known issues.
 | [export-stops-at-lost-seals](bugs/export-stops-at-lost-seals.md) | After a restore that had lost seals, `export quotes` could stop for good |
 | [export-passes-over-the-shelf](bugs/export-passes-over-the-shelf.md) | After a long outage, `export` left out a gateway's own quotes and exited with 0 |
 | [seeded-newcomers-elect-a-second-leader](bugs/seeded-newcomers-elect-a-second-leader.md) | Two newcomers on an old backup elected a second leader |
-| [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacks a true `formed` in a correlated market |
+| [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacked a true `formed` in a correlated market |
 | [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header made the names its symbols |
-| [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signs nobody in |
+| [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signed nobody in |
+| [halt-called-a-break-up](bugs/halt-called-a-break-up.md) | A group broke up because half of it was halted |
+| [held-token-ended-producers](bugs/held-token-ended-producers.md) | A restore ended the producers whose named tokens it held |
+| [screen-kept-a-lost-newest-result](bugs/screen-kept-a-lost-newest-result.md) | After a restore, an open screen kept the lost groups as the newest version |
+| [past-result-described-by-present-settings](bugs/past-result-described-by-present-settings.md) | The screen described a past result by the view's present settings |
+| [layout-hid-a-signed-column](bugs/layout-hid-a-signed-column.md) | A confirmed layout counted new shorts as longs |
+| [site-change-without-its-audit-line](bugs/site-change-without-its-audit-line.md) | A site's gateways can be changed or restored with no audit line (open) |
 | [copy-sends-callers-to-the-original](bugs/copy-sends-callers-to-the-original.md) | A copy from after a `replace` sent its callers to the original |
 | [forwarded-ports-after-a-restore](bugs/forwarded-ports-after-a-restore.md) | After a restore, clients left their forwarded ports |
 | [grown-test-awaits-another-log](bugs/grown-test-awaits-another-log.md) | A simulation waited for a gateway that keeps another log |

@@ -114,3 +114,8 @@ These verdicts are from reading the checkers and their sabotage tests. No fault 
 | A publisher fetches only 16 results of a list view. | **Yes.** A3 allows `not kept` only before the last 64. 0.6.0 also fetched 16, and so broke it. The skip is announced, and history has the results. |
 | `name taken` also if a whole-market view has had the name | Slightly. V3 lists the refusal without its condition, but 0.6.0's manual left a removed view's name free, and its program did not. Nothing is lost or answered wrongly. |
 | `clamped` counts both windows of an emerging view. | No. No promise names it, and the result rests on both windows. |
+
+## Two clocks
+
+`Users.OneSlowClockLetsNoExpiredSessionWorkAndUndoesNoSignOut` demanded the refusal that [was a bug](bugs/no-sign-in-between-two-clocks.md). Its checks are unchanged, but its network now strips the gateways' word, so that the publisher still cannot tell.
+`Users.OneFastClockLengthensNoSession` runs both ways. The test of an expired certificate now demands the state, where it looked for a word.

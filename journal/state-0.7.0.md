@@ -21,15 +21,11 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 
 ## Leads
 
-- The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
 - 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
 - `replay --from` took 25 s of processor time where 0.6.0 took 6, in one run.
 - In 31 of 72 restores, most of them with random damage, `found` reported a loss though no quote was missing.
 - A twins' line with no hole was named for 65 s after its site's restore, with a window of 30.
-- History briefly gives `no graph` or `view not in force` for versions that then get results.
 - `status` says `ready` while a restored main log holds back new lines. A new site waits for a listed site with `*` that has never run.
-- `broke_up` is raised when half of a group merely halts.
-- At the slot limit, `too_few_moves` leaves out names without a slot.
 - `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.
 - The manual gained a row for a site that cannot store its seal, and a wait for three gateways in a star. Both describe what 0.6.0 did too.

@@ -105,16 +105,16 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A value that equals the default counts as inherited | Fixed | Only emerging views had it. `test_a_value_that_equals_an_emerging_views_default_is_its_own` |
 | A list's window forgets steps beyond the reach | Not a bug | concepts.md defines it so. Live results, replay and the reference agree in `test_list_views_agree.py`. |
 | A faulty correlator or judge; groups need not be largest | Not a bug, by reading | guarantees.md assumes that both compute correctly, and promises no largest group. |
-| Room for list views is only estimated; one can delay another | Not tried | |
-| A question about a list's group copies the tape | Not tried | |
+| Room for list views is only estimated; one can delay another | Not a bug, as far as tried | Beside 40 lists of 300 correlated names, a small list's 26 results were at most 68 ms old, with no skip, and had a replay's digests. The room was not filled. A delay would be marked `late`. |
+| A question about a list's group copies the tape | Not a bug | It costs only time. In that run, 460 such questions all got their result's members. |
 | Changing a list view may skip a version | Fixed | `ChangedLists.SkipNoVersionThatAwaitedItsResult` |
-| At long steps a change waits; a fed file stops waiting for stalled lists | The second is fixed; the first was not tried | [The bug](bugs/fed-file-skipped-list-versions.md). Pauses of 3 and 12 s, and restarts, left no gap. |
+| At long steps a change waits; a fed file stops waiting for stalled lists | The first is not a bug; the second is fixed | At a step of 10 s, three changes each took effect at their `first_version`. Until then the result named the earlier definition. [The bug](bugs/fed-file-skipped-list-versions.md). Pauses of 3 and 12 s, and restarts, left no gap. |
 | A new definition answers versions before its `first_version` | Fixed | `tests/e2e/test_changed_list.py` |
 | `clamped` counts an emerging view's earlier window | Not a bug, by reading | Both windows make its edges. concepts.md now says so. |
 | One-version `not kept` skips on views that are dropped and made again | Not reproduced | A live view was dropped and made again 25 times, after 0 to 2.5 s. Its stream had four skips, all `view not in force`, and history agreed on each version. |
 | A GET differs from the PUT just confirmed | Not reproduced | 60 pairs at two publishers were equal, with no change of settings. |
 | Resuming 25 versions back skips some as `not kept` | Fixed | `ListsTest.AScreenResumesAsFarBackAsInTheWholeMarket` |
-| A publisher cut off for 17 to 64 steps skips a list's versions | Fixed | The same bound is now 64. A publisher that was paused for 30 steps skipped nothing in two lists' streams. A cut was not tried. |
+| A publisher cut off for 17 to 64 steps skips a list's versions | Fixed | The same bound is now 64. A publisher that was paused for 30 steps skipped nothing in two lists' streams. After a cut of 40 s, a private list's stream resumed with no skip. |
 | A stream stays stale after the market takes its name | Fixed | `test_a_stream_is_closed_when_the_market_takes_its_views_name` |
 | A removed market view's name gets 409 | Not a bug | A tester saw it last. It is a refusal, and that name still serves the view's history. api.md now says "or has had it". |
 | A list that is dropped before any result gets `no such view` | Not a bug | Seen. It has no history, and `replay --view` computes its versions. |
@@ -136,7 +136,11 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | The drill's unsupported `formed` after all judges restarted | Its likely cause is fixed | [A new judge has the earlier windows](bugs/new-judge-lost-events.md). The drill was not run again. |
 | A group with just over half its members loses its id | Fixed | `Naming.LeavesTheIdWithMostOfTheMembersThoughManyJoinThem` |
 | An emerging view's `clamped` counts the earlier window | Not a bug, by reading | Both windows decide its edges. concepts.md now says so. |
-| Events and `rests_on` against an independent calculation, followers, a step of a day, the slot limit | `rests_on` is fixed; the rest was not tried here | [The bug](bugs/long-horizon-had-no-rests-on.md) |
+| Events and `rests_on` against an independent calculation, followers, a step of a day, the slot limit | `rests_on` is fixed; the rest is not a bug | [The bug](bugs/long-horizon-had-no-rests-on.md). On a cluster with a step of a day, both events and the followers of 50 versions agreed with the reference. The slot limit was only read. |
+| At the slot limit, `too_few_moves` leaves out names without a slot | Not a bug, by reading | Those are counted in the result's `notice`, so each name without edges is in one count. concepts.md now says so. |
+| History gives `no graph` or `view not in force` for versions that then get results | Seen, and left | With the correlators paused for 7 s, 3 versions had `no graph` and then got one. While a list was dropped and made again, so it went with versions up to a few seconds old or still to come. Each answer was true when it was given, and api.md now says which may change. |
+| `broke_up` when half of a group halts | Fixed | [The bug](bugs/halt-called-a-break-up.md) |
+| The `gateways` commands only warn if their audit line cannot be logged | Open | [The entry](bugs/site-change-without-its-audit-line.md) |
 | Shorts under the longs' symbols; a cut-off export | Fixed | [Two checks](bugs/positions-lost-two-checks.md) |
 | N20: odd positions count only if confirmed | Not a bug | It asks, and adds nothing unasked (`web/test/positions.test.js`). |
 | A confirmed layout hides a new multiplier | Fixed | [The bug](bugs/layout-hid-a-new-multiplier.md) |
@@ -146,19 +150,19 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | One key and token for all nodes; any address; no encryption on disk | Not a bug, by reading | Nothing else is promised (security.md, Certificates). |
 | A loopback cluster is open to local users, and its `pass` follows from its id | The first is not a bug; the second is fixed | [The entry](bugs/pass-follows-from-the-id.md) |
 | A restore undoes revocations (also N18) | Fixed | [Bug 213](bugs/213-restore-revives-access.md) |
-| A cut-off node goes by credentials since revoked | Not tried here | It cannot know of a revocation. It serves nothing private (`Revoked.NothingPrivateIsServedTwoSecondsLater`), and to refuse quotes would stop every cut-off site. |
-| Removal at the provider leaves a session; a changeable `user_claim` | Not tried | security.md has the operator revoke, and the default claim is `sub`. |
-| A crash, or a late commit, loses a change's audit line (also N18) | Fixed for views, tokens and sign-outs | [The bug](bugs/audit-line-apart-from-its-change.md). A crash can still lose the newest other lines, which was not tried. |
+| A cut-off node goes by credentials since revoked | Not a bug | security.md promises just that. A cut-off publisher gave a revoked token the market's description, 503 for a private view and a sign-in, and 401 once the cut had healed. It cannot know of a revocation. It serves nothing private (`Revoked.NothingPrivateIsServedTwoSecondsLater`), and to refuse quotes would stop every cut-off site. |
+| Removal at the provider leaves a session; a changeable `user_claim` | Not a bug | Both are as security.md says, at a made-up provider: a session held until `revoke --user`, and whoever had the claim had its views. The default claim is `sub`. |
+| A crash, or a late commit, loses a change's audit line (also N18) | Fixed for views, tokens and sign-outs | [The bug](bugs/audit-line-apart-from-its-change.md). security.md allows a crash to lose the newest other lines. Two publishers that were killed right after a sign-in lost none. |
 | Splits and retirements are audited before they are accepted; a refused `audit` writes 100 lines | Fixed | [The bug](bugs/refused-change-read-as-made.md) |
 | Metrics count private views; health checks skip the Host check; `read_all_books` does nothing | Not a bug, by reading | No name or symbol shows (`test_no_query_command_or_metric_reveals_a_private_view`), and the right opens nothing (`Rights.ReadingAllBooksOpensNoViewAndChangesNothing`). |
 | A new token with a revoked one's name owns its views | Not a bug, by reading | It takes the node token, and is how a token is renewed (security.md). |
 | Named tokens share one pool of seats | Fixed | [The entry](bugs/one-token-took-every-seat.md) |
-| A stream's `hidden_until` is fixed when it opens | Not tried here | See [bug 233](bugs/233-unshared-reader-gets-the-new-list.md): each message is now checked as it is sent. |
+| A stream's `hidden_until` is fixed when it opens | Not a bug | A list was unshared, changed and shared again six times, after 0 to 2.5 s. The reader's 12 streams were closed, and neither they nor 6 resumed ones had the hidden list. See [bug 233](bugs/233-unshared-reader-gets-the-new-list.md). |
 | N18: a share's history starts at its `first_version` | Not a bug, by reading | It keeps earlier lists private. [The hidden part is a gap](bugs/shared-history-had-no-gap.md). |
 | N19: 400 for odd parameters, a foreign `Origin` with a secret, two long ranges | Not a bug, by reading | The first and last are refusals. A browser lends no token, and no cookie counts without a valid one (`test_a_leavers_page_cannot_borrow_another_users_cookie`). |
 | An email without `email_verified` is admitted | Fixed where the provider says otherwise that it is unverified; the rest is not a bug | [The bug](bugs/unverified-email-was-admitted.md) |
 | libcurl uses a proxy for a plain-HTTP issuer | Fixed, by reading | `users/provider.cpp` turns the proxy off. |
-| A slow stop with a hung provider; 310 teams; several audiences without `azp`; two tabs signing in | Not tried | Each refuses or delays, and lets nobody in. |
+| A slow stop with a hung provider; 310 teams; several audiences without `azp`; two tabs signing in | Not a bug | The stop took 4.2 s. 310 teams signed in whole, and 2,000 were refused. Several audiences need our `azp`. The first of two tabs is told to sign in again. |
 
 ## Failed runs that nobody had explained
 

@@ -1,17 +1,15 @@
-# A node whose clock is outside the certificate's life never joins, and `status` calls an expired one down
-
-**Open. No fix was tried,** for lack of time.
+# A node whose clock was before the certificate's start never joined, and `status` called an expired one down
 
 **Found by** models: the first by a tester, who saw it in 0.6.0 too.
 
-**How it shows.** In a secured cluster that was just planned, a publisher that is two hours slow answers 503, though most gateways have the right time. Its log says only `stale: no quorum`.
-One that is 900 days fast does not join either.
+**How it showed.** In a secured cluster that was just planned, a publisher that was two hours slow answered 503, and logged only `stale: no quorum`.
+Once the certificate had expired, `status` called each running node `down`, with `certificate verify failed`.
 
-Once the certificate has expired, `status` calls each running node `down`, with `certificate verify failed`. Those nodes' logs do say that it has expired.
+**Cause.** A caller checks the certificate's dates by its own clock, and the certificate starts only an hour before it is made. OpenSSL gives one reason for every failed check.
 
-**Cause, inferred.** A caller checks the certificate's dates by its own clock, and the certificate starts only an hour before it is made. `status` is such a caller.
+**Fix.** The start is not checked under the authority that `plan` made, which signs nothing in advance. Under another, the node warns as it starts.
+A caller's error names the date that failed, and `status` says `certificate expired`.
 
-**Where to start.** Skip the check of the start for the cluster's own authority, and report why a verification failed. A fast clock cannot be told from a true expiry.
+**Not changed.** A clock beyond the certificate's end looks just like a true expiry, which must be refused. The messages name both. Python and browsers check both dates, and say so themselves.
 
-**Test.** `test_status_names_an_expired_certificate`. The slow clock has none yet. A test that restarted a whole machine two hours slow showed it in five runs of five.
-But in three of three on one crowded core, `status` never had answers from all nodes within a minute. The cause of that was not looked for.
+**Tests.** `tests/operations/test_secured_clocks.py`.

@@ -18,7 +18,7 @@ a new token of seven days never worked, and audit lines were nine days old.
 | An audit line | The machine's own clock, moved within the bounds |
 
 **Cost.** While one clock is wrong and another gateway is down, no token can be made. A node that starts then cannot check credentials that expire between the two clocks.
-If those are further apart than a session lasts, [it signs nobody in](no-sign-in-between-two-clocks.md).
+[A later fix](no-sign-in-between-two-clocks.md) removed most of that cost.
 
 **A second tester** found that those refusals blamed the network, and that an owner's second change got 429 there. They now name the clocks, and an allowance is never counted from before it was written.
 By reading, a gateway still tells an open link whose token ends in that span that it has expired.

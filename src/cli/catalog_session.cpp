@@ -44,8 +44,8 @@ CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster,
     : env_(env),
       cluster_(with_node_token(cluster)),
       catalog_(env, cluster_, kName, std::move(prefixes), {}),
-      clock_(env, cluster_.addresses(RoleKind::kGateway),
-             cluster_.hello(kName, wire::Hello::CLOCK)) {
+      clock_(env, cluster_.addresses(RoleKind::kGateway), cluster_.hello(kName, wire::Hello::CLOCK),
+             ClusterClock::Evidence::kAlsoGatewaysWord) {
   const auto is_current = [this] { return catalog_.confirmed_at() && clock_.earliest(); };
   const Handle asking = catalog_.confirm([](bool) {});
   if (!run_until(env, is_current)) {

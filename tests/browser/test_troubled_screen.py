@@ -7,11 +7,13 @@ import re
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 from selenium.webdriver.common.keys import Keys
 
 from support import LocalCluster, wait_for
+from support.page import Page
 from support.planned import PlannedCluster
 from support.small_market import BANKS, ENERGY, START, start_feed, write_prices
 
@@ -220,6 +222,18 @@ def test_a_symbol_is_found_and_announced_once_it_joins(page, tmp_path):
         assert page.texts("#group-rows .found") == ["", "GS"]
         page.element("#alerts .visit").click()
         page.await_text("#members", "JPM")
+
+
+def test_a_past_result_is_described_by_the_settings_that_it_had(page: Page, tmp_path: Path) -> None:
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        start_feed(cluster)
+        page.open(cluster)
+        version = page.version()
+        change_settings(cluster, "market_neutral = false", "market_neutral = true")
+        page.await_text("#facts", "market's move taken out")
+        page.visit(cluster, f"?at={version}")
+        page.await_text("#facts", f"version {version}")
+        assert page.text("#facts").startswith("Names that moved together over 5 min  ·")
 
 
 def test_changed_settings_reach_an_open_screen(page, tmp_path):

@@ -1,13 +1,23 @@
 """What a restore holds can be ended or reinstated by the same commands again."""
 
+import os
+import subprocess
+import sys
 from pathlib import Path
 
 from operations.test_restoring import answer, back_up, put_back
 from operations.test_users import await_status
-from support import comove
+from support import comove, wait_for
 from support.planned import PlannedCluster
+from support.python_client import install_python_client
 from support.small_market import ENERGY
 from support.users import client_file, create_token
+
+FEED = """
+import sys, comove
+with comove.Feed(sys.argv[1], "python", history=True) as feed:
+    feed.send("GILT", 100.0, 101.0, time_ns=1_578_322_800 * 10**9)
+"""
 
 
 def test_a_lost_unsharing_and_an_interrupted_reinstatement_can_be_repeated(tmp_path: Path) -> None:
@@ -30,3 +40,21 @@ def test_a_lost_unsharing_and_an_interrupted_reinstatement_can_be_repeated(tmp_p
         await_status(cluster, 200, bob)
         assert cluster.run("tokens", "reinstate", "--all").stdout == "Nothing is held.\n"
         assert answer(cluster, "GET", "/v1/views/desk@user:ann", bob).status == 404
+
+
+def test_pythons_feed_waits_for_its_token_to_be_reinstated(tmp_path: Path) -> None:
+    environment = {**os.environ, "PYTHONPATH": str(install_python_client(tmp_path))}
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        token = create_token(cluster, "feeds", "--rights", "feed")
+        file = client_file(cluster, tmp_path / "feeds", token)
+        back_up(cluster)
+        put_back(cluster, 1)
+        cluster.found()
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        with (said := tmp_path / "errors").open("w") as errors:
+            command = [sys.executable, "-c", FEED, str(file)]
+            producer = cluster.adopt(subprocess.Popen(command, stderr=errors, env=environment))
+        wait_for(lambda: "is waiting" in said.read_text() or producer.poll() is not None)
+        cluster.run("tokens", "reinstate", "--all")
+        assert producer.wait(120) == 0, said.read_text()
+        assert cluster.run("export", "quotes").stdout.count("GILT") == 1

@@ -64,6 +64,24 @@ test("a switch of view during an outage still announces what was skipped", (cont
   assert.ok(page.result(120).includes("Skipped"));
 });
 
+test("after a restore the newest version is read from the log again", async (context) => {
+  const stored = { version: 100, step: 1, ...QUIET, groups: [{ id: 2, members: ["new"] }] };
+  const page = openPage(context, {
+    range: async () => ({ first: 1, last: 100 }),
+    result: async () => ({ result: stored }),
+    sizes: async () => [],
+  });
+  const shown = () => page.navigation.scene.result?.groups[0].members;
+  page.result(100, { age_ms: 1e9, groups: [{ id: 1, members: ["lost"] }] });
+  page.now += 2500;
+  page.send({ type: "stale", reason: "no new version" });
+  await settle();
+  assert.deepEqual(shown(), ["lost"]);
+  page.send({ type: "rewound" });
+  await settle();
+  assert.deepEqual(shown(), ["new"]);
+});
+
 test("nothing more is asked for a view or a cluster that has been left", async (context) => {
   let asked = 0;
   const events = async () => Promise.reject(new Error(`refusal ${++asked}`));

@@ -295,6 +295,16 @@ test("multipliers that were left out while all were 1 are asked about when one i
   assert.deepEqual(waitsAfter([sized, sized], SIGN), []);
 });
 
+test("the first minus in any column that is not used is asked about", () => {
+  for (const heading of ["Quantity", "Position", "Net Position", "Weight", "Sign"]) {
+    const long = `Symbol,${heading},Market Value/XOM,9000,1000/CVX,2000,300`;
+    const short = long.replace("2000", "-5000");
+    const picked = { ...SIGN, amount: 2, price: -1 };
+    assert.deepEqual(waitsAfter([long, long], picked), [], heading);
+    assert.deepEqual(waitsAfter([long, short], picked), ["side"], heading);
+  }
+});
+
 test("counting what the feed lacks counts no total", () => {
   const text = "Book,Symbol,Value\nA,XOM,500\nA,CVX,300\nA,BRK B,100\n";
   assert.deepEqual(money(`${text}Total,,900`, { unmatched: "in" }), [900, 900]);

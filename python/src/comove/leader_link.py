@@ -22,6 +22,8 @@ SCOUT_MESSAGES = 5
 ELECTION_BITS = 16
 """The bits of a term above these are its era, which is new whenever all gateways have started."""
 ANOTHER_LOG = "two logs are never joined: "
+HELD_TOKEN = "a restore holds this token until it is reinstated"
+"""A refusal that producers wait out, as an operator is about to end it."""
 
 
 def _as_told_at(dialed: Address, message: Message) -> Message:
@@ -204,7 +206,9 @@ class LeaderLink:
                 with contextlib.closing(await Link.dial(gateway, self._tls)) as link:
                     await self._converse(gateway, link)
             except (OSError, EOFError, DecodeError) as error:
-                if isinstance(error, ssl.SSLCertVerificationError | PermissionError):
+                if str(error) == HELD_TOKEN:
+                    self._refusers.discard(gateway)
+                elif isinstance(error, ssl.SSLCertVerificationError | PermissionError):
                     self._refusers.add(gateway)
                 self._links.pop(gateway, None)
                 self._lose(gateway, f"{gateway}: {str(error) or 'no answer'}")

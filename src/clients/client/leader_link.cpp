@@ -24,7 +24,7 @@ LeaderLink::LeaderLink(Env& env, const Cluster& cluster, std::string_view name, 
 Dialer::Handlers LeaderLink::add_gateway(std::size_t rank) {
   denied_.push_back(false);
   const auto on_close = [this, rank](std::string_view reason) {
-    denied_[rank] = reason.starts_with(kRefusedPrefix);
+    denied_[rank] = reason.starts_with(kRefusedPrefix) && !reason.ends_with(kHeldToken);
     lose(rank, fmt::format("{}: {}", to_string(gateways_[rank].address()), reason));
   };
   return {.on_open = [this, rank] { denied_[rank] = false; },

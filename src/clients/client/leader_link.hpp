@@ -34,7 +34,7 @@ class LeaderLink {
     /// The leader's receipts and notices, and the others' notices that are not fatal. May be empty.
     std::function<void(Way, const wire::FeedMessage&)> on_message;
     /// There is no way to a leader now. `denied` means that most gateways refuse this producer,
-    /// for instance for its token.
+    /// for instance for its token, unless a restore only holds that.
     std::function<void(const std::string& reason, bool denied)> on_lost;
   };
 

@@ -42,6 +42,12 @@ struct Course {
   /// While it may still form: the older group that it has most members from, and how many.
   std::uint32_t donor = 0;
   std::uint32_t taken = 0;
+  /// While it may still form: 1 if it has been warming up, as names are that return from a halt.
+  std::uint32_t has_warmed_up = 0;
+
+  /// It is no arrival, and has been sound for over two spells. The groups that chance makes in a
+  /// correlated market seldom last so long.
+  bool is_established() const { return arrived == 0 && sizes[2] > 0; }
 
   void for_each_number(auto visit, bool has_donor = true) {
     for (auto* number : {&id, &absent, &sound, &rising, &larger, &arrived, &formed, &grown}) {
@@ -51,6 +57,7 @@ struct Course {
     if (!has_donor || arrived == 0) return;
     visit(donor);
     visit(taken);
+    visit(has_warmed_up);
   }
 };
 
@@ -118,18 +125,27 @@ class Past {
   std::span<const Course> courses() const { return courses_; }
 
   /// That of the group's id, or else of a group with most of the smaller one's members. All of
-  /// those count as the same, so it is no newer than the oldest.
+  /// those count as the same, so it is not new if one of them is established. Names that return
+  /// from a halt rejoin what may be a mere remnant, so with them it is no newer than any.
   std::optional<Course> find(const wire::Group& group) const {
     std::optional<Course> found;
     if (const Course* own = of(group.id())) found = *own;
     if (found && found->arrived == 0) return found;
+    std::vector<const Course*> same;
     for_each_elder([&](const Course& course, const auto& members) {
       const int smaller = std::min(members.size(), group.members_size());
-      if (2 * count_shared(members, group.members()) <= smaller) return;
-      if (!found) found = course;
-      const auto [least, most] = std::minmax({found->arrived, course.arrived});
-      found->arrived = least == 0 ? 0 : most;
+      if (2 * count_shared(members, group.members()) > smaller) same.push_back(&course);
     });
+    if (same.empty()) return found;
+    if (!found) found = *same.front();
+    if (group.warming_up() || std::ranges::any_of(same, &Course::has_warmed_up)) {
+      found->has_warmed_up = 1;
+    }
+    for (const Course* course : same) {
+      if (!course->is_established() && found->has_warmed_up == 0) continue;
+      const auto [least, most] = std::minmax({found->arrived, course->arrived});
+      found->arrived = least == 0 ? 0 : most;
+    }
     return found;
   }
 
@@ -201,6 +217,7 @@ std::uint32_t note_size(Course& course, std::uint32_t size) {
 /// Moves the course on by a result that lists its group, and raises the group's event.
 void advance(Course& course, const wire::Group& group, const Past& past, wire::Result& result) {
   if (course.arrived > 0) past.follow_donor(course, group, result);
+  if (group.warming_up()) course.has_warmed_up = 1;
   course.id = low_half(group.id());
   course.absent = 0;
   const bool is_rising = !group.trend().earlier().empty();
@@ -240,7 +257,8 @@ void follow_groups(wire::Result& result, const Past& past, std::uint32_t known) 
                        .formed = course->formed,
                        .grown = course->grown,
                        .donor = course->donor,
-                       .taken = course->taken});
+                       .taken = course->taken,
+                       .has_warmed_up = course->has_warmed_up});
   }
   for (Course& course : courses) {
     course.for_each_number([&](std::uint32_t number) { result.add_spells(number); });

@@ -201,6 +201,11 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   return fit.mean_correlation();
 }
 
+bool Hindsight::has_paused(Vertex v, std::size_t places) const {
+  const std::span<const std::int32_t> newest = returns_of(v).last(std::min(places, length()));
+  return !std::ranges::search_n(newest, std::ssize(newest) / 2, 0).empty();
+}
+
 bool Hindsight::is_clique(std::span<const Vertex> members) const {
   const Window& window = *window_;
   Fit fit(std::span{market_}.last(window.length()));

@@ -7,6 +7,7 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
 #include <iterator>
 #include <memory>
@@ -93,11 +94,15 @@ std::vector<Certificate> read_certificates(const std::string& pem) {
   return found;
 }
 
-UnixNanos expiry_of(const Certificate& certificate) {
-  std::tm end{};
-  check(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &end));
+UnixNanos time_of(const ASN1_TIME* time) {
+  std::tm parts{};
+  check(ASN1_TIME_to_tm(time, &parts));
   // A certificate that never expires says 9999, which nanoseconds cannot hold.
-  return UnixNanos{std::min(::timegm(&end), Duration::max() / 1s) * 1s};
+  return UnixNanos{std::min(::timegm(&parts), Duration::max() / 1s) * 1s};
+}
+
+UnixNanos expiry_of(const Certificate& certificate) {
+  return time_of(X509_get0_notAfter(certificate.get()));
 }
 
 }  // namespace
@@ -150,6 +155,19 @@ std::optional<UnixNanos> find_expiry(const Credentials& credentials) {
   }
   ERR_clear_error();
   return expiry_of(*std::ranges::min_element(chain, {}, expiry_of));
+}
+
+std::optional<UnixNanos> find_start(const Credentials& credentials) {
+  const std::vector<Certificate> chain = read_certificates(credentials.certificate);
+  if (chain.empty() || is_from_own_authority(chain.front().get())) return std::nullopt;
+  return time_of(X509_get0_notBefore(chain.front().get()));
+}
+
+bool is_from_own_authority(const X509* certificate) {
+  std::array<char, 64> issuer{};
+  X509_NAME_get_text_by_NID(X509_get_issuer_name(certificate), NID_commonName, issuer.data(),
+                            issuer.size());
+  return std::string_view(issuer.data()).starts_with(kOwnAuthorityPrefix);
 }
 
 std::string random_hex(std::size_t bytes) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <openssl/types.h>
+
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -24,6 +26,13 @@ Credentials create_credentials(const std::vector<std::string>& hosts, int days);
 /// When the nodes' certificate expires, or sooner an authority that it rests on. Nothing if there
 /// is no certificate.
 std::optional<UnixNanos> find_expiry(const Credentials& credentials);
+
+/// When callers begin to accept the nodes' certificate. Nothing if there is none, or if it is from
+/// create_credentials(), whose start nodes do not check.
+std::optional<UnixNanos> find_start(const Credentials& credentials);
+
+/// Whether its issuer is named as those of create_credentials() are. That alone proves nothing.
+bool is_from_own_authority(const X509* certificate);
 
 /// `bytes` unpredictable bytes, in hexadecimal.
 std::string random_hex(std::size_t bytes);

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kProbePeriod = 250ms;
 // Two seconds' worth: enough to hold one quick round trip, too short for clocks to drift apart.
 constexpr std::size_t kRecentAnswers = 8;
+/// A clock that is borne out is this close to the cluster's. The protocol states it.
+constexpr Duration kMaxBorneOutError = 5s;
 
 wire::Hello for_clock(wire::Hello hello) {
   hello.set_purpose(wire::Hello::CLOCK);
@@ -17,8 +19,10 @@ wire::Hello for_clock(wire::Hello hello) {
 
 }  // namespace
 
-ClusterClock::ClusterClock(Env& env, const std::vector<Address>& gateways, const wire::Hello& hello)
+ClusterClock::ClusterClock(Env& env, const std::vector<Address>& gateways, const wire::Hello& hello,
+                           Evidence evidence)
     : env_(env),
+      evidence_(evidence),
       gateways_(env, gateways, for_clock(hello),
                 [this](std::size_t rank) { return add_gateway(rank); }),
       timer_(env.every(kProbePeriod, [this] { ask(); })) {}
@@ -47,6 +51,11 @@ UnixNanos ClusterClock::likeliest() const {
   return std::max(earliest().value_or(own), std::min(own, latest().value_or(own)));
 }
 
+bool ClusterClock::bears_out(UnixNanos time) const {
+  return median_ && *latest() - kMaxBorneOutError <= time &&
+         time <= *earliest() + kMaxBorneOutError;
+}
+
 wire::Message ClusterClock::make_probe() {
   if (std::exchange(asked_lead_, WallLead(env_)).gained(env_) > 0s) {
     jumped_at_ = env_.now();
@@ -61,7 +70,8 @@ void ClusterClock::record(std::size_t gateway, const wire::ClockProbe& answer) {
   if (Instant{Duration{answer.sent_ns()}} >= jumped_at_) answered_.insert(gateway);
   std::deque<Offset>& recent = answers_[gateway];
   const Duration wall{answer.wall_ns()};
-  recent.push_back({wall - env_.now().time_since_epoch(), wall - Duration{answer.sent_ns()}});
+  recent.push_back({wall - env_.now().time_since_epoch(), wall - Duration{answer.sent_ns()},
+                    answer.is_borne_out() && answer.seats() > 0 && answer.seats() >= seats_});
   if (recent.size() > kRecentAnswers) recent.pop_front();
 
   seats_ = std::max<std::size_t>(seats_, answer.seats());
@@ -94,7 +104,20 @@ void ClusterClock::record(std::size_t gateway, const wire::ClockProbe& answer) {
   std::ranges::sort(lows, std::greater{});
   std::ranges::sort(highs);
   median_ = Offset{lows[majority - 1], highs[majority - 1]};
+  if (evidence_ == Evidence::kAlsoGatewaysWord) take_gateways_word();
   if (answered_.size() >= majority) answered_lead_ = asked_lead_;
+}
+
+void ClusterClock::take_gateways_word() {
+  // If two contradict each other, either may be right.
+  Offset said{Duration::max(), Duration::min()};
+  for (const std::deque<Offset>& each : answers_) {
+    if (each.empty() || !each.back().is_borne_out) continue;
+    said = {std::min(said.low, each.back().low - kMaxBorneOutError),
+            std::max(said.high, each.back().high + kMaxBorneOutError)};
+  }
+  const Offset both{std::max(median_->low, said.low), std::min(median_->high, said.high)};
+  if (both.low <= both.high) median_ = both;
 }
 
 }  // namespace comove

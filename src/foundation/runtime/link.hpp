@@ -78,5 +78,10 @@ class Link {
 };
 
 inline constexpr std::string_view kRefusedPrefix = "refused: ";
+/// A refusal that producers wait out, as an operator is about to end it.
+inline constexpr std::string_view kHeldToken = "a restore holds this token until it is reinstated";
+/// How the reason begins if the caller finds the node's certificate out of date.
+inline constexpr std::string_view kExpiredCertificate =
+    "the certificate has expired, or this machine's clock is fast";
 
 }  // namespace comove

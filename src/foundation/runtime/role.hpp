@@ -29,6 +29,9 @@ class Role {
   /// How many gateways keep the log that this one speaks for. Otherwise 0.
   virtual std::size_t seats() const { return 0; }
 
+  /// Whether this is a gateway that knows `wall` to be about the cluster's time.
+  virtual bool bears_out(UnixNanos /*wall*/) const { return false; }
+
   /// The log that this gateway speaks for, from before it says anything of it. It never changes.
   virtual std::optional<wire::LogTag> log_tag() const { return std::nullopt; }
 

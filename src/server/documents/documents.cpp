@@ -128,6 +128,12 @@ json::object with_result(json::object fields, const wire::Result& result, Graph 
     fields["window"] = result.window();
     fields["too_few_moves"] = result.too_few_moves();
   }
+  if (result.horizon() != 0) {
+    fields["horizon"] = result.horizon();
+    if (result.market_neutral()) fields["market_neutral"] = true;
+    if (result.robust()) fields["robust"] = true;
+    if (result.emerging()) fields["emerging"] = true;
+  }
   if (!result.notice().empty()) fields["notice"] = result.notice();
   if (result.decided_at_ns() != 0) fields["stages_ms"] = stages(result, graph);
   if (events) fields["events"] = array_of(*events, event);

@@ -89,8 +89,7 @@ class Access {
 /// The refusal of a token that may be reinstated, so that its holder should try again.
 class HeldToken : public Refusal {
  public:
-  HeldToken()
-      : Refusal(Status::unauthorized, "a restore holds this token until it is reinstated") {}
+  HeldToken() : Refusal(Status::unauthorized, "{}", kHeldToken) {}
 };
 
 /// For a request whose credential cannot be checked now.

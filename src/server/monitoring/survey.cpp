@@ -39,6 +39,9 @@ void Survey::call_next() {
           },
       .on_close =
           [this, node](std::string_view reason) {
+            if (reason.starts_with(kExpiredCertificate)) {
+              return fail(node, "certificate expired", kExpiredCertificate);
+            }
             if (!reason.starts_with(kRefusedPrefix)) return fail(node, "down", reason);
             fail(node, "refused", reason.substr(kRefusedPrefix.size()));
           },

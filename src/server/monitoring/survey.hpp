@@ -15,7 +15,8 @@ namespace comove {
 struct NodeReport {
   const NodeSpec* spec = nullptr;
   bool answered = false;
-  /// Without an answer, the state is "down", "silent" or "refused", and the detail says why.
+  /// Without an answer, the state is "down", "silent", "refused" or "certificate expired", and the
+  /// detail says why.
   wire::NodeStatus status;
 };
 

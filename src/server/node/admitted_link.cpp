@@ -85,7 +85,9 @@ class AdmittedLink final : public Link {
     if (backlog_bytes() > kMaxProbeBacklogBytes) return;
     wire::Message reply;
     reply.mutable_clock_probe()->set_sent_ns(probe.clock_probe().sent_ns());
-    reply.mutable_clock_probe()->set_wall_ns(count(env_.wall_clock()));
+    const UnixNanos wall = env_.wall_clock();
+    reply.mutable_clock_probe()->set_wall_ns(count(wall));
+    reply.mutable_clock_probe()->set_is_borne_out(role_.bears_out(wall));
     reply.mutable_clock_probe()->set_seats(role_.seats());
     send(reply);
   }

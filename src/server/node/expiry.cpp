@@ -6,7 +6,10 @@ namespace comove {
 
 std::string expiry_warning(UnixNanos expiry, UnixNanos now) {
   if (expiry - now > kExpiryNotice) return {};
-  if (now > expiry) return "the certificate has expired, so no caller can connect; renew it";
+  if (now > expiry) {
+    return "the certificate has expired, so no caller can connect; renew it, or set this machine's "
+           "clock if that is fast";
+  }
   const auto days = (expiry - now) / 24h + 1;
   return fmt::format("the certificate expires within {} day{}; renew it", days,
                      days == 1 ? "" : "s");

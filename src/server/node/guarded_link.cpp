@@ -32,8 +32,10 @@ struct Guard {
     last_audited = std::move(what);
   }
 
+  std::string_view why_ended() const { return registry.is_held(caller) ? kHeldToken : kEnded; }
+
   bool allows(const wire::Message& message) {
-    if (caller.is_revocable() && !registry.confirm(caller)) throw Error("{}", kEnded);
+    if (caller.is_revocable() && !registry.confirm(caller)) throw Error("{}", why_ended());
     const Need need = need_of(message);
     if (may(caller, need.action, need.thing)) return true;
     if (cannot_tell(caller, need.action, need.thing)) {
@@ -90,7 +92,8 @@ class GuardedLink final : public Link {
         link_(std::move(link)) {
     if (!guard_.caller.is_revocable()) return;
     registry.watch(
-        alive_, guard_.caller, [](const auto&) { return true; }, [this] { cut(kEnded); });
+        alive_, guard_.caller, [](const auto&) { return true; },
+        [this] { cut(guard_.why_ended()); });
   }
 
   void set_handlers(Handlers handlers) override {

@@ -28,6 +28,12 @@ Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Rol
   // A site needs its copy most when it can no longer get one.
   if (is_gateway_) registry_.follow();
   listener_ = env.listen(spec.address, [this](auto link) { greet(std::move(link)); });
+  if (const auto start = find_start(cluster.credentials); start && env.wall_clock() < *start) {
+    spdlog::warn(
+        "the certificate is not valid yet by this machine's clock, so this node can call no other "
+        "for {} s; set the clock if it is slow",
+        (*start - env.wall_clock()) / 1s);
+  }
   warn_of_expiry();
   expiry_reminder_ = env.every(24h, [this] { warn_of_expiry(); });
 }
@@ -123,8 +129,9 @@ std::optional<users::Caller> Reception::check(const wire::Message& first, const 
     const users::Action need = need_of(hello.purpose());
     const bool is_lapsed =
         found.caller.name.empty() && hello.token().starts_with(users::kTokenMark);
-    const std::string_view reason =
+    std::string_view reason =
         is_lapsed ? "the token is wrong, has been revoked, or has expired" : refusal_of(need);
+    if (found.is_held) reason = kHeldToken;
     registry_.audit(found.caller, users::Event::kRefusal,
                     fmt::format("{} (from {})", reason, peer));
     throw Error("{}", reason);

@@ -103,7 +103,8 @@ Registry::Links& Registry::links() {
 void Registry::follow() {
   if (confirming_ || !cluster_.credentials.secured()) return;
   clock_.emplace(env_, cluster_.addresses(RoleKind::kGateway),
-                 cluster_.hello(node_, wire::Hello::CLOCK));
+                 cluster_.hello(node_, wire::Hello::CLOCK),
+                 ClusterClock::Evidence::kAlsoGatewaysWord);
   confirming_ = env_.every(kConfirmPeriod, [this] { ask_for_confirmation(); });
   ask_for_confirmation();
 }
@@ -180,6 +181,11 @@ void Registry::end_catching_up() {
 bool Registry::confirm(Caller& caller) const {
   caller.is_in_doubt = !caller.is_unlimited && is_in_doubt();
   return verdict_on(caller, copy(), latest()) == Verdict::kValid;
+}
+
+bool Registry::is_held(const Caller& caller) const {
+  return caller.session.empty() && now() < caller.until && copy() != nullptr &&
+         copy()->find(held_key(caller)) != nullptr;
 }
 
 std::optional<Caller> Registry::with_session(Caller caller, Duration length) const {

@@ -58,6 +58,9 @@ class Registry {
   /// Whether the credential still holds. It also brings `is_in_doubt` up to date.
   bool confirm(Caller& caller) const;
 
+  /// Whether the caller has shown a named token that a restore now holds.
+  bool is_held(const Caller& caller) const;
+
   /// With a new session, or its own begun again, which lasts no longer than its token. Nothing
   /// while in doubt, as an ending that the copy lacks would end it. Call it after catch_up().
   std::optional<Caller> with_session(Caller caller, Duration length) const;

@@ -242,6 +242,37 @@ TEST(Users, ARevocationEndsAProducersRun) {
   EXPECT_THAT(producer.outcome, testing::HasSubstr("revoked"));
 }
 
+TEST(Users, AProducerWaitsWhileARestoreHoldsItsToken) {
+  Firm firm(1);
+  Cluster own = firm.cluster;
+  own.credentials = {.authority = "a", .feed_token = firm.create("a", {Right::kFeed})};
+  auto& running = firm.start<Producer>("p", firm.world.machine("p"), own, FeedOptions{}, 0);
+  firm.world.run_for(1s);
+  const users::Caller holder = users::named_tokens(firm.catalog.copy(), {}).at(0);
+  const auto move = [&](const std::string& from, const std::string& to) {
+    wire::CatalogChange change;
+    change.add_writes()->set_key(from);
+    change.mutable_writes(0)->set_removed(true);
+    change.add_writes()->set_key(to);
+    change.mutable_writes(1)->set_value(users::grant_of(holder));
+    firm.make(change);
+    firm.world.run_for(2s);
+  };
+  move(holder.token_key, users::held_key(holder));
+  const std::size_t stored = firm.read_log().bids.size();
+  auto& later = firm.start<Producer>("q", firm.world.machine("q"), own,
+                                     FeedOptions{.line = "later"}, 100'000'000'000);
+  firm.world.run_for(2s);
+  EXPECT_EQ(firm.read_log().bids.size(), stored);
+  move(users::held_key(holder), holder.token_key);
+  for (Producer* producer : {&running, &later}) {
+    producer->end();
+    firm.world.run_for(3s);
+    EXPECT_EQ(producer->outcome, "ended");
+  }
+  EXPECT_EQ(firm.read_log().bids.size(), running.sent.size() + later.sent.size());
+}
+
 const users::Caller kAnn{.name = "user:ann", .rights = {Right::kRead}};
 
 TEST(Users, ANodeThatRestartsWithoutTheLogTakesNoTicketAndBeginsNoSession) {
@@ -292,13 +323,47 @@ users::Registry& start_between_two_clocks(Firm& firm, Duration error) {
   return registry;
 }
 
+/// The same, but no gateway says that its clock is right, as none of release 0.6.0 does.
+users::Registry& start_with_no_word(Firm& firm, Duration error) {
+  firm.world.network().inspector = [](const auto&, const auto&, wire::Message& message) {
+    if (message.has_clock_probe()) message.mutable_clock_probe()->clear_is_borne_out();
+    return true;
+  };
+  return start_between_two_clocks(firm, error);
+}
+
+TEST(Users, AGatewayThatHasHeardTheThirdTellsWhichClockIsRight) {
+  for (const Duration error : {-240h, 240h}) {
+    Firm firm(1);
+    const auto& other = firm.start_registry("q");
+    firm.world.run_for(1s);
+    const users::Caller brief = other.with_session(kAnn, 1s).value();
+    auto& registry = start_between_two_clocks(firm, error);
+    const auto verdict = [](const users::Registry& at, const users::Caller& caller) {
+      return at.identify(at.keys().ticket(caller)).verdict;
+    };
+    EXPECT_NE(verdict(registry, brief), users::Verdict::kValid);
+    const std::optional<users::Caller> begun = registry.with_session(kAnn, 1h);
+    ASSERT_TRUE(begun);
+    EXPECT_LE(begun->until, firm.world.true_time() + 1h);
+    EXPECT_EQ(verdict(registry, *begun), users::Verdict::kValid);
+    EXPECT_EQ(verdict(other, *begun), users::Verdict::kValid);
+
+    registry.sign_out({&*begun, 1}, [](bool is_done) { EXPECT_TRUE(is_done); });
+    firm.world.run_for(1s);
+    firm.create("any", {});
+    firm.world.run_for(1s);
+    EXPECT_EQ(verdict(other, *begun), users::Verdict::kEnded);
+  }
+}
+
 TEST(Users, OneSlowClockLetsNoExpiredSessionWorkAndUndoesNoSignOut) {
   Firm firm(1);
   const auto& other = firm.start_registry("q");
   firm.world.run_for(1s);
   const users::Caller brief = other.with_session(kAnn, 1s).value();
   const users::Caller lasting = other.with_session(kAnn, 1h).value();
-  auto& registry = start_between_two_clocks(firm, -240h);
+  auto& registry = start_with_no_word(firm, -240h);
   const auto verdict = [](const users::Registry& at, const users::Caller& caller) {
     return at.identify(at.keys().ticket(caller)).verdict;
   };
@@ -317,9 +382,11 @@ TEST(Users, OneSlowClockLetsNoExpiredSessionWorkAndUndoesNoSignOut) {
 }
 
 TEST(Users, OneFastClockLengthensNoSession) {
-  Firm firm(1);
-  const auto& registry = start_between_two_clocks(firm, 1h);
-  EXPECT_LE(registry.with_session(kAnn, 2h).value().until, firm.world.true_time() + 2h + 1s);
+  for (const auto start : {start_between_two_clocks, start_with_no_word}) {
+    Firm firm(1);
+    const auto& registry = start(firm, 1h);
+    EXPECT_LE(registry.with_session(kAnn, 2h).value().until, firm.world.true_time() + 2h + 1s);
+  }
 }
 
 TEST(Users, ATokenHoldsAtADistantNodeAsSoonAsItIsMade) {

@@ -25,6 +25,8 @@ export class Live {
   range;
   /** It is a list view that this page has been shown, and may no longer read. */
   isWithdrawn = false;
+  /** The log has lost versions since the last result came, and may now have another for its own. */
+  isResultInDoubt = false;
   #api;
   #cluster;
   #changed;
@@ -85,6 +87,7 @@ export class Live {
       scene.joined = !scene.result;
       this.#noteHelp(message, now);
       scene.result = { ...message, view: this.view };
+      this.isResultInDoubt = false;
       this.#reach(message.version);
       scene.stale = undefined;
       scene.sizes.advance(message);
@@ -120,6 +123,7 @@ export class Live {
   }
 
   #rewind() {
+    this.isResultInDoubt = true;
     this.scene.sizes = new Sizes();
     this.#sizesHaveGap = true;
     this.#ranging.now();
@@ -192,7 +196,8 @@ export class Live {
       this.range = await this.#api.range(this.view);
       if (this.scene.result && this.scene.result !== before) this.#reach(this.scene.result.version);
       this.scene.problem = undefined;
-      if (this.scene.stale && this.#stream.resumes(this.range)) this.scene.stale = undefined;
+      const mayResume = this.scene.stale && !this.isResultInDoubt;
+      if (mayResume && this.#stream.resumes(this.range)) this.scene.stale = undefined;
     } catch (error) {
       if (!isRefusal(error, NOT_FOUND)) return;
       this.range = undefined;

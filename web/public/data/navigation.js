@@ -165,7 +165,8 @@ export class Navigation {
   /** Moves between the modes "live" and "newest", and keeps the second at the newest version. */
   #followLive() {
     if (this.#mode !== "live" && this.#mode !== "newest") return;
-    const { result, stale } = this.live.scene;
+    const { stale } = this.live.scene;
+    const result = this.live.isResultInDoubt ? undefined : this.live.scene.result;
     const last = this.live.range?.last ?? 0;
     if (!isOffLive(this.live.scene) || (!result && !last)) return this.#leavePast("live");
     if (result && (!stale || result.version === last || !last)) return this.#leavePast("newest");

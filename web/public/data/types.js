@@ -81,6 +81,10 @@
  * @property {number} searchers
  * @property {string[]} missing_lines
  * @property {number} [window] Absent if release 0.2.0 stored it.
+ * @property {number} [horizon] Absent with the next three if release 0.6.0 or earlier stored it.
+ * @property {boolean} [market_neutral]
+ * @property {boolean} [robust]
+ * @property {boolean} [emerging]
  * @property {Record<string, number>} late_quotes By line.
  * @property {{name: string, lag_ms: number}[]} lines
  * @property {string[]} silent_lines

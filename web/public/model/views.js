@@ -2,7 +2,7 @@
 
 import { period, whole } from "./format.js";
 
-/** @import { Cluster, View } from "../data/types.js" */
+/** @import { Cluster, Result, View } from "../data/types.js" */
 
 /**
  * @param {View} view
@@ -21,4 +21,18 @@ export function describeView(view, cluster, window = view.window) {
   ]
     .filter(Boolean)
     .join("");
+}
+
+/**
+ * The view as it was set for that result. Unless a list view's definition is the same, nothing says
+ * so for a result of release 0.6.0 or earlier.
+ * @param {View} view
+ * @param {Result} result
+ * @returns {View | undefined}
+ */
+export function viewAt(view, { definition, horizon, market_neutral, robust, emerging }) {
+  if (view.definition !== definition) return undefined;
+  if (horizon === undefined) return definition === undefined ? undefined : view;
+  const flags = { market_neutral: !!market_neutral, robust: !!robust, emerging: !!emerging };
+  return { ...view, horizon, ...flags };
 }

@@ -139,11 +139,12 @@ export function groundsOf(sheet, choices) {
     if (used.includes(at)) return [];
     const isLoneMinus = (/** @type {Row} */ { cells }) =>
       signOf(cells[at] ?? "") === -1 && signOf(cells[choices.amount] ?? "") === 1;
-    if (headings[at].kind === "shares" && rows.some(isLoneMinus)) return [`${at} −`];
+    const minus = rows.some(isLoneMinus) ? ["−"] : [];
     // A column of names has a new word with each new holding, and one of kinds has not.
     const words = cellsOf(at).flatMap((cell) => (!isNumber(cell) && wordsIn(cell)) || []);
     const areKinds = new Set(words).size <= Math.max(2, words.length / 2);
-    return words.filter((word) => areKinds || SHORT.test(word)).map((word) => `${at} ${word}`);
+    const marks = words.filter((word) => areKinds || SHORT.test(word));
+    return [...minus, ...marks].map((mark) => `${at} ${mark}`);
   });
   const remarks = remarksOf(sheet, choices).flatMap((text) => wordsIn(text) || []);
   const scaling = [...headings.keys()].filter(

@@ -3,7 +3,7 @@
 import { clock, counted, period, whole, zone } from "../model/format.js";
 import { labelOf } from "../model/list-views.js";
 import { lacksGraph, noticesOf, stateOf } from "../model/status.js";
-import { describeView } from "../model/views.js";
+import { describeView, viewAt } from "../model/views.js";
 import { byId, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 
 /** @import { Cluster, Result, View } from "../data/types.js" */
@@ -85,13 +85,16 @@ function edgesText(scene) {
  * @param {string} edges
  */
 function facts(result, view, cluster, edges) {
-  const isDefinedSo = view && view.definition === result.definition;
-  const other = view ? "Another definition of this list" : "A view that has been removed";
+  const then = view && viewAt(view, result);
+  const unknown = view?.id
+    ? "Another definition of this list"
+    : `By the settings of that time${result.window ? `, over ${period(result.window * result.step)}` : ""}`;
+  const other = view ? unknown : "A view that has been removed";
   const proof = `first group ${result.proven ? "proven" : "not proven"} largest`;
   return [
-    isDefinedSo ? describeView(view, cluster, result.window) : other,
+    then ? describeView(then, cluster, result.window) : other,
     `correlation ≥ ${result.threshold}`,
-    isDefinedSo && `${period(view.horizon * result.step)} returns`,
+    then && `${period(then.horizon * result.step)} returns`,
     result.definition ? result.groups.length > 0 && proof : counted(result.searchers, "searcher"),
     result.definition && `definition ${result.definition}`,
     `version ${result.version}`,

@@ -40,6 +40,7 @@ class Gateway : public Role, private log::Listener {
 
   log::SharedRoster roster() const override;
   std::size_t seats() const override;
+  bool bears_out(UnixNanos wall) const override { return clock_.bears_out(wall); }
   std::optional<wire::LogTag> log_tag() const override;
 
   /// For simulations, in place of `comove gateways`.

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -13,7 +12,6 @@ import pytest
 
 from operations.test_procedures import await_gateways
 from support import wait_for
-from support.bugs import known_bug, promised
 from support.planned import PlannedCluster
 from support.users import ask
 
@@ -54,36 +52,38 @@ def shifted_clock(folder: Path, seconds: int) -> Iterator[None]:
         yield
 
 
-# A publisher goes by its own clock until it has heard both gateways'.
-@known_bug("sign-in between two clocks", always=False)
+def restart_publisher(cluster: PlannedCluster) -> None:
+    pid = wait_for(lambda: cluster.nodes("publisher")[0].get("pid"))
+    os.kill(pid, signal.SIGKILL)
+    wait_for(lambda: cluster.nodes("publisher")[0].get("pid") not in (None, 0, pid))
+    token = cluster.credential("view.token")
+    wait_for(lambda: ask(cluster, "GET", "/v1/views", token).status == 200)
+
+
 def test_one_wrong_clock_and_one_lost_gateway_stop_no_sign_in(cluster: PlannedCluster) -> None:
     cluster.stop_machine(FIRST)
     with shifted_clock(cluster.folder, 9 * DAY):
         cluster.start_machine(FIRST)
     await_gateways(cluster)
-    pid = wait_for(lambda: cluster.nodes("publisher")[0].get("pid"))
     cluster.stop_machine(THIRD)
-    os.kill(pid, signal.SIGKILL)
-    wait_for(lambda: cluster.nodes("publisher")[0].get("pid") not in (None, 0, pid))
+    restart_publisher(cluster)
     token = cluster.credential("view.token")
-    wait_for(lambda: ask(cluster, "GET", "/v1/views", token).status == 200)
-    with promised():
-        wait_for(lambda: ask(cluster, "POST", "/v1/session", token).status == 204, seconds=5)
+    wait_for(lambda: ask(cluster, "POST", "/v1/session", token).status == 204)
 
 
-@known_bug("expired certificate called down")
 def test_status_names_an_expired_certificate(cluster: PlannedCluster) -> None:
-    port = cluster.nodes("gateway")[0]["port"]
-
-    def is_listening() -> bool:
-        with socket.socket() as probe:
-            return probe.connect_ex((FIRST, port)) == 0
-
     cluster.stop()
     with shifted_clock(cluster.folder, 900 * DAY):
         cluster.start_machine(FIRST)
-        wait_for(is_listening)
-        done = cluster.run("status", check=False)
-    assert "gateway-1" in done.stdout
-    with promised():
-        assert "expired" in (done.stdout + done.stderr).replace(str(cluster.folder), "")
+        wait_for(lambda: "certificate expired" in (node["state"] for node in cluster.nodes()))
+
+
+def test_a_machine_joins_though_its_clock_is_before_the_certificate(
+        cluster: PlannedCluster) -> None:
+    assert cluster.nodes("publisher")[0]["host"] == SECOND
+    cluster.stop_machine(SECOND)
+    with shifted_clock(cluster.folder, -2 * 3600):
+        cluster.start_machine(SECOND)
+    token = cluster.credential("view.token")
+    wait_for(lambda: cluster.nodes("publisher")[0].get("pid"))
+    wait_for(lambda: ask(cluster, "POST", "/v1/session", token).status == 204)
