@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "log/applier.hpp"
+#include "log/crosscheck.hpp"
 #include "log/history_repair.hpp"
 #include "log/raft/holdings.hpp"
 #include "log/raft/member.hpp"
@@ -39,6 +40,7 @@ class Log final : public ReplicatedLog {
         member_(env, config_, store_, reader_, peers_, [this] { return holdings(); }),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
+        crosscheck_(env, store_, reader_, peers_),
         rebuilder_(env, config_, store_, reader_, peers_),
         repairer_(env, config_, store_, reader_, peers_, std::bind_front(&Log::last_word, this)),
         history_repairer_(env, config_, store_, reader_, peers_,
@@ -282,6 +284,7 @@ class Log final : public ReplicatedLog {
       (*report.add_aside() = wire::make_entries(last.index - 1, last.index)).set_term(last.term);
     }
     *report.mutable_eras() = store_.eras();
+    report.set_has_no_checkpoint(store_.checkpoints().latest()->index() <= kOrigin.index);
     report.set_applied(std::max(
         {applier_.applied(), store_.checkpoints().latest()->index(), store_.base().index}));
     if (!store_.lacks_end()) {
@@ -360,6 +363,7 @@ class Log final : public ReplicatedLog {
     if (message.has_fetch()) {
       repairer_.receive(peer, message.fetch());
     } else if (message.has_fetched()) {
+      crosscheck_.receive(peer, message.fetched());
       repairer_.receive(*message.mutable_fetched());
     } else if (message.has_history_fetch()) {
       history_repairer_.receive(peer, message.history_fetch());
@@ -403,7 +407,7 @@ class Log final : public ReplicatedLog {
 
   void turn() {
     turn_.reset();
-    if (member_.is_abandoned()) {
+    if (member_.is_abandoned() || crosscheck_.is_abandoned()) {
       mark_abandoned(env_.disk());
       throw StartAgain(
           "log: this folder holds a history that was abandoned when the log was restored; its "
@@ -540,6 +544,7 @@ class Log final : public ReplicatedLog {
   Member member_;
   Applier applier_;
   Scrubber scrubber_;
+  Crosscheck crosscheck_;
   Rebuilder rebuilder_;
   Repairer repairer_;
   HistoryRepairer history_repairer_;
