@@ -17,10 +17,11 @@ namespace ssl = boost::asio::ssl;
 void explain_dates(int error) {
   constexpr int kEarly = X509_V_ERR_CERT_NOT_YET_VALID;
   constexpr int kLate = X509_V_ERR_CERT_HAS_EXPIRED;
+  static const std::string expired(kExpiredCertificate);
   static std::array<ERR_STRING_DATA, 3> reasons{
       {{ERR_PACK(ERR_LIB_USER, 0, kEarly),
         "the certificate is not valid yet, or this machine's clock is slow"},
-       {ERR_PACK(ERR_LIB_USER, 0, kLate), kExpiredCertificate.data()}}};
+       {ERR_PACK(ERR_LIB_USER, 0, kLate), expired.c_str()}}};
   [[maybe_unused]] static const int loaded = ERR_load_strings_const(reasons.data());
   if (error == kEarly || error == kLate) ERR_raise(ERR_LIB_USER, error);
 }
