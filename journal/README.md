@@ -785,7 +785,7 @@ Those that are still open are in the README's known issues.
 | [restored-site-forgets-twins-holes](bugs/restored-site-forgets-twins-holes.md) | After a site was restored, results no longer named what its twins had lost |
 | [resumed-finish-does-not-wait](bugs/resumed-finish-does-not-wait.md) | `finish()` did not wait for results if an earlier run had stored everything |
 | [retire-rewinds-a-cursor](bugs/retire-rewinds-a-cursor.md) | `retire --cursor`, given again, wound a sound cursor back |
-| [sealed-damage-after-the-checkpoint](bugs/sealed-damage-after-the-checkpoint.md) | A restore never ended if a sealed entry after the checkpoint was lost |
+| [sealed-damage-after-the-checkpoint](bugs/sealed-damage-after-the-checkpoint.md) | A restore never ended if a sealed entry after the checkpoint was lost (partly open) |
 | [sector-taken-for-a-symbol](bugs/sector-taken-for-a-symbol.md) | A sector's heading in a list was taken for a symbol |
 | [send-frame-only-logged-a-refusal](bugs/send-frame-only-logged-a-refusal.md) | `send_frame` only logged a quote that the cluster refused |
 | [shelf-beside-limits](bugs/shelf-beside-limits.md) | Four faults of the shelf beside limits |

@@ -58,6 +58,7 @@ Other models, who had written none of these, read them.
 | `sealing.py`, again | A site's line is judged [at its site's seal](bugs/checker-overlooked-the-sites-seal.md). | The checker was wrong. As strict, once every such seal was bounded. |
 | `RandomSieges.OneThatBootsStandsInForAFullDisk` | If the disk [filled before its gateway had rejoined](bugs/siege-fills-a-disk-at-boot.md), the dead gateway is started before commits are demanded. | The test was wrong: it demanded progress in a wait that the manual names. Not yet read by a second model. |
 | `flip_a_lone_gateways_bit` | Its `found` may exit with 1 if the log runs but [left out quotes](bugs/late-damage-on-most-gateways.md), which used to be exit 0. Two tests demand that exit. | A first form allowed that in every restore, and was **too loose**. |
+| `StoredQuotes.ALossBeforeTheSeal...` | It wants the doubt returned, where it wanted [an error that ended the export](bugs/export-stops-at-lost-seals.md). | Not yet read by another |
 | `PartedUnder040` | [Its folders never ran](bugs/histories-parted-under-0.4.0.md). They gained a `vote`, and it gained a control and lost its mark. | Not yet read by another |
 | `LostEntries.AreRefusedIfTheSeals...` | It demanded [the stop](bugs/export-stops-at-lost-seals.md). Its successor has the same faults, and wants a reported gap, the other quotes, and no wrong name. | Not yet read by another |
 | `StreamTest.ACrowdReceivesEveryWindow` | It [publishes once its screens have connected](bugs/ci-crowd-connects-after-its-window.md). | The test was wrong. The same assertions, but **narrower**: no screen joins while results flow. |

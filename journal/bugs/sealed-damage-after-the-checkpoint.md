@@ -11,6 +11,11 @@ The command reports that, as [for an open segment](damage-after-the-checkpoint.m
 
 If no folder has a checkpoint or the first entry, it refuses. The first rule for that saw only damage in a sealed segment. A model tester then had an empty log founded in silence, with that entry in an open one, and an endless wait with the first segment missing.
 
+An older folder's open segment at first counted as having the entry. But that folder never learns that its copy is committed, so the restore still hung. Now the log goes on from that folder, and the rest is reported as left out.
+
+**Open.** A log that was once restored with a loss in its open segment has barriers for those entries. If a later backup of it has lost its checkpoint, the restore still waits for a leader without end,
+as no report lists the barriers. No fix was tried. `LossyRestore.ALaterBackupOfItsLogIsRestoredWithoutACheckpoint` is expected to fail.
+
 | Option | Verdict |
 |---|---|
 | Rename the sealed segment to an open one, and let recovery cut it | By reading: a single gateway would halt again at the damage. |

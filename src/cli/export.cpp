@@ -53,7 +53,11 @@ class QuotePrinter {
   void start(const Archive::RecordsStart& start) {
     const bool is_known = stored_.is_in_loss();
     const Version before = stored_.sealed();
-    stored_.start(start);
+    if (!stored_.start(start)) {
+      has_sure_names_ = false;
+      spdlog::warn("{}the quotes between two losses near version {} may have the wrong symbols",
+                   where_, count(before));
+    }
     if (start.is_start_lost || (start.is_after_loss && !start.is_after_gap)) is_undamaged_ = false;
     if (start.is_after_damage) {
       is_undamaged_ = false;
@@ -93,6 +97,7 @@ class QuotePrinter {
 
   /// Whether no damage has been passed over.
   bool is_undamaged() const { return is_undamaged_; }
+  bool has_sure_names() const { return has_sure_names_; }
 
  private:
   void format_rows(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
@@ -136,6 +141,7 @@ class QuotePrinter {
   bool prints_;
   std::string_view row_end_;
   bool is_undamaged_ = true;
+  bool has_sure_names_ = true;
   std::int64_t passed_up_ = 0;  ///< In the log of a site, the number of the last part.
   StoredQuotes stored_;
   SiteTies* ties_;
@@ -207,6 +213,7 @@ void export_quotes(const Options& options) {
   QuotePrinter::Sites sites;
   const bool has_splits = print_opening(logs);
   std::string shortfall;
+  bool has_sure_names = true;
   SiteTies ties(main.settings(), write_rows);
   for (OpenLog& log : logs) {
     QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty(),
@@ -217,6 +224,7 @@ void export_quotes(const Options& options) {
           [&](const Archive::RecordsStart& start) { printer.start(start); }, true);
     });
     printer.finish();
+    has_sure_names = has_sure_names && printer.has_sure_names();
     if (!printer.is_undamaged()) shortfall = "damaged parts of the log are left out";
     if (log.summary.doubt().empty()) continue;
     spdlog::warn(log.summary.doubt());
@@ -229,6 +237,7 @@ void export_quotes(const Options& options) {
     spdlog::warn("the quotes behind {} are left out: {} does not list that site", line,
                  options.cluster);
   }
+  if (!has_sure_names) throw Error("the export lacks quotes, and some may have the wrong symbols");
   if (!shortfall.empty()) throw Error("the export may lack quotes: {}", shortfall);
 }
 

@@ -3,22 +3,24 @@
 #include <algorithm>
 
 #include "base/csv.hpp"
-#include "base/error.hpp"
 #include "market/quote_codec.hpp"
 
 namespace comove {
 
-void StoredQuotes::start(const Archive::RecordsStart& start) {
-  if (names_ != Names::kUsedEarly) {
-    names_ = start.is_whole && !start.is_after_damage ? Names::kConfirmed : Names::kAwaitSeal;
-    if (start.is_after_loss) names_ = Names::kInLoss;
-  } else if (start.is_after_loss || !start.is_after_damage) {
+bool StoredQuotes::start(const Archive::RecordsStart& start) {
+  const bool are_sure =
+      names_ != Names::kUsedEarly || !start.is_after_loss || last_seal_ == sealed_;
+  if (start.is_after_loss) {
+    names_ = Names::kInLoss;
+  } else if (names_ != Names::kUsedEarly) {
     // Damage hides no seal from a gateway, which has read the next one or given no table.
-    throw Error("the log has lost the seal that would confirm the symbols of the last quotes");
+    names_ = start.is_whole && !start.is_after_damage ? Names::kConfirmed : Names::kAwaitSeal;
   }
+  if (names_ == Names::kConfirmed) last_seal_ = start.sealed;
   sealed_ = start.sealed;
   cells_.clear();
   for (const std::string& symbol : start.symbols) cells_.push_back(csv_cell(symbol));
+  return are_sure;
 }
 
 std::span<const Quote> StoredQuotes::take(const wire::Record& record) {
@@ -29,7 +31,7 @@ std::span<const Quote> StoredQuotes::take(const wire::Record& record) {
   }
   unpack_quotes(batch.packed(), cells_.size(), quotes_);
   if (record.has_seal()) {
-    sealed_ = to_version(record.seal().version());
+    last_seal_ = sealed_ = to_version(record.seal().version());
     names_ = Names::kConfirmed;
   } else if (names_ == Names::kInLoss || names_ == Names::kAwaitSeal) {
     names_ = quotes_.empty() ? Names::kAwaitSeal : Names::kUsedEarly;

@@ -128,11 +128,8 @@ bool lack_a_start(std::span<const SeatReport> reports) {
 std::uint64_t find_forced_end(std::span<const SeatReport> reports) {
   EntrySet lost;
   for (const SeatReport& report : reports) lost += set_of(report.lacking());
-  for (const SeatReport& report : reports) {
-    lost -= set_of(report.sound());
-    lost -= Stretch(report.tail().after(), report.tail().last());
-    lost -= Stretch(0, report.applied());
-  }
+  lost = find_losses(std::move(lost), reports);
+  for (const SeatReport& report : reports) lost -= Stretch(0, report.applied());
   return lost.empty() ? 0 : lost.begin()->lower();
 }
 
@@ -287,8 +284,9 @@ Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot) {
   if (restored != nullptr && still_fits(*restored, reports)) return *restored;
   const SeatReport& source = *std::ranges::max_element(reports, {}, reach_of);
   if (lack_a_start(reports)) {
-    throw Error("no folder has a checkpoint or the log's first entry, so none can be restored; {}",
-                "use another backup, or move the folders away to found an empty log");
+    throw Error(
+        "no folder has a usable checkpoint or the log's first entry, so none can be restored; {}",
+        "use another backup, or move the folders away to found an empty log");
   }
   const std::uint64_t forced_end = find_forced_end(reports);
   for (SeatReport& report : reports) cut(report, forced_end);

@@ -284,7 +284,8 @@ class Log final : public ReplicatedLog {
       (*report.add_aside() = wire::make_entries(last.index - 1, last.index)).set_term(last.term);
     }
     *report.mutable_eras() = store_.eras();
-    report.set_has_no_checkpoint(store_.checkpoints().latest()->index() <= kOrigin.index);
+    const Index saved = store_.checkpoints().latest()->index();
+    report.set_has_no_checkpoint(saved <= kOrigin.index || saved < store_.base().index);
     report.set_applied(std::max(
         {applier_.applied(), store_.checkpoints().latest()->index(), store_.base().index}));
     if (!store_.lacks_end()) {

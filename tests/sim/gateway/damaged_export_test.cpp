@@ -109,7 +109,7 @@ class DamagedExport : public testing::Test {
     const auto start = [&](const Archive::RecordsStart& at) {
       exported.skips += at.is_after_damage ? 1 : 0;
       exported.is_start_lost |= at.is_start_lost;
-      stored.start(at);
+      EXPECT_TRUE(stored.start(at));
     };
     const auto take = [&](const wire::Record& record) {
       for (const Quote& quote : stored.take(record)) {

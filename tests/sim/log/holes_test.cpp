@@ -310,6 +310,46 @@ TEST_F(LateHoles, SoItIsIfTheFirstSegmentIsMissing) {
   EXPECT_THROW(cluster->restore(backup, 0), Error);
 }
 
+TEST_F(LateHoles, OrIfTheCheckpointLiesInMissingSegmentsAtTheStart) {
+  const Index first = outrun_the_checkpoint();
+  for (const std::string& name : sealed) {
+    if (SegmentName::parse(name)->after.index < first + 20) remove(name);
+  }
+  EXPECT_THROW(cluster->restore(backup, 0), Error);
+}
+
+TEST_F(LateHoles, AnOlderFolderThatHasTheEntryOnlyInItsOpenSegmentGoesOn) {
+  for (const std::size_t replicas : {3, 5}) {
+    begin(1, replicas);
+    const LogCluster::Backup earlier = backup;
+    const auto hold_the_checkpoint = [&] {
+      backup = cluster->back_up(0);
+      backup.image["checkpoint"] = earlier.image.at("checkpoint");
+      backup.truth = earlier.truth;
+    };
+    commit(50);
+    hold_the_checkpoint();
+    std::vector<LogCluster::Backup> folders(replicas);
+    folders[1] = backup;
+    owed = exported(0);
+    const Index last = owed.rbegin()->first;
+    ASSERT_THAT(content(0, open_segment(0)), HasSubstr(owed.at(last)));
+    commit(100);
+    hold_the_checkpoint();
+    const auto had = owed;
+    spoil(last);
+    owed = had;
+    folders[0] = backup;
+    cluster->roll_back(folders);
+    cluster->found();
+    EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::LEFT_OUT);
+    commit(50);
+    await_all();
+    EXPECT_THAT(lacked_by(2), testing::IsEmpty());
+    EXPECT_EQ(cluster->violation(), "");
+  }
+}
+
 class RandomCutRestores : public LateHoles, public testing::WithParamInterface<std::uint64_t> {};
 
 TEST_P(RandomCutRestores, KeepAllBeforeTheLostEntryThroughAnyFault) {

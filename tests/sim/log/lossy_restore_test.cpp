@@ -322,6 +322,18 @@ TEST_F(LossyRestore, NothingIsLeftOutIfEachCopyLeadsPastTheDamageInTheOther) {
   }
 }
 
+TEST_F(LossyRestore, ALaterBackupOfItsLogIsRestoredWithoutACheckpoint) {
+  mix_folders(1, 3);
+  cluster->found();
+  ASSERT_EQ(check(), "");
+  LogCluster::Backup backup = cluster->back_up(0);
+  for (const char* name : {"checkpoint", "checkpoint-spare"}) backup.image.erase(name);
+  cluster->restore(backup, 0);
+  // Expected to fail, as the README's known issues say: nobody can apply the log past a barrier.
+  const bool leads = await([&] { return cluster->leader().has_value(); }, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leads), "leads");
+}
+
 TEST_F(LossyRestore, ButNotDamageThatTheLeaderHasMadeGood) {
   begin(1, 3);
   back_up(0, 30);
