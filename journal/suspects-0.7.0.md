@@ -72,7 +72,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | An expiry in a path is taken for the day | Impossible | `ES_2024-12-20/q.csv` is named as a day's file is. The report says where the date came from. Same test. |
 | Bars stamped a step apart go unseen | Fixed for shorter bars; open for daily ones | `test_bars_that_are_stamped_a_bar_apart_fail_the_run`, also with `--in-order`. Daily closes that are dated a day late look like those of a market that closes earlier and follows: `tests/bugs/test_excerpts.py` |
 | `--follow` guesses from the first row, and checks only 2 MiB | Fixed for bars and clocks | [follower-misplaces-rows](bugs/follower-misplaces-rows.md). After 2.5 MB, another header, a clock that turned back and a decimal comma each stopped it. Swapped sides moved no price, and were counted. |
-| One in nine odd files is misread | Two of 41 were; fixed | Of 321 resaved quote files, 210 were read as their sample and 44 refused. The other 67 had a symbol, cell or column changed. Of 22 model-written inputs with mixed series, 18 were refused. Four give two series one symbol, with no column to tell them apart, and are read as they state: the manual says so. Of 19 with odd clocks, 6 were right, 10 refused, and [two misread](bugs/clock-wraps-with-the-newest-first.md). The last, without `--zone`, turns back half an hour where no market is, and was sorted as UTC, as its report said. |
+| One in nine odd files is misread | Two of 41 were; fixed | Of 321 resaved quote files, 210 were read as their sample and 44 refused. The other 67 had a symbol, cell or column changed. Of 22 model-written inputs with mixed series, 18 were refused. Four give two series one symbol, with no column to tell them apart, and are read as they state: the manual says so. Of 19 with odd clocks, 7 were right, 9 refused, and [two misread](bugs/clock-wraps-with-the-newest-first.md). The last, without `--zone`, turns back half an hour where no market is, and was sorted as UTC, as its report said. |
 | TAQ conditions are ignored; Databento's closing quote | Not a bug | A quote of condition `N` was used, as the manual says. No promise filters quotes. A Databento row that closes a second counted for the next version, as the manual says. |
 | An unheaded table's values are read as symbols | Fixed | [values-read-as-symbols](bugs/values-read-as-symbols.md) |
 | More files need a flag (N14); lz4 with an empty frame; a digit under `type` | Not a bug, by reading | Each is a refusal with its remedy, and stores nothing. |
@@ -83,7 +83,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A true second split is ignored | Impossible to rule out | Two of 2:1, five days apart, gave 0.885 for 0.885. A thinner line whose next bar came 5 or 45 days after a split logged no second one, and the window equalled the file's. But [a rise of half hides one](bugs/move-hides-a-second-split.md). |
 | Adjusted closes after a log's traded ones | Fixed; impossible where a large move hides it and no price is of both | [The entry](bugs/adjusted-sequel-made-a-move.md) |
 | Unseen joins | Fixed; impossible under `--header`, and for codes of the prices' size | [The entry](bugs/joins-with-figures-for-symbols.md) |
-| Names and units under a wide table's header; a list's footer | Fixed | [The table](bugs/names-under-a-header-become-symbols.md), [the list](bugs/footer-and-prefix-in-a-list.md) |
+| Names and units under a wide table's header; a list's footer | Fixed; open where names look like tickers | [The table](bugs/names-under-a-header-become-symbols.md), [the list](bugs/footer-and-prefix-in-a-list.md) |
 | Files that 0.6.0 read rightly are refused | Fixed, but for texts with two readings | [The comparison](variants-0.7.0.md) |
 | `feed` takes the results of another log | Fixed for a lone gateway | [The entry](bugs/feed-took-a-lone-gateways-results.md) |
 | An unannounced or late split is a move for good (N5, N15) | Impossible; its silence is fixed | A sealed result never changes, and a split that nobody states is the same prices as a fall. A stated one now fails its run: [late-split-row](bugs/late-split-row-called-rescaled.md). |
