@@ -12,6 +12,7 @@ These have a fix left to try, as do the other entries that [the index](README.md
 | Open bug | Test | Where to start |
 |---|---|---|
 | A restore reports a loss that it repairs | `LossyRestore.NoLossIsReported...` | [The entry](bugs/restore-reports-a-loss-that-it-repairs.md) |
+| `export` prints quotes whose names turn out doubtful | `StoredQuotes.NoQuoteIsGivenOut...` | [The entry](bugs/export-stops-at-lost-seals.md) |
 | A log with barriers for lost entries cannot be restored without a checkpoint | `LossyRestore.ALaterBackup...` | [The entry](bugs/sealed-damage-after-the-checkpoint.md) |
 | A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
 | Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |
