@@ -58,6 +58,7 @@ Other models, who had written none of these, read them.
 | `sealing.py`, again | A site's line is judged [at its site's seal](bugs/checker-overlooked-the-sites-seal.md). | The checker was wrong. As strict, once every such seal was bounded. |
 | `RandomSieges.OneThatBootsStandsInForAFullDisk` | If the disk [filled before its gateway had rejoined](bugs/siege-fills-a-disk-at-boot.md), the dead gateway is started before commits are demanded. | The test was wrong: it demanded progress in a wait that the manual names. Not yet read by a second model. |
 | `flip_a_lone_gateways_bit` | Its `found` may exit with 1 if the log runs but [left out quotes](bugs/late-damage-on-most-gateways.md), which used to be exit 0. Two tests demand that exit. | A first form allowed that in every restore, and was **too loose**. |
+| `StoredQuotes.ALossBeforeTheSeal...` | It wants the doubt returned, where it wanted [an error that ended the export](bugs/export-stops-at-lost-seals.md). | Not yet read by another |
 | `PartedUnder040` | [Its folders never ran](bugs/histories-parted-under-0.4.0.md). They gained a `vote`, and it gained a control and lost its mark. | Not yet read by another |
 | `LostEntries.AreRefusedIfTheSeals...` | It demanded [the stop](bugs/export-stops-at-lost-seals.md). Its successor has the same faults, and wants a reported gap, the other quotes, and no wrong name. | Not yet read by another |
 | `StreamTest.ACrowdReceivesEveryWindow` | It [publishes once its screens have connected](bugs/ci-crowd-connects-after-its-window.md). | The test was wrong. The same assertions, but **narrower**: no screen joins while results flow. |
@@ -115,3 +116,8 @@ These verdicts are from reading the checkers and their sabotage tests. No fault 
 | A publisher fetches only 16 results of a list view. | **Yes.** A3 allows `not kept` only before the last 64. 0.6.0 also fetched 16, and so broke it. The skip is announced, and history has the results. |
 | `name taken` also if a whole-market view has had the name | Slightly. V3 lists the refusal without its condition, but 0.6.0's manual left a removed view's name free, and its program did not. Nothing is lost or answered wrongly. |
 | `clamped` counts both windows of an emerging view. | No. No promise names it, and the result rests on both windows. |
+
+## Two clocks
+
+`Users.OneSlowClockLetsNoExpiredSessionWorkAndUndoesNoSignOut` demanded the refusal that [was a bug](bugs/no-sign-in-between-two-clocks.md). Its checks are unchanged, but its network now strips the gateways' word, so that the publisher still cannot tell.
+`Users.OneFastClockLengthensNoSession` runs both ways. The test of an expired certificate now demands the state, where it looked for a word.

@@ -1,5 +1,6 @@
 #include "replay/stored_quotes.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "market/quote_codec.hpp"
@@ -42,14 +43,37 @@ TEST(StoredQuotes, AQuoteHasTheNameThatItsNumberHadThen) {
   EXPECT_EQ(stored.cell(stored.take(quote_record())[0]), "LATER");
 }
 
-TEST(StoredQuotes, ALossBeforeTheSealThatConfirmsTheNamesIsAnError) {
+TEST(StoredQuotes, ALossBeforeTheSealThatConfirmsTheNamesLeavesThemInDoubt) {
   for (const auto& start : {after_loss(), {.is_whole = false, .symbols = {"OLD"}}}) {
     StoredQuotes stored;
     stored.start(start);
     stored.take(quote_record());
     stored.take({});
-    EXPECT_THROW(stored.start(after_loss()), Error);
+    EXPECT_FALSE(stored.start(after_loss()));
+    EXPECT_EQ(stored.cell(stored.take(quote_record())[0]), "LATER");
   }
+}
+
+TEST(StoredQuotes, UnlessNoSealIsLost) {
+  for (const std::int64_t last_seal : {199, 200}) {
+    StoredQuotes stored;
+    stored.start({});
+    stored.take(seal_record(last_seal));
+    stored.start(after_loss());
+    stored.take(quote_record());
+    EXPECT_EQ(stored.start(after_loss()), last_seal == 200);
+  }
+}
+
+TEST(StoredQuotes, NoQuoteIsGivenOutUnderANameThatTurnsOutDoubtful) {
+  StoredQuotes stored;
+  stored.start({});
+  stored.take(seal_record(199));
+  stored.start(after_loss());
+  const bool is_held_back = stored.take(quote_record()).empty();
+  const bool is_sure = stored.start(after_loss()) || is_held_back;
+  // Expected to fail, as the README's known issues say: the second loss is not known in time.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_sure), "is_sure");
 }
 
 TEST(StoredQuotes, ALossLastsUntilARecordComesAndDoesNoHarmWithoutQuotes) {
@@ -62,7 +86,7 @@ TEST(StoredQuotes, ALossLastsUntilARecordComesAndDoesNoHarmWithoutQuotes) {
   EXPECT_TRUE(stored.is_in_loss());
   stored.take({});
   EXPECT_FALSE(stored.is_in_loss());
-  EXPECT_NO_THROW(stored.start(after_loss()));
+  EXPECT_TRUE(stored.start(after_loss()));
 }
 
 }  // namespace
