@@ -195,8 +195,9 @@ void Membership::learn(const wire::Roster& roster) {
 }
 
 bool Membership::disproves_move(const wire::Roster& theirs) const {
+  // One that was never changed may be only what a peer has inferred from a wrong file.
   return record_.roster && has_moved(*record_.roster, roster()) && is_ours(theirs) &&
-         theirs.seats_size() > 1 && share_a_holder(theirs, roster());
+         wire::was_changed(theirs) && theirs.seats_size() > 1 && share_a_holder(theirs, roster());
 }
 
 void Membership::yield_to(const wire::Roster& foreign, bool is_blank) {

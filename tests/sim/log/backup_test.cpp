@@ -181,6 +181,30 @@ TEST_F(BackupOfAFounder, TwoNewcomersOnItDoNotTakeTheirFileForAMoveOfTheLog) {
   EXPECT_TRUE(cluster->commits(20, 5s));
 }
 
+using MovedLog = Keeping;
+
+TEST_F(MovedLog, OneWrongFileDoesNotMakeTheOthersStoreItsRoster) {
+  start(3);
+  rest();
+  std::vector<std::size_t> moved;
+  std::vector<Replica> right;
+  for (std::size_t seat = 0; seat < 3; ++seat) {
+    right.push_back(cluster->replica(moved.emplace_back(cluster->add_machine(seat))));
+    cluster->machine(seat).kill();
+    cluster->replace_disk(moved[seat], cluster->disk(seat).durable_image());
+  }
+  for (const std::size_t rank : moved) cluster->file(rank) = right;
+  cluster->file(moved[2])[1].address.host = "nowhere";
+  for (const std::size_t rank : moved) cluster->machine(rank).reboot();
+  run_for(3s);
+  cluster->file(moved[2]) = right;
+  for (const std::size_t rank : moved) restart(rank);
+  const auto has_rejoined = [&](std::size_t rank) {
+    return cluster->status(rank).seated && !cluster->status(rank).gated;
+  };
+  EXPECT_TRUE(await([&] { return std::ranges::all_of(moved, has_rejoined); }));
+}
+
 class PartedUnder040 : public Keeping {
  protected:
   void TearDown() override {}  // The cluster's own checkers know only one history.
