@@ -19,6 +19,7 @@
 #include "replay/site_ties.hpp"
 #include "replay/site_versions.hpp"
 #include "replay/stored_quotes.hpp"
+#include "replay/sure_records.hpp"
 #include "replay/tie_order.hpp"
 #include "wire/settings.hpp"
 
@@ -218,14 +219,18 @@ void export_quotes(const Options& options) {
   for (OpenLog& log : logs) {
     QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty(),
                          has_splits, options.site.empty() && logs.size() > 1 ? &ties : nullptr);
+    SureRecords sure([&](const Archive::RecordsStart& start) { printer.start(start); },
+                     [&](const wire::Record& record) { printer.print(record); });
     await_query(env, [&](Archive::Done done) {
       return log.archive.records(
-          log.summary, [&](const wire::Record& record) { printer.print(record); }, std::move(done),
-          [&](const Archive::RecordsStart& start) { printer.start(start); }, true);
+          log.summary, [&](const wire::Record& record) { sure.take(record); }, std::move(done),
+          [&](const Archive::RecordsStart& start) { sure.start(start); }, true);
     });
+    sure.finish();
     printer.finish();
     has_sure_names = has_sure_names && printer.has_sure_names();
     if (!printer.is_undamaged()) shortfall = "damaged parts of the log are left out";
+    if (sure.has_left_out()) shortfall = "those whose symbols are in doubt are left out";
     if (log.summary.doubt().empty()) continue;
     spdlog::warn(log.summary.doubt());
     shortfall = fmt::format("site {} is not linked", log.site);

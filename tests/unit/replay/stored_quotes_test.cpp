@@ -1,6 +1,5 @@
 #include "replay/stored_quotes.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "market/quote_codec.hpp"
@@ -63,17 +62,6 @@ TEST(StoredQuotes, UnlessNoSealIsLost) {
     stored.take(quote_record());
     EXPECT_EQ(stored.start(after_loss()), last_seal == 200);
   }
-}
-
-TEST(StoredQuotes, NoQuoteIsGivenOutUnderANameThatTurnsOutDoubtful) {
-  StoredQuotes stored;
-  stored.start({});
-  stored.take(seal_record(199));
-  stored.start(after_loss());
-  const bool is_held_back = stored.take(quote_record()).empty();
-  const bool is_sure = stored.start(after_loss()) || is_held_back;
-  // Expected to fail, as the README's known issues say: the second loss is not known in time.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_sure), "is_sure");
 }
 
 TEST(StoredQuotes, ALossLastsUntilARecordComesAndDoesNoHarmWithoutQuotes) {
