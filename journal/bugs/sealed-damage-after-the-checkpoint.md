@@ -13,8 +13,9 @@ If no folder has a checkpoint or the first entry, it refuses. The first rule for
 
 An older folder's open segment at first counted as having the entry. But that folder never learns that its copy is committed, so the restore still hung. Now the log goes on from that folder, and the rest is reported as left out.
 
-**Open.** A log that was once restored with a loss in its open segment has barriers for those entries. If a later backup of it has lost its checkpoint, the restore still waits for a leader without end,
-as no report lists the barriers. No fix was tried. `LossyRestore.ALaterBackupOfItsLogIsRestoredWithoutACheckpoint` is expected to fail.
+A log that was once restored with a loss in its open segment has barriers for those entries. If a later backup of it had lost its checkpoint, the restore also waited without end.
+Now a gateway that is stopped by a barrier reports that entry as lacking, and the command ends with an error if no gateway has got further. It cannot refuse sooner, as only applying the log finds the barriers.
+To refuse every log that was ever damaged would turn away those with no barrier, which can be restored. The tests are `LossyRestore.ALaterBackupOfItsLog...` and the last of `test_lost_entries.py`.
 
 | Option | Verdict |
 |---|---|

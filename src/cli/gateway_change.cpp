@@ -91,6 +91,21 @@ bool can_elect(const SeatSurvey& found) {
   return std::ranges::count_if(roster.seats(), takes_part) > roster.seats_size() / 2;
 }
 
+/// Throws Error once the gateways of the restored log show that none of them can ever lead it.
+void require_a_checkpoint(const SeatSurvey& found, const wire::Roster& roster) {
+  std::vector<wire::SeatReport> reports;
+  for (const wire::Seat& seat : roster.seats()) {
+    const auto answer = found.reports.find(address_of(seat));
+    if (answer == found.reports.end()) return;
+    reports.push_back(answer->second);
+  }
+  if (!wire::lack_a_checkpoint(reports)) return;
+  throw Error(
+      "an earlier restore of this log found entries lost, and no folder has a checkpoint beyond "
+      "them, so no gateway can lead; stop the gateways, move their folders away, and use a backup "
+      "that has its checkpoint");
+}
+
 std::string name_log(const Cluster& cluster) {
   return cluster.site.empty() ? "The main log" : "The log of site " + cluster.site;
 }
@@ -278,6 +293,7 @@ bool GatewayChange::found(bool forced) {
   await({}, [&](const SeatSurvey& found) {
     const wire::SeatReport* leader = found.leader();
     if (leader == nullptr || leader->roster().lineage().identity() != lineage.identity()) {
+      require_a_checkpoint(found, roster);
       return "no gateway leads; `comove status` says why";
     }
     // The old log may have gone on without them before its gateways were told.

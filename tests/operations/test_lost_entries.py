@@ -354,3 +354,17 @@ def test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from(tmp_pa
             [totals] = json_lines(cluster.run("feed", file, "--line", "ose", "--json").stdout)
             keys = "acked", "resumed_after", "left_out"
             assert tuple(totals.get(key, 0) for key in keys) == expected
+
+
+def test_a_later_restore_without_a_checkpoint_says_that_it_cannot_pass_the_loss(tmp_path):
+    file = tmp_path / "quotes.csv"
+    file.write_text(f"ts,symbol,bid,ask\n{int(time.time()) - 600},PRECIOUS,100.00,100.01\n")
+    with NodeCluster(tmp_path / "cluster", "window = 2\nmin_moves = 1", gateway=1) as cluster:
+        cluster.run("feed", file)
+        damage_the_precious_entry(cluster)
+        cluster.stop_nodes("gateway-1")
+        for checkpoint in (cluster.folder / "gateway-1").glob("checkpoint*"):
+            checkpoint.unlink()
+        cluster.start_nodes("gateway-1")
+        refused = cluster.run("gateways", "found", "--restore", "--wait", 60, check=False)
+        assert refused.returncode == 1 and "use a backup that has its checkpoint" in refused.stderr

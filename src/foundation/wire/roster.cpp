@@ -273,6 +273,15 @@ bool has_passed_over(const SeatReport& log, std::span<const SeatReport> reports)
   });
 }
 
+bool lack_a_checkpoint(std::span<const SeatReport> reports) {
+  std::uint64_t applied = 0;
+  for (const SeatReport& report : reports) applied = std::max(applied, report.applied());
+  return std::ranges::any_of(reports, [&](const SeatReport& report) {
+    return contains(set_of(report.lacking()), applied + 1) &&
+           contains(set_of(report.sound()), applied + 1);
+  });
+}
+
 Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot) {
   std::vector<SeatReport> reports(folders.begin(), folders.end());
   for (const SeatReport& report : reports) {

@@ -52,6 +52,10 @@ bool has_lost(const SeatReport& report, std::span<const SeatReport> reports);
 /// has set aside.
 bool has_passed_over(const SeatReport& log, std::span<const SeatReport> reports);
 
+/// Whether all the gateways of one log are stopped for good by an entry that an earlier restore
+/// found lost, since none has a checkpoint beyond it.
+bool lack_a_checkpoint(std::span<const SeatReport> reports);
+
 /// Whether the gateway's log ends before its checkpoint.
 inline bool lacks_end(const SeatReport& report) {
   return !report.lacking().empty() && !report.has_tail();

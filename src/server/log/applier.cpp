@@ -55,6 +55,7 @@ void Applier::apply(const Entries& entries) {
     }
     if (entry->barrier() && entry->key() != 0) {
       failed_ = resting_ = true;  // It replaces a lost entry, which only a checkpoint covers.
+      lost_ = entry->index();
       return;
     }
     ++applied_;

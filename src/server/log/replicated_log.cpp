@@ -269,6 +269,9 @@ class Log final : public ReplicatedLog {
     // This tells how far the log is committed, even if nothing there is sound.
     *report.add_sound() = wire::make_entries(store_.committed(), store_.committed());
     *report.mutable_lacking() = wire::list_of(store_.lost());
+    if (applier_.needs_checkpoint()) {
+      *report.add_lacking() = wire::make_entries(applier_.applied(), applier_.applied() + 1);
+    }
     auto& runs = *report.mutable_stranded();
     for (const Entry& entry : store_.stranded()) {
       const Index after = entry->index() - 1;

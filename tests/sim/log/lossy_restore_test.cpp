@@ -322,16 +322,24 @@ TEST_F(LossyRestore, NothingIsLeftOutIfEachCopyLeadsPastTheDamageInTheOther) {
   }
 }
 
-TEST_F(LossyRestore, ALaterBackupOfItsLogIsRestoredWithoutACheckpoint) {
-  mix_folders(1, 3);
-  cluster->found();
-  ASSERT_EQ(check(), "");
-  LogCluster::Backup backup = cluster->back_up(0);
-  for (const char* name : {"checkpoint", "checkpoint-spare"}) backup.image.erase(name);
-  cluster->restore(backup, 0);
-  // Expected to fail, as the README's known issues say: nobody can apply the log past a barrier.
-  const bool leads = await([&] { return cluster->leader().has_value(); }, 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leads), "leads");
+TEST_F(LossyRestore, ALaterBackupOfItsLogIsShownToBeOfNoUseWithoutACheckpoint) {
+  for (const bool has_checkpoint : {true, false}) {
+    mix_folders(1, 3);
+    cluster->found();
+    ASSERT_EQ(check(), "");
+    LogCluster::Backup backup = cluster->back_up(0);
+    if (!has_checkpoint) {
+      for (const char* name : {"checkpoint", "checkpoint-spare"}) backup.image.erase(name);
+    }
+    cluster->restore(backup, 0);
+    const auto is_hopeless = [&] {
+      std::vector<wire::SeatReport> reports;
+      for (const std::size_t rank : {0, 1, 2}) reports.push_back(cluster->log(rank).report());
+      return wire::lack_a_checkpoint(reports);
+    };
+    EXPECT_EQ(await(is_hopeless, 5s), !has_checkpoint);
+    EXPECT_EQ(cluster->leader().has_value(), has_checkpoint);
+  }
 }
 
 TEST_F(LossyRestore, ButNotDamageThatTheLeaderHasMadeGood) {
