@@ -63,6 +63,20 @@ TEST_F(StaleOwners, ARestoredMainLogTakesOnlyItsOldLinesUntilTheSitesHaveReporte
   EXPECT_THAT(split_lines(), IsEmpty());
 }
 
+TEST_F(StaleOwners, StatusTellsOfThatWaitInEachLog) {
+  const auto detail = [&](const char* log) { return sites.status(sites.leader(log)).detail(); };
+  sites.cut_off("east");
+  restore("", sites.back_up(""));
+  give_lines("west", {"west", "ny*"});
+  EXPECT_THAT(detail(""), HasSubstr("new lines wait for site.east"));
+  EXPECT_THAT(detail("west"), HasSubstr("new lines under ny* wait"));
+  heal();
+  sites.world.run_for(2s);
+  for (const char* log : {"", "east", "west"}) {
+    EXPECT_THAT(detail(log), testing::Not(HasSubstr("new lines")));
+  }
+}
+
 TEST_F(StaleOwners, ThatWaitEndsWhenTheSiteIsCalledGone) {
   sites.cut_off("east");
   restore("", sites.back_up(""));

@@ -1,5 +1,7 @@
 #include "roles/gateway/sites/line_owners.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <iterator>
 #include <set>
@@ -206,6 +208,19 @@ Ownership ownership_of(const std::string& line, const Ledger& ledger, const Clus
   if (has_left(ledger.lines(), line)) return foreign(line, "the log that it has moved to");
   if (cluster.site.empty()) return ownership_in_main(line, ledger, cluster);
   return has_had(ledger.lines(), line) ? Ownership{} : ownership_at_site(line, ledger, cluster);
+}
+
+std::string describe_waiting_lines(const Ledger& ledger, const Cluster& cluster) {
+  const wire::LineClaims& standing = standing_of(ledger);
+  if (cluster.site.empty()) {
+    if (standing.awaited().empty()) return {};
+    return fmt::format("new lines wait for {}", fmt::join(standing.awaited(), " and "));
+  }
+  std::vector<std::string> entries = own_site(cluster).lines;
+  std::erase_if(entries, [&](const auto& entry) { return contains(standing.heeded(), entry); });
+  if (entries.empty()) return {};
+  return fmt::format("new lines under {} wait for the main log or another site",
+                     fmt::join(entries, ", "));
 }
 
 const wire::LineClaims& standing_of(const Ledger& ledger) {

@@ -42,6 +42,9 @@ struct Ownership {
 /// Whether the log with this ledger may start a run of the line. `cluster` is seen from that log.
 Ownership ownership_of(const std::string& line, const Ledger& ledger, const Cluster& cluster);
 
+/// For `status`: which new lines this log holds back, and what for. Empty if none.
+std::string describe_waiting_lines(const Ledger& ledger, const Cluster& cluster);
+
 /// The record without a site: at a site what it was told, and in the main log its round.
 const wire::LineClaims& standing_of(const Ledger& ledger);
 
