@@ -238,7 +238,9 @@ void note_failure(wire::Page& page, const std::string& error, log::Index damage_
 /// Adds the table of symbols, as it stood at position `start`, where the page begins.
 Handle name_symbols(wire::Page& first, log::Index start, log::ReplicatedLog& log,
                     const Ledger& ledger, const Reply& reply) {
-  if (!first.error().empty()) return reply_now(first, reply);
+  // After a loss the reader asks for the names again.
+  const bool needs_none = first.records().empty() && first.ends_in_loss();
+  if (!first.error().empty() || needs_none) return reply_now(first, reply);
   const Version sealed = to_version(first.sealed_before());
   const auto done = [page = std::move(first), reply](PastNames& found) mutable {
     if (found.resumes_at != Version{}) {
@@ -511,6 +513,9 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
             : "the gateway is catching up");
     return reply_now(page, reply);
   }
+  const bool wants_oldest =
+      query.kind() == wire::Query::RECORDS && query.all_symbols() && query.from() == 0;
+  if (wants_oldest && status.awaits_shelf) return decline("the gateway is copying history", reply);
   const std::int64_t known = known_until(query, status, committed);
   if (query.to() <= known) return read(query, log, committed, reply);
   if (status.leading) return read_confirmed(query, log, committed, reply);
