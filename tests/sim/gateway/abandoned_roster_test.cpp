@@ -1,6 +1,7 @@
 #include "client/seat_survey.hpp"
 #include "comove/log_files.pb.h"
 #include "log/storage/blocks.hpp"
+#include "runtime/cluster_clock.hpp"
 #include "sim/gateway/rig.hpp"
 #include "wire/roster.hpp"
 
@@ -75,6 +76,38 @@ TEST_P(AbandonedRoster, IsToldToAClockOnlyByAGatewayThatHasNoSeatAndIsNotCorrect
   });
   rig.world.run_for(5s);
   EXPECT_EQ(is_told, GetParam());
+  rig.world.machine("clock").kill();
+}
+
+TEST_P(AbandonedRoster, AClockThatItHasMisledFindsTheGatewaysAgain) {
+  sim::Machine& g2 = rig.world.machine("g2");
+  rig.world.run_for(3s);
+  const sim::DiskImage backup = g2.sim_disk().durable_image();
+  for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
+  for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
+  rig.found();
+  rig.world.run_for(3s);
+  g2.kill();
+  g2.sim_disk().restore(backup);
+  move_seats_on_disk();
+  for (const char* host : {"g1", "g3"}) {
+    for (const char* other : {"g2", "clock"}) {
+      rig.world.network().cut(host, other);
+      rig.world.network().cut(other, host);
+    }
+  }
+  g2.reboot();
+  std::weak_ptr<ClusterClock> clock;
+  rig.world.machine("clock").boot([&](Env& env) {
+    auto made = std::make_shared<ClusterClock>(env, rig.cluster.addresses(RoleKind::kGateway),
+                                               rig.cluster.hello("clock", wire::Hello::CLOCK));
+    clock = made;
+    return made;
+  });
+  rig.world.run_for(8s);
+  rig.world.network().heal();
+  rig.world.run_for(10s);
+  EXPECT_TRUE(clock.lock()->latest());
   rig.world.machine("clock").kill();
 }
 
