@@ -20,6 +20,7 @@
 #include "system/tcp_link.hpp"
 #include "system/tcp_listener.hpp"
 #include "system/thread_lane.hpp"
+#include "system/tls_codec.hpp"
 
 namespace comove {
 
@@ -147,7 +148,8 @@ Handle SystemEnv::listen(const Address& address,
     on_accept(parts_->watch(
         adopt_tcp(std::move(socket), server_tls(), parts_->handshakes.get(), metrics())));
   };
-  return listen_tcp(io(), address, adopt);
+  return listen_tcp(io(), address, adopt,
+                    server_tls() != nullptr ? &TlsCodec::is_clients_hello : nullptr);
 }
 
 std::unique_ptr<Lane> SystemEnv::make_lane(std::string_view name) {

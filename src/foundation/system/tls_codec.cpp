@@ -32,8 +32,11 @@ void TlsCodec::call(const std::string& host, bool is_node) {
 
 bool TlsCodec::is_called_by_node() const {
   const asio::const_buffer& unread = wire_.unread;
-  const std::string_view hello(static_cast<const char*>(unread.data()), unread.size());
-  return hello.find(kNodeProtocol) != std::string_view::npos;
+  return !is_clients_hello({static_cast<const char*>(unread.data()), unread.size()});
+}
+
+bool TlsCodec::is_clients_hello(std::string_view bytes) {
+  return bytes.find(kNodeProtocol) == std::string_view::npos;
 }
 
 bool TlsCodec::has_exchanged_keys() {

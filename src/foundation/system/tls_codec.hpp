@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -31,6 +32,7 @@ class TlsCodec {
   /// Whether the unread bytes are a hello that says it is a node's. Nothing proves that, so it may
   /// only decide who is greeted first.
   bool is_called_by_node() const;
+  static bool is_clients_hello(std::string_view bytes);
   /// Whether the costly part of answering a call is done.
   bool has_exchanged_keys();
 
