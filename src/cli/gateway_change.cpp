@@ -378,7 +378,12 @@ void GatewayChange::seat(std::size_t rank, const NodeSpec& gateway) {
         found.has_stored(gateway.address, leader.roster())) {
       return {};
     }
-    return leader.obstacle().empty() ? gateway.name + " is copying the log" : leader.obstacle();
+    if (!leader.obstacle().empty()) return leader.obstacle();
+    if (std::string silence = describe_silence(found, gateway); !silence.empty()) return silence;
+    const auto own = found.reports.find(gateway.address);
+    const bool has_trouble = own != found.reports.end() && !own->second.obstacle().empty();
+    return gateway.name + " is copying the log" +
+           (has_trouble ? ", but " + own->second.obstacle() : "");
   });
   say(fmt::format("{} at {} has the log, and votes.", gateway.name, to_string(gateway.address)));
 }

@@ -37,7 +37,10 @@ std::string describe(const SeatSurvey& survey, const wire::Seat& seat) {
   const bool is_down = found == survey.reports.end();
   if (survey.is_excused(seat.name()) && seat.votes()) return is_down ? "down, excused" : "excused";
   if (is_down) return seat.votes() ? "down" : "down, no vote yet";
-  if (!seat.votes()) return "copying the log, no vote yet";
+  if (!seat.votes()) {
+    const std::string& trouble = found->second.obstacle();
+    return "copying the log, no vote yet" + (trouble.empty() ? "" : "; " + trouble);
+  }
   if (!found->second.ready()) return "not ready";
   return found->second.leads() ? "ready, leader" : "ready";
 }

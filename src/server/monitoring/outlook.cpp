@@ -15,6 +15,8 @@ namespace {
 struct Attendance {
   std::set<std::string> all;
   std::set<std::string> absent;
+  /// Those of the absent whose certificates were not accepted.
+  std::set<std::string> unverified;
   /// Those that answered.
   std::map<std::string, const NodeReport*> present;
   /// Those that answered, but whose seats the log has given to others, or to nobody yet.
@@ -43,6 +45,7 @@ Logs attendance_by_site(const std::vector<NodeReport>& reports) {
     Attendance& log = logs[report.spec->site];
     if (log.all.insert(report.spec->name).second) log.absent.insert(report.spec->name);
     if (report.answered) log.absent.erase(report.spec->name);
+    if (is_unverified_gateway(report)) log.unverified.insert(report.spec->name);
     if (report.answered) log.present.try_emplace(report.spec->name, &report);
     if (report.status.leader()) {
       log.present[report.spec->name] = &report;
@@ -71,6 +74,12 @@ Electorate electorate_of(const Logs& logs) {
 
 std::string remedy(const Attendance& log, const std::string& site, std::string_view file) {
   const std::string subject = site.empty() ? "The log" : "The log of site " + site;
+  if (!log.unverified.empty()) {
+    return fmt::format(
+        "{} waits, and the certificate of {} is not accepted here. Renew it, or check the "
+        "authority and the clocks.\n",
+        subject, fmt::join(log.unverified, ", "));
+  }
   if (log.seatless.size() > log.all.size() / 2) {
     return fmt::format(
         "{} has no seat for {}, and waits for its own gateways.\nIf they are gone for good, "
@@ -152,6 +161,11 @@ Survival survival_of(const Cluster& cluster, const std::vector<NodeReport>& repo
 }
 
 }  // namespace
+
+bool is_unverified_gateway(const NodeReport& report) {
+  return report.spec->role == RoleKind::kGateway && !report.answered &&
+         report.status.detail().find("certificate verify failed") != std::string::npos;
+}
 
 std::vector<std::string> lacking_roles(const Cluster& cluster,
                                        const std::vector<NodeReport>& reports) {

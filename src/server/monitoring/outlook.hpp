@@ -13,6 +13,9 @@ namespace comove {
 std::vector<std::string> lacking_roles(const Cluster& cluster,
                                        const std::vector<NodeReport>& reports);
 
+/// Whether it is a gateway that runs, and whose certificate the asker does not accept.
+bool is_unverified_gateway(const NodeReport& report);
+
 /// For each log that waits, what ends the wait. Then what the cluster lacks, or else what it would
 /// survive. `file` is the cluster file, for commands.
 std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& reports,

@@ -10,6 +10,7 @@
 #include <set>
 #include <tuple>
 
+#include "monitoring/outlook.hpp"
 namespace comove {
 namespace {
 
@@ -98,6 +99,9 @@ std::string verdict(const Reports& reports) {
         fmt::join(views, ", "));
   }
   if (logs.empty()) return "can take quotes";
+  if (std::ranges::any_of(reports, is_unverified_gateway)) {
+    return "CANNOT be seen to take quotes, since a gateway's certificate is not accepted here";
+  }
   if (logs.contains("")) return "CANNOT take quotes";
   return fmt::format("CANNOT take quotes at {}", fmt::join(logs, ", "));
 }

@@ -127,6 +127,18 @@ TEST_F(Status, AFullDiskAmongTheLastMajorityIsPartOfTheRemedy) {
   EXPECT_THAT(outlook_text(cluster, reports, "F"), HasSubstr("disk error that gateway-2 shows"));
 }
 
+TEST_F(Status, AGatewayWhoseCertificateFailsIsNotTakenForStopped) {
+  world.machine("gateway-1").lose_power();
+  survey(cluster);
+  reports[0].status.set_detail("certificate verify failed (SSL routines)");
+  for (const int rank : {1, 2}) reports[rank].status.set_ready(false);
+  reports[1].status.set_state("no quorum");
+  EXPECT_THAT(outlook_text(cluster, reports, "F"),
+              testing::AllOf(HasSubstr("certificate of gateway-1"), Not(HasSubstr("--gone")),
+                             Not(HasSubstr("you start"))));
+  EXPECT_THAT(status_table(reports, false), HasSubstr("CANNOT be seen to take quotes"));
+}
+
 TEST_F(Status, NewGatewaysWithoutSeatsAreNotTakenForThoseThatTheLogWaitsFor) {
   survey(cluster);
   reports[0].status.set_ready(false);

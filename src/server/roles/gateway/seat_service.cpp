@@ -1,10 +1,21 @@
 #include "roles/gateway/seat_service.hpp"
 
+#include <fmt/ranges.h>
+
 #include <utility>
 
 #include "base/error.hpp"
 
 namespace comove {
+namespace {
+
+/// What may keep a follower from catching up, or nothing.
+std::string trouble_of(const log::Status& log) {
+  if (!log.disk_error.empty() || log.unheard.empty()) return log.disk_error;
+  return fmt::format("it does not hear {}", fmt::join(log.unheard, " and "));
+}
+
+}  // namespace
 
 void SeatService::accept(std::unique_ptr<Link>&& link) {
   Link* caller = link.get();
@@ -38,7 +49,7 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   // A change of gateways concerns only their own log.
   report.set_ready(status.ready() ||
                    (status.state() == kNotLinked && !log_.status().copying_history));
-  report.set_obstacle(obstacle);
+  report.set_obstacle(report.leads() ? obstacle : trouble_of(log_.status()));
   *report.mutable_excused() = status.excused();
   return report;
 }
