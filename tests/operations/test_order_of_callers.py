@@ -1,12 +1,17 @@
 """A gateway greets a node before the hundreds of readers that wait for its TLS."""
 
 import contextlib
+import json
 import socket
 import ssl
 import struct
+import time
+from pathlib import Path
+
+import pytest
 
 from operations.test_procedures import await_gateways
-from support.cluster import frozen
+from support.cluster import frozen, wait_for
 from support.planned import PlannedCluster
 
 READERS = 300
@@ -49,3 +54,36 @@ def test_a_crowd_of_readers_does_not_keep_a_node_waiting(tmp_path):
         earlier = [at for at in map(answered_at, readers) if at and at < greeted]
         assert len(earlier) < READERS // 3
         await_gateways(cluster)
+
+
+def running_and_waiting_ns(pid: int) -> tuple[int, int]:
+    """How long its threads have run, and how long they have waited for a core."""
+    rows = [path.read_text().split() for path in Path(f"/proc/{pid}/task").glob("*/schedstat")]
+    return sum(int(row[0]) for row in rows), sum(int(row[1]) for row in rows)
+
+
+def test_a_crowd_of_readers_does_not_silence_a_gateway(tmp_path: Path) -> None:
+    with PlannedCluster(tmp_path) as cluster, contextlib.ExitStack() as readers:
+        await_gateways(cluster)
+        gateway, hello = cluster.nodes("gateway")[0], client_hello()
+        with frozen([gateway]):
+            for _ in range(READERS):
+                reader = socket.create_connection((gateway["host"], gateway["port"]))
+                readers.enter_context(reader).sendall(hello)
+
+        def is_ready() -> bool:
+            ran, waited = running_and_waiting_ns(gateway["pid"])
+            status = cluster.spawn("status", "--json")
+            while status.poll() is None:  # The gateway gets a twentieth of a core.
+                with frozen([gateway]):
+                    time.sleep(0.095)
+                time.sleep(0.005)
+            state = json.loads(status.stdout.readline())["state"]
+            now_ran, now_waited = running_and_waiting_ns(gateway["pid"])
+            if state == "silent" and now_waited - waited > now_ran - ran:
+                pytest.skip("the machine gave the gateway under half of its twentieth")
+            assert state != "silent"
+            return state == "ready"
+
+        # If it led, it may be caught between two leaders.
+        wait_for(is_ready)
