@@ -170,10 +170,15 @@ void GatewayDialers::review_scout() {
   } else if (!scout_) {
     Dialer::Handlers handlers;
     handlers.on_roster = [this](const wire::Roster& roster) {
+      scout_has_news_ = true;
       if (is_to_follow(roster, scout_->address())) follow(roster);
     };
     handlers.on_log = [this](const auto& log) { enter(as_told_at(scout_->address(), log)); };
     scout_ = std::make_unique<Dialer>(env_, listed_, hello_, handlers);
+    scout_has_news_ = false;
+  } else if (std::exchange(scout_has_news_, false) && scout_->is_open()) {
+    // It may be the very gateway whose old folder has sent us astray.
+    scout_->redial("its roster leads nowhere");
   }
 }
 

@@ -96,6 +96,8 @@ class GatewayDialers {
   std::optional<wire::Roster> roster_;
   std::vector<Gateway> gateways_;
   std::unique_ptr<Dialer> scout_;
+  /// It has been told a roster since the last review.
+  bool scout_has_news_ = false;
   Handle scout_review_;
 };
 
