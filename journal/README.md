@@ -756,6 +756,9 @@ Those that are still open are in the README's known issues.
 | [lone-boot-beside-a-full-disk](bugs/lone-boot-beside-a-full-disk.md) | A gateway that booted beside a dead one and a full disk stayed gated |
 | [pledge-withdrawn-before-the-floor](bugs/pledge-withdrawn-before-the-floor.md) | A gateway gave up the pledge that would have let it rejoin |
 | [leaver-withholds-the-only-checkpoint](bugs/leaver-withholds-the-only-checkpoint.md) | A replacement stopped the log for good, though one gateway had what the others needed |
+| [scout-stays-with-the-misleader](bugs/scout-stays-with-the-misleader.md) | A clock that an abandoned folder had misled never found the gateways again |
+| [status-hid-three-causes](bugs/status-hid-three-causes.md) | The operator's commands left out why something waited |
+| [up-forgets-a-site-that-runs-apart](bugs/up-forgets-a-site-that-runs-apart.md) | Open: without its note, a plain `up` starts a site that runs apart |
 | [siege-fills-a-disk-at-boot](bugs/siege-fills-a-disk-at-boot.md) | A siege demanded progress where the manual names a wait |
 | [repeated-create-failed-after-the-upgrade](bugs/repeated-create-failed-after-the-upgrade.md) | A repeated `views create` failed after the upgrade |
 | [second-loss-went-unreported](bugs/second-loss-went-unreported.md) | After one lossy restore, a later loss went unreported |

@@ -56,7 +56,8 @@ Other models, who had written none of these, read them.
 | `Access.APageAtAnotherAddressMustItselfShowASecret` | It takes the pass from `/v1/cluster`, and tries three wrong secrets for one. | The pass is [now random](bugs/pass-follows-from-the-id.md). As strict. |
 | `MergerTest.AGraphIsGivenUpOnceEveryPublisherHasPassedOverIt`, and its twin in `test_subscriber_turns.py` | The same messages must give the same three graphs, now in order. | It demanded [graphs out of order](bugs/graphs-out-of-order.md). Stricter. |
 | `sealing.py`, again | A site's line is judged [at its site's seal](bugs/checker-overlooked-the-sites-seal.md). | The checker was wrong. As strict, once every such seal was bounded. |
-| `RandomSieges.OneThatBootsStandsInForAFullDisk` | If the disk [filled before its gateway had rejoined](bugs/siege-fills-a-disk-at-boot.md), the dead gateway is started before commits are demanded. | The test was wrong: it demanded progress in a wait that the manual names. Not yet read by a second model. |
+| `RandomSieges.OneThatBootsStandsInForAFullDisk` | If the disk [filled before its gateway had rejoined](bugs/siege-fills-a-disk-at-boot.md), the dead gateway is started before commits are demanded. | The test was wrong: it demanded progress in a wait that the manual names. A second model accepted the change. |
+| `test_a_crowd_of_readers_does_not_silence_a_gateway` | It lost its mark. A gateway that answers, and is not `ready`, is asked again under the same throttle and crowd. A `silent` one fails, unless its threads waited for a core longer than they ran, which skips. | A gateway that stands still for 95 ms at a time can be between leaders, and a starved machine does not give it the stated twentieth. It is **looser** on such a machine, so unit tests cover each [cause](bugs/crowd-silenced-gateways.md). Not yet read by a second model. |
 | `flip_a_lone_gateways_bit` | Its `found` may exit with 1 if the log runs but [left out quotes](bugs/late-damage-on-most-gateways.md), which used to be exit 0. Two tests demand that exit. | A first form allowed that in every restore, and was **too loose**. |
 | `PartedUnder040` | [Its folders never ran](bugs/histories-parted-under-0.4.0.md). They gained a `vote`, and it gained a control and lost its mark. | Not yet read by another |
 | `LostEntries.AreRefusedIfTheSeals...` | It demanded [the stop](bugs/export-stops-at-lost-seals.md). Its successor has the same faults, and wants a reported gap, the other quotes, and no wrong name. | Not yet read by another |

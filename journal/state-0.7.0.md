@@ -12,8 +12,8 @@ These have a fix left to try, as do the other entries that [the index](README.md
 | Open bug | Test | Where to start |
 |---|---|---|
 | A restore reports a loss that it repairs | `LossyRestore.NoLossIsReported...` | [The entry](bugs/restore-reports-a-loss-that-it-repairs.md) |
-| A restart beside a dead gateway, and a failing disk with the longest log | `GateOfFive.IsYetToTakeEntriesFrom...` | [The entry](bugs/lone-boot-beside-a-full-disk.md) |
-| Hundreds of readers silence a starved gateway | `test_crowd_of_callers.py` | [The entry](bugs/crowd-silenced-gateways.md). Accepting them still takes the loop. |
+| A restart beside a dead gateway, and a failing disk that has the longest log or has not rejoined | `GateOfFive.IsYetToTakeEntriesFrom...`, `GateOfFive.WaitsForTheDeadOne...` | [The first](bugs/lone-boot-beside-a-full-disk.md), [the second](bugs/siege-fills-a-disk-at-boot.md) |
+| A plain `up` starts a site that runs apart | `test_site_run_apart.py` | [The entry](bugs/up-forgets-a-site-that-runs-apart.md) |
 
 A branch of 65 commits after `e4327aa1` was lost before it had passed CI. Its fixes were made again from notes, so some of its smaller finds may be open and unlisted.
 
@@ -22,14 +22,11 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 ## Leads
 
 - The `gateways` commands only warn if their audit line cannot be logged, as at a site while the main log is down.
-- 3,000 callers at once take 404 MB and 3,004 descriptors of a gateway, where 0.6.0 took 147 MB and 1,125.
 - `replay --from` took 25 s of processor time where 0.6.0 took 6, in one run.
 - A twins' line with no hole was named for 65 s after its site's restore, with a window of 30.
 - History briefly gives `no graph` or `view not in force` for versions that then get results.
-- `status` says `ready` while a restored main log holds back new lines. A new site waits for a listed site with `*` that has never run.
 - `broke_up` is raised when half of a group merely halts.
 - At the slot limit, `too_few_moves` leaves out names without a slot.
-- `half_refused_batch_moves_the_lead` still shows on a busy machine, and its control has not been run at that load.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.
 - The manual gained a row for a site that cannot store its seal, and a wait for three gateways in a star. Both describe what 0.6.0 did too.
 

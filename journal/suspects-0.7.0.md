@@ -18,7 +18,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | An interrupted `retire` with a change of leader | Fixed | Results were held for 5 s in the simulator. [Entry](bugs/interrupted-retire-holds-results.md); `NorIfTheLeaderChangesJustThen` |
 | A backup of a gateway that is being refilled claims too much | Not a bug, by reading | L6 is about `ready` gateways. Such a folder reports the entries before its checkpoint as lacking, and now [cannot lead unrestored](bugs/damaged-copies-hide-their-loss.md). |
 | Replicas prune twins' ranks at different times | Fixed | [Entry](bugs/replicas-prune-ranks-apart.md); `HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded` |
-| Hundreds of readers silence starved gateways | Partly fixed | [The entry](bugs/crowd-silenced-gateways.md) |
+| Hundreds of readers silence starved gateways; 3,000 callers take 404 MB | Fixed | [The entry](bugs/crowd-silenced-gateways.md) |
 | One of three restarts while another is down; a full restart needs all | Not a bug | Promises L1 and L2. The disk may be an old copy, so the log waits, and loses nothing. |
 | With a zone away, a restart stops the log; two at once wait for all | Not a bug | Promise Z4; `Excused.TwoThatRestartAtOnceWaitForAll`. |
 | A cut-off zone returns as a survivor fails | Fixed | [Pledges](pledges.md); `Excused.TheyStandInForOneOfTheRestThatFailedBeforeTheyReturned`. |
@@ -33,7 +33,13 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | 0.5.0's `settings --apply` clears `list_reach` | Fixed | [Bug 223](bugs/223-old-client-made-wrong-windows.md) |
 | The backup of an unlimited gateway that was refilled clears cursors | Fixed | `BackupStarts.NorInAReplicaWithoutLimitsThatWasRefilledFromOthers` |
 | `status` never counts list views as stalled | Fixed | [The bug](bugs/status-missed-stalled-lists.md) |
-| `/v1/sizes` serves deleted versions; a full catalog holds the loop; the lead moves under overload; a seatless gateway misdirects clocks; `up` with a read-only folder; retention by days | The first is fixed, the last did not show, and the rest were not tried | [Sizes](bugs/sizes-of-deleted-versions.md). In one run on real processes, `retention_days = 1` dropped a segment of three days ago and kept one of 75 minutes ago. |
+| `/v1/sizes` serves deleted versions; retention by days | The first is fixed, and the second did not show | [Sizes](bugs/sizes-of-deleted-versions.md). In one run on real processes, `retention_days = 1` dropped a segment of three days ago and kept one of 75 minutes ago. |
+| A full catalog holds the loop, and so moves the lead | Did not show | With 16 MiB of list views, at a load of 60 to 80 on 32 cores, the lead changed once in five runs of 40 s. With none it changed twice. The slowest receipt was 63 to 492 ms, against 49 to 190, so a cost in time is likely. |
+| The lead moves under overload | Not a bug | It did in those runs with no catalog and no fault. A leader that is silent for its patience is replaced, as the manual says. That a slow leader can stay for 64 s was not tried. |
+| A seatless gateway misdirects clocks | Fixed | [The entry](bugs/scout-stays-with-the-misleader.md) |
+| `up` with a read-only folder | Open | [The entry](bugs/up-forgets-a-site-that-runs-apart.md) |
+| `status` says `ready` while a log holds back new lines | Fixed | [The entry](bugs/status-hid-three-causes.md) |
+| A new site waits for a listed site with `*` that has never run | Not a bug, by reading | It waits only with an entry that the main log's file lacks, and that would take lines from the other. A site that never ran looks like one whose reports a restore has lost. `status` now shows the wait. |
 | **Sites and sealing** | | |
 | A site's line that ends with late quotes is not owed | Fixed | Shown on real processes, and in two more ways in the simulator. [Entry](bugs/ended-line-at-a-site-unnamed.md); `TheLateQuoteOfALineThatHasEndedIsNotLeftOutUnnamed` and the two after it |
 | A site that is added later has no copy of earlier splits | Fixed | After a restore, a correlation was 0.08 for 0.94. [Entry](bugs/later-site-lacks-a-split.md), which says what is left; `test_so_does_a_site_that_was_added_after_the_split` |
@@ -182,5 +188,5 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | Two seeds passed over a gap in history | The log was wrong. | [The entry](bugs/seed-721224-gap-over-kept-history.md) |
 | "Timely or marked" failed beside a saturated machine | Made to happen; the checker was wrong. The old runs' records are gone. | [The entry](bugs/checker-blames-a-stalled-screen.md); `test_checker_on_stalls.py` |
 | The `zones` campaign failed three runs of four | Made to happen by starvation, which needs no fault. Not fixed, and no test of its own. | On two shared cores 0.6.0 missed the limit in 8 of 13 scenarios, and 0.7.0 in 9, with six skips; both kept every promise. With every fault replaced by a sleep, 0.6.0 still missed in 2, and its gateways' main threads waited for a core 4 to 13 times as long as they ran. On four cores 0.6.0 missed in 4 and 0.7.0, with list views added and on other cores, in 9. The machine itself paused for 7 and 73 s in the last three runs; the scenarios that this hit are not counted, and those runs showed false ages at the first pause. |
-| `half_refused_batch_moves_the_lead` | Open on a busy machine | It passed 2 of 2 at a load of 25, and showed in 4 of 5 at 50. Those elections followed 19 to 48 ms of silence, against a patience of 15. Its control was not run at that load. |
+| `half_refused_batch_moves_the_lead` | Not told apart from a busy machine | It passed 2 of 2 at a load of 25. At 70 the lead changed once in 2 runs of 5, and in 1 of 5 of its control, run side by side. The slowest receipts were 39 to 87 ms, against 25 to 68. |
 | Unmarked late results and `no quotes` skips as a machine froze | Explained, and made to happen | Wall clocks moved on and monotonic ones did not. [Entry](bugs/suspend-hid-lateness.md) |
