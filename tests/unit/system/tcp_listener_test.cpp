@@ -47,6 +47,7 @@ class Backlog : public testing::Test {
 TEST_F(Backlog, ANodeOvertakesReadersWhichKeepTheirOrder) {
   constexpr int kReaders = 50;
   std::vector<std::uint16_t> expected;
+  expected.reserve(kReaders + 1);
   for (int i = 0; i < kReaders; ++i) expected.push_back(call("reader"));
   expected.insert(expected.begin() + 1, call("node"));
   accept(expected.size());
