@@ -4,7 +4,7 @@
 
 | It showed, with exit 0 | Cause | Fix |
 |---|---|---|
-| A file that started after the log's last price, or a stream, was adjusted for a 3:2 on a later row. The log got a fall of 33%. | Only a price of both was compared, and only at the first new bar. | The step from the log's price to the input's is kept. At each later split for which the input is adjusted, `feed` stops if that step is the ratio to within a quarter of its size. With a price of both, any difference of over that quarter stops it. |
+| A file that started after the log's last price, or a stream, was adjusted for a 3:2 on a later row. The log got a fall of 33%. | Only a price of both was compared, and only at the first new bar. | The step from the log's price to the input's is kept. At each later split for which the input is adjusted, `feed` stops if that step is the ratio to within a quarter of its size. With a price of both, any difference of over half its size stops it. |
 | 2:1 on the first new bar and 3:2 later were logged as 2:1. 0.6.0 logged 3:1. | The price of both was not asked if that bar stated a ratio. | It is asked first. |
 | A dividend of a tenth hid a 3:2. With 10:1 it stopped the run, which 0.6.0 read. | A remainder of over a tenth was taken for a further split. | The limit is 1.2, under which no ratio counts as a split. |
 

@@ -4,7 +4,7 @@
 
 | It showed | Cause | Fix, in the command line, Python and the screen |
 |---|---|---|
-| Under `Symbol,Weight,Note`, the footer `Portfolio Total,5,` became a symbol. | Only three kinds of total were known. | Up to two words before `Total`, and an average, are no symbol. `TOTAL` and `Gold Total Return` still are. |
+| Under `Symbol,Weight,Note`, the footer `Portfolio Total,5,` became a symbol. | Only three kinds of total were known. | A portfolio's or fund's total and a weighted average are no symbol. Allowing any word before `Total` dropped `US Total` in silence, as a model tester showed. |
 | With no headings, rows such as `Apple Inc. (XNAS:AAPL)`, `AAPL`, `190` were refused. | The pattern of a label matched a colon inside parentheses. | It does not. |
 | `Crude Oil,` with no weight was refused. | It has the form of a section's heading. | It is a symbol if half of the table's others are such names, unless it is a sector's. |
 

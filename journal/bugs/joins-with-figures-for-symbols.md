@@ -12,5 +12,6 @@
 Under `--header`, `Date,CCC,DDD` is other symbols, or the same ones renamed, for which that flag is the only remedy. Refusing would leave the second of each unreadable. `tests/bugs/test_unseen_joins.py` has both.
 
 **Cost.** Between two rows of data, `,USD,EUR` is still refused unless the file began with it too. It is also the header of a joined file of exchange rates, which 0.6.0 misread.
+So are rows with no time such as `,5M,3K,1.2M`, or volumes among whole prices, which 0.6.0 skipped.
 
 **Tests.** New cases in `tests/unit/files/later_header_test.cpp`, and `CodesAreFarFromWholePrices`. The three joins were expected failures.

@@ -7,7 +7,7 @@
 **Cause.** Nothing compared a row's width with the headings', and only square brackets were dropped.
 
 **Fix.** In the command line, Python and the screen, the comma before `Inc.` or `Ltd.` ends no cell, and one pair of round or curly brackets is dropped.
-A wider row is refused if its symbol's cell looks like none, and the cell that it would have moved to does.
+A wider row is refused if its symbol's cell looks like none, and the cell that it would have moved to does, unless a later figure such as `1,000` explains its width.
 
 **Not chosen.** Refusing every wider row. 0.6.0 rightly read those with `1,000` after the symbol.
 

@@ -80,7 +80,7 @@ bool is_numeric_code(const std::string& cell) {
 bool is_no_symbol(const std::string& cell) {
   static const std::regex form{
       "-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otals?:?( .*)?|Cash( .*)?|"
-      "([A-Za-z]+ ){1,2}([Tt]otals?|TOTALS?):?|(Weighted )?Average"};
+      "(Portfolio|Fund|PORTFOLIO|GRAND) ([Tt]otals?|TOTALS?):?|Weighted Average"};
   return fits(cell.substr(0, kMaxHeadingLength), form);
 }
 
@@ -437,8 +437,14 @@ Cells with_lone_names(const std::vector<Cells>& rows, const Column& first) {
 
 /// A stray separator ahead of the symbol moves it to the right.
 void refuse_moved_symbols(const std::vector<Cells>& rows, std::size_t width, std::size_t at) {
+  const auto are_one_figure = [](const std::string& left, const std::string& right) {
+    static const std::regex thousand{"[0-9]{3}([.][0-9]+)?[)]?"};
+    return is_figure(left) && fits(right, thousand);
+  };
   for (const Cells& row : rows) {
     if (at == 0 || row.size() <= width || !is_listable(row[at + row.size() - width])) continue;
+    const Cells after(row.begin() + static_cast<std::ptrdiff_t>(at) + 1, row.end());
+    if (std::ranges::adjacent_find(after, are_one_figure) != after.end()) continue;
     const std::string& cell = row[at];
     if (cell.empty() || is_numeric_code(cell) || (is_in_capitals(cell) && !cell.ends_with('.')))
       continue;

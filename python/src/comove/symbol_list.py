@@ -52,7 +52,7 @@ FIGURE = re.compile("[-+($]*[0-9][0-9.,]*([eE][-+][0-9]+)?[)%]?")
 NO_VALUE = re.compile("(?ai)n/?a|nan|none|null|-?inf|"
                       "(about|approx[.]?|ca[.]|circa) [$]?[0-9][0-9.,]*%?")
 NO_SYMBOL = re.compile("-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otals?:?( .*)?|Cash( .*)?|"
-                       "([A-Za-z]+ ){1,2}([Tt]otals?|TOTALS?):?|(Weighted )?Average")
+                       "(Portfolio|Fund|PORTFOLIO|GRAND) ([Tt]otals?|TOTALS?):?|Weighted Average")
 """What a table has in place of a symbol."""
 
 
@@ -188,6 +188,9 @@ def _refuse_moved_symbols(rows: list[list[str]], width: int, at: int) -> None:
     """A stray separator ahead of the symbol moves it to the right."""
     for row in rows:
         if at == 0 or len(row) <= width or not _is_listable(row[at + len(row) - width]):
+            continue
+        if any(FIGURE.fullmatch(left) and re.fullmatch("[0-9]{3}([.][0-9]+)?[)]?", right)
+               for left, right in itertools.pairwise(row[at + 1:])):
             continue
         cell = row[at]
         if cell and not CODE.fullmatch(cell) and (cell.endswith(".") or not _is_in_capitals(cell)):

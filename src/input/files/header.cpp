@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/error.hpp"
 #include "base/text.hpp"
 #include "files/csv.hpp"
 #include "files/file_name.hpp"
@@ -84,48 +85,12 @@ bool is_title(const Row& headings, const Row& below) {
   return width(headings) < 2 || (is_header && width(below) >= width(headings));
 }
 
-/// Whether every heading after the first is different, and starts as a ticker does.
-bool is_symbol_row(const Row& row) {
-  const auto is_symbol = [](std::string_view cell) {
-    cell = cell.substr(0, cell.find(' '));
-    return !cell.empty() && std::ranges::none_of(cell, absl::ascii_islower);
-  };
-  return !row.front().empty() && !is_field_row(row) &&
-         std::all_of(row.begin() + 1, row.end(), is_symbol) &&
-         std::set(row.begin(), row.end()).size() == row.size();
-}
-
-/// Whether a row with no time may hold the symbols, and the one above it their names or the like.
-bool may_hold_symbols(const Row& row) {
-  static const std::set<std::string_view> traits{"USD", "EUR", "GBP",  "GBX",    "JPY", "CHF",
-                                                 "CAD", "AUD", "HKD",  "INR",    "CNY", "SEK",
-                                                 "NOK", "DKK", "NYSE", "NASDAQ", "LSE", "XETRA"};
-  const auto is_ticker = [](std::string_view cell) {
-    return cell.ends_with(" Equity") || cell.ends_with(" Index") ||
-           (cell.find(' ') == cell.npos && std::ranges::none_of(cell, absl::ascii_islower) &&
-            !traits.contains(cell));
-  };
-  return std::set(row.begin(), row.end()).size() == row.size() &&
-         std::count_if(row.begin() + 1, row.end(), is_ticker) * 2 >= std::ssize(row) - 1;
-}
-
-/// The names, currencies or the like of those columns.
-bool describes(const Row& row, const Row& headings) {
-  return row.size() == headings.size() && row.front().empty() &&
-         std::ranges::none_of(row, has_digit);
-}
-
-/// `rows` has just read the last row of headings. A row of units below them is passed over, and
-/// below symbols so are further rows that describe them.
+/// `rows` has just read the last row of headings. A row of units below them is passed over.
 Header make_header(std::string_view start, char separator, CsvRows rows, Row headings) {
   const std::uint64_t line = rows.line();
   if (CsvRows ahead = rows;
       line != 0 && ahead.next() && std::ranges::none_of(ahead.cells(), has_digit)) {
     rows.next();
-    if (describes(ahead.row(), headings) && is_symbol_row(headings) &&
-        !may_hold_symbols(ahead.row())) {
-      while (ahead.next() && describes(ahead.row(), headings)) rows.next();
-    }
   }
   Header header{.separator = separator,
                 .line = line,
@@ -156,7 +121,27 @@ Header make_header(std::string_view start, char separator, CsvRows rows, Row hea
   return header;
 }
 
-std::optional<Header> find_with(std::string_view start, char separator,
+/// Whether the cells after the first are different, and mostly look like tickers.
+bool has_tickers(const Row& row) {
+  static const std::set<std::string_view> traits{"USD", "EUR", "GBP",  "GBX",    "JPY", "CHF",
+                                                 "CAD", "AUD", "HKD",  "INR",    "CNY", "SEK",
+                                                 "NOK", "DKK", "NYSE", "NASDAQ", "LSE", "XETRA"};
+  const auto is_ticker = [](std::string_view cell) {
+    return cell.ends_with(" Equity") || cell.ends_with(" Index") ||
+           (cell.find(' ') == cell.npos && std::ranges::none_of(cell, absl::ascii_islower) &&
+            !traits.contains(cell));
+  };
+  return std::set(row.begin(), row.end()).size() == row.size() &&
+         std::count_if(row.begin() + 1, row.end(), is_ticker) * 2 >= std::ssize(row) - 1;
+}
+
+/// Whether `below` would be taken for the header, though it may only describe the symbols above it.
+bool may_displace(const Row& below, const Row& headings) {
+  return below.size() == headings.size() && below.front().empty() && !headings.front().empty() &&
+         !is_field_row(headings) && has_tickers(headings) && !has_tickers(below);
+}
+
+std::optional<Header> find_with(std::string_view file, std::string_view start, char separator,
                                 const ReadOptions& options) {
   CsvRows rows{start, separator};
   if (!options.header.empty()) {
@@ -180,6 +165,12 @@ std::optional<Header> find_with(std::string_view start, char separator,
       Header header = make_header(start, separator, rows, std::move(row));
       if (header.sample.empty() || std::ranges::any_of(header.sample.front(), has_digit)) {
         return header;
+      }
+      if (may_displace(below, header.headings) && header.sample.front().front().empty()) {
+        throw Error(
+            "{}:{}: this row or the next may hold the symbols; leave only their row, and at most "
+            "one row below it",
+            file, header.line);
       }
     }
   }
@@ -262,7 +253,7 @@ std::string why_no_header(std::string_view start, const ReadOptions& options) {
                          std::ranges::none_of(words.cells(), is_run_together);
     return fmt::format(
         "has no table at or below {}; {}", line,
-        !options.separator && (is_even || find_with(start, ' ', options))
+        !options.separator && (is_even || find_with("the input", start, ' ', options))
             ? "for cells between spaces, give --separator space"
             : "for cells of fixed width, pick out the time, the symbol and the price with `cut -c "
               "1-8,9-20,21-30 --output-delimiter=,` and their own places, and read that with "
@@ -294,7 +285,7 @@ std::optional<Header> find_header(std::string_view file, std::string_view start,
     }
   }
   if (options.separator) {
-    return find_with(start, *options.separator, options);
+    return find_with(file, start, *options.separator, options);
   }
   constexpr std::size_t kMaxTitleBytes = 64 << 10;
   std::optional<Header> best;
@@ -302,7 +293,7 @@ std::optional<Header> find_header(std::string_view file, std::string_view start,
     if (start.substr(0, kMaxTitleBytes).find(separator) == start.npos) {
       continue;
     }
-    auto header = find_with(start, separator, options);
+    auto header = find_with(file, start, separator, options);
     if (header && (!best || first_row_cells(*header) > first_row_cells(*best))) {
       best = std::move(header);
     }

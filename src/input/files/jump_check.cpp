@@ -364,7 +364,7 @@ void JumpCheck::check_seam(Series& series, const Change& change, double stated,
   seam.adjusted *= stated;
   // Some vendors write old shares for new.
   const auto fits = [&](double ratio) {
-    return seam.is_exact ? log_size(seam.change) > log_size(ratio) / 4
+    return seam.is_exact ? log_size(seam.change) > log_size(ratio) / 2
                          : rest_of(seam.change, ratio) < log_size(ratio) / 4;
   };
   if (!fits(stated) && !fits(1 / stated) && !fits(seam.adjusted)) return;

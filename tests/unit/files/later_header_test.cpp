@@ -173,17 +173,19 @@ TEST_F(LaterHeader, SomeSymbolsMayLookLikeFiguresInAJoinOfEqualWidth) {
 
 TEST_F(LaterHeader, SeveralRowsUnderTheSymbolsDoNotTakeTheirPlace) {
   const std::string rows = kFirstRow + kLaterRow;
-  const auto expected = read_text("Date,AAA,BBB\n" + rows);
-  for (const char* top :
-       {"Date,AAA,BBB\n,Apple Inc,Boeing Co\n,USD,EUR\n",
-        "Date,AAA,BBB\n,USD,EUR\n,Apple,Boeing\n,Nasdaq,NYSE\n",
-        "Date,Apple Inc,Boeing Co\n,AAA,BBB\n,USD,EUR\n",
-        "Date,APPLE INC,BOEING CO\n,AAA,BBB\n,USD,USD\n",
-        "Date,US0378331005,US0970231058\n,AAA,BBB\n,USD,USD\n",
-        "Date,NASDAQ,NYSE\n,AAA,BBB\n,USD,USD\n", "Date,AAA,BBB\n,APPLE INC,BOEING CO\n,USD,USD\n",
-        "Date,PX_LAST,PX_LAST\n,AAA,BBB\n,USD,EUR\n"}) {
-    EXPECT_EQ(read_text(top + rows), expected) << top;
-    EXPECT_EQ(count_trickled(top + rows), 4) << top;
+  for (const char* top : {"Date,AAA,BBB\n,Apple Inc,Boeing Co\n,USD,EUR\n",
+                          "Date,AAA,BBB\n,USD,EUR\n,Apple,Boeing\n,Nasdaq,NYSE\n",
+                          "Date,AAA,BBB\n,APPLE INC,BOEING CO\n,USD,USD\n",
+                          "Date,AAA,BBB\n,Apple,Boeing\n,Volume,Volume\n",
+                          "Date,TOYOTA,SONY\n,TM US,SONY US\n,USD,USD\n"}) {
+    EXPECT_THAT(error_in(top + rows), HasSubstr("quotes.csv:1: this row or the next may hold"))
+        << top;
+  }
+  for (const std::string above : {"Apple Inc,Boeing Co", "APPLE INC,BOEING CO", "PX_LAST,PX_LAST",
+                                  "US0378331005,US0970231058", "NASDAQ,NYSE"}) {
+    const std::string text = fmt::format("Date,{}\n,AAA,BBB\n,USD,EUR\n{}", above, rows);
+    EXPECT_EQ(read_text(text), read_text("Date,AAA,BBB\n" + rows)) << above;
+    EXPECT_EQ(count_trickled(text), 4) << above;
   }
 }
 

@@ -47,7 +47,7 @@ const NO_VALUE =
 /** What a table has in place of a symbol. */
 const NO_SYMBOL = new RegExp(
   "^(-*|[Nn]/[Aa]|((Grand|Account) |Sub)?[Tt]otals?:?( .*)?|Cash( .*)?|" +
-    "([A-Za-z]+ ){1,2}([Tt]otals?|TOTALS?):?|(Weighted )?Average)$",
+    "(Portfolio|Fund|PORTFOLIO|GRAND) ([Tt]otals?|TOTALS?):?|Weighted Average)$",
 );
 
 /** A text that has no sure reading as a list. The message is for the user. */
@@ -231,6 +231,8 @@ function fromTable(head, isFirst, lines) {
 function refuseMovedSymbols(rows, width, at) {
   for (const row of rows) {
     if (at === 0 || row.length <= width || !isListable(row[at + row.length - width])) continue;
+    const thousand = /^[0-9]{3}([.][0-9]+)?[)]?$/;
+    if (row.some((left, n) => n > at && FIGURE.test(left) && thousand.test(row[n + 1]))) continue;
     const cell = row[at];
     if (!cell || CODE.test(cell) || (isInCapitals(cell) && !cell.endsWith("."))) continue;
     throw new ListError(
