@@ -809,6 +809,7 @@ Those that are still open are in the README's known issues.
 | [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacked a true `formed` in a correlated market |
 | [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header made the names its symbols |
 | [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signed nobody in |
+| [kept-windows-outlived-a-restore](bugs/kept-windows-outlived-a-restore.md) | A publisher answered from windows that a restore had lost |
 | [halt-called-a-break-up](bugs/halt-called-a-break-up.md) | A group broke up because half of it was halted |
 | [held-token-ended-producers](bugs/held-token-ended-producers.md) | A restore ended the producers whose named tokens it held |
 | [screen-kept-a-lost-newest-result](bugs/screen-kept-a-lost-newest-result.md) | After a restore, an open screen kept the lost groups as the newest version |

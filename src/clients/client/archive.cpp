@@ -94,8 +94,15 @@ Archive::Archive(Env& env, const Cluster& cluster, std::string_view name, Durati
                 [this](std::size_t rank) { return handlers_for(rank); }),
       preferred_(env.entropy() % gateways_.size()) {}
 
+std::uint64_t Archive::changes_of_history() {
+  const std::string before = std::exchange(history_, gateways_.history());
+  if (!before.empty() && before != history_) ++changes_of_history_;
+  return changes_of_history_;
+}
+
 Dialer::Handlers Archive::handlers_for(std::size_t gateway) {
   const auto on_message = [this, gateway](wire::Message& message) {
+    if (history_.empty()) history_ = gateways_.history();
     receive(gateway, *message.mutable_archive()->mutable_page());
   };
   const auto on_close = [this, gateway](std::string_view reason) {

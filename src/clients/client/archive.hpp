@@ -75,6 +75,9 @@ class Archive {
   /// its last until that `version`, which may be 0. Its `definition` is the view's newest, or 0.
   [[nodiscard]] Handle ending(std::string_view view, Each<wire::Result> each, Done done);
 
+  /// What was read before this last grew may no longer be in the log.
+  std::uint64_t changes_of_history();
+
   /// Whether it has the token that list views need.
   bool reads_lists() const { return is_node_; }
 
@@ -133,6 +136,9 @@ class Archive {
   Results results_;
   bool is_node_;
   GatewayDialers gateways_;
+  /// As GatewayDialers::history(), when it was last looked at.
+  std::string history_;
+  std::uint64_t changes_of_history_ = 0;
   std::size_t preferred_;
   wire::LogPlace kept_to_;
   bool waits_for_keepers_ = true;

@@ -353,7 +353,7 @@ void History::read_recalled(QueryRef query, const Range& range, const std::funct
 
 void History::extend_recent(const Query& query, const std::string& view) {
   publisher::Outlines* recent = publisher_.outlines(view);
-  if (recent != nullptr && query.rewinds == publisher_.rewinds()) {
+  if (recent != nullptr && query.rewinds == rewinds()) {
     recent->extend_back(query.outlines);
   }
 }
@@ -554,7 +554,7 @@ Answer History::lost_tail() {
 }
 
 void History::notice_rewinds() {
-  if (std::exchange(rewinds_, publisher_.rewinds()) != publisher_.rewinds()) {
+  if (const std::uint64_t now = rewinds(); std::exchange(rewinds_, now) != now) {
     forget_windows();
     extents_.forget();
     shared_.clear();

@@ -95,7 +95,7 @@ class History {
     bool is_lent = false;
     /// Whether others may be given its answer.
     bool shared = false;
-    /// The publisher's count when the query began.
+    /// rewinds() when the query began.
     std::uint64_t rewinds = 0;
     Handle turn;  ///< At the turnstile.
     Handle reading;
@@ -131,7 +131,10 @@ class History {
   static Answer unshared();
   /// Replies with what `make` returns on the lane. An Error from it means not found.
   static void run(Lane& lane, std::function<Answer()> make, Reply reply);
-  /// Forgets what was read before the log last lost its tail.
+  /// Grows whenever the log may have lost its tail. The publisher can learn that later than the
+  /// archive, and does not count the loss of a list view's results.
+  std::uint64_t rewinds() { return publisher_.rewinds() + archive_.changes_of_history(); }
+  /// Forgets what was read before then.
   void notice_rewinds();
 
   static bool is_live(const Subject& subject, Version version);
@@ -192,7 +195,7 @@ class History {
 
   Env& env_;
   const publisher::Outlook& publisher_;
-  /// The publisher's count when the windows and extents were read.
+  /// rewinds() when the windows and extents were read.
   std::uint64_t rewinds_ = 0;
   Names names_;
   Archive archive_;

@@ -93,7 +93,7 @@ void History::prepare(const Subject& subject, const std::shared_ptr<Stage>& stag
     turn_away(*stage, query->results.front());
     if (stage->waiting.empty()) return finish(query, {});
     const auto done = [=, this](std::shared_ptr<Scene> scene, const Answer& failure) {
-      if (query->rewinds != publisher_.rewinds()) return finish(query, lost_tail());
+      if (query->rewinds != rewinds()) return finish(query, lost_tail());
       stage->scene = std::move(scene);
       finish(query, failure);
     };
