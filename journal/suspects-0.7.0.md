@@ -83,7 +83,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A true second split is ignored | Impossible to rule out | Two of 2:1, five days apart, gave 0.885 for 0.885. A thinner line whose next bar came 5 or 45 days after a split logged no second one, and the window equalled the file's. But [a rise of half hides one](bugs/move-hides-a-second-split.md). |
 | Adjusted closes after a log's traded ones | Fixed; impossible where a large move hides it and no price is of both | [The entry](bugs/adjusted-sequel-made-a-move.md) |
 | Unseen joins | Fixed; impossible under `--header`, and for codes of the prices' size | [The entry](bugs/joins-with-figures-for-symbols.md) |
-| Names and units under a wide table's header; a list's footer | Fixed; open where names look like tickers | [The table](bugs/names-under-a-header-become-symbols.md), [the list](bugs/footer-and-prefix-in-a-list.md) |
+| Names and units under a wide table's header; a list's footer | Refused, and fixed; open where names look like tickers | [The table](bugs/names-under-a-header-become-symbols.md), [the list](bugs/footer-and-prefix-in-a-list.md) |
 | Files that 0.6.0 read rightly are refused | Fixed, but for texts with two readings | [The comparison](variants-0.7.0.md) |
 | `feed` takes the results of another log | Fixed for a lone gateway | [The entry](bugs/feed-took-a-lone-gateways-results.md) |
 | An unannounced or late split is a move for good (N5, N15) | Impossible; its silence is fixed | A sealed result never changes, and a split that nobody states is the same prices as a fall. A stated one now fails its run: [late-split-row](bugs/late-split-row-called-rescaled.md). |

@@ -5,10 +5,10 @@ The samples were 91 quote files, from the tests and with further rows of units a
 
 | Files | Same result | Both refuse | Newly read | Other result | Newly refused | Crashes |
 |---|--:|--:|--:|--:|--:|--:|
-| Quotes | 3,769 | 980 | 3 | 42 | 0 | 0 |
+| Quotes | 3,769 | 983 | 0 | 0 | 42 | 0 |
 | Lists | 1,779 | 86 | 2 | 823 | 338 | 0 |
 
-The 42 are all of the table [whose names 0.6.0 took for its symbols](bugs/names-under-a-header-become-symbols.md).
+0.6.0 misread all 42. They are of the table [whose names 0.6.0 took for its symbols](bugs/names-under-a-header-become-symbols.md).
 
 Many of the sample lists were written to show a misreading of 0.6.0, and many variants change a list on purpose. So those differences were not all read.
 They were searched for files in which only 0.6.0 gives the sample's symbols:
@@ -23,5 +23,8 @@ They were searched for files in which only 0.6.0 gives the sample's symbols:
 A first run also refused `about 100` as a table's first value, and the sectors `tech` and `TECH.` beside `TECH`. Those are read again, and are cases of the tests.
 
 Python and the screen read 3,027 of the 3,028 lists as the command line does. The other is JSON that was saved as CSV with a line end in a cell, and each reads it as nonsense.
+
+A model tester wrote further files that 0.6.0 read and that are now refused with a remedy. Each has the form of one that it misread: [one-word names above symbols such as `TM US`](bugs/names-under-a-header-become-symbols.md),
+[rows with no time between the data](bugs/joins-with-figures-for-symbols.md), [times of day out of order](bugs/clock-wraps-with-the-newest-first.md), and [adjusted pieces with a large move between them](bugs/adjusted-sequel-made-a-move.md).
 
 [An earlier comparison](bugs/first-row-taken-for-headings.md) had other samples. Its refusals of a second header that differs, and of an unreadable ratio, stand by design.
