@@ -91,6 +91,21 @@ bool can_elect(const SeatSurvey& found) {
   return std::ranges::count_if(roster.seats(), takes_part) > roster.seats_size() / 2;
 }
 
+/// Throws Error once the gateways of the restored log show that none of them can ever lead it.
+void require_a_checkpoint(const SeatSurvey& found, const wire::Roster& roster) {
+  std::vector<wire::SeatReport> reports;
+  for (const wire::Seat& seat : roster.seats()) {
+    const auto answer = found.reports.find(address_of(seat));
+    if (answer == found.reports.end()) return;
+    reports.push_back(answer->second);
+  }
+  if (!wire::lack_a_checkpoint(reports)) return;
+  throw Error(
+      "an earlier restore of this log found entries lost, and no folder has a checkpoint beyond "
+      "them, so no gateway can lead; stop the gateways, move their folders away, and use a backup "
+      "that has its checkpoint");
+}
+
 std::string name_log(const Cluster& cluster) {
   return cluster.site.empty() ? "The main log" : "The log of site " + cluster.site;
 }
@@ -278,6 +293,7 @@ bool GatewayChange::found(bool forced) {
   await({}, [&](const SeatSurvey& found) {
     const wire::SeatReport* leader = found.leader();
     if (leader == nullptr || leader->roster().lineage().identity() != lineage.identity()) {
+      require_a_checkpoint(found, roster);
       return "no gateway leads; `comove status` says why";
     }
     // The old log may have gone on without them before its gateways were told.
@@ -378,7 +394,12 @@ void GatewayChange::seat(std::size_t rank, const NodeSpec& gateway) {
         found.has_stored(gateway.address, leader.roster())) {
       return {};
     }
-    return leader.obstacle().empty() ? gateway.name + " is copying the log" : leader.obstacle();
+    if (!leader.obstacle().empty()) return leader.obstacle();
+    if (std::string silence = describe_silence(found, gateway); !silence.empty()) return silence;
+    const auto own = found.reports.find(gateway.address);
+    const bool has_trouble = own != found.reports.end() && !own->second.obstacle().empty();
+    return gateway.name + " is copying the log" +
+           (has_trouble ? ", but " + own->second.obstacle() : "");
   });
   say(fmt::format("{} at {} has the log, and votes.", gateway.name, to_string(gateway.address)));
 }
