@@ -809,7 +809,7 @@ Those that are still open are in the README's known issues.
 | [export-stops-at-lost-seals](bugs/export-stops-at-lost-seals.md) | After a restore that had lost seals, `export quotes` could stop for good |
 | [export-passes-over-the-shelf](bugs/export-passes-over-the-shelf.md) | After a long outage, `export` left out a gateway's own quotes and exited with 0 |
 | [seeded-newcomers-elect-a-second-leader](bugs/seeded-newcomers-elect-a-second-leader.md) | Two newcomers on an old backup elected a second leader |
-| [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacked a true `formed` in a correlated market |
+| [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacked a true `formed` in a correlated market (false ones after a halt are open) |
 | [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header made the names its symbols |
 | [no-sign-in-between-two-clocks](bugs/no-sign-in-between-two-clocks.md) | With one wrong gateway clock and one gateway down, a restarted publisher signed nobody in |
 | [kept-windows-outlived-a-restore](bugs/kept-windows-outlived-a-restore.md) | A publisher answered from windows that a restore had lost |

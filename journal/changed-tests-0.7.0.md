@@ -122,3 +122,4 @@ These verdicts are from reading the checkers and their sabotage tests. No fault 
 
 `Users.OneSlowClockLetsNoExpiredSessionWorkAndUndoesNoSignOut` demanded the refusal that [was a bug](bugs/no-sign-in-between-two-clocks.md). Its checks are unchanged, but its network now strips the gateways' word, so that the publisher still cannot tell.
 `Users.OneFastClockLengthensNoSession` runs both ways. The test of an expired certificate now demands the state, where it looked for a word.
+`test_one_wrong_clock_and_one_lost_gateway_stop_no_sign_in` waits the usual 60 s, where its expected failure gave up after 5. No promise names that bound. A second model accepted these changes, and saw the last fail without the fix.

@@ -21,6 +21,10 @@ The cells count files with a `formed`, of 40 each, with seeds that were not used
 
 The two views list different chance groups, so each still raises some that the other lacks. The list now raises more than the market's view, but fewer than 0.6.0's did.
 
+**Still open.** A second tester halted half of a group for longer than the window, in a market at 0.45. What is left of the group dissolves among chance groups, so its return can pass for new.
+At windows of 60 and 120, a list raised a false `formed` in 5 and 17 of 60 files, where it had in 2 and 15 before this fix. 0.6.0 raised more, and the market's view none of 24.
+The fix stays, since it finds far more true ones. `tests/bugs/test_formed_after_a_halt.py` shows it. A cure would keep each member's past, which a list's result does not.
+
 **Failed attempts.**
 
 - Only lasting groups pass on their age: 5 of 60 halts raised a false one, since a remnant of three or four names flickers.
