@@ -788,7 +788,7 @@ Those that are still open are in the README's known issues.
 | [restored-site-forgets-twins-holes](bugs/restored-site-forgets-twins-holes.md) | After a site was restored, results no longer named what its twins had lost |
 | [resumed-finish-does-not-wait](bugs/resumed-finish-does-not-wait.md) | `finish()` did not wait for results if an earlier run had stored everything |
 | [retire-rewinds-a-cursor](bugs/retire-rewinds-a-cursor.md) | `retire --cursor`, given again, wound a sound cursor back |
-| [sealed-damage-after-the-checkpoint](bugs/sealed-damage-after-the-checkpoint.md) | A restore never ended if a sealed entry after the checkpoint was lost (partly open) |
+| [sealed-damage-after-the-checkpoint](bugs/sealed-damage-after-the-checkpoint.md) | A restore never ended if a sealed entry after the checkpoint was lost |
 | [sector-taken-for-a-symbol](bugs/sector-taken-for-a-symbol.md) | A sector's heading in a list was taken for a symbol |
 | [send-frame-only-logged-a-refusal](bugs/send-frame-only-logged-a-refusal.md) | `send_frame` only logged a quote that the cluster refused |
 | [shelf-beside-limits](bugs/shelf-beside-limits.md) | Four faults of the shelf beside limits |
@@ -805,9 +805,12 @@ Those that are still open are in the README's known issues.
 | [long-frame-held-a-second-line](bugs/long-frame-held-a-second-line.md) | A long frame that ended in the future made a second line late |
 | [feed-took-a-lone-gateways-results](bugs/feed-took-a-lone-gateways-results.md) | `feed` took the results of a lone gateway with another log |
 | [late-damage-on-most-gateways](bugs/late-damage-on-most-gateways.md) | With folders on most gateways, a restore dropped the entries beyond late damage without a word |
-| [restore-reports-a-loss-that-it-repairs](bugs/restore-reports-a-loss-that-it-repairs.md) | A restore reports a loss that it goes on to repair (open) |
+| [restore-reports-a-loss-that-it-repairs](bugs/restore-reports-a-loss-that-it-repairs.md) | A restore reported a loss that it went on to repair |
+| [wrong-file-in-a-move](bugs/wrong-file-in-a-move.md) | One wrong cluster file in a move stopped the log until a restore |
+| [replaced-folder-in-a-drill](bugs/replaced-folder-in-a-drill.md) | A replaced gateway's folder under a file of one gateway sent callers to the original |
+| [restored-line-taken-for-retiring](bugs/restored-line-taken-for-retiring.md) | A line that a restored site had lost was taken for one being retired |
 | [export-stops-at-lost-seals](bugs/export-stops-at-lost-seals.md) | After a restore that had lost seals, `export quotes` could stop for good |
-| [export-passes-over-the-shelf](bugs/export-passes-over-the-shelf.md) | After a long outage, `export` left out a gateway's own quotes and exited with 0 |
+| [export-passes-over-the-shelf](bugs/export-passes-over-the-shelf.md) | After a long outage, `export` left out a gateway's own quotes and exited with 0 (partly open) |
 | [seeded-newcomers-elect-a-second-leader](bugs/seeded-newcomers-elect-a-second-leader.md) | Two newcomers on an old backup elected a second leader |
 | [list-misses-a-formed](bugs/list-misses-a-formed.md) | A list view lacked a true `formed` in a correlated market (false ones after a halt are open) |
 | [names-under-a-header-become-symbols](bugs/names-under-a-header-become-symbols.md) | Two rows under a wide table's header made the names its symbols |

@@ -60,6 +60,7 @@ Other models, who had written none of these, read them.
 | `test_a_crowd_of_readers_does_not_silence_a_gateway` | It lost its mark. A gateway that answers, and is not `ready`, is asked again under the same throttle and crowd. A `silent` one fails, unless its threads waited for a core longer than they ran, which skips. | A gateway that stands still for 95 ms at a time can be between leaders, and a starved machine does not give it the stated twentieth. It is **looser** on such a machine, so unit tests cover each [cause](bugs/crowd-silenced-gateways.md). Not yet read by a second model. |
 | `flip_a_lone_gateways_bit` | Its `found` may exit with 1 if the log runs but [left out quotes](bugs/late-damage-on-most-gateways.md), which used to be exit 0. Two tests demand that exit. | A first form allowed that in every restore, and was **too loose**. |
 | `StoredQuotes.ALossBeforeTheSeal...` | It wants the doubt returned, where it wanted [an error that ended the export](bugs/export-stops-at-lost-seals.md). | Not yet read by another |
+| `StoredQuotes.NoQuoteIsGivenOut...` and `LossyRestore.ALaterBackup...`, both expected to fail | `SureRecords.*` and `ALaterBackupOfItsLogIsShown...` replace them. | Stricter, by a second reader. But the latter accepts a refusal: that backup still cannot be restored. |
 | `PartedUnder040` | [Its folders never ran](bugs/histories-parted-under-0.4.0.md). They gained a `vote`, and it gained a control and lost its mark. | Not yet read by another |
 | `LostEntries.AreRefusedIfTheSeals...` | It demanded [the stop](bugs/export-stops-at-lost-seals.md). Its successor has the same faults, and wants a reported gap, the other quotes, and no wrong name. | Not yet read by another |
 | `StreamTest.ACrowdReceivesEveryWindow` | It [publishes once its screens have connected](bugs/ci-crowd-connects-after-its-window.md). | The test was wrong. The same assertions, but **narrower**: no screen joins while results flow. |

@@ -11,9 +11,8 @@ These have a fix left to try, as do the other entries that [the index](README.md
 
 | Open bug | Test | Where to start |
 |---|---|---|
-| A restore reports a loss that it repairs | `LossyRestore.NoLossIsReported...` | [The entry](bugs/restore-reports-a-loss-that-it-repairs.md) |
-| `export` prints quotes whose names turn out doubtful | `StoredQuotes.NoQuoteIsGivenOut...` | [The entry](bugs/export-stops-at-lost-seals.md) |
-| A log with barriers for lost entries cannot be restored without a checkpoint | `LossyRestore.ALaterBackup...` | [The entry](bugs/sealed-damage-after-the-checkpoint.md) |
+| `export` prints a very long first step before its names are sure | `SureRecords.InALogThatSeemsSound...` | [The entry](bugs/export-stops-at-lost-seals.md) |
+| Three losses on a shelf that `export` misreads | `OnlyCopy.ButItsFirstSegment...` | [The entry](bugs/export-passes-over-the-shelf.md) |
 | A restart beside a dead gateway, and a failing disk that has the longest log or has not rejoined | `GateOfFive.IsYetToTakeEntriesFrom...`, `GateOfFive.WaitsForTheDeadOne...` | [The first](bugs/lone-boot-beside-a-full-disk.md), [the second](bugs/siege-fills-a-disk-at-boot.md) |
 | A plain `up` starts a site that runs apart | `test_site_run_apart.py` | [The entry](bugs/up-forgets-a-site-that-runs-apart.md) |
 

@@ -13,3 +13,11 @@ A gateway without limits returned after the others had dropped what it needed. A
 
 **Not a bug, by reading.** A shelf of under 64 steps that does not start at the log's origin is left out, if the seals that would name its symbols lay in the gap.
 Retention has dropped those seals, so nothing can print the quotes, and the warning names the right cause.
+
+**Open.** A model tester found three more, too late for a fix to be tried. The causes are by reading.
+
+| How it shows | Cause | Test |
+|---|---|---|
+| With its first segment deleted, `export` blames retention and exits with 0. | Only damaged segments get an empty file, and a lost start is none. | `ButItsFirstSegment...` is expected to fail. |
+| With a middle one deleted, `export` from a peer that has copied the shelf ends at the hole, with 1. | Not traced. | None |
+| With a bit flipped in the shelf, `export` from that peer warns and exits with 0. | The peer's copy has a gap there, which nothing tells from one that limits left. To record which it is would change a stored format. | None |

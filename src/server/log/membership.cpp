@@ -64,7 +64,9 @@ Membership::Membership(const Config& config, MembersRecord record)
   wire::validate(stored);
   wire::Roster placed = stored;
   if (has_moved(stored, roster())) *placed.mutable_seats() = roster().seats();
-  started_elsewhere_ = record_.home != own_address() && !share_a_holder(placed, roster());
+  // A file of one replica is not the one that a replaced replica had.
+  const bool is_at_home = record_.home == own_address() && config.replicas.size() > 1;
+  started_elsewhere_ = !is_at_home && !share_a_holder(placed, roster());
   set_roster(std::move(placed), lineage_of(stored));
   if (roster().SerializeAsString() == stored.SerializeAsString()) roster_ = record_.roster;
 }

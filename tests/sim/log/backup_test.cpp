@@ -159,6 +159,18 @@ TEST_F(RestoredRoster, IsNotToldByACopyThatIsStartedElsewhere) {
   EXPECT_EQ(cluster->log(copy).changed_roster(), nullptr);
 }
 
+TEST_F(RestoredRoster, NorIsAChangedOneByAReplacedFolderUnderAFileOfOneGateway) {
+  start(3);
+  ASSERT_TRUE(cluster->seat(cluster->add_machine(0)));
+  ASSERT_TRUE(await([&] { return !cluster->status(0).seated; }));
+  rest();
+  restart(0);
+  EXPECT_NE(cluster->log(0).changed_roster(), nullptr);
+  cluster->file(0).resize(1);
+  restart(0);
+  EXPECT_EQ(cluster->log(0).changed_roster(), nullptr);
+}
+
 using BackupOfAFounder = Keeping;
 
 TEST_F(BackupOfAFounder, TwoNewcomersOnItDoNotTakeTheirFileForAMoveOfTheLog) {

@@ -1,4 +1,6 @@
 // A replica drops committed entries only under its own limits, or once they are held elsewhere.
+#include <gtest/gtest-spi.h>
+
 #include "log/storage/age_clock.hpp"
 #include "log/storage/segment.hpp"
 #include "sim/log/keeping.hpp"
@@ -222,6 +224,21 @@ TEST_F(OnlyCopy, ASegmentThatItHadLostIsNotTakenForPartOfTheGap) {
     ASSERT_TRUE(await([&] { return result.has_value(); }));
     EXPECT_EQ(result->damage_ends, lost.last->index + 1);
   }
+}
+
+TEST_F(OnlyCopy, ButItsFirstSegmentIsYetToBeToldFromWhatRetentionDropped) {
+  start(3, [](Config& config) {
+    if (config.rank > 0) config.retention.all.max_bytes = 10'000;
+  });
+  rest();
+  fall_behind(0);
+  cluster->disk(0).remove(cluster->sealed_segments(0).front());
+  cluster->machine(0).reboot();
+  ASSERT_TRUE(await([&] { return is_ready(0); }));
+  const Status status = cluster->status(0);
+  const bool shows_loss = status.keeps_oldest || status.first_kept > status.first_owed;
+  // Expected to fail, as the README's known issues say: it takes over the others' record.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(shows_loss), "shows_loss");
 }
 
 TEST_F(OnlyCopy, ItKeepsItsLastEntriesThoughTheirTermHasEnded) {

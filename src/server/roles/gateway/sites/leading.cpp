@@ -245,7 +245,6 @@ void Leader::restore_line(const std::string& line) {
   spdlog::warn("line {} was running before this log was restored", line);
   wire::OpenLine request;
   request.set_line(line);
-  request.set_existing(true);
   log_run(request, Lines::kForgottenRun, 0);
   sealer_.note_new_run(line);
   poll();
