@@ -824,4 +824,5 @@ Those that are still open are in the README's known issues.
 | [site-change-without-its-audit-line](bugs/site-change-without-its-audit-line.md) | A site's gateways can be changed or restored with no audit line (open) |
 | [copy-sends-callers-to-the-original](bugs/copy-sends-callers-to-the-original.md) | A copy from after a `replace` sent its callers to the original |
 | [forwarded-ports-after-a-restore](bugs/forwarded-ports-after-a-restore.md) | After a restore, clients left their forwarded ports |
+| [result-watch-skipped-the-first-seat](bugs/result-watch-skipped-the-first-seat.md) | `feed` with an old cluster file never found its results |
 | [grown-test-awaits-another-log](bugs/grown-test-awaits-another-log.md) | A simulation waited for a gateway that keeps another log |

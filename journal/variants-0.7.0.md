@@ -24,7 +24,7 @@ A first run also refused `about 100` as a table's first value, and the sectors `
 
 Python and the screen read 3,027 of the 3,028 lists as the command line does. The other is JSON that was saved as CSV with a line end in a cell, and each reads it as nonsense.
 
-A model tester wrote further files that 0.6.0 read and that are now refused with a remedy. Each has the form of one that it misread: [one-word names above symbols such as `TM US`](bugs/names-under-a-header-become-symbols.md),
+A model tester wrote further files that 0.6.0 read and that are now refused with a remedy. Each has the form of one that it misread: [one-word names above symbols that do not look like tickers](bugs/names-under-a-header-become-symbols.md),
 [rows with no time between the data](bugs/joins-with-figures-for-symbols.md), [times of day out of order](bugs/clock-wraps-with-the-newest-first.md), and [adjusted pieces with a large move between them](bugs/adjusted-sequel-made-a-move.md).
 
 [An earlier comparison](bugs/first-row-taken-for-headings.md) had other samples. Its refusals of a second header that differs, and of an unreadable ratio, stand by design.

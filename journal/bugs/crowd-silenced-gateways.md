@@ -33,4 +33,6 @@ and was undone: by reading, they would call again six times as often, and push o
 **Tests.** `test_order_of_callers.py`, in which 151 of 300 readers were greeted before the node, and now 4 to 8. Also `CrowdedListener.*`, which now goes by the order in which callers get their answers.
 For the later causes there are `SpendsNoStateOfTlsOnACallerUntilItsTurnHasCome`, `OpenFiles.*` and `Backlog.*`.
 
-**Cost.** A thread on each secured node, and two wake-ups for each caller. About 128 KB of the kernel's memory for each node, and up to 1,024 more descriptors in a crowd.
+**Cost.** A thread on each secured node, and two wake-ups for each caller. About 128 KB of the kernel's memory for each node, and up to 512 more descriptors in a crowd.
+
+**A bug of the last fix.** A model tester found that a node which had overtaken 1,024 readers was then the oldest stranger, and that they pushed it out: `status` said `down` in 6 runs of 6, if it was paused for 0.3 s. A caller now overtakes at most 512. The tester's script then passes with 100 later callers, and still fails with 600, where 0.6.0 said `silent`. The project has no test of it.

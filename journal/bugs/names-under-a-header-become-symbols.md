@@ -10,9 +10,9 @@
 
 **Two attempts** read it under the upper row instead. After each, a model tester found files whose names in capitals then displaced their symbols, such as `TOYOTA` above `TM US`.
 
-**Cost.** Those files, which 0.6.0 read rightly, are refused too if their names are single words.
+**Cost.** Those files, which 0.6.0 read rightly, are refused too if their names are single words and their symbols do not look like tickers. A third tester showed that `AAPL US` and `EURUSD Curncy` must count as tickers, which also reads `TM US` again.
 
-**Left.** `Date,AAPL,CSCO` above `,APPLE,CISCO` has the form of the same two rows swapped, which 0.6.0 read rightly. The lower is taken, as it was: `tests/bugs/test_rows_under_a_header.py`.
+**Left.** Symbols in small letters, or with a rarer market's code, still give way to their names. `Date,AAPL,CSCO` above `,APPLE,CISCO` has the form of the same two rows swapped, which 0.6.0 read rightly. The lower is taken, as it was: `tests/bugs/test_rows_under_a_header.py`.
 A refusal would be safe, but would stop those files, so it was not chosen.
 
 **Test.** `LaterHeader.SeveralRowsUnderTheSymbolsDoNotTakeTheirPlace`. Its first case was an expected failure, which asked for the symbols and now gets a refusal.

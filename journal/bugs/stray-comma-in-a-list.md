@@ -8,6 +8,7 @@
 
 **Fix.** In the command line, Python and the screen, the comma before `Inc.` or `Ltd.` ends no cell, and one pair of round or curly brackets is dropped.
 A wider row is refused if its symbol's cell looks like none, and the cell that it would have moved to does, unless a later figure such as `1,000` explains its width.
+That exception first let `Alphabet, Inc,GOOGL,100,175.25` through, as a model tester found. It no longer holds for a cell that starts with a word in small letters.
 
 **Not chosen.** Refusing every wider row. 0.6.0 rightly read those with `1,000` after the symbol.
 

@@ -444,8 +444,9 @@ void refuse_moved_symbols(const std::vector<Cells>& rows, std::size_t width, std
   for (const Cells& row : rows) {
     if (at == 0 || row.size() <= width || !is_listable(row[at + row.size() - width])) continue;
     const Cells after(row.begin() + static_cast<std::ptrdiff_t>(at) + 1, row.end());
-    if (std::ranges::adjacent_find(after, are_one_figure) != after.end()) continue;
     const std::string& cell = row[at];
+    const bool is_word = std::ranges::any_of(cell.substr(0, cell.find(' ')), absl::ascii_islower);
+    if (!is_word && std::ranges::adjacent_find(after, are_one_figure) != after.end()) continue;
     if (cell.empty() || is_numeric_code(cell) || (is_in_capitals(cell) && !cell.ends_with('.')))
       continue;
     throw Error("{} has more cells than headings; put double quotes around text with a comma",

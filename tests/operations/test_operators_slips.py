@@ -108,6 +108,17 @@ def test_the_last_replaced_gateway_sends_callers_on_after_its_restart(cluster):
     assert stored(cluster) == ["SENTON"]
 
 
+def test_feed_finds_its_results_by_the_first_replaced_gateway(cluster):
+    for rank, name in enumerate(GATEWAYS):
+        cluster.move(name, 6 + rank)
+        cluster.stop_nodes(name)
+    cluster.start_nodes("gateway-1", file=cluster.first_file)
+    quotes = cluster.folder / "late.csv"
+    quotes.write_text("ts,symbol,bid,ask\n1700000000,SENTON,10,10.01\n")
+    comove("feed", quotes, "--cluster", cluster.first_file, timeout=90)
+    assert stored(cluster) == ["SENTON"]
+
+
 def test_wiped_former_gateways_acknowledge_nothing_while_the_present_ones_are_away(cluster):
     for rank, name in enumerate(GATEWAYS):
         cluster.move(name, 6 + rank)

@@ -189,10 +189,12 @@ def _refuse_moved_symbols(rows: list[list[str]], width: int, at: int) -> None:
     for row in rows:
         if at == 0 or len(row) <= width or not _is_listable(row[at + len(row) - width]):
             continue
-        if any(FIGURE.fullmatch(left) and re.fullmatch("[0-9]{3}([.][0-9]+)?[)]?", right)
-               for left, right in itertools.pairwise(row[at + 1:])):
-            continue
         cell = row[at]
+        if not re.match("[^ ]*[a-z]", cell) and any(
+            FIGURE.fullmatch(left) and re.fullmatch("[0-9]{3}([.][0-9]+)?[)]?", right)
+            for left, right in itertools.pairwise(row[at + 1:])
+        ):
+            continue
         if cell and not CODE.fullmatch(cell) and (cell.endswith(".") or not _is_in_capitals(cell)):
             raise Error(f"{_shown(','.join(row))} has more cells than headings; put double quotes "
                         "around text with a comma")

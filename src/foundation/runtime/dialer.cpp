@@ -43,7 +43,7 @@ void Dialer::redial(std::string_view reason) {
   open_ = false;
   const auto rounds = static_cast<int>(++failures_ / addresses_.size());
   timer_ = env_.after(std::min(kRetryStep * rounds, kMaxRetryDelay), [this] {
-    current_ = (current_ + 1) % addresses_.size();
+    if (!std::exchange(has_moved_, false)) current_ = (current_ + 1) % addresses_.size();
     dial();
   });
   if (const auto handlers = handlers_; handlers->on_close) handlers->on_close(why);
@@ -56,6 +56,7 @@ void Dialer::move_to(std::vector<Address> addresses) {
   current_ = place % addresses_.size();
   if (place < addresses_.size()) return;
   failures_ = 0;
+  has_moved_ = true;
   redial("the node has moved");
 }
 

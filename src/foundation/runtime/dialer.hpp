@@ -74,6 +74,8 @@ class Dialer {
   int silent_checks_ = 0;
   std::uint64_t received_bytes_ = 0;
   bool open_ = false;
+  /// The current address has yet to be tried.
+  bool has_moved_ = false;
   std::unique_ptr<Link> link_;
   Handle timer_;
 };

@@ -127,7 +127,9 @@ bool has_tickers(const Row& row) {
                                                  "CAD", "AUD", "HKD",  "INR",    "CNY", "SEK",
                                                  "NOK", "DKK", "NYSE", "NASDAQ", "LSE", "XETRA"};
   const auto is_ticker = [](std::string_view cell) {
-    return cell.ends_with(" Equity") || cell.ends_with(" Index") ||
+    static const std::set<std::string_view> markets{"Equity", "Index", "Curncy", "Comdty", "US",
+                                                    "LN",     "JP",    "GY",     "FP",     "HK"};
+    return (cell.find(' ') != cell.npos && markets.contains(cell.substr(cell.rfind(' ') + 1))) ||
            (cell.find(' ') == cell.npos && std::ranges::none_of(cell, absl::ascii_islower) &&
             !traits.contains(cell));
   };

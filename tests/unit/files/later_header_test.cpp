@@ -177,10 +177,13 @@ TEST_F(LaterHeader, SeveralRowsUnderTheSymbolsDoNotTakeTheirPlace) {
                           "Date,AAA,BBB\n,USD,EUR\n,Apple,Boeing\n,Nasdaq,NYSE\n",
                           "Date,AAA,BBB\n,APPLE INC,BOEING CO\n,USD,USD\n",
                           "Date,AAA,BBB\n,Apple,Boeing\n,Volume,Volume\n",
-                          "Date,TOYOTA,SONY\n,TM US,SONY US\n,USD,USD\n"}) {
+                          "Date,AAPL US,KO US\n,Apple Inc,Coca Cola Co\n,USD,USD\n",
+                          "Date,EURUSD Curncy,CLA Comdty\n,Euro,Crude Oil\n,USD,USD\n"}) {
     EXPECT_THAT(error_in(top + rows), HasSubstr("quotes.csv:1: this row or the next may hold"))
         << top;
   }
+  EXPECT_EQ(read_text("Date,TOYOTA,SONY\n,TM US,SONY US\n,USD,USD\n" + rows),
+            read_text("Date,TM US,SONY US\n" + rows));
   for (const std::string above : {"Apple Inc,Boeing Co", "APPLE INC,BOEING CO", "PX_LAST,PX_LAST",
                                   "US0378331005,US0970231058", "NASDAQ,NYSE"}) {
     const std::string text = fmt::format("Date,{}\n,AAA,BBB\n,USD,EUR\n{}", above, rows);

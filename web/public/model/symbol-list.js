@@ -232,8 +232,9 @@ function refuseMovedSymbols(rows, width, at) {
   for (const row of rows) {
     if (at === 0 || row.length <= width || !isListable(row[at + row.length - width])) continue;
     const thousand = /^[0-9]{3}([.][0-9]+)?[)]?$/;
-    if (row.some((left, n) => n > at && FIGURE.test(left) && thousand.test(row[n + 1]))) continue;
+    const isSplit = row.some((left, n) => n > at && FIGURE.test(left) && thousand.test(row[n + 1]));
     const cell = row[at];
+    if (isSplit && !/^[^ ]*[a-z]/.test(cell)) continue;
     if (!cell || CODE.test(cell) || (isInCapitals(cell) && !cell.endsWith("."))) continue;
     throw new ListError(
       `${shown(row.join())} has more cells than headings; put double quotes around text with a comma`,
