@@ -805,7 +805,7 @@ Those that are still open are in the README's known issues.
 | [long-frame-held-a-second-line](bugs/long-frame-held-a-second-line.md) | A long frame that ended in the future made a second line late |
 | [feed-took-a-lone-gateways-results](bugs/feed-took-a-lone-gateways-results.md) | `feed` took the results of a lone gateway with another log |
 | [late-damage-on-most-gateways](bugs/late-damage-on-most-gateways.md) | With folders on most gateways, a restore dropped the entries beyond late damage without a word |
-| [restore-reports-a-loss-that-it-repairs](bugs/restore-reports-a-loss-that-it-repairs.md) | A restore reported a loss that it went on to repair |
+| [restore-reports-a-loss-that-it-repairs](bugs/restore-reports-a-loss-that-it-repairs.md) | A restore reports a loss that it goes on to repair (open) |
 | [wrong-file-in-a-move](bugs/wrong-file-in-a-move.md) | One wrong cluster file in a move stopped the log until a restore |
 | [replaced-folder-in-a-drill](bugs/replaced-folder-in-a-drill.md) | A replaced gateway's folder under a file of one gateway sent callers to the original |
 | [restored-line-taken-for-retiring](bugs/restored-line-taken-for-retiring.md) | A line that a restored site had lost was taken for one being retired |

@@ -57,12 +57,12 @@ Other models, who had written none of these, read them.
 | `MergerTest.AGraphIsGivenUpOnceEveryPublisherHasPassedOverIt`, and its twin in `test_subscriber_turns.py` | The same messages must give the same three graphs, now in order. | It demanded [graphs out of order](bugs/graphs-out-of-order.md). Stricter. |
 | `sealing.py`, again | A site's line is judged [at its site's seal](bugs/checker-overlooked-the-sites-seal.md). | The checker was wrong. As strict, once every such seal was bounded. |
 | `RandomSieges.OneThatBootsStandsInForAFullDisk` | If the disk [filled before its gateway had rejoined](bugs/siege-fills-a-disk-at-boot.md), the dead gateway is started before commits are demanded. | The test was wrong: it demanded progress in a wait that the manual names. A second model accepted the change. |
-| `test_a_crowd_of_readers_does_not_silence_a_gateway` | It lost its mark. A gateway that answers, and is not `ready`, is asked again under the same throttle and crowd. A `silent` one fails, unless its threads waited for a core longer than they ran, which skips. | A gateway that stands still for 95 ms at a time can be between leaders, and a starved machine does not give it the stated twentieth. It is **looser** on such a machine, so unit tests cover each [cause](bugs/crowd-silenced-gateways.md). Not yet read by a second model. |
+| `test_a_crowd_of_readers_does_not_silence_a_gateway` | It lost its mark. A gateway that answers, and is not `ready`, is asked again under the same throttle and crowd. A `silent` one fails, unless its threads waited for a core longer than they ran, which skips. | A gateway that stands still for 95 ms at a time can be between leaders, and a starved machine does not give it the stated twentieth. It is **looser** on such a machine, so unit tests cover each [cause](bugs/crowd-silenced-gateways.md). A second model agreed: on a busy machine it cannot fail, and it skipped in 8 runs of 8 without the fix. |
 | `flip_a_lone_gateways_bit` | Its `found` may exit with 1 if the log runs but [left out quotes](bugs/late-damage-on-most-gateways.md), which used to be exit 0. Two tests demand that exit. | A first form allowed that in every restore, and was **too loose**. |
-| `StoredQuotes.ALossBeforeTheSeal...` | It wants the doubt returned, where it wanted [an error that ended the export](bugs/export-stops-at-lost-seals.md). | Not yet read by another |
+| `StoredQuotes.ALossBeforeTheSeal...` | It wants the doubt returned, where it wanted [an error that ended the export](bugs/export-stops-at-lost-seals.md). | The old one was wrong, and the new is as strict, by a second model's reading |
 | `StoredQuotes.NoQuoteIsGivenOut...` and `LossyRestore.ALaterBackup...`, both expected to fail | `SureRecords.*` and `ALaterBackupOfItsLogIsShown...` replace them. | Stricter, by a second reader. But the latter accepts a refusal: that backup still cannot be restored. |
-| `PartedUnder040` | [Its folders never ran](bugs/histories-parted-under-0.4.0.md). They gained a `vote`, and it gained a control and lost its mark. | Not yet read by another |
-| `LostEntries.AreRefusedIfTheSeals...` | It demanded [the stop](bugs/export-stops-at-lost-seals.md). Its successor has the same faults, and wants a reported gap, the other quotes, and no wrong name. | Not yet read by another |
+| `PartedUnder040` | [Its folders never ran](bugs/histories-parted-under-0.4.0.md). They gained a `vote`, and it gained a control and lost its mark. | The old one was wrong, and the new is as strict, by a second model's reading |
+| `LostEntries.AreRefusedIfTheSeals...` | It demanded [the stop](bugs/export-stops-at-lost-seals.md). Its successor has the same faults, and wants a reported gap, the other quotes, and no wrong name. | The old one was wrong, and the new is as strict, by a second model's reading |
 | `StreamTest.ACrowdReceivesEveryWindow` | It [publishes once its screens have connected](bugs/ci-crowd-connects-after-its-window.md). | The test was wrong. The same assertions, but **narrower**: no screen joins while results flow. |
 
 ## Changed in 0.6.0, and doubted since
@@ -118,6 +118,8 @@ These verdicts are from reading the checkers and their sabotage tests. No fault 
 | A publisher fetches only 16 results of a list view. | **Yes.** A3 allows `not kept` only before the last 64. 0.6.0 also fetched 16, and so broke it. The skip is announced, and history has the results. |
 | `name taken` also if a whole-market view has had the name | Slightly. V3 lists the refusal without its condition, but 0.6.0's manual left a removed view's name free, and its program did not. Nothing is lost or answered wrongly. |
 | `clamped` counts both windows of an emerging view. | No. No promise names it, and the result rests on both windows. |
+| `GrownFromOne` | It [empties a disk from before the growth](bugs/grown-test-awaits-another-log.md), as the manual says. | The old one was wrong. As strict on promises, by a second model, but those seeds get 30 s more to settle. |
+| `test_rows_under_a_header.py`, `test_adjusted_sequel.py`, `test_unseen_joins.py` | The cases that were fixed moved to the tests of their subjects. | Accepted by two other models. Later, `TOYOTA` above `TM US` went from a refusal to the right symbols, with no second reader. |
 
 ## Two clocks
 

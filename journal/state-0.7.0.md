@@ -14,6 +14,9 @@ These have a fix left to try, as do the other entries that [the index](README.md
 | `export` prints a very long first step before its names are sure | `SureRecords.InALogThatSeemsSound...` | [The entry](bugs/export-stops-at-lost-seals.md) |
 | Three losses on a shelf that `export` misreads | `OnlyCopy.ButItsFirstSegment...` | [The entry](bugs/export-passes-over-the-shelf.md) |
 | A restart beside a dead gateway, and a failing disk that has the longest log or has not rejoined | `GateOfFive.IsYetToTakeEntriesFrom...`, `GateOfFive.WaitsForTheDeadOne...` | [The first](bugs/lone-boot-beside-a-full-disk.md), [the second](bugs/siege-fills-a-disk-at-boot.md) |
+| A restore reports a loss that it repairs | `LossyRestore.NoLossIsReported...` | [The entry](bugs/restore-reports-a-loss-that-it-repairs.md) |
+| False events after a long halt | `test_formed_after_a_halt.py` | [The entry](bugs/list-misses-a-formed.md) |
+| A site's change leaves no audit line while the main log is away | `test_unaudited_site_change.py` | [The entry](bugs/site-change-without-its-audit-line.md) |
 | A plain `up` starts a site that runs apart | `test_site_run_apart.py` | [The entry](bugs/up-forgets-a-site-that-runs-apart.md) |
 
 A branch of 65 commits after `e4327aa1` was lost before it had passed CI. Its fixes were made again from notes, so some of its smaller finds may be open and unlisted.
@@ -22,6 +25,11 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 
 ## Leads
 
+- A further restore exited with 1 after an earlier one had left quotes out, once. Probably it counted the old `aside-*` files again.
+- Two newcomers on a backup from before a plain move of ports may elect a second leader, as in 0.6.0. This is [from reading](bugs/wrong-file-in-a-move.md).
+- Just after a restart, `status --expect ready` passed while it said that the loss of a zone would not be survived, once.
+- The screen's editor states an emerging list's default flags. Behind nginx, a user with `//` in their name cannot edit a list view. Of two tabs that begin to sign in, the first must do so again.
+- By reading, group ids are used again after a restore, so an old alert may open another group.
 - `replay --from` took 25 s of processor time where 0.6.0 took 6, in one run.
 - A twins' line with no hole was named for 65 s after its site's restore, with a window of 30.
 - On four shared cores, the `zones` campaign missed its limit in 9 scenarios where 0.6.0 missed it in 4. The runs were not alike, so a regression is not ruled out.
@@ -29,24 +37,24 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 
 ## Checks
 
-These new seeds ran on `10fc2d56`, which lacks the later fixes of restores and failed reads.
+| Kind | New seeds, about | Code | Failures |
+|---|--:|---|---|
+| Zones and sieges | 11,400 | Before `325de08e` | 18: two bugs, fixed in `bb1fedcc`, and 16 of [a wrong test](bugs/siege-fills-a-disk-at-boot.md) |
+| Zones and sieges | 6,400 | `887812b7` | None |
+| Zones and sieges | 1,900 | `301c8308` | None |
+| Changes of gateways | 4,200 | `10fc2d56` | Two, from [one bug](bugs/newcomer-takes-replacements-for-a-move.md) |
+| Thinning | 1,400 | `10fc2d56` | None |
+| Sites | 170 | `325de08e` | None |
+| Whole clusters | 68 | `325de08e` | Five, from [a wrong test](bugs/grown-test-awaits-another-log.md) |
 
-| Kind | Seeds, about | Failures |
-|---|--:|---|
-| Zones | 6,200 | None |
-| Changes of gateways | 4,200 | Two, from [one bug](bugs/newcomer-takes-replacements-for-a-move.md) |
-| Thinning | 1,400 | None |
-| Sites | 60 | None |
-| Whole clusters | 20 | Two, from [a wrong test](changed-tests-0.7.0.md) of a far zone |
+A seed takes a core about 3 s with zones and sieges, 25 s with sites and 72 s for whole clusters. So 2,000 each of clusters and sites, which were asked for, were not run.
 
-After the last change of the gate, 300 new seeds passed with zones, sieges and changes. Before the last fixes in their areas, so did 3,800 of restores, 800 of holes and 600 of lines' owners.
+On `301c8308`, a tester who wrote none of the code repeated its outside check, with 46 faults and two restores, and it passed. So did two upgrades from 0.6.0 with that release's clients running, one of them secured and with a site.
+That check has a light load, and leaves out about 45 promises and those of the screen. Another run of it, with six restores, rejected one skip whose reason the final history bore out.
+Two testers ran the manual's commands, but for those that build, install or need outside data. The pages that they found wrong are mended.
 
-A seed takes a core about 1.4 s with zones, 25 s with sites and 72 s for whole clusters.
-
-**Still to run after the last fixes:** 20,000 seeds of the log and 2,000 each of clusters and sites; `together` and `arenas` on a quiet machine; the drill; the outside check;
-an upgrade under load; the package and the wheel. A tester ran about 45 of the manual's commands, which is not all of them.
-No tester has run the fix of seed 101087, the pruning of twins' ranks, or a change of an unlinked site's gateways.
-On `e4327aa1`, three upgrades under load lost nothing. The drill, at a load of 180, kept every promise and missed 14 limits of time. A tester's own checker found no lost quote or wrong group through about 750 faults.
+**Not run on the last code when this was written:** `together`, `arenas`, the drill on a quiet machine, and the package under systemd.
+On `e4327aa1` the drill, at a load of 180, kept every promise and missed 14 limits of time. No tester has run the four small fixes of `301c8308`.
 
 **Failed runs of CI.** Most ran beside other builds and tests, at a load of 200 to over 300.
 
@@ -59,6 +67,7 @@ On `e4327aa1`, three upgrades under load lost nothing. The drill, at a load of 1
 | A branch that is lost | Four runs. One had a line that was too long, and in one a browser test starved. The third had the failure below and [a wrong test of a crowd](bugs/ci-crowd-connects-after-its-window.md), and the fourth [a wrong check of sites](bugs/checker-overlooked-the-sites-seal.md). |
 | `e4327aa1` | One, in `test_fed_lists.py`. It was a bug: `feed` reported that a list view had jumped over versions. |
 | `e23a8cb0` | One. A test of Python's subscriber still demanded [graphs out of order](bugs/graphs-out-of-order.md). |
+| `301c8308` | One, from [a fix that was then undone](bugs/restore-reports-a-loss-that-it-repairs.md). |
 
 ## Stored formats
 
@@ -73,14 +82,15 @@ Those who write to the log speak protocol 5.
 
 ## What the fixes cost
 
-Each entry names its own cost. On the main path, `9c14e7e7` ran in turn with 0.6.0 on an idle machine of 32 cores, by the [usual command](../docs/performance/baseline.md).
-Cells are the median of three runs, with their range, in milliseconds. The digests were equal.
+Each entry names its own cost. On the main path, `301c8308` ran in turn with 0.6.0 on a machine of 32 cores, by the [usual command](../docs/performance/baseline.md).
+Cells are the median of three runs, with their range, in milliseconds. The digests were equal. The machine's host was busy in half of the runs, hence the wide ranges.
 
 | Job | Build | Groups, p50 | Groups, p99 | Whole, p99 | Acknowledged, p99 | Cores |
 |---|---|--:|--:|--:|--:|--:|
-| `desk` | 0.6.0 | 10.5 (9.6-10.7) | 13.6 (13.0-15.8) | 37.3 (37.1-38.6) | 8.3 (7.8-8.4) | 2.13 |
-| | 0.7.0 | 10.6 (10.0-11.9) | 13.6 (13.3-15.5) | 38.3 (34.8-38.9) | 8.1 (7.8-8.2) | 2.20 |
-| `market` | 0.6.0 | 18.5 (18.2-19.4) | 26.0 (25.2-30.1) | 80.6 (79.0-81.7) | 10.5 (10.4-12.4) | 3.45 |
-| | 0.7.0 | 18.3 (17.2-19.0) | 27.5 (24.7-28.0) | 71.0 (70.9-71.9) | 10.1 (9.8-11.4) | 3.43 |
+| `desk` | 0.6.0 | 11.3 (10.2-15.7) | 14.3 (12.7-22.7) | 40.2 (35.4-50.4) | 8.6 (7.6-10.4) | 2.27 |
+| | 0.7.0 | 11.2 (11.0-11.3) | 14.7 (14.1-18.6) | 40.7 (40.3-41.6) | 8.6 (8.1-8.7) | 2.26 |
+| `market` | 0.6.0 | 19.9 (17.8-24.9) | 33.0 (31.3-40.8) | 95.8 (80.1-109) | 12.9 (9.9-30.8) | 3.59 |
+| | 0.7.0 | 22.3 (18.0-26.2) | 40.9 (25.8-59.2) | 111 (72.3-124) | 25.5 (10.0-25.9) | 3.96 |
 
-No time is clearly worse. But a whole run, with its start and end, took 3 s longer and 14% more processor time. The cause was not looked for.
+The ranges overlap, but `market`'s medians are worse, so a cost there is not ruled out. On a quiet host, the earlier `9c14e7e7` gave a p99 for groups of 13.6 against 13.6 for `desk`, and 27.5 against 26.0 for `market`.
+In both comparisons a whole run, with its start and end, took 3 s longer and about 15% more processor time. The cause was not looked for.

@@ -14,7 +14,7 @@ Models tried them and gave the verdicts. "By reading" means that nothing was run
 | A folder that lost `vote` and `roster` is taken for the peers' log | Fixed | At its start, after a restart, and in a restore: [the entry](bugs/nameless-folder-overwrites-a-log.md). |
 | Histories that parted under 0.4.0 | Partly fixed | Impossible once the peers have dropped the entry. [Entry](bugs/histories-parted-under-0.4.0.md) |
 | A restore from a cut folder of 0.6.0 leaves out an older folder's last quotes | Impossible, by argument | Entries that the next leader kept, and entries that it undid, can leave the same bytes. [Entry](bugs/restore-overwrites-unproven-entries.md); `EntriesThatNothingShowsToBeCommittedAreSetAside` |
-| `found` reports a loss though no quote is missing | Fixed | It still does if the lost entries held no quotes, as nothing says what they held. [Entry](bugs/restore-reports-a-loss-that-it-repairs.md) |
+| `found` reports a loss though no quote is missing | Open, after a fix that was undone | It errs towards a refusal. [Entry](bugs/restore-reports-a-loss-that-it-repairs.md) |
 | An interrupted `retire` with a change of leader | Fixed | Results were held for 5 s in the simulator. [Entry](bugs/interrupted-retire-holds-results.md); `NorIfTheLeaderChangesJustThen` |
 | A backup of a gateway that is being refilled claims too much | Not a bug, by reading | L6 is about `ready` gateways. Such a folder reports the entries before its checkpoint as lacking, and now [cannot lead unrestored](bugs/damaged-copies-hide-their-loss.md). |
 | Replicas prune twins' ranks at different times | Fixed | [Entry](bugs/replicas-prune-ranks-apart.md); `HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded` |

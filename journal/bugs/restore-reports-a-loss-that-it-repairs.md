@@ -1,17 +1,17 @@
-# A restore reported a loss that it went on to repair
+# A restore reports a loss that it goes on to repair (open)
 
 **Found by** model testers, on real processes.
 
-**How it showed.** Two folders were damaged at different entries of their open segments, or one in its header. The restored log had every entry, but `found` said that some were lost, and voided the cursors.
-For two folders, 0.6.0 reported no loss. The report is still made, rightly, if the lost entries held no quotes, since nothing says what they held.
+**How it shows.** Two folders are damaged at different entries of their open segments, or one in its header. The restored log has every entry, but `found` says that some are lost, and voids the cursors.
+For two folders, 0.6.0 reported no loss. The report is also made, rightly, if the lost entries held no quotes, since nothing says what they held.
 
-**Cause.** The command decides from the gateways' reports, before the source has joined their entries. Any source whose log ended before its checkpoint counted as a loss.
+**Cause.** The command decides from the gateways' reports, before the source has joined their entries. Any source whose log ends before its checkpoint counts as a loss.
 
-**Fix.** The command also counts the entries on both sides of the damage, in each folder with the source's checkpoint. If none is then missing, the source is rebuilt and no loss is recorded.
+**A fix that was undone** is `fca1f059`. The command counted the entries on both sides of the damage, and the source waited if one then failed to come. In about 985 damaged restores, a model tester saw no cursor kept beside lost quotes.
+But a second command never took such a plan for its own, and made a further log. Killed twice, `found` then refused for good with "two logs are never joined". The tester showed that, and `test_a_damaged_and_an_older_folder_restore_what_either_has` failed by it in CI.
+A stuck restore is worse than a false report. The next attempt must let that plan stand while a folder still keeps its parent.
 
-That count alone is unsafe: a folder that fails after its report would leave a lost entry behind cursors that stand. So the source writes no barrier unless the restore has accepted a loss. It waits instead.
-A second command, which finds the first half made, counts as before, and so accepts the loss.
+**The difficulty.** The command could count what each folder vouches for. But a sector that fails between the report and the rebuilding would then leave a lost entry behind cursors that stand.
+A safe fix has the source record the loss as it rebuilds, and so changes a lineage that every founder has already stored. The present fault costs a person's time, and no quote.
 
-**Cost.** After that double fault the command waits until it is given again. One that is given again before the source has finished still reports a loss.
-
-**Tests.** `LossyRestore.NoLossIsReportedIfTheFoldersHaveEveryEntryBetweenThem` and `IfOneOfThemFailsMeanwhile...`. 600 seeds of `KeepWhatIsSoundThroughAnyFault` passed. No tester has tried the fix.
+**Test.** `LossyRestore.NoLossIsReportedIfTheFoldersHaveEveryEntryBetweenThem` is expected to fail.

@@ -111,29 +111,6 @@ Restore::Stranded fate_of_stranded(std::span<const SeatReport> reports, const Se
   return end == logged ? Restore::NONE : Restore::JOINED;
 }
 
-/// Whether `source` ends before its checkpoint, and the folders have every entry between them.
-bool are_whole_together(std::span<const SeatReport> reports, const SeatReport& source) {
-  const auto committed = [](const SeatReport& report) {
-    return std::ranges::max(report.sound(), {}, &SeatReport::Entries::last).last();
-  };
-  if (!lacks_end(source) || source.roster().lineage().damaged_through() >= source.last_index()) {
-    return false;
-  }
-  EntrySet lacking;
-  EntrySet joined;
-  for (const SeatReport& report : reports) {
-    lacking += set_of(report.lacking());
-    const EntrySet stranded = part_of(set_of(report.stranded()), Stretch(0, source.last_index()));
-    if (reach_of(report) != reach_of(source) || !lacks_end(report) || stranded.empty()) continue;
-    // The checkpoint vouches for these, and they for the entries before the damage.
-    joined += stranded;
-    joined += Stretch(committed(report), report.lacking().rbegin()->after());
-  }
-  // Nothing is joined in place of the source's sealed entries.
-  joined -= Stretch(0, committed(source));
-  return beyond(source.roster().lineage().holes(), find_losses(lacking - joined, reports)).empty();
-}
-
 /// Whether the folders have entries, and nothing to start applying them from.
 bool lack_a_start(std::span<const SeatReport> reports) {
   const auto has_entries = [](const SeatReport& report) {
@@ -338,11 +315,9 @@ Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot) {
     inherit_generations(roster, *parent);
   }
   lineage.set_identity(lot | 1);
-  // A source that does not get them all after all waits, and a second restore accepts the loss.
-  const bool is_joined = restored == nullptr && are_whole_together(reports, source);
-  const auto has_loss = [&](const SeatReport& report) { return has_lost(report, reports); };
   const bool is_damaged =
-      !is_joined && (lacks_end(source) || std::ranges::any_of(reports, has_loss));
+      lacks_end(source) ||
+      std::ranges::any_of(reports, [&](const auto& report) { return has_lost(report, reports); });
   if (is_damaged || (forced_end != 0 && lineage.damaged_through() > end)) {
     lineage.set_damaged_through(end);
   }
@@ -351,7 +326,6 @@ Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot) {
     restore.set_source(source.sender().name());
     restore.set_has_lost_entries(is_damaged || lineage.damaged_through() >= source.last_index());
     restore.set_stranded(fate_of_stranded(reports, source));
-    if (is_joined && restore.stranded() == Restore::NONE) restore.set_stranded(Restore::JOINED);
     if (forced_end != 0 || has_passed_over(source, reports))
       restore.set_stranded(Restore::LEFT_OUT);
     restore.set_last_term(highest_term(reports));

@@ -119,7 +119,7 @@ void Rebuilder::pump() {
   for (std::size_t bytes = 0; bytes < kMessageBytes && has_heard_all();) {
     Entry entry = next_entry();
     if (!entry) {
-      if (bytes > 0 || store_.lacks_end()) return;
+      if (bytes > 0) return;
       supplies_.clear();
       return store_.note_rebuilt();
     }
@@ -160,8 +160,6 @@ Entry Rebuilder::next_entry() const {
   }
   const Index index = store_.last().index + 1;
   if (found && found->index() == index) return found;
-  // The cursors stand, so no loss may be written.
-  if (!store_.members().lineage().restore().has_lost_entries()) return nullptr;
   // With the term before the gap, it could pass for an entry that a peer has and that was undone.
   return make_loss({found ? found->term() : store_.end().term, index}, store_.end().index);
 }
