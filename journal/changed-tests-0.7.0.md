@@ -63,6 +63,8 @@ Other models, who had written none of these, read them.
 | `StoredQuotes.NoQuoteIsGivenOut...` and `LossyRestore.ALaterBackup...`, both expected to fail | `SureRecords.*` and `ALaterBackupOfItsLogIsShown...` replace them. | Stricter, by a second reader. But the latter accepts a refusal: that backup still cannot be restored. |
 | `PartedUnder040` | [Its folders never ran](bugs/histories-parted-under-0.4.0.md). They gained a `vote`, and it gained a control and lost its mark. | The old one was wrong, and the new is as strict, by a second model's reading |
 | `LostEntries.AreRefusedIfTheSeals...` | It demanded [the stop](bugs/export-stops-at-lost-seals.md). Its successor has the same faults, and wants a reported gap, the other quotes, and no wrong name. | The old one was wrong, and the new is as strict, by a second model's reading |
+| `GrownFromOne` | It [empties a disk from before the growth](bugs/grown-test-awaits-another-log.md), as the manual says. | The old one was wrong. As strict on promises, by a second model, but those seeds get 30 s more to settle. |
+| `test_rows_under_a_header.py`, `test_adjusted_sequel.py`, `test_unseen_joins.py` | The cases that were fixed moved to the tests of their subjects. | Accepted by two other models. Later, `TOYOTA` above `TM US` went from a refusal to the right symbols, with no second reader. |
 | `StreamTest.ACrowdReceivesEveryWindow` | It [publishes once its screens have connected](bugs/ci-crowd-connects-after-its-window.md). | The test was wrong. The same assertions, but **narrower**: no screen joins while results flow. |
 
 ## Changed in 0.6.0, and doubted since
@@ -118,8 +120,6 @@ These verdicts are from reading the checkers and their sabotage tests. No fault 
 | A publisher fetches only 16 results of a list view. | **Yes.** A3 allows `not kept` only before the last 64. 0.6.0 also fetched 16, and so broke it. The skip is announced, and history has the results. |
 | `name taken` also if a whole-market view has had the name | Slightly. V3 lists the refusal without its condition, but 0.6.0's manual left a removed view's name free, and its program did not. Nothing is lost or answered wrongly. |
 | `clamped` counts both windows of an emerging view. | No. No promise names it, and the result rests on both windows. |
-| `GrownFromOne` | It [empties a disk from before the growth](bugs/grown-test-awaits-another-log.md), as the manual says. | The old one was wrong. As strict on promises, by a second model, but those seeds get 30 s more to settle. |
-| `test_rows_under_a_header.py`, `test_adjusted_sequel.py`, `test_unseen_joins.py` | The cases that were fixed moved to the tests of their subjects. | Accepted by two other models. Later, `TOYOTA` above `TM US` went from a refusal to the right symbols, with no second reader. |
 
 ## Two clocks
 

@@ -45,7 +45,7 @@ Every batch of testers found new bugs, and several came with a fix. They were th
 | Changes of gateways | 4,200 | `10fc2d56` | Two, from [one bug](bugs/newcomer-takes-replacements-for-a-move.md) |
 | Thinning | 1,400 | `10fc2d56` | None |
 | Sites | 170 | `325de08e` | None |
-| Whole clusters | 68 | `325de08e` | Five, from [a wrong test](bugs/grown-test-awaits-another-log.md) |
+| Whole clusters | 68 | `325de08e` | Four from [a wrong test](bugs/grown-test-awaits-another-log.md). In seed 1000053, `FedLists` crashed on its own dangling reference, which is mended. |
 
 A seed takes a core about 3 s with zones and sieges, 25 s with sites and 72 s for whole clusters. So 2,000 each of clusters and sites, which were asked for, were not run.
 

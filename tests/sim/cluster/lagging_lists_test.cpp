@@ -21,9 +21,12 @@ class FedLists : public Seeded {
  protected:
   bool run_to(const std::string& view, Version version) {
     desks_.follow(view);
-    const std::vector<wire::Result>& had = desks_.seen.delivered[view];
-    return world_.run_until([&] { return !had.empty() && had.back().version() >= count(version); },
-                            60s);
+    const auto has_reached = [&] {
+      // A rewind clears the map.
+      const std::vector<wire::Result>& had = desks_.seen.delivered[view];
+      return !had.empty() && had.back().version() >= count(version);
+    };
+    return world_.run_until(has_reached, 60s);
   }
 
   void expect_every_version() {
