@@ -9,12 +9,12 @@ include(cmake/Targets.cmake)
 # A library may link only those before it.
 comove_layer(foundation base wire catalog runtime cluster system)
 comove_layer(engine universe market graph view measure figures search groups arena events round
-  lists)
+  lists exposure)
 comove_layer(input files generator)
-comove_layer(clients client feeding screen crowd replay)
-comove_layer(server users admission log farm documents
+comove_layer(clients client kafka feeding screen crowd replay)
+comove_layer(server users admission log objects farm documents risk
   roles/gateway roles/correlator roles/relay roles/searcher roles/judge roles/publisher
-  roles/factory history http node monitoring supervisor)
+  roles/factory history http node monitoring machines supervisor)
 add_subdirectory(src/cli)
 include(cmake/Install.cmake)
 include(cmake/Package.cmake)

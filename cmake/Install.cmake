@@ -6,7 +6,8 @@ set(doc_dir ${CMAKE_INSTALL_DATADIR}/doc/comove)
 install(TARGETS comove COMPONENT runtime)
 install(FILES packaging/comove.service DESTINATION lib/systemd/system COMPONENT runtime)
 install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/comove COMPONENT runtime)
-install(DIRECTORY docs/ DESTINATION ${doc_dir} COMPONENT runtime)
+install(DIRECTORY docs spec DESTINATION ${doc_dir} COMPONENT runtime)
+install(FILES README.md DESTINATION ${doc_dir} COMPONENT runtime)
 
 # Installs comove::NAME with its headers, and likewise each library of ours that it links.
 function(comove_install_library name)

@@ -20,7 +20,8 @@ set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libcomove-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ feed client, with CMake config files.")
 string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev libboost1.81-dev libfmt-dev
-  libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev libzstd-dev pkgconf)
+  libhwy-dev libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev libzstd-dev
+  pkgconf)
 
 # What Debian asks of every package: a copyright file and a changelog in its own format.
 string(TIMESTAMP build_date "%a, %d %b %Y %H:%M:%S +0000" UTC)

@@ -139,6 +139,37 @@ paths:
                   symbols: { $ref: "#/components/schemas/Names" }
                   active: { $ref: "#/components/schemas/Names" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/preview:
+    get:
+      operationId: preview
+      summary: A changed list view's groups, before the next close gives it a result
+      parameters:
+        - $ref: "#/components/parameters/groups_first"
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+      responses:
+        "200":
+          description: Those of its present definition, in the window of its newest result. They are not stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [view, definition, version, warming_up, proven, groups]
+                properties:
+                  view: { type: string }
+                  definition: { type: integer }
+                  version: { $ref: "#/components/schemas/Version" }
+                  warming_up: { type: boolean }
+                  proven: { type: boolean }
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      required: [members, mean_correlation]
+                      properties:
+                        members: { $ref: "#/components/schemas/Names" }
+                        mean_correlation: { type: number }
+        default: { $ref: "#/components/responses/Error" }
   /v1/range:
     get:
       operationId: range
@@ -318,12 +349,13 @@ paths:
   /v1/events:
     get:
       operationId: events
-      summary: The events of up to 3,600 steps (300 by default)
+      summary: The events of up to 100,000 steps (300 by default)
       parameters:
         - $ref: "#/components/parameters/groups_first"
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - $ref: "#/components/parameters/from"
+        - { name: symbol, in: query, description: Only events of groups that list it., schema: { type: string } }
         - $ref: "#/components/parameters/to"
       responses:
         "200":
@@ -335,6 +367,37 @@ paths:
                 required: [events]
                 properties:
                   events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/groups:
+    get:
+      operationId: groups
+      summary: The spells in which some symbols shared a group
+      parameters:
+        - $ref: "#/components/parameters/groups_first"
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - { name: symbol, in: query, required: true, schema: { type: array, maxItems: 64, items: { type: string } } }
+        - { name: at_least, in: query, description: "More than half of the symbols. By default, all.", schema: { type: integer } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 100 } }
+      responses:
+        "200":
+          description: Newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [view, earlier, spells]
+                properties:
+                  view: { type: string }
+                  earlier: { type: [integer, "null"], description: The `to` that asks for the rest. }
+                  spells:
+                    type: array
+                    items:
+                      type: object
+                      required: [from, to, group]
+                      properties: { from: { type: integer }, to: { type: integer }, group: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
   /v1/views:
     get:
@@ -404,6 +467,200 @@ paths:
         - $ref: "#/components/parameters/seen_revision"
       responses:
         "204": { description: There is no such view now. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/results/{version}/groups/{id}/exposure:
+    get:
+      operationId: exposure
+      summary: The caller's books, ranked by their exposure to a group
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - { name: id, in: path, required: true, schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/groups_first"
+        - { name: by, in: query, schema: { enum: [loss, net, gross, share] } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 5000 } }
+        - { name: positions, in: query, schema: { enum: [then, now] } }
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Exposure" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/books:
+    get:
+      operationId: books
+      summary: The books that the caller may read
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - { name: mine, in: query, schema: { type: boolean } }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  books: { type: array, items: { $ref: "#/components/schemas/Book" } }
+                  lost: { $ref: "#/components/schemas/LostBooks" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/books/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+      - $ref: "#/components/parameters/cluster"
+    get:
+      operationId: book
+      summary: One book
+      parameters:
+        - { name: version, in: query, schema: { $ref: "#/components/schemas/Version" } }
+        - { name: brief, in: query, description: Only its id and revision., schema: { type: boolean } }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                anyOf:
+                  - { $ref: "#/components/schemas/Book" }
+                  - { type: object, required: [id, revision], maxProperties: 2 }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putBook
+      summary: Create or replace a book
+      parameters:
+        - $ref: "#/components/parameters/if_match"
+        - { name: If-None-Match, in: header, description: Only create., schema: { const: "*" } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BookBody" } } }
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Book" } } }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: patchBook
+      summary: Replace some positions of a book
+      parameters:
+        - $ref: "#/components/parameters/if_match"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BookBody" } } }
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Book" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteBook
+      summary: Delete a book
+      parameters:
+        - $ref: "#/components/parameters/if_match"
+      responses:
+        "204": { description: There is none now. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/rules:
+    get:
+      operationId: rules
+      summary: The rules that the caller may read
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { type: object, properties: { rules: { type: array, items: { $ref: "#/components/schemas/Rule" } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/rules/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+      - $ref: "#/components/parameters/cluster"
+    get:
+      operationId: rule
+      summary: One rule
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Rule" } } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putRule
+      summary: Create or replace a rule
+      parameters:
+        - $ref: "#/components/parameters/if_match"
+        - { name: If-None-Match, in: header, description: Only create., schema: { const: "*" } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/RuleBody" } } }
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Rule" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteRule
+      summary: Delete a rule
+      parameters:
+        - $ref: "#/components/parameters/if_match"
+      responses:
+        "204": { description: There is none now. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/destinations:
+    get:
+      operationId: destinations
+      summary: The destinations that the caller may read
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { type: object, properties: { destinations: { type: array, items: { $ref: "#/components/schemas/Destination" } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/destinations/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+      - $ref: "#/components/parameters/cluster"
+    get:
+      operationId: destination
+      summary: One destination
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Destination" } } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putDestination
+      summary: Create or replace a destination
+      parameters:
+        - $ref: "#/components/parameters/if_match"
+        - { name: If-None-Match, in: header, description: Only create., schema: { const: "*" } }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/DestinationBody" } } }
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Destination" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteDestination
+      summary: Delete a destination
+      parameters:
+        - $ref: "#/components/parameters/if_match"
+      responses:
+        "204": { description: There is none now. }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/alerts:
+    get:
+      operationId: alerts
+      summary: The caller's alerts, oldest first
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - { name: after, in: query, schema: { type: integer } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 5000, default: 200 } }
+      responses:
+        "2XX":
+          description: Success.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Alerts" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/sign-on:
     get:
@@ -492,7 +749,7 @@ components:
           schema: { $ref: "#/components/schemas/ListView", required: [symbols] }
     Error:
       description: >-
-        400 for a bad parameter, 401 without the token, 403 from a foreign page or host, 404 for an
+        400 for a bad parameter, 401 without the token, 403 without the right or from a foreign page or host, 404 for an
         unknown view, version or group, 409 from another cluster, 503 if the log cannot be read just now.
       content:
         application/json:
@@ -557,6 +814,7 @@ components:
         edits: { $ref: "#/components/schemas/Edits" }
         mean_correlation: { type: number }
         return_bp: { type: number }
+        move_sd: { type: number }
         quiet: { $ref: "#/components/schemas/Names" }
         rests_on: { $ref: "#/components/schemas/Version" }
         warming_up: { type: boolean }
@@ -814,3 +1072,119 @@ components:
               against: { $ref: "#/components/schemas/Names" }
               with_edits: { $ref: "#/components/schemas/Edits" }
               against_edits: { $ref: "#/components/schemas/Edits" }
+    Owned:
+      type: object
+      properties:
+        name: { type: string }
+        id: { type: string }
+        owner: { type: string }
+        revision: { type: integer }
+        first_version: { $ref: "#/components/schemas/Version" }
+    Unmatched:
+      type: object
+      properties:
+        size: { type: integer }
+        gross: { type: number }
+        symbols: { $ref: "#/components/schemas/Names" }
+    BookBody:
+      type: object
+      properties:
+        positions: { type: object, additionalProperties: { type: [number, "null"] } }
+        shares: { $ref: "#/components/schemas/Names" }
+    Book:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Owned" }, { $ref: "#/components/schemas/BookBody" }]
+      properties:
+        size: { type: integer }
+        net: { type: number }
+        gross: { type: number }
+        unmatched: { $ref: "#/components/schemas/Unmatched" }
+        may_manage: { type: boolean }
+    LostBooks:
+      type: array
+      description: Books that are left out, as the log no longer has their positions.
+      items:
+        type: object
+        properties:
+          name: { type: string }
+          id: { type: string }
+          revision: { type: integer }
+          may_manage: { type: boolean }
+    Stake:
+      type: object
+      properties:
+        net: { type: number }
+        gross: { type: number }
+        share: { type: number }
+        gain_per_sd: { type: number }
+        book_gross: { type: number }
+        unmatched: { $ref: "#/components/schemas/Unmatched" }
+    Exposure:
+      type: object
+      properties:
+        view: { type: string }
+        version: { $ref: "#/components/schemas/Version" }
+        id: { type: integer }
+        size: { type: integer }
+        period: { type: integer }
+        window: { type: integer }
+        sd_bp: { type: number }
+        count: { type: integer }
+        total: { $ref: "#/components/schemas/Stake" }
+        lost: { $ref: "#/components/schemas/LostBooks" }
+        books: { type: array, items: { allOf: [{ $ref: "#/components/schemas/Owned" }, { $ref: "#/components/schemas/Stake" }] } }
+    RuleBody:
+      type: object
+      properties:
+        when: { enum: [share, loss, move, event] }
+        view: { type: string }
+        book: { type: string }
+        above: { type: number }
+        symbols: { $ref: "#/components/schemas/Names" }
+        events: { type: array, items: { enum: [formed, grew, broke_up] } }
+        to: { $ref: "#/components/schemas/Names" }
+    Rule:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Owned" }, { $ref: "#/components/schemas/RuleBody" }]
+      properties:
+        unmatched: { $ref: "#/components/schemas/Names" }
+    DestinationBody:
+      type: object
+      properties:
+        kind: { enum: [webhook, alertmanager] }
+        url: { type: string }
+        secret: { type: string, writeOnly: true }
+    Destination:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/DestinationBody" }]
+      properties:
+        name: { type: string }
+        revision: { type: integer }
+        waiting: { type: integer }
+        error: { type: [string, "null"] }
+    Alert:
+      type: object
+      properties:
+        id: { type: integer }
+        time: { type: string }
+        rule: { type: string }
+        owner: { type: string }
+        kind: { enum: [share, loss, move, formed, grew, broke_up, interrupted, resumed] }
+        view: { type: string }
+        version: { $ref: "#/components/schemas/Version" }
+        book: { type: string }
+        group: { type: integer }
+        size: { type: integer }
+        sample: { $ref: "#/components/schemas/Names" }
+        value: { type: number }
+        above: { type: number }
+        other_groups: { type: array, items: { type: integer } }
+        reason: { type: string }
+        since: { $ref: "#/components/schemas/Version" }
+        text: { type: string }
+    Alerts:
+      type: object
+      properties:
+        alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
+        last: { type: integer }
+        dropped_through: { type: integer }

@@ -3,13 +3,15 @@
 Each entry records one design decision: the problem, the options with their figures, the choice, and what
 went wrong. An entry tells of the time when it was written, and a later one may overturn it.
 [`docs/`](../docs) describes the product as it is now, and [`experiments/`](../experiments) has the code of
-options that lost.
+options that lost. [Where 0.6.0 stands](state-0.6.0.md) has its goals, open bugs and formats.
 
 ## Building and checking
 
 | Entry | About |
 |---|---|
 | [quick-ci](quick-ci.md) | Where CI's time went, and what is reused, shared or run side by side |
+| [manual-and-spec](manual-and-spec.md) | Parting the manual from the exact rules |
+| [figures](figures) | The full tables of measurements, with their methods |
 
 ## Feeds and sealing
 
@@ -80,11 +82,16 @@ options that lost.
 | [rings-before-the-close](rings-before-the-close.md) | Searching before the close, so that one thread mends the groups after it |
 | [all-pairs](all-pairs.md) | A window's whole graph in bytes, and a search of its core |
 | [list-engine](list-engine.md) | A small tape for each list, proving its groups, and events from the last result alone |
+| [standby-judges](standby-judges.md) | Halving the cost of list views, by letting the second judge keep only the window |
 | [catalog](catalog.md) | Named entries in the log, for all that users tell the cluster |
 | [list-views-in-the-cluster](list-views-in-the-cluster.md) | Placing a thousand views, storing their results, and keeping them apart |
 | [crash-sweep](crash-sweep.md) | A crash swept by the judge, against a list from the correlators |
 | [step-to-proposal](step-to-proposal.md) | Making a window from a step, and a proposal from the groups, in few passes |
 | [stripes-behind](stripes-behind.md) | Arenas against staggered stripes, and whether a stripe still needs its twin |
+| [quick-crash](quick-crash.md) | A crash's whole results and groups; a trial of shedding; the gateways' cores; what limits the other hard moments |
+| [shedding](shedding.md) | What gives way when cores are short, and why overload caused elections |
+| [stretches](stretches.md) | Searching a backfill's versions side by side |
+| [quicker-pairs](quicker-pairs.md) | Finer cells, 16-bit sums on AVX2, and why not AMX |
 | [catching-up](catching-up.md) | Bringing the shelved speed in; what shortens the way back to live after an outage |
 | [sharing](sharing.md) | What searchers share, and how often |
 | [specialising](specialising.md) | Why searchers do not divide the ranks among them |
@@ -107,12 +114,19 @@ options that lost.
 | [one-log-rate](one-log-rate.md) | Taking work off the leader's loop: links on threads, lanes, and why it still has two ledgers |
 | [membership](membership.md) | Replacing and adding gateways |
 | [excused-gateways](excused-gateways.md) | Restarting beside a lost zone: a model, a proposal that loses entries, and a rule that does not |
+<<<<<<< HEAD
 | [pledges](pledges.md) | Excusing by pledges among three gateways, so that it never stops a majority |
 | [zones](zones.md) | Placing roles over data centres; designs for redundancy that returns, and for rolling upgrades |
+=======
+| [zones](zones.md) | Placing roles over data centres |
+| [rolling-upgrades](rolling-upgrades.md) | An active format in the log, and testing it before a second format exists |
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 | [founding](founding.md) | Why a cluster file must never say who votes, and how the first roster is agreed |
 | [founding-by-command](founding-by-command.md) | Why only a command founds or restores a log |
 | [restores](restores.md) | A restore as a recorded fact: lost entries, voided cursors and held access |
 | [busy-leader](busy-leader.md) | Telling a leader that is busy from one that is slow |
+| [archive](archive.md) | Years of the log in object storage, backups, and the index of groups |
+| [searching-history](searching-history.md) | The index of groups and events |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |
 
 ## Screens
@@ -124,7 +138,9 @@ options that lost.
 | [subscriptions](subscriptions.md) | Keeping a subscriber to one cluster and one view |
 | [gaps](gaps.md) | Giving the true reason why a version has no result |
 | [lean-stream](lean-stream.md) | Reaching ten thousand screens by sending only what changed |
+| [lists-after-the-close](lists-after-the-close.md) | Where a thousand list views spend their time, far and lost judges, and previews of a change |
 | [serving-lists](serving-lists.md) | A thousand list views at a publisher: names, following only what is watched, and bodies |
+| [firm-on-machines](firm-on-machines.md) | The firm on 15 machines in three zones, `world`, and 1,000 nodes: every run |
 | [screen-threads](screen-threads.md) | Threads that own the screens' sockets, and the order in which they write |
 | [result-bytes](result-bytes.md) | A result's names: packed in the log, and compressed once for all screens |
 | [two-messages](two-messages.md) | Storing and sending a result whose graph comes later, or never |
@@ -146,6 +162,7 @@ options that lost.
 |---|---|
 | [layout-and-security](layout-and-security.md) | The cluster file, the placing of roles, and credentials |
 | [users](users.md) | Sessions that can be revoked within 2 s, one table of rights, and a trail that strangers cannot fill |
+| [kafka-and-json](kafka-and-json.md) | JSON as CSV rows, a line for each partition, and filling a stream's gaps |
 | [joining-and-expiry](joining-and-expiry.md) | Letting a machine join without a new certificate |
 | [network-edge](network-edge.md) | What one client can cost a node |
 | [scaling](scaling.md) | Following the bottleneck on real machines |
@@ -164,13 +181,18 @@ options that lost.
 | [last-checks-0.5.0](last-checks-0.5.0.md) | The long campaigns, the drill and half an hour of faults on release 0.5.0 |
 | [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
 | [outside-the-checkout](outside-the-checkout.md) | The packages of 0.4.0 in a fresh Debian root; two causes that the code had guessed |
+| [as-a-user-0.6.0](as-a-user-0.6.0.md) | The upgrade, the dialogs, the clients and the packages of 0.6.0, tried by a model that wrote none of them |
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for release 0.6.0, and what became of the tests that were expected to fail |
 | [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |
+<<<<<<< HEAD
 | [changed-tests-0.7.0](changed-tests-0.7.0.md) | A review of the tests that release 0.7.0 changed, and of those that 0.6.0 had loosened |
 | [suspects-0.7.0](suspects-0.7.0.md) | A verdict on each suspect of 0.6.0, and on its unexplained failures |
 | [variants-0.7.0](variants-0.7.0.md) | What 0.7.0 and 0.6.0 make of resaved files and lists |
 | [state-0.7.0](state-0.7.0.md) | What is fixed and open, the leads, the formats and the cost |
+=======
+| [outside-check-0.6.0](outside-check-0.6.0.md) | Each promise, held against a small firm's record where features meet; a skipped change, and a wrong clock that stopped the pager |
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 | [last-known-issues](last-known-issues.md) | The last fixes of losses and wrong answers, and what no rule closes |
 
 ## Not in the product
@@ -539,6 +561,7 @@ Those that are still open are in the README's known issues.
 | [seed-7000104-last-quotes-of-an-ended-line](bugs/seed-7000104-last-quotes-of-an-ended-line.md) | A result lacks the last quotes of a site's line that has ended, and does not name it |
 | [site-lulls-misnamed](bugs/site-lulls-misnamed.md) | A site's line was silent too early, or was not named in a stall |
 | [site-version-in-parts-counted-once](bugs/site-version-in-parts-counted-once.md) | `late_quotes` and the export count a site's large version differently |
+| [one-late-quote-delays-results](bugs/one-late-quote-delays-results.md) | A quiet line keeps the lag of its only quote. Open. |
 | [split-under-follow](bugs/split-under-follow.md) | A follower stored a split as a move |
 | [suspects-of-results](bugs/suspects-of-results.md) | Suspects about results that were tried |
 | [200-large-summary-called-damaged](bugs/200-large-summary-called-damaged.md) | A sound segment with many streams was called damaged |

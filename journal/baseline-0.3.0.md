@@ -65,7 +65,7 @@ $compare --profiles stress --warm-up 15 --quality 0
 
 Run each build in turn, three times. A live job starts the default cluster of `comove up`, with the feed
 and 200, 2,000 or 10,000 screens on the same machine. That layout is not planned for the larger tiers; see
-[End to end](../docs/performance/end-to-end.md) for those that are. A run has only 20 windows, so its p99 is close to its worst
+[End to end](figures/end-to-end.md) for those that are. A run has only 20 windows, so its p99 is close to its worst
 window. No tuning used this seed.
 
 The generators of 0.2.0 and of the current version write the same bytes, so each fed itself. The baseline's

@@ -116,5 +116,5 @@ python3 bench/rate --binary BINARY --generator BINARY --profile stress --instrum
   --rate 2 40 --lines 8 --seconds 6 $seed
 ```
 
-[The comparison for 0.4.0](../docs/performance/baseline.md) explains the columns that `versions.py` prints. Its live jobs had another layout and more screens,
+[The comparison for 0.4.0](figures/baseline.md) explains the columns that `versions.py` prints. Its live jobs had another layout and more screens,
 so its figures cannot be set beside these.

@@ -110,7 +110,7 @@ a heavily shared machine.
 ## Replay against release 0.2.0
 
 These replays have one quote a second for each instrument and the least search, by the commands in
-[the performance page](../docs/performance/correlation.md#replay). The two releases gave the same digest for
+[the performance page](figures/correlation.md#replay). The two releases gave the same digest for
 every version.
 
 | Market | Versions | Wall time | In 0.2.0 | Peak memory | In 0.2.0 |

@@ -3,7 +3,7 @@
 ## The port
 
 The window sums, the choosing before the close, the drafter and the screens' threads came in as they were, over this release's fixes.
-[The manual](../docs/performance/baseline.md) has the figures. The pieces were not timed alone here; their own entries do that.
+[The page of figures](figures/baseline.md) has the figures. The pieces were not timed alone here; their own entries do that.
 One fix needed new code: a request asks its socket whether the caller still waits, and the socket now belongs to another thread (`Presence`).
 
 The chooser is tested against a graph made from the returns by name, with no tape or slots, while instruments come and go, preparing is stopped
@@ -50,5 +50,4 @@ The first is within the noise, and the second saves a tenth of a core for 0.7 ms
 
 ## State
 
-The rest (`farm/respite.hpp`) is not in 0.6.0. Its sources compile and gave the figures above, but its unit tests were never built or run, and no simulation or fault test has run with it.
-Not measured: 10,000 screens reconnecting (`recovery.py reconnect` has run only with 20, and not since it shares them among processes), a backfill with every version, `world`, and separate machines.
+The rest (`farm/respite.hpp`) is in 0.6.0. [quick-crash](quick-crash.md) has the later figures.

@@ -4,7 +4,7 @@
 
 Groups that never changed raised `broke_up` at a horizon above 1 and with heavy tails. When we counted all kinds
 with `bench/events/rates.py`, false `formed` and `grew` were five times as common, since a rise had no test against chance at all.
-Release 0.5.0 on seeds 101 to 108, normal / heavy tails, in the terms of [the present rates](../docs/performance/views.md#events-by-chance-and-missed):
+Release 0.5.0 on seeds 101 to 108, normal / heavy tails, in the terms of [the present rates](figures/views.md#events-by-chance-and-missed):
 
 | Window | Horizon | Forms | Dissolves | Falls | False `formed` | False `grew` | False `broke_up` |
 |--:|--:|--:|--:|--:|--:|--:|--:|

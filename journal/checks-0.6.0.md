@@ -58,3 +58,47 @@ Of 180, 161 passed as they were.
 | `gen_new_start_makes_false_return` | Its set-up failed once, for a reason that was not kept | Passed twice |
 | `half_refused_batch_moves_the_lead` | The load, as far as could be told | **Never passed here.** The lead changed 1, 1, 2 and 7 times, and 7 and 9 times with 0.5.0 beside the last two. It needs a quiet machine. |
 | `signed_out_cookie_still_works` | A known issue | |
+
+## The same scripts, with list views, users and zones
+
+A second tester, **also a model**, ran them at `3df4df70`, under a load of 40 to 310. In the end 178 of the 180 passed, and the cookie's is one of them.
+
+| Scripts | First run | Then |
+|---|---|---|
+| The 13 above that need `gateways found` | Ten passed with that command after every start. In `wiped_single` that founded a wiped gateway anew, as the manual warns, and the script saw a loss. | The other three pass with it at the growth alone. `ready_without_history` timed out once in its set-up. |
+| `one_slow_name_blocks_all_names` | `status` now fails without a publisher | Passes with `--expect quotes` |
+| `arrow_index_crashes_frames`, `nginx_default_host_hangs_the_page` | No pyarrow or nginx | Pass with `ARROW_PYTHON`, and nginx on the path |
+| `restarted_judge_never_gets_graphs`, `restarted_publisher_never_catches_up`, `dead_line_holds_all_windows_under_push_back` | Their set-up failed at a load of about 300 | Passed at a lower one |
+| `moved_line_splits_the_gateways_state` | Refused, as before | |
+| `distant_follower_never_passes_results_on` | Its set-up failed | It needs `--expect quotes` too. With that, its set-up failed four more times under load, and it passed at a lower one. |
+| `half_refused_batch_moves_the_lead` | The lead changed 5 times | Then 2 times, and 3 in a run that began at a load of 16, which was rising. **It has still never passed.** Only a quiet machine can show whether the load is the cause. |
+
+## List views, users, zones, books and Kafka
+
+That tester fed prices that it knew, and worked out edges, digests, cliques, moves and exposures from the manual alone, with numpy and igraph.
+The faults ran on five hosts in three zones, each in a network namespace, with 120 instruments and no added delay.
+
+| Case | Outcome |
+|---|---|
+| Four runs of 14 faults, while private views change: zones killed, paused, cut both ways and one way, back on old and empty disks, a restart beside a lost zone | 6,850 results were right, and the same on every stream and in history. No confirmed change was lost, and nothing leaked. Two runs were starved: 1,627 further results differed, and named the line. In those, 144 reached the tester's bare client after 2.3 s with no mark, so **timeliness was shown by the other two runs only**. |
+| Two runs of 56 rules and some 400 trades through 12 faults, with a webhook that fails or hangs | No alert was lost, false, or sent under two ids. Every gap was told. |
+| A list of all the US minute bars' names | The known edges and largest cliques at two versions, proven |
+| Two regions, a split, changed settings and restarted judges | Live results, replays and details agree. |
+| 4,096 views, or 16 MiB of lists, then a restart with an empty disk; thinning and deletion; a restore beneath open streams | As documented |
+| A second trouble while a zone is away | No quote was lost. If both machines of another zone restart together, the log waits for the absent ones, and `status` says so. |
+| Five Kafka partitions through kills, a lost broker and a restore, alone and as twins | Each of 29,000 quotes was stored once, and `watch --position` missed no result. |
+
+| Found | Now |
+|---|---|
+| A revoked user's rules went on reading others' books | Fixed |
+| A `PATCH` under another alias counted a position twice | Fixed |
+| A share opened a dropped view's history, and a book's earlier revisions | Fixed |
+| `tokens revoke --user user:NAME` revoked nothing, and reported success | Fixed |
+| A fed file gave list views 25 of its 1,950 versions, and `feed` exited with 0 | Fixed |
+| A rule on moves in a short window could never fire, and nobody was told | Fixed |
+| Five-minute bars were refused at a step of a minute, and emerging lists by default | Fixed |
+| With a named token, `status` called a sound cluster down, and a missing right read as "no answer" | Fixed |
+| A cut-off publisher says `starting` for a list's history. A revoked token's `export` says "no quorum" while one gateway is cut off. | Open |
+
+Each fix was seen to hold. The last run of each kind of faults had books, standby judges and substitutes in one program.
+Not tried: `machines`, `upgrade`, the clients of books, single sign-on, the screen, Alertmanager, a real broker, sites beside any of these, and the firm's load.

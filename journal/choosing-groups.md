@@ -89,7 +89,7 @@ A total can exceed the reference's, since a different choice at one rank can lea
 Totals misled us. On `desk`, 16 million units of work gave a smaller total than 4 (1,025.8 against
 1,031.5), since a larger group at one rank can leave less for the next. So the check now asks the rule's
 own question of each rank: is there a larger clique among what the published groups above it leave? An
-exact solver answers where it can. [The performance page](../docs/performance/farm.md) has the current
+exact solver answers where it can. [The performance page](figures/farm.md) has the current
 figures. This check found three faults that totals had hidden.
 
 **Lower ranks were stuck on the wrong group.** Each version gave a rank a focused turn first, and with

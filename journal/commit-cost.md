@@ -2,7 +2,7 @@
 
 # What a commit costs, and how few will do
 
-Current figures are in [the manual](../docs/performance/log.md). These are from a 32-core AMD EPYC (Zen 5) VM, on 15 cores that ran
+Current figures are in [their own page](figures/log.md). These are from a 32-core AMD EPYC (Zen 5) VM, on 15 cores that ran
 nothing else while the other 17 compiled. Runs of one binary differ by a fifth, so compare within a row. Three gateways ran alone, over TLS
 on loopback, with their logs on one ext4 disk.
 

@@ -23,7 +23,7 @@ compared total sizes, which can fall when a search gets better.
 
 One searcher on `desk`, seed 108, 100 versions, on a shared 32-core AMD EPYC (Zen 5) VM at a load of 55
 to 85. Each cell is the ten groups' share of the reference's size, with the ranks that matched exactly.
-[The performance page](../docs/performance/farm.md) has the command, a plot and `market`.
+[The performance page](figures/farm.md) has the command, a plot and `market`.
 
 | Work (CPU ms) | 0.5 (1.3-1.9) | 2 (3.4-4.1) | 4 (6.2-7.5) | 8 (12-13) | 16 (24-27) |
 |---|---|---|---|---|---|

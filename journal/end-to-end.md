@@ -77,7 +77,7 @@ The plot's `market` and `stress` are those of one screen beside the crowd.
 | `stress` | 128 / 112 | 5 of 5 | 100% / 100% | 288 of 288 |
 
 Sampled windows are compared with the same search run 100 times as long, which is not independent.
-[The farm](../docs/performance/farm.md) has the comparison with an exact solver.
+[The farm](figures/farm.md) has the comparison with an exact solver.
 
 ### Losing machines
 

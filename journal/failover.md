@@ -1,7 +1,7 @@
 # Hiding a single fault
 
 [A leader, or quotes without consensus](leader-or-quorum.md) compares the two designs. This entry is about
-the one that shipped. Current figures and their method are in [Failures](../docs/performance/failures.md).
+the one that shipped. Current figures and their method are in [Failures](figures/failures.md).
 Figures here are single runs on the same kind of virtual machines, unless they are called simulated.
 
 ## The problem

@@ -46,7 +46,7 @@ One more record of each cluster, at `8778d74`, struck the leader's machine 16 ti
 Its 260 million quotes and 995 results showed no breach and no skip. The worst result under a single fault took
 331 ms, and after a total loss of power 3,690.
 
-[End to end](../docs/performance/end-to-end.md) has failures on 64 machines, and a restart and a refill with an
+[End to end](figures/end-to-end.md) has failures on 64 machines, and a restart and a refill with an
 hour of data.
 
 ## With real processes on one machine
@@ -160,6 +160,6 @@ These go beyond one machine, so they have no bound on time:
 
 The bound on time does not survive a starved machine. At a load of 60 to 125 on the same 32 cores,
 results took up to 10 s and the timing tests failed. No quote was lost, and no group was false.
-Every leader is slow there, so the gateways [space out their hand-overs](../docs/storage.md#changes-of-leader).
+Every leader is slow there, so the gateways [space out their hand-overs](../spec/log.md#changes-of-leader).
 With the `stress` load on two cores, the lead changed 6 to 8 times in 90 s. Under lasting overload it
 moves every 64 s.

@@ -1,7 +1,7 @@
 # Fault runs of release 0.3.0
 
 These are the runs that the release was judged by, each beside 0.2.0's where there was one. [failover.md](failover.md)
-tells how faults came to be hidden, and [Failures](../docs/performance/failures.md) has the method. The runs were made
+tells how faults came to be hidden, and [Failures](figures/failures.md) has the method. The runs were made
 at several commits from `bd709a0` to `2495a79`, and each row is one run. The timed faults of 0.2.0 ran on the slowest set of
 machines, where its median with no fault was 62 ms. Its slowest results after a loss of power came from playing all
 screens on one thread.

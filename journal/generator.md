@@ -1,7 +1,7 @@
 # The synthetic market
 
 Figures are from a 32-core AMD EPYC (Zen 5) VM shared with other jobs. The current tables are in
-[docs/performance/files.md](../docs/performance/files.md).
+[figures/files.md](figures/files.md).
 
 ## Closing prices first, quotes second
 
@@ -76,7 +76,7 @@ gave one sample of an exponential time for five minutes of a whole farm, and no 
 from. Now 40 groups hold their orthogonal moves all the time, and what they share is two jumps. While
 half the members take a jump the other way, the group is two cliques of 14. So one forms every 15 s,
 in a known second, and eight are there at once. The times above are from before that change;
-[the farm's figures](../docs/performance/farm.md) are from after it.
+[the farm's figures](figures/farm.md) are from after it.
 
 ## Starting again on a used log
 

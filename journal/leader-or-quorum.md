@@ -103,7 +103,7 @@ in slices would cure it, and the second run had that: the worst fell only to 1.2
 The log was measured with the whole pipeline and 200 screens on the same three machines as its gateways,
 which the prototype did not have to share. Each fault struck 24 times, three in four of them on the
 leader's machine. These are quick election's first figures, and a result is timed at the slowest screen.
-[Failures](../docs/performance/failures.md) has the final ones, and [its own entry](failover.md) the story.
+[Failures](figures/failures.md) has the final ones, and [its own entry](failover.md) the story.
 
 | Fault | 0.2.0: seal p99 / worst result / worst acknowledgement | Quick election: the same | Quorum lines: worst step / worst acknowledgement |
 |---|---|---|---|

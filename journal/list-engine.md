@@ -40,7 +40,7 @@ That makes two sets of rules, which one test holds together on a planted group. 
 
 ## What it costs
 
-All runs were on a machine with more work than cores, so they vary by half. [The figures](../docs/performance/lists.md) miss the goal:
+All runs were on a machine with more work than cores, so they vary by half. [The figures](figures/lists.md) miss the goal:
 2.4 s a version, where the prototype took 0.86 s beside it, and the goal is 1.5 s. I had guessed 1.6 s.
 
 Building a track's places in one pass, and not by sliding, and reading the evidence with the window and not after it, together took the start of the thousand views from 18 s to 8.5 s.

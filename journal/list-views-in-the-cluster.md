@@ -67,6 +67,6 @@ The cluster file's reader fills it in, so old logs replay as they were.
 ## Not done
 
 - A changed view at a step of over a second waits for the next close. Its newest version has a result already, and a second one would break the promises of order and of one answer.
-  A version between two steps would keep both, but every client finds skips by adding the step.
+  A version between two steps would keep both, but every client finds skips by adding the step. [A preview](lists-after-the-close.md#changes) now fills the wait.
 - Room is counted from estimates. Only placement uses measured costs, and a judge with one core measures none.
-- If a view is changed while several steps arrive at once, as after an outage, the version before the change may be skipped.
+- If a view is changed while several steps arrive at once, as after an outage, the version before the change may be skipped. That is now [rare](lists-after-the-close.md#changes).

@@ -23,10 +23,10 @@ ordinary rules, in tables among dozens of harmless ones, where they read as desi
 | Is a flag, a schema, a wire field or a metric's meaning | `--help`, `openapi.yaml`, the `.proto` files, `/metrics` |
 | Is an inner rule, with its constants | rules-0.4.0 |
 | Says how the promises are tested | testing-the-promises |
-| Is a full table of figures, or compares releases | [figures-0.4.0](../docs/performance), [baseline-0.4.0](../docs/performance/baseline.md) |
+| Is a full table of figures, or compares releases | figures-0.4.0, baseline-0.4.0 |
 
 Twenty pages of 38,000 words became fifteen of about 16,000, counting the new
-[day at the desk](../docs/a-day-at-the-desk.md), whose commands were run as they stand, on another port. Nine pages of figures became three.
+"day at the desk", whose commands were run as they stand, on another port. Nine pages of figures became three.
 
 ## What did not shrink
 

@@ -24,7 +24,7 @@ The columns come from different machines and days, so only large differences mea
 ## One loaded machine, and then six
 
 We could not get separate machines while sites were built, so the first figures came from one machine at a load of 40 to 120, with the logs in memory.
-[The present ones](../docs/performance/sites.md) are from six. We had wanted nineteen.
+[The present ones](figures/sites.md) are from six. We had wanted nineteen.
 
 | | One loaded machine | Six machines |
 |---|---|---|

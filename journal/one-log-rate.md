@@ -4,7 +4,7 @@ In 0.3.0 every quote was read, decrypted, parsed, sifted, booked, shipped and bo
 one loop, so a log stopped at 3.5 to 8 million a second, by its machines. The same loop made each seal
 twice and encoded the checkpoints. The aim was 10 million at 100,000 instruments over TLS, acknowledged
 at p99 20 ms, with no new format, and with a small cluster as quick and as quiet as before.
-[docs/performance/log.md](../docs/performance/log.md) has the current figures.
+[figures/log.md](figures/log.md) has the current figures.
 
 "Here" is a 32-core AMD EPYC (Zen 5) VM that other jobs kept at a load of 20 to 70, with three gateways on
 loopback and their logs in memory (`bench/rate`). Its costs are processor time, inflated by shared caches,

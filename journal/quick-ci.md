@@ -62,7 +62,19 @@ the Python and the fault tests alone pass it. A change to the log, the gateways 
 | The Python tests | 80 |
 | The other builds and simulations | 150 |
 
-Untried: running the light fault campaigns beside the Python tests, and finding where the sanitized simulations spend their time.
+## A second pass
+
+| Change | Gain |
+|---|---|
+| clang-tidy 22, which skips the system's headers | Three files took 3, 9 and 8 s instead of 12, 40 and 54. All files: 69 processor-minutes. Six of its 21 new checks are off. |
+| Short allocation stacks in the sanitized simulations | Keeping them was 10 to 16% of two profiles. The rest is flat. |
+| Segment names without `std::regex` | It was 22% of the longest simulation. |
+| The checker computes a group's path in one pass | 18 s of each heavy campaign, under a profiler |
+| Sanitized tests start when their build ends; three light campaigns at once; the longest simulations first | Not measured alone |
+
+A heavy campaign plays for two minutes, and is then checked for nearly three.
+
+A run once failed with a full disk, as a linker's error. The four builds take 11 GB, so it now looks for room first.
 
 ## What went wrong
 
@@ -71,5 +83,24 @@ Untried: running the light fault campaigns beside the Python tests, and finding 
 - Two checkouts' release programs differed once, in files that include generated headers. That only costs a second run. The cause is not known.
 - Two browser tests failed by chance. One clicked a button that a change of view had taken away for a moment. The other
   was a bug, one time in 16: a link's cluster `0` was taken for any id that starts with 0.
+- Four more failed by chance on a saturated machine. The first two were bugs:
+  - `retire` opens a run of a site's line and then ends it. A pulse of an idle site may end it first, which `retire` took for an error
+    (10 times in 596, and now never).
+  - Ticking Remember wrote to the browser's storage twice. Another tab could add its positions between the writes, and lose them.
+  - The checker's test of "was making progress" trusted the true run to be moving just then. Its receipts had stalled for 0.6 s.
+  - The test of the caps on history queries took requests to be read in the order of sending. Four threads read them.
 - Beside a saturated machine, three fault campaigns broke "timely or marked" in their first seconds, and two scenarios missed
   their limits. So they still run alone.
+
+## Four failures of the fault tests
+
+One run of 190 fault tests, beside other work, failed four times. We kept the records.
+
+| Campaign | Cause | Then |
+|---|---|---|
+| `mixed`: a list view's versions were skipped as `not kept` | A bug. After the log was in doubt, a publisher forgot a view's results, but not that it had read their past. | Fixed, with a unit test |
+| `sites`: a true notice was called false | The checker counted a result that a restored log decided later. | The checker was corrected |
+| `recovery`: a result was not marked late | The crowd read it 1.7 s after it was written, amid its own 400 handshakes and before the run began. It had probably failed so once before, but that record was lost. | Reads before the run are excused as those after an outage were. That is looser, for the crowd alone. |
+| `roles`: 1,106 ms against 1,000, five seconds after a kill | Three campaigns stalled within the same six seconds. We take it for other load on the machine, but did not prove that. | Nothing |
+
+A model that wrote neither change read both changes to the checker.

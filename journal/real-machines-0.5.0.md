@@ -4,7 +4,7 @@
 
 Every run that we made of the new path, the bad ones too. All are over TLS on AMD EPYC virtual machines with shared hosts, with 200 screens on two links
 each unless a row says otherwise. Times are in ms from the close. Legs are medians: seal / choosing / to the log / to a screen / to the median screen.
-[The manual](../docs/performance/end-to-end.md) has the method.
+[The page of figures](figures/end-to-end.md) has the method.
 
 **The hosts matter as much as the code.** One build gave a p99 at `stress` of 101, 32 and 120 on three sets of machines within an hour, and the floor's own worst
 window went from 25 to 118. So only a pair that ran in turn on the same machines says anything, and a p99 of 300 windows is its third worst.

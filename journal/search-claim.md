@@ -5,7 +5,7 @@ new, but the standard graphs were those on which the phases and tenures had been
 markets, and the first figure was against the weakest peer.
 
 We then fixed a rule for 25 graphs that the search had never met, and ran them once, on a shared machine.
-[The result](../docs/performance/search.md) is 5.2 against the best peer and 10 against MECQ.
+[The result](figures/search.md) is 5.2 against the best peer and 10 against MECQ.
 
 Not all of the fall from 9.6 is tuning. Without the market graphs the old figure was 7.1. The new list has
 more easy graphs and a limit of 10 s, not 60. MECQ no longer adds up edge weights of zero, and no peer was

@@ -5,7 +5,7 @@ binary varied by 30% or more from minute to minute. The tuning runs below had ab
 each graph and began at seed 1, so on slow graphs they rest on a handful of successes, and a factor
 of two means little. The "ordinary" and "flat" markets are 4,000-vertex factor models made for tuning,
 with market loadings of 0.25-0.75 and 0.55-0.65. Final figures, on other seeds and markets, are in
-`docs/performance/search.md`.
+`figures/search.md`.
 
 ## The problem
 

@@ -21,7 +21,7 @@ build/groups_sharing --profile market --seed 102 --design nothing standard chatt
 ```
 
 8 searchers, 100 versions, seed 102, on a shared 32-core AMD EPYC (Zen 5) VM at a load of 70 to 115.
-[The performance page](../docs/performance/farm.md) explains the columns. These runs came before a large
+[The performance page](figures/farm.md) explains the columns. These runs came before a large
 group's focused turn was lengthened, so the same command now gives a better first group in every row.
 
 | Market, work | Sharing | CPU ms | Best first group | Total share | Ranks matched | Likeness, 2-10 |

@@ -18,7 +18,7 @@ build/groups_specialising --profile market --seed 102 --design standard rank reg
 ```
 
 Ten searchers, which suits ten ranks best; 100 versions, seed 102, on a shared 32-core AMD EPYC (Zen 5)
-VM at a load of 70 to 115. [The performance page](../docs/performance/farm.md) explains the columns.
+VM at a load of 70 to 115. [The performance page](figures/farm.md) explains the columns.
 These runs came before a large group's focused turn was lengthened.
 
 | Market, work | Searchers take | CPU ms | Best first group | Total share | Ranks matched |

@@ -49,7 +49,7 @@ been final. It is not: any twin brings the line back.
 
 The first figures were from one machine at a load of 40 to 120. In 60 strikes no quote was missing, late or stored twice, and the seal's 99th percentile stayed under 10 ms.
 The worst groups took 107 ms (killed), 153 (paused) and 184 (paused at a million quotes a second), with nearly all of their time after the seal. In the simulator, where nothing competes, 168 seeds of 20 strikes each kept every result within 100 ms.
-[On separate machines](../docs/performance/failures.md#twin-producers) the worst took 40 and 46 ms, so the misses were the load's.
+[On separate machines](figures/failures.md#twin-producers) the worst took 40 and 46 ms, so the misses were the load's.
 
 Killing a twin at a million quotes a second gave no figure. A generator that starts again makes its market from the beginning, and was not back within 7 s for the thirteenth strike. A second run
 got through its ten strikes, and was stopped before its comparison had ended.

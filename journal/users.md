@@ -31,7 +31,12 @@ gone wrong once: the feed service took "not the feed token" to mean "a node", wh
 ## The trail
 
 Entries that stay in the catalog would fill its 32 MB in days. The lines go as entries that are written as removed, and `comove audit` reads the
+<<<<<<< HEAD
 logged changes. A line first followed its change, and is now [inside it](bugs/audit-line-apart-from-its-change.md).
+=======
+logged changes. A line first followed its change, since the log does not say whether a change's conditions held. A crash between the two lost it.
+But the leader knows the verdict as it logs the change. So the line is now inside, and the leader removes it from a change that will not be made.
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 ## A mistake on the way
 
@@ -56,6 +61,5 @@ The test for leaks first asks with the node token, and requires that the four ki
 
 - Users cannot make their own tokens, and `tokens` needs the node token.
 - The provider's back-channel logout is not taken, and teams change only at the next sign-in.
-- `comove status` takes no named token: a thousand searchers would each have to follow the catalog.
 - Metrics, `status` and revisions show how many list views and changes there are, though not whose.
 - A restore names the tokens that hold afterwards. It cannot know which of them the lost entries had revoked.

@@ -25,41 +25,6 @@ This kernel has no netem. The relays of `bench/sites` end each connection themse
 So `tests/faults/wan.py` gives each machine a TUN device, routes the other zones' hosts through it, and holds each packet
 back in one process. On a loaded machine a refused connection took 3.5 to 7.8 ms across zones, and 71 to 73 ms to the far one.
 
-## Designs that are not built
-
-### Redundancy that returns, and adding or draining a machine
-
-List views already move, since the leader writes each one's judges to the catalog. The rest of the roles follow from ranks in
-the file. The design is to make the catalog the file's successor:
-
-1. `machine/HOST` holds cores, memory, zone and whether it is draining. `node/NAME` holds role, host, ports and, for a correlator, its
-   stripe. The leader seeds both from its file when it finds neither. Names are never used again, and nothing goes by rank.
-2. `up --host` follows the catalog, and starts and stops its host's nodes. It keeps the last list on disk, so that a cold start needs no log.
-   Gateways stay with the roster.
-3. Judges and root relays dial correlators, and relays dial judges, from the same list. `StripeFeed` already takes a copy's stripe from its
-   updates, and asks a new copy for a snapshot. Publishers give the list to screens.
-4. Each `up` renews a key with an expiry. When one has been gone for five minutes, the leader runs `assess_survival`, and adds a node for
-   each team that has lost its spare, in another zone than the last copy, if `require_fit` allows. One node at a time, with a condition on the revision.
-5. When the machine returns, the extra node goes only after the old one is ready. Extra copies are harmless, since the first result wins.
-6. `comove machines add HOST` writes one key. `drain` sets the flag, which step 4 treats as a loss, and returns once nothing is left there.
-   A gateway there goes through `gateways replace`.
-
-The number of stripes stays fixed: changing it changes every correlator's sums. A browser's Content-Security-Policy lists the publishers, so an open
-page learns of a new one only when it is loaded again.
-
-### An active format
-
-1. The ledger holds `active_format`, which only an `Upgrade` record changes. The appender, the checkpoint and each rule that decides a seal ask the
-   ledger, and not a constant. A release must write its own format and the one before.
-2. `Hello` and `NodeStatus` carry a node's oldest and newest format. A caller is refused only if the active one is outside its range.
-3. `comove upgrade finish` surveys the cluster, and names any node that is down or too old. The leader checks the gateways again by their last
-   answers, since one may go back between the survey and the record. An old program that still meets the record stops with a message, and does not skip it.
-4. The main log goes first and then each site, so the main log must read a site's last format.
-5. The roster is read before the log, so its format must rise one release later than the code that reads it.
-
-To prove it, build the same source twice, with a test format that changes a record and a seal's rule. Run the `procedures` campaign over a mixed cluster,
-going back once, under the check that every checkpoint equals a replay.
-
 ## State
 
 The unit tests, the model, `tests/operations/test_zones.py`, the 60 cases of `sim/cluster/zones_test.cpp` and all of `sim_log_test` pass.

@@ -1,5 +1,5 @@
 # Prometheus alert rules for one comove cluster, scraped as the job "comove".
-# docs/operations.md says what to do about each.
+# docs/monitoring.md says what to do about each.
 groups:
   - name: comove
     rules:
@@ -90,6 +90,17 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "Part of the log on {{ $labels.node }} is damaged, and no gateway has repaired it."}
+
+      - alert: ComoveArchiveBehind
+        expr: min by (site) (comove_archive_age_seconds) > 600
+        labels: {severity: page}
+        annotations: {summary: "The archive is over ten minutes behind. The gateways keep what it lacks, so their disks are filling."}
+
+      - alert: ComoveArchiveFailing
+        expr: comove_archive_failing > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} cannot use the archive, and `comove status` says why."}
 
       - alert: ComoveInstrumentsLeftOut
         expr: max(comove_instruments_left_out{site=""}) > 0

@@ -138,6 +138,22 @@ tests:
         eval_time: 40m
         exp_samples: [{labels: '{node="gateway-2"}', value: 1}]
 
+  - name: the archive is behind only if it is so for every gateway of a log
+    interval: 1m
+    input_series:
+      - {series: 'comove_archive_age_seconds{node="gateway-1"}', values: 0+60x40}
+      - {series: 'comove_archive_age_seconds{node="gateway-2"}', values: 20x20 20+60x20}
+      - {series: 'comove_archive_failing{node="gateway-1"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname=~"ComoveArchive.*",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertname=~"ComoveArchive.*",alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="ComoveArchiveBehind"}', value: 1}
+          - {labels: '{alertname="ComoveArchiveFailing"}', value: 1}
+
   - name: the first late result is noticed, and forgotten
     interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 // Times a Chooser as a crash enters the window, in the versions after it, and as it leaves, with
 // flushed caches.
 #include <fmt/ranges.h>
+#include <hwy/targets.h>
 
 #include <ctime>
 #include <ranges>
@@ -64,6 +65,8 @@ int main(int argc, char** argv) try {
   options.market.add_to(app);
   app.add_option("--versions", options.versions, "How many after the crash");
   app.add_option("--threads", options.threads);
+  app.add_flag_callback(
+      "--avx2", [] { hwy::SetSupportedTargetsForTest(HWY_AVX2); }, "Use nothing better than AVX2");
   CLI11_PARSE(app, argc, argv);
   comove::bench::run(options);
 } catch (const std::exception& error) {

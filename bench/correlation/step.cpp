@@ -73,7 +73,7 @@ class Subject {
 };
 
 void run(const Options& options) {
-  if (options.avx2) hwy::DisableTargets(HWY_AVX2 - 1);
+  if (options.avx2) hwy::SetSupportedTargetsForTest(HWY_AVX2);
   MarketSteps market(options.market);
   Subject subject(options);
   for (auto i = wire::reach(options.market.settings()); i > 0; --i) {

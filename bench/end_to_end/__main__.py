@@ -59,6 +59,7 @@ def check(comove: Comove, options: argparse.Namespace, folder: Path, view: str, 
     plants = planted.read_truth(folder / "truth.jsonl") if is_first else []
     report: Json = {
         "searchers_heard": answers.searchers_heard(results),
+        "stages_by_version_ms": answers.stages_by_version(results),
         "digests": answers.hash_digests(results),
         "turnover": answers.turnover(results),
         "replay": answers.compare_with_replay(comove, view, results, options.digests),

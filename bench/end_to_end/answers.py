@@ -35,7 +35,15 @@ def read_results(record: Path, first: int, last: int) -> Results:
 
 def searchers_heard(results: Results) -> Json:
     counts = [result["searchers"] for result in results.values()]
-    return {"least": min(counts), "median": statistics.median(counts)}
+    share = round(sum(count > 0 for count in counts) / len(counts), 3)
+    return {"least": min(counts), "median": statistics.median(counts), "in_versions": share}
+
+
+def stages_by_version(results: Results) -> Json:
+    """For each stage, the milliseconds after the close at which each version passed it."""
+    times = [results[version].get("stages_ms", {}) for version in sorted(results)]
+    stages = "sealed", "chosen", "decided", "graph", "whole"
+    return {stage: [each.get(stage) for each in times] for stage in stages}
 
 
 def hash_digests(results: Results) -> str:

@@ -1,16 +1,19 @@
 """A firm's desks, which make, watch and change list views over HTTP."""
 
 import csv
+import http.client
 import itertools
 import json
 import math
 import random
+import ssl
 import statistics
 import threading
 import time
 import tomllib
 import urllib.error
 import urllib.request
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -26,31 +29,54 @@ KINDS: list[tuple[int, Json]] = [
     (5, {"horizon": 5, "window": 200, "threshold": 0.5}),
     (5, {"emerging": True}),
 ]
+PATIENCE_S = 5
 
 
 class Api:
-    """The cluster's publishers, taken at random."""
+    """The cluster's publishers, taken at random from those that have not failed lately."""
 
-    def __init__(self, cluster: Path) -> None:
-        nodes = tomllib.loads(cluster.read_text())["nodes"]
-        first = next(node for node in nodes if node["role"] == "publisher")
-        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        self.urls = [f"http://{first['hosts'][0]}:{first['http_port']}"]
+    def __init__(self, cluster: Path, token_for: Callable[[str], str] | None = None) -> None:
+        """With credentials, `token_for` gives the token of whoever asks for a path."""
+        file = tomllib.loads(cluster.read_text())
+        first = next(node for node in file["nodes"] if node["role"] == "publisher")
+        authority = cluster.parent / file["credentials"]["authority"] if token_for else None
+        tls = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=authority))
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls)
+        self.token_for = token_for
+        self.shunned_until: dict[str, float] = {}
+        scheme = "https" if token_for else "http"
+        self.urls = [f"{scheme}://{first['hosts'][0]}:{first['http_port']}"]
         self.urls = self.ask("/v1/cluster")["publishers"]
 
     def ask(self, path: str, method: str = "GET", body: Json | None = None) -> Json:
-        """Asks again while the answer says that waiting will help."""
+        """Asks again while there is no answer, or one that says that waiting will help."""
         data = json.dumps(body).encode() if body else None
+        headers = {"Authorization": f"Bearer {self.token_for(path)}"} if self.token_for else {}
         deadline = time.monotonic() + 60
-        while True:
-            request = urllib.request.Request(random.choice(self.urls) + path, data, method=method)
+        while (now := time.monotonic()) < deadline:
+            sound = [url for url in self.urls if self.shunned_until.get(url, 0) < now]
+            url = random.choice(sound or self.urls)
+            request = urllib.request.Request(url + path, data, headers, method=method)
             try:
-                with self.opener.open(request, timeout=30) as response:
+                with self.opener.open(request, timeout=PATIENCE_S) as response:
                     return dict(json.loads(response.read() or "{}"))
             except urllib.error.HTTPError as error:
-                if "Retry-After" not in error.headers or time.monotonic() > deadline:
-                    raise RuntimeError(f"{method} {path}: {error.read().decode()}") from None
+                failure = error.read().decode()
+                if error.code != 503 and "Retry-After" not in error.headers:
+                    break
+            except (OSError, http.client.HTTPException) as error:
+                failure = str(error)
+                self.shunned_until[url] = time.monotonic() + 4 * PATIENCE_S
             time.sleep(0.05)
+        raise RuntimeError(f"{method} {path}: {failure}")
+
+
+def watched(names: list[str], screens: int, draw: random.Random) -> list[str]:
+    """A view for each screen. Half take the views in turn, and half follow Zipf's law."""
+    weights = [1 / rank for rank in range(1, len(names) + 1)]
+    views = [names[screen % len(names)] for screen in range(screens // 2)]
+    views += draw.choices(names, weights, k=screens - len(views))
+    return draw.sample(views, screens)
 
 
 class Desks:
@@ -58,8 +84,11 @@ class Desks:
 
     def __init__(self, api: Api, listings: Path, seed: int) -> None:
         self.api, self.draw = api, random.Random(seed)
+        self.sectors: dict[str, list[str]] = {}
         with listings.open() as file:
-            self.sectors = {row["symbol"]: row["sector"] for row in csv.DictReader(file)}
+            for row in csv.DictReader(file):
+                self.sectors.setdefault(row["sector"], []).append(row["symbol"])
+        self.market = [symbol for sector in self.sectors.values() for symbol in sector]
         self.names: list[str] = []
         self.definitions: dict[int, Json] = {}
         self.put_ms: list[float] = []
@@ -68,14 +97,15 @@ class Desks:
 
     def body(self, rank: float) -> Json:
         """Half of the lists are whole sectors, and so are dense."""
-        size = MEDIAN_SIZE * math.exp(SPREAD * statistics.NormalDist().inv_cdf(rank))
-        symbols = self.draw.sample(list(self.sectors), len(self.sectors))
-        if self.draw.random() < 0.5:
-            order = {sector: self.draw.random() for sector in sorted(set(self.sectors.values()))}
-            symbols.sort(key=lambda symbol: order[self.sectors[symbol]])
+        size = round(MEDIAN_SIZE * math.exp(SPREAD * statistics.NormalDist().inv_cdf(rank)))
+        size = min(max(size, SIZES[0]), SIZES[1])
+        pools = list(self.sectors.values()) if self.draw.random() < 0.5 else [self.market]
+        symbols: list[str] = []
+        for pool in self.draw.sample(pools, len(pools)):
+            symbols += self.draw.sample(pool, min(len(pool), size - len(symbols)))
         weights, kinds = zip(*KINDS)
         kind: Json = self.draw.choices(kinds, weights)[0]
-        return kind | {"symbols": symbols[: min(max(round(size), SIZES[0]), SIZES[1])]}
+        return kind | {"symbols": symbols}
 
     def plan(self, count: int) -> list[tuple[str, Json]]:
         ranks = self.draw.sample([(place + 0.5) / count for place in range(count)], count)
@@ -125,13 +155,6 @@ class Desks:
                 self.put_and_await(f"passing-{turn}", body)
             else:
                 self.api.ask(f"/v1/views/passing-{turn - 1}", "DELETE")
-
-    def watched(self, screens: int) -> list[str]:
-        """A view for each screen. Half take the views in turn, and half follow Zipf's law."""
-        weights = [1 / rank for rank in range(1, len(self.names) + 1)]
-        views = [self.names[screen % len(self.names)] for screen in range(screens // 2)]
-        views += self.draw.choices(self.names, weights, k=screens - len(views))
-        return self.draw.sample(views, screens)
 
     def result(self, name: str, version: int) -> Json:
         """With the definition that it used."""

@@ -5,11 +5,12 @@
 It starts a cluster on this machine, or uses the empty one that --cluster names, which has no
 credentials. It prints a line of JSON for each phase, and then the worst p99 from close to screen.
 
-    bare     The screens watch the whole market, and there is no list view yet.
-    morning  They watch two fifths of the views while the rest are made, ten a second.
-    calm     They watch all. From here on, views are changed, made and dropped.
-    judge    A judge is killed, and half way through is started again.
-    crash    The market crashes.
+    bare       The screens watch the whole market, and there is no list view yet.
+    morning    They watch two fifths of the views while the rest are made, ten a second.
+    calm       They watch all. From here on, views are changed, made and dropped.
+    neighbour  Another desk makes the costliest kind of view, over as many symbols as it may.
+    judge      A judge is killed, and half way through is started again.
+    crash      The market crashes.
 """
 
 import argparse
@@ -31,15 +32,18 @@ from pathlib import Path
 import usage
 from answers import TESTS
 from commands import BINARY, Comove, Json, running
-from desks import Api, Desks
+from desks import Api, Desks, watched
 from nodes import Nodes
 
-PHASES = ["bare", "morning", "calm", "judge", "crash"]
+PHASES = ["bare", "morning", "calm", "neighbour", "judge", "crash"]
 MORNING_SHARE, MORNING_RATE = 0.6, 10
 FAULT_AFTER_S = 2
 """From the start of its phase."""
 HISTORY_S = 360
 """An emerging view looks back further than a window."""
+COSTLIEST = {"market_neutral": True, "robust": True, "threshold": 0.0001}
+"""Half of all pairs are linked, very many are in doubt, and no search ends before its budget."""
+MAX_SYMBOLS = 10_000
 COUNTS = "windows", "expected", "late", "skipped", "missing", "stale", "disagreements"
 
 
@@ -90,7 +94,8 @@ class Day:
         nodes = self.comove.json("status", "--wait", 60)
         screens = ["screens", "--screens", options.screens, "--links", options.links]
         screens += ["--seconds", seconds, "--warm-up", options.warm_up]
-        screens += ["--view", *desks.watched(options.screens)] if desks.names else []
+        if desks.names:
+            screens += ["--view", *watched(desks.names, options.screens, desks.draw)]
         desks.put_ms, desks.first_result_ms = [], []
         sampled = desks.draw.sample(desks.names, min(options.reference, len(desks.names)))
         done = threading.Event()
@@ -149,6 +154,11 @@ def lose_judge(nodes: Nodes, seconds: int) -> None:
     nodes.start("judge-1")
 
 
+def make_neighbour(desks: Desks) -> None:
+    time.sleep(FAULT_AFTER_S)
+    desks.put_and_await("neighbour", COSTLIEST | {"symbols": list(desks.sectors)[:MAX_SYMBOLS]})
+
+
 def lengths_of(options: argparse.Namespace) -> dict[str, int]:
     """The seconds of each phase."""
     morning = math.ceil(options.views * MORNING_SHARE / MORNING_RATE)
@@ -166,6 +176,9 @@ def play_phases(day: Day, nodes: Nodes | None, crash: int) -> None:
         day.play("morning", morning, lambda: desks.create_over(views[early:], morning))
     if "calm" in lengths:
         day.play("calm", options.seconds)
+    if "neighbour" in lengths:
+        day.play("neighbour", options.seconds, functools.partial(make_neighbour, desks))
+        desks.api.ask("/v1/views/neighbour", "DELETE")
     if "judge" in lengths and nodes:
         day.play("judge", options.seconds, functools.partial(lose_judge, nodes, options.seconds))
     if "crash" in lengths:

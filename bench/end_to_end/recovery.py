@@ -2,9 +2,13 @@
 
     python3 bench/end_to_end/recovery.py outage --profile stress --instruments 40000 --seconds 60
     python3 bench/end_to_end/recovery.py reconnect --screens 10000 --seconds 30
+    python3 bench/end_to_end/recovery.py backfill --seconds 1500
+    python3 bench/end_to_end/recovery.py start --profile world --instruments 100000 --lines 4
 
 `outage` kills every gateway for --seconds while the feed goes on. `reconnect` restarts every
-publisher under screens that have two TLS connections each, and watches for --seconds.
+publisher under screens that have two TLS connections each, and watches for --seconds. `backfill`
+feeds a file of that many versions, each of which gets a result. `start` feeds an empty cluster
+with history and then live quotes, and watches for --seconds once it is live.
 """
 
 import argparse
@@ -15,6 +19,7 @@ import time
 import urllib.request
 from pathlib import Path
 
+import answers
 import usage
 from commands import BINARY, Json
 from nodes import Nodes
@@ -22,13 +27,23 @@ from nodes import Nodes
 PATIENCE_S = 180
 PLAYERS = 4
 """Processes that share the screens, since each may open only so many sockets."""
+BYSTANDERS = 200
+"""Screens that are connected already when the crowd first calls."""
 
 
 def fed_cluster(options: argparse.Namespace, stack: contextlib.ExitStack, *flags: object) -> Nodes:
-    nodes = Nodes(options, stack, *flags)
-    nodes.spawn("gen", "--profile", options.profile, "--seed", options.seed)
+    lines = [f"--line=part-{part + 1}" for part in range(options.lines)]
+    nodes = Nodes(options, stack, *flags, *lines)
+    market = "--profile", options.profile, "--seed", options.seed, "--start", int(time.time()) + 1
+    for part, line in enumerate(lines):
+        nodes.spawn("gen", *market, line, f"--part={part + 1}/{options.lines}")
     nodes.comove.run("status", "--expect", "ready", "--wait", PATIENCE_S)
     return nodes
+
+
+def get(port: int, path: str) -> Json:
+    with urllib.request.urlopen(f"http://127.0.0.1:{port}/v1/{path}", timeout=3) as answer:
+        return dict(json.load(answer))
 
 
 def await_live(port: int) -> None:
@@ -36,9 +51,8 @@ def await_live(port: int) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline:
         with contextlib.suppress(OSError):
-            with urllib.request.urlopen(f"http://127.0.0.1:{port}/v1/latest", timeout=3) as answer:
-                if not json.load(answer)["late"]:
-                    return
+            if not get(port, "latest")["late"]:
+                return
         time.sleep(0.1)
     raise SystemExit("never live")
 
@@ -64,20 +78,67 @@ def outage(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
 
 def reconnect(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
     nodes = fed_cluster(options, stack, "--secure", "--screens", options.screens)
-    flags = ["--screens", options.screens // PLAYERS, "--links", 2, "--local-clock", "--json"]
-    flags += ["--warm-up", options.seconds, "--seconds", options.seconds]
-    players = [nodes.spawn("screens", *flags, output=subprocess.PIPE) for _ in range(PLAYERS)]
+
+    def play(screens: int, warm_up: int) -> "subprocess.Popen[str]":
+        flags = ["--screens", screens, "--links", 2, "--local-clock", "--json"]
+        flags += ["--warm-up", warm_up, "--seconds", options.seconds]
+        return nodes.spawn("screens", *flags, output=subprocess.PIPE)
+
+    nodes.comove.run("watch", "--count", 1)
+    players = [play(BYSTANDERS, 4)]
+    time.sleep(5)
+    players += [play(options.screens // PLAYERS, options.seconds) for _ in range(PLAYERS)]
     time.sleep(options.seconds + 2)
     nodes.start(*nodes.kill("publisher"))
-    reports = [json.loads(player.communicate()[0].splitlines()[0]) for player in players]
+    watching, *reports = [json.loads(each.communicate()[0].splitlines()[0]) for each in players]
     counts = "links_made", "failed_dials", "expected", "late", "missing"
     return {name: sum(report[name] for report in reports) for name in counts} | {
-        "longest_link_wait_ms": max(report["longest_link_wait_ms"] for report in reports)
+        "longest_link_wait_ms": max(report["longest_link_wait_ms"] for report in reports),
+        "bystanders": {name: watching[name] for name in ("latency_ms", "late", "missing")},
+    }
+
+
+def backfill(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
+    nodes = Nodes(options, stack)
+    file = nodes.folder / "quotes.csv"
+    gen = [options.binary, "gen", "--profile", options.profile, "--seed", options.seed]
+    gen += ["--tails", 4, "--history", options.seconds - 1, "--seconds", 1, "--out", file]
+    last = int(time.time()) - 3600
+    gen += ["--start", last]
+    subprocess.run([str(word) for word in gen], check=True, capture_output=True)
+    running = nodes.comove.json("status", "--wait", PATIENCE_S)
+    before, start = usage.sample_usage(running), time.monotonic()
+    nodes.comove.run("feed", file)
+    seconds = time.monotonic() - start
+    used = usage.summarise_usage([before, usage.sample_usage(running)], seconds)
+    # The first windows are short, and the last may still be open.
+    sample = range(last - 5, last - options.seconds + 300, -7)[: options.quality]
+    results = {version: get(options.port, f"results/{version}") for version in sample}
+    return {
+        "versions_per_s": round(options.seconds / seconds, 1),
+        "quality": answers.quality(nodes.comove, "default", results, [], options.quality),
+        "cores": {role: each["cores"] for role, each in used.items()},
+    }
+
+
+def cold_start(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
+    start = time.time()
+    nodes = fed_cluster(options, stack)
+    await_live(options.port)
+    running = nodes.status()
+    live, before = time.time(), usage.sample_usage(running)
+    report = nodes.comove.json("screens", "--screens", 200, "--seconds", options.seconds)[0]
+    used = usage.summarise_usage([before, usage.sample_usage(running)], time.time() - live)
+    kept = "latency_ms", "whole_latency_ms", "late", "skipped", "missing", "graphs_missing"
+    return {name: report[name] for name in kept} | {
+        "live_after_s": round(live - start, 1),
+        "elections": nodes.elections() - 1,
+        "cores": {role: each["cores"] for role, each in used.items()},
     }
 
 
 def main() -> None:
-    jobs = {"outage": outage, "reconnect": reconnect}
+    jobs = {"outage": outage, "reconnect": reconnect, "backfill": backfill, "start": cold_start}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -86,8 +147,10 @@ def main() -> None:
     add("--binary", type=Path, default=BINARY)
     add("--profile", default="desk")
     add("--instruments", type=int, default=4000, help="the profile's")
+    add("--lines", type=int, default=1, help="feed lines that share the market")
     add("--screens", type=int, default=10_000)
     add("--seconds", type=int, default=30)
+    add("--quality", type=int, default=0, help="results to compare with a far longer search")
     add("--seed", type=int, default=1)
     add("--port", type=int, default=7400)
     options = parser.parse_args()

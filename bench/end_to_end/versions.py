@@ -3,7 +3,7 @@
     python3 bench/end_to_end/versions.py NAME BINARY --seed 7
 
 It runs the live benchmark at each tier and through a crash, replays two files, and prints a row of
-a Markdown table for each. docs/performance/baseline.md has the columns.
+a Markdown table for each. journal/figures/baseline.md has the columns.
 """
 
 import argparse

@@ -19,7 +19,7 @@ struct Published {
   wire::Result result;
 };
 
-/// The figures of one farm over a run. docs/performance/farm.md explains each.
+/// The figures of one farm over a run. journal/figures/farm.md explains each.
 class Score {
  public:
   void mean(const std::string& name, double value);

@@ -225,6 +225,20 @@ void play_version(lists::Engine& engine, const wire::Step& step, Tally& tally) {
   }));
 }
 
+/// The views stand by for a while, and are then covered, as when their first judge is lost.
+void play_standby(lists::Engine& engine, const std::vector<lists::Definition>& lists,
+                  const auto& next, Tally& tally) {
+  for (const lists::Definition& list : lists) engine.set_standby(list->view().name(), true);
+  for (int t = 0; t < 30; ++t) {
+    engine.take(next());
+    flush_caches();
+    tally.ms["standby"].push_back(cpu_ms([&] { engine.prepare(); }));
+  }
+  engine.take(next());
+  flush_caches();
+  tally.ms["cover"].push_back(cpu_ms([&] { engine.cover([](const lists::Answer&) {}); }));
+}
+
 void run(const Flags& flags) {
   Market market(flags);
   lists::Engine engine;
@@ -251,6 +265,7 @@ void run(const Flags& flags) {
   for (std::uint32_t t = 1; t < flags.settling; ++t) play_version(engine, next(), tally);
   tally = {};
   for (std::uint32_t t = 0; t < flags.steps; ++t) play_version(engine, next(), tally);
+  play_standby(engine, lists, next, tally);
 
   fmt::print(R"({{"views":{},"million_pairs":{:.1f},"start_ms":{:.1f})", lists.size(), pairs / 1e6,
              start_ms);

@@ -2,7 +2,7 @@
 
 Start it on every machine with the same `--cluster` and `--start`. It runs the nodes that the file
 puts on `--host`, the producers of `--parts`, and with `--watch` a screen. The file must declare the
-lines part-1 and so on. docs/performance/sites.md has the trials.
+lines part-1 and so on. journal/figures/sites.md has the trials.
 """
 
 import argparse

@@ -1,25 +1,19 @@
 """Producers whose sources lag, block, churn and are killed, against running clusters."""
 
 import csv
-import json
 import multiprocessing
 import os
 import random
 import signal
-import subprocess
-import sys
 import threading
 import time
-from pathlib import Path
 
-import confluent_kafka
 import pytest
 
 import comove
 from comove.link import Link
 from support import LocalCluster, wait_for
 
-EXAMPLES = Path(__file__).parents[1] / "examples"
 START_NS = 1_700_000_000 * 10**9
 
 
@@ -153,117 +147,3 @@ def test_a_cursor_is_stored_without_quotes_and_a_send_too_large_for_one_is_refus
     for _ in range(2):
         with comove.Feed(cluster.file) as feed:
             assert feed.stored_cursor() == b"filtered"
-
-
-def kafka_example(cluster):
-    """A producer for the topic "quotes", and the command that relays it."""
-    # librdkafka runs a mock broker inside this producer, on a port of loopback.
-    kafka = confluent_kafka.Producer({"test.mock.num.brokers": 1})
-    (broker,) = kafka.list_topics("quotes", timeout=60).brokers.values()
-    address = f"{broker.host}:{broker.port}"
-    return kafka, [sys.executable, EXAMPLES / "kafka_feed.py", cluster.file, address, "quotes"]
-
-
-def test_the_kafka_example_keeps_partitions_abreast_and_passes_over_tombstones(cluster):
-    kafka, command = kafka_example(cluster)
-    # The first partition has far more to read, so the second passes every window long before it.
-    for second in range(60):
-        for partition, repeats in ((0, 500), (1, 1)):
-            quote = {"ts": START_NS + second * 10**9, "symbol": f"S{partition}", "bid": 1, "ask": 1}
-            for value in [json.dumps(quote)] * repeats + [None, b"{", b"{}"]:
-                kafka.produce("quotes", value, key="k", partition=partition)
-    kafka.flush(60)
-    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as relay:
-        try:
-            wait_for(lambda: sum(bool(row["version"]) for row in stored(cluster)) == 60 * 501)
-        finally:
-            relay.kill()
-    assert {int(row["version"]) - int(row["ts"]) // 10**9 for row in stored(cluster)} == {1}
-
-
-def test_the_kafka_example_warns_of_a_null_and_makes_nothing_up_for_it(cluster):
-    kafka, command = kafka_example(cluster)
-    quote = {"ts": START_NS, "symbol": "A", "bid": 1, "ask": 1}
-    for change in [*({key: None} for key in quote), {"bid": 2, "ask": 2}]:
-        kafka.produce("quotes", json.dumps(quote | change), partition=0)
-    kafka.flush(60)
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as relay:
-        try:
-            wait_for(lambda: 2 in stored_bids(cluster))
-        finally:
-            relay.kill()
-        assert relay.stderr.read().count("WARNING:root:partition 0") == len(quote)
-    assert stored_bids(cluster) == [2]
-
-
-def test_the_kafka_example_passes_over_a_message_that_is_nested_too_deeply(cluster):
-    kafka, command = kafka_example(cluster)
-    for value in ("[" * 100_000, json.dumps({"ts": START_NS, "symbol": "A", "bid": 1, "ask": 1})):
-        kafka.produce("quotes", value, partition=0)
-    kafka.flush(60)
-    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as relay:
-        try:
-            wait_for(lambda: stored_bids(cluster) == [1])
-        finally:
-            relay.kill()
-
-
-def test_the_kafka_example_stops_at_a_topic_that_was_made_anew(cluster):
-    def fill(bids):
-        kafka, command = kafka_example(cluster)
-        for bid in bids:
-            quote = {"ts": START_NS + bid, "symbol": "A", "bid": bid, "ask": bid}
-            kafka.produce("quotes", json.dumps(quote), partition=0)
-        kafka.flush(60)
-        return kafka, command
-
-    old, command = fill([1, 2])
-    with subprocess.Popen(command) as relay:
-        try:
-            wait_for(lambda: stored_bids(cluster) == [1, 2])
-        finally:
-            relay.kill()
-    new, command = fill([3, 4, 5])
-    done = subprocess.run(command, capture_output=True, text=True, timeout=60)
-    assert done.returncode != 0 and "made anew" in done.stderr
-    assert stored_bids(cluster) == [1, 2]
-
-
-def test_results_name_a_kafka_partition_whose_broker_is_away(cluster):
-    kafka, command = kafka_example(cluster)
-    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as relay:
-        try:
-            quote = {"ts": time.time_ns(), "symbol": "A", "bid": 1, "ask": 1}
-            kafka.produce("quotes", json.dumps(quote), partition=0)
-            kafka.flush(60)
-            wait_for(lambda: stored_bids(cluster) == [1])
-            cluster.spawn("gen", "--profile", "small", "--history", 0)
-            del kafka  # The mock broker goes with it.
-            later = time.time() + 10
-            wait_for(lambda: (result := cluster.latest()) and result["version"] > later
-                     and "quotes-0" in result["missing_lines"])
-            assert relay.poll() is None
-        finally:
-            relay.kill()
-
-
-def test_the_kafka_example_resumes_from_the_stored_offset(cluster):
-    kafka, command = kafka_example(cluster)
-    bid = 0
-
-    def produce(count):
-        nonlocal bid
-        for bid in range(bid + 1, bid + count + 1):
-            quote = {"ts": time.time_ns(), "symbol": "A", "bid": bid, "ask": bid}
-            kafka.produce("quotes", json.dumps(quote), partition=0)
-        kafka.flush(60)
-
-    for more_while_dying in (2000, 2000, 2000, 0):
-        produce(100)
-        with subprocess.Popen(command) as relay:
-            try:
-                wait_for(lambda: len(stored(cluster)) >= bid)
-                produce(more_while_dying)
-            finally:
-                relay.kill()
-    assert stored_bids(cluster) == list(range(1, bid + 1))

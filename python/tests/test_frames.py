@@ -287,6 +287,13 @@ def test_a_sent_frame_is_fetched_as_it_replays(tmp_path):
         os.kill(cluster.nodes("publisher")[0]["pid"], 9)
         groups = comove.fetch_groups(cluster.file, "2022-02-11", zone=ZONE)
         events = comove.fetch_events(cluster.file, "2022-02-11", zone=ZONE)
+        own = [comove.fetch_events(cluster.file, "2022-02-11", zone=ZONE, symbol=symbol)
+               for symbol in (CROWD[1], "P")]
+        assert own[0].equals(events) and own[1].empty
+        together = groups.version[groups.members.map(set(CROWD[:4]).issubset)]
+        spells = comove.fetch_spells(cluster.file, CROWD[:4])
+        assert (spells.last_version - spells.version + 60).sum() == 60 * len(together) > 0
+        assert spells.version.min() == together.min()
         hour = comove.fetch_groups(cluster.file, "2022-02-11 12:30", "2022-02-11 13:30", zone=ZONE)
         with pytest.warns(UserWarning, match="not yet"):
             assert comove.fetch_groups(cluster.file, "2022-02-12", zone=ZONE).empty

@@ -52,6 +52,8 @@ def test_a_view_is_created_followed_and_dropped(cluster):
     assert views.get("oil") == made and made.window == 50
     assert [view.id for view in views.find("NONE")] == ["oil"]
     assert views.unknown_symbols("oil") == ["NONE"]
+    wait_for(lambda: cluster.latest("oil"))
+    assert views.preview("oil") == [ENERGY]
     with pytest.raises(comove.Refused, match="already"):
         views.create("oil", BANKS)
 

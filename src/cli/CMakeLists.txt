@@ -1,4 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+# The sanitizers have allocators of their own.
+if(COMOVE_SANITIZERS)
+  list(FILTER sources EXCLUDE REGEX large_blocks)
+endif()
 add_executable(comove ${sources})
 target_include_directories(comove PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(comove PRIVATE COMOVE_VERSION="${PROJECT_VERSION}")
@@ -15,14 +19,20 @@ target_link_libraries(comove PRIVATE
   comove::documents
   comove::feeding
   comove::files
+  comove::gateway
   comove::generator
   comove::graph
   comove::history
   comove::http
+  comove::kafka
+  comove::log
+  comove::machines
   comove::monitoring
   comove::node
+  comove::objects
   comove::roles
   comove::replay
+  comove::risk
   comove::screen
   comove::search
   comove::supervisor

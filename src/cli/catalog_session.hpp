@@ -20,11 +20,16 @@ class CatalogSession {
 
   const Catalog& copy() const { return catalog_.copy(); }
 
+<<<<<<< HEAD
   /// Bounds on the cluster's time, by which entries expire. This machine's may be wrong.
   UnixNanos now() const { return clock_.earliest().value(); }
   UnixNanos latest() const { return clock_.latest().value(); }
   /// Waits until those are close, which takes most gateways' clocks to agree, and gives the first.
   UnixNanos await_time();
+=======
+  /// Makes the change, with `what` as its line of the audit trail.
+  void change(wire::CatalogChange change, const std::string& what);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
   /// Makes the change, together with the line `what` of the audit trail.
   void change(wire::CatalogChange change, const std::string& what);
@@ -38,7 +43,10 @@ class CatalogSession {
   ClusterClock clock_;
 };
 
-/// Writes a change that an operator has made into the audit trail, if the cluster has one.
-void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what);
+/// Writes into the audit trail, if the cluster has one, that an operator asked to do `what`, and
+/// then calls `act`. That may be what mends the log, so a line that cannot come before it comes
+/// after.
+void audit_and_do(const std::string& cluster_file, const std::string& what,
+                  const std::function<void()>& act);
 
 }  // namespace comove::cli

@@ -5,11 +5,14 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "base/csv.hpp"
 #include "cli/commands.hpp"
 #include "cli/export_events.hpp"
+#include "cli/symbol_list.hpp"
+#include "cli/version_flag.hpp"
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "files/price_text.hpp"
@@ -26,9 +29,25 @@
 namespace comove::cli {
 namespace {
 
+<<<<<<< HEAD
 void write_rows(std::string_view text) {
   if (!(std::cout << text)) throw Error("cannot write to standard output");
 }
+=======
+/// The quotes to print.
+struct Wanted {
+  /// The versions that they counted for in their own log.
+  std::int64_t from = count(Version::min());
+  std::int64_t to = count(Version::max());
+  /// Their symbols as cells, or none for all.
+  std::set<std::string> cells;
+
+  bool has(Version version, const std::string& cell) const {
+    return from <= count(version) && count(version) <= to &&
+           (cells.empty() || cells.contains(cell));
+  }
+};
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 /// Prints the quotes of one log's records, which it takes in order. The main log's records also
 /// tell for which versions the sites' quotes counted, so it must come first.
@@ -40,8 +59,14 @@ class QuotePrinter {
   /// `site` is the one whose log this is, or empty. `main` is the head of the main log.
   /// `ties` is null if only one log is printed.
   QuotePrinter(const wire::Head& main, Sites& sites, const std::string& site, bool prints,
+<<<<<<< HEAD
                bool has_splits, SiteTies* ties)
       : step_(wire::step_of(main.settings())),
+=======
+               bool has_splits, const Wanted& wanted)
+      : wanted_(wanted),
+        step_(wire::step_of(main.settings())),
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         newest_(to_version(main.version())),
         sites_(sites),
         own_(site.empty() ? nullptr : &sites[line_of_site(site)]),
@@ -96,6 +121,13 @@ class QuotePrinter {
         where_);
   }
 
+  /// Whether the rest of the log has no wanted quote, and nothing to tell of one of `site_lines`.
+  bool is_done(std::span<const std::string> site_lines) const {
+    return count(stored_.sealed()) >= wanted_.to &&
+           (own_ != nullptr ||
+            std::ranges::all_of(site_lines, [&](auto& line) { return passed_.contains(line); }));
+  }
+
   /// Whether no damage has been passed over.
   bool is_undamaged() const { return is_undamaged_; }
   bool has_sure_names() const { return has_sure_names_; }
@@ -103,14 +135,21 @@ class QuotePrinter {
  private:
   void format_rows(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
     for (const Quote& quote : quotes) {
+<<<<<<< HEAD
       const std::size_t begin = text_.size();
+=======
+      Version version = first_version(quote.time, stored_.sealed(), step_);
+      if (!wanted_.has(version, stored_.cell(quote))) {
+        row_ends_.push_back(text_.size());
+        continue;
+      }
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
       text_ += fmt::format_int(count(quote.time)).c_str();
       text_.append(1, ',').append(stored_.cell(quote)).append(1, ',');
       append_price(text_, quote.bid);
       text_ += ',';
       append_price(text_, quote.ask);
       text_ += ',';
-      Version version = first_version(quote.time, stored_.sealed(), step_);
       if (own_ != nullptr) {
         version = own_->find(version, passed_up_, to_time(batch.arrived_ns()), stored_.cell(quote))
                       .value_or(Version::max());
@@ -128,12 +167,15 @@ class QuotePrinter {
   void note_prices(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
     const wire::SitePart& part = batch.site();
     if (part.number() == 0) return;
+    if (part.version() > wanted_.to) passed_.insert(batch.line());
     std::vector<std::string> symbols;
     for (const Quote& quote : quotes) symbols.push_back(stored_.cell(quote));
     const Version counted = std::max(to_version(part.version()), stored_.sealed() + step_);
     sites_[batch.line()].add(part, counted, std::move(symbols));
   }
 
+  const Wanted& wanted_;
+  std::set<std::string> passed_;  ///< The sites whose prices have gone beyond what is wanted.
   std::chrono::seconds step_;
   Version newest_;
   Sites& sites_;
@@ -154,6 +196,8 @@ class QuotePrinter {
 struct Options {
   std::string cluster;
   std::string site;
+  std::string symbols;
+  Wanted wanted;
 };
 
 /// One log, and where it ended when the export began.
@@ -199,16 +243,43 @@ bool print_opening(const std::list<OpenLog>& logs) {
   return !rows.empty();
 }
 
-void export_quotes(const Options& options) {
+void print_log(SystemEnv& env, OpenLog& log, std::int64_t first_version,
+               std::span<const std::string> site_lines, QuotePrinter& printer) {
+  std::int64_t from = 0;
+  if (first_version > 0) {
+    await_query(env, [&](Archive::Done done) {
+      return log.archive.position(
+          to_version(first_version), [&](std::int64_t found) { from = found; }, std::move(done));
+    });
+  }
+  const auto print = [&](const wire::Record& record) {
+    printer.print(record);
+    if (printer.is_done(site_lines)) env.stop();
+  };
+  await_query(env, [&](Archive::Done done) {
+    return log.archive.records(
+        log.summary, print, std::move(done),
+        [&](const Archive::RecordsStart& start) { printer.start(start); }, true, nullptr, from);
+  });
+  printer.finish();
+}
+
+void export_quotes(Options options) {
+  Wanted& wanted = options.wanted;
+  if (wanted.from > wanted.to) throw Error("--from {} is after --to {}", wanted.from, wanted.to);
+  for (const auto& symbol : parse_symbol_list(options.symbols))
+    wanted.cells.insert(csv_cell(symbol));
   const Cluster cluster = load_cluster(options.cluster);
   if (!options.site.empty()) require_site(cluster.sites, options.site);
   SystemEnv env(cluster.credentials);
   // The sites are asked last, so they have every quote that a version of the main log has counted.
   std::list<OpenLog> logs;
+  std::vector<std::string> site_lines;
   const wire::Head& main = logs.emplace_back(env, cluster).summary.head();
   for (const Site& site : cluster.sites) {
     if (options.site.empty() || site.name == options.site) {
       logs.emplace_back(env, cluster.at_site(site.name));
+      site_lines.push_back(line_of_site(site.name));
     }
   }
   QuotePrinter::Sites sites;
@@ -218,6 +289,7 @@ void export_quotes(const Options& options) {
   SiteTies ties(main.settings(), write_rows);
   for (OpenLog& log : logs) {
     QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty(),
+<<<<<<< HEAD
                          has_splits, options.site.empty() && logs.size() > 1 ? &ties : nullptr);
     SureRecords sure([&](const Archive::RecordsStart& start) { printer.start(start); },
                      [&](const wire::Record& record) { printer.print(record); });
@@ -229,6 +301,10 @@ void export_quotes(const Options& options) {
     sure.finish();
     printer.finish();
     has_sure_names = has_sure_names && printer.has_sure_names();
+=======
+                         has_splits, wanted);
+    print_log(env, log, wanted.from, site_lines, printer);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     if (!printer.is_undamaged()) shortfall = "damaged parts of the log are left out";
     if (sure.has_left_out()) shortfall = "those whose symbols are in doubt are left out";
     if (log.summary.doubt().empty()) continue;
@@ -250,12 +326,16 @@ void export_quotes(const Options& options) {
 
 void add_export(CLI::App& app) {
   CLI::App& command =
-      *app.add_subcommand("export", "Write quotes, events, a graph or correlations");
+      *app.add_subcommand("export", "Write quotes, results, events, a graph or correlations");
   command.require_subcommand(1);
   const auto options = std::make_shared<Options>();
   CLI::App& quotes = *command.add_subcommand("quotes", "The log's quotes, in its order, as CSV");
   quotes.add_option("--cluster", options->cluster, "The cluster file")->required();
   quotes.add_option("--site", options->site, "Only this site's [the main log's, then each site's]");
+  quotes.add_option("--from", options->wanted.from, "The first version that they counted for")
+      ->transform(second_or_time());
+  quotes.add_option("--to", options->wanted.to, "The last")->transform(second_or_time());
+  quotes.add_option("--symbols", options->symbols, "Only theirs")->type_name("A,B,...");
   quotes.callback([options] { export_quotes(*options); });
   add_event_export(command);
   add_window_exports(command);

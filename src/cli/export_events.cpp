@@ -24,6 +24,8 @@ struct Options {
   std::int64_t from = 0;
   std::int64_t to = count(Version::max());
   bool json = false;
+  /// Whole results are printed, each with its events.
+  bool results = false;
 };
 
 /// The oldest version that the events from `options.from` on depend on.
@@ -75,10 +77,13 @@ void export_events(Options options) {
     }
     newest = result.version();
     if (result.version() < options.from) return;
-    if (!events) {
-      last_unknown = result.version();
-      return;
+    if (!events) last_unknown = result.version();
+    if (options.results) {
+      boost::json::object fields = documents::past_result(result);
+      if (events) fields["events"] = screen::array_of(*events, documents::event);
+      return fmt::print("{}\n", screen::compact(fields));
     }
+    if (!events) return;
     for (const events::Event& event : *events) {
       fmt::print("{}", event_line(event, options.view, options.json));
     }
@@ -104,14 +109,18 @@ std::string event_line(const events::Event& event, const std::string& view, bool
 }
 
 void add_event_export(CLI::App& parent) {
-  const auto options = std::make_shared<Options>();
-  CLI::App& command = *parent.add_subcommand("events", "The events that a cluster has recorded");
-  command.add_option("--cluster", options->cluster, "The cluster file")->required();
-  command.add_option("--view", options->view, "One of its views [the first]")->type_name("NAME");
-  command.add_option("--from", options->from, "The first version")->transform(second_or_time());
-  command.add_option("--to", options->to, "The last version")->transform(second_or_time());
-  command.add_flag("--json", options->json, "One JSON object an event");
-  command.callback([options] { export_events(*options); });
+  for (const bool results : {false, true}) {
+    const auto options = std::make_shared<Options>(Options{.results = results});
+    CLI::App& command =
+        results ? *parent.add_subcommand("results", "A cluster's stored results, as JSON lines")
+                : *parent.add_subcommand("events", "The events that a cluster has recorded");
+    command.add_option("--cluster", options->cluster, "The cluster file")->required();
+    command.add_option("--view", options->view, "One of its views [the first]")->type_name("NAME");
+    command.add_option("--from", options->from, "The first version")->transform(second_or_time());
+    command.add_option("--to", options->to, "The last version")->transform(second_or_time());
+    if (!results) command.add_flag("--json", options->json, "One JSON object an event");
+    command.callback([options] { export_events(*options); });
+  }
 }
 
 }  // namespace comove::cli

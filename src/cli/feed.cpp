@@ -18,7 +18,11 @@
 #include "cluster/cluster_file.hpp"
 #include "feeding/followed_file.hpp"
 #include "feeding/log_head.hpp"
+<<<<<<< HEAD
 #include "feeding/log_prices.hpp"
+=======
+#include "feeding/topic_relay.hpp"
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 #include "screen/encode.hpp"
 #include "wire/settings.hpp"
 
@@ -33,6 +37,8 @@ struct FeedFlags {
   std::optional<UnixNanos> after;
   bool after_stored = false;
   bool numbered = false;
+  std::string kafka_properties;
+  bool skip_deleted = false;
   ReadOptions read;
   SendFlags send;
 };
@@ -142,14 +148,52 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
   }
 }
 
+void relay(const FeedFlags& flags, const Cluster& cluster) {
+  const feeding::RelayOptions options{.place = {flags.file, flags.kafka_properties},
+                                      .read = flags.read,
+                                      .line = flags.send.line,
+                                      .twin = flags.send.twin,
+                                      .after = flags.after,
+                                      .skips_deleted = flags.skip_deleted};
+  feeding::Ledger ledger;
+  const Sender sender{ledger, [&](const std::stop_token& stop) {
+                        feeding::relay_topic(cluster, options, ledger, stop);
+                      }};
+  run_senders({&sender, 1}, flags.send.json);
+}
+
+bool is_topic(const FeedFlags& flags) { return flags.file.starts_with(kafka::kScheme); }
+
+void check_source(const FeedFlags& flags) {
+  if (is_topic(flags)) {
+    if (flags.live_from || flags.from_start || flags.after_stored || flags.numbered) {
+      throw CLI::ValidationError{
+          "a topic goes on from its stored offsets, so it takes no --live-from, --from-start, "
+          "--after stored or --numbered"};
+    }
+  } else if (!flags.kafka_properties.empty() || flags.skip_deleted) {
+    throw CLI::ValidationError{"--kafka-properties and --skip-deleted need kafka://BROKERS/TOPIC"};
+  } else if (!flags.send.twin.empty() && !flags.follow) {
+    throw CLI::RequiresError{"--twin", "--follow"};
+  }
+}
+
 void feed(FeedFlags& flags) {
+  check_source(flags);
   const Cluster cluster = load_cluster(flags.send.cluster);
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
   flags.read.takes_splits = flags.read.has_sequel = true;
   fit_to(flags.read, head.settings());
+<<<<<<< HEAD
   feeding::Schedule schedule = schedule_for(flags);
   if (!flags.live_from && (head.version() != 0 || ResultWatch::is_allowed(cluster))) {
     feeding::compare_with_log(flags.read, cluster, flags.send.line_name());
+=======
+  if (is_topic(flags)) return relay(flags, cluster);
+  feeding::Schedule schedule = schedule_for(flags, head);
+  if (head.version() != 0 && !flags.live_from) {
+    flags.read.earlier_prices = [&] { return feeding::read_last_prices(cluster); };
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
   if (flags.follow) return follow(flags, cluster, head, schedule);
   flags.read.may_be_unfinished = true;
@@ -186,8 +230,11 @@ void feed(FeedFlags& flags) {
 
 void add_feed(CLI::App& app) {
   auto flags = std::make_shared<FeedFlags>();
-  CLI::App& command = *app.add_subcommand("feed", "Send a file of quotes to a cluster");
-  command.add_option("file", flags->file, "A file, an archive, a folder, or - for standard input")
+  CLI::App& command =
+      *app.add_subcommand("feed", "Send a file or a Kafka topic of quotes to a cluster");
+  command
+      .add_option("file", flags->file,
+                  "A file, an archive, a folder, - for standard input, or kafka://BROKERS/TOPIC")
       ->required();
   flags->send.add_to(command)->required();
   command
@@ -199,7 +246,6 @@ void add_feed(CLI::App& app) {
       .add_flag("--follow", flags->follow,
                 "Send the rows of a pipe or a growing file as they come, as a live line")
       ->excludes("--live-from");
-  command.get_option("--twin")->needs("--follow");
   command
       .add_flag("--numbered", flags->numbered,
                 "The first column numbers the rows, so that twins need not start at the same one")
@@ -216,6 +262,10 @@ void add_feed(CLI::App& app) {
           "Leave out the quotes up to this time, or up to the newest that the line has stored")
       ->type_name("stored|TIME")
       ->excludes("--live-from", "--from-start");
+  command.add_option("--kafka-properties", flags->kafka_properties,
+                     "A file of librdkafka's settings, such as those for TLS and SASL");
+  command.add_flag("--skip-deleted", flags->skip_deleted,
+                   "Go on although Kafka has deleted messages that were not read");
   add_read_flags(command, flags->read);
   command.callback([flags] { feed(*flags); });
 }

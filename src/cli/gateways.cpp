@@ -232,12 +232,6 @@ void replace(const Options& options) {
   }
 }
 
-void audit(const Options& options, const std::string& what) {
-  const Cluster cluster = load_cluster(options.cluster);
-  SystemEnv env(cluster.credentials);
-  audit_change(env, cluster, fmt::format("{} {}", what, fmt::join(options.hosts, " and ")));
-}
-
 }  // namespace
 
 void add_gateways(CLI::App& app) {
@@ -254,8 +248,8 @@ void add_gateways(CLI::App& app) {
 
   CLI::App* replacing =
       add_command("replace", "Move a gateway to another address", [](const Options& given) {
-        replace(at_site_of_gateway(given));
-        audit(given, "moved " + given.name + " to");
+        audit_and_do(given.cluster, fmt::format("move {} to {}", given.name, given.hosts.at(0)),
+                     [&] { replace(at_site_of_gateway(given)); });
       });
   replacing->add_option("name", options->name, "The gateway, such as gateway-2")->required();
   replacing->add_option("host", options->hosts, "Its new host")->required()->expected(1);
@@ -264,8 +258,9 @@ void add_gateways(CLI::App& app) {
 
   CLI::App* adding =
       add_command("add", "Grow from three gateways to five", [](const Options& given) {
-        add(given);
-        audit(given, "added gateways at");
+        audit_and_do(given.cluster,
+                     fmt::format("add gateways at {}", fmt::join(given.hosts, " and ")),
+                     [&] { add(given); });
       });
   adding->add_option("hosts", options->hosts, "The hosts of gateway-4 and gateway-5")->required();
 

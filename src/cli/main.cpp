@@ -27,17 +27,25 @@ int main(int argc, char** argv) try {
                ? "comove: name one of the subcommands below\n\n" + root->help()
                : "comove: " + CLI::FailureMessage::simple(root, error);
   });
+  comove::cli::add_archive(app);
   comove::cli::add_audit(app);
+  comove::cli::add_backup(app);
+  comove::cli::add_books(app);
   comove::cli::add_calibrate(app);
+  comove::cli::add_destinations(app);
   comove::cli::add_export(app);
   comove::cli::add_feed(app);
   comove::cli::add_gateways(app);
   comove::cli::add_gen(app);
+  comove::cli::add_groups(app);
+  comove::cli::add_machines(app);
   comove::cli::add_node(app);
   comove::cli::add_plan(app);
   comove::cli::add_read(app);
   comove::cli::add_replay(app);
+  comove::cli::add_restore(app);
   comove::cli::add_retire(app);
+  comove::cli::add_rules(app);
   comove::cli::add_screens(app);
   comove::cli::add_settings(app);
   comove::cli::add_sites(app);
@@ -46,6 +54,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_status(app);
   comove::cli::add_tokens(app);
   comove::cli::add_up(app);
+  comove::cli::add_upgrade(app);
   comove::cli::add_views(app);
   comove::cli::add_watch(app);
 

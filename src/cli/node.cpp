@@ -15,10 +15,12 @@
 #include "cluster/cluster_file.hpp"
 #include "cluster/credentials.hpp"
 #include "http/server.hpp"
+#include "machines/agent.hpp"
 #include "monitoring/monitor_server.hpp"
 #include "node/double_watch.hpp"
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
+#include "roles/gateway/quote_lanes.hpp"
 #include "roles/publisher/publisher.hpp"
 #include "supervisor/hangup.hpp"
 #include "supervisor/host_share.hpp"
@@ -36,6 +38,7 @@ struct Options {
   std::string cluster;
   std::string name;
   std::string data;
+  std::string assignment;
   double busy_mb_s = 32;
 };
 
@@ -104,7 +107,9 @@ Handle watch_for_double(Env& env, const Cluster& cluster, const NodeSpec& spec, 
   });
 }
 
-void run(const Options& options, const Cluster& whole, bool& is_double) {
+void run(const Options& options, const Cluster& file, bool& is_double) {
+  const Cluster whole =
+      machines::with_assigned_nodes(file, machines::load_assignment(options.assignment));
   const Cluster cluster = whole.at_site(whole.node(options.name).site);
   require_node_credentials(cluster);
   const NodeSpec& spec = cluster.node(options.name);
@@ -121,6 +126,7 @@ void run(const Options& options, const Cluster& whole, bool& is_double) {
     ask_to_run_promptly();
     keep_freed_memory();
     env.use_link_threads(options.busy_mb_s * 1e6);
+    if (options.busy_mb_s == 0) QuoteLanes::assume_busy();
   }
   if (spec.role == RoleKind::kPublisher) ask_to_run_promptly();
   const auto role = make_own_role(env, cluster, spec, is_double);
@@ -142,6 +148,7 @@ void run(const Options& options, const Cluster& whole, bool& is_double) {
     screens.emplace(env, cluster, spec, *publisher, http::Limits{}, &env.disk());
   }
   const Handle watch = watch_for_double(env, cluster, spec, identity.boot(), is_double);
+  const Handle following = machines::follow_assignments(env, file, spec, *role);
   const Handle trimming = give_back_freed_memory(env, spec.role);
 
   Handle deadline;
@@ -158,11 +165,11 @@ void run(const Options& options, const Cluster& whole, bool& is_double) {
 }
 
 void keep_running(const Options& options) {
-  const Cluster whole = load_cluster(options.cluster);
+  const Cluster file = load_cluster(options.cluster);
   bool is_double = false;
   while (true) {
     try {
-      return run(options, whole, is_double);
+      return run(options, file, is_double);
     } catch (const StartAgain& reason) {
       spdlog::warn("{}", reason.what());
     }
@@ -177,9 +184,12 @@ void add_node(CLI::App& app) {
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
   command.add_option("--name", options->name, "The node, such as gateway-1")->required();
   command.add_option("--data", options->data, "The node's own folder")->required();
+  // `up` gives this to a node that the cluster file does not list.
+  command.add_option("--assignment", options->assignment)->group("");
   command
-      .add_option("--busy-mb-s", options->busy_mb_s,
-                  "The traffic at which a gateway moves its busy links to threads")
+      .add_option(
+          "--busy-mb-s", options->busy_mb_s,
+          "The traffic at which a gateway moves its busy links to threads; 0 uses all its threads")
       ->envname("COMOVE_BUSY_MB_S")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();

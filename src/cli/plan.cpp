@@ -154,6 +154,8 @@ void add_plan(CLI::App& app) {
   size.add_option("--gateways", demand.gateways,
                   "[5 from eight machines up, or five in three zones; else 3]")
       ->check(CLI::IsMember({1, 3, 5}));
+  size.add_option("--judges", demand.judges, "More make room for more list views [2 or 3]")
+      ->check(CLI::Range(2, 64));
   size.add_option("--stripes", demand.stripes, "[by instruments, views and machines]")
       ->check(CLI::Range(1U, kMaxStripes));
   size.add_option("--fan-out", options->fan_out, "The most children of a relay [16]")

@@ -13,6 +13,7 @@
 #include <boost/url/url.hpp>
 
 #include "base/error.hpp"
+#include "base/text.hpp"
 #include "screen/client.hpp"
 #include "screen/transport.hpp"
 #include "system/resolve.hpp"
@@ -27,9 +28,12 @@ using boost::system::error_code;
 constexpr Duration kPatience = 20s;
 constexpr Duration kPatienceWithOne = 8s;
 constexpr Duration kRetryPause = 250ms;
+/// Well before a publisher hangs up.
+constexpr Duration kMaxIdle = 10s;
 constexpr std::size_t kMaxAnswerBytes = 64 << 20;
 
-/// One request on a connection of its own. It stops the loop when it ends.
+/// One request on `kept`, or on a new connection if that is null. It leaves there one that can take
+/// another request, and stops the loop when it ends.
 class Call : public std::enable_shared_from_this<Call> {
   auto then(auto step) {
     return [this, self = shared_from_this(), step](error_code error, auto&&... values) {
@@ -38,20 +42,17 @@ class Call : public std::enable_shared_from_this<Call> {
   }
 
  public:
-  Call(SystemEnv& env, web::request<web::string_body> request)
+  Call(SystemEnv& env, std::shared_ptr<screen::Transport>& kept,
+       web::request<web::string_body> request)
       : env_(env),
-        transport_(asio::ip::tcp::socket{env.io()}, env.client_tls()),
+        kept_(kept),
+        transport_(std::exchange(kept, nullptr)),
         request_(std::move(request)) {
     parser_.body_limit(kMaxAnswerBytes);
   }
 
   Publishers::Answer make(const Address& address) {
-    transport_.call(address.host);
-    resolve(transport_.get_executor(), address, then([this](const auto& endpoints) {
-              asio::async_connect(transport_.socket(), endpoints, then([this](const auto&) {
-                                    transport_.async_handshake(then([this] { send(); }));
-                                  }));
-            }));
+    transport_ ? send() : dial(address);
     const Handle patience = env_.after(kPatienceWithOne, [this] { end(asio::error::timed_out); });
     env_.run();
     if (error_) {
@@ -72,22 +73,37 @@ class Call : public std::enable_shared_from_this<Call> {
   }
 
  private:
+  void dial(const Address& address) {
+    transport_ =
+        std::make_shared<screen::Transport>(asio::ip::tcp::socket{env_.io()}, env_.client_tls());
+    transport_->call(address.host);
+    resolve(transport_->get_executor(), address, then([this](const auto& endpoints) {
+              asio::async_connect(transport_->socket(), endpoints, then([this](const auto&) {
+                                    transport_->async_handshake(then([this] { send(); }));
+                                  }));
+            }));
+  }
+
   void send() {
-    web::async_write(transport_, request_, then([this](std::size_t) {
-                       web::async_read(transport_, buffer_, parser_,
-                                       then([this](std::size_t) { end({}); }));
-                     }));
+    web::async_write(*transport_, request_, then([this](std::size_t) {
+      web::async_read(*transport_, buffer_, parser_, then([this](std::size_t) { end({}); }));
+    }));
   }
 
   void end(error_code error) {
     if (std::exchange(has_ended_, true)) return;
     error_ = error;
-    transport_.close();
+    if (!error && parser_.keep_alive()) {
+      kept_ = transport_;
+    } else {
+      transport_->close();
+    }
     env_.stop();
   }
 
   SystemEnv& env_;
-  screen::Transport transport_;
+  std::shared_ptr<screen::Transport>& kept_;
+  std::shared_ptr<screen::Transport> transport_;
   web::request<web::string_body> request_;
   boost::beast::flat_buffer buffer_;
   web::response_parser<web::string_body> parser_;
@@ -110,11 +126,14 @@ Publishers::Publishers(const Cluster& cluster)
 }
 
 Publishers::Answer Publishers::ask(const Request& request) {
+  if (!is_utf8(request.body))
+    throw Error("a symbol or name is not UTF-8; save the file as CSV in UTF-8");
   const Instant deadline = env_.now() + kPatience;
   Answer answer = ask_once(request);
   while (answer.may_pass && env_.now() < deadline) {
     const Handle pause = env_.after(kRetryPause, [this] { env_.stop(); });
     env_.run();
+    connection_.reset();
     current_ = (current_ + 1) % addresses_.size();
     answer = ask_once(request);
   }
@@ -129,6 +148,7 @@ Publishers::Answer Publishers::ask_once(const Request& request) {
   target.set_path(request.path);
   target.params().append({"cluster", cluster_.id});
   for (const auto& [name, value] : request.query) target.params().append({name, value});
+  for (const std::string& symbol : request.symbols) target.params().append({"symbol", symbol});
   web::request<web::string_body> message{web::string_to_verb(request.method), target.buffer(), 11,
                                          request.body};
   message.set(web::field::host, screen::url_authority(addresses_[current_]));
@@ -137,7 +157,8 @@ Publishers::Answer Publishers::ask_once(const Request& request) {
   }
   for (const auto& [name, value] : request.headers) message.set(name, value);
   message.prepare_payload();
-  return std::make_shared<Call>(env_, std::move(message))->make(addresses_[current_]);
+  if (env_.now() - std::exchange(asked_at_, env_.now()) > kMaxIdle) connection_.reset();
+  return std::make_shared<Call>(env_, connection_, std::move(message))->make(addresses_[current_]);
 }
 
 }  // namespace comove::cli

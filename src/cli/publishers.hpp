@@ -2,11 +2,16 @@
 
 #include <boost/json/object.hpp>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "cluster/cluster.hpp"
 #include "system/system_env.hpp"
+
+namespace comove::screen {
+class Transport;
+}
 
 namespace comove::cli {
 
@@ -21,6 +26,8 @@ class Publishers {
     std::map<std::string, std::string> query;
     std::map<std::string, std::string> headers;
     std::string body;
+    /// Each goes into the query as a `symbol`.
+    std::vector<std::string> symbols;
   };
 
   struct Answer {
@@ -50,6 +57,8 @@ class Publishers {
   SystemEnv env_;
   std::vector<Address> addresses_;
   std::size_t current_ = 0;
+  std::shared_ptr<screen::Transport> connection_;
+  Instant asked_at_;
 };
 
 }  // namespace comove::cli

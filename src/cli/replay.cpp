@@ -10,6 +10,7 @@
 #include "cli/commands.hpp"
 #include "cli/export_events.hpp"
 #include "cli/past_flags.hpp"
+#include "cli/rule_trial.hpp"
 #include "cli/version_flag.hpp"
 #include "documents/documents.hpp"
 #include "events/detector.hpp"
@@ -29,16 +30,23 @@ struct Options {
   std::int64_t to = count(Version::max());
   bool json = false;
   bool events = false;
+  std::string rule;
+  std::string book;
   bool stored_returns = false;
   double effort = 1;
   // Beyond a few threads, the search is the slowest stage.
   Pipeline::Options pipeline{.threads = std::clamp(count_cores(), 1U, 8U)};
 };
 
-/// Prints each result with its events, as a live stream would have them, or the events alone.
+/// Prints each result with its events, as a live stream would have them, or the events or alerts
+/// alone.
 class Printer {
  public:
-  explicit Printer(const Options& options) : options_(options) {}
+  explicit Printer(Options& options) : options_(options) {
+    if (options.rule.empty()) return;
+    trial_.emplace(options.rule, options.book);
+    options.past.show_tape([this](const Tape& tape) { trial_->take(tape); });
+  }
 
   /// The first result is not the view's first, so some after it cannot tell their events.
   void begin_after(std::int64_t version) { first_follows_ = version; }
@@ -52,9 +60,16 @@ class Printer {
     wire::Settings settings;
     settings.set_step_s(result.step_s());
     const documents::KnownEvents& events = recent_.add(result, settings).events;
+<<<<<<< HEAD
     if (result.version() < options_.from) return;
     if (!events) last_unknown_ = result.version();
     if (!options_.events) {
+=======
+    if (trial_) {
+      std::cout << trial_->check(result, events.value_or(std::vector<events::Event>{}),
+                                 options_.json);
+    } else if (!options_.events) {
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
       const std::string json = documents::result_json(result, events);
       std::cout << (options_.json ? json + "\n" : screen::to_text(screen::decode(json)));
     } else if (events) {
@@ -67,9 +82,14 @@ class Printer {
 
  private:
   const Options& options_;
+<<<<<<< HEAD
   events::Recent recent_{kLeadIn};
   std::int64_t first_follows_ = 0;
   std::int64_t last_unknown_ = 0;
+=======
+  std::optional<RuleTrial> trial_;
+  events::Recent recent_{events::kEventLookbackSteps + 1};
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 };
 
 void run(Options options) {
@@ -132,6 +152,12 @@ void add_replay(CLI::App& app) {
   command.add_flag("--json", options->json, "One JSON object a version");
   command.add_flag("--events", options->events,
                    "Print only the groups that form, grow and break up");
+  command.add_option("--rule", options->rule, "Print only the alerts that this rule would raise")
+      ->type_name("JSON")
+      ->excludes("--events");
+  command.add_option("--book", options->book, "The rule's book, as the JSON of a PUT")
+      ->type_name("FILE")
+      ->needs("--rule");
   command
       .add_flag("--stored-returns", options->stored_returns,
                 "Start from the returns in the log's seals, not from its quotes")

@@ -11,7 +11,8 @@ namespace comove::cli {
 namespace {
 
 /// One thread reads this many results in about half a millisecond.
-constexpr std::size_t kLinksPerThread = 100;
+/// Each connection takes milliseconds to inflate a crash's result, and its thread's others wait.
+constexpr std::size_t kLinksPerThread = 12;
 
 struct ScreensFlags {
   std::string cluster;
@@ -49,7 +50,7 @@ void add_screens(CLI::App& app) {
   add_number("--seconds", flags->seconds, "How long to measure", 1, 86'400);
   add_number("--warm-up", flags->warm_up, "Seconds to connect before measuring", 0, 3600);
   add_number("--links", options.links, "Publishers that each screen listens to at once", 1, 2);
-  add_number("--threads", options.threads, "Threads; 0 takes one for 100 connections", 0, 256);
+  add_number("--threads", options.threads, "Threads; 0 takes one for 12 connections", 0, 256);
   command
       ->add_option("--view", options.views,
                    "The view to watch (default: the first). The screens take several in turn")

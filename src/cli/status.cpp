@@ -4,14 +4,12 @@
 #include <memory>
 #include <thread>
 
-#include "base/error.hpp"
+#include "cli/cluster_survey.hpp"
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
 #include "monitoring/outlook.hpp"
 #include "monitoring/status_text.hpp"
-#include "runtime/dialer.hpp"
-#include "system/system_env.hpp"
-#include "users/entries.hpp"
+#include "monitoring/upgrade_state.hpp"
 
 namespace comove::cli {
 namespace {
@@ -36,38 +34,6 @@ bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& repor
          });
 }
 
-std::vector<NodeReport> ask_everyone(const Cluster& cluster) {
-  SystemEnv env(cluster.credentials);
-  std::vector<NodeReport> reports;
-  const Survey survey(env, cluster, kLinkPatience, [&](std::vector<NodeReport> answers) {
-    reports = std::move(answers);
-    env.stop();
-  });
-  env.run();
-  return reports;
-}
-
-/// The gateways that were added to a log after this file was written. If none of the file's
-/// leads, also those that are still where the file no longer has them.
-std::vector<NodeSpec> find_unlisted(const Cluster& cluster,
-                                    const std::vector<NodeReport>& reports) {
-  std::vector<NodeSpec> found;
-  const std::set<std::string> leaderless = leaderless_logs(reports);
-  for (const NodeReport& report : reports) {
-    for (const wire::Seat& seat : report.status.roster().seats()) {
-      const auto has = [&](const auto& nodes) {
-        return leaderless.contains(report.spec->site)
-                   ? std::ranges::count(nodes, address_of(seat), &NodeSpec::address) > 0
-                   : std::ranges::count(nodes, seat.name(), &NodeSpec::name) > 0;
-      };
-      if (has(cluster.nodes) || has(found)) continue;
-      found.push_back(
-          {.name = seat.name(), .address = address_of(seat), .site = report.spec->site});
-    }
-  }
-  return found;
-}
-
 void run(const Options& options) {
   const auto deadline = std::chrono::steady_clock::now() + options.wait_s * 1s;
   const auto may_retry = [&] {
@@ -81,24 +47,14 @@ void run(const Options& options) {
   std::vector<NodeReport> reports;
   do {
     cluster = load_cluster(options.cluster);
-    if (cluster.hello("status", wire::Hello::STATUS).token().starts_with(users::kTokenMark)) {
-      throw Error("status needs one of the cluster's token files: most nodes know no named token");
-    }
-    reports = ask_everyone(cluster);
-    if (const std::vector<NodeSpec> unlisted = find_unlisted(cluster, reports); !unlisted.empty()) {
-      const auto end = std::ranges::find_if(
-          cluster.nodes, [](const NodeSpec& node) { return node.role != RoleKind::kGateway; });
-      cluster.nodes.insert(end, unlisted.begin(), unlisted.end());
-      reports = ask_everyone(cluster);
-      // Beside the file's gateway of its name, only one that leads is worth a row.
-      std::erase_if(reports, [&](const NodeReport& report) {
-        return !report.status.leader() && report.spec != &cluster.node(report.spec->name);
-      });
-    }
+    reports = survey_cluster(cluster);
   } while (!is_as_expected(cluster, reports, options.expect) && may_retry());
 
   fmt::print("{}", options.json ? status_json(reports) : status_table(reports, options.all));
-  if (!options.json) fmt::print("{}", outlook_text(cluster, reports, options.cluster));
+  if (!options.json) {
+    fmt::print("{}{}", UpgradeState(reports).text(options.cluster),
+               outlook_text(cluster, reports, options.cluster));
+  }
   if (!is_as_expected(cluster, reports, options.expect)) throw CLI::RuntimeError(1);
 }
 

@@ -4,7 +4,6 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <iconv.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -13,20 +12,32 @@
 #include <span>
 #include <vector>
 
+<<<<<<< HEAD
 #include "base/error.hpp"
 #include "base/quote.hpp"
 #include "cluster/small_file.hpp"
 #include "files/csv.hpp"
+=======
+#include "cli/saved_text.hpp"
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 namespace comove::cli {
 namespace {
 
-using Cells = std::vector<std::string>;
 using Lines = std::span<const std::string_view>;
 
+<<<<<<< HEAD
 constexpr std::string_view kSeparators = ",;\t|";
 constexpr std::size_t kMaxHeadingLength = 40;
 constexpr std::size_t kMaxTitleRows = 50;
+=======
+constexpr auto kHeadings = std::to_array<std::string_view>(
+    {"symbol", "symbols", "ticker", "tickers", "ticker symbol", "ticker symbols", "ticker_symbol",
+     "ticker_symbols", "tickersymbol", "tickersymbols", "instrument", "instruments", "security",
+     "securities"});
+constexpr auto kShortHeadings = std::to_array<std::string_view>(
+    {"sym", "code", "codes", "stock", "stocks", "name", "names", "ric"});
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 /// How surely a cell heads symbols. One of names heads them only if they look like symbols.
 enum Rank : std::uint8_t { kNone, kNames, kCodes, kQualified, kPlain };
@@ -93,6 +104,7 @@ bool is_in_capitals(const std::string& cell) {
          !is_figure(cell);
 }
 
+<<<<<<< HEAD
 bool is_plain_symbol(const std::string& cell) {
   return is_in_capitals(cell) && cell.find(' ') == std::string::npos;
 }
@@ -262,6 +274,13 @@ std::vector<Cells> columns_of(const std::vector<Cells>& rows) {
   std::vector<Cells> columns(std::ranges::min(rows, {}, &Cells::size).size());
   for (const Cells& row : rows) {
     for (std::size_t at = 0; at < columns.size(); ++at) columns[at].push_back(row[at]);
+=======
+Cells column_of(Lines lines, std::size_t column, std::string_view separators = kSeparators) {
+  Cells cells;
+  for (const std::string_view line : lines) {
+    const Cells row = cells_of(line, separators);
+    if (column < row.size()) cells.push_back(row[column]);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
   std::erase_if(columns, [](const Cells& cells) { return count_filled(cells) == 0; });
   return columns;
@@ -548,19 +567,6 @@ void refuse_sectors(const Cells& found, Lines lines) {
   }
 }
 
-std::string from_utf16(std::string wide, const std::string& path) {
-  std::string text(2 * wide.size(), '\0');
-  char* from = wide.data();
-  char* to = text.data();
-  std::size_t left = wide.size();
-  std::size_t room = text.size();
-  iconv_t converter = iconv_open("UTF-8", "UTF-16");
-  iconv(converter, &from, &left, &to, &room);
-  iconv_close(converter);
-  if (left > 0) throw Error("{} cannot be read as UTF-16; save it as UTF-8 text", path);
-  return text.erase(text.size() - room);
-}
-
 }  // namespace
 
 std::set<std::string> parse_symbol_list(std::string_view text) {
@@ -602,9 +608,7 @@ std::set<std::string> parse_symbol_list(std::string_view text) {
 }
 
 std::set<std::string> read_symbol_list(const std::string& path) {
-  const std::string text = read_small_file(path == "-" ? "/dev/stdin" : path);
-  const bool is_wide = text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF");
-  return parse_symbol_list(is_wide ? from_utf16(text, path) : text);
+  return parse_symbol_list(read_saved_text(path));
 }
 
 }  // namespace comove::cli

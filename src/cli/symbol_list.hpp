@@ -6,7 +6,7 @@
 
 namespace comove::cli {
 
-/// The symbols of a list as people paste or save it. docs/clients.md has the rules.
+/// The symbols of a list as people paste or save it. docs/list-views.md has the rules.
 std::set<std::string> parse_symbol_list(std::string_view text);
 
 /// The same for a file of UTF-8, or of UTF-16 with a byte-order mark. "-" is standard input.

@@ -14,7 +14,10 @@
 #include "cluster/small_file.hpp"
 #include "generator/describe.hpp"
 #include "generator/generator.hpp"
+#include "machines/assignment.hpp"
+#include "runtime/dialer.hpp"
 #include "supervisor/host_share.hpp"
+#include "system/system_env.hpp"
 #include "wire/view.hpp"
 
 namespace comove::cli {
@@ -165,6 +168,58 @@ Cluster prepare_local(const Options& options, const fs::path& file) {
   return cluster;
 }
 
+/// Where the machine's agent keeps the assignment, so that a start needs no log.
+fs::path assignment_file(const Cluster& cluster, const Options& options) {
+  return fs::absolute(options.data) / fmt::format("assignment-{}-{}", cluster.id, options.host);
+}
+
+/// Whether the machine has its place from `comove machines add`, and not from the file.
+bool was_added(Cluster cluster, const Options& options) {
+  if (machines::has_node_on(cluster, options.host) || !options.only_site.empty()) return false;
+  machines::Assignment assignment = machines::load_assignment(assignment_file(cluster, options));
+  if (machines::find_machine(assignment, options.host) != nullptr) return true;
+  std::erase_if(cluster.nodes,
+                [](const NodeSpec& node) { return node.role != RoleKind::kGateway; });
+  SystemEnv env(cluster.credentials);
+  const Survey survey(env, cluster, kLinkPatience, [&](const std::vector<NodeReport>& reports) {
+    assignment = machines::find_assignment(reports);
+    env.stop();
+  });
+  env.run();
+  return machines::find_machine(assignment, options.host) != nullptr;
+}
+
+/// What the machine is to run now: the file's `listed` nodes unless it is drained, and any others
+/// that the log has given it.
+std::vector<Supervisor::Program> assigned_programs(const Cluster& cluster, const Options& options,
+                                                   std::vector<NodeSpec> listed) {
+  const fs::path saved = assignment_file(cluster, options);
+  const machines::Assignment assignment = machines::load_assignment(saved);
+  std::erase_if(listed,
+                [&](const NodeSpec& node) { return machines::is_drained(assignment, node); });
+  std::vector<Supervisor::Program> programs = node_programs(listed, options.cluster, options.data);
+  std::vector<NodeSpec> further = machines::assigned_nodes(cluster, assignment);
+  std::erase_if(further, [&](const NodeSpec& node) { return node.address.host != options.host; });
+  for (Supervisor::Program& program : node_programs(further, options.cluster, options.data)) {
+    program.command.insert(program.command.end(), {"--assignment", saved});
+    programs.push_back(std::move(program));
+  }
+  return programs;
+}
+
+void announce(const Cluster& cluster, const Options& options, const fs::path& file,
+              const std::vector<NodeSpec>& nodes) {
+  if (nodes.empty()) {
+    return fmt::print("Running the nodes that the log gives {} until interrupted.\n", options.host);
+  }
+  fmt::print("Running {} nodes of {} until interrupted.\n", nodes.size(), file.string());
+  if (options.only_site.empty() && nodes.size() != nodes_on(cluster, options.host).size()) {
+    fmt::print("The gateways of sites that have been run with --only are left to that command.\n");
+  }
+  const auto publisher = std::ranges::find(nodes, RoleKind::kPublisher, &NodeSpec::role);
+  if (publisher != nodes.end()) fmt::print("Screen: {}\n", screen_url(cluster, *publisher));
+}
+
 void run(const Options& options) {
   const bool local = options.cluster.empty();
   const fs::path file = local ? fs::path(options.data) / "cluster.toml" : fs::path(options.cluster);
@@ -173,13 +228,24 @@ void run(const Options& options) {
   lock_share(options.data,
              options.host + (options.only_site.empty() ? "" : "-") + options.only_site);
   const Cluster cluster = local ? prepare_local(options, file) : load_cluster(file);
-  const std::vector<NodeSpec> nodes = share_of(cluster, options, file);
+  const std::vector<NodeSpec> nodes =
+      was_added(cluster, options) ? std::vector<NodeSpec>() : share_of(cluster, options, file);
   require_node_credentials(cluster);
   if (!local) require_free_ports(nodes);
   if (!options.only_site.empty())
     note_run_apart(file, options.data, options.host, options.only_site);
 
-  std::vector<Supervisor::Program> programs = node_programs(nodes, file, options.data);
+  std::vector<Supervisor::Program> programs;
+  std::function<std::vector<Supervisor::Program>()> assigned;
+  if (local || !options.only_site.empty() || !machines::has_agent(cluster, options.host)) {
+    programs = node_programs(nodes, file, options.data);
+  } else {
+    assigned = [&] { return assigned_programs(cluster, options, nodes); };
+    programs.push_back(
+        {.name = "agent",
+         .command = own_command({"machines", "agent", "--cluster", fs::absolute(file), "--host",
+                                 options.host, "--out", assignment_file(cluster, options)})});
+  }
   if (const fs::path mark = file.parent_path() / kUnfoundedMark; local && fs::exists(mark)) {
     programs.push_back(
         {.name = "founder",
@@ -192,13 +258,8 @@ void run(const Options& options) {
         {"generator", own_command({"gen", "--profile", kDemoProfile, "--seed",
                                    std::to_string(kDemoSeed), "--cluster", fs::absolute(file)})});
   }
-  Supervisor supervisor(std::move(programs));
-  fmt::print("Running {} nodes of {} until interrupted.\n", nodes.size(), file.string());
-  if (options.only_site.empty() && nodes.size() != nodes_on(cluster, options.host).size()) {
-    fmt::print("The gateways of sites that have been run with --only are left to that command.\n");
-  }
-  const auto publisher = std::ranges::find(nodes, RoleKind::kPublisher, &NodeSpec::role);
-  if (publisher != nodes.end()) fmt::print("Screen: {}\n", screen_url(cluster, *publisher));
+  Supervisor supervisor(std::move(programs), assigned);
+  announce(cluster, options, file, nodes);
   std::fflush(stdout);
   supervisor.run();
 }

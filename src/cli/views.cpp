@@ -8,12 +8,12 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "cli/collection.hpp"
 #include "cli/commands.hpp"
 #include "cli/publishers.hpp"
 #include "cli/symbol_list.hpp"
 #include "cluster/cluster_file.hpp"
 #include "screen/json.hpp"
-#include "wire/settings.hpp"
 
 namespace comove::cli {
 namespace {
@@ -44,13 +44,6 @@ struct Options {
   /// The body's fields that the flags name.
   json::object fields;
 };
-
-std::string path_of(const std::string& name) {
-  if (!wire::is_name(name.substr(0, name.find('@')))) {
-    throw Error("the name of a view is 1 to 64 letters, digits, dots, dashes and underscores");
-  }
-  return "/v1/views/" + name;
-}
 
 std::map<std::string, std::string> if_match(const json::value& revision) {
   return {{"If-Match", '"' + screen::compact(revision) + '"'}};
@@ -171,7 +164,7 @@ void list(const Options& options, Publishers& publishers) {
 }
 
 void show(const Options& options, Publishers& publishers) {
-  json::object view = publishers.ask({.path = path_of(options.name)}).value();
+  json::object view = publishers.ask({.path = path_of("view", options.name)}).value();
   add_unknown(view, publishers);
   const Publishers::Answer latest =
       publishers.ask_once({.path = "/v1/latest", .query = {{"view", options.name}}});
@@ -206,6 +199,7 @@ void show(const Options& options, Publishers& publishers) {
                   view.at("version").as_int64()));
 }
 
+<<<<<<< HEAD
 /// Sends a PUT or DELETE that is void if it arrives after a later request for its view.
 Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request) {
   for (int races = 0;; ++races) {
@@ -215,6 +209,17 @@ Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request req
     Publishers::Answer answer = publishers.ask(request);
     if (answer.status != kChanged || answer.body["cause"] != "overtaken") return answer;
     if (races == kMaxRaces) throw Error("{}", answer.reason);
+=======
+void preview(const Options& options, Publishers& publishers) {
+  const json::object answer =
+      publishers.ask({.path = "/v1/preview", .query = {{"view", options.name}}}).value();
+  if (options.json) return fmt::print("{}\n", screen::compact(answer));
+  fmt::print("size  correlation  members at version {}\n", answer.at("version").as_int64());
+  for (const json::value& group : answer.at("groups").as_array()) {
+    const Names members = names_in(group.at("members"));
+    fmt::print("{:4}  {:11.2f}  {}\n", members.size(),
+               group.at("mean_correlation").to_number<double>(), fmt::join(members, ", "));
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 }
 
@@ -224,7 +229,7 @@ void create(const Options& options, Publishers& publishers) {
   const Publishers::Answer answer = send_in_order(
       publishers,
       {.method = "PUT",
-       .path = path_of(options.name),
+       .path = path_of("view", options.name),
        .headers = {{"If-None-Match", "*"}},
        .body = screen::compact(amended({{"shares", json::array{}}}, options, symbols))});
   if (answer.status == kChanged) {
@@ -258,6 +263,7 @@ bool drop_held_shares(const json::object& view, const Options& options, Publishe
 void change(const Options& options, Publishers& publishers) {
   const std::optional<Names> symbols = given_list(options);
   for (int races = 0;; ++races) {
+<<<<<<< HEAD
     const json::object view = publishers.ask({.path = path_of(options.name)}).value();
     if (races == 0 && !options.unshare.empty()) {
       if (drop_held_shares(view, options, publishers)) continue;
@@ -268,6 +274,14 @@ void change(const Options& options, Publishers& publishers) {
                      .path = path_of(options.name),
                      .headers = if_match(view.at("revision")),
                      .body = screen::compact(amended(body_of(view), options, symbols))});
+=======
+    const json::object view = publishers.ask({.path = path_of("view", options.name)}).value();
+    const Publishers::Answer answer =
+        publishers.ask({.method = "PUT",
+                        .path = path_of("view", options.name),
+                        .headers = if_match(view.at("revision")),
+                        .body = screen::compact(amended(body_of(view), options, symbols))});
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     if (answer.status == kChanged && races < kMaxRaces) continue;
     const bool is_same = answer.value().at("revision") == view.at("revision");
     return report(is_same ? "No change to" : "Changed", answer.body, options, publishers);
@@ -275,12 +289,19 @@ void change(const Options& options, Publishers& publishers) {
 }
 
 void drop(const Options& options, Publishers& publishers) {
-  const Publishers::Answer view = publishers.ask({.path = path_of(options.name)});
+  const Publishers::Answer view = publishers.ask({.path = path_of("view", options.name)});
   const bool is_absent = view.status == kNotFound;
   // A copy that a paused publisher takes later must not drop a new view of this name.
   const json::value revision = is_absent ? json::value(0) : view.value().at("revision");
+<<<<<<< HEAD
   send_in_order(publishers,
                 {.method = "DELETE", .path = path_of(options.name), .headers = if_match(revision)})
+=======
+  publishers
+      .ask({.method = "DELETE",
+            .path = path_of("view", options.name),
+            .headers = if_match(revision)})
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
       .value();
   if (is_absent) return fmt::print("There is no list view {} to drop.\n", options.name);
   fmt::print("Dropped {}. Its history stays readable.\n", options.name);
@@ -310,9 +331,9 @@ void add_definition(CLI::App& command, Options& options) {
              "Remove the whole market's move");
   add_switch("--robust,!--no-robust", "robust", "Cap each instrument's returns");
   add_switch("--emerging,!--no-emerging", "emerging", "Only new links, with defaults of its own");
-  add_words(command, "--share", options.share,
-            "Let user:NAME, token:NAME, team:NAME or everyone read it; with manage: in front, "
-            "change it too");
+  add_shares(command, "--share", options.share,
+             "Let user:NAME, token:NAME, team:NAME or everyone read it; with manage: in front, "
+             "change it too");
 }
 
 }  // namespace
@@ -336,12 +357,13 @@ void add_views(CLI::App& app) {
   listing.add_option("--search", options->search, "Part of an id, or a symbol in the list");
   listing.add_flag("--mine", options->mine, "Only your own");
   add("show", "A view's definition, its unknown symbols, and whether it is proven", show);
+  add("preview", "A changed view's groups, without waiting for the next close", preview);
   add_definition(add("create", "Find the groups among a list of symbols", create), *options);
   CLI::App& changing = add("change", "Alter what the flags name, and keep the rest", change);
   add_definition(changing, *options);
   add_words(changing, "--add", options->add, "Symbols to add")->type_name("A,B,...");
   add_words(changing, "--remove", options->remove, "Symbols to take out")->type_name("A,B,...");
-  add_words(changing, "--unshare", options->unshare, "Take a share back");
+  add_shares(changing, "--unshare", options->unshare, "Take a share back");
   add_words(changing, "--inherit", options->inherit, "Follow the cluster's setting again")
       ->delimiter(',')
       ->check(CLI::IsMember({"threshold", "window"}));

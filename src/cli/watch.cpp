@@ -9,9 +9,13 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "cli/alert_reader.hpp"
+#include "cli/collection.hpp"
 #include "cli/commands.hpp"
+#include "cli/gap_filler.hpp"
 #include "cli/output.hpp"
 #include "cli/version_flag.hpp"
+#include "cli/watch_outputs.hpp"
 #include "cluster/cluster_file.hpp"
 #include "screen/client.hpp"
 #include "screen/json.hpp"
@@ -21,6 +25,9 @@
 namespace comove::cli {
 namespace {
 
+constexpr Duration kSettlePeriod = 200ms;
+constexpr Duration kAskingPeriod = 200ms;
+
 struct WatchFlags {
   std::string cluster;
   std::vector<std::string> views{""};
@@ -28,6 +35,10 @@ struct WatchFlags {
   std::uint64_t count = 0;
   bool json = false;
   bool groups_first = false;
+  bool fill = false;
+  bool alerts = false;
+  std::string position;
+  kafka::Place topic;
 };
 
 /// With several views, each message says which it is for.
@@ -40,6 +51,7 @@ std::string text_of(const screen::Message& message, const std::string& view,
                    : text;
 }
 
+<<<<<<< HEAD
 void watch(const WatchFlags& flags) {
   const Cluster cluster = load_cluster(flags.cluster);
   if (const std::size_t sockets = 2 * flags.views.size(); reserve_sockets(sockets) < sockets) {
@@ -51,17 +63,53 @@ void watch(const WatchFlags& flags) {
   options.groups_first = flags.groups_first || !flags.json;
   if (flags.after) {
     options.after = to_version(*flags.after);
-  }
-  std::map<std::string, std::uint64_t> results;
-  std::size_t finished = 0;
-  const auto show = [&](const std::string& view, const screen::Message& message) {
-    if (flags.count > 0 && results[view] == flags.count) return;
-    fmt::print("{}", text_of(message, view, flags));
-    flush_output();
-    if (message.type == screen::Message::Type::kResult && ++results[view] == flags.count &&
-        ++finished == results.size()) {
-      env.stop();
+=======
+std::string text_of(const boost::json::object& alert) {
+  return fmt::format("{}  {} in {}: {}", cell_of(alert, "time"), cell_of(alert, "rule"),
+                     cell_of(alert, "view"), cell_of(alert, "text"));
+}
+
+class Watcher {
+ public:
+  explicit Watcher(const WatchFlags& flags) : flags_(flags) {
+    if (!flags.position.empty()) position_.emplace(flags.position, cluster_.id);
+    if (!flags.topic.url.empty()) writer_.emplace(flags.topic);
+    if (flags.alerts || flags.fill || position_ || writer_) publishers_.emplace(cluster_);
+    if (flags.alerts) {
+      follow_alerts();
+      return;
     }
+    if (const std::size_t sockets = 2 * flags.views.size(); reserve_sockets(sockets) < sockets) {
+      throw Error("these views take {} connections; raise `ulimit -n`, or give fewer", sockets);
+    }
+    const std::size_t first = env_.entropy() % cluster_.nodes.size();
+    for (const std::string& view : flags.views) {
+      if (results_.try_emplace(view).second) follow(view, first);
+    }
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  }
+
+  void run() {
+    const Handle interrupt = env_.on_interrupt([this] { env_.stop(); });
+    settle();
+    env_.run();
+    settle();
+  }
+
+ private:
+  void follow(const std::string& view, std::size_t first) {
+    screen::Client::Options options{
+        .view = view, .publishers = screen::publisher_addresses(cluster_), .first = first};
+    // A saved position could not say which graphs are still to come.
+    options.groups_first = flags_.groups_first || (!flags_.json && !position_ && !writer_);
+    if (position_) options.after = position_->after(view);
+    if (flags_.after && !options.after) options.after = to_version(*flags_.after);
+    GapFiller::Show take = std::bind_front(&Watcher::show, this, view);
+    if (publishers_) {
+      take =
+          std::bind_front(&GapFiller::take, &fillers_.emplace_back(env_, *publishers_, view, take));
+    }
+<<<<<<< HEAD
   };
   std::set<std::string> warned;
   std::set<std::string> served;
@@ -79,11 +127,71 @@ void watch(const WatchFlags& flags) {
       }
       if (is_new) spdlog::warn("view {} is refused, and the others go on: {}", view, reason);
       return;
+=======
+    clients_.emplace_back(
+        env_, cluster_, options,
+        screen::Client::Handlers{.on_message = take,
+                                 .on_close = std::bind_front(&Watcher::note_closed, this, view)});
+  }
+
+  void show(const std::string& view, const screen::Message& message) {
+    using Type = screen::Message::Type;
+    if (flags_.count > 0 && results_[view] == flags_.count) return;
+    if (writer_) {
+      write_to_topic(*writer_, view, message);
+    } else {
+      fmt::print("{}", text_of(message, view, flags_));
+      flush_output();
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     }
+    if (position_ && (message.type == Type::kResult || message.type == Type::kSkipped)) {
+      const bool is_first = !position_->after(view);
+      position_->advance(view, message.to);
+      if (is_first) timer_ = env_.after(0s, [this] { settle(); });
+    }
+    if (message.type == Type::kResult && ++results_[view] == flags_.count &&
+        ++finished_ == results_.size()) {
+      env_.stop();
+    }
+  }
+
+  void follow_alerts() {
+    alerts_.emplace(*publishers_,
+                    position_ && position_->last_alert() ? position_->last_alert() : flags_.after);
+    if (position_) position_->pass_alert(alerts_->after());
+    asking_ = env_.after(0s, [this] { show_alerts(); });
+  }
+
+  void show_alerts() {
+    for (const boost::json::value& each : alerts_->next()) {
+      const boost::json::object& alert = each.as_object();
+      if (writer_) {
+        writer_->write("alerts", "alerts/" + cell_of(alert, "id"), screen::compact(each));
+      } else {
+        fmt::print("{}\n", flags_.json ? screen::compact(each) : text_of(alert));
+        flush_output();
+      }
+      if (position_) position_->pass_alert(alert.at("id").as_int64());
+      if (++alerts_shown_ == flags_.count) return env_.stop();
+    }
+    asking_ = env_.after(kAskingPeriod, [this] { show_alerts(); });
+  }
+
+  /// The position never passes what is safely out, so a kill leads to repeats and not to a gap.
+  void settle() {
+    if (writer_) writer_->flush();
+    if (position_ && position_->has_moved()) position_->save();
+    timer_ = env_.after(kSettlePeriod, [this] { settle(); });
+  }
+
+  void note_closed(const std::string& view, const Address& publisher, std::string_view reason,
+                   bool refused) {
+    if (refused) throw Error("{} refused: {}", to_string(publisher), reason);
     // Until there is a result, the cause is more likely a mistake than a failover.
-    const bool is_news = results[view] == 0 && warned.insert(to_string(publisher)).second;
+    const bool is_news = results_[view] == 0 && warned_.insert(to_string(publisher)).second;
     spdlog::log(is_news ? spdlog::level::warn : spdlog::level::debug, "left {}: {}",
                 to_string(publisher), reason);
+<<<<<<< HEAD
   };
   std::list<screen::Client> clients;
   for (const std::string& view : flags.views) {
@@ -94,10 +202,26 @@ void watch(const WatchFlags& flags) {
                          screen::Client::Handlers{.on_message = std::bind_front(show, view),
                                                   .on_close = std::bind_front(closed, view),
                                                   .on_link = std::bind_front(linked, view)});
+=======
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
-  const Handle interrupt = env.on_interrupt([&] { env.stop(); });
-  env.run();
-}
+
+  const WatchFlags& flags_;
+  const Cluster cluster_ = load_cluster(flags_.cluster);
+  SystemEnv env_{cluster_.credentials};
+  std::optional<PositionFile> position_;
+  std::optional<kafka::Writer> writer_;
+  std::optional<Publishers> publishers_;
+  std::map<std::string, std::uint64_t> results_;
+  std::size_t finished_ = 0;
+  std::set<std::string> warned_;
+  std::list<GapFiller> fillers_;
+  std::list<screen::Client> clients_;
+  std::optional<AlertReader> alerts_;
+  std::uint64_t alerts_shown_ = 0;
+  Handle asking_;
+  Handle timer_;
+};
 
 }  // namespace
 
@@ -107,7 +231,7 @@ void add_watch(CLI::App& app) {
   command->add_option("--cluster", flags->cluster, "The cluster file")->required();
   command->add_option("--view", flags->views, "The views to show (default: the first)")
       ->delimiter(',');
-  command->add_option("--after", flags->after, "Resume after this version")
+  command->add_option("--after", flags->after, "Resume after this version, or this id of an alert")
       ->transform(second_or_time())
       ->check(CLI::NonNegativeNumber);
   command->add_option("--count", flags->count, "Stop after this many results of each view")
@@ -115,7 +239,25 @@ void add_watch(CLI::App& app) {
   command->add_flag("--json", flags->json, "Print each message as a line of JSON");
   command->add_flag("--groups-first", flags->groups_first,
                     "With --json, print groups at once and their graph later, as the table does");
-  command->callback([flags] { watch(*flags); });
+  command->add_flag("--fill", flags->fill, "Get the versions that the stream skips from history");
+  command
+      ->add_option("--position", flags->position,
+                   "Keep the last version in this file, and go on from there; implies --fill")
+      ->excludes("--groups-first");
+  command->add_option("--to", flags->topic.url,
+                      "Write to kafka://BROKERS/TOPIC and print nothing; implies --fill");
+  command
+      ->add_option("--kafka-properties", flags->topic.properties,
+                   "A file of librdkafka's settings, such as those for TLS and SASL")
+      ->needs("--to");
+  command->add_flag("--alerts", flags->alerts, "Give your rules' alerts from now on, not groups")
+      ->excludes("--view", "--groups-first", "--fill");
+  command->callback([flags, command] {
+    if (!flags->topic.url.empty() && !flags->alerts && command->count("--view") == 0) {
+      throw CLI::RequiresError("--to", "--view or --alerts");
+    }
+    Watcher{*flags}.run();
+  });
 }
 
 }  // namespace comove::cli

@@ -37,6 +37,7 @@ def test_a_screen_that_waits_for_a_file_ends_on_its_newest_version(page, tmp_pat
         page.await_text("#members", "XOM")
 
 
+<<<<<<< HEAD
 def test_a_break_up_and_a_first_version_say_what_is_on_show(page, tmp_path):
     returns = noise(420, 60)
     link(returns, slice(0, 20), 0.95, since=150, until=280)
@@ -49,6 +50,22 @@ def test_a_break_up_and_a_first_version_say_what_is_on_show(page, tmp_path):
         assert "before the event of" in page.text("#toast")
         page.visit(cluster, f"?at={browsable(cluster)['first']}")
         page.await_text("#notices", "No price has moved in this window.")
+=======
+def test_a_click_opens_the_time_when_a_groups_names_were_last_together(page, tmp_path):
+    returns = noise(500, 20)
+    link(returns, slice(0, 8), 0.95, until=150)
+    link(returns, slice(2, 10), 0.95, since=350)
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--window", 60) as cluster:
+        cluster.run("feed", write_quotes(tmp_path / "q.csv", prices_of(returns)))
+        page.visit(cluster)
+        first = wait_for(lambda: browsable(cluster).get("first"))
+        wait_for(lambda: browsable(cluster)["last"] >= first + 490)
+        page.visit(cluster)
+        page.await_text("#last-together", "Most were last together at")
+        page.element("#last-together button").click()
+        wait_for(lambda: first + 150 < page.version() < first + 210)
+        page.await_text("#last-together", "Most were not together before.")
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 
 def test_a_chart_over_midnight_has_dates(page, tmp_path):

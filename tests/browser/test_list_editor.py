@@ -6,8 +6,8 @@ from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
-from support import wait_for
-from support.small_market import BANKS, ENERGY, MARKUP
+from support import LocalCluster, wait_for
+from support.small_market import BANKS, ENERGY, MARKUP, write_prices
 
 
 def stored(market, name):
@@ -153,3 +153,20 @@ def test_a_view_is_found_among_more_than_are_shown(page, market):
     market.run("views", "create", "k", "--symbols", "XOM,CVX,COP,LAST")
     page.press("f", "k", Keys.ENTER)
     page.await_text("#notices", "LAST")
+<<<<<<< HEAD
+=======
+
+
+def test_a_change_is_previewed_until_the_next_close(page, tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        cluster.run("feed", write_prices(tmp_path / "prices.csv", [ENERGY, BANKS], seconds=400))
+        cluster.run("views", "create", "mine", "--symbols", ",".join(ENERGY))
+        page.visit(cluster, "?view=mine")
+        page.await_text("#group-rows", "XOM")
+        assert not page.element("#preview").is_displayed()
+        edit(page)
+        paste(page, " ".join(BANKS))
+        save(page)
+        page.await_text("#preview-groups", " ".join(BANKS))
+        assert page.element("#preview").is_displayed() and "XOM" in page.text("#group-rows")
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)

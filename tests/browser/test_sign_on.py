@@ -142,6 +142,56 @@ def test_two_users_sign_on_and_only_the_revoked_one_goes_dark(firm, page, other_
         audited(firm, who="user:bob", event="sign_out")
 
 
+# Makes the page's first searches fail, and the answer to a drop come only once it is let go.
+UNRULY_NETWORK = """
+const plain = fetch, until = Date.now() + 1000;
+const released = new Promise((resolve) => (window.release = resolve));
+window.fetch = async (url, options) => {
+  if (String(url).includes("/views?") && Date.now() < until) throw new Error("cut off");
+  const answer = await plain(url, options);
+  if (options?.method === "DELETE") await released;
+  return answer;
+};
+"""
+
+
+def test_views_and_books_are_shared_and_taken_back_in_the_dialogs(firm, page, other_page):
+    ann, bob = page, other_page
+    with firm.provider():
+        for each, name in ((ann, "ann"), (bob, "bob")):
+            sign_on(each, firm.direct, name)
+            each.await_text("#members", "XOM")
+            each.run(UNRULY_NETWORK)
+    bob.press("f")
+    bob.await_text("#lists .summary", "list view")
+
+    ann.press("f")
+    ann.element("#new-list").click()
+    for field, text in dict(name="oil", symbols="xom cvx cop", shares="team:x, user:bob").items():
+        shown(ann, f"#list-{field}").send_keys(text)
+    ann.element("#list-save").click()
+    ann.await_text("#facts", "among 3 listed")
+    bob.press("oil", Keys.ENTER)
+    bob.await_text("#facts", "among 3 listed")
+
+    shown(ann, "#edit-list").click()
+    for _ in range(2):
+        shown(ann, "#list-drop").click()
+    wait_for(lambda: ann.texts("#views button") == ["default"])
+    ann.run("release()")
+    ann.await_text("#views [aria-pressed=true]", "default")
+
+    ann.offer_positions("Symbol,Value\nXOM,5\nCVX,-1\n", name="Pétrole.csv")
+    ann.use_positions()
+    ann.element("#show-books").click()
+    for shares, seen in (("team:banks", ["Petrole@user:ann"]), ("nobody", [])):
+        shown(ann, "#add-book").click()
+        shown(ann, "#book-shares").send_keys(shares)
+        ann.element("#book-send").click()
+        shown(ann, "#saved-books")
+        assert [book["id"] for book in fetched(bob, "v1/books")["books"]] == seen
+
+
 def test_a_user_without_the_right_to_read_is_told_so(firm, page):
     with firm.provider():
         sign_on(page, firm.direct, "carl")

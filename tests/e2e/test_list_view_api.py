@@ -2,8 +2,6 @@
 
 import asyncio
 import json
-import urllib.error
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,6 +10,7 @@ import websockets
 from reference import Rules, answers, read_returns
 from reference.lists import ListWindow, view_of
 from support import LocalCluster, wait_for
+from support.api import ask, get
 from support.cluster import frozen
 from support.made_market import START, link, names_of, noise, prices_of, write_quotes
 from support.small_market import BANKS, ENERGY, start_feed
@@ -19,6 +18,7 @@ from support.small_market import BANKS, ENERGY, start_feed
 SMALL = ["--searchers", 1, "--window", 60, "--min-moves", 5]
 
 
+<<<<<<< HEAD
 def ask(cluster, method, path, body=None, publisher=0, **headers):
     """The status, the JSON and the headers."""
     publishers = wait_for(lambda: json.loads(cluster.get("/v1/cluster")[1]).get("publishers"))
@@ -35,16 +35,12 @@ def ask(cluster, method, path, body=None, publisher=0, **headers):
         return response.status, json.loads(response.read() or "null"), response.headers
 
 
+=======
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 def put(cluster, name, symbols, **fields):
     status, view, _ = ask(cluster, "PUT", f"/v1/views/{name}", {"symbols": symbols, **fields})
     assert status in (200, 201), view
     return view
-
-
-def get(cluster, path):
-    status, answer, _ = ask(cluster, "GET", path)
-    assert status == 200, answer
-    return answer
 
 
 def listen(cluster, query, is_done):
@@ -117,6 +113,8 @@ def test_a_change_is_honoured_by_the_other_publisher_and_can_be_repeated(live):
         ("a", {"symbols": [1]}, 400, "strings"),
         ("a", {"robust": True}, 400, "symbols"),
         ("a", b"[" * 10_000, 400, "JSON"),
+        ("a", b'{"symbols":["A",]}', 400, "JSON at byte 17"),
+        ("a", b'\xef\xbb\xbf{"marked":1}', 400, "marked"),
         ("a%20b", {"symbols": BANKS}, 400, "letters"),
         ("a?colour=red", {"symbols": BANKS}, 400, "colour"),
         ("default", {"symbols": BANKS}, 409, "name taken"),
@@ -163,7 +161,7 @@ def test_a_stream_follows_its_view_through_a_change_a_drop_and_a_return(live):
         elif "second" in made and last.get("definition") == made["second"]["definition"]:
             made["dropped"] = ask(live, "DELETE", "/v1/views/life")
         elif last.get("reason") == "view not in force" and "third" not in made:
-            newest = live.latest()["version"]
+            newest = wait_for(live.latest)["version"]
             wait_for(lambda: (live.latest() or {}).get("version", 0) > newest + 2)
             made["third"] = put(live, "life", BANKS + ENERGY)
         return "third" in made and last.get("definition") == made["third"]["definition"]
@@ -204,6 +202,7 @@ def test_a_list_view_is_stale_while_no_judge_runs(live):
     wait_for(lambda: live.latest("stalled"))
     with frozen(live.nodes("judge")):
         wait_for(lambda: not live.latest("stalled"))
+        wait_for(lambda: ask(live, "GET", "/v1/latest?view=stalled", publisher=1)[0] != 200)
         status, stale, _ = ask(live, "GET", "/v1/latest?view=stalled", publisher=1)
         assert (status, stale["reason"]) == (503, "no new version")
     after = stale["last_version"]
@@ -256,3 +255,36 @@ def test_history_is_that_of_the_definition_of_its_time_also_after_a_drop(tmp_pat
         extent = get(cluster, "/v1/range?view=plain")
         assert (extent["last"], extent["in_force"]) == (START + 160, False)
         assert ask(cluster, "GET", "/v1/latest?view=plain")[1]["reason"] == "view not in force"
+
+
+def test_a_change_is_previewed_while_no_window_closes(tmp_path):
+    returns = noise(100, 40)
+    link(returns, slice(0, 8), 0.8)
+    link(returns, slice(20, 26), 0.8)
+    quotes, names = write_quotes(tmp_path / "all.csv", prices_of(returns)), names_of(40)
+    truth = read_returns(quotes, Rules(window=60, min_moves=5))
+    newest = f"/v1/results/{START + 100}?view=mine"
+    with LocalCluster(tmp_path / "data", *SMALL) as cluster:
+        cluster.run("feed", quotes)
+        wait_for(lambda: cluster.get(f"/v1/results/{START + 100}")[0] == 200)
+        put(cluster, "mine", names[:10])
+        wait_for(lambda: cluster.get(newest)[0] == 200)
+        result = get(cluster, newest)
+        for symbols, kind in (names[15:], {}), (names[2:], {"market_neutral": True}):
+            view = put(cluster, "mine", symbols, **kind)
+            preview = get(cluster, "/v1/preview?view=mine")
+            assert (preview["definition"], preview["version"]) == (view["definition"], START + 100)
+            assert names[20:26] in [group["members"] for group in preview["groups"]]
+
+            twin = put(cluster, f"twin-{len(symbols)}", symbols, **kind)
+            path = newest.replace("mine", twin["name"])
+            wait_for(lambda: cluster.get(path)[0] == 200)
+            same = get(cluster, path)
+            ListWindow(truth, START + 100, view_of(twin), symbols).check(same)
+            assert preview["groups"] == [
+                {key: group[key] for key in ("members", "mean_correlation")}
+                for group in same["groups"]
+            ]
+        assert get(cluster, newest) == result
+        assert ", ".join(names[20:26]) in cluster.run("views", "preview", "mine").stdout
+        assert cluster.get("/v1/preview")[0] == 400

@@ -376,7 +376,7 @@ def is_current(target):
     return status == 200 and not latest["missing_lines"] and not latest["late"]
 
 
-# The procedures of docs/operations.md, for a rig whose units are machines.
+# The operator's procedures in docs/, for a rig whose units are machines.
 
 
 def restart_each_machine(rig, _):

@@ -4,7 +4,8 @@ from dataclasses import dataclass, field
 from typing import Callable
 
 from faults import (
-    acts, change_acts, feed_acts, settings_acts, site_acts, tail_acts, twins, zone_acts,
+    acts, change_acts, feed_acts, settings_acts, site_acts, tail_acts, twins, upgrade_acts,
+    zone_acts,
 )
 from faults.acts import (
     AT_RESULT_S, cut, fill_disks, follower, kill, leader, machine_of, pause, return_damaged, shim,
@@ -360,6 +361,17 @@ ZONES = [
     Scenario("the leader's zone is 70 ms away", zone_acts.move_the_leaders_far_away),
 ]
 
+UPGRADE = [
+    Scenario("each machine is upgraded, and its list views move",
+             upgrade_acts.upgrade_each_machine),
+    Scenario("the leader's machine is killed, goes back, and is upgraded again",
+             upgrade_acts.go_back_and_forth),
+    Scenario("the upgrade is finished, and the leader's machine is killed",
+             upgrade_acts.finish_and_lose_the_leader),
+]
+# A third view gets a third judge, for list views to move to.
+UPGRADE_FLAGS = "--site", "east", "--view", "tight,threshold=0.6"
+
 # Short enough for late quotes and old symbols to leave it within a campaign.
 SHORT_WINDOW = "--window", 30, "--min-moves", 8
 
@@ -392,4 +404,6 @@ CAMPAIGNS = {
     "lone": light(LONE_GATEWAY, prompt_exchange, "--gateways", 1),
     "restores": light(RESTORES, prompt_exchange),
     "rough": light(on_rough_lines("C++"), lambda: RoughlyGenerated([20, 150, 900])),
+    "upgrade": light(UPGRADE, lambda: Exchange(home=5, east=20), *UPGRADE_FLAGS, machines=3,
+                     supervised=True),
 }

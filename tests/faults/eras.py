@@ -1,4 +1,4 @@
-"""Which settings were in force at each version, as docs/concepts.md defines a change."""
+"""Which settings were in force at each version, as spec/arithmetic.md defines a change."""
 
 import itertools
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""How many instruments each version has, as docs/concepts.md says that they come and go."""
+"""How many instruments each version has, as spec/arithmetic.md says that they come and go."""
 
 import numpy as np
 import pandas as pd

@@ -5,7 +5,7 @@ from bisect import bisect_right
 from faults.line import SECOND
 from reference.returns import NEVER
 
-# docs/protocol.md's limits: a steady line's longest gap, and how long its next quote is waited for.
+# spec/sealing.md's limits: a steady line's longest gap, and how long its next quote is waited for.
 LONGEST_GAP_S = 1.5
 HICCUP_S = 0.5
 STALL_S = 4

@@ -63,6 +63,8 @@ def subscribe(view, form, cluster):
             for mark in "rests_on", "warming_up":
                 if not group[mark]:
                     del group[mark]
+            if group["move_sd"] is None:
+                del group["move_sd"]
         excuse = "not_kept" if fields.pop("not_kept", False) else "graph_missing"
         for optional in "disputed", "overdue_lines":
             if fields.get(optional) == []:

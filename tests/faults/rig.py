@@ -35,7 +35,7 @@ class Controls(ctypes.Structure):
 
 class Machine:
     def __init__(self, number, folder, shim, zone):
-        self.zone = zone
+        self.zone, self.binary = zone, BINARY
         self.host, self.disk = f"{SUBNET}.{number}", folder / f"disk-{number}"
         self.space, self._log = f"comove-{number}", folder / f"machine-{number}.log"
         port = f"port{number}"
@@ -54,7 +54,7 @@ class Machine:
         self._shim = [f"LD_PRELOAD={shim}", f"FAULT_CONTROLS={controls}"]
 
     def launch(self, *arguments):
-        command = ["nsenter", f"--net=/run/netns/{self.space}", "env", *self._shim, BINARY]
+        command = ["nsenter", f"--net=/run/netns/{self.space}", "env", *self._shim, self.binary]
         with self._log.open("a") as log:
             return subprocess.Popen(list(map(str, [*command, *arguments])), stdout=log, stderr=log)
 

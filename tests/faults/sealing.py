@@ -1,4 +1,4 @@
-"""Whether windows were cut as docs/protocol.md says, and results named the lines they lacked."""
+"""Whether windows were cut as spec/sealing.md says, and results named the lines they lacked."""
 
 import math
 from collections import defaultdict

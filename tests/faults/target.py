@@ -13,6 +13,8 @@ from support import BINARY
 
 
 class Target:
+    binary = BINARY  # The program of every client that is started from now on.
+
     def __init__(self, file):
         self.file = Path(file)
         self._document = tomllib.loads(self.file.read_text())
@@ -52,7 +54,7 @@ class Target:
         return (self.file.parent / self._credentials[key]).read_text().strip()
 
     def command(self, *arguments):
-        return [str(word) for word in (BINARY, *arguments, "--cluster", self.file)]
+        return [str(word) for word in (self.binary, *arguments, "--cluster", self.file)]
 
     def attempt(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         """Runs a command that a fault may defeat."""

@@ -2,7 +2,11 @@
 
 import contextlib
 import os
+<<<<<<< HEAD
 import shutil
+=======
+import re
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 import subprocess
 import sys
 import time
@@ -40,7 +44,7 @@ def found_after_the_loss(cluster):
     cluster.wait_for_gateways()
 
 
-def damage_the_precious_entry(cluster):
+def damage_the_precious_entry(cluster, entries=1):
     folder, fed_at = cluster.folder / "gateway-1", time.time()
     # The checkpoint must cover the file, and one is saved only after a new entry.
     cluster.spawn("gen", "--instruments", 5, "--history", 0, "--seconds", 8)
@@ -48,7 +52,8 @@ def damage_the_precious_entry(cluster):
     wait_for(lambda: checkpoint.exists() and checkpoint.stat().st_mtime > fed_at + 3)
     cluster.stop_nodes("gateway-1")
     [segment] = segments(folder)
-    flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
+    for found in list(re.finditer(b"PRECIOUS", segment.read_bytes()))[:entries]:
+        flip_bit(segment, found.start())
     cluster.start_nodes("gateway-1")
     found_after_the_loss(cluster)
 
@@ -71,6 +76,7 @@ def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path)
         assert cluster.run("export", "quotes", check=False).stdout.count(",PRECIOUS,") == 20
 
 
+<<<<<<< HEAD
 def test_a_producer_whose_cursor_is_void_is_refused_until_a_person_decides(tmp_path):
     environment = os.environ | {"PYTHONPATH": install_python_client(tmp_path / "client")}
 
@@ -235,6 +241,38 @@ def test_nor_does_it_by_a_restore(tmp_path):
         assert "restored from gateway-2" in cluster.found()
         cluster.wait_for_gateways()
         assert [row[1] for row in cluster.stored()] == ["PRECIOUS"]
+=======
+def test_books_whose_positions_are_lost_hide_no_other_and_can_be_dropped_or_put_anew(tmp_path):
+    file = tmp_path / "book.csv"
+    file.write_text("Symbol,Value\nPRECIOUS,5\n")
+    with NodeCluster(tmp_path / "cluster", "window = 2\nmin_moves = 1", gateway=1) as cluster:
+        for name in "abc":
+            cluster.run("books", "put", name, file)
+        cluster.stop_nodes("publisher-1")
+        damage_the_precious_entry(cluster, entries=3)
+        cluster.start_nodes("publisher-1")
+        cluster.run("status", "--wait", 60, "--expect", "up")
+
+        assert "Dropped" in cluster.run("books", "drop", "a").stdout
+        cluster.run("books", "put", "b", file)
+        listed = cluster.run("books", "list", "--json")
+        assert [book["id"] for book in json_lines(listed.stdout)] == ["b"]
+        assert "leaves out book c," in listed.stderr
+        cluster.spawn("gen", "--instruments", 50, "--history", 0, "--line", "more")
+
+        def rank():
+            done = cluster.run("books", "exposure", "--positions", "now", "--json", check=False)
+            return done.returncode == 0 and done
+
+        ranked = wait_for(rank)
+        assert json_lines(ranked.stdout)[0]["count"] == 1 and "leaves out book c," in ranked.stderr
+        drop = "import sys, comove; it = comove.Books(sys.argv[1]); it.find(); it.drop('c')"
+        done = subprocess.run([sys.executable, "-c", drop, cluster.file], check=True, timeout=120,
+                              env=os.environ | {"PYTHONPATH": str(install_python_client(tmp_path))},
+                              capture_output=True, text=True)
+        assert "leaves out c," in done.stderr
+        assert [book["name"] for book in cluster.json("/v1/books")["books"]] == ["b"]
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 
 def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):

@@ -14,7 +14,8 @@ from support.cluster import comove, frozen, wait_for
 from support.planned import PlannedCluster
 from support.small_market import BANKS, ENERGY, start_feed
 from support.users import (
-    ask, audited, await_end, client_file, connect, create_token, open_stream, publishers,
+    ask, audited, await_end, client_file, connect, create_token, open_stream,
+    publishers, user,
 )
 
 # The numbers are those of proto/comove.
@@ -32,23 +33,6 @@ def cluster(tmp_path_factory):
         yield running
 
 
-def user(cluster, name, rights="read,create"):
-    """A function that asks as that user, at each publisher in turn."""
-    token = create_token(cluster, name[:3], "--user", name, "--rights", rights)
-    addresses = publishers(cluster)
-    for address in addresses:
-        wait_for(lambda: ask(cluster, "GET", "/v1/views", token, address).status == 200)
-
-    def ask_as(method, path, body=None):
-        addresses.append(addresses.pop(0))
-        request = (cluster, method, path, token, addresses[0], body)
-        response = wait_for(lambda: (got := ask(*request)).status != 503 and got)
-        return response.status, json.loads(response.body or "null")
-
-    ask_as.token = token
-    return ask_as
-
-
 def newest(ask_as, view):
     return wait_for(lambda: (got := ask_as("GET", f"/v1/latest?view={view}"))[0] == 200 and got[1])
 
@@ -60,7 +44,7 @@ def test_a_private_view_is_like_none_and_its_name_is_free(cluster):
 
     def assert_hidden():
         paths = ["/v1/latest", "/v1/range", f"/v1/results/{version}", "/v1/events", "/v1/symbols"]
-        requests = [("GET", f"{path}?view={{}}", None) for path in paths]
+        requests = [("GET", f"{path}?view={{}}", None) for path in [*paths, "/v1/preview"]]
         requests += [("GET", "/v1/views/{}", None), ("DELETE", "/v1/views/{}", None)]
         requests += [("PUT", "/v1/views/{}", {"symbols": BANKS})]
         for method, path, body in requests:
@@ -105,7 +89,8 @@ def test_a_share_does_not_open_the_lists_that_the_view_had_before(cluster, name)
     old, group = secret["version"], secret["groups"][0]["id"]
     if name == "dropped":
         owner("DELETE", path)
-    first = owner("PUT", path, {"symbols": BANKS, "shares": [share]})[1]["first_version"]
+    made = owner("PUT", path, {"symbols": BANKS, "shares": [share]})[1]
+    first = made["first_version"]
 
     assert newest(other, view)["groups"][0]["members"] == BANKS
     resumed = first_messages(cluster, other.token, f"view={view}&after={old - 1}")
@@ -119,7 +104,9 @@ def test_a_share_does_not_open_the_lists_that_the_view_had_before(cluster, name)
                     f"results/{old}/groups/{group}?", f"related?version={old}&symbol=CVX&",
                     f"symbols?version={old}&"):
         whole, part = (who("GET", f"/v1/{request}view={view}")[1] for who in (owner, other))
-        assert "XOM" in str(whole.get("active", whole)), request
+        # A new view also takes the version just before it, if the old one had not.
+        is_new = whole.get("definition") == made["definition"] and whole["version"] > old
+        assert is_new or "XOM" in str(whole.get("active", whole)), request
         assert "XOM" not in str(part.get("active", part)), request
     assert other("GET", f"/v1/sizes?view={view}")[1]["from"] == first
     assert other("GET", f"/v1/events?view={view}&from={old}&to={old}")[1]["events"] == []

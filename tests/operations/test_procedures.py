@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, followed step by step."""
+"""The operator's procedures in docs/, followed step by step."""
 
 import shutil
 import subprocess

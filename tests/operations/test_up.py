@@ -1,5 +1,6 @@
 """`comove up` and `comove status` on one machine."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -44,6 +45,33 @@ def test_each_node_is_a_process_with_its_own_folder(cluster):
         assert node["data"] == str(cluster.folder / node["name"])
         yields = os.sched_getscheduler(node["pid"]) == os.SCHED_BATCH
         assert yields == (node["role"] == "searcher")
+
+
+GIVING_WAY = {("correlator", 0, 8), ("judge", 0, 8), ("relay", 12, 12), ("searcher", 12, 12)}
+
+
+@pytest.mark.parametrize("instruments, expected", [(200, set()), (12_000, GIVING_WAY)])
+def test_only_the_work_on_a_large_graph_gives_way(tmp_path, instruments, expected):
+    def lowered():
+        """The niceness of each role's loop, and of its lowest thread, where that is not ours."""
+        found = set()
+        for node in nodes:
+            nice = {}
+            for task in map(int, os.listdir(f"/proc/{node['pid']}/task")):
+                with contextlib.suppress(ProcessLookupError):
+                    nice[task] = os.getpriority(os.PRIO_PROCESS, task) - os.nice(0)
+            if any(nice.values()):
+                found.add((node["role"], nice[node["pid"]], max(nice.values())))
+        return found
+
+    if os.nice(0) > 7:
+        pytest.skip("the tests themselves run at too low a priority")
+    with LocalCluster(tmp_path, "--searchers", 1, "--window", 30) as cluster:
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        nodes = cluster.nodes()
+        cluster.spawn("gen", "--instruments", instruments, "--rate", 0, "--history", 30)
+        cluster.run("watch", "--count", 1)
+        wait_for(lambda: lowered() == expected)
 
 
 def test_a_killed_node_comes_back_each_time(cluster):

@@ -43,7 +43,6 @@ def await_status(cluster, status, secret=None, **headers):
 
 def sign_in(cluster, token):
     """The cookie and its ticket."""
-    await_status(cluster, 200, token)
     cookie = ask(cluster, "POST", "/v1/session", token).headers["Set-Cookie"].split(";")[0]
     return cookie, json.loads(ask(cluster, "GET", "/v1/cluster", Cookie=cookie).body)["ticket"]
 
@@ -223,7 +222,7 @@ def test_only_an_operator_changes_the_settings_or_reads_the_trail(cluster, tmp_p
     stricter = reader.read_text().replace("threshold = 0.5", "threshold = 0.61")
     reader.write_text(stricter)
     needs = {"audit": "right operate", "settings --apply": "right operate", "tokens": "node token",
-             "export quotes": "right export", "replay": "right export", "status": "token files"}
+             "export quotes": "right export", "replay": "right export"}
     with ThreadPoolExecutor(len(needs)) as pool:
         runs = pool.map(lambda it: comove(*it.split(), "--cluster", reader, check=False), needs)
     for refused, need in zip(runs, needs.values()):
@@ -237,7 +236,18 @@ def test_only_an_operator_changes_the_settings_or_reads_the_trail(cluster, tmp_p
     assert line in json_lines(comove("audit", "--cluster", operator).stdout)
 
 
+<<<<<<< HEAD
 def test_a_revocation_outlasts_failovers_and_a_restore(tmp_path):
+=======
+def test_a_named_token_gets_every_nodes_status_until_it_is_revoked(cluster, tmp_path):
+    file = client_file(cluster, tmp_path, create_token(cluster, "probe", "--rights", "operate"))
+    comove("status", "--cluster", file, "--wait", 60, "--expect", "up")
+    cluster.run("tokens", "revoke", "probe")
+    wait_for(lambda: "revoked" in comove("status", "--cluster", file, check=False).stderr)
+
+
+def test_a_revocation_outlasts_failovers_and_a_restore_names_what_it_may_undo(tmp_path):
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     with PlannedCluster(tmp_path / "cluster") as cluster:
         early, late = create_token(cluster, "early"), create_token(cluster, "late")
         cluster.run("tokens", "revoke", "early")

@@ -1,4 +1,4 @@
-"""A second implementation of docs/concepts.md that shares no code with the system.
+"""A second implementation of spec/arithmetic.md that shares no code with the system.
 
 It recomputes every window from scratch, so it is slow and plain.
 """

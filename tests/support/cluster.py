@@ -11,12 +11,13 @@ import urllib.request
 from pathlib import Path
 
 BINARY = Path(os.environ.get("COMOVE_BINARY", Path(__file__).parents[2] / "build" / "comove"))
+NEXT_BINARY = BINARY.with_name("comove_next")  # See tests/next_release.
 PORTS_PER_CLUSTER = 100
 
 
-def comove(*arguments, check=True, timeout=300):
+def comove(*arguments, check=True, timeout=300, binary=BINARY):
     done = subprocess.run(
-        [BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=timeout
+        [binary, *map(str, arguments)], capture_output=True, text=True, timeout=timeout
     )
     assert not check or done.returncode == 0, f"comove {arguments}: {done.stderr}"
     return done
@@ -79,6 +80,7 @@ class LocalCluster:
         self.port, self._reservation = reserve_ports(port)
         self._flags = flags
         self._processes = []
+        self.binary = BINARY
         self.founds = False
         """Whether the next start is to found the log. `up` does that only for a new file."""
 
@@ -114,7 +116,8 @@ class LocalCluster:
                 ending.callback(end, process)
 
     def _launch(self, *arguments, **options):
-        return self.adopt(subprocess.Popen([BINARY, *map(str, arguments)], text=True, **options))
+        command = [self.binary, *map(str, arguments)]
+        return self.adopt(subprocess.Popen(command, text=True, **options))
 
     def adopt(self, process):
         """Ends it with the cluster."""
@@ -122,7 +125,7 @@ class LocalCluster:
         return process
 
     def run(self, *arguments, **options):
-        return comove(*arguments, "--cluster", self.file, **options)
+        return comove(*arguments, "--cluster", self.file, binary=self.binary, **options)
 
     def spawn(self, *arguments, stdout=subprocess.PIPE):
         """A client that runs until it ends or the cluster stops."""

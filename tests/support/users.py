@@ -83,3 +83,18 @@ def audited(cluster, **wanted):
         return [it for it in lines if all(text in (it.get(k) or "") for k, text in wanted.items())]
 
     return wait_for(found)[0]
+
+
+def user(cluster, name, rights="read,create"):
+    """A function that asks as that user, at each publisher in turn."""
+    token = create_token(cluster, name[:3], "--user", name, "--rights", rights)
+    addresses = publishers(cluster)
+
+    def ask_as(method, path, body=None):
+        addresses.append(addresses.pop(0))
+        request = (cluster, method, path, token, addresses[0], body)
+        response = wait_for(lambda: (got := ask(*request)).status != 503 and got)
+        return response.status, json.loads(response.body or "null")
+
+    ask_as.token = token
+    return ask_as

@@ -3,10 +3,14 @@
 import { reasonOf } from "./data/api.js";
 import { Inquiries } from "./data/inquiries.js";
 import { Navigation } from "./data/navigation.js";
+import { RiskWatch } from "./data/risk-watch.js";
 import { Study } from "./data/study.js";
 import { FeedSymbols } from "./data/symbols.js";
 import { heirOf, recentRises } from "./model/crowds.js";
+<<<<<<< HEAD
 import { clock, moment } from "./model/format.js";
+=======
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 import { labelOf } from "./model/list-views.js";
 import { holds, whereIs } from "./model/members.js";
 import { LINKED_ID_LENGTH, formatPlace } from "./model/place.js";
@@ -19,10 +23,14 @@ import { showFooter } from "./ui/footer.js";
 import { GroupPanel } from "./ui/group-panel.js";
 import { GroupTable } from "./ui/group-table.js";
 import { bindKeys } from "./ui/keys.js";
+import { LastTogether } from "./ui/last-together.js";
 import { ListEditor } from "./ui/list-editor.js";
 import { Memory, recall } from "./ui/memory.js";
 import { PositionsPanel } from "./ui/positions-panel.js";
+import { showPreview } from "./ui/preview.js";
+import { showRanking } from "./ui/ranking-panel.js";
 import { RelatedPanel } from "./ui/related-panel.js";
+import { bindRiskDesk } from "./ui/risk-desk.js";
 import { SearchBox } from "./ui/search-box.js";
 import { showStatus } from "./ui/status-bar.js";
 import { toggleTheme } from "./ui/theme.js";
@@ -60,6 +68,7 @@ export class Screen {
   #closing = new AbortController();
   #positions;
   #alerts;
+  #inbox;
   #memory;
   #watched = new WatchList({
     find: (symbol) => this.#find(symbol),
@@ -69,6 +78,7 @@ export class Screen {
     () => this.draw(),
     (asked) => this.#learn({ asked }),
   );
+  #lastTogether = new LastTogether(({ to, group }) => this.#goToGroup({ at: to, group }));
   #related = new RelatedPanel((asked) => this.#learn({ asked }));
   #search = new SearchBox((symbol) => this.#find(symbol));
   #table = new GroupTable((id) => this.#choose(id));
@@ -136,7 +146,7 @@ export class Screen {
     // Back leads to a place that the user chose, which no crowd may take over.
     addEventListener("popstate", () => (this.#crowd = null), { capture: true });
     this.#bindButtons();
-    this.#bindLists();
+    this.#inbox = this.#bindBooks(this.#bindLists());
     this.#bindKeys();
     this.draw();
   }
@@ -148,7 +158,14 @@ export class Screen {
    * @param {Directory} directory
    */
   moveTo(api, cluster, directory) {
+<<<<<<< HEAD
     this.#disconnect();
+=======
+    this.#navigation.close();
+    this.#source.inquiries.close();
+    this.#source.study.close();
+    this.#source.watch.close();
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     history.replaceState(null, "", location.pathname);
     this.#source = this.#connect(api, cluster);
     this.#opensLargest = true;
@@ -182,7 +199,7 @@ export class Screen {
     if (this.#closing.signal.aborted) return;
     if (this.#navigation.live.isWithdrawn) return this.#leaveWithdrawnView();
     if (this.#source.rewinds !== this.#navigation.rewinds) this.#forgetAnswers();
-    const { cluster, study, symbols, inquiries } = this.#source;
+    const { cluster, study, symbols, inquiries, watch } = this.#source;
     const { place, events, live } = this.#navigation;
     const scene = this.#scene;
     const { result } = scene;
@@ -215,9 +232,13 @@ export class Screen {
     const newIds = recentRises(events.events, result)
       .filter(({ kind }) => view?.emerging || kind === "formed")
       .map(({ id }) => id);
+    showPreview(inquiries.preview, scene, view, live.range?.last);
     this.#table.show(scene, place.group, newIds, context);
     this.#related.show(inquiries.related, scene, place.group, context);
     this.#group.show(study, scene, place.group, context);
+    this.#lastTogether.show(inquiries.lastSpell, study.findings);
+    showRanking(inquiries.ranking, scene, watch.hasBooks ? place.group : undefined, cluster);
+    this.#inbox.show();
     this.#events.show(events, scene, cluster.step, view);
     this.#search.show(scene, context);
     inquiries.follow(live.scene, scene);
@@ -254,7 +275,8 @@ export class Screen {
     const navigation = new Navigation(api, cluster, draw);
     const [study, symbols] = [new Study(api, draw), new FeedSymbols(api, draw)];
     const inquiries = new Inquiries(api, cluster, draw);
-    return { api, cluster, navigation, study, symbols, inquiries, rewinds: 0 };
+    const watch = new RiskWatch(api.risk, draw);
+    return { api, cluster, navigation, study, symbols, inquiries, watch, rewinds: 0 };
   }
 
   /** What was read before the log lost versions may be of those. */
@@ -293,8 +315,13 @@ export class Screen {
       saved: (id) => this.#showView(id),
       dropped: (id) => {
         const { cluster } = this.#source;
+<<<<<<< HEAD
         // The stream may have told of the drop already, so the view need not be among those known.
         if ([id, labelOf(id, cluster)].includes(this.#navigation.place.view)) {
+=======
+        // The stream may already have taken it out of the cluster's views.
+        if (labelOf(id, cluster) === labelOf(this.#navigation.place.view, cluster)) {
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
           this.#showView(cluster.views[0].name);
         }
         cluster.views = cluster.views.filter((view) => view.id !== id);
@@ -309,6 +336,20 @@ export class Screen {
       (id) => editor.open(id),
     );
     byId("edit-list").onclick = () => editor.open(this.#navigation.place.view);
+    return editor;
+  }
+
+  /** @param {ListEditor} editor */
+  #bindBooks(editor) {
+    byId("rank-by").onchange = () => this.draw();
+    return bindRiskDesk({
+      source: () => {
+        const [{ books, holdings }, { desktop }] = [this.#positions, this.#alerts.preferences];
+        return { ...this.#source, context: this.#context, books, holdings, desktop };
+      },
+      newList: (name, symbols) => editor.propose(name, symbols),
+      visit: (place) => this.#goToGroup(place),
+    });
   }
 
   #bindKeys() {
@@ -322,10 +363,12 @@ export class Screen {
       "/": () => this.#search.focus(),
       "?": press("show-help"),
       a: press("show-preferences"),
+      b: press("show-books"),
       c: press("copy-link"),
       d: press("download"),
       f: press("show-lists"),
       g: () => this.#time.focus(),
+      i: press("show-inbox"),
       l: press("go-live"),
       p: press("load-positions"),
       t: press("theme"),

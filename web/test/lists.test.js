@@ -4,6 +4,8 @@ import { test } from "node:test";
 
 import { Api } from "../public/data/api.js";
 import { BLANK, definitionOf, readList, withChanges } from "../public/model/list-views.js";
+import { sharesIn } from "../public/model/list-views.js";
+import { nameFor } from "../public/model/rules.js";
 import { anyCase } from "../public/model/spelling.js";
 import { formatList, parseList } from "../public/model/symbol-list.js";
 
@@ -50,4 +52,14 @@ test("a name that is taken is not mistaken for another cluster", async (context)
   const shutOut = context.mock.fn();
   await assert.rejects(new Api(shutOut).putView("raw", BLANK), /it is taken/);
   assert.equal(shutOut.mock.callCount(), 0);
+});
+
+test("shares are split only where another begins", () => {
+  const typed = " user:bob, manage:team:CN=Oil, OU=Desks;everyone\n\ntoken:a,\n";
+  const shares = ["user:bob", "manage:team:CN=Oil, OU=Desks", "everyone", "token:a"];
+  assert.deepEqual(sharesIn(typed), shares);
+});
+
+test("a book's name keeps the letters that have accents", () => {
+  assert.deepEqual(["Crédit (EU)", "Öl & Gas"].map(nameFor), ["Credit-EU", "Ol-Gas"]);
 });

@@ -14,6 +14,7 @@ class Group:
     quiet: list[str]
     rests_on: int | None = None
     warming_up: bool = False
+    move_sd: float | None = None
 
 
 @dataclass(frozen=True)
@@ -63,6 +64,8 @@ class Groups:
     disputed: list[int] = field(default_factory=list)
     unmoved_steps: int = 0
     overdue_lines: list[str] = field(default_factory=list)
+    history: bool = False
+    """`follow` got it from history, and not from the stream."""
     view_id: str = ""
     """This and the rest are a list view's."""
     definition: int | None = None

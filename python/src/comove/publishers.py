@@ -18,6 +18,8 @@ Document = dict[str, Any]
 PATIENCE_S = 30
 ASKING_PERIOD_S = 1
 """While a view stands still, the main log is asked this often whether it was added too late."""
+MAX_OVERWRITES = 200
+"""How often a change starts again because another came between its reading and its writing."""
 PAGE_STEPS = 3600
 """The longest range of sizes that a publisher gives in one answer."""
 
@@ -50,10 +52,33 @@ class Publishers:
         text = None if body is None else json.dumps(body, default=lambda number: number.item())
         return self._ask(method, path, {}, text, headers)
 
+    def overwrite(
+        self, method: str, path: str, body: Document | None, revision: int = 0
+    ) -> Document:
+        """Changes what is at `path`, on the condition that it is as it was last seen. So a copy
+        that a paused publisher takes later cannot undo a newer change. A right guess at the
+        `revision` saves a request."""
+        races, brief = 0, {"brief": "true"} if path.startswith("books/") else {}
+        while True:
+            try:
+                revision = revision or self.get(path, brief)["revision"]
+            except Refused as refusal:
+                if refusal.status != 404 or method == "PATCH":
+                    raise
+                if method == "DELETE":
+                    return {}
+            condition = {"If-Match": f'"{revision}"'} if revision else {"If-None-Match": "*"}
+            try:
+                return self.change(method, path, body, condition)
+            except Refused as refusal:
+                if refusal.cause != "changed" or (races := races + 1) > MAX_OVERWRITES:
+                    raise
+                revision = 0
+
     def _ask(
         self, method: str, path: str, query: Document, body: str | None, headers: dict[str, str]
     ) -> Document:
-        target = f"/v1/{path}?{urlencode(self._pin | query)}"
+        target = f"/v1/{path}?{urlencode(self._pin | query, doseq=True)}"
         deadline = time.monotonic() + PATIENCE_S
         while True:
             place = f"{self._connection.host}:{self._connection.port}"

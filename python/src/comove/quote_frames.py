@@ -10,7 +10,6 @@ import csv
 import json
 import os
 import re
-import subprocess
 import tempfile
 import time
 import warnings
@@ -22,14 +21,13 @@ from comove.error import Error
 from comove.feed import Feed
 from comove.frame_text import write_frames
 from comove.outbox import Totals
+from comove.program import Program, as_keywords, run_program
 from comove.result_frames import groups_frame
 from comove.symbol_list import Symbols, symbols_of
 from comove.values import Cursor
 
 if TYPE_CHECKING:
     from pandas import DataFrame
-
-Program = str | os.PathLike[str]
 
 _ROUTINE = re.compile(
     r"read \d|results have|the newest result|\[.*\] \[info\]|  (time from|a wide table|prices from|"
@@ -139,16 +137,10 @@ def _run(
     with tempfile.TemporaryDirectory(prefix="comove-") as folder:
         file = Path(folder) / ".csv"  # With no name, which would be taken for a symbol.
         flags = {"separator": ",", "time_column": write_frames(pieces, file)} | flags
-        try:
-            # Its log is read here, so a level that was meant for a terminal must not thin it.
-            done = subprocess.run([binary, command, file, *_arguments(flags)], capture_output=True,
-                                  env=os.environ | {"SPDLOG_LEVEL": "info"})
-        except FileNotFoundError:
-            raise Error(f"DataFrames are read by the comove program, and {os.fspath(binary)!r} was "
-                        "not found: install it, or give its path as `binary`") from None
+        done = run_program(binary, [command, file], flags)
     report = done.stderr.decode(errors="replace").replace(str(file), "frame").splitlines()
     if done.returncode != 0:
-        text = _as_keywords(report)
+        text = as_keywords(report)
         # `feed` prints its totals once it has read the frame and reached the cluster.
         has_begun = command == "feed" and (done.stdout or "no gateway takes quotes (" in text)
         is_refused = done.returncode > 0 and (not has_begun or "Nothing was sent" in text)
@@ -158,8 +150,9 @@ def _run(
     if any("stopped before the last result" in line for line in report):
         raise Error("a signal stopped `comove feed` part-way; the same call waits for the results")
     if remarks := [line.strip() for line in report if not _ROUTINE.match(line)]:
-        warnings.warn(_as_keywords(remarks), stacklevel=3)
+        warnings.warn(as_keywords(remarks), stacklevel=3)
     return done.stdout
+<<<<<<< HEAD
 
 
 def _arguments(flags: dict[str, object]) -> list[str]:
@@ -177,3 +170,5 @@ def _as_keywords(lines: list[str]) -> str:
     if flag := re.search(r"--([a-z][a-z-]+)", text):
         text += f"\nIn Python, {flag[0]} is the keyword {flag[1].replace('-', '_')}=."
     return text
+=======
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from comove.cluster import Cluster, as_cluster
 from comove.publishers import Document, Publishers
+from comove.symbol_list import Symbols, symbols_of
 
 if TYPE_CHECKING:
     from pandas import DataFrame
@@ -25,7 +26,7 @@ LIST_COLUMNS = ["definition", "proven"]
 """Only a list view has these."""
 EVENT_COLUMNS = ["version", "kind", "id", "listed_at", "size_before", "size", "sample"]
 PAGE_STEPS = {"results": 120, "events": 3600}
-"""The longest range that a publisher gives in one answer."""
+"""How much is asked for at once."""
 LOSSES = ("never computed", "deleted", "view not in force", "no graph")
 """The causes of gaps in which something may have happened."""
 
@@ -54,10 +55,47 @@ def fetch_events(
     *,
     zone: str = "UTC",
     view: str | None = None,
+    symbol: str | None = None,
 ) -> "DataFrame":
-    """As fetch_groups(), with a row for each event."""
-    fetch = _Fetch("events", as_cluster(cluster), _versions(start, end, zone), view)
+    """As fetch_groups(), with a row for each event, or for each whose group lists `symbol`."""
+    only = {"symbol": symbol} if symbol else {}
+    fetch = _Fetch("events", as_cluster(cluster), _versions(start, end, zone), view, only)
     return fetch.finish(_frame(fetch, EVENT_COLUMNS, zone))
+
+
+def fetch_spells(
+    cluster: Cluster | str | os.PathLike[str],
+    symbols: Symbols,
+    start: Moment | None = None,
+    end: Moment | None = None,
+    *,
+    at_least: int | None = None,
+    zone: str = "UTC",
+    view: str | None = None,
+) -> "DataFrame":
+    """A row for each spell in which the symbols, or `at_least` of them, shared a group.
+
+    The newest is first. The times are as for fetch_groups(). With none, it searches all history.
+    """
+    query: Document = {"symbol": symbols_of(symbols), "limit": 10_000}
+    if at_least is not None:
+        query["at_least"] = at_least
+    if start is not None or end is not None:
+        seconds = _versions(0 if start is None else start, end, zone)
+        query |= {"from": seconds.start, "to": seconds.stop - 1}
+    rows: list[Document] = []
+    with contextlib.closing(Publishers(as_cluster(cluster))) as publishers:
+        settings = publishers.get("cluster", {})
+        query["view"] = view or settings["views"][0]["name"]
+        while query.get("to", 0) is not None:
+            page = publishers.get("groups", query)
+            query["to"] = page["earlier"]
+            for spell in page["spells"]:
+                after = spell["group"], spell["to"] + settings["step"]
+                if not rows or (rows[-1]["id"], rows[-1]["version"]) != after:
+                    rows.append({"last_version": spell["to"], "id": spell["group"]})
+                rows[-1]["version"] = spell["from"]
+    return _frame(rows, ["version", "last_version", "id"], zone)
 
 
 def groups_frame(results: Iterable[Document], zone: str = "UTC") -> "DataFrame":
@@ -110,6 +148,7 @@ class _Fetch:
     cluster: Cluster
     seconds: range
     view: str | None
+    only: Document = field(default_factory=dict)
     gaps: list[Document] = field(default_factory=list)
     remarks: list[str] = field(default_factory=list)
 
@@ -123,7 +162,8 @@ class _Fetch:
             last: Document = {}
             for first in range(0, len(versions), PAGE_STEPS[self.kind]):
                 page = versions[first:first + PAGE_STEPS[self.kind]]
-                answer = publishers.get(self.kind, view | {"from": page[0], "to": page[-1]})
+                query = view | self.only | {"from": page[0], "to": page[-1]}
+                answer = publishers.get(self.kind, query)
                 yield from answer[self.kind]
                 last = [last, *answer[self.kind]][-1]
                 self._add_gaps(answer["gaps"], step)

@@ -1,16 +1,14 @@
 """List views: the groups among a user's own symbols."""
 
-import contextlib
-import os
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 from urllib.parse import quote
 
-from comove.cluster import Cluster, as_cluster
+from comove.client import Client
 from comove.error import Refused
 from comove.messages import known_fields
-from comove.publishers import Document, Publishers
+from comove.publishers import Document
 from comove.symbol_list import Symbols, symbols_of
 
 MAX_RACES = 20
@@ -41,15 +39,12 @@ class ListView:
     """Empty in what `Views.find` gives."""
 
 
-class Views:
+class Views(Client):
     """A cluster's list views. Wherever a call takes a name, it also takes an id.
 
     A call tries the publishers in turn. It raises Refused if they turn it down, and Error if none
     answers. A change may then have been made or not, and is safe to repeat.
     """
-
-    def __init__(self, cluster: Cluster | str | os.PathLike[str]) -> None:
-        self._cluster = as_cluster(cluster)
 
     def find(self, search: str = "", *, mine: bool = False) -> list[ListView]:
         """Those that you may read, whose id holds `search` or whose list has that symbol."""
@@ -67,6 +62,12 @@ class Views:
         with self._publishers() as publishers:
             listed = publishers.get(_path(name), {})["symbols"]
             return sorted(set(listed) - set(publishers.get("symbols", {})["symbols"]))
+
+    def preview(self, name: str) -> list[list[str]]:
+        """The members of a changed view's groups, without waiting for the next close."""
+        with self._publishers() as publishers:
+            groups = publishers.get("preview", {"view": name})["groups"]
+        return [group["members"] for group in groups]
 
     def create(
         self, name: str, symbols: Symbols, *, threshold: float | None = None,
@@ -138,9 +139,6 @@ class Views:
                 revision = 0
             # A copy that a paused publisher takes later must not drop a new view of this name.
             _send(publishers, "DELETE", name, None, {"If-Match": f'"{revision}"'})
-
-    def _publishers(self) -> "contextlib.closing[Publishers]":
-        return contextlib.closing(Publishers(self._cluster))
 
 
 def _path(name: str) -> str:

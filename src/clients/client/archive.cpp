@@ -30,6 +30,12 @@ wire::Query make_first_query(wire::Query::Kind kind, Version from, std::string_v
   return query;
 }
 
+void parse_record(const std::string& bytes, wire::Record& record) {
+  if (!record.ParseFromString(bytes)) throw Error("a gateway sent a malformed record");
+  const wire::Formats own = wire::own_formats();
+  if (record.format() > own.newest) throw Error("{}", wire::why_unspoken(own, record.format()));
+}
+
 }  // namespace
 
 /// The caller's handle owns it, through a wrapper that marks it over when dropped.
@@ -196,10 +202,13 @@ std::string Archive::RecordsStart::describe_dropped() const {
 }
 
 Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, Done done,
-                        Each<RecordsStart> on_start, bool with_symbols, Done on_overtaken) {
+                        Each<RecordsStart> on_start, bool with_symbols, Done on_overtaken,
+                        std::int64_t from) {
   wire::Query query;
   query.set_kind(wire::Query::RECORDS);
   query.set_to(summary.last_position());
+  query.set_from(std::min(from, query.to()));
+  query.set_after_loss(from != 0);
   query.set_all_symbols(with_symbols);
   *query.mutable_seen() = summary.place();
   const auto unpack = [each = std::move(each), on_start = std::move(on_start), is_first = true,
@@ -223,23 +232,41 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
     }
     wire::Record record;
     request.give(page.records(), [&](const std::string& bytes) {
-      if (!record.ParseFromString(bytes)) throw Error("a gateway sent a malformed record");
+      parse_record(bytes, record);
       each(record);
     });
   };
   return start(std::move(query), unpack, std::move(done), std::move(on_overtaken));
 }
 
+Handle Archive::position(Version version, Each<const std::int64_t> each, Done done) {
+  const auto unpack = [each = std::move(each)](wire::Page& page, Request&) {
+    each(page.summary().first_position());
+  };
+  return start(make_query(wire::Query::POSITION, version, {}, {}), unpack, std::move(done));
+}
+
 Handle Archive::catalog_changes(Each<wire::Record> each, Done done) {
+  return start_changes(make_query(wire::Query::CATALOG_CHANGES, to_version(1), Version::max(), {}),
+                       std::move(each), std::move(done));
+}
+
+Handle Archive::catalog_change(std::uint64_t revision, std::string_view prefix,
+                               Each<wire::Record> each, Done done) {
+  const Version key = to_version(static_cast<std::int64_t>(revision));
+  return start_changes(make_query(wire::Query::CATALOG_CHANGES, key, key, prefix), std::move(each),
+                       std::move(done));
+}
+
+Handle Archive::start_changes(wire::Query query, Each<wire::Record> each, Done done) {
   const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
     wire::Record record;
     request.give(page.records(), [&](const std::string& bytes) {
-      if (!record.ParseFromString(bytes)) throw Error("a gateway sent a malformed record");
+      parse_record(bytes, record);
       each(record);
     });
   };
-  return start(make_query(wire::Query::CATALOG_CHANGES, to_version(1), Version::max(), {}), unpack,
-               std::move(done));
+  return start(std::move(query), unpack, std::move(done));
 }
 
 Handle Archive::start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack,

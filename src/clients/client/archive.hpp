@@ -110,10 +110,18 @@ class Archive {
   /// still to be read, `on_overtaken`, if given, is called with the reason in place of `done`.
   [[nodiscard]] Handle records(const wire::Summary& summary, Each<wire::Record> each, Done done,
                                Each<RecordsStart> on_start = nullptr, bool with_symbols = false,
-                               Done on_overtaken = nullptr);
+                               Done on_overtaken = nullptr, std::int64_t from = 0);
+
+  /// A `from` for records(), shortly before the first quote that counts for `version` or a later
+  /// one.
+  [[nodiscard]] Handle position(Version version, Each<const std::int64_t> each, Done done);
 
   /// The changes to the catalog that history still has, cut down to their part of the audit trail.
   [[nodiscard]] Handle catalog_changes(Each<wire::Record> each, Done done);
+
+  /// For a node: the change of that revision, cut down to the keys that start with `prefix`.
+  [[nodiscard]] Handle catalog_change(std::uint64_t revision, std::string_view prefix,
+                                      Each<wire::Record> each, Done done);
 
  private:
   struct Request;
@@ -122,6 +130,7 @@ class Archive {
   Handle start(wire::Query query, std::function<void(wire::Page&, Request&)> unpack, Done done,
                Done on_overtaken = nullptr);
   Handle start_steps(wire::Query query, Each<wire::Step> each, Done done);
+  Handle start_changes(wire::Query query, Each<wire::Record> each, Done done);
   Handle start_results(wire::Query query, Each<wire::Result> each, Done done);
   void ask_for_page(Request& request);
   void ask(Request& request);

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "market/quote_codec.hpp"
+#include "wire/long_columns.hpp"
 
 namespace comove {
 namespace {
@@ -91,12 +92,12 @@ void Outbox::end() {
 
 void Outbox::cut() {
   if (filling_.empty()) return;
-  wire::Message message;
-  wire::Batch& batch = *message.mutable_feed()->mutable_batch();
+  wire::Batch batch;
   batch.set_first(added_ - filling_.size() + 1);
   *batch.mutable_quotes() = to_columns(filling_);
   if (twin_) twin_->cut(batch);
   write_changes(std::exchange(marks_at_last_cut_, marks_), marks_, batch);
+<<<<<<< HEAD
   write_cursor(marks_, batch);
   if (filling_places_.empty()) {
     batch.clear_places();
@@ -104,6 +105,11 @@ void Outbox::cut() {
     *batch.mutable_places()->mutable_sent() = to_wire(std::exchange(filling_places_, {}), 1);
   }
   batches_.push_back({added_, table_, table_->size(), marks_, wire::encode(message)});
+=======
+  batch.set_cursor(marks_.cursor);
+  batches_.push_back(
+      {added_, table_, table_->size(), marks_, wire::encode_batch(std::move(batch))});
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   filling_.clear();
 }
 

@@ -37,6 +37,13 @@ class ResultChain {
   /// Takes results in any order and form, and repeats too. `step` is the time between versions.
   void add(wire::Result result, std::chrono::seconds step);
 
+  /// Counts a whole result as delivered, unless it has to wait for others.
+  bool pass(Version follows, Version version) {
+    if (!waiting_.empty() || (delivered_ != Version{} && delivered_ != follows)) return false;
+    delivered_ = newest_final_ = version;
+    return true;
+  }
+
   /// The version of the last result delivered, or 0.
   Version delivered() const { return delivered_; }
 

@@ -3,11 +3,24 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
 
 #include "screen/json.hpp"
 #include "wire/timeliness.hpp"
 
 namespace comove::crowd {
+namespace {
+
+/// Empty if it has none. To parse all of the head again would hold up the thread's other screens.
+boost::json::object stages_of(const screen::Message& message) {
+  constexpr std::string_view kStart = R"("stages_ms":{)";
+  const std::size_t found = message.head.find(kStart);
+  if (found == std::string_view::npos) return {};
+  const std::string_view rest = message.head.substr(found + kStart.size() - 1);
+  return boost::json::parse(rest.substr(0, rest.find('}') + 1)).as_object();
+}
+
+}  // namespace
 
 void Tally::add_shown(const screen::Message& message, UnixNanos arrival) {
   using Type = screen::Message::Type;
@@ -32,11 +45,9 @@ void Tally::add_shown(const screen::Message& message, UnixNanos arrival) {
 
 std::optional<double> Tally::decided_ms(const screen::Message& result) {
   const auto [known, is_new] = decided_ms_.try_emplace(result.to);
-  if (is_new && !result.head.empty()) {
-    const boost::json::object fields = screen::head_of(result);
-    if (const boost::json::value* times = fields.if_contains("stages_ms")) {
-      known->second = times->at("decided").to_number<double>();
-    }
+  if (is_new) {
+    const boost::json::object times = stages_of(result);
+    if (!times.empty()) known->second = times.at("decided").to_number<double>();
   }
   return known->second;
 }
@@ -61,11 +72,10 @@ void Tally::add_stages(const screen::Message& message, UnixNanos arrival) {
   }
   if (is_result) stages_.back().add(to_millis(arrival - message.to));
   // A graph repeats the stages of its result.
-  const boost::json::object fields = screen::head_of(message);
-  const boost::json::value* times = fields.if_contains("stages_ms");
-  if (message.graph_pending || times == nullptr) return;
+  if (message.graph_pending) return;
+  const boost::json::object times = stages_of(message);
   for (std::size_t stage = 0; stage + 1 < kStages.size(); ++stage) {
-    if (const boost::json::value* time = times->as_object().if_contains(kStages[stage])) {
+    if (const boost::json::value* time = times.if_contains(kStages[stage])) {
       stages_[stage].add(time->to_number<double>());
     }
   }

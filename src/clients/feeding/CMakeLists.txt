@@ -1,2 +1,2 @@
-comove_library(feeding PUBLIC comove::client comove::files Boost::json
+comove_library(feeding PUBLIC comove::client comove::files comove::kafka Boost::json
   PRIVATE comove::system absl::time)

@@ -32,6 +32,9 @@ struct Selection {
   /// If set, it is shown the whole market before each window of a market-neutral list.
   std::function<void(const Tape&, const wire::View&)> on_market;
 
+  /// If set, it is shown the whole market's tape just before each window is given.
+  std::function<void(const Tape&)> on_tape;
+
   /// Any that is set replaces the recorded setting.
   std::optional<std::uint32_t> threshold_e4;
   std::optional<bool> market_neutral;

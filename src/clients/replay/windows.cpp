@@ -69,6 +69,7 @@ class Selector {
     if (!is_selected && selection_.lead_in == 0) return true;
     if (const WindowPtr window = open()) {
       found_ |= is_selected;
+      if (selection_.on_tape) selection_.on_tape(tape_);
       each_(window);
     }
     return version < selection_.to;
@@ -356,7 +357,9 @@ void read_windows(const Cluster& cluster, LogReturns returns, Selection selectio
   log.find_list_view(selection);
   Selector selector(selection, each);
   if (selection.changes_reach()) selector.reslot();
-  if (returns == LogReturns::kRecomputed) {
+  // The quotes give prices only from the log's start on. Other slots need those prices.
+  const bool starts_late = selection.from > Version{} && !selection.changes_reach();
+  if (returns == LogReturns::kRecomputed && !starts_late) {
     log.read_recomputed(selection, selector);
   } else {
     log.read_stored(selection, selector);

@@ -10,7 +10,7 @@
 #include "screen/listing.hpp"
 #include "screen/message.hpp"
 
-/// The lean stream, whose results give their groups as edits of the result before. See docs/api.md.
+/// The lean stream, whose results give their groups as edits of the result before. See spec/api.md.
 namespace comove::screen {
 
 /// Reads messages, and turns the groups of lean results into the text that a whole result would
@@ -35,8 +35,8 @@ class Expander {
   GroupsPtr expand(const GroupsPtr& base, std::string_view sent);
 
  private:
-  /// Enough for every view at two versions, each both whole and lean.
-  static constexpr std::size_t kRemembered = 32;
+  /// Enough for one view at two versions, each both whole and lean, from two publishers.
+  static constexpr std::size_t kRemembered = 8;
 
   /// A message up to its groups. Results that were written in one millisecond have the same.
   struct Head {

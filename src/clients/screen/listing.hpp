@@ -16,7 +16,7 @@ namespace comove::screen {
 
 /// Tells the edits that turn one list of names into another: to `run`, how many to keep or, if
 /// negative, to drop, and to `add` each new name. They are right for any two lists, and short if
-/// both are sorted. See the lean stream in docs/api.md.
+/// both are sorted. See the lean stream in spec/api.md.
 void for_each_edit(const auto& from, const auto& to, const auto& run, const auto& add) {
   std::int64_t open = 0;
   const auto end_run = [&] {
@@ -63,6 +63,7 @@ class Listing {
     std::vector<std::uint32_t>& marks = groups_.back().marks;
     const std::size_t members = marks.size();
     const std::size_t start = text_->size();
+    marks.reserve(members + std::size(names));
     for (const std::string_view name : names) marks.push_back(marks.back() + name.size() + 3);
     text_->resize(marks.back());
     char* out = text_->data() + start;

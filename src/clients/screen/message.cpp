@@ -16,7 +16,7 @@ namespace {
 namespace json = boost::json;
 
 /// A head is parsed on the stack, unless it needs more than this.
-constexpr std::size_t kUsualHeadMemory = 4096;
+constexpr std::size_t kUsualHeadMemory = 8192;
 
 std::int64_t bounded(const json::object& fields, const char* name, std::int64_t most) {
   const std::int64_t value = fields.at(name).as_int64();

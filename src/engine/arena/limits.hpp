@@ -15,6 +15,10 @@ struct ArenaLimits {
 
   /// A group of this size is swept, and not searched for.
   std::size_t large = 6000;
+
+  /// History is searched side by side from this many instruments on. A smaller market's searches
+  /// end at once, and one by one they also break ties as a replay does.
+  std::size_t least_for_stretches = 2000;
 };
 
 }  // namespace comove

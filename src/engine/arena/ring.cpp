@@ -35,13 +35,13 @@ constexpr std::size_t kMostLoosest = 512;
 /// Earlier groups may let members go, so a ring has up to this share more of those.
 constexpr std::size_t kTakenDivisor = 2;
 
-/// Calls `task` with the number of each tile of so many slots. The crew is woken only while a
-/// result is waited for, and for more than the few tiles that an ordinary close leaves.
+/// Calls `task` with the number of each tile of so many slots. The crew is not woken for the few
+/// that an ordinary close leaves.
 void for_each_tile(const KnownSeries& series, std::size_t slots,
                    const std::function<void(std::size_t)>& task) {
   constexpr std::size_t kFewTiles = 3;
   const std::size_t tiles = count_tiles(slots);
-  (series.is_closed() && tiles > kFewTiles ? series.crew() : Crew::alone()).for_each(tiles, task);
+  (tiles > kFewTiles ? series.crew() : Crew::alone()).for_each(tiles, task);
 }
 
 /// Each row's mean correlation with the columns.

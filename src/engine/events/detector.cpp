@@ -338,8 +338,9 @@ std::vector<Event> find_events(std::span<const OutlinePtr> outlines, Version fro
     if (now.night) continue;
     if (now.warming_up || now.no_quotes) {
       first = last + 1;
-    } else if (now.version >= from && now.events) {
-      events.insert(events.end(), now.events->begin(), now.events->end());
+    } else if (now.events) {
+      if (now.version >= from) events.insert(events.end(), now.events->begin(), now.events->end());
+      first = last + 1;  // It has no members to compare with.
     } else if (now.version >= from) {
       const auto known = outlines.subspan(first, last + 1 - first);
       std::vector past(

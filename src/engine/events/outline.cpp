@@ -13,7 +13,7 @@
 namespace comove::events {
 namespace {
 
-GroupOutline group_outline(const wire::Group& group) {
+std::shared_ptr<const GroupOutline::Members> members_outline(const wire::Group& group) {
   const auto& members = group.members();
   std::vector<std::uint32_t> hashes;
   hashes.reserve(members.size());
@@ -24,12 +24,17 @@ GroupOutline group_outline(const wire::Group& group) {
   std::ranges::partial_sort_copy(hashes, sketch);
   const int sampled = std::min(members.size(), GroupOutline::kSampleMembers);
   std::vector<std::string> sample(members.begin(), members.begin() + sampled);
+  return std::make_shared<const GroupOutline::Members>(
+      GroupOutline::Members{std::move(sketch), std::move(sample), group.trend()});
+}
+
+/// Members are needed only to find events.
+GroupOutline group_outline(const wire::Group& group, bool with_members) {
   return {.id = group.id(),
-          .size = static_cast<std::uint32_t>(hashes.size()),
+          .size = static_cast<std::uint32_t>(group.members_size()),
           .mean_correlation = group.mean_correlation(),
           .return_bp = group.return_bp(),
-          .members = std::make_shared<const GroupOutline::Members>(
-              GroupOutline::Members{std::move(sketch), std::move(sample), group.trend()}),
+          .members = with_members ? members_outline(group) : nullptr,
           .doubtful = is_doubtful(group) || group.rests_on_bell(),
           .firm = group.has_trend()};
 }
@@ -89,7 +94,10 @@ OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings
   outline.mere_repeat = is_mere_repeat(result);
   outline.recalls = last_recalled(result);
   outline.trading_time = result.trading_time();
-  std::ranges::transform(result.groups(), std::back_inserter(outline.groups), group_outline);
+  outline.groups.reserve(result.groups_size());
+  for (const wire::Group& group : result.groups()) {
+    outline.groups.push_back(group_outline(group, !result.states_events()));
+  }
   if (!result.states_trends()) mark_firm_by_size(result, settings, outline.groups);
   for (const wire::StoredEvent& event : result.events()) {
     outline.stated.push_back(event_of(event, outline.version));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <cmath>
 #include <cstring>
 #include <mutex>
 
@@ -18,6 +19,8 @@ constexpr std::size_t kMaxNumberBytes = 3;
 /// Edge sets with more than a byte for this many of the matrix's bits are applied by rewriting it.
 constexpr std::uint64_t kBitsPerDenseByte = 150;
 constexpr std::size_t kFlipBatch = 2048;
+/// Less is not worth waking a thread for.
+constexpr std::uint64_t kLeastShareBytes = 64 << 10;
 
 constexpr std::size_t bitmap_bytes(Vertex row) { return (row + 7) / 8; }
 
@@ -69,12 +72,46 @@ inline std::uint32_t take_gap(std::string_view& bytes) {
   return number;
 }
 
+/// How many of the bytes the first `count` numbers take, or all of them if they hold fewer.
+std::size_t measure_numbers(std::string_view bytes, std::size_t count) {
+  constexpr std::uint64_t kOnes = 0x0101'0101'0101'0101;
+  std::size_t size = 0;
+  for (std::uint64_t word = 0; count >= 8 && size + 8 <= bytes.size(); size += 8) {
+    std::memcpy(&word, &bytes[size], 8);
+    count -= (~word >> 7 & kOnes) * kOnes >> 56;
+  }
+  for (; count > 0 && size < bytes.size(); ++size) count -= (bytes[size] & 0x80) == 0 ? 1 : 0;
+  return size;
+}
+
+/// The same rows of every set.
+using Share = std::vector<EdgeSetReader>;
+
+/// Cuts the sets into up to `most` shares, each of whole tiles of rows and about as many pairs.
+std::vector<Share> share_out(std::span<const StripeSets> stripes, Vertex vertices,
+                             std::size_t most) {
+  Share rest;
+  for (const StripeSets& stripe : stripes) {
+    for (const std::string_view bytes : stripe.sets)
+      rest.emplace_back(bytes, vertices, stripe.stripe);
+  }
+  std::vector<Share> shares;
+  for (Vertex i = 1, last = 0; i < most; ++i) {
+    const auto row = static_cast<Vertex>(vertices * std::sqrt(i / static_cast<double>(most)));
+    const Vertex end = row / bit_matrix::kTileBits * bit_matrix::kTileBits;
+    if (std::exchange(last, end) == end) continue;
+    Share& share = shares.emplace_back();
+    for (EdgeSetReader& reader : rest) share.push_back(reader.split_before(end));
+  }
+  shares.push_back(std::move(rest));
+  return shares;
+}
+
 /// Calls `visit` with a reader at each row, and returns the exclusive or of the rows' hashes.
-std::uint64_t read_rows(const StripeSets& stripe, Vertex vertices, const RowHash& hash,
-                        const auto& visit) {
+std::uint64_t read_rows(const Share& share, const RowHash& hash, const auto& visit) {
   std::uint64_t hashes = 0;
-  for (const std::string_view bytes : stripe.sets) {
-    for (EdgeSetReader reader(bytes, vertices, stripe.stripe); reader.next();) {
+  for (EdgeSetReader reader : share) {
+    while (reader.next()) {
       if (hash) hashes ^= hash(reader);
       visit(reader);
     }
@@ -82,12 +119,12 @@ std::uint64_t read_rows(const StripeSets& stripe, Vertex vertices, const RowHash
   return hashes;
 }
 
-std::uint64_t flip_in_batches(const StripeSets& stripe, Graph& graph, const RowHash& hash,
+std::uint64_t flip_in_batches(const Share& share, Graph& graph, const RowHash& hash,
                               std::mutex& degrees) {
   std::vector<std::int32_t> gains(graph.size());
   std::vector<Edge> batch(kFlipBatch);
   std::size_t size = 0;
-  const std::uint64_t hashes = read_rows(stripe, graph.size(), hash, [&](EdgeSetReader& reader) {
+  const std::uint64_t hashes = read_rows(share, hash, [&](EdgeSetReader& reader) {
     const Vertex row = reader.row();
     const auto columns = reader.columns();
     batch.resize(std::max(batch.size(), size + columns.size()));
@@ -186,8 +223,7 @@ std::string EdgeSetWriter::join(std::span<const EdgeSetWriter> pieces) {
   return bytes;
 }
 
-bool EdgeSetReader::next() {
-  if (rest_.empty()) return false;
+void EdgeSetReader::read_heading() {
   const Vertex row = next_row_ + take_number(rest_);
   if (row >= vertices_) throw Error("an edge set has row {} of only {}", row, vertices_);
   if (!stripe_.has_row(row)) {
@@ -197,6 +233,23 @@ bool EdgeSetReader::next() {
   next_row_ = row + 1;
   count_ = take_number(rest_);
   if (count_ > row) throw Error("an edge set has {} pairs in row {}", count_, row);
+}
+
+EdgeSetReader EdgeSetReader::split_before(Vertex end) {
+  EdgeSetReader before = *this;
+  while (!rest_.empty()) {
+    if (std::string_view ahead = rest_; next_row_ + take_number(ahead) >= end) break;
+    read_heading();
+    rest_.remove_prefix(count_ == 0 ? std::min(bitmap_bytes(row()), rest_.size())
+                                    : measure_numbers(rest_, count_));
+  }
+  before.rest_.remove_suffix(rest_.size());
+  return before;
+}
+
+bool EdgeSetReader::next() {
+  if (rest_.empty()) return false;
+  read_heading();
   bitmap_.clear();
   if (count_ == 0) {
     read_bitmap();
@@ -258,18 +311,21 @@ std::uint64_t apply_edge_sets(std::span<const StripeSets> stripes, Graph& graph,
   for (const StripeSets& stripe : stripes) {
     for (const std::string_view bytes : stripe.sets) total_bytes += bytes.size();
   }
+  const std::vector<Share> shares =
+      share_out(stripes, graph.size(),
+                std::min<std::size_t>(total_bytes / kLeastShareBytes, 3 * crew.hands() - 2));
   std::atomic<std::uint64_t> hashes = 0;
   const std::uint64_t width = 64 * graph.row_words();
   if (total_bytes * kBitsPerDenseByte <= width * width) {
     std::mutex degrees;
-    crew.for_each(stripes.size(), [&](std::size_t i) {
-      hashes ^= flip_in_batches(stripes[i], graph, hash, degrees);
+    crew.for_each(shares.size(), [&](std::size_t i) {
+      hashes ^= flip_in_batches(shares[i], graph, hash, degrees);
     });
     return hashes;
   }
   const auto edit = [&](std::uint64_t* rows) {
-    crew.for_each(stripes.size(), [&](std::size_t i) {
-      hashes ^= read_rows(stripes[i], graph.size(), hash, [&](EdgeSetReader& reader) {
+    crew.for_each(shares.size(), [&](std::size_t i) {
+      hashes ^= read_rows(shares[i], hash, [&](EdgeSetReader& reader) {
         flip_lesser_neighbours(reader, rows + reader.row() * graph.row_words());
       });
     });

@@ -53,6 +53,10 @@ class EdgeSetReader {
   /// or the row is not one of the stripe's below `vertices`.
   bool next();
 
+  /// Passes over the rows before `end` without decoding them, and returns a reader of just those.
+  /// Either may throw for what is malformed in them.
+  EdgeSetReader split_before(Vertex end);
+
   Vertex row() const { return next_row_ - 1; }
 
   /// The row's pairs, as add_row() takes them, if it came as a bitmap, and else empty.
@@ -62,6 +66,7 @@ class EdgeSetReader {
   std::span<const Vertex> columns();
 
  private:
+  void read_heading();
   void read_gaps();
   void read_bitmap();
 
@@ -86,10 +91,9 @@ struct StripeSets {
 /// Hashes the row that a reader stands at. It is called on several threads at once.
 using RowHash = std::function<std::uint64_t(EdgeSetReader&)>;
 
-/// Flips every pair in `graph`, which must have grown to hold them. The stripes are distinct, and
-/// each is a task of the crew. Returns the exclusive or of `hash` over all rows, or 0 without one,
-/// so that the bytes are decoded only once. If it throws, the graph is spoilt, so check untrusted
-/// bytes first or drop the graph.
+/// Flips every pair in `graph`, which must have grown to hold them. Returns the exclusive or of
+/// `hash` over all rows, or 0 without one, so that the bytes are decoded only once. If it throws,
+/// the graph is spoilt, so check untrusted bytes first or drop the graph.
 std::uint64_t apply_edge_sets(std::span<const StripeSets> stripes, Graph& graph, Crew& crew,
                               const RowHash& hash = {});
 void apply_edge_set(std::string_view bytes, Graph& graph);

@@ -55,7 +55,7 @@ class Graph {
   }
 
   /// Flips thousands of edges, faster than one by one. Each has its greater vertex first. Calls for
-  /// different stripes (stripes.hpp) may run at once, since they share no byte of the matrix. So
+  /// different bands (stripes.hpp) may run at once, since they share no byte of the matrix. So
   /// that they share nothing else, what each degree gains goes to `gains`, for add_degrees().
   void flip(std::span<const Edge> edges, std::span<std::int32_t> gains);
   void add_degrees(std::span<const std::int32_t> gains);

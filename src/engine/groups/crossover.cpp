@@ -14,6 +14,7 @@ constexpr Index kUnmatched = std::numeric_limits<Index>::max();
 
 Clique difference(const Clique& a, const Clique& b) {
   Clique rest;
+  rest.reserve(a.size());
   std::ranges::set_difference(a, b, std::back_inserter(rest));
   return rest;
 }
@@ -87,6 +88,8 @@ std::size_t overlap(const Clique& a, const Clique& b) {
 }
 
 Clique cross(const Graph& graph, const Clique& favoured, const Clique& other) {
+  if (std::ranges::includes(favoured, other)) return favoured;
+  if (std::ranges::includes(other, favoured)) return other;
   const Clique left = difference(other, favoured);
   const Clique right = difference(favoured, other);
   const Conflicts conflicts(graph, left, right);

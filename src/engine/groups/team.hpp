@@ -41,8 +41,9 @@ class Team {
     return previous.empty() ? 8 * work : work;
   }
 
-  /// These three do for the team what the same calls do for one RankedSearch.
+  /// These four do for the team what the same calls do for one RankedSearch.
   void offer(std::span<const Clique> cliques);
+  void prefer(std::span<const Clique> previous) { searches_.front().prefer(previous); }
   bool finish() { return searches_.front().finish(); }
   const Groups& groups() const { return searches_.front().groups(); }
 

@@ -1,2 +1,2 @@
 comove_library(market PUBLIC comove::wire comove::universe absl::btree absl::flat_hash_map
-               PRIVATE absl::strings PkgConfig::xxhash PkgConfig::zstd)
+               PRIVATE hwy::hwy absl::strings PkgConfig::xxhash PkgConfig::zstd)

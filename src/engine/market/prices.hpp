@@ -5,7 +5,7 @@
 
 #include "base/quote.hpp"
 
-/// The arithmetic from quotes to returns, as docs/concepts.md defines it.
+/// The arithmetic from quotes to returns, as spec/arithmetic.md defines it.
 namespace comove {
 
 /// Whether a quote may move a price: 0 < bid <= ask < 10^9, and a spread within the bound.

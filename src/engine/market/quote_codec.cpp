@@ -3,44 +3,23 @@
 #include <zstd.h>
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <utility>
 
 #include "base/error.hpp"
 #include "comove/record.pb.h"
+#include "market/quote_bits.hpp"
+#include "market/quote_units.hpp"
 #include "market/symbol_table.hpp"
 
 namespace comove {
 namespace {
 
+using namespace quote_units;
+
 /// Five varints a quote, and the columns' headers.
 constexpr std::size_t kMaxPackedBytes = kMaxBatchQuotes * 34 + 64;
-
-constexpr std::uint32_t kMinDecimals = 2;
-/// In billionths, by the number of decimals.
-constexpr std::array<std::int64_t, 10> kUnits{
-    1'000'000'000, 100'000'000, 10'000'000, 1'000'000, 100'000, 10'000, 1000, 100, 10, 1};
-
-std::int64_t wrapping_add(std::uint64_t a, std::uint64_t b) { return a + b; }
-std::int64_t wrapping_subtract(std::uint64_t a, std::uint64_t b) { return a - b; }
-std::int64_t wrapping_multiply(std::uint64_t a, std::uint64_t b) { return a * b; }
-
-/// The fewest decimals, from `decimals` up, that write both of the quote's prices.
-std::uint32_t decimals_of(const Quote& quote, std::uint32_t decimals) {
-  constexpr std::int64_t kCent = kUnits[kMinDecimals];
-  if (quote.bid.nanos % kCent == 0 && quote.ask.nanos % kCent == 0) return decimals;
-  while (quote.bid.nanos % kUnits[decimals] != 0 || quote.ask.nanos % kUnits[decimals] != 0) {
-    ++decimals;
-  }
-  return decimals;
-}
-
-/// Most prices are whole cents, and a division by a constant is several times as quick.
-std::int64_t in_units(std::int64_t nanos, std::uint32_t decimals) {
-  return decimals == kMinDecimals ? nanos / kUnits[kMinDecimals] : nanos / kUnits[decimals];
-}
 
 template <typename Value>
 std::span<Value> add_column(google::protobuf::RepeatedField<Value>* field, std::size_t size) {
@@ -60,9 +39,10 @@ void write_stamps(std::span<const Quote> quotes, auto& columns) {
   }
 }
 
-/// Sizes `quotes` and fills in their symbols and times. `others` are the other columns' lengths.
+/// Sizes `quotes`, fills in their symbols and times, and calls `finish(quote, i)` for each.
+/// `others` are the other columns' lengths.
 void read_stamps(const auto& columns, std::initializer_list<int> others, std::size_t symbols,
-                 std::vector<Quote>& quotes) {
+                 std::vector<Quote>& quotes, auto finish) {
   const int size = columns.symbol_size();
   if (columns.time_delta_size() != size || std::ranges::count(others, size) != std::ssize(others)) {
     throw Error("a batch has {} symbols, but not as many times, bids and spreads", size);
@@ -71,21 +51,17 @@ void read_stamps(const auto& columns, std::initializer_list<int> others, std::si
     throw Error("a batch has {} quotes, but the limit is {}", size, kMaxBatchQuotes);
   }
   quotes.resize(size);
+  const std::uint32_t* const symbol = columns.symbol().data();
+  const std::int64_t* const time_delta = columns.time_delta().data();
+  const std::size_t defined = std::min<std::size_t>(symbols, kMaxSymbols);
   std::int64_t time_ns = 0;
-  for (int i = 0; i < size; ++i) {
-    if (columns.symbol(i) >= std::min<std::size_t>(symbols, kMaxSymbols)) {
-      throw Error("a quote names symbol number {}, but only {} have been defined",
-                  columns.symbol(i), symbols);
-    }
-    time_ns = wrapping_add(time_ns, columns.time_delta(i));
-    quotes[i].time = to_time(time_ns);
-    quotes[i].symbol = SymbolId{columns.symbol(i)};
+  for (std::size_t i = 0; Quote & quote : quotes) {
+    if (symbol[i] >= defined) throw_undefined(symbol[i], symbols);
+    time_ns = wrapping_add(time_ns, time_delta[i]);
+    quote.time = to_time(time_ns);
+    quote.symbol = SymbolId{symbol[i]};
+    finish(quote, i++);
   }
-}
-
-void set_prices(Quote& quote, std::int64_t bid, std::int64_t spread, std::int64_t unit) {
-  quote.bid = {wrapping_multiply(bid, unit)};
-  quote.ask = {wrapping_multiply(wrapping_add(bid, spread), unit)};
 }
 
 /// Room for each symbol's previous bid, with 0 for the symbols of `quotes`.
@@ -97,8 +73,6 @@ std::span<std::int64_t> fresh_bids(std::span<const Quote> quotes) {
   }
   return bids;
 }
-
-[[noreturn]] void throw_damaged() { throw Error("a stored batch of quotes is damaged"); }
 
 }  // namespace
 
@@ -127,34 +101,42 @@ std::string decompress(std::string_view packed) {
 }
 
 wire::QuoteColumns to_columns(std::span<const Quote> quotes) {
-  std::uint32_t decimals = kMinDecimals;
-  for (const Quote& quote : quotes) decimals = decimals_of(quote, decimals);
-  const std::int64_t unit = kUnits[decimals];
   wire::QuoteColumns columns;
-  columns.set_price_unit(unit);
   write_stamps(quotes, columns);
   const auto bid = add_column(columns.mutable_bid(), quotes.size());
   const auto spread = add_column(columns.mutable_spread(), quotes.size());
-  for (std::size_t i = 0; i < quotes.size(); ++i) {
-    bid[i] = quotes[i].bid.nanos / unit;
-    spread[i] = wrapping_subtract(quotes[i].ask.nanos / unit, bid[i]);
+  // A quote that needs more decimals starts it over, which seldom happens far into a batch.
+  for (std::uint32_t decimals = kMinDecimals;;) {
+    const Divider unit = kDividers[decimals];
+    std::size_t i = 0;
+    for (std::int64_t ask = 0; i < quotes.size() && unit.divide(quotes[i].bid.nanos, bid[i]) &&
+                               unit.divide(quotes[i].ask.nanos, ask);
+         ++i) {
+      spread[i] = wrapping_subtract(ask, bid[i]);
+    }
+    columns.set_price_unit(kUnits[decimals]);
+    if (i == quotes.size()) break;
+    decimals = decimals_of(quotes[i], decimals);
   }
   return columns;
 }
 
 void from_columns(const wire::QuoteColumns& columns, std::size_t symbols,
                   std::vector<Quote>& quotes) {
-  read_stamps(columns, {columns.bid_size(), columns.spread_size()}, symbols, quotes);
   const std::int64_t unit = columns.price_unit();
+  read_stamps(columns, {columns.bid_size(), columns.spread_size()}, symbols, quotes,
+              [unit, bid = columns.bid().data(), spread = columns.spread().data()](
+                  Quote& quote, std::size_t i) { set_prices(quote, bid[i], spread[i], unit); });
   if (!quotes.empty() && unit <= 0) {
     throw Error("a batch's price_unit is {}, but must be positive", unit);
-  }
-  for (int i = 0; i < columns.bid_size(); ++i) {
-    set_prices(quotes[i], columns.bid(i), columns.spread(i), unit);
   }
 }
 
 std::string pack_quotes(std::span<const Quote> quotes) {
+  return quotes.empty() ? std::string() : to_quote_bits(quotes);
+}
+
+std::string compress_quotes(std::span<const Quote> quotes) {
   if (quotes.empty()) return {};
   wire::PackedQuotes columns;
   write_stamps(quotes, columns);
@@ -167,7 +149,7 @@ std::string pack_quotes(std::span<const Quote> quotes) {
     decimals[i] = decimals_of(quote, kMinDecimals);
     const std::int64_t bid = in_units(quote.bid.nanos, decimals[i]);
     const std::int64_t previous = std::exchange(bids[index(quote.symbol)], quote.bid.nanos);
-    bid_delta[i] = wrapping_subtract(bid, in_units(previous, decimals[i]));
+    bid_delta[i] = wrapping_subtract(bid, previous / kUnits[decimals[i]]);
     spread[i] = wrapping_subtract(in_units(quote.ask.nanos, decimals[i]), bid);
   }
   return compress(columns.SerializeAsString());
@@ -190,6 +172,7 @@ std::vector<std::string> unpack_names(std::string_view packed) {
 }
 
 std::size_t most_quotes_in(std::string_view packed) {
+  if (packed.starts_with(kQuoteBitsTag)) return count_quote_bits(packed);
   constexpr std::size_t kColumns = 5;
   const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   return size > kMaxPackedBytes ? 0 : size / kColumns;
@@ -197,12 +180,13 @@ std::size_t most_quotes_in(std::string_view packed) {
 
 void unpack_quotes(std::string_view packed, std::size_t symbols, std::vector<Quote>& quotes) {
   if (packed.empty()) return quotes.clear();
+  if (packed.front() == kQuoteBitsTag) return from_quote_bits(packed, symbols, quotes);
   // Reused, so that its columns do not grow from nothing for every batch.
   thread_local wire::PackedQuotes reused;
   wire::PackedQuotes& columns = reused;
   if (!columns.ParseFromString(decompress(packed))) throw_damaged();
   read_stamps(columns, {columns.decimals_size(), columns.bid_delta_size(), columns.spread_size()},
-              symbols, quotes);
+              symbols, quotes, [](Quote&, std::size_t) {});
   const std::span<std::int64_t> bids = fresh_bids(quotes);
   for (int i = 0; i < columns.decimals_size(); ++i) {
     if (columns.decimals(i) >= kUnits.size()) throw_damaged();

@@ -23,7 +23,7 @@ inline constexpr UnixNanos kEarliestStamp = to_time(10'000'000'000'000'000);
 std::string compress(std::string_view plain);
 std::string decompress(std::string_view packed);
 
-/// The form in which producers send quotes. Both forms hold any 64-bit time and price exactly.
+/// The form in which producers send quotes. Every form holds any 64-bit time and price exactly.
 wire::QuoteColumns to_columns(std::span<const Quote> quotes);
 
 /// Replaces `quotes`. Throws Error if the columns are malformed or longer than kMaxBatchQuotes, or
@@ -31,13 +31,16 @@ wire::QuoteColumns to_columns(std::span<const Quote> quotes);
 void from_columns(const wire::QuoteColumns& columns, std::size_t symbols,
                   std::vector<Quote>& quotes);
 
-/// The compressed form in which the log stores up to kMaxBatchQuotes quotes.
+/// The two forms in which the log stores up to kMaxBatchQuotes quotes. The first is that of
+/// market/quote_bits.hpp. The second, varints in a zstd frame, takes five times as long, and is
+/// smaller for very regular data such as bars. Formats 1 to 4 have only the second.
 std::string pack_quotes(std::span<const Quote> quotes);
+std::string compress_quotes(std::span<const Quote> quotes);
 
-/// A bound on how many quotes a packed batch holds, from its header alone. Most hold over half.
+/// A bound on how many quotes a stored batch holds, from its header alone. Most hold over half.
 std::size_t most_quotes_in(std::string_view packed);
 
-/// Replaces `quotes`, and throws as from_columns does.
+/// Reads either form. Replaces `quotes`, and throws as from_columns does.
 void unpack_quotes(std::string_view packed, std::size_t symbols, std::vector<Quote>& quotes);
 
 /// The compressed form of up to kMaxPackedNames symbols, each of which ends in a line feed.

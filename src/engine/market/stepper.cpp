@@ -29,10 +29,9 @@ bool is_same_market(const wire::Step& a, const wire::Step& b) {
 }  // namespace
 
 void require_record_format(std::string_view what, std::uint32_t format) {
-  if (format < 1 || format > kRecordFormat) {
-    throw Error("the log holds a {} of format {}, but this program reads up to {}: upgrade it",
-                what, format, kRecordFormat);
-  }
+  if (format == 0) throw Error("the log holds a {} that states no format", what);
+  const wire::Formats own = wire::own_formats();
+  if (format > own.newest) throw Error("{}", wire::why_unspoken(own, format));
 }
 
 SourceStepper::SourceStepper(QuoteSource& source, const wire::Settings& settings)

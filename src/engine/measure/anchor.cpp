@@ -1,5 +1,6 @@
 #include "measure/anchor.hpp"
 
+#include <algorithm>
 #include <cmath>
 
 #include "measure/cell.hpp"
@@ -9,6 +10,7 @@ namespace comove {
 Anchor::Anchor(const SlotSeries& series, std::uint64_t position)
     : position_(position),
       threshold_(static_cast<float>(series.window().threshold_e4() / 1e4)),
+      centre_(std::min(threshold_, cell::kLimit - 1.01F)),
       mean_(series.tiles()),
       market_(series.tiles()),
       spread_(series.tiles()) {
@@ -47,7 +49,7 @@ void Anchor::fill(std::span<Line<std::int8_t>> cells, const Line<Vertex>& rows,
       scales[c] = spread_[first + c] > 0 ? 1 / spread_[first + c] : 0;
     }
     kernel::fill_cells(&cells[first], residuals, series.of(first), series.stride(), scales,
-                       threshold_);
+                       centre_);
   }
 }
 
@@ -79,7 +81,7 @@ Line<std::int8_t> Anchor::cells_for(Vertex a, const Loadings& others, const Line
   Line<float> numbers{};
   for (Vertex i = 0; i < kTile; ++i) {
     const double shared = products[i] - mean * others.mean[i] - market * others.market[i];
-    numbers[i] = static_cast<float>(shared / (spread * others.spread[i] + kTiny) - threshold_);
+    numbers[i] = static_cast<float>(shared / (spread * others.spread[i] + kTiny) - centre_);
   }
   Line<std::int8_t> cells{};
   for (Vertex i = 0; i < kTile; ++i) cells[i] = cell::from(numbers[i]);
@@ -105,7 +107,7 @@ std::vector<kernel::Term> Anchor::terms(const Anchor& now, const SlotSeries& ser
   const float in_sum = kernel::rounding_of_sum(2 * age + 7);
   // This term's values are also multiplied by the cell, which is below 2.
   const float in_cell = cell::kAbsoluteError + in_fill + 3 * in_sum;
-  std::vector<kernel::Term> terms = {{threshold_, &spread_, in_cell, in_cell},
+  std::vector<kernel::Term> terms = {{centre_, &spread_, in_cell, in_cell},
                                      {1, &mean_, in_sum, in_sum + in_fill},
                                      {-1, &now.mean_, in_sum, in_sum},
                                      {-now.threshold_, &now.spread_, in_sum, in_sum}};

@@ -55,6 +55,8 @@ class Anchor {
 
   std::uint64_t position_;
   float threshold_;
+  /// What the cells take for the threshold. It is less if a correlation of -1 would not fit them.
+  float centre_;
   bool has_market_ = false;
   SlotValues mean_;
   SlotValues market_;

@@ -87,6 +87,7 @@ void fill_cells(Line<std::int8_t>* cells, std::span<const Line<float>> rows, con
   }
 }
 
+/// Their numbers, each further from 0 by the offset.
 HWY_INLINE Floats read_cells(const std::int8_t& first) {
   const hn::RebindToSigned<decltype(kFloats)> whole;
   const hn::Rebind<std::int8_t, decltype(kFloats)> bytes;
@@ -149,11 +150,12 @@ HWY_INLINE void estimate_patch(const Line<std::int8_t>* HWY_RESTRICT cells, cons
 #pragma GCC unroll 16
   for (std::size_t i = 0; i < kPatchColumns * kPatchVectors; ++i) {
     const std::size_t c = first + i / kPatchVectors, row = first_row + i % kPatchVectors * kLanes;
-    const Floats kept = read_cells(cells[c][row]);
+    const Floats offset = read_cells(cells[c][row]);
+    const Floats kept = hn::Sub(offset, hn::CopySignToAbs(splat(cell::kOffset), offset));
     const Floats scale = hn::Mul(load(rows.scale[row]), splat(columns.scale[c]));
     const Floats margin = hn::MulAdd(kept, scale, sums[i / kPatchVectors][i % kPatchVectors]);
     // Infinity's bits are those of the exponent, so this is the power of two at or below the size.
-    const Floats power = hn::And(kept, splat(HUGE_VALF));
+    const Floats power = hn::And(offset, splat(HUGE_VALF));
     const Floats doubt = hn::MulAdd(hn::Mul(power, scale), splat(cell::kRelativeError),
                                     hn::Mul(load(rows.doubt[row]), splat(columns.doubt[c])));
     store_bits(kFloats, hn::Gt(margin, hn::Zero(kFloats)), positive[c], row);
@@ -215,6 +217,40 @@ float rough_sum_of_products(const float* a, const float* b, std::size_t places) 
   }
   if (t < places) even = hn::MulAdd(load(a[t]), load(b[t]), even);
   return hn::GetLane(hn::SumOfLanes(kFloats, hn::Add(even, odd)));
+}
+
+void rough_sums_of_products(std::span<const Edge> pairs, const float* series, std::size_t stride,
+                            float* sums) {
+  // One sum would wait for each of its additions in turn.
+  constexpr std::size_t kAtOnce = 4;
+  const auto pair_at = [&](std::size_t i) { return pairs[std::min(i, pairs.size() - 1)]; };
+  for (std::size_t first = 0; first < pairs.size(); first += kAtOnce) {
+    const float* a[kAtOnce];
+    const float* b[kAtOnce];
+    const float* later[kAtOnce];
+    Floats parts[kAtOnce];
+#pragma GCC unroll 4
+    for (std::size_t k = 0; k < kAtOnce; ++k) {
+      a[k] = series + pair_at(first + k).a * stride;
+      b[k] = series + pair_at(first + k).b * stride;
+      later[k] = series + pair_at(first + k + 2 * kAtOnce).b * stride;
+      parts[k] = hn::Zero(kFloats);
+    }
+    for (std::size_t t = 0; t < stride; t += kCacheLineFloats) {
+#pragma GCC unroll 4
+      for (std::size_t k = 0; k < kAtOnce; ++k) {
+        hwy::Prefetch(later[k] + t);
+#pragma GCC unroll 4
+        for (std::size_t i = 0; i < kCacheLineFloats; i += kLanes) {
+          parts[k] = hn::MulAdd(load(a[k][t + i]), load(b[k][t + i]), parts[k]);
+        }
+      }
+    }
+#pragma GCC unroll 4
+    for (std::size_t k = 0; k < kAtOnce; ++k) {
+      sums[std::min(first + k, pairs.size() - 1)] = hn::GetLane(hn::SumOfLanes(kFloats, parts[k]));
+    }
+  }
 }
 
 /// Widening is what takes the time, so each widened vector is used for several pairs.
@@ -292,6 +328,7 @@ HWY_EXPORT(fill_cells);
 HWY_EXPORT(estimate);
 HWY_EXPORT(sum_of_products);
 HWY_EXPORT(rough_sum_of_products);
+HWY_EXPORT(rough_sums_of_products);
 HWY_EXPORT(sums_of_products);
 HWY_EXPORT(swap_for_changes);
 HWY_EXPORT(transpose);
@@ -312,6 +349,11 @@ double sum_of_products(const float* a, const float* b, std::size_t places) {
 
 float rough_sum_of_products(const float* a, const float* b, std::size_t places) {
   return HWY_DYNAMIC_DISPATCH(rough_sum_of_products)(a, b, places);
+}
+
+void rough_sums_of_products(std::span<const Edge> pairs, const float* series, std::size_t stride,
+                            float* sums) {
+  HWY_DYNAMIC_DISPATCH(rough_sums_of_products)(pairs, series, stride, sums);
 }
 
 void sums_of_products(std::span<const float* const> few, const Line<const float*>& many,

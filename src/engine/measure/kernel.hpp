@@ -51,6 +51,11 @@ constexpr float rounding_of_sum(std::size_t products) {
 /// sum_of_products() in floats, which need no widening. See rounding_of_sum().
 float rough_sum_of_products(const float* a, const float* b, std::size_t places);
 
+/// The same for many pairs of the series that lie `stride` apart. Each pair's second is fetched
+/// ahead, so the first should be among a few.
+void rough_sums_of_products(std::span<const Edge> pairs, const float* series, std::size_t stride,
+                            float* sums);
+
 /// sum_of_products() for each of `few` with each of `many`: the sum for few[i] and many[j] goes to
 /// sums[i][j]. This is several times quicker for each pair.
 void sums_of_products(std::span<const float* const> few, const Line<const float*>& many,

@@ -87,7 +87,8 @@ void KnownSeries::leave_out(const WindowPtr& window, std::size_t place) {
     for (auto* lines : {&cosines_, &sines_, &leaving_}) lines->clear();
   }
   window_ = window;
-  returns_.move_to(window, window->length(), crew_);
+  // After many steps, copying all places is quicker than sliding.
+  returns_.move_to(window, 1 + window->length() / 16, crew_);
   returns_.keep_last_steps(0);
   gap_ = returns_.index(place);
   oldest_ = returns_.index(place == 0 ? 1 : 0);

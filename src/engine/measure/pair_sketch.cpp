@@ -10,12 +10,11 @@ namespace comove {
 namespace {
 
 /// Settling a pair costs about as much as renewing this many. A block with a greater share of
-/// doubtful pairs is renewed on the spot, and one with an eighth of that share before the next
-/// step.
+/// doubtful pairs is renewed on the spot, and one with an eighth of that share is worn.
 constexpr std::size_t kSettlingCost = 12;
 
-/// A column with doubtful pairs is fetched this many such columns before it is needed.
-constexpr std::size_t kFetchAhead = 3;
+/// Doubtful pairs are settled in lists of about this length.
+constexpr std::size_t kSettledAtOnce = 1024;
 
 /// When a block that keeps no cells is due.
 constexpr std::uint64_t kNever = INT64_MAX;
@@ -136,13 +135,17 @@ bool PairSketch::any_held(const Line<Vertex>& slots, std::uint64_t chosen) const
 void PairSketch::renew(Block& block, std::uint64_t position) {
   if (block.anchor != now_) now_->fill(block.cells, block.rows, series_);
   block.anchor = now_;
+  block.is_worn = false;
   block.due = position + period() - (position + block.id.index) % period();
 }
 
 bool PairSketch::prepare() {
   preparing_ = true;
-  const auto block = std::ranges::min_element(blocks_, {}, &Block::due);
-  if (block == blocks_.end() || block->due > position_ + 1) return false;
+  auto block = std::ranges::min_element(blocks_, {}, &Block::due);
+  if (block != blocks_.end() && block->due > position_ + 1) {
+    block = std::ranges::find_if(blocks_, &Block::is_worn);
+  }
+  if (block == blocks_.end()) return false;
   renew(*block, position_ + 1);
   return true;
 }
@@ -160,7 +163,7 @@ void PairSketch::test_block(std::uint32_t index, std::vector<std::uint64_t>& lin
     renew(block, position_);
     estimate(block, linked, doubtful);
   } else if (block.anchor != now_ && 8 * cost > pairs) {
-    block.due = std::min(block.due, position_ + 1);
+    block.is_worn = true;
   }
   settle(block, doubtful, linked);
 }
@@ -175,6 +178,7 @@ void PairSketch::drop_linked(std::uint32_t index, std::span<std::uint64_t> pairs
   } else {
     block.anchor = nullptr;
     block.due = kNever;
+    block.is_worn = false;
     linked.assign(pairs.begin(), pairs.end());
     keep_eligible(block, {linked});
     settle(block, linked, linked);
@@ -216,16 +220,21 @@ void PairSketch::keep_eligible(const Block& block,
 void PairSketch::settle(const Block& block, std::span<const std::uint64_t> doubtful,
                         std::span<std::uint64_t> linked) const {
   thread_local std::vector<Vertex> room;
-  const std::span<const Vertex> columns = list_columns(doubtful, room);
-  for (std::size_t at = 0; at < columns.size(); ++at) {
-    if (at + kFetchAhead < columns.size()) series_.prefetch(columns[at + kFetchAhead]);
-    const Vertex column = columns[at];
+  std::array<Edge, kSettledAtOnce + kTile> pairs;  // NOLINT(*-member-init)
+  std::size_t size = 0;
+  const auto settle_listed = [&] {
+    for (const auto [row, column] : series_.keep_linked({pairs.data(), std::exchange(size, 0)})) {
+      linked[column] |= bit(block.id.rows_before(row));
+    }
+  };
+  for (const Vertex column : list_columns(doubtful, room)) {
     std::uint64_t rest = doubtful[column];
     for (linked[column] &= ~rest; rest != 0; rest &= rest - 1) {
-      const Vertex i = std::countr_zero(rest);
-      linked[column] |= std::uint64_t{series_.are_linked(block.rows[i], column)} << i;
+      pairs[size++] = {block.rows[std::countr_zero(rest)], column};
     }
+    if (size >= kSettledAtOnce) settle_listed();
   }
+  settle_listed();
 }
 
 }  // namespace comove

@@ -39,7 +39,8 @@ class PairSketch {
   /// exactly, and the block's cells are neither kept up nor written.
   void drop_linked(std::uint32_t index, std::span<std::uint64_t> pairs);
 
-  /// Renews one block that the next step would have to. Returns false if there was none.
+  /// Renews one block that the next step would have to, or else a worn one. Returns false if there
+  /// was none.
   bool prepare();
 
  private:
@@ -53,6 +54,9 @@ class PairSketch {
     std::shared_ptr<Anchor> anchor;
     /// The position for which the block should be renewed next.
     std::uint64_t due = 0;
+    /// Whether it is worth renewing before that, given spare time. A crash wears all blocks at
+    /// once.
+    bool is_worn = false;
   };
 
   std::uint32_t period() const;

@@ -28,8 +28,18 @@ using Ints = hn::Vec<decltype(kInts)>;
 using Floats = hn::Vec<decltype(kFloats)>;
 constexpr std::size_t kLanes = hn::MaxLanes(kInts);
 
-/// VNNI multiplies signed bytes with unsigned ones, so there a shelf's bytes are this much greater.
-constexpr int kBias = HWY_TARGET == HWY_AVX3_DL ? 128 : 0;
+/// AVX2 needs half the instructions if it adds products of bytes up in 16 bits. So there a long
+/// series is multiplied in *runs* of this many places, and is rounded so coarsely that no run is
+/// longer than the root of 2^15 - 1, nor two products together beyond 16 bits.
+constexpr std::size_t kRunPlaces = 64;
+constexpr float kLongestRun = 181;
+constexpr int kLargestInRun = 90;
+constexpr bool has_runs(std::size_t stride) { return HWY_TARGET == HWY_AVX2 && stride >= 128; }
+
+/// Signed bytes are multiplied with unsigned ones, so a shelf's bytes are this much greater.
+constexpr int bias_for(std::size_t stride) {
+  return HWY_TARGET == HWY_AVX3_DL ? 128 : has_runs(stride) ? kLargestInRun : 0;
+}
 
 /// Adds to each lane of `sums` the four products of that lane's bytes in `row` and in `column`.
 /// Highway 1.0 has no names for the instructions that multiply bytes.
@@ -125,6 +135,67 @@ HWY_INLINE void multiply(Patch& sums, const RoundedRows& rows, std::size_t row,
   }
 }
 
+#if HWY_TARGET == HWY_AVX2
+/// Adds to each half of each lane of `sums` the two products of its bytes, and wraps around.
+HWY_INLINE Ints add_to_halves(Ints row, Ints column, Ints sums) {
+  const __m256i products = _mm256_maddubs_epi16(column.raw, row.raw);
+  asm("vpaddw %1, %0, %0" : "+x"(sums.raw) : "x"(products));
+  return sums;
+}
+
+/// As multiply(), from and to multiples of kPlacesAtOnce places, or to the rows' end. Inlined,
+/// `sums` would take the registers that the parts need.
+HWY_NOINLINE void multiply_runs(Patch& sums, const RoundedRows& rows, std::size_t row,
+                                const Columns& columns, std::size_t first, std::size_t end) {
+  constexpr std::size_t kRunPacks = kRunPlaces / 4;
+  const hn::Repartition<std::int16_t, decltype(kInts)> halves;
+  const auto added_before = [&](std::size_t pack, std::size_t v) HWY_ATTR {
+    return hn::BitCast(halves,
+                       hn::Load(kInts, &rows.run_offsets[(pack + 3) / 4][row + v * kLanes]));
+  };
+  for (std::size_t t = first; t < end;) {
+    const std::size_t run_end = std::min(end, (t / kRunPacks + 1) * kRunPacks);
+    Patch parts;
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
+      parts[i / kVectors][i % kVectors] =
+          hn::BitCast(kInts, added_before(t, i % kVectors) - added_before(run_end, i % kVectors));
+    }
+    for (const Line<std::int32_t>* packs = &rows.packs[t]; t < run_end; ++t, ++packs) {
+      const Ints factors[] = {hn::Load(kInts, &(*packs)[row]),
+                              hn::Load(kInts, &(*packs)[row + kLanes])};
+#pragma GCC unroll 4
+      for (std::size_t c = 0; c < kColumns; ++c) {
+        std::int32_t pack = 0;
+        std::memcpy(&pack, columns[c] + 4 * t, sizeof pack);
+        parts[c][0] = add_to_halves(factors[0], hn::Set(kInts, pack), parts[c][0]);
+        parts[c][1] = add_to_halves(factors[1], hn::Set(kInts, pack), parts[c][1]);
+      }
+    }
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
+      sums[i / kVectors][i % kVectors] +=
+          Ints{_mm256_madd_epi16(parts[i / kVectors][i % kVectors].raw, _mm256_set1_epi16(1))};
+    }
+  }
+}
+
+void find_run_offsets(RoundedRows& rows) {
+  const Ints biases = hn::Set(kInts, kLargestInRun * 0x0101'0101);
+  rows.run_offsets.assign((rows.packs.size() + 3) / 4 + 1, {});
+  for (std::size_t row = 0; row < kTile; row += kLanes) {
+    Ints sums = hn::Zero(kInts);
+    for (std::size_t t = 0; t < rows.packs.size(); ++t) {
+      sums = add_to_halves(hn::Load(kInts, &rows.packs[t][row]), biases, sums);
+      hn::Store(sums, kInts, &rows.run_offsets[t / 4 + 1][row]);
+    }
+  }
+}
+#else
+void multiply_runs(auto&&... /*unused*/) {}
+void find_run_offsets(RoundedRows& /*rows*/) {}
+#endif
+
 /// For a short shelf, whose sums can be compared as they are: lists the places of the columns that
 /// may reach `low` with some row. It leaves the last few to the caller, as if they did.
 std::span<const std::uint32_t> sift(const RoundedRows& rows, RoundedShelf shelf,
@@ -185,7 +256,7 @@ class Scan {
   }
 
   /// Returns the end of the finds.
-  template <Grain kGrain>
+  template <Grain kGrain, bool kInRuns = false>
   Find* run(std::span<const Vertex> columns, Find* finds) const;
 
  private:
@@ -248,7 +319,7 @@ class Scan {
   std::array<Line<float>, kStops> offsets_{};
 };
 
-template <Grain kGrain>
+template <Grain kGrain, bool kInRuns>
 Find* Scan::run(std::span<const Vertex> columns, Find* finds) const {
   constexpr std::size_t kCacheLine = 64;
   const auto slot_at = [&](std::size_t c) { return columns[std::min(c, columns.size() - 1)]; };
@@ -276,10 +347,12 @@ Find* Scan::run(std::span<const Vertex> columns, Find* finds) const {
         sums[i / kVectors][i % kVectors] = hn::Zero(kInts);
       if (may_stop() && stop > 0 && ++streak % kStreak == 0) --stop;
       const std::size_t done = packs_to(stop, shelf_);
-      multiply<kGrain>(sums, rows_, row, series, 0, done);
+      kInRuns ? multiply_runs(sums, rows_, row, series, 0, done)
+              : multiply<kGrain>(sums, rows_, row, series, 0, done);
       if (stop != kLast) {
         if (is_usual(sums, row, terms, stop)) continue;
-        multiply<kGrain>(sums, rows_, row, series, done, rows_.packs.size());
+        kInRuns ? multiply_runs(sums, rows_, row, series, done, rows_.packs.size())
+                : multiply<kGrain>(sums, rows_, row, series, done, rows_.packs.size());
         ++stop;
         streak = 0;
       }
@@ -294,6 +367,22 @@ Find* Scan::run(std::span<const Vertex> columns, Find* finds) const {
     }
   }
   return finds;
+}
+
+/// The least scale at which a series fits its runs. `largest` is the size of its largest place.
+float scale_for_runs(std::span<const float> series, float largest) {
+  float most = 0;
+  for (std::size_t first = 0; first < series.size(); first += kRunPlaces) {
+    Floats squares = hn::Zero(kFloats);
+    for (std::size_t t = first; t < std::min(series.size(), first + kRunPlaces); t += kLanes) {
+      const Floats x = hn::LoadU(kFloats, &series[t]);
+      squares = hn::MulAdd(x, x, squares);
+    }
+    most = std::max(most, sum_of(squares));
+  }
+  // Rounding adds up to a half at each place.
+  const float room = kLongestRun - std::sqrt(float{kRunPlaces}) / 2;
+  return std::max(largest / kLargestInRun, std::sqrt(most) / room);
 }
 
 }  // namespace
@@ -321,6 +410,9 @@ RoundedTerms round_series(const float* returns, const Residual& fit, std::size_t
   const bool is_fine = grain == Grain::kFine;
   terms.scale =
       is_fine ? 1 / kFineLength : hn::GetLane(hn::MaxOfLanes(kFloats, sizes)) / kLargestByte;
+  if (!is_fine && has_runs(places)) {
+    terms.scale = scale_for_runs({room, places}, terms.scale * kLargestByte);
+  }
 
   // From the last place back, so that each stop gets the squares of all the places after it.
   const hn::Rebind<std::int8_t, decltype(kInts)> narrow;
@@ -339,8 +431,9 @@ RoundedTerms round_series(const float* returns, const Residual& fit, std::size_t
       if (is_fine) {
         hn::StoreU(hn::DemoteTo(halves, whole), halves, reinterpret_cast<std::int16_t*>(bytes) + t);
       } else {
-        hn::StoreU(hn::Xor(hn::DemoteTo(narrow, whole), hn::Set(narrow, -kBias)), narrow,
-                   reinterpret_cast<std::int8_t*>(bytes) + t);
+        hn::StoreU(hn::Sub(hn::DemoteTo(narrow, whole),
+                           hn::Set(narrow, static_cast<std::int8_t>(-bias_for(places)))),
+                   narrow, reinterpret_cast<std::int8_t*>(bytes) + t);
       }
     }
   }
@@ -364,7 +457,8 @@ RoundedTerms round_series(const float* returns, const Residual& fit, std::size_t
 }
 
 void pack_rows(RoundedShelf shelf, std::span<const Vertex> slots, RoundedRows& rows) {
-  const std::uint32_t bias = shelf.grain == Grain::kCoarse ? kBias * 0x0101'0101U : 0;
+  const std::uint32_t bias =
+      shelf.grain == Grain::kCoarse ? bias_for(shelf.stride) * 0x0101'0101U : 0;
   rows.packs.resize(packs_to(kStops - 1, shelf));
   rows.present = slots.empty() ? 0 : UINT64_MAX >> (kTile - slots.size());
   // The first row stands in for those that are missing.
@@ -376,12 +470,16 @@ void pack_rows(RoundedShelf shelf, std::span<const Vertex> slots, RoundedRows& r
     for (std::size_t stop = 0; stop < kStops; ++stop) rows.doubts[stop][i] = terms.doubts[stop];
     const std::uint8_t* next = shelf.of(slot);
     for (Line<std::int32_t>& packs : rows.packs) {
-      std::uint32_t pack = 0;
-      std::memcpy(&pack, next, sizeof pack);
-      packs[i] = static_cast<std::int32_t>(pack ^ bias);
-      next += sizeof pack;
+      std::memcpy(&packs[i], next, sizeof packs[i]);
+      next += sizeof packs[i];
     }
   }
+  const hn::CappedTag<std::uint8_t, 64> bytes;
+  auto* const all = reinterpret_cast<std::uint8_t*>(rows.packs.data());
+  for (std::size_t at = 0; at < rows.packs.size() * sizeof rows.packs[0]; at += hn::Lanes(bytes)) {
+    hn::Store(hn::Load(bytes, all + at) - hn::Set(bytes, bias % 256), bytes, all + at);
+  }
+  if (bias != 0 && has_runs(shelf.stride)) return find_run_offsets(rows);
   const Ints biases = hn::Set(kInts, static_cast<std::int32_t>(bias));
   for (std::size_t row = 0; bias != 0 && row < kTile; row += kLanes) {
     Ints sums = hn::Zero(kInts);
@@ -397,6 +495,7 @@ std::size_t scan_rows(const RoundedRows& rows, RoundedShelf shelf, std::span<con
                       Rare rare, float bar, float slack, Find* finds) {
   const Scan scan(rows, shelf, rare == Rare::kAbove ? 1 : -1, bar, slack);
   if (shelf.grain == Grain::kFine) return scan.run<Grain::kFine>(columns, finds) - finds;
+  if (has_runs(shelf.stride)) return scan.run<Grain::kCoarse, true>(columns, finds) - finds;
   if (rare != Rare::kAbove || !is_short(shelf.stride))
     return scan.run<Grain::kCoarse>(columns, finds) - finds;
   thread_local std::vector<std::uint32_t> room;

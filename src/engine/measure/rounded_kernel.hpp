@@ -74,6 +74,9 @@ struct RoundedRows {
   /// By stop. An offset is what the processor's way of multiplying adds to a row's sums.
   std::array<Line<float>, kStops> doubts{};
   std::array<Line<float>, kStops> offsets{};
+  /// In their place where sums are made in 16 bits: what it adds to each half of a lane, up to each
+  /// multiple of kPlacesAtOnce places.
+  std::vector<Line<std::int32_t>> run_offsets;
   /// A bit for each row that there is.
   std::uint64_t present = 0;
 };

@@ -178,6 +178,21 @@ bool SlotSeries::are_linked(Vertex a, Vertex b) const {
   return linked ? *linked : are_linked(a, b, sum_of_products(a, b));
 }
 
+std::span<const Edge> SlotSeries::keep_linked(std::span<Edge> pairs) const {
+  thread_local std::vector<float> room;
+  room.resize(std::max(room.size(), pairs.size()));
+  const float* rough = room.data();
+  kernel::rough_sums_of_products(pairs, of(0), stride_, room.data());
+  const double error = kernel::rounding_of_sum(window_->length());
+  std::size_t kept = 0;
+  for (const Edge pair : pairs) {
+    const std::optional<bool> linked = link_unless_near(pair.a, pair.b, *rough++, error);
+    pairs[kept] = pair;
+    kept += static_cast<std::size_t>(linked ? *linked : are_linked(pair.a, pair.b));
+  }
+  return pairs.first(kept);
+}
+
 bool SlotSeries::are_linked(Vertex a, Vertex b, double products) const {
   // As in reaches_threshold(), but with the loadings at hand.
   const std::optional<bool> linked = link_unless_near(a, b, products, 0x1p-40);

@@ -68,6 +68,9 @@ class SlotSeries {
   /// Whether two eligible slots' correlation reaches the window's threshold. Exact.
   bool are_linked(Vertex a, Vertex b) const;
   bool are_linked(Vertex a, Vertex b, double products) const;
+  /// The same for many, and quicker if their first slots are few. Returns those that are linked,
+  /// which it has moved to the front.
+  std::span<const Edge> keep_linked(std::span<Edge> pairs) const;
   /// Their correlation less the threshold, in floating point.
   float excess(Vertex a, Vertex b, double products) const;
 

@@ -23,6 +23,9 @@ class Drafter {
   void prepare(const WindowPtr& last, const ResultPtr& previous,
                std::span<const Clique> leads = {});
 
+  /// Remembers a window that gets no draft here.
+  void pass(const WindowPtr& window) { hindsight_.move_to(window); }
+
   /// A window's groups, and what the search said of them.
   struct Chosen {
     std::span<const Clique> groups;

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
+#include <span>
 #include <vector>
 
 #include "base/crew.hpp"
@@ -28,6 +30,12 @@ class Round {
   /// For each of the team's searches at 4,000 slots, when no farm helps. Some 5 ms.
   static constexpr Work kBudgetAlone = 4'000'000;
 
+  /// What move_to() takes.
+  struct Leg {
+    WindowPtr window;
+    wire::GraphUpdate update;
+  };
+
   /// The crew is borrowed.
   Round(std::uint32_t stripes, std::uint64_t seed, Crew& crew)
       : crew_(crew), copy_(stripes, crew), seed_(seed), team_(seed, crew) {}
@@ -42,6 +50,12 @@ class Round {
   /// The version's result, after each search has done about `work`, or several times that if there
   /// were no groups to start from. It is as Drafter::draft() leaves it, with `edges` and `digest`.
   wire::Result decide(Work work, const ResultPtr& previous, Drafter& drafter);
+
+  /// Fills the empty `results` for this version and the `next` ones, whose graphs are searched side
+  /// by side. Only ties and names are settled in turn. It ends on the last graph. If it throws, as
+  /// move_to() does, the results that it has made still hold.
+  void decide_stretch(std::span<const Leg> next, Work work, const ResultPtr& previous,
+                      Drafter& drafter, std::vector<wire::Result>& results);
 
   /// What the graph adds to `early`, a result of its version, and which groups it disagrees with.
   /// The caller adds the time.
@@ -66,7 +80,18 @@ class Round {
   const Window& window() const { return *window_; }
 
  private:
+  /// A version of a stretch that the round has moved on from.
+  struct Passed {
+    Team team;
+    Graph graph{};
+    GroupRules rules{};
+    std::uint64_t hash = 0;
+    WindowPtr window;
+    Groups previous;
+  };
+
   void search(GroupRules rules, Work work);
+  void set_aside(Passed& passed);
 
   Crew& crew_;
   Stage stage_ = Stage::kNoGraph;
@@ -77,6 +102,8 @@ class Round {
   Groups previous_;
   std::uint64_t seed_;
   Team team_;
+  /// Kept from one stretch to the next.
+  std::deque<Passed> passed_;
 };
 
 }  // namespace comove

@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/keep_lanes-inl.hpp"
 #include "graph/graph.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -26,9 +27,8 @@ HWY_INLINE void store(Vector bits, std::uint64_t* to) { hn::StoreU(bits, Tag{}, 
 
 /// One bit for each lane that is not zero.
 HWY_INLINE std::uint64_t occupied_lanes(Vector bits) {
-  std::uint8_t empty[8] = {};
-  hn::StoreMaskBits(Tag{}, hn::Eq(bits, hn::Zero(Tag{})), empty);
-  return empty[0] ^ ((1U << lanes()) - 1);
+  return keep_lanes::HWY_NAMESPACE::bits_of(Tag{}, hn::Eq(bits, hn::Zero(Tag{}))) ^
+         ((1U << lanes()) - 1);
 }
 
 #if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2

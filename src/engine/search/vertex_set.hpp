@@ -1,8 +1,8 @@
 #pragma once
 
 #include <bit>
-#include <boost/align/aligned_allocator.hpp>
 #include <cstdint>
+#include <new>
 #include <span>
 #include <vector>
 
@@ -10,8 +10,26 @@
 
 namespace comove {
 
-/// Bits aligned like the rows of a Graph.
-using Words = std::vector<std::uint64_t, boost::alignment::aligned_allocator<std::uint64_t, 64>>;
+/// Aligns like the rows of a Graph. For a short row that would take longer than it saves.
+template <typename Word>
+struct RowAllocator {
+  using value_type = Word;  // NOLINT(readability-identifier-naming)
+  static constexpr std::size_t kShortWords = 32;
+  static constexpr std::align_val_t kLine{64};
+
+  static Word* allocate(std::size_t words) {
+    const std::size_t bytes = words * sizeof(Word);
+    return static_cast<Word*>(
+        words > kShortWords ? operator new(bytes, kLine) : operator new(bytes));
+  }
+  static void deallocate(Word* row, std::size_t words) {
+    // Written with `?:`, Clang 19 makes both calls.
+    if (words > kShortWords) return operator delete(row, kLine);
+    operator delete(row);
+  }
+  bool operator==(const RowAllocator&) const = default;
+};
+using Words = std::vector<std::uint64_t, RowAllocator<std::uint64_t>>;
 
 /// Calls `visit` with the number of each set bit, in rising order.
 template <typename Visit>

@@ -6,7 +6,7 @@
 
 #include "view/slice.hpp"
 
-/// From returns to the changes of price that people read. docs/concepts.md defines them.
+/// From returns to the changes of price that people read. spec/arithmetic.md defines them.
 namespace comove {
 
 /// 10^7 times the logarithm of the ratio of two prices. Unlike returns, these add up over steps.

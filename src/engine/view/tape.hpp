@@ -56,6 +56,7 @@ class Tape {
   const wire::Settings& settings() const { return step_->settings(); }
 
   const Columns& columns() const { return columns_; }
+  const std::deque<TapeEntry>& entries() const { return entries_; }
 
   /// The windows that the last step's push() made, in the order of its views.
   std::span<const WindowPtr> windows() const { return windows_; }

@@ -5,6 +5,7 @@
 #include <exception>
 #include <utility>
 
+#include "base/niceness.hpp"
 #include "base/workers.hpp"
 
 namespace comove {
@@ -34,6 +35,7 @@ struct Crew::Job {
 
   const std::function<void(std::size_t)>& task;
   std::size_t count;
+  int niceness = steps_given();
   std::atomic<std::size_t> begun = 0;
   std::atomic<std::size_t> ended = 0;
   /// Those that no thread has taken up.
@@ -77,6 +79,7 @@ void Crew::invite(const std::shared_ptr<Job>& job) {
   ++job->invitations;
   post_([this, job] {
     if (--job->invitations == 0 && job->begun + 1 < job->count) invite(job);
+    give_way(job->niceness);
     job->work();
   });
 }

@@ -4,13 +4,17 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "catalog/active_format.hpp"
+#include "catalog/archive_key.hpp"
 
 namespace comove {
 namespace {
 
 std::size_t bytes_of(const wire::CatalogEntry& entry) {
   constexpr std::size_t kNumbersBytes = 64;
-  return entry.removed() ? 0 : entry.key().size() + entry.value().size() + kNumbersBytes;
+  // A full catalog must not keep the log from saying which format it is in, or what is archived.
+  if (entry.removed() || entry.key() == kFormatKey || entry.key() == kArchiveKey) return 0;
+  return entry.key().size() + entry.value().size() + kNumbersBytes;
 }
 
 }  // namespace
@@ -26,6 +30,7 @@ void Catalog::validate(const wire::CatalogChange& change) {
   std::set<std::string_view> keys;
   for (const wire::CatalogEntry& entry : change.writes()) {
     const std::string& key = entry.key();
+    if (key == kFormatKey) throw Error("only `comove upgrade finish` changes the format");
     if (key.empty() || key.size() > kMaxKeyBytes || !keys.insert(key).second) {
       throw Error("a key of the catalog has 1 to {} bytes, and is written once", kMaxKeyBytes);
     }
@@ -35,8 +40,8 @@ void Catalog::validate(const wire::CatalogChange& change) {
 wire::CatalogUpdate Catalog::apply(const wire::CatalogChange& change, Version sealed) {
   wire::CatalogUpdate update;
   update.set_revision(revision_ + 1);
-  for (const auto& [key, entry] : entries_) {
-    if (entry.expires_ns() == 0 || entry.expires_ns() > change.time_ns()) continue;
+  for (const auto& [time_ns, key] : expiries_) {
+    if (time_ns > change.time_ns()) break;
     wire::CatalogEntry& removal = *update.add_entries();
     removal.set_key(key);
     removal.set_removed(true);
@@ -44,17 +49,40 @@ wire::CatalogUpdate Catalog::apply(const wire::CatalogChange& change, Version se
   wire::CatalogOutcome& outcome = *update.add_outcomes();
   outcome.set_id(change.id());
   outcome.set_revision(update.revision());
+  outcome.set_sealed(count(sealed));
+  outcome.set_time_ns(change.time_ns());
   outcome.set_verdict(decide(change));
-  if (outcome.verdict() == wire::CatalogOutcome::MADE) {
-    update.mutable_entries()->MergeFrom(change.writes());
+  if (outcome.verdict() == wire::CatalogOutcome::MADE && !change.renews()) {
+    add_writes(change, update);
   }
   for (wire::CatalogEntry& entry : *update.mutable_entries()) {
     entry.set_revision(update.revision());
     entry.set_written_ns(change.time_ns());
     entry.set_sealed(count(sealed));
   }
+  if (change.renews()) add_renewals(change, update);
   take(update);
   return update;
+}
+
+void Catalog::add_writes(const wire::CatalogChange& change, wire::CatalogUpdate& update) const {
+  for (wire::CatalogEntry entry : change.writes()) {
+    const wire::CatalogEntry* former = find(entry.key());
+    if (former == nullptr) former = &wire::CatalogEntry::default_instance();
+    const bool attaches = !entry.attachment().empty();
+    entry.set_attached_in(attaches ? update.revision() : former->attached_in());
+    entry.set_attached_bytes(attaches ? entry.attachment().size() : former->attached_bytes());
+    entry.clear_attachment();
+    *update.add_entries() = std::move(entry);
+  }
+}
+
+void Catalog::add_renewals(const wire::CatalogChange& change, wire::CatalogUpdate& update) const {
+  for (const wire::CatalogEntry& renewed : change.writes()) {
+    const wire::CatalogEntry* entry = find(renewed.key());
+    if (entry == nullptr || entry->attached_in() != renewed.attached_in()) continue;
+    (*update.add_entries() = *entry).set_attached_in(update.revision());
+  }
 }
 
 wire::CatalogOutcome::Verdict Catalog::decide(const wire::CatalogChange& change) const {
@@ -84,10 +112,13 @@ bool Catalog::holds(const wire::CatalogChange::Condition& condition) const {
 
 std::vector<std::string> Catalog::take(const wire::CatalogUpdate& update) {
   std::vector<std::string> changed;
+  if (entries_.use_count() > 1) entries_ = std::make_shared<Entries>(*entries_);
   Entries former;
   if (update.is_whole()) {
-    former.swap(entries_);
-    bytes_ = 0;
+    former.swap(*entries_);
+    expiries_.clear();
+    attached_.clear();
+    bytes_ = attached_bytes_ = 0;
     outcomes_.clear();
   }
   for (const wire::CatalogEntry& entry : update.entries()) {
@@ -106,9 +137,17 @@ std::vector<std::string> Catalog::take(const wire::CatalogUpdate& update) {
 }
 
 void Catalog::write(const wire::CatalogEntry& entry) {
-  if (const auto former = entries_.extract(entry.key())) bytes_ -= bytes_of(former.mapped());
+  if (const auto former = entries_->extract(entry.key())) {
+    bytes_ -= bytes_of(former.mapped());
+    expiries_.erase({former.mapped().expires_ns(), entry.key()});
+    attached_.erase({former.mapped().attached_in(), entry.key()});
+    attached_bytes_ -= former.mapped().attached_bytes();
+  }
   if (entry.removed()) return;
-  entries_.emplace(entry.key(), entry);
+  if (entry.expires_ns() != 0) expiries_.emplace(entry.expires_ns(), entry.key());
+  if (entry.attached_in() != 0) attached_.emplace(entry.attached_in(), entry.key());
+  attached_bytes_ += entry.attached_bytes();
+  entries_->emplace(entry.key(), entry);
   bytes_ += bytes_of(entry);
 }
 
@@ -116,7 +155,7 @@ wire::CatalogUpdate Catalog::whole(std::span<const std::string> prefixes) const 
   wire::CatalogUpdate update;
   update.set_revision(revision_);
   update.set_is_whole(true);
-  for (const auto& [key, entry] : entries_) {
+  for (const auto& [key, entry] : *entries_) {
     if (starts_with_any(key, prefixes)) *update.add_entries() = entry;
   }
   update.mutable_outcomes()->Add(outcomes_.begin(), outcomes_.end());
@@ -124,14 +163,14 @@ wire::CatalogUpdate Catalog::whole(std::span<const std::string> prefixes) const 
 }
 
 const wire::CatalogEntry* Catalog::find(std::string_view key) const {
-  const auto found = entries_.find(key);
-  return found == entries_.end() ? nullptr : &found->second;
+  const auto found = entries_->find(key);
+  return found == entries_->end() ? nullptr : &found->second;
 }
 
 std::ranges::subrange<Catalog::Entries::const_iterator> Catalog::starting_with(
     std::string_view prefix) const {
   // Keys are UTF-8, which never has this byte.
-  return {entries_.lower_bound(prefix), entries_.lower_bound(std::string(prefix) + '\xff')};
+  return {entries_->lower_bound(prefix), entries_->lower_bound(std::string(prefix) + '\xff')};
 }
 
 const wire::CatalogOutcome* Catalog::outcome_of(std::uint64_t id) const {

@@ -5,10 +5,13 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <ranges>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/time.hpp"
@@ -52,16 +55,27 @@ class Catalog {
   const wire::CatalogEntry* find(std::string_view key) const;
   /// The pairs of key and entry, in the order of their keys.
   std::ranges::subrange<Entries::const_iterator> starting_with(std::string_view prefix) const;
+  /// The `attached_in` and key of each entry that has an attachment, and the size of all those.
+  const auto& attached() const { return attached_; }
+  std::size_t attached_bytes() const { return attached_bytes_; }
   /// Null unless the change with that id is among the recent ones.
   const wire::CatalogOutcome* outcome_of(std::uint64_t id) const;
 
  private:
   bool holds(const wire::CatalogChange::Condition& condition) const;
+  void add_writes(const wire::CatalogChange& change, wire::CatalogUpdate& update) const;
+  void add_renewals(const wire::CatalogChange& change, wire::CatalogUpdate& update) const;
   void write(const wire::CatalogEntry& entry);
 
   std::uint64_t revision_ = 0;
-  Entries entries_;
+  /// Copies share them until one is changed, so a checkpoint copies nothing. All copies are to be
+  /// made, changed and destroyed on one thread.
+  std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
+  /// The time and key of each entry that expires.
+  std::set<std::pair<std::int64_t, std::string>> expiries_;
+  std::set<std::pair<std::uint64_t, std::string>> attached_;
   std::size_t bytes_ = 0;
+  std::size_t attached_bytes_ = 0;
   std::deque<wire::CatalogOutcome> outcomes_;
 };
 

@@ -1,7 +1,11 @@
 #include "catalog/list_view.hpp"
 
 #include <algorithm>
+<<<<<<< HEAD
 #include <charconv>
+=======
+#include <array>
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 #include <utility>
 
 #include "base/error.hpp"
@@ -81,7 +85,11 @@ wire::View resolve(wire::View view, const wire::Settings& settings) {
   return view;
 }
 
-wire::ListResult pack(wire::Result result, const wire::ListView& list) {
+wire::ListResult pack(const wire::Result& whole, const wire::ListView& list) {
+  alignas(std::max_align_t) std::array<char, kArenaBytes> memory;
+  google::protobuf::Arena arena(memory.data(), memory.size());
+  auto& packed = *google::protobuf::Arena::CreateMessage<wire::PackedResult>(&arena);
+  wire::Result& result = *packed.mutable_rest() = whole;
   wire::ListResult stored;
   stored.set_view(list.view().name());
   stored.set_definition(list.definition());
@@ -96,7 +104,6 @@ wire::ListResult pack(wire::Result result, const wire::ListView& list) {
   result.clear_follows();
   result.clear_next_group_id();
 
-  wire::PackedResult packed;
   const Names& symbols = list.symbols();
   for_each_run(result, [&](Names& names) {
     packed.add_positions(names.size());
@@ -109,19 +116,23 @@ wire::ListResult pack(wire::Result result, const wire::ListView& list) {
     }
     names.Clear();
   });
-  *packed.mutable_rest() = std::move(result);
   stored.set_packed(packed.SerializeAsString());
   return stored;
 }
 
 wire::Result unpack(const wire::ListResult& stored, const wire::ListView& list,
                     std::int64_t decided_at_ns) {
+  wire::PackedResult packed;
+  return std::move(unpack(stored, list, decided_at_ns, packed));
+}
+
+wire::Result& unpack(const wire::ListResult& stored, const wire::ListView& list,
+                     std::int64_t decided_at_ns, wire::PackedResult& packed) {
   const auto require = [&](bool is_sound) {
     if (!is_sound) throw Error("a result of view {} does not fit its definition", stored.view());
   };
-  wire::PackedResult packed;
   require(stored.definition() == list.definition() && packed.ParseFromString(stored.packed()));
-  wire::Result result = std::move(*packed.mutable_rest());
+  wire::Result& result = *packed.mutable_rest();
   int next = 0;
   const auto take = [&] {
     require(next < packed.positions_size());
@@ -157,10 +168,15 @@ wire::Frame encode(const wire::ListMessage& inner) {
 
 wire::ListMessage list_message(const wire::Message& message) {
   wire::ListMessage inner;
-  if (!message.has_lists() || !inner.ParseFromString(message.lists())) {
+  read_into(inner, message);
+  return inner;
+}
+
+void read_into(wire::ListMessage& inner, const wire::Message& message) {
+  inner.has_committed() ? inner.mutable_committed()->Clear() : inner.Clear();
+  if (!message.has_lists() || !inner.MergeFromString(message.lists())) {
     throw Error("only messages about list views are expected here");
   }
-  return inner;
 }
 
 }  // namespace comove::lists

@@ -31,6 +31,8 @@ inline constexpr std::size_t kMaxSymbols = 10'000;
 /// A name is any text to the cluster, so it may hold its owner's too.
 inline constexpr std::size_t kMaxNameBytes = 160;
 inline constexpr std::size_t kMaxPackedBytes = 256 << 10;
+/// An arena of this size, on the stack, holds nearly any result.
+inline constexpr std::size_t kArenaBytes = 96 << 10;
 /// Only this many of the newest versions can get results, so a search of the log has an end.
 inline constexpr std::size_t kOpenVersions = 32;
 
@@ -78,16 +80,21 @@ inline wire::View resolve(const wire::ListView& list, const wire::Settings& sett
   return resolve(list.view(), settings);
 }
 
-/// `result` has been named, and its symbols are all in the list.
-wire::ListResult pack(wire::Result result, const wire::ListView& list);
+/// `whole` has been named, and its symbols are all in the list.
+wire::ListResult pack(const wire::Result& whole, const wire::ListView& list);
 
 /// Throws Error if `stored` is no result of that definition.
 wire::Result unpack(const wire::ListResult& stored, const wire::ListView& list,
                     std::int64_t decided_at_ns);
+/// The same, inside `packed`, which may be on an arena.
+wire::Result& unpack(const wire::ListResult& stored, const wire::ListView& list,
+                     std::int64_t decided_at_ns, wire::PackedResult& packed);
 
 wire::Frame encode(const wire::ListMessage& inner);
 
 /// Throws Error for any other message.
 wire::ListMessage list_message(const wire::Message& message);
+/// The same. Committed results take the memory of those that `inner` had.
+void read_into(wire::ListMessage& inner, const wire::Message& message);
 
 }  // namespace comove::lists

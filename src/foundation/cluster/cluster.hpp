@@ -13,6 +13,7 @@
 #include "cluster/site.hpp"
 #include "comove/settings.pb.h"
 #include "runtime/link.hpp"
+#include "wire/format.hpp"
 
 namespace comove {
 
@@ -130,6 +131,8 @@ struct Cluster {
   /// whatever runs, feeds or reads a log does the same for a site, given at_site().
   std::string site;
   Machines machines;
+  /// Those of the program that has read the file. The file does not hold them.
+  wire::Formats formats = wire::own_formats();
 
   /// The same cluster with `site` set. Throws Error, listing the sites, if there is no such one.
   Cluster at_site(std::string_view name) const;

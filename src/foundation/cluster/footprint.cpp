@@ -12,7 +12,7 @@
 namespace comove {
 namespace {
 
-// These are rounded up from running nodes; docs/performance/end-to-end.md has some of those.
+// These are rounded up from running nodes; journal/figures/end-to-end.md has some of those.
 constexpr std::uint64_t kProcessBytes = 30'000'000;
 constexpr std::uint64_t kGatewayBytes = 100'000'000;
 constexpr std::uint64_t kGatewayBytesPerInstrument = 1500;

@@ -224,6 +224,7 @@ std::vector<Machine> in_turns_by_zone(std::vector<Machine> machines) {
 void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
   Counts counts = count_roles(cluster, machines, demand);
   provide_for_zones(counts, machines, demand);
+  counts.judges = demand.judges.value_or(counts.judges);
   std::vector<Machine> largest_first(machines.begin(), machines.end());
   std::ranges::stable_sort(largest_first, std::greater{}, &Machine::cores);
   std::vector<Slot> slots;

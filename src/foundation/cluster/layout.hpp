@@ -34,6 +34,8 @@ struct Demand {
   std::optional<std::uint32_t> searchers;
   /// 1, 3 or 5. By default five from eight machines up, or from five in three zones, else three.
   std::optional<std::uint32_t> gateways;
+  /// By default two or three. More of them make room for more list views.
+  std::optional<std::uint32_t> judges;
   /// By default, by instruments, views and machines.
   std::optional<std::uint32_t> stripes;
   /// The first publisher's port for screens. Every other port is just above it.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "wire/format.hpp"
 #include "wire/log_identity.hpp"
 
 namespace comove {
@@ -13,6 +14,13 @@ namespace {
 constexpr int kChecksPerSilence = 5;
 constexpr Duration kRetryStep = 10ms;
 constexpr Duration kMaxRetryDelay = 200ms;
+
+/// No retry can help a program that does not speak the log's format, so it ends with the reason.
+void end_if_unspoken(std::string_view reason) {
+  if (!reason.starts_with(kRefusedPrefix)) return;
+  reason.remove_prefix(kRefusedPrefix.size());
+  if (reason.starts_with(wire::kUnspokenFormat)) throw Error("{}", reason);
+}
 
 }  // namespace
 
@@ -42,8 +50,14 @@ void Dialer::redial(std::string_view reason) {
   link_.reset();
   open_ = false;
   const auto rounds = static_cast<int>(++failures_ / addresses_.size());
+<<<<<<< HEAD
   timer_ = env_.after(std::min(kRetryStep * rounds, kMaxRetryDelay), [this] {
     if (!std::exchange(has_moved_, false)) current_ = (current_ + 1) % addresses_.size();
+=======
+  timer_ = env_.after(std::min(kRetryStep * rounds, kMaxRetryDelay), [this, why] {
+    end_if_unspoken(why);
+    current_ = (current_ + 1) % addresses_.size();
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     dial();
   });
   if (const auto handlers = handlers_; handlers->on_close) handlers->on_close(why);

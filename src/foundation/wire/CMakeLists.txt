@@ -1,4 +1,4 @@
-comove_library(wire PUBLIC comove::base protobuf::libprotobuf-lite)
+comove_library(wire PUBLIC comove::base protobuf::libprotobuf-lite PRIVATE hwy::hwy)
 
 set(proto_root ${PROJECT_SOURCE_DIR}/proto)
 set(generated_root ${PROJECT_BINARY_DIR}/generated)

@@ -3,7 +3,6 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -11,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "wire/frame.hpp"
+#include "wire/varints.hpp"
 
 namespace comove::wire {
 namespace {
@@ -27,10 +27,6 @@ constexpr std::size_t kObjectCost = 4;
 constexpr std::size_t kMaxCost = 600'000;
 /// Bytes outside a batch could be anything, so there is room for about one short frame of them.
 constexpr std::size_t kStrayByteCost = kMaxCost / kMaxHelloBytes;
-
-std::size_t count_numbers(Bytes column) {
-  return std::ranges::count_if(column, [](std::uint8_t byte) { return byte < 0x80; });
-}
 
 /// `message` lies `depth` fields down the path. Returns false once `cost` is too high, or at
 /// anything but a well-formed proto3 field.
@@ -49,7 +45,7 @@ bool add_cost(Bytes message, std::size_t depth, std::size_t& cost) {
     const Bytes field = message.first(input.CurrentPosition()).last(size);
     cost += kObjectCost;
     if (depth == kPath.size()) {
-      cost += count_numbers(field);
+      cost += count_varints({reinterpret_cast<const char*>(field.data()), field.size()});
     } else if (Format::GetTagFieldNumber(tag) == kPath[depth]) {
       if (!add_cost(field, depth + 1, cost)) return false;
     } else if (depth + 1 < kPath.size()) {

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "wire/client_frame.hpp"
+#include "wire/long_columns.hpp"
 
 namespace comove::wire {
 namespace {
@@ -14,6 +15,7 @@ constexpr std::size_t kMinBufferBytes = 4 << 10;
 // A buffer that reads keep filling grows to this, and one that a long frame stretched returns to
 // it.
 constexpr std::size_t kBusyBufferBytes = 256 << 10;
+constexpr std::size_t kLongFrameBytes = 4 << 20;
 
 }  // namespace
 
@@ -25,18 +27,32 @@ std::span<char> FrameReader::space() {
     begin_ = 0;
   }
   if (end_ == buffer_.size() || (was_full && buffer_.size() < kBusyBufferBytes)) {
-    buffer_.resize(std::max(kMinBufferBytes, 2 * buffer_.size()));
-  } else if (end_ == 0 && buffer_.size() > 16 * kBusyBufferBytes) {
-    buffer_ = std::vector<char>(kBusyBufferBytes);
+    std::size_t size = std::max(kMinBufferBytes, 2 * buffer_.size());
+    // A frame that has proved long gets all its room at once, and is not copied again.
+    if (end_ >= kLongFrameBytes) {
+      size = std::max(size, kFrameHeaderBytes + std::min(claimed_bytes(), max_frame_bytes_));
+    }
+    Buffer larger(size);
+    std::copy_n(buffer_.data(), end_, larger.data());
+    buffer_ = std::move(larger);
+  } else if (end_ == 0 && buffer_.size() > kLongFrameBytes) {
+    buffer_ = Buffer(kBusyBufferBytes);
   }
   return std::span(buffer_).subspan(end_);
 }
 
+/// The length of the next frame's body. Its header has arrived.
+std::size_t FrameReader::claimed_bytes() const {
+  std::uint32_t size = 0;
+  google::protobuf::io::CodedInputStream::ReadLittleEndian32FromArray(
+      reinterpret_cast<const std::uint8_t*>(&buffer_[begin_]), &size);
+  return size;
+}
+
 std::optional<Message> FrameReader::next() {
   if (end_ - begin_ < kFrameHeaderBytes) return std::nullopt;
-  std::uint32_t size = 0;
-  const auto* body = google::protobuf::io::CodedInputStream::ReadLittleEndian32FromArray(
-      reinterpret_cast<const std::uint8_t*>(&buffer_[begin_]), &size);
+  const std::size_t size = claimed_bytes();
+  const char* const body = buffer_.data() + begin_ + kFrameHeaderBytes;
   if (size > max_frame_bytes_) {
     throw Error("a frame of {} bytes is over this connection's limit of {}", size,
                 max_frame_bytes_);
@@ -44,9 +60,9 @@ std::optional<Message> FrameReader::next() {
   if (end_ - begin_ < kFrameHeaderBytes + size) return std::nullopt;
   last_frame_bytes_ = kFrameHeaderBytes + size;
   begin_ += last_frame_bytes_;
-  if (expects_client_) check_client_frame({reinterpret_cast<const char*>(body), size});
+  if (expects_client_) check_client_frame({body, size});
   std::optional<Message> message(std::in_place);
-  if (!message->ParseFromArray(body, static_cast<int>(size))) {
+  if (!parse({body, size}, *message)) {
     throw Error("a frame of {} bytes is not a comove message", size);
   }
   return message;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/core/noinit_adaptor.hpp>
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -33,9 +34,14 @@ class FrameReader {
   std::size_t last_frame_bytes() const { return last_frame_bytes_; }
 
  private:
+  /// Its pages are taken only as they are filled.
+  using Buffer = std::vector<char, boost::noinit_adaptor<std::allocator<char>>>;
+
+  std::size_t claimed_bytes() const;
+
   std::size_t max_frame_bytes_;
   bool expects_client_ = false;
-  std::vector<char> buffer_;
+  Buffer buffer_;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
   std::size_t last_frame_bytes_ = 0;

@@ -9,6 +9,19 @@
 #include "files/last_row.hpp"
 
 namespace comove {
+namespace {
+
+/// Beside its quotes, a folder often has a description of them: one JSON document, on one line or
+/// on many.
+bool holds_messages(std::string_view start, const Input& input) {
+  if (!is_json_lines(start)) return false;
+  const std::size_t end = std::min(start.find('\n', start.find('{')), start.size());
+  const std::string_view first = start.substr(0, end);
+  if (first.substr(first.find_last_not_of(" \t\r")).starts_with('{')) return false;
+  return !input.is_member() || is_json_lines(start.substr(end)) || !input.name().ends_with(".json");
+}
+
+}  // namespace
 
 BlockReader::BlockReader(const std::filesystem::path& path, const ReadOptions& options,
                          ReadReport& report)
@@ -51,12 +64,19 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
     return std::nullopt;
   }
   book_.reset();
+  json_.reset();
   carried_.clear();
   file_ended_ = false;
   const auto book = lobster_book_name(name);
-  const auto lobster = book ? std::optional{open_lobster(*book)} : std::nullopt;
-  const ReadOptions& options = lobster ? *lobster : options_;
+  ReadOptions options = book ? open_lobster(*book) : options_;
   read_rows(buffer, true);
+  if (json_) {
+    for (std::string more; !json_->has_columns() && !file_ended_; buffer += more) {
+      read_rows(more, false);
+    }
+    if (!json_->has_columns()) return std::nullopt;
+    json_->describe(options);
+  }
   const std::string_view start = without_byte_order_mark(buffer);
   const auto header = find_header(name, start, options);
   if (!header) {
@@ -140,7 +160,7 @@ ReadOptions BlockReader::open_lobster(const std::string& book) {
 void BlockReader::read_rows(std::string& text, bool is_start) {
   // A file's separator is known only from its first block.
   const std::string_view separators =
-      is_start || book_ ? ",;\t| " : std::string_view{&layout_->separator, 1};
+      is_start || book_ || json_ ? ",;\t| " : std::string_view{&layout_->separator, 1};
   text = carried_;
   std::size_t whole = 0;
   for (std::size_t wanted = kBlockBytes; whole == 0 && !file_ended_; wanted += kBlockBytes) {
@@ -154,14 +174,34 @@ void BlockReader::read_rows(std::string& text, bool is_start) {
       text += bytes;
     }
     end_lines_with_lf(text);
-    whole = file_ended_ || (is_start && !is_text(text)) ? text.size()
-                                                        : whole_rows_size(text, separators);
+    if (is_start && !json_ && holds_messages(text, input_)) {
+      json_.emplace(input_.name(), options_, report_);
+    }
+    if (file_ended_ || (is_start && !is_text(text))) {
+      whole = text.size();
+    } else {
+      whole = json_ ? text.rfind('\n') + 1 : whole_rows_size(text, separators);
+    }
   }
   carried_.assign(text, whole);
   text.resize(whole);
   if (book_) {
     join_lobster_rows(text);
+  } else if (json_) {
+    convert_json(text);
   }
+}
+
+void BlockReader::convert_json(std::string& text) {
+  const std::string_view last = std::string_view{text}.substr(text.rfind('\n') + 1);
+  if (options_.may_be_unfinished && last.find_first_not_of(" \t\r") != last.npos &&
+      !json_->is_whole(last)) {
+    report_.skip(Skip::kUnfinished, 1, fmt::format("{}: {}", input_.name(), shown(last)));
+    text.resize(text.size() - last.size());
+  }
+  std::string rows;
+  json_->convert(text, rows);
+  text = std::move(rows);
 }
 
 void BlockReader::judge_last_row(std::string& text) {

@@ -8,6 +8,7 @@
 
 #include "files/copies.hpp"
 #include "files/input.hpp"
+#include "files/json_rows.hpp"
 #include "files/layout.hpp"
 #include "files/read_options.hpp"
 #include "files/read_report.hpp"
@@ -42,7 +43,11 @@ class BlockReader {
   ReadOptions open_lobster(const std::string& book);
   std::shared_ptr<const Symbology> symbology_beside(const std::string& file);
   void read_rows(std::string& text, bool is_start);
+<<<<<<< HEAD
   void pass_lines(std::string& text, std::uint64_t lines);
+=======
+  void convert_json(std::string& text);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void judge_last_row(std::string& text);
   void join_lobster_rows(std::string& text);
 
@@ -58,6 +63,7 @@ class BlockReader {
   bool has_unadjusted_ = false;
   /// The start of a row that the last block did not finish.
   std::string carried_;
+  std::optional<JsonRows> json_;
   /// While a LOBSTER message file is open: its book file.
   std::optional<LineReader> book_;
   /// The list of ids that was last looked for, which serves a whole folder.

@@ -245,7 +245,8 @@ std::string why_no_header(std::string_view start, const ReadOptions& options) {
   if (row.empty()) return "is empty";
   if (!is_text(start) || !std::ranges::all_of(row, is_utf8)) return std::string{kNotText};
   if (start.find_first_of("{[<") == 0 && start.find_first_of("\"?") <= 3) {
-    return "is JSON or XML; export it as CSV";
+    return start[0] == '<' ? "is XML; export it as CSV"
+                           : "is one JSON document; give each quote a line, as `jq -c '.[]'` does";
   }
   const std::string line = shown(start.substr(0, start.find('\n')));
   if (row.size() == 1) {

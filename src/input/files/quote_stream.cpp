@@ -6,6 +6,7 @@
 #include "files/csv.hpp"
 #include "files/guesses.hpp"
 #include "files/input.hpp"
+#include "files/json_rows.hpp"
 #include "files/jump_check.hpp"
 #include "files/market_stages.hpp"
 #include "files/opening.hpp"
@@ -35,13 +36,14 @@ class QuoteStream::Reader {
     if (options_.step != 24h) options_.bar_seconds = options_.bar_seconds.value_or(0);
   }
 
-  std::span<const Quote> add(std::string_view bytes, bool is_end) {
+  std::span<const Quote> add(std::string_view bytes, bool is_end, bool is_whole) {
     check();
     earlier_quotes_ += quotes_.size();
     quotes_.clear();
-    text_ += bytes;
     try {
-      read(is_end);
+      const std::exception_ptr bad_message = append(bytes, is_end);
+      read(is_end, is_whole);
+      if (bad_message) std::rethrow_exception(bad_message);
     } catch (const Error&) {
       fault_ = std::current_exception();
       if (quotes_.empty()) throw;
@@ -53,6 +55,7 @@ class QuoteStream::Reader {
     if (fault_) std::rethrow_exception(fault_);
   }
 
+<<<<<<< HEAD
   void end() {
     if (holds_rows()) refuse_held_rows();
     if (jumps_) jumps_->finish(census_);
@@ -60,6 +63,9 @@ class QuoteStream::Reader {
 
   std::string_view unfinished() const { return text_; }
   bool holds_rows() const { return held_bytes_ != 0; }
+=======
+  std::string_view unfinished() const { return json_ ? messages_ : text_; }
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   bool joins_rows() const { return census_.has_parts(); }
   Duration bar_delay() const { return stages_.bar_delay(); }
 
@@ -68,20 +74,42 @@ class QuoteStream::Reader {
   const ReadReport& report() const { return census_.report(); }
 
  private:
-  void read(bool is_end) {
+  /// Returns the fault in a JSON message, since the rows before that are to be read first.
+  std::exception_ptr append(std::string_view bytes, bool is_end) try {
+    (json_ ? messages_ : text_) += bytes;
+    if (!json_ && !layout_ && is_json_lines(text_)) {
+      json_.emplace(name_, options_, census_.report());
+      messages_ = std::exchange(text_, {});
+    }
+    if (!json_) return {};
+    const std::size_t whole = is_end ? messages_.size() : messages_.rfind('\n') + 1;
+    json_->convert(std::string_view{messages_}.substr(0, whole), text_);
+    messages_.erase(0, whole);
+    return {};
+  } catch (const Error&) {
+    return std::current_exception();
+  }
+
+  void read(bool is_end, bool is_whole) {
     if (layout_ || find_layout(is_end)) {
-      text_.erase(0, parse_whole_rows(is_end));
+      text_.erase(0, parse_whole_rows(is_whole));
       // Rows that prove to be misread are not handed out.
       std::vector<Quote> unproven = std::exchange(quotes_, {});
       opening_->check(census_, is_end);
       quotes_ = std::move(unproven);
     }
+<<<<<<< HEAD
     if (holds_rows() && (is_end || held_bytes_ > std::uint64_t{options_.memory_mib} << 20)) {
       refuse_held_rows();
     }
     if (text_.size() - held_bytes_ > LineReader::kMaxLineBytes) {
       throw Error("{}: the row that starts {} has no end within {} bytes; is a quote left open?",
                   name_, shown(text_.substr(held_bytes_)), LineReader::kMaxLineBytes);
+=======
+    if (unfinished().size() > LineReader::kMaxLineBytes) {
+      throw Error("{}: the row that starts {} has no end within {} bytes; is a quote left open?",
+                  name_, shown(unfinished()), LineReader::kMaxLineBytes);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     }
     if (is_end && layout_ && text_.find_first_not_of(" \t\r") != std::string::npos) {
       throw Error("{}:{}: the input ends in the middle of the row {}, which was left out", name_,
@@ -141,6 +169,13 @@ class QuoteStream::Reader {
 
   /// Tries ever more of the first lines, until they hold the headings and one row.
   bool find_layout(bool is_end) {
+    if (json_) {
+      const std::size_t left_out = std::min(text_.find_first_not_of('\n'), text_.size());
+      lines_ += left_out;
+      if (text_.erase(0, left_out).empty()) return false;
+      json_->describe(options_);
+      json_->describe(given_);
+    }
     const std::string_view text = without_byte_order_mark(text_);
     std::size_t lines = 0;
     for (std::size_t end = text.find('\n'); end != text.npos; end = text.find('\n', end + 1)) {
@@ -148,14 +183,21 @@ class QuoteStream::Reader {
       if (header && !header->sample.empty()) {
         layout_ = choose_layout(name_, false, *header, options_);
         guesses_.emplace(*layout_, *header, given_);
+<<<<<<< HEAD
         if (RepeatedHour::concerns(*layout_)) hour_.emplace(*layout_, options_);
         census_.start_file(*layout_, header->lines);
         if (census_.has_bars() &&
             (JumpCheck::follows_jumps(options_) || layout_->states_splits())) {
+=======
+        lines_ += header->lines;
+        census_.start_file(*layout_, lines_);
+        // At a shorter step a split lies in a night, which makes no return.
+        const bool asks = options_.step > 1h && options_.jumps == JumpRule::kAsk;
+        if (census_.has_bars() && (asks || options_.jumps == JumpRule::kRescale)) {
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
           jumps_.emplace(options_);
         }
         opening_.emplace(*layout_, text.substr(0, header->bytes), options_);
-        lines_ = header->lines;
         text_.erase(0, text_.size() - text.size() + header->bytes);
         return true;
       }
@@ -241,6 +283,9 @@ class QuoteStream::Reader {
   std::optional<JumpCheck> jumps_;
   std::optional<RepeatedHour> hour_;
   MarketStages stages_;
+  std::optional<JsonRows> json_;
+  /// What has arrived of a JSON message.
+  std::string messages_;
   /// What has arrived and is not yet parsed.
   std::string text_;
   std::uint64_t lines_ = 0;  ///< How many came before that.
@@ -259,11 +304,18 @@ QuoteStream::QuoteStream(std::string name, ReadOptions options, RowCheck check_r
 QuoteStream::~QuoteStream() = default;
 
 std::span<const Quote> QuoteStream::add(std::string_view bytes) {
-  return reader_->add(bytes, false);
+  return reader_->add(bytes, false, false);
 }
+<<<<<<< HEAD
 std::span<const Quote> QuoteStream::finish() { return reader_->add({}, true); }
 void QuoteStream::stop() { reader_->end(); }
 bool QuoteStream::holds_rows() const { return reader_->holds_rows(); }
+=======
+std::span<const Quote> QuoteStream::add_whole(std::string_view rows) {
+  return reader_->add(rows, false, true);
+}
+std::span<const Quote> QuoteStream::finish() { return reader_->add({}, true, true); }
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 void QuoteStream::check() const { reader_->check(); }
 std::string_view QuoteStream::unfinished() const { return reader_->unfinished(); }
 Duration QuoteStream::bar_delay() const { return reader_->bar_delay(); }

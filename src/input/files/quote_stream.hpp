@@ -13,8 +13,13 @@
 
 namespace comove {
 
+<<<<<<< HEAD
 /// Reads CSV as it arrives, from a pipe or a growing file. It does no I/O, and holds back only
 /// the rows of a RepeatedHour.
+=======
+/// Reads CSV or JSON lines as they arrive, from a pipe or a growing file. It does no I/O, and holds
+/// back no row.
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 ///
 /// Quotes come in the order of their rows, even where the time steps back, so the sequence does not
 /// depend on how the bytes were cut. For the same reason the layout is chosen from the headings and
@@ -36,6 +41,9 @@ class QuoteStream {
   /// Those are valid until the next call. Throws Error with the line, the cause and the remedy. If
   /// good rows come before the fault, it returns their quotes, and every later call throws.
   std::span<const Quote> add(std::string_view bytes);
+
+  /// The same for rows that are known to be whole, so that an open double quote holds none back.
+  std::span<const Quote> add_whole(std::string_view rows);
 
   /// At the end of the input: the quotes of the rows that an open double quote has held back. A
   /// last row with no line end is a fault, since its writer may have died in the middle of a price.

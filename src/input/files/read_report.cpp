@@ -44,6 +44,8 @@ std::string counted(std::uint64_t count, std::string_view noun) {
 
 }  // namespace
 
+std::string_view to_string(Skip why) { return kReasons[static_cast<std::size_t>(why)]; }
+
 std::string in_utc(UnixNanos time) {
   return fmt::format("{:%F %T}", fmt::gmtime(count(std::chrono::floor<Version::duration>(time))));
 }
@@ -90,7 +92,7 @@ std::string to_string(const ReadReport& report) {
                                   : why == Skip::kNoPrice                    ? "quote"
                                                                              : "row";
     text += fmt::format("  skipped {} {}, the first at {}\n", counted(skipped.count, noun),
-                        kReasons[static_cast<std::size_t>(why)], skipped.first);
+                        to_string(why), skipped.first);
   }
   return text;
 }

@@ -25,6 +25,8 @@ enum class Skip {
   kFile
 };
 inline constexpr std::size_t kSkipKinds = static_cast<std::size_t>(Skip::kFile) + 1;
+/// Such as "with no price".
+std::string_view to_string(Skip why);
 
 /// Why a quote moves no price.
 enum class PriceFault { kNotPositive, kHuge, kTiny, kWide };

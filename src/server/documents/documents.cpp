@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <boost/json/monotonic_resource.hpp>
 #include <utility>
 
 #include "catalog/list_view.hpp"
@@ -22,13 +24,23 @@ using events::Gap;
 using screen::array_of;
 using screen::rounded;
 
-json::object group_with(const wire::Group& group, json::array members) {
-  json::object fields;
+/// Memory on the stack, for objects that are written out at once.
+class Scratch {
+ public:
+  json::object object(std::size_t fields) { return json::object(fields, &memory_); }
+
+ private:
+  std::array<unsigned char, 8192> stack_{};
+  json::monotonic_resource memory_{stack_.data(), stack_.size()};
+};
+
+json::object group_with(const wire::Group& group, json::array members, json::object fields = {}) {
   fields["id"] = group.id();
   fields["since"] = group.since();
   fields["members"] = std::move(members);
   fields["mean_correlation"] = rounded(group.mean_correlation(), 4);
   fields["return_bp"] = rounded(group.return_bp(), 2);
+  if (group.has_move_sd()) fields["move_sd"] = rounded(group.move_sd(), 2);
   fields["quiet"] = array_of(group.quiet());
   if (group.rests_on() != 0) fields["rests_on"] = group.rests_on();
   if (group.warming_up()) fields["warming_up"] = true;
@@ -143,6 +155,7 @@ json::object with_result(json::object fields, const wire::Result& result, Graph 
 /// The fields as they stand in the middle of an object.
 std::string middle(const json::object& fields) {
   std::string text;
+  text.reserve(1000);
   for (const auto& field : fields) {
     screen::append_quoted(text, field.key());
     screen::append(text += ':', field.value());
@@ -200,7 +213,7 @@ std::string Fields::graph(const wire::GraphReport& report) const {
 }
 
 std::string whole_fields(const wire::Result& result, const KnownEvents& events) {
-  return middle(with_result({}, result, Graph::kKnown, events));
+  return middle(with_result(Scratch{}.object(32), result, Graph::kKnown, events));
 }
 
 std::string groups_key(Version base) {
@@ -209,8 +222,10 @@ std::string groups_key(Version base) {
 
 screen::Listing listing_of(const wire::Result& result) {
   screen::Listing listing;
+  Scratch scratch;
   for (const wire::Group& group : result.groups()) {
-    listing.add_group(group_with(group, {}), [&] { listing.add_members(wire::members_of(group)); });
+    listing.add_group(group_with(group, {}, scratch.object(9)),
+                      [&] { listing.add_members(wire::members_of(group)); });
   }
   return listing;
 }

@@ -17,21 +17,40 @@ constexpr Duration kAskAgainAfter = 1s;
 
 StripeFeed::StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self,
                        Assembly::Check check, std::function<void(const std::string&)> on_change)
-    : env_(env), stripes_(cluster.tuning.stripes), check_(check), on_change_(std::move(on_change)) {
-  const wire::Hello hello = cluster.hello(self.name, wire::Hello::STRIPES);
-  for (const Address& address : cluster.addresses(RoleKind::kCorrelator)) {
-    const std::size_t copy = copies_.size();
-    Dialer::Handlers handlers{
-        .on_message = [this, copy](wire::Message& message) { receive(copy, message); },
-        .on_close =
-            [this, copy](std::string_view) {
-              copies_[copy].newest = {};
-              for (auto& entry : views_) entry.second.copies.erase(copy);
-            },
-    };
-    copies_.push_back({static_cast<std::uint32_t>(copy % stripes_),
-                       std::make_unique<Dialer>(env, std::vector{address}, hello, handlers)});
+    : env_(env),
+      stripes_(cluster.tuning.stripes),
+      check_(check),
+      on_change_(std::move(on_change)),
+      hello_(cluster.hello(self.name, wire::Hello::STRIPES)) {
+  follow(cluster);
+}
+
+void StripeFeed::follow(const Cluster& cluster) {
+  std::map<Address, std::size_t> unlisted;
+  for (const auto& [number, copy] : copies_) unlisted[copy.dialer->address()] = number;
+  for (const NodeSpec* node : cluster.with_role(RoleKind::kCorrelator)) {
+    if (unlisted.erase(node->address) == 0) dial(node->address, cluster.rank(*node) % stripes_);
   }
+  for (const auto& [address, number] : unlisted) {
+    forget(number);
+    copies_.erase(number);
+  }
+}
+
+void StripeFeed::dial(const Address& address, std::uint32_t stripe) {
+  const std::size_t copy = dialled_++;
+  const Dialer::Handlers handlers{
+      .on_message = [this, copy](wire::Message& message) { receive(copy, message); },
+      .on_close = [this, copy](std::string_view) { forget(copy); },
+  };
+  copies_[copy] = {
+      .stripe = stripe,
+      .dialer = std::make_unique<Dialer>(env_, std::vector{address}, hello_, handlers)};
+}
+
+void StripeFeed::forget(std::size_t copy) {
+  copies_[copy].newest = {};
+  for (auto& entry : views_) entry.second.copies.erase(copy);
 }
 
 std::vector<GraphName> StripeFeed::complete(const std::string& view) {
@@ -54,12 +73,14 @@ void StripeFeed::restart(const std::string& view) {
 }
 
 void StripeFeed::ask_again(const std::string& view, Version version) {
-  for (const Copy& copy : copies_) copy.dialer->send(snapshot_request_frame(view, version));
+  for (const auto& [number, copy] : copies_) {
+    copy.dialer->send(snapshot_request_frame(view, version));
+  }
 }
 
 bool StripeFeed::is_connected() const {
   std::set<std::uint32_t> linked;
-  for (const Copy& copy : copies_) {
+  for (const auto& [number, copy] : copies_) {
     if (copy.dialer->is_open()) linked.insert(copy.stripe);
   }
   return linked.size() == stripes_;
@@ -74,7 +95,8 @@ void StripeFeed::receive(std::size_t copy, wire::Message& message) {
   const std::string name = update.view();
   const GraphName graph = GraphName::of(update);
   copies_[copy].newest = std::max(copies_[copy].newest, graph.version);
-  if (graph.version == std::ranges::max_element(copies_, {}, &Copy::newest)->newest) {
+  const auto is_ahead = [&](const auto& entry) { return entry.second.newest > graph.version; };
+  if (std::ranges::none_of(copies_, is_ahead)) {
     views_.keep_only(update.views());
   } else if (views_.find(name) == nullptr && views_.size() >= wire::kMaxViews) {
     return;

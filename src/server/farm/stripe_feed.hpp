@@ -27,6 +27,9 @@ class StripeFeed {
   StripeFeed(Env& env, const Cluster& cluster, const NodeSpec& self, Assembly::Check check,
              std::function<void(const std::string& view)> on_change);
 
+  /// Dials the correlators of `cluster` from now on, and no others.
+  void follow(const Cluster& cluster);
+
   /// The view's graphs that have all their stripes and are yet to be taken, in rising order.
   std::vector<GraphName> complete(const std::string& view);
   wire::GraphUpdate take(const std::string& view, GraphName graph);
@@ -61,6 +64,8 @@ class StripeFeed {
     std::map<std::size_t, Progress> copies;
   };
 
+  void dial(const Address& address, std::uint32_t stripe);
+  void forget(std::size_t copy);
   void receive(std::size_t copy, wire::Message& message);
   void ask_for_snapshots(const std::string& name, View& view);
 
@@ -69,7 +74,10 @@ class StripeFeed {
   Assembly::Check check_;
   std::function<void(const std::string&)> on_change_;
   ViewTable<View> views_;
-  std::vector<Copy> copies_;
+  wire::Hello hello_;
+  /// Each is numbered as it is first dialled.
+  std::map<std::size_t, Copy> copies_;
+  std::size_t dialled_ = 0;
 };
 
 }  // namespace comove

@@ -6,17 +6,28 @@
 #include "wire/versions.hpp"
 
 namespace comove::history {
+namespace {
+
+constexpr std::size_t kMaxBeginnings = 20'000;
+
+}  // namespace
 
 /// One extent's queries, made one after the other.
 class Extents::Reading {
  public:
-  Reading(Archive& archive, std::string view, Archive::Each<Extent> each, Archive::Done done)
-      : archive_(archive), view_(std::move(view)), each_(std::move(each)), done_(std::move(done)) {
+  /// `beginning` is the view's very first result, or 0 if that is not known.
+  Reading(Archive& archive, std::string view, Version beginning, Archive::Each<Extent> each,
+          Archive::Done done)
+      : archive_(archive),
+        view_(std::move(view)),
+        beginning_(beginning),
+        each_(std::move(each)),
+        done_(std::move(done)) {
     const auto take = [this](wire::Result& last) {
       extent_.last = to_version(last.version());
       extent_.is_list = last.definition() != 0;
     };
-    query_ = archive_.newest_result(view_, Version::max(), take, then([this] { read_first(); }));
+    query_ = archive_.newest_result(view_, Version::max(), take, then([this] { find_first(); }));
   }
 
  private:
@@ -26,29 +37,39 @@ class Extents::Reading {
     };
   }
 
-  void read_first() {
+  void find_first() {
     if (extent_.last == Version{}) return finish();
+    if (beginning_ == Version{}) return read_first_result();
+    read_step({}, [this] {
+      // A result is deleted no sooner than its step.
+      if (!step_ || to_version(step_->version()) > beginning_) return read_first_result();
+      extent_.first = beginning_;
+      find_whole();
+    });
+  }
+
+  /// The first step is read afresh, so that it shows all that was deleted before the result.
+  void read_first_result() {
     extent_.deleted_before = true;
     const auto take = [this](wire::Result& first) {
       extent_.first = to_version(first.version());
       extent_.deleted_before = first.follows() != 0;
     };
-    query_ = archive_.first_result(view_, {}, take, then([this] { read_first_step(); }));
+    const auto go_on = [this] { read_step({}, [this] { find_whole(); }); };
+    query_ = archive_.first_result(view_, {}, take, then(go_on));
   }
 
-  void read_first_step() {
-    read_step({}, [this] {
-      if (!step_) return finish();
-      deleted_until_ = to_version(step_->previous());
-      if (deleted_until_ == Version{}) {
-        extent_.whole_from = Version{};
-        return finish();
-      }
-      // No earlier version can be whole. This one is, unless windows pass over a closed market.
-      const std::chrono::seconds step = wire::step_of(step_->settings());
-      const Version earliest = deleted_until_ + wire::reach(step_->settings()) * step;
-      bisect(earliest, earliest, extent_.last);
-    });
+  void find_whole() {
+    if (!step_) return finish();
+    deleted_until_ = to_version(step_->previous());
+    if (deleted_until_ == Version{}) {
+      extent_.whole_from = Version{};
+      return finish();
+    }
+    // No earlier version can be whole. This one is, unless windows pass over a closed market.
+    const std::chrono::seconds step = wire::step_of(step_->settings());
+    const Version earliest = deleted_until_ + wire::reach(step_->settings()) * step;
+    bisect(earliest, earliest, extent_.last);
   }
 
   /// Looks for the oldest whole version from `low` to `high`, beginning at `probe`.
@@ -81,6 +102,7 @@ class Extents::Reading {
 
   Archive& archive_;
   std::string view_;
+  Version beginning_;
   Archive::Each<Extent> each_;
   Archive::Done done_;
   Extent extent_;
@@ -100,8 +122,10 @@ Handle Extents::read(const std::string& view, Archive::Each<Extent> each, Archiv
   Pending& pending = pending_[view];
   pending.askers.push_back(asker);
   if (!pending.reading) {
+    const auto beginning = beginnings_.find(view);
     pending.reading = std::make_shared<Reading>(
-        archive_, view, [&pending](Extent& extent) { pending.extent = extent; },
+        archive_, view, beginning != beginnings_.end() ? beginning->second : Version{},
+        [&pending](Extent& extent) { pending.extent = extent; },
         [this, view](const std::optional<Error>& error) { settle(view, error); });
   }
   return asker;
@@ -112,6 +136,10 @@ void Extents::settle(const std::string& view, const std::optional<Error>& error)
   Pending& pending = node.mapped();
   std::erase_if(known_, [this](const auto& entry) { return !remembered(entry.first); });
   if (!error && pending.extent.last != Version{}) known_[view] = {pending.extent, env_.now()};
+  if (!error && pending.extent.first && !pending.extent.deleted_before) {
+    if (beginnings_.size() == kMaxBeginnings) beginnings_.clear();
+    beginnings_[view] = *pending.extent.first;
+  }
   for (const auto& each : pending.askers) {
     if (const auto asker = each.lock()) {
       if (!error) asker->each(pending.extent);

@@ -45,8 +45,15 @@ class Extents {
   [[nodiscard]] Handle read(const std::string& view, Archive::Each<Extent> each,
                             Archive::Done done);
 
+<<<<<<< HEAD
   void forget() { known_.clear(); }
   void forget(const std::string& view) { known_.erase(view); }
+=======
+  void forget() {
+    known_.clear();
+    beginnings_.clear();
+  }
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
  private:
   class Reading;
@@ -71,6 +78,8 @@ class Extents {
   Env& env_;
   Archive& archive_;
   std::map<std::string, Known> known_;
+  /// Each view's very first result. It may be only in the archive, which can be down.
+  std::map<std::string, Version> beginnings_;
   std::map<std::string, Pending> pending_;
 };
 

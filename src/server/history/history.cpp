@@ -6,9 +6,7 @@
 
 #include "base/memory.hpp"
 #include "documents/documents.hpp"
-#include "events/detector.hpp"
 #include "history/csv.hpp"
-#include "history/events.hpp"
 #include "screen/json.hpp"
 #include "wire/result.hpp"
 
@@ -22,19 +20,20 @@ using screen::array_of;
 constexpr Duration kTidyPeriod = 10s;
 constexpr Duration kRecallPeriod = 1s;
 constexpr Duration kDropPeriod = 500ms;
-/// Outlines are made from this many results at a time.
-constexpr int kStretchSteps = 64;
 
 json::value version_or_null(std::optional<Version> version) {
   return version ? json::value(count(*version)) : json::value();
 }
 
+<<<<<<< HEAD
 std::string key_of(std::string_view kind, const Range& range) {
   return fmt::format("{} {} {} {} {} {} {}", kind, range.view, range.in_force, count(range.last),
                      count(range.from), count(range.to),
                      count(range.hidden_from.value_or(range.from)));
 }
 
+=======
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 events::Gap graphless_gap(const wire::Result& result) {
   using enum events::Gap::Cause;
   const Version version = to_version(result.version());
@@ -293,6 +292,7 @@ void History::results(const Range& range, Format format, Reply reply) {
   take_turn(query, range, [=, this] { read_results(query, range, encode); });
 }
 
+<<<<<<< HEAD
 void History::sizes(const Range& range, Reply reply) {
   const auto begun =
       begin_shared(key_of("sizes", range), std::move(reply), {.live = is_live(range)});
@@ -374,6 +374,8 @@ void History::recall_for_streams() {
   }
 }
 
+=======
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 void History::explain(QueryRef query, const Subject& subject, Version version) {
   if (subject.floor(version) != version) {
     return finish(query, {Answer::Status::kNotFound,
@@ -479,6 +481,7 @@ void History::read_definition(QueryRef query, const Subject& subject,
       }));
 }
 
+<<<<<<< HEAD
 /// The publisher may remember what retention has deleted, which is never of the newest window.
 void History::read_outlines(QueryRef query, const Range& range, const std::function<void()>& next) {
   gather_outlines(query, range, [=, this] {
@@ -543,6 +546,8 @@ void History::outline_results(QueryRef query, const Range& range,
   });
 }
 
+=======
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 Answer History::unshared() {
   return {Answer::Status::kNotFound,
           "the view was shared with you after that version; /v1/range says what you may read",

@@ -60,7 +60,14 @@ class History {
   History(Env& env, const Cluster& cluster, std::string_view name,
           const publisher::Outlook& publisher);
 
+  static Answer too_many();
+  static Answer lost_tail();
+  /// Replies with what `make` returns on the lane. An Error from it means not found.
+  static void run(Lane& lane, std::function<Answer()> make, Reply reply);
+
   const Names& names() const { return names_; }
+  /// It gives also the results that lack their graph.
+  Archive& archive() { return archive_; }
 
   /// Calls `found`, or else `failed` if the log cannot be read. The view may be unknown.
   void extent(const std::string& view, std::function<void(const Extent&)> found, Reply failed);
@@ -81,6 +88,11 @@ class History {
   void related(const Subject& subject, Version version, std::uint64_t id, std::size_t limit,
                Reply reply);
   void followers(const Subject& subject, Version version, std::optional<Version> base, Reply reply);
+  /// Of a list view that is in force.
+  void preview(const Subject& subject, Reply reply);
+  /// Replies with what `make` says of a group, on a lane. Nobody else is given that answer.
+  void study(const Subject& subject, Version version, std::uint64_t id,
+             std::function<Answer(const Scene&)> make, Reply reply);
 
  private:
   struct Kind {
@@ -126,15 +138,17 @@ class History {
     std::vector<Question> waiting;
   };
 
-  static Answer too_many();
-  static Answer lost_tail();
   static Answer unshared();
+<<<<<<< HEAD
   /// Replies with what `make` returns on the lane. An Error from it means not found.
   static void run(Lane& lane, std::function<Answer()> make, Reply reply);
   /// Grows whenever the log may have lost its tail. The publisher can learn that later than the
   /// archive, and does not count the loss of a list view's results.
   std::uint64_t rewinds() { return publisher_.rewinds() + archive_.changes_of_history(); }
   /// Forgets what was read before then.
+=======
+  /// Forgets what was read before the log last lost its tail.
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void notice_rewinds();
 
   static bool is_live(const Subject& subject, Version version);
@@ -175,6 +189,8 @@ class History {
   void read_recalled(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Adds the outlines of the log's results in the range to the query's, a stretch at a time.
   void outline_results(QueryRef query, const Range& range, const std::function<void()>& next);
+  /// The same, from the range's first result on.
+  void outline_after_gap(QueryRef query, const Range& range, const std::function<void()>& next);
   /// Gives the publisher the outlines that the query has read from the log.
   void extend_recent(const Query& query, const std::string& view);
   void recall_for_streams();

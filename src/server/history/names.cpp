@@ -1,5 +1,9 @@
 #include "history/names.hpp"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include "base/error.hpp"
 #include "files/table.hpp"
 #include "screen/json.hpp"
 
@@ -13,9 +17,25 @@ Names parse_names(std::string_view csv) {
   const std::vector<TableColumn> columns{
       {.headings = {"symbol", "ticker"}},
       {.headings = {"name", "security", "company", "companyname"}, .required = false},
-      {.headings = {"sector", "gicssector", "industry"}, .required = false}};
+      {.headings = {"sector", "gicssector", "industry"}, .required = false},
+      {.headings = {"aliases", "alias"}, .required = false}};
+  // The symbol that each symbol or alias stands for.
+  std::map<std::string, std::string> meanings;
   for (TableRow& row : parse_table("the names file", csv, columns)) {
-    names[row.cells[0]] = {std::move(row.cells[1]), std::move(row.cells[2])};
+    const std::string& symbol = row.cells[0];
+    Instrument& instrument =
+        names[symbol] = {std::move(row.cells[1]), std::move(row.cells[2]), names[symbol].aliases};
+    const auto claim = [&](const std::string& name) {
+      const std::string& meant = meanings.try_emplace(name, symbol).first->second;
+      if (meant != symbol) {
+        throw Error("the names file, line {}: {} stands for both {} and {}; remove one", row.line,
+                    name, meant, symbol);
+      }
+    };
+    claim(symbol);
+    for (const auto alias : absl::StrSplit(row.cells[3], '|', absl::SkipWhitespace())) {
+      claim(instrument.aliases.emplace_back(absl::StripAsciiWhitespace(alias)));
+    }
   }
   return names;
 }
@@ -23,8 +43,10 @@ Names parse_names(std::string_view csv) {
 std::string names_json(const Names& names) {
   boost::json::object document;
   document["instruments"] = screen::array_of(names, [](const auto& entry) {
-    return boost::json::object{
+    boost::json::object fields{
         {"symbol", entry.first}, {"name", entry.second.name}, {"sector", entry.second.sector}};
+    if (!entry.second.aliases.empty()) fields["aliases"] = screen::array_of(entry.second.aliases);
+    return fields;
   });
   return screen::compact(document);
 }

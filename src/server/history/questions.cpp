@@ -7,6 +7,7 @@
 
 #include "history/detail.hpp"
 #include "history/history.hpp"
+#include "history/preview.hpp"
 #include "history/related.hpp"
 
 namespace comove::history {
@@ -43,6 +44,19 @@ void History::followers(const Subject& subject, Version version, std::optional<V
       {fmt::format("followers {}", count(base.value_or(Version{}))),
        [=, this](const Scene& scene) { return Answer{.text = followers_.describe(scene, base)}; },
        std::move(reply)});
+}
+
+void History::preview(const Subject& subject, Reply reply) {
+  const auto make = [list = subject.list](const Scene& scene) {
+    return Answer{.text = preview_json(scene, *list)};
+  };
+  ask(subject, subject.newest,
+      {fmt::format("preview {}", subject.list->definition()), make, std::move(reply)});
+}
+
+void History::study(const Subject& subject, Version version, std::uint64_t id,
+                    std::function<Answer(const Scene&)> make, Reply reply) {
+  ask(subject, version, {{}, std::move(make), std::move(reply), id});
 }
 
 void History::ask(const Subject& subject, Version version, Question question) {
@@ -127,6 +141,7 @@ void History::make_room(std::size_t scenes) {
 void History::answer(const std::shared_ptr<Scene>& scene, Question question) {
   run(*question_lane_,
       [scene, key = std::move(question.key), make = std::move(question.make)] {
+        if (key.empty()) return compressed(make(*scene));
         return scene->remember(key, [&] { return make(*scene); });
       },
       {[&asked = count_of(question), reply = std::move(question.reply)](Answer made) {

@@ -91,6 +91,7 @@ std::string describe_gap(const Gap& gap, const std::string& view) {
 
 std::string range_json(const Range& range, std::span<const Gap> gaps, const char* key,
                        boost::json::array items) {
+<<<<<<< HEAD
   std::vector<Gap> all{gaps.begin(), gaps.end()};
   if (range.hidden_from) {
     const Gap hidden{range.floor(*range.hidden_from + range.step - 1s),
@@ -103,10 +104,22 @@ std::string range_json(const Range& range, std::span<const Gap> gaps, const char
                              {"from", count(range.hidden_from.value_or(range.from))},
                              {"to", count(range.to)}};
   answer["gaps"] = screen::array_of(all, [](const Gap& gap) {
+=======
+  const auto describe = [](const Gap& gap) {
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     return boost::json::object{{"from", count(gap.from)},
                                {"to", count(gap.to)},
                                {"cause", documents::history_cause(gap.cause)}};
-  });
+  };
+  return range_json(range, screen::array_of(gaps, describe), key, std::move(items));
+}
+
+std::string range_json(const Range& range, boost::json::array gaps, const char* key,
+                       boost::json::array items) {
+  boost::json::object answer{{"view", documents::name_of(range.view)},
+                             {"from", count(range.from)},
+                             {"to", count(range.to)}};
+  answer["gaps"] = std::move(gaps);
   answer[key] = std::move(items);
   return screen::compact(answer);
 }

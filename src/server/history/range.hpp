@@ -66,5 +66,7 @@ std::string describe_gap(const events::Gap& gap, const std::string& view);
 /// The answer for a range, with `items` under `key`.
 std::string range_json(const Range& range, std::span<const events::Gap> gaps, const char* key,
                        boost::json::array items);
+std::string range_json(const Range& range, boost::json::array gaps, const char* key,
+                       boost::json::array items);
 
 }  // namespace comove::history

@@ -13,16 +13,6 @@
 namespace comove::history {
 namespace {
 
-WindowPtr open_list(const Tape& tape, const wire::ListView& list) {
-  const wire::View view = lists::resolve(list, tape.settings());
-  if (wire::reach(view, tape.settings()) > wire::reach(tape.settings())) {
-    throw Error("the view looked further back than the settings of that time allowed");
-  }
-  MarketReturns market(MarketReturns::kind_of(view, tape.settings()));
-  return ListTape({list.symbols().begin(), list.symbols().end()})
-      .follow(tape, view, view.market_neutral() ? &market : nullptr);
-}
-
 WindowPtr open_view(Tape& tape, const wire::Result& result) {
   WindowPtr window = tape.open(result.view());
   if (!window) {
@@ -32,6 +22,16 @@ WindowPtr open_view(Tape& tape, const wire::Result& result) {
 }
 
 }  // namespace
+
+WindowPtr open_list(const Tape& tape, const wire::ListView& list) {
+  const wire::View view = lists::resolve(list, tape.settings());
+  if (wire::reach(view, tape.settings()) > wire::reach(tape.settings())) {
+    throw Error("the view looked further back than the settings of that time allowed");
+  }
+  MarketReturns market(MarketReturns::kind_of(view, tape.settings()));
+  return ListTape({list.symbols().begin(), list.symbols().end()})
+      .follow(tape, view, view.market_neutral() ? &market : nullptr);
+}
 
 std::size_t rank_of(const wire::Result& result, std::uint64_t id) {
   const auto found = std::ranges::find(result.groups(), id, &wire::Group::id);

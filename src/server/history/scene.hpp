@@ -22,6 +22,9 @@ namespace comove::history {
 /// A group's place in the result. Throws Error if the result has no such group.
 std::size_t rank_of(const wire::Result& result, std::uint64_t id);
 
+/// The list's window at the tape's version. Throws Error if the tape does not reach so far back.
+WindowPtr open_list(const Tape& tape, const wire::ListView& list);
+
 /// One view at one version: its result and its window, indexed by name. It is made once, however
 /// many screens ask about it. Only one thread may use it at a time.
 class Scene {
@@ -41,6 +44,10 @@ class Scene {
   /// Those of the whole market, also in a list view.
   std::size_t market_size() const { return market_size_; }
   const Scanner& scanner() const { return scanner_; }
+
+  /// The whole market's, which the builder gives it.
+  const Tape& tape() const { return *tape_; }
+  void keep(std::shared_ptr<const Tape> tape) { tape_ = std::move(tape); }
 
   double threshold() const { return window_->threshold_e4() / 1e4; }
   /// The view, version and threshold, with which answers begin.
@@ -63,6 +70,7 @@ class Scene {
   void find_unslotted(const Tape& tape);
 
   wire::Result result_;
+  std::shared_ptr<const Tape> tape_;
   WindowPtr window_;
   std::size_t market_size_;
   Scanner scanner_;

@@ -139,6 +139,7 @@ void SceneBuilder::make_scene(JobRef job, const std::shared_ptr<Work>& work) {
     work->attempt([&] {
       if (work->tape->version() != version || !work->tape->is_whole()) return;
       work->scene = std::make_shared<Scene>(*work->tape, std::move(result), list.get());
+      work->scene->keep(work->tape);
     });
   };
   job->lane->post(make, [=, this] {

@@ -1,4 +1,4 @@
-comove_library(http PUBLIC comove::history comove::publisher comove::system comove::users
+comove_library(http PUBLIC comove::history comove::publisher comove::risk comove::system comove::users
                     PRIVATE comove::admission)
 
 # The screen parses CSV with d3-dsv. Its copy, which git ignores, starts with the licence notice.

@@ -4,6 +4,7 @@
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <limits>
 #include <ranges>
+#include <set>
 
 #include "documents/documents.hpp"
 #include "history/detail.hpp"
@@ -45,8 +46,13 @@ Response preflight() {
   Response response;
   response.result(Status::no_content);
   response.set(Field::access_control_allow_headers,
+<<<<<<< HEAD
                "Authorization, Content-Type, If-Match, If-None-Match, Seen-Revision");
   response.set(Field::access_control_allow_methods, "GET, HEAD, PUT, DELETE");
+=======
+               "Authorization, Content-Type, If-Match, If-None-Match");
+  response.set(Field::access_control_allow_methods, "GET, HEAD, PUT, PATCH, DELETE");
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   response.set(Field::access_control_max_age, "3600");
   return response;
 }
@@ -56,10 +62,6 @@ Response wrong_method(std::string_view path, std::string_view allowed) {
       error_response(Status::method_not_allowed, fmt::format("{} takes only {}", path, allowed));
   response.set(Field::allow, allowed);
   return response;
-}
-
-bool only_reads(const Request& request) {
-  return request.method() == Verb::get || request.method() == Verb::head;
 }
 
 std::optional<Version> version_parameter(const Target& target, std::string_view name) {
@@ -135,8 +137,8 @@ publisher::Form form_of(const Target& target) {
   return takes_groups_first(target) ? publisher::Form::kGroupsFirst : publisher::Form::kWhole;
 }
 
-history::Range range_of(const Target& target, const Subject& subject, int usual_steps,
-                        int most_steps) {
+history::Range range_of(const Target& target, const Subject& subject, std::int64_t usual_steps,
+                        std::int64_t most_steps) {
   const Version to = version_parameter(target, "to").value_or(subject.newest);
   const std::optional<Version> given = version_parameter(target, "from");
   const Version from = given.value_or(std::max(Version{}, to - (usual_steps - 1) * subject.step));
@@ -169,7 +171,7 @@ std::vector<std::size_t> places_to_keep(const Target& target) {
 }  // namespace
 
 Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
-         const publisher::Outlook& publisher)
+         const publisher::Outlook& publisher, Disk* disk)
     : env_(env),
       cluster_(cluster),
       spec_(spec),
@@ -177,11 +179,16 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
       access_(env, cluster, spec.name),
       sessions_(env, cluster, access_),
       history_(env, cluster, spec.name, publisher),
+      index_files_(env, cluster, spec.name, publisher, history_, disk),
+      spells_(env, publisher, history_.archive(), index_files_),
+      events_(env, publisher, history_, index_files_, spells_),
       names_(history::compressed({.text = history::names_json(history_.names())})),
       views_(env, cluster, spec.name, publisher, access_.registry()),
-      finder_(env, views_, history_, publisher) {}
+      finder_(env, views_, history_, publisher),
+      risk_(env, cluster, spec, access_.registry(), history_) {}
 
 void Api::handle(const Request& request, Caller caller) {
+<<<<<<< HEAD
   if (publisher_.awaits_time() || (publisher_.has_quorum() && access_.awaits_pass(request))) {
     const auto slot = put_off_.emplace(put_off_.end());
     *slot = env_.after(5ms, [this, slot, request = request, caller = std::move(caller)] {
@@ -212,6 +219,11 @@ bool Api::must_catch_up(const Request& request) {
     });
   }
   return path == "/v1/signed-on" || (path == "/v1/session" && request.method() == Verb::post);
+=======
+  if (!access_.shows_new_token(request)) return answer(request, std::move(caller));
+  access_.registry().catch_up(
+      [this, kept = std::make_shared<Request>(request), caller] { answer(*kept, caller); });
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 void Api::answer(const Request& request, Caller caller) {
@@ -319,8 +331,13 @@ void Api::route(const Request& request, const Target& target, const Caller& call
   if (route == Route::kViews) return views_.list(target, caller.who, caller.respond);
   if (route == Route::kView) {
     if (!only_reads(request)) require(caller.who, users::Action::kCreate);
+<<<<<<< HEAD
     return views_.handle(request, view_in(target), caller.who, caller.respond, caller.is_waiting);
+=======
+    return views_.handle(request, name_in(target), caller.who, caller.respond);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
+  if (risk_.handle(route, request, target, {caller.who, caller.respond})) return;
   if (route == Route::kStream && !boost::beast::websocket::is_upgrade(request)) {
     throw Refusal(Status::upgrade_required, "/v1/stream is a WebSocket; for GET see /v1/latest");
   }
@@ -462,6 +479,10 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
   constexpr int kUsualResultSteps = 10;
   constexpr int kUsualOutlineSteps = 300;
   const Route route = route_of(target);
+  if (route == Route::kPreview) {
+    if (!subject.list) throw Error("only a list view that is in force has a preview");
+    return history_.preview(subject, reply_to(caller));
+  }
   if (route == Route::kRange) {
     return history_.range(subject, reply_to(caller));
   }
@@ -469,11 +490,16 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
     return history_.symbols(subject, version_parameter(target, "version").value_or(subject.newest),
                             reply_to(caller));
   }
-  if (route == Route::kSizes || route == Route::kEvents) {
+  if (route == Route::kSizes) {
     const auto range = range_of(target, subject, kUsualOutlineSteps, History::kMaxOutlineSteps);
-    return route == Route::kSizes ? history_.sizes(range, reply_to(caller))
-                                  : history_.events(range, reply_to(caller));
+    return history_.sizes(range, reply_to(caller));
   }
+  if (route == Route::kEvents) {
+    const auto range =
+        range_of(target, subject, kUsualOutlineSteps, history::EventIndex::kMaxSteps);
+    return events_.events(range, std::string{target.text("symbol")}, reply_to(caller));
+  }
+  if (route == Route::kSpells) return route_spells(target, subject, caller);
   if (route == Route::kRelated) {
     return route_related(target, subject, caller);
   }
@@ -485,7 +511,7 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
     return history_.results(range, format, reply_to(caller, format, name));
   }
 
-  // What is left is /v1/results/VERSION[/followers | /groups/ID].
+  // What is left is /v1/results/VERSION[/followers | /groups/ID[/exposure]].
   const std::vector<std::string_view> parts = split(target.path(), '/');
   const Version version = to_version(parse_number("the version", parts[2], 0, kMaxVersion));
   if (route == Route::kFollowers) {
@@ -499,9 +525,32 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
                            reply_to(caller, format, name));
   }
   const auto id = parse_number("the group", parts[4], 0, kMaxGroupId);
+  if (route == Route::kExposure) {
+    return risk_.exposure(target, subject, version, id, {caller.who, caller.respond},
+                          reply_to(caller));
+  }
   const auto limit = target.number("limit", 1, history::kMaxShownMembers);
   history_.group(subject, version, id, limit.value_or(history::kDefaultShownMembers),
                  std::string{target.text("include")}, places_to_keep(target), reply_to(caller));
+}
+
+void Api::route_spells(const Target& target, const Subject& subject, const Caller& caller) {
+  using history::SpellIndex;
+  std::set<std::string> symbols;
+  for (const auto& [name, value] : target.parameters()) {
+    if (name == "symbol") symbols.insert(value);
+  }
+  if (symbols.empty() || symbols.size() > SpellIndex::kMaxSymbols) {
+    throw Error("/v1/groups takes 1 to {} symbols, as in symbol=A&symbol=B",
+                SpellIndex::kMaxSymbols);
+  }
+  const std::int64_t all_steps = kMaxVersion / subject.step.count() + 2;
+  const auto limit = target.number("limit", 1, SpellIndex::kMaxSpells);
+  const std::int64_t all = std::ssize(symbols);
+  const std::size_t at_least = target.number("at_least", all / 2 + 1, all).value_or(all);
+  spells_.describe(range_of(target, subject, all_steps, all_steps),
+                   {{symbols.begin(), symbols.end()}, at_least},
+                   limit.value_or(SpellIndex::kUsualSpells), reply_to(caller));
 }
 
 void Api::route_related(const Target& target, const Subject& subject, const Caller& caller) {

@@ -6,9 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "history/history.hpp"
+#include "history/event_index.hpp"
 #include "http/access.hpp"
 #include "http/message.hpp"
+#include "http/risk/risk_api.hpp"
 #include "http/sessions.hpp"
 #include "http/view_finder.hpp"
 #include "http/views.hpp"
@@ -35,19 +36,28 @@ class Api {
     users::Caller who;
   };
 
-  Api(Env& env, const Cluster& cluster, const NodeSpec& spec, const publisher::Outlook& publisher);
+  /// `disk`, if given, is for the index of groups.
+  Api(Env& env, const Cluster& cluster, const NodeSpec& spec, const publisher::Outlook& publisher,
+      Disk* disk = nullptr);
   Api(const Api&) = delete;
   Api& operator=(const Api&) = delete;
   ~Api() = default;
 
   void handle(const Request& request, Caller caller);
 
+<<<<<<< HEAD
   users::Registry& registry() { return access_.registry(); }
 
  private:
   /// Whether a credential in the request is to be checked, or a session begun, by a newer catalog.
   bool must_catch_up(const Request& request);
   /// handle(), once there is no more to wait for.
+=======
+  risk::Service::Status alerting() { return risk_.status(); }
+
+ private:
+  /// handle(), once any token that the request shows can be judged.
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void answer(const Request& request, Caller caller);
   /// Answers what strangers may ask. For the rest it finds out who asks, and checks the route's
   /// rule.
@@ -67,6 +77,7 @@ class Api {
   history::Subject subject_of(const Target& target, const Choice& choice, Version last) const;
   void route_live(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
+  void route_spells(const Target& target, const history::Subject& subject, const Caller& caller);
   void route_related(const Target& target, const history::Subject& subject, const Caller& caller);
   Response describe_cluster(const users::Caller& who);
   void add_headers(Response& response, std::string_view origin) const;
@@ -78,11 +89,18 @@ class Api {
   Access access_;
   Sessions sessions_;
   history::History history_;
+  history::IndexFiles index_files_;
+  history::SpellIndex spells_;
+  history::EventIndex events_;
   history::Answer names_;
   Views views_;
   ViewFinder finder_;
+<<<<<<< HEAD
   /// The requests that wait for the time or for the pass.
   std::list<Handle> put_off_;
+=======
+  RiskApi risk_;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 };
 
 }  // namespace comove::http

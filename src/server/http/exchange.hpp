@@ -25,8 +25,8 @@ struct Service {
 
 /// A longer request head is answered with 431.
 inline constexpr std::size_t kMaxHeaderBytes = 16 << 10;
-/// A longer body is answered with 413.
-inline constexpr std::size_t kMaxBodyBytes = 1 << 20;
+/// A longer body is answered with 413. A book of the most positions has to fit.
+inline constexpr std::size_t kMaxBodyBytes = 3 << 20;
 /// Of all that are held at once. Beyond it, one that is longer than a head may be gets 429.
 inline constexpr std::size_t kMaxBodiesBytes = 128 << 20;
 

@@ -25,15 +25,26 @@ constexpr auto kRoutes = std::to_array<RouteEntry>({
     {Route::kStream, kRead, "/v1/stream",
      "view views groups_first after graphs_after settings lean spare"},
     {Route::kLatest, kRead, "/v1/latest", "view groups_first"},
+    {Route::kPreview, kRead, "/v1/preview", "view groups_first"},
     {Route::kRange, kRead, "/v1/range", "view groups_first"},
     {Route::kSymbols, kRead, "/v1/symbols", "view groups_first version"},
     {Route::kSizes, kRead, "/v1/sizes", "view groups_first from to"},
-    {Route::kEvents, kRead, "/v1/events", "view groups_first from to"},
+    {Route::kEvents, kRead, "/v1/events", "view groups_first from to symbol"},
+    {Route::kSpells, kRead, "/v1/groups", "view groups_first from to symbol at_least limit"},
     {Route::kRelated, kRead, "/v1/related", "view groups_first version symbol group limit"},
     {Route::kResults, kRead, "/v1/results", "view groups_first from to format"},
     {Route::kResult, kRead, "/v1/results/*", "view groups_first format or_earlier or_later"},
     {Route::kFollowers, kRead, "/v1/results/*/followers", "view groups_first base"},
     {Route::kGroup, kRead, "/v1/results/*/groups/*", "view groups_first limit include keep"},
+    {Route::kExposure, kRead, "/v1/results/*/groups/*/exposure",
+     "view groups_first by limit positions"},
+    {Route::kBooks, kRead, "/v1/books", "mine"},
+    {Route::kBook, kRead, "/v1/books/*", "version brief"},
+    {Route::kRules, kRead, "/v1/rules", ""},
+    {Route::kRule, kRead, "/v1/rules/*", ""},
+    {Route::kAlerts, kRead, "/v1/alerts", "after limit"},
+    {Route::kDestinations, kRead, "/v1/destinations", ""},
+    {Route::kDestination, kRead, "/v1/destinations/*", ""},
 });
 
 void check_parameters(const Target& target, const RouteEntry& entry) {
@@ -45,7 +56,10 @@ void check_parameters(const Target& target, const RouteEntry& entry) {
       throw Error("{} has no parameter \"{}\"; it takes {}", target.path(), name,
                   fmt::join(taken, ", "));
     }
-    if (target.parameters().count(name) > 1) throw Error("{} is repeated; give it once", name);
+    const bool is_list = entry.route == Route::kSpells && name == "symbol";
+    if (!is_list && target.parameters().count(name) > 1) {
+      throw Error("{} is repeated; give it once", name);
+    }
     // A client that was given addresses, and no cluster file, knows no id.
     if (value.empty() && name != "cluster") {
       throw Error("{} has no value; give one, or leave it out", name);
@@ -54,13 +68,13 @@ void check_parameters(const Target& target, const RouteEntry& entry) {
 }
 
 const RouteEntry* entry_of(const Target& target) {
-  const std::vector<std::string_view> parts = split(target.path(), '/');
+  std::vector<std::string_view> parts = split(target.path(), '/');
+  // The owner in an id may have a slash.
+  if (!name_in(target).empty()) parts.resize(3);
   const auto fits = [](std::string_view wanted, std::string_view part) {
     return wanted == "*" || wanted == part;
   };
   for (const RouteEntry& entry : kRoutes) {
-    // The owner in a view's id may have a slash.
-    if (entry.route == Route::kView && !view_in(target).empty()) return &entry;
     if (std::ranges::equal(split(entry.path, '/'), parts, fits)) return &entry;
   }
   return nullptr;
@@ -70,7 +84,9 @@ const RouteEntry* entry_of(const Target& target) {
 
 std::string_view methods_of(const Target& target) {
   if (target.path() == "/v1/session") return "GET, HEAD, POST, DELETE";
-  return view_in(target).empty() ? "GET, HEAD" : "GET, HEAD, PUT, DELETE";
+  if (name_in(target).empty()) return "GET, HEAD";
+  return target.path().starts_with("/v1/books/") ? "GET, HEAD, PUT, PATCH, DELETE"
+                                                 : "GET, HEAD, PUT, DELETE";
 }
 
 std::vector<std::string> view_names(const Target& target) {
@@ -102,9 +118,12 @@ std::vector<std::optional<Version>> versions_for(const Target& target, std::stri
   return versions;
 }
 
-std::string_view view_in(const Target& target) {
-  constexpr std::string_view kStart = "/v1/views/";
-  return target.path().starts_with(kStart) ? target.path().substr(kStart.size()) : "";
+std::string_view name_in(const Target& target) {
+  for (const std::string_view start :
+       {"/v1/views/", "/v1/books/", "/v1/rules/", "/v1/destinations/"}) {
+    if (target.path().starts_with(start)) return target.path().substr(start.size());
+  }
+  return {};
 }
 
 std::span<const RouteEntry> routes() { return kRoutes; }

@@ -22,15 +22,25 @@ enum class Route {
   kView,
   kStream,
   kLatest,
+  kPreview,
   kRange,
   kSymbols,
   kSizes,
   kEvents,
+  kSpells,
   kRelated,
   kResults,
   kResult,
   kFollowers,
   kGroup,
+  kExposure,
+  kBooks,
+  kBook,
+  kRules,
+  kRule,
+  kAlerts,
+  kDestinations,
+  kDestination,
 };
 
 struct RouteEntry {
@@ -59,8 +69,8 @@ std::vector<std::string> view_names(const Target& target);
 std::vector<std::optional<Version>> versions_for(const Target& target, std::string_view name,
                                                  std::size_t views);
 
-/// The NAME of /v1/views/NAME. Empty for any other path.
-std::string_view view_in(const Target& target);
+/// The NAME of /v1/views/NAME, and likewise of a book, a rule or a destination. Otherwise empty.
+std::string_view name_in(const Target& target);
 
 /// A path that has no route needs the right to read, so that a stranger learns nothing.
 std::optional<users::Action> need_of(const Target& target);

@@ -7,9 +7,11 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
+#include <exception>
 #include <numbers>
 #include <thread>
 
+#include "base/error.hpp"
 #include "http/exchange.hpp"
 #include "system/open_files.hpp"
 #include "system/scheduling.hpp"
@@ -25,6 +27,7 @@ constexpr unsigned kMaxThreads = 4;
 
 /// How soon a history query that is under way learns of a change. A request always begins afresh.
 constexpr Duration kRefreshPeriod = 100ms;
+constexpr Duration kReportPeriod = 700ms;
 
 /// A connection that has been accepted, and that belongs to no thread yet.
 class Caller {
@@ -82,12 +85,23 @@ class Server::Parts {
     for (unsigned number = 0; number < threads; ++number) {
       threads_.emplace_back(outlook_.board(), CoreShare{number, threads});
     }
+<<<<<<< HEAD
     api_.emplace(env_, cluster, spec, outlook_);
     if (disk != nullptr) api_->registry().keep_audit_in(*disk, "unsent-audit-of-http");
+=======
+    api_.emplace(env_, cluster, spec, outlook_, disk);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     refreshing_ = env_.every(kRefreshPeriod, [this] { outlook_.refresh(); });
     listener_ = listen_tcp(env_.io(), {spec.address.host, spec.http_port},
                            [this](Socket socket) { admit(std::move(socket)); });
     following_ = publisher.follow([this] { wake_all(); });
+    reporting_ = env_.every(kReportPeriod, [this, &publisher, alive = std::weak_ptr(following_)] {
+      node_env_.post([&env = node_env_, &publisher, alive, status = api_->alerting()] {
+        if (!alive.expired()) publisher.set_note(status.text);
+        env.metrics().set("failing_destinations", status.failing_destinations);
+        env.metrics().set("undelivered_alerts", status.undelivered_alerts);
+      });
+    });
     watchlist_->set_bell([&env, &publisher, alive = std::weak_ptr(following_)] {
       env.post([&publisher, alive] {
         if (!alive.expired()) publisher.take_watches();
@@ -96,7 +110,12 @@ class Server::Parts {
     thread_ = std::jthread{[this] {
       pthread_setname_np(pthread_self(), "requests");
       wait_for_turns();
-      env_.run();
+      try {
+        env_.run();
+      } catch (const Error&) {
+        // It ends the node, as one on the node's own thread does.
+        node_env_.post([error = std::current_exception()] { std::rethrow_exception(error); });
+      }
     }};
   }
   Parts(Parts&&) = delete;
@@ -161,6 +180,7 @@ class Server::Parts {
   /// After the threads, to which it answers.
   std::optional<Api> api_;
   Handle refreshing_;
+  Handle reporting_;
   Handle listener_;
   Handle following_;
   std::jthread thread_;

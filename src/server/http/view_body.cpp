@@ -1,13 +1,10 @@
 #include "http/view_body.hpp"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
-#include <array>
-#include <boost/json/parse.hpp>
 
 #include "base/error.hpp"
 #include "documents/documents.hpp"
+#include "documents/request_body.hpp"
 #include "screen/json.hpp"
 #include "users/keyring.hpp"
 #include "wire/settings.hpp"
@@ -17,36 +14,18 @@ namespace comove::http {
 namespace {
 
 namespace json = boost::json;
+using documents::RequestBody;
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
-constexpr auto kFields =
-    std::to_array<std::string_view>({"symbols", "threshold", "window", "horizon", "market_neutral",
-                                     "robust", "emerging", "shares"});
-
-json::object parse_object(std::string_view text) {
-  json::error_code error;
-  json::value body = json::parse(text, error);
-  if (error || !body.is_object()) {
-    throw Error(R"(the body must be a JSON object, such as {{"symbols":["XOM","CVX","COP"]}})");
-  }
-  for (const auto& field : body.get_object()) {
-    const std::string_view key = field.key();
-    if (std::ranges::count(kFields, key) == 0) {
-      throw Error("a view has no field \"{}\"; it takes {}", key, fmt::join(kFields, ", "));
-    }
-  }
-  return std::move(body.get_object());
-}
-
-bool read_flag(const json::object& body, std::string_view key, bool otherwise) {
-  const json::value* value = body.if_contains(key);
+bool read_flag(const RequestBody& body, std::string_view key, bool otherwise) {
+  const json::value* value = body.find(key);
   if (value != nullptr && !value->is_bool()) throw Error("{} must be true or false", key);
   return value != nullptr ? value->get_bool() : otherwise;
 }
 
-std::uint32_t read_steps(const json::object& body, std::string_view key, std::uint32_t least,
+std::uint32_t read_steps(const RequestBody& body, std::string_view key, std::uint32_t least,
                          std::uint32_t most, std::uint32_t otherwise) {
-  const json::value* value = body.if_contains(key);
+  const json::value* value = body.find(key);
   if (value == nullptr) return otherwise;
   json::error_code error;
   const auto steps = value->to_number<std::uint32_t>(error);
@@ -57,24 +36,23 @@ std::uint32_t read_steps(const json::object& body, std::string_view key, std::ui
 }
 
 /// False if the body has no such field.
-bool read_names(const json::object& body, std::string_view key, Names& names) {
-  const json::value* value = body.if_contains(key);
-  if (value == nullptr) return false;
-  if (!value->is_array() || !std::ranges::all_of(value->get_array(), &json::value::is_string)) {
-    throw Error("{} must be a list of strings", key);
-  }
-  for (const json::value& name : value->get_array()) names.Add(std::string{name.get_string()});
-  return true;
+bool read_names(const RequestBody& body, std::string_view key, Names& names) {
+  const auto texts = body.texts(key);
+  if (texts) names.Add(texts->begin(), texts->end());
+  return texts.has_value();
 }
 
 }  // namespace
 
 ViewBody parse_view(std::string_view text) {
-  const json::object body = parse_object(text);
+  const RequestBody body(text, "a view",
+                         {"symbols", "threshold", "window", "horizon", "market_neutral", "robust",
+                          "emerging", "shares"},
+                         R"({"symbols":["XOM","CVX","COP"]})");
   ViewBody parsed;
   wire::View& view = *parsed.list.mutable_view();
   if (read_flag(body, "emerging", false)) wire::make_emerging(view);
-  if (const json::value* threshold = body.if_contains("threshold")) {
+  if (const json::value* threshold = body.find("threshold")) {
     if (!threshold->is_number()) throw Error("threshold must be a number, such as 0.5");
     view.set_threshold_e4(wire::parse_fraction("threshold", screen::compact(*threshold)));
   }

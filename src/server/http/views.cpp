@@ -26,10 +26,29 @@ using users::Action;
 /// Long enough for an election, and shorter than a client waits for a stream.
 constexpr Duration kConfirmPatience = 2s;
 
+<<<<<<< HEAD
 /// The id that a view of this name has if it is the caller's.
 std::string own_id(const users::Caller& who, std::string_view name) {
   if (who.name == users::kAnyone) return std::string{name};
   return fmt::format("{}{}{}", name, kOwnerMark, who.name);
+=======
+users::Thing thing_of(const wire::ListView& list) {
+  return {users::Thing::Kind::kView, list.owner(), {list.shares().begin(), list.shares().end()}};
+}
+
+/// The earliest of the caller's shares counts.
+Version hidden_until(const users::Caller& who, const wire::ListView& list) {
+  users::Thing thing{users::Thing::Kind::kView, list.owner()};
+  if (users::may(who, Action::kRead, thing)) return {};
+  Version until = Version::max();
+  for (int place = 0; place < list.shares_size(); ++place) {
+    thing.shares = {list.shares(place)};
+    if (users::may(who, Action::kRead, thing)) {
+      until = std::min(until, to_version(list.shared_after(place)));
+    }
+  }
+  return until;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 bool matches(const wire::ListView& list, const std::string& search) {
@@ -40,6 +59,7 @@ bool matches(const wire::ListView& list, const std::string& search) {
          has(boost::algorithm::to_upper_copy(search));
 }
 
+<<<<<<< HEAD
 std::vector<std::string> tags_of(const Request& request, Field field) {
   std::vector<std::string> tags;
   for (std::string_view tag : split(request, field, ',')) {
@@ -83,6 +103,8 @@ Response only_readable(std::string_view name) {
                         fmt::format("you may read view {}, but not change it", name));
 }
 
+=======
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 Response not_a_list(std::string_view name) {
   return error_response(
       Status::conflict,
@@ -90,24 +112,6 @@ Response not_a_list(std::string_view name) {
                   "changes; a list view needs another name",
                   name),
       "name taken");
-}
-
-Response no_content() {
-  Response response;
-  response.result(Status::no_content);
-  return response;
-}
-
-Response undecided() {
-  return error_response(Status::service_unavailable,
-                        "the log has not confirmed the change, which may or may not have been "
-                        "made; send it again");
-}
-
-Response too_often(std::string_view limit, std::string_view reason) {
-  Response response = limit_response(Status::too_many_requests, limit, reason);
-  response.set(Field::retry_after, "1");
-  return response;
 }
 
 Response refused(const lists::Refusal& refusal) {
@@ -129,9 +133,10 @@ Response no_such_view(std::string_view view) {
 }
 
 Response starting() {
-  return error_response(Status::service_unavailable,
-                        "this publisher has yet to read the settings from the log; try again",
-                        "starting");
+  return error_response(
+      Status::service_unavailable,
+      "this publisher is starting, or cannot reach most gateways; try again, or try another",
+      "starting");
 }
 
 Views::Views(Env& env, const Cluster& cluster, std::string name,
@@ -167,11 +172,12 @@ void Views::confirm() {
     for (const auto& next : all) next(is_current);
   };
   confirming_ = catalog_->confirm(settle);
-  patience_ = env_.after(publisher_.has_quorum() ? kConfirmPatience : 0s, [=] { settle(false); });
+  const bool may_come = publisher_.has_quorum() || env_.now() < starting_until_;
+  patience_ = env_.after(may_come ? kConfirmPatience : 0s, [=] { settle(false); });
 }
 
 std::optional<Views::Found> Views::find(const users::Caller& who, std::string_view name) const {
-  Found found{name_of(name) == name ? own_id(who, name) : std::string{name}};
+  Found found{id_meant(who, name)};
   if (!wire::is_name(name_of(name)) || found.id.size() > lists::kMaxNameBytes) return {};
   if (const auto known = views_.find(found.id); known != views_.end()) {
     found.list = known->second;
@@ -191,8 +197,7 @@ void Views::answer_when_current(const users::Caller& who, const Respond& respond
                                 std::function<std::optional<Response>()> make) {
   when_current([=, this, make = std::move(make), is_in_doubt = who.is_in_doubt](bool is_current) {
     if (!is_current || is_in_doubt || publisher_.settings() == nullptr) {
-      return respond(error_response(Status::service_unavailable,
-                                    "this publisher cannot reach most gateways; try another"));
+      return respond(cut_off());
     }
     if (std::optional<Response> response = make()) respond(std::move(*response));
   });
@@ -226,9 +231,7 @@ Response Views::describe(const users::Caller& who, const wire::ListView& list,
   json::object fields = describe_view(list, entry, *publisher_.settings());
   fields["may_manage"] = users::may(who, Action::kManage, thing_of(list));
   fields["symbols"] = screen::array_of(list.symbols());
-  Response response = json_response(screen::compact(fields), status);
-  response.set(Field::etag, fmt::format("\"{}\"", entry.revision()));
-  return response;
+  return tagged(fields, entry.revision(), status);
 }
 
 void Views::handle(const Request& request, std::string_view name, const users::Caller& who,
@@ -241,14 +244,10 @@ void Views::handle(const Request& request, std::string_view name, const users::C
                                                                       : no_such_view(name);
     });
   }
-  if (!wire::is_name(name_of(name))) {
-    throw Error("the name of a view is 1 to 64 letters, digits, dots, dashes and underscores");
-  }
-  if (name_of(name) == "." || name_of(name) == "..") {
-    throw Error("no URL can name a view {}; choose another name", name_of(name));
-  }
+  require_name("view", name);
   const auto change = std::make_shared<Change>(Change{who, std::string{name}});
   if (request.method() == Verb::put) change->body = parse_view(request.body());
+<<<<<<< HEAD
   change->if_match = tags_of(request, Field::if_match);
   change->only_creates = request.count(Field::if_none_match) > 0;
   if (change->only_creates && (request[Field::if_none_match] != "*" || !change->body)) {
@@ -259,6 +258,9 @@ void Views::handle(const Request& request, std::string_view name, const users::C
       !absl::SimpleAtoi(std::string{seen->value()}, &change->seen.emplace())) {
     throw Error("Seen-Revision must be the revision that /v1/views gives");
   }
+=======
+  change->preconditions = Preconditions{request};
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   change->respond = respond;
   change->is_waiting = std::move(is_waiting);
   change->deadline = env_.now() + CatalogClient::kPatience;
@@ -307,7 +309,7 @@ std::optional<Response> Views::put(const Change& change) {
   wanted.mutable_view()->set_name(found->id);
   if (found->list) {
     if (!users::may(who, Action::kManage, thing_of(*found->list))) {
-      return only_readable(change.name);
+      return only_readable("view", change.name);
     }
     wanted.set_owner(found->list->owner());
     if (!change.body->states_shares) *wanted.mutable_shares() = found->list->shares();
@@ -329,9 +331,7 @@ std::optional<Response> Views::put(const Change& change) {
         std::move(*admitted), found->id, {},
         [as_is = describe(who, *found->list, *entry_of(found->id))](auto) { return as_is; });
   }
-  if (!holds(change.if_match, *found) || (change.only_creates && found->list)) {
-    return changed(change.name);
-  }
+  if (!change.preconditions.hold(found->revision)) return changed("view", change.name);
   if (admitted == nullptr) return refused(std::get<lists::Refusal>(verdict));
 
   const std::string key = lists::kViewPrefix + found->id;
@@ -357,31 +357,41 @@ std::optional<Response> Views::drop(const Change& change) {
   const auto made = [](std::uint64_t) { return no_content(); };
   if (!found->list) return commit({}, found->id, {}, made);
   if (!users::may(change.who, Action::kManage, thing_of(*found->list))) {
-    return only_readable(change.name);
+    return only_readable("view", change.name);
   }
+<<<<<<< HEAD
   if (!holds(change.if_match, *found)) return changed(change.name);
   return commit(lists::drop(found->id, catalog_->copy()), found->id, "deleted view " + found->id,
                 made);
+=======
+  if (!change.preconditions.hold(found->revision)) return changed("view", change.name);
+  commit(lists::drop(found->id, catalog_->copy()), "deleted view " + found->id,
+         [](std::uint64_t) { return no_content(); });
+  return {};
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 std::optional<Response> Views::commit(wire::CatalogChange change, const std::string& id,
                                       const std::string& what,
                                       const std::function<Response(std::uint64_t)>& made) {
   using Outcome = wire::CatalogOutcome;
+<<<<<<< HEAD
   lists::fence(change, id, catalog_->copy(), *publisher_.settings());
   const auto is_overtaken = [seen = changes_.front().seen](const auto& condition) {
     return seen && condition.key().starts_with(lists::kFencePrefix) && condition.revision() > *seen;
   };
   if (!what.empty() && std::ranges::any_of(change.conditions(), is_overtaken)) return overtaken();
   if (!what.empty()) registry_.audit_in(change, changes_.front().who, users::Event::kChange, what);
+=======
+  registry_.audit_within(change, changes_.front().who, what);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   committing_ = catalog_->change(std::move(change), [=, this](const Outcome& outcome) {
     committing_.reset();
     const Respond& respond = changes_.front().respond;
     if (outcome.verdict() == Outcome::MADE) {
       respond(made(outcome.revision()));
     } else if (outcome.verdict() == Outcome::FULL) {
-      respond(limit_response(Status::too_many_requests, "catalog",
-                             "the cluster holds all the lists that it can; drop some views"));
+      respond(catalog_full());
     } else if (outcome.verdict() != Outcome::CONFLICT) {
       respond(undecided());
     }

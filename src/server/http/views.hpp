@@ -12,7 +12,7 @@
 
 #include "catalog/list_view.hpp"
 #include "client/catalog_client.hpp"
-#include "http/message.hpp"
+#include "http/changes.hpp"
 #include "http/view_body.hpp"
 #include "roles/publisher/outlook.hpp"
 #include "users/registry.hpp"
@@ -57,10 +57,14 @@ class Views {
     std::string name;
     /// Empty to drop the view.
     std::optional<ViewBody> body;
+<<<<<<< HEAD
     std::vector<std::string> if_match;
     bool only_creates = false;
     /// The catalog's revision before its caller sent it.
     std::optional<std::uint64_t> seen;
+=======
+    Preconditions preconditions;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     Respond respond;
     /// Whether its caller still awaits the answer.
     std::function<bool()> is_waiting;
@@ -98,6 +102,8 @@ class Views {
   std::vector<std::function<void(bool)>> unconfirmed_;
   Handle confirming_;
   Handle patience_;
+  /// Until then, a request waits for the gateways even if they have yet to be reached.
+  Instant starting_until_ = env_.now() + 5s;
   std::deque<Change> changes_;
   Handle committing_;
 };

@@ -64,7 +64,7 @@ void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched
     if (fetched.offer() > fetched.first()) {
       job_->offer = std::min(job_->offer.value_or(fetched.offer()), fetched.offer());
     }
-    const bool comes_whole = fetched.is_whole() && config_.retention.keeps_all();
+    const bool comes_whole = fetched.is_whole() && store_.keeps_all();
     job_->is_refused = job_->is_refused.value_or(true) && !comes_whole;
     job_->is_expired |= fetched.is_expired();
     if (fetched.is_gap()) peers_gaps_.insert({fetched.first(), job_->wanted.last});
@@ -82,6 +82,7 @@ void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched
 
 /// In order. No peer may have what is on the shelf, so a range begins there too.
 std::vector<Range> HistoryRepairer::missing() const {
+  if (store_.joins_archive()) return {};
   const History& history = store_.history();
   const Shelf::Stock& shelved = store_.shelf().segments();
   const Index first = history.dropped() + 1;
@@ -104,6 +105,14 @@ bool HistoryRepairer::is_copying() const {
 bool HistoryRepairer::is_shelved(Range range) const {
   const SealedSegment* segment = store_.shelf().find(range.first);
   return segment != nullptr && !store_.shelf().damaged().contains(segment->last());
+}
+
+Index HistoryRepairer::end_of_lasting_hole(Index index) const {
+  for (const Range range : missing()) {
+    const bool lasts = in_vain_.contains(range) && !is_before_oldest(range);
+    if (lasts && range.first <= index && index <= range.last) return range.last;
+  }
+  return 0;
 }
 
 std::size_t HistoryRepairer::count_damage() const {

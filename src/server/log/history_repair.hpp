@@ -33,6 +33,8 @@ class HistoryRepairer {
   bool is_copying() const;
   /// The damaged files, and the holes that no peer could fill and that retention does not explain.
   std::size_t count_damage() const;
+  /// The last entry of the hole in the history around `index`, if no peer can fill it. Otherwise 0.
+  Index end_of_lasting_hole(Index index) const;
 
  private:
   /// The making of one file.

@@ -73,21 +73,19 @@ struct Repairer::Draft {
   }
 };
 
+<<<<<<< HEAD
 Repairer::Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
                    LastWord last_word)
+=======
+Repairer::Repairer(Env& env, Store& store, Reader& reader, Peers& peers)
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     : env_(env),
-      config_(config),
       store_(store),
       reader_(reader),
       peers_(peers),
       last_word_(std::move(last_word)),
       serving_(wire::kMaxSeats),
-      timer_(env.every(kRepairPeriod, [this] { check(); })) {
-  if (lacks_history()) {
-    spdlog::warn("log: the entries up to {} are missing here; fetching any that a peer has",
-                 store_.base().index);
-  }
-}
+      timer_(env.every(kRepairPeriod, [this] { check(); })) {}
 
 void Repairer::send_start(std::size_t peer, Index index) {
   if (const SealedSegment* segment = store_.archive().find(index)) {
@@ -109,12 +107,14 @@ void Repairer::extend(Position start) {
   read_own();
 }
 
-bool Repairer::lacks_history() const {
-  return config_.retention.keeps_all() && store_.base() != kOrigin && !store_.is_resetting();
-}
+bool Repairer::lacks_history() const { return store_.lacks_start() && !store_.is_resetting(); }
 
 void Repairer::ask_for_start() {
   if (!lacks_history() || env_.now() < next_start_ask_) return;
+  if (!std::exchange(has_warned_, true)) {
+    spdlog::warn("log: the entries up to {} are missing here; fetching any that a peer has",
+                 store_.base().index);
+  }
   next_start_ask_ = env_.now() + kStartAskPeriod;
   wire::LogMessage message;
   message.set_fetch_start(store_.base().index);

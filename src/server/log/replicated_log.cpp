@@ -7,7 +7,12 @@
 
 #include "base/error.hpp"
 #include "log/applier.hpp"
+<<<<<<< HEAD
 #include "log/crosscheck.hpp"
+=======
+#include "log/archive/archiver.hpp"
+#include "log/archive/joined_reader.hpp"
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 #include "log/history_repair.hpp"
 #include "log/raft/holdings.hpp"
 #include "log/raft/member.hpp"
@@ -36,19 +41,28 @@ class Log final : public ReplicatedLog {
         store_(env, config_, [this] { flushed(); }),
         start_record_(env, config_, store_),
         reader_(env, store_),
+        joined_(env, store_, reader_),
         peers_(env, config_, store_.members(), peer_handlers()),
         member_(env, config_, store_, reader_, peers_, [this] { return holdings(); }),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
+<<<<<<< HEAD
         crosscheck_(env, store_, reader_, peers_),
         rebuilder_(env, config_, store_, reader_, peers_),
         repairer_(env, config_, store_, reader_, peers_, std::bind_front(&Log::last_word, this)),
+=======
+        repairer_(env, store_, reader_, peers_),
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         history_repairer_(env, config_, store_, reader_, peers_,
                           std::bind_front(&Log::last_word, this)),
         retainer_(env, config_, store_),
         ticker_(env.every(config_.election_timeout / Member::kTicksPerTimeout, [this] { tick(); })),
         checkpoint_asker_(env.every(kCheckpointAskPeriod, [this] { ask_for_checkpoint(); })) {
     wake();
+  }
+
+  ~Log() override {
+    if (blobs_) blobs_->store().interrupt();
   }
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override {
@@ -94,6 +108,25 @@ class Log final : public ReplicatedLog {
     store_.checkpoints().save(std::move(checkpoint));
   }
 
+  void note_archive(const std::string& encoded) override {
+    std::optional<wire::ArchiveState> state;
+    invariant(encoded.empty() || state.emplace().ParseFromString(encoded),
+              "a logged state of the archive parses");
+    const std::optional<wire::ArchiveState>& former = store_.archived();
+    if (!state || !former || state->plan().url() != former->plan().url() ||
+        state->plan().region() != former->plan().region()) {
+      if (blobs_) std::exchange(blobs_, nullptr)->store().interrupt();
+    }
+    if (state && !blobs_) {
+      blobs_ = std::make_shared<archive::Blobs>(
+          config_.open_store(state->plan().url(), state->plan().region()));
+    }
+    store_.note_archived(std::move(state));
+    joined_.note_change(blobs_);
+    if (archiver_) return archiver_->note_change(blobs_);
+    archiver_.emplace(env_, config_, store_, reader_, archiver_handlers(), blobs_);
+  }
+
   Handle read(Index first, Index last, std::size_t max_bytes, ReadCallback callback,
               Losses losses) override {
     using enum Selection::Kind;
@@ -118,13 +151,23 @@ class Log final : public ReplicatedLog {
                   std::move(callback));
   }
 
+  Handle seek(Mark mark, SeekCallback callback) override {
+    // Releases up to 0.4.0 gave no key to an entry without a stream.
+    if (era_at(store_.eras(), reach_of(store_).first) == wire::era_of(kOrigin.term)) mark.key = 0;
+    return joined_.seek(mark, std::move(callback));
+  }
+
   std::optional<std::int64_t> first_key(std::string_view stream) const override {
-    return reader_.first_key(stream);
+    return store_.joins_archive() ? 0 : reader_.first_key(stream);
   }
 
   std::vector<std::size_t> keepers(bool only_marked) const override {
     const wire::LogHoldings own = holdings();
     std::vector<std::size_t> ranks = peers_.ranks();
+    // It has been refilled, and has yet to apply what the others know of the archive.
+    if (store_.archived() && store_.archived()->released() != 0 && !store_.joins_archive()) {
+      return ranks;
+    }
     std::erase_if(ranks, [&](std::size_t peer) {
       const wire::LogHoldings* held = last_word(peer);
       if (held == nullptr) return !own.is_copying() || !store_.members().votes(peer);
@@ -216,6 +259,7 @@ class Log final : public ReplicatedLog {
   void stand_in(const wire::Roster& roster) override { learn(roster); }
 
   Status status() const override {
+    const Reach reach = reach_of(store_);
     return {.no_log = member_.founding_obstacle(),
             .seated = store_.members().is_seated(),
             .votes = store_.members().votes(config_.rank),
@@ -229,14 +273,20 @@ class Log final : public ReplicatedLog {
             .unheard = store_.members().names(member_.unheard()),
             .excused = store_.members().names(member_.excused()),
             .term = store_.vote().term,
+<<<<<<< HEAD
             .first = store_.base().index + 1,
             .first_kept = store_.first_kept(),
             .first_marked = store_.first_marked(),
             .first_owed = std::max(store_.archive().first_owed(), store_.history().dropped() + 1),
+=======
+            .first = reach.first,
+            .first_kept = reach.first_kept,
+            .first_marked = reach.first_marked,
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
             .is_blank = store_.is_blank(),
-            .whole = store_.base() == kOrigin,
-            .keeps_oldest = store_.first_kept() == kOrigin.index + 1,
-            .all_marks = store_.first_marked() == kOrigin.index + 1,
+            .whole = reach.first == kOrigin.index + 1,
+            .keeps_oldest = reach.first_kept == kOrigin.index + 1,
+            .all_marks = reach.first_marked == kOrigin.index + 1,
             .has_lost_start = start_record_.has_lost_start(),
             .copying_history = history_repairer_.is_copying() || repairer_.is_copying(),
             .awaits_shelf = awaits_shelf(),
@@ -247,6 +297,7 @@ class Log final : public ReplicatedLog {
             .is_blocked = applier_.is_blocked(),
             .damaged_segments = count_damage(),
             .disk_error = member_.disk_error(),
+            .archive_error = archiver_ ? archiver_->error() : "",
             .dispute = peers_.dispute()};
   }
 
@@ -264,6 +315,7 @@ class Log final : public ReplicatedLog {
     std::function<void(bool)> callback;
   };
 
+<<<<<<< HEAD
   void describe_entries(wire::SeatReport& report) const {
     *report.mutable_sound() = wire::list_of(store_.sound());
     // This tells how far the log is committed, even if nothing there is sound.
@@ -305,6 +357,17 @@ class Log final : public ReplicatedLog {
     return store_.is_resetting() ||
            (!shelved.empty() && shelved.front().first() < store_.first_kept() &&
             history_repairer_.is_copying());
+=======
+  /// Whether it lacks entries, other than those that the log was founded without.
+  bool has_new_damage() const {
+    const Index known = roster().lineage().damaged_through();
+    const std::set<Index>& damaged = store_.archive().damaged();
+    // Without limits, a log that starts late has lost its start.
+    const bool lacks_start =
+        start_record_.has_lost_start() || (roster().seats_size() > 1 && store_.lacks_start());
+    return store_.lacks_end() || damaged.upper_bound(known) != damaged.end() ||
+           (lacks_start && store_.base().index > known);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 
   std::size_t count_damage() const {
@@ -319,10 +382,32 @@ class Log final : public ReplicatedLog {
 
   wire::LogHoldings holdings() const {
     wire::LogHoldings held = describe_holdings(store_, config_);
+    if (store_.joins_archive()) {
+      const Reach reach = reach_of(store_);
+      held.set_first(reach.first);
+      held.set_first_kept(reach.first_kept);
+      held.set_first_marked(reach.first_marked);
+    }
     held.set_is_copying(history_repairer_.is_copying());
     held.set_is_damaged(!store_.archive().damaged().empty() || !store_.history().damaged().empty());
     held.set_is_checked(scrubber_.has_checked());
     return held;
+  }
+
+  archive::Archiver::Handlers archiver_handlers() {
+    const auto peers = [this]() -> std::optional<std::vector<wire::LogHoldings>> {
+      std::vector<wire::LogHoldings> all;
+      for (const std::size_t peer : peers_.ranks()) {
+        if (last_word(peer) == nullptr) return {};
+        all.push_back(*last_word(peer));
+      }
+      return all;
+    };
+    return {
+        .peers = peers,
+        .is_current = [this] { return identity() != 0 && !catching_up_ && member_.leader(); },
+        .end_of_hole = std::bind_front(&HistoryRepairer::end_of_lasting_hole, &history_repairer_),
+        .propose = [this](const std::string& state) { listener_.on_archived(state); }};
   }
 
   Peers::Handlers peer_handlers() {
@@ -396,7 +481,7 @@ class Log final : public ReplicatedLog {
   void tick() {
     // A leader refills a follower only from beyond a damaged entry. If the other replicas have
     // thinned that entry away, it stays damaged, so one of them had better lead.
-    const bool can_ship = config_.retention.keeps_all() || store_.archive().unrepaired().empty();
+    const bool can_ship = store_.keeps_all() || store_.archive().unrepaired().empty();
     if (member_.wants_check()) scrubber_.hurry();
     member_.tick(can_ship && !applier_.is_blocked() && lag() <= kMaxLagEntries);
     applier_.retry();
@@ -423,7 +508,8 @@ class Log final : public ReplicatedLog {
     }
     rebuilder_.pump();
     store_.flush();
-    retainer_.poll();
+    // Until then it may not know that the log has an archive.
+    if (applier_.applied() >= store_.checkpoints().latest()->index()) retainer_.poll();
     start_record_.poll();
     member_.pump();
     if (told_reign_ && told_reign_ != member_.reign()) {
@@ -521,6 +607,7 @@ class Log final : public ReplicatedLog {
         callback({.error = "this replica is still copying the log"});
       });
     }
+<<<<<<< HEAD
     return reader_.select(std::move(selection), [this,
                                                  callback = std::move(callback)](Found found) {
       // History that has yet to be copied is not to be passed over.
@@ -528,6 +615,9 @@ class Log final : public ReplicatedLog {
           found.damage_ends <= store_.base().index + 1) {
         found.damage_ends = 0;
       }
+=======
+    return joined_.select(std::move(selection), [callback = std::move(callback)](Found found) {
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
       ReadResult result{
           .more = found.more, .error = std::move(found.error), .damage_ends = found.damage_ends};
       for (const Entry& entry : found.entries) {
@@ -544,6 +634,8 @@ class Log final : public ReplicatedLog {
   Store store_;
   StartRecord start_record_;
   Reader reader_;
+  std::shared_ptr<archive::Blobs> blobs_;
+  archive::JoinedReader joined_;
   Peers peers_;
   Member member_;
   Applier applier_;
@@ -553,6 +645,7 @@ class Log final : public ReplicatedLog {
   Repairer repairer_;
   HistoryRepairer history_repairer_;
   Retainer retainer_;
+  std::optional<archive::Archiver> archiver_;
   /// The reign that the listener believes in.
   std::optional<Index> told_reign_;
   std::deque<Pending> pending_;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "runtime/env.hpp"
+#include "runtime/object_store.hpp"
 #include "wire/log_identity.hpp"
 
 namespace comove::log {
@@ -90,6 +91,7 @@ struct Config {
   /// A leader takes entries for this long before that, to learn how steadily it is heard. So
   /// leaders are not replaced in haste more often than this.
   Duration trial = 2s;
+<<<<<<< HEAD
   /// If any replica has a zone, three that are all that is left of the voters excuse the rest, and
   /// can then restart in turn. The price is that one of the three cannot join the excused without
   /// hearing another of them first. That is worth paying only where two fail together, as those of
@@ -97,7 +99,16 @@ struct Config {
   bool has_zone = false;
   /// They wait this long for that, once they have missed the others.
   Duration excuse_after = 1s;
+=======
+  /// If two of five replicas are silent and stay so this long, the rest excuse them, and can then
+  /// restart in turn. The price is that the two cannot stand in for one of the three until all
+  /// three have recalled them. So it is set only where two fail together, as those of a zone do
+  /// (journal/excused-gateways.md).
+  std::optional<Duration> excuse_after;
+  /// Only while the log has no archive.
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   Retention retention;
+  OpenObjectStore open_store;
   /// The cluster's time, if it is known, by which files age. Without this the machine's is used.
   std::function<std::optional<UnixNanos>()> cluster_time;
   /// A segment is closed once it passes this size or this age.
@@ -166,6 +177,8 @@ struct Status {
   std::size_t damaged_segments = 0;
   /// If not empty, why this replica, or a majority, cannot store entries. Fit for a user.
   std::string disk_error;
+  /// If not empty, why its last turn at the archive failed. Fit for a user.
+  std::string archive_error;
   /// If not empty, why this replica and another refuse each other's logs. Fit for a user.
   std::string dispute;
 };
@@ -194,6 +207,10 @@ class Listener {
   /// True once this replica leads and has applied every entry of earlier leaders. After false,
   /// entries appended but not yet applied may or may not be committed; on_apply tells.
   virtual void on_leadership(bool leading) = 0;
+
+  /// This replica has uploaded entries. Have `state`, an ArchiveState, logged in place of the one
+  /// that note_archive() was last given, unless that has changed. It comes again until it has.
+  virtual void on_archived(const std::string& /*state*/) {}
 };
 
 /// A log of opaque entries that a majority of the replicas has synced to disk before any of them
@@ -230,6 +247,10 @@ class ReplicatedLog {
   virtual void save_checkpoint(Index index, std::string checkpoint,
                                std::vector<Mark> keep_from = {}) = 0;
 
+  /// Takes each ArchiveState that the listener applies or restores. The replica then deletes only
+  /// what that releases, and what is archived counts as retained. An empty one ends that.
+  virtual void note_archive(const std::string& state) = 0;
+
   /// Whether a read gives a Record for each lost entry. If so it starts at Status::first_kept, and
   /// gives one for each gap before Status::first.
   enum class Losses { kSkip, kReport };
@@ -249,7 +270,13 @@ class ReplicatedLog {
                                            ReadCallback callback, Index from = 0,
                                            Gaps gaps = Gaps::kCross) = 0;
 
-  /// The lowest key of `stream` that is retained, if any is.
+  /// Calls back with an index before which no entry, of the mark's stream or of none, has its key
+  /// or a higher one. It is within a segment of the first that has. If there is an error, it is 0.
+  using SeekCallback = std::function<void(Index, const std::string& error)>;
+  [[nodiscard]] virtual Handle seek(Mark mark, SeekCallback callback) = 0;
+
+  /// The lowest key of `stream` that is retained, if any is. With an archive it is 0, since no
+  /// replica has more than another.
   virtual std::optional<std::int64_t> first_key(std::string_view stream) const = 0;
 
   /// The ranks of the peers that keep older entries, or with `only_marked` older marked ones, by

@@ -28,11 +28,18 @@ bool Retainer::is_past(const Retention::Bound& bound, std::uint64_t bytes, Oldes
 
 void Retainer::poll() {
   const Archive& archive = store_.archive();
+<<<<<<< HEAD
   if (draft_ || store_.is_shelving() || store_.is_retention_paused() || archive.is_removing() ||
       store_.history().is_busy() || store_.shelf().is_removing() || clear_shelf() ||
       store_.is_resetting()) {
+=======
+  if (draft_ || store_.is_resetting() || store_.is_retention_paused() || archive.is_removing() ||
+      store_.history().is_busy() || store_.shelf().is_removing()) {
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     return;
   }
+  if (store_.archived()) return delete_released();
+  if (clear_shelf()) return;
   // Thinning comes first, as it may make room without deleting any history.
   if (is_past(retention_.unmarked, store_.disk_bytes() - store_.history().bytes(),
               [&](UnixNanos now) { return archive.oldest_sealed_at(now); }) &&
@@ -40,6 +47,21 @@ void Retainer::poll() {
     return thin_oldest();
   }
   delete_oldest();
+}
+
+void Retainer::delete_released() {
+  if (!store_.joins_archive()) return;
+  const Index released = store_.archived()->released();
+  const Shelf::Stock& shelved = store_.shelf().segments();
+  if (!shelved.empty() && shelved.front().last() <= released) {
+    return store_.shelf().drop(shelved.front().last());
+  }
+  History& history = store_.history();
+  if (!history.empty() && history.extent().last <= released) return history.drop_oldest();
+  const SealedSegment* oldest = store_.archive().find(store_.base().index + 1);
+  if (oldest != nullptr && oldest->last() <= released && can_spare_oldest_segment()) {
+    store_.archive().drop_oldest();
+  }
 }
 
 bool Retainer::clear_shelf() {
@@ -84,6 +106,7 @@ bool Retainer::can_spare_oldest_segment() {
 }
 
 bool Retainer::keeps(const Mark& mark, const SealedSegment& segment) const {
+  if (mark.key == std::numeric_limits<std::int64_t>::max()) return false;
   if (mark.stream.empty()) {
     const std::int64_t key = segment.summary ? segment.summary->loose_key() : 0;
     return key != 0 && key >= mark.key;

@@ -7,7 +7,8 @@
 
 namespace comove::log {
 
-/// Keeps a replica's disk within its Retention, from the oldest end.
+/// Keeps a replica's disk within its Retention, from the oldest end. With an archive it only
+/// deletes what the log has released.
 ///
 /// A segment is thinned in three steps: its marked entries are read, they are stored as history,
 /// and only then is it removed. After a crash between the last two, the history simply overlaps the
@@ -29,6 +30,7 @@ class Retainer {
   bool is_past(const Retention::Bound& bound, std::uint64_t bytes, Oldest oldest) const;
   /// Drops a shelved segment that is no longer needed, if there is one.
   bool clear_shelf();
+  void delete_released();
   void delete_oldest();
   void thin_oldest();
   void read_more();

@@ -71,6 +71,8 @@ constexpr auto kGauges = std::to_array<Series>({
     {"log_bytes", "The size of this gateway's log on disk, its history included"},
     {"log_history_bytes", "The part of that size which holds steps and results without quotes"},
     {"log_damaged_files", "Files of the log that are damaged or missing, and not yet repaired"},
+    {"archive_age_seconds", "How long ago the archive got its newest restore point"},
+    {"archive_failing", "1 if this gateway's last turn at the archive failed, wholly or in part"},
     {"instruments", "Instruments that have quoted or moved lately"},
     {"instruments_left_out", "Instruments that have no edges because the correlators are full"},
     {"log_patience_seconds", "After how long a silence this gateway was to be replaced as leader"},
@@ -89,6 +91,9 @@ constexpr auto kGauges = std::to_array<Series>({
     {"arena_slots", "Instruments among which the newest groups were searched for"},
     {"screens", "Screens connected to this publisher"},
     {"watched_views", "List views that this publisher follows"},
+    {"failing_destinations", "Destinations that did not take this publisher's last try",
+     kPublisher},
+    {"undelivered_alerts", "Alerts that this publisher has yet to deliver", kPublisher},
     {"stale", "1 if the publisher has no current result"},
     {"unaided", "1 while groups are published with the whole graph out of reach"},
 });

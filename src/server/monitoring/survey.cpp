@@ -14,8 +14,12 @@ constexpr int kChecksPerPatience = 10;
 }  // namespace
 
 Survey::Survey(Env& env, const Cluster& cluster, Duration patience,
-               std::function<void(std::vector<NodeReport>)> done)
-    : env_(env), cluster_(cluster), patience_(patience), done_(std::move(done)) {
+               std::function<void(std::vector<NodeReport>)> done, std::string pass)
+    : env_(env),
+      cluster_(cluster),
+      patience_(patience),
+      done_(std::move(done)),
+      pass_(std::move(pass)) {
   while (reports_.size() < std::min(kMaxOpen, cluster.nodes.size())) call_next();
 }
 
@@ -29,6 +33,7 @@ void Survey::call_next() {
   call.link->set_handlers({
       .on_message =
           [this, node](wire::Message& message) {
+            if (message.has_hello()) reports_[node].pass = message.hello().token();
             if (!message.has_status()) return;
             if (message.status().name() != reports_[node].spec->name) {
               return fail(node, "down", message.status().name() + " runs at its address");
@@ -49,6 +54,7 @@ void Survey::call_next() {
   wire::Message hello;
   *hello.mutable_hello() = cluster_.hello("status", wire::Hello::STATUS);
   hello.mutable_hello()->set_cluster_id(log_id_of(cluster_.id, spec.site));
+  if (!pass_.empty()) hello.mutable_hello()->set_token(pass_);
   call.link->send(hello);
   call.timeout = env_.every(patience_ / kChecksPerPatience, [this, node] {
     if (++calls_.at(node).checks < kChecksPerPatience) return;

@@ -18,6 +18,8 @@ struct NodeReport {
   /// Without an answer, the state is "down", "silent", "refused" or "certificate expired", and the
   /// detail says why.
   wire::NodeStatus status;
+  /// What a gateway gives for a named token, to be shown in its place to the other nodes.
+  std::string pass;
 };
 
 /// Asks every node of a cluster for its status, many at a time.
@@ -27,9 +29,9 @@ class Survey {
   static constexpr std::size_t kMaxOpen = 256;
 
   /// `done` gets a report for each node, in file order. Each node has `patience` to answer. The
-  /// references outlive this.
+  /// references outlive this. A `pass` is shown in place of the cluster's token.
   Survey(Env& env, const Cluster& cluster, Duration patience,
-         std::function<void(std::vector<NodeReport>)> done);
+         std::function<void(std::vector<NodeReport>)> done, std::string pass = {});
 
  private:
   struct Call {
@@ -46,6 +48,7 @@ class Survey {
   const Cluster& cluster_;
   Duration patience_;
   std::function<void(std::vector<NodeReport>)> done_;
+  std::string pass_;
   std::vector<NodeReport> reports_;
   std::map<std::size_t, Call> calls_;
 };

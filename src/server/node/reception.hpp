@@ -16,7 +16,8 @@ namespace comove {
 
 /// A node's port. It checks each caller's Hello, answers status and clock callers itself, and
 /// hands the others to the role on links that send keepalives, answer clock probes, and let through
-/// only what the caller may send. Only gateways know named tokens.
+/// only what the caller may send. Only gateways know named tokens. Before its status, a gateway
+/// sends the holder of one a Hello whose token gets the status of any node for a while.
 class Reception {
  public:
   /// Callers that have yet to say Hello. One more pushes out the oldest.
@@ -45,12 +46,20 @@ class Reception {
 
   void warn_of_expiry() const;
   void greet(std::unique_ptr<Link> link);
+<<<<<<< HEAD
   /// Admits the caller, at once unless its token may be newer than our copy of the catalog.
+=======
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void hear(std::uint64_t ticket, const wire::Message& first);
   void admit(std::uint64_t ticket, const wire::Message& first);
   /// Nothing if the caller's token cannot be checked yet.
   std::optional<users::Caller> check(const wire::Message& first, const std::string& peer);
+<<<<<<< HEAD
   Handle take_seat(const users::Caller& caller);
+=======
+  void tell_status(Link& link, const users::Caller& caller) const;
+  Handle take_seat(const users::Caller& caller) const;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void keep_visitor(std::uint64_t ticket, std::unique_ptr<Link>&& link);
 
   Env& env_;

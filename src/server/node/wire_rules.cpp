@@ -15,6 +15,7 @@ Action need_of(const wire::Query& query) {
     case wire::Query::NEWEST_RESULT:
       return Action::kRead;
     case wire::Query::RECORDS:
+    case wire::Query::POSITION:
       return Action::kExport;
     case wire::Query::CATALOG_CHANGES:
       return Action::kOperate;

@@ -38,7 +38,9 @@ bool is_another_users(const fs::path& path) {
 }  // namespace
 
 std::vector<std::string> own_command(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe"));
+  // The link changes once an upgrade has replaced the file.
+  static const fs::path self = fs::read_symlink("/proc/self/exe");
+  arguments.insert(arguments.begin(), self);
   return arguments;
 }
 
@@ -86,8 +88,8 @@ std::vector<NodeSpec> nodes_on(const Cluster& cluster, const std::string& host) 
   std::ranges::copy_if(cluster.nodes, std::back_inserter(found),
                        [&](const NodeSpec& node) { return node.address.host == host; });
   if (found.empty()) {
-    throw Error("the cluster file has no node on \"{}\"; write --host as it does, such as {}", host,
-                cluster.nodes.front().address.host);
+    throw Error("the cluster file has no node on \"{}\"; write --host as it does, such as {}, {}",
+                host, cluster.nodes.front().address.host, "or first run `comove machines add`");
   }
   return found;
 }

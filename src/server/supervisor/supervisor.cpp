@@ -42,7 +42,9 @@ std::string describe_end(int status) {
 
 }  // namespace
 
-Supervisor::Supervisor(std::vector<Program> programs) {
+Supervisor::Supervisor(std::vector<Program> programs,
+                       std::function<std::vector<Program>()> changing)
+    : changing_(std::move(changing)) {
   for (Program& program : programs) children_.push_back({.program = std::move(program)});
   ::sigemptyset(&signals_);
   for (const int signal : {SIGCHLD, SIGINT, SIGTERM}) ::sigaddset(&signals_, signal);
@@ -63,8 +65,25 @@ void Supervisor::run() {
   for (const int stage : stages) stop_stage(stage);
 }
 
+void Supervisor::review() {
+  std::vector<Program> unstarted = changing_();
+  for (Child& child : children_) {
+    const auto is_it = [&](const Program& each) { return each.command == child.program.command; };
+    if (child.end && child.pid != 0 && now() >= *child.end) ::kill(child.pid, SIGKILL);
+    if (!child.is_changing || std::erase_if(unstarted, is_it) > 0 || child.end) continue;
+    spdlog::info("stopping {}, which is no longer to run here", child.program.name);
+    child.end = now() + kStopPatience;
+    if (child.pid != 0) ::kill(child.pid, SIGTERM);
+  }
+  std::erase_if(children_, [](const Child& child) { return child.end && child.pid == 0; });
+  for (Program& program : unstarted) {
+    children_.push_back({.program = std::move(program), .is_changing = true});
+  }
+}
+
 Instant Supervisor::start_due() {
-  Instant next = now() + 1h;
+  if (changing_) review();
+  Instant next = now() + (changing_ ? kReviewPeriod : 1h);
   for (Child& child : children_) {
     if (child.pid == 0 && child.start <= now()) start(child);
     if (child.pid == 0) next = std::min(next, child.start);
@@ -105,7 +124,7 @@ void Supervisor::wait_until(Instant deadline) {
     if (status == 0 && child->program.on_success) {
       child->program.on_success();
       children_.erase(child);
-    } else if (!stopping_) {
+    } else if (!stopping_ && !child->end) {
       retry_later(*child, describe_end(status));
     }
   }

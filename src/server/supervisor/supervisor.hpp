@@ -5,6 +5,7 @@
 #include <csignal>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,7 +36,12 @@ class Supervisor {
   /// A program that has not obeyed SIGTERM by then is killed.
   static constexpr Duration kStopPatience = 5s;
 
-  explicit Supervisor(std::vector<Program> programs);
+  /// How often `changing` is called.
+  static constexpr Duration kReviewPeriod = 200ms;
+
+  /// `changing` gives further programs. Each runs for as long as it gives that command.
+  explicit Supervisor(std::vector<Program> programs,
+                      std::function<std::vector<Program>()> changing = {});
 
   /// Returns once SIGINT, SIGTERM or a terminal's SIGHUP has arrived and every program has ended.
   void run();
@@ -48,8 +54,12 @@ class Supervisor {
     /// When it started, or when it is to start.
     Instant start;
     Duration delay = kFirstDelay;
+    bool is_changing = false;
+    /// When it is killed, if it is no longer wanted.
+    std::optional<Instant> end;
   };
 
+  void review();
   /// Returns when the next start is due.
   Instant start_due();
   void start(Child& child);
@@ -58,6 +68,7 @@ class Supervisor {
   void wait_until(Instant deadline);
   void stop_stage(int stage);
 
+  std::function<std::vector<Program>()> changing_;
   std::vector<Child> children_;
   sigset_t signals_{};
   bool stopping_ = false;

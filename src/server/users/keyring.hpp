@@ -57,6 +57,10 @@ class Keyring {
   /// `caller` has a session.
   std::string ticket(const Caller& caller) const;
 
+  /// A ticket with no rights, which a node can check without the catalog. So it cannot be revoked,
+  /// and lasts only ten minutes.
+  std::string status_pass(const Caller& caller, UnixNanos now) const;
+
   /// In hexadecimal.
   std::string sign(std::string_view text) const;
 

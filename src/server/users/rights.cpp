@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "users/shares.hpp"
 
 namespace comove::users {
 namespace {
@@ -28,8 +30,15 @@ bool has_kind(std::string_view whom) {
 }
 
 bool may_manage(const Caller& caller, const Thing& thing) {
+<<<<<<< HEAD
   if (thing.kind == Thing::Kind::kView && caller.rights.contains(Right::kManageAllViews) &&
       caller.rights.contains(Right::kCreate)) {
+=======
+  const bool is_open_to_administrator =
+      thing.kind == Thing::Kind::kView ||
+      (thing.kind == Thing::Kind::kBook && caller.rights.contains(Right::kReadAllBooks));
+  if (is_open_to_administrator && caller.rights.contains(Right::kManageAllViews)) {
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     return true;
   }
   return thing.owner == caller.name || std::ranges::any_of(thing.shares, [&](const auto& share) {
@@ -101,7 +110,7 @@ std::string_view refusal_of(Action action) {
     case Action::kRead:
       return "reading needs the cluster's view token, or the right read";
     case Action::kCreate:
-      return "this needs the right create";
+      return "this needs the right create; `comove tokens create` makes a token that has it";
     case Action::kManage:
       return "this needs the right create, and to be the owner or have a share to manage it";
     case Action::kExport:
@@ -109,7 +118,8 @@ std::string_view refusal_of(Action action) {
     case Action::kFeed:
       return "sending quotes needs the cluster's feed token, or the right feed for that line";
     case Action::kOperate:
-      return "this needs the cluster's node token, or the right operate";
+      return "this needs the right operate; with the node token, `comove tokens create` makes a "
+             "token that has it";
     case Action::kActAsNode:
       break;
   }
@@ -132,6 +142,7 @@ void require_share(std::string_view share) {
         "before it to allow changes",
         kMaxShareBytes);
   }
+<<<<<<< HEAD
   // Only a team's name may have a comma.
   const std::vector<std::string> words = absl::StrSplit(std::string(whom), absl::ByAnyChar(",; "));
   const auto is_share = [](std::string_view word) {
@@ -143,6 +154,33 @@ void require_share(std::string_view share) {
     throw Error("\"{}\" names nobody; give each share by itself, with no space round the name",
                 share);
   }
+=======
+  const bool has_several =
+      shares_in(share).size() > 1 || (!whom.starts_with(kTeam) && whom.find(',') < whom.size());
+  if (has_several || whom.ends_with(' ') || whom[whom.find(':') + 1] == ' ') {
+    throw Error("\"{}\" names nobody; give each share by itself, with no space round the name",
+                share);
+  }
+}
+
+std::vector<std::string> shares_in(std::string_view text) {
+  constexpr std::string_view kBetween = ",; ";
+  std::vector<std::string> shares;
+  std::size_t end = 0;
+  for (std::size_t at = 0; (at = text.find_first_not_of(kBetween, end)) < text.size();) {
+    const std::size_t gap =
+        std::exchange(end, std::min(text.find_first_of(kBetween, at), text.size()));
+    const std::string_view word = text.substr(at, end - at);
+    // A team may be called "not everyone".
+    const bool is_everyone = whom_of(word) == kEveryone && text[gap] != ' ';
+    if (shares.empty() || has_kind(whom_of(word)) || is_everyone) {
+      shares.emplace_back(word);
+    } else {
+      shares.back() += text.substr(gap, end - gap);
+    }
+  }
+  return shares;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 }  // namespace comove::users

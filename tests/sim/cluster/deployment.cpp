@@ -49,10 +49,17 @@ wire::Settings usual_settings() {
   return settings;
 }
 
+wire::NodeStatus supervised() {
+  wire::NodeStatus identity;
+  identity.set_under_up(true);
+  return identity;
+}
+
 struct Deployment::Node {
   Node(Env& env, const Cluster& cluster, const NodeSpec& spec, std::span<const ArenaLimits> limits,
        std::size_t weight)
-      : role(make(env, cluster, spec, limits, weight)), reception(env, cluster, spec, *role) {}
+      : role(make(env, cluster, spec, limits, weight)),
+        reception(env, cluster, spec, *role, supervised()) {}
 
   static std::unique_ptr<Role> make(Env& env, const Cluster& cluster, const NodeSpec& spec,
                                     std::span<const ArenaLimits> limits, std::size_t weight) {
@@ -65,28 +72,39 @@ struct Deployment::Node {
   std::unique_ptr<Role> role;
   Reception reception;
   std::optional<ScreenPort> screens;
+  Handle companion;
 };
 
 Deployment::Deployment(World& world, History& history, int gateways, const wire::Settings& settings,
-                       bool grows, std::size_t weight, bool has_zones)
+                       bool grows, std::size_t weight, bool has_zones, bool starts_older)
     : has_lone_file([grows] { return grows; }),
       world_(world),
       cluster_(make_cluster(gateways, settings, has_zones)),
       lone_cluster_(make_cluster(1, settings)) {
   for (const NodeSpec& spec : cluster_.nodes) {
     Machine& machine = world.machine(spec.name);
+    if (starts_older) install(spec.name, {cluster_.formats.oldest, cluster_.formats.oldest});
     machine.conditions.slice = spec.role == RoleKind::kSearcher ? 5ms : 100us;
     machine.boot([this, &history, &spec, weight](Env& env) {
-      const Cluster& file = spec.name == "gateway-1" && has_lone_file() ? lone_cluster_ : cluster_;
+      const Cluster& file = read_file(spec.name);
       auto node = std::make_shared<Node>(env, file, file.node(spec.name), judge_limits, weight);
       if (auto* publisher = dynamic_cast<Publisher*>(node->role.get())) {
         node->screens.emplace(world_, history, spec, *publisher);
       }
+      if (companion_) node->companion = companion_(env, spec, *node->role);
       nodes_[spec.name] = node;
       return node;
     });
   }
   found();
+}
+
+void Deployment::accompany(Companion companion) {
+  companion_ = std::move(companion);
+  for (const NodeSpec& spec : cluster_.nodes) {
+    const auto node = nodes_.at(spec.name).lock();
+    if (node) node->companion = companion_(world_.machine(spec.name), spec, *node->role);
+  }
 }
 
 void Deployment::found() {
@@ -98,6 +116,14 @@ void Deployment::found() {
 
 Deployment::~Deployment() {
   for (const NodeSpec& spec : cluster_.nodes) world_.machine(spec.name).kill();
+}
+
+const Cluster& Deployment::read_file(const std::string& name) {
+  const Cluster& file = name == "gateway-1" && has_lone_file() ? lone_cluster_ : cluster_;
+  if (!installed_.contains(name)) return file;
+  Cluster& own = own_files_[name] = file;
+  own.formats = installed_.at(name);
+  return own;
 }
 
 wire::NodeStatus Deployment::status(const std::string& name) const {

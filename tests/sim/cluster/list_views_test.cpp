@@ -228,6 +228,22 @@ TEST(ListViews, ANewOrChangedOneHasAResultOverAFullWindowInTwoSeconds) {
   EXPECT_THAT(firm.audit(), IsEmpty());
 }
 
+TEST(ListViews, AChangeThatComesWithTheNextStepAfterAnOutageSkipsNoVersion) {
+  Firm firm(1);
+  const Version from = firm.scenario.now() + 1s;
+  firm.world.run_for(from - firm.world.true_time());
+  firm.world.network().inspector = [](auto&, auto&, wire::Message& message) {
+    return !message.has_lists() || !lists::list_message(message).has_proposed();
+  };
+  firm.world.run_for(1100ms);
+  ASSERT_TRUE(firm.desks.define(view_name(0)));
+  firm.world.network().inspector = nullptr;
+  firm.world.run_for(2s);
+  EXPECT_TRUE(firm.catch_up(1s));
+  EXPECT_EQ(firm.skipped(from), 0);
+  EXPECT_THAT(firm.audit(), IsEmpty());
+}
+
 TEST(ListViews, PassFromJudgeToJudgeWithNoVersionSkipped) {
   Firm firm(1, 12);
   const Version from = firm.scenario.now();
@@ -247,6 +263,54 @@ TEST(ListViews, PassFromJudgeToJudgeWithNoVersionSkipped) {
   EXPECT_TRUE(firm.catch_up(1s));
   EXPECT_EQ(firm.skipped(from), 0);
   EXPECT_THAT(firm.audit(), IsEmpty());
+}
+
+TEST(ListViews, LeaveAFarJudgeWhileTwoOtherZonesAreNear) {
+  using testing::Pair;
+  Firm firm(1, 12);
+  const Version from = firm.scenario.now();
+  auto& delays = firm.world.network().conditions.extra_delay;
+  delays = {{"judge-3", 35ms}, {"judge-4", 35ms}};
+  firm.world.run_for(5s);
+  EXPECT_THAT(firm.shares(), testing::ElementsAre(Pair("judge-1", 12), Pair("judge-2", 12)));
+
+  delays["judge-2"] = 35ms;
+  firm.world.run_for(5s);
+  EXPECT_EQ(firm.shares().size(), 4);
+  delays = {{"judge-4", 35ms}};
+  firm.world.run_for(4s);
+  EXPECT_THAT(firm.shares(), testing::SizeIs(3));
+  EXPECT_EQ(firm.shares()["judge-4"], 0);
+  EXPECT_EQ(firm.skipped(from), 0);
+  EXPECT_THAT(firm.audit(), IsEmpty());
+}
+
+TEST(ListViews, OneJudgeAnswersAndTheOtherCoversWithinAQuarterSecond) {
+  Firm firm(1, 12);
+  std::map<std::pair<std::string, std::int64_t>, std::set<std::string>> proposers;
+  firm.world.network().inspector = [&](const std::string& from, auto&, wire::Message& message) {
+    if (!message.has_lists()) return true;
+    const wire::ListMessage inner = lists::list_message(message);
+    for (const wire::ListResult& result : inner.proposed().results()) {
+      proposers[{result.view(), result.version()}].insert(from);
+    }
+    return true;
+  };
+  firm.world.run_for(3s);
+  firm.world.network().inspector = nullptr;
+  ASSERT_GE(proposers.size(), 24);
+  EXPECT_THAT(proposers, testing::Each(testing::Pair(testing::_, testing::SizeIs(1))));
+
+  const Version from = firm.scenario.now() + 1s;
+  firm.world.run_for(from - firm.world.true_time());
+  firm.world.machine(*proposers.begin()->second.begin()).lose_power();
+  firm.world.run_for(3s);
+  EXPECT_EQ(firm.skipped(from), 0);
+  for (const auto& [view, results] : firm.desks.seen.delivered) {
+    const auto result = std::ranges::find(results, count(from), &wire::Result::version);
+    ASSERT_NE(result, results.end());
+    EXPECT_LT(to_time(result->decided_at_ns()) - from, 250ms);
+  }
 }
 
 TEST(ListViews, GoOnWhenNoJudgeCanReachTheLeader) {

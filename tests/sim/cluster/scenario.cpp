@@ -38,7 +38,7 @@ Scenario::Scenario(std::uint64_t seed, Plan chosen)
     : plan(std::move(chosen)),
       world(seed),
       deployment(world, history, plan.gateways.value_or(world.random().chance(0.5) ? 3 : 5),
-                 plan.settings, plan.grows, plan.weight, plan.has_zones),
+                 plan.settings, plan.grows, plan.weight, plan.has_zones, plan.starts_older),
       faults(world, deployment, start_clients()) {}
 
 Scenario::~Scenario() {

@@ -25,6 +25,8 @@ struct Plan {
   /// Each byte of unsealed prices takes this many of the gateways' budget.
   std::size_t weight = 1;
   bool has_zones = false;
+  /// As Deployment's.
+  bool starts_older = false;
 };
 
 /// A whole cluster with its producers and screens, and a record of what they saw.

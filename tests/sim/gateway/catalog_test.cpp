@@ -233,6 +233,15 @@ TEST(Catalog, AChangeReachesALeaderThatOnlyOtherGatewaysCanReach) {
   EXPECT_EQ(client.copy().find("view/x")->value(), "1");
 }
 
+TEST(Catalog, ACopySharesItsEntriesUntilOneIsChanged) {
+  Catalog catalog;
+  catalog.apply(write("a", "old"), {});
+  const Catalog copy = catalog;
+  EXPECT_EQ(copy.find("a"), catalog.find("a"));
+  catalog.apply(write("a", "new"), {});
+  EXPECT_EQ(copy.find("a")->value(), "old");
+}
+
 TEST(Catalog, ExpiresEntriesAndKeepsToItsBound) {
   Catalog catalog;
   wire::CatalogChange brief = write("session/1", "x");

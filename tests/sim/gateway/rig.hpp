@@ -11,14 +11,17 @@
 #include "node/reception.hpp"
 #include "roles/gateway/gateway.hpp"
 #include "sim/world/founding.hpp"
+#include "sim/world/object_store.hpp"
 #include "sim/world/world.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 
 struct GatewayNode {
-  GatewayNode(Env& env, const Cluster& cluster, const NodeSpec& spec, std::size_t weight = 1)
-      : gateway(env, cluster, spec, weight), reception(env, cluster, spec, gateway) {}
+  GatewayNode(Env& env, const Cluster& cluster, const NodeSpec& spec, std::size_t weight = 1,
+              OpenObjectStore open_store = {})
+      : gateway(env, cluster, spec, weight, std::move(open_store)),
+        reception(env, cluster, spec, gateway) {}
   Gateway gateway;
   Reception reception;
 };
@@ -117,7 +120,8 @@ class Rig {
     }
     for (const NodeSpec& spec : cluster.nodes) {
       world.machine(spec.name).boot([&, weight](Env& env) {
-        auto node = std::make_shared<GatewayNode>(env, cluster, spec, weight);
+        auto node = std::make_shared<GatewayNode>(env, cluster, spec, weight,
+                                                  [this](auto&&...) { return store; });
         gateways[spec.name] = node;
         return node;
       });
@@ -223,6 +227,8 @@ class Rig {
   Cluster cluster;
   std::map<std::string, std::weak_ptr<GatewayNode>> gateways;
   sim::World world;
+  /// Where any archive is.
+  std::shared_ptr<sim::ObjectStore> store = std::make_shared<sim::ObjectStore>(world.random());
 
   /// Boots a program on a machine of its own, which is killed with this.
   template <typename Program>

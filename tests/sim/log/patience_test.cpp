@@ -33,6 +33,17 @@ class Patience : public testing::TestWithParam<std::size_t> {
     }
   }
 
+  /// All replicas but the one spared wait for a core for about half of the time.
+  void overload(Duration duration, std::optional<std::size_t> spared = {}) {
+    for (Duration spent{}; spent < duration; spent += 60ms) {
+      for (std::size_t rank = 0; rank < GetParam(); ++rank) {
+        if (rank == spared || !cluster.is_running(rank)) continue;
+        cluster.machine(rank).pause(cluster.world().between(20ms, 50ms));
+      }
+      cluster.world().run_for(60ms);
+    }
+  }
+
   LogCluster cluster;
   Duration announced{};
   std::size_t appends = 0;
@@ -64,6 +75,42 @@ TEST_P(Patience, StallsThatBeginSuddenlyCostOneElection) {
   cluster.world().run_for(5s);
   stall_the_leader(50ms, 30s);
   EXPECT_EQ(term(), before + 1);
+}
+
+TEST_P(Patience, AnOverloadedClusterKeepsItsLeaderThroughLongStalls) {
+  const std::uint64_t before = term();
+  const std::size_t leader = cluster.settle();
+  for (int round = 0; round < 8; ++round) {
+    overload(2s);
+    cluster.machine(leader).pause(100ms + round * 30ms);
+  }
+  overload(1s);
+  EXPECT_EQ(term(), before);
+}
+
+TEST_P(Patience, AnOverloadedClusterStillReplacesALeaderThatHasFailed) {
+  const std::uint64_t before = term();
+  const std::size_t leader = cluster.settle();
+  overload(5s);
+  cluster.machine(leader).lose_power();
+  overload(900ms);
+  EXPECT_GT(cluster.status((leader + 1) % GetParam()).term, before);
+}
+
+TEST_P(Patience, OverloadDoesNotDelayTheElectionOnceTheLeaderHasEnded) {
+  const std::size_t leader = cluster.settle();
+  overload(5s);
+  cluster.machine(leader).kill();
+  EXPECT_TRUE(cluster.world().run_until([&] { return cluster.leader().has_value(); }, 150ms));
+}
+
+TEST_P(Patience, AGatewayThatIsNotOverloadedTakesOverAsSoonAsEver) {
+  const std::size_t leader = cluster.settle();
+  const std::size_t spared = (leader + 2) % GetParam();
+  overload(3s, spared);
+  // Its links stay open. Once one closes, any gateway may take over.
+  cluster.machine(leader).pause(10s);
+  EXPECT_TRUE(cluster.world().run_until([&] { return cluster.leader() == spared; }, 250ms));
 }
 
 TEST_P(Patience, OneEpisodeIsSoonForgotten) {

@@ -78,14 +78,17 @@ void SiteProducer::end() {
 }
 
 struct SiteWorld::Node {
-  Node(Env& env, const Cluster& cluster, const NodeSpec& spec)
-      : gateway(env, cluster, spec), reception(env, cluster, spec, gateway) {}
+  Node(Env& env, Cluster file, const std::string& name)
+      : cluster(std::move(file)),
+        gateway(env, cluster, cluster.node(name)),
+        reception(env, cluster, cluster.node(name), gateway) {}
+  Cluster cluster;
   Gateway gateway;
   Reception reception;
 };
 
 SiteWorld::SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings&)>& adjust,
-                     bool gives_lines)
+                     bool gives_lines, wire::Formats formats)
     : cluster{.id = "test", .settings = wire::default_settings()}, world(seed) {
   cluster.settings.set_window(8);
   cluster.settings.set_min_moves(2);
@@ -104,8 +107,11 @@ SiteWorld::SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings
   // The main log's gateways are never told of the sites, as when those were added later.
   views_[""].sites.clear();
   for (const NodeSpec& spec : cluster.nodes) {
+    installed_[spec.name] = formats;
     world.machine(spec.name).boot([&](Env& env) {
-      auto node = std::make_shared<Node>(env, views_.at(spec.site), spec);
+      Cluster file = views_.at(spec.site);
+      file.formats = installed_.at(spec.name);
+      auto node = std::make_shared<Node>(env, std::move(file), spec.name);
       nodes_[spec.name] = node;
       return node;
     });
@@ -143,6 +149,12 @@ void SiteWorld::list_sites() {
   for (const std::string& host : hosts("")) world.machine(host).kill();
   views_[""].sites = cluster.sites;
   for (const std::string& host : hosts("")) world.machine(host).reboot();
+}
+
+void SiteWorld::install(const std::string& host, wire::Formats formats) {
+  installed_[host] = formats;
+  world.machine(host).kill();
+  world.machine(host).reboot();
 }
 
 void SiteWorld::give_lines(const std::string& site, const std::vector<std::string>& lines) {

@@ -63,9 +63,10 @@ class SiteWorld {
  public:
   static inline const std::vector<std::string> kLogs{"", "east", "west"};
 
-  /// Without `gives_lines`, the sites run and the main log stores every line.
+  /// Without `gives_lines`, the sites run and the main log stores every line. The gateways speak
+  /// `formats` at first.
   explicit SiteWorld(std::uint64_t seed, const std::function<void(wire::Settings&)>& adjust = {},
-                     bool gives_lines = true);
+                     bool gives_lines = true, wire::Formats formats = wire::own_formats());
   ~SiteWorld();
 
   /// Starts a run of a line, on a machine of the line's name.
@@ -84,11 +85,16 @@ class SiteWorld {
   /// Restarts a site's gateways with a cluster file that gives it those lines. No other file does.
   void give_lines(const std::string& site, const std::vector<std::string>& lines);
 
+<<<<<<< HEAD
   /// Restarts a site's gateways with a cluster file that has those sites.
   void give_sites(const std::string& site, const std::vector<Site>& all);
 
   /// Restarts a site's gateways with that `retention_bytes`.
   void limit(const std::string& site, std::uint64_t bytes);
+=======
+  /// Restarts a gateway with a release that speaks those formats.
+  void install(const std::string& host, wire::Formats formats);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
   /// Ends a line as `comove retire` does.
   void retire(const std::string& line, const std::optional<std::string>& log = {});
@@ -126,6 +132,7 @@ class SiteWorld {
   struct Node;
 
   std::map<std::string, Cluster> views_;
+  std::map<std::string, wire::Formats> installed_;
   std::map<std::string, std::weak_ptr<Node>> nodes_;
   std::map<std::string, std::weak_ptr<SiteProducer>> producers_;
 };

@@ -13,7 +13,8 @@ namespace {
 /// Runs each job in one piece, a random time after the one before it.
 class SimLane final : public Lane {
  public:
-  SimLane(World& world, Machine& machine) : world_(world), machine_(machine) {}
+  SimLane(World& world, Machine& machine, bool calls_store)
+      : world_(world), machine_(machine), calls_store_(calls_store) {}
 
   void post(std::function<void()> work, std::function<void()> done) override {
     jobs_.emplace_back(std::move(work), std::move(done));
@@ -23,7 +24,8 @@ class SimLane final : public Lane {
  private:
   void wait() {
     const Duration longest =
-        machine_.conditions.lane_delay * (world_.random().chance(0.05) ? 10 : 1);
+        machine_.conditions.lane_delay * (world_.random().chance(0.05) ? 10 : 1) +
+        (calls_store_ ? machine_.conditions.store_delay : 0s);
     timer_ = machine_.after(world_.between(1us, longest + 1us), [this] { run(); });
   }
 
@@ -41,6 +43,7 @@ class SimLane final : public Lane {
 
   World& world_;
   Machine& machine_;
+  bool calls_store_;
   std::deque<std::pair<std::function<void()>, std::function<void()>>> jobs_;
   Handle timer_;
   Handle alive_ = std::make_shared<char>();
@@ -150,8 +153,8 @@ Handle Machine::listen(const Address& address,
   return world_.network().listen(address, std::move(on_accept));
 }
 
-std::unique_ptr<Lane> Machine::make_lane(std::string_view /*name*/) {
-  return std::make_unique<SimLane>(world_, *this);
+std::unique_ptr<Lane> Machine::make_lane(std::string_view name) {
+  return std::make_unique<SimLane>(world_, *this, name.starts_with("archive"));
 }
 
 }  // namespace comove::sim

@@ -27,6 +27,8 @@ class Machine final : public Env {
     Duration slice = 200us;
     /// A lane's job takes up to this long, and one in twenty up to ten times as long.
     Duration lane_delay = 1ms;
+    /// A job of a lane that calls the object store takes up to this much longer.
+    Duration store_delay{0};
     /// No lane job runs while this is set.
     bool lanes_stalled = false;
   };

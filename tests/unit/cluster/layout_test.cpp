@@ -49,6 +49,16 @@ void expect_survives_any_one_machine(const Cluster& cluster) {
   }
 }
 
+TEST(Layout, MoreJudgesGetAMachineEachAndAreEvenOverTheZones) {
+  std::vector<Machine> machines = alike(15, 8);
+  for (std::size_t i = 0; i < machines.size(); ++i) machines[i].zone = fmt::format("z{}", i / 5);
+  const Cluster cluster = plan(machines, {.instruments = 40'000, .screens = 5000, .judges = 6});
+  EXPECT_EQ(spread(cluster, RoleKind::kJudge, [](std::size_t) { return true; }), 6);
+  for (const char* zone : {"z0", "z1", "z2"}) {
+    EXPECT_EQ(std::ranges::count(cluster.with_role(RoleKind::kJudge), zone, &NodeSpec::zone), 2);
+  }
+}
+
 TEST(Layout, AnyMixOfMachinesSurvivesTheLossOfOne) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);

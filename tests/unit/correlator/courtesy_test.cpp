@@ -53,6 +53,17 @@ TEST_F(CourtesyTest, HoldsUntilTheResultHasHadTimeToReachTheScreens) {
   EXPECT_EQ(clears, 1);
 }
 
+TEST_F(CourtesyTest, HoldsLongerBesideManyListViewsButWithinABound) {
+  courtesy->note_list_views(4096);
+  result(1, true);
+  step(2);
+  result(2, true);
+  world.run_for(Courtesy::kMaxPublishingTime - 20ms);
+  EXPECT_TRUE(courtesy->holds("default"));
+  world.run_for(40ms);
+  EXPECT_FALSE(courtesy->holds("default"));
+}
+
 TEST_F(CourtesyTest, EndsByItselfIfNoJudgeAnswers) {
   result(1, true);
   step(2);

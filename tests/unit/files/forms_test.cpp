@@ -72,7 +72,7 @@ TEST_F(Forms, WhatHasTwoReadingsAsksForAFlag) {
            {"1739284200,A,1,2\n1739284201,A,1,2\n", "--header"},
            {kHeader + "2025-02-11 10:00Z,A,1,2\n2025-02-11 10:01,A,1,2\n", "--zone"},
            {std::string{"\xff\xfet\0s\0", 6}, "not UTF-8 text"},
-           {"{\"t\": 1}\n", "JSON"},
+           {"[{\"t\": 1}]\n", "jq -c"},
            {kHeader, "holds no quotes"},
            {"", "holds no quotes"},
        }) {

@@ -16,7 +16,7 @@ class BookkeeperTest : public testing::Test {
  protected:
   BookkeeperTest() {
     wire::Record start;
-    start.set_format(kRecordFormat);
+    start.set_format(wire::kFirstActiveFormat);
     *start.mutable_settings() = wire::default_settings();
     keeper.stepper().apply(start);
     keeper.use_lane(env);

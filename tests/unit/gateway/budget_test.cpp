@@ -56,16 +56,16 @@ class Budget : public SealBench {
 };
 
 TEST_F(Budget, TheLeaderAndAReplicaAgreeOnALineThatALostSiteHasToo) {
-  start("site.east", kRecordFormat, true);
+  start("site.east", wire::kFirstActiveFormat, true);
   wire::QuotesRecord news = batch("site.east");
   news.mutable_site()->mutable_lines()->add_lines()->set_name("east");
   ledger.apply(news, {});
-  start("east", kRecordFormat);
+  start("east", wire::kFirstActiveFormat);
   Ledger replica = ledger;
   const std::vector<std::string> missing{"site.east"};
   for (int second = 1; second <= 3; ++second) {
     wire::Record record;
-    record.set_format(kRecordFormat);
+    record.set_format(wire::kFirstActiveFormat);
     *record.mutable_seal() = ledger.seal(kT + second * 1s, missing, kT + second * 1s);
     ASSERT_THAT(record.seal().missing_lines(), Contains("east"));
     replica.apply(record);
@@ -94,18 +94,18 @@ TEST_F(Budget, AnOlderLeadersBatchAppliesThoughItsReplicasHadDisplacedTheLine) {
 }
 
 TEST_F(Budget, OpenBytesCoverWhatThinTwinsOfASiteAddToACheckpointUntilItIsSealed) {
-  apply_in_format(kRecordFormat, [](wire::Record& record) {
+  apply_in_format(wire::kFirstActiveFormat, [](wire::Record& record) {
     *record.mutable_settings() = wire::default_settings();
     record.mutable_settings()->set_site("east");
   });
   const std::string line = long_name('L', 1);
-  start(line, kRecordFormat, false, true);
+  start(line, wire::kFirstActiveFormat, false, true);
   const std::size_t empty = ledger.checkpoint().size();
   store_thinly(line, 0, 2000, true);
   EXPECT_LT(ledger.checkpoint().size() - empty, ledger.open_bytes());
   EXPECT_EQ(Ledger(ledger.checkpoint()).open_bytes(), ledger.open_bytes());
   while (const auto version = ledger.book().first_open()) ledger.seal(*version, {}, kT);
-  apply_in_format(kRecordFormat, [](wire::Record& record) {
+  apply_in_format(wire::kFirstActiveFormat, [](wire::Record& record) {
     record.mutable_prices()->mutable_part()->set_version(count(kT));
     record.mutable_prices()->mutable_part()->set_closes(true);
   });
@@ -113,7 +113,8 @@ TEST_F(Budget, OpenBytesCoverWhatThinTwinsOfASiteAddToACheckpointUntilItIsSealed
 }
 
 TEST_F(Budget, ThinLinesThatBurstItAreSealedWithoutWaitingAndFitACheckpoint) {
-  for (int line = 0; line < wire::kMaxLines; ++line) start(std::to_string(line), kRecordFormat);
+  for (int line = 0; line < wire::kMaxLines; ++line)
+    start(std::to_string(line), wire::kFirstActiveFormat);
   int lines = 0;
   for (; lines < wire::kMaxLines && !Sealer::is_bursting(ledger); ++lines) {
     store_thinly(std::to_string(lines), lines * std::int64_t{kMaxBatchQuotes}, kMaxBatchQuotes);

@@ -55,7 +55,27 @@ struct Books : testing::Test {
   ListBook book;
 };
 
+<<<<<<< HEAD
 TEST_F(Books, TakeOnlyTheFirstProposalOfTheSealedStepAndItsDefinition) {
+=======
+TEST_F(Books, HaveNoNewsOfOtherEntriesOfTheCatalog) {
+  const auto is_news = [&](const std::string& prefix) {
+    wire::CatalogChange change;
+    change.add_writes()->set_key(prefix + "a");
+    const std::uint64_t before = book.revision();
+    book.add(catalog.apply(change, {}));
+    return book.revision() != before;
+  };
+  EXPECT_FALSE(is_news("book/"));
+  EXPECT_TRUE(is_news(lists::kPlacePrefix));
+  EXPECT_TRUE(is_news(lists::kJudgePrefix));
+  define("a", 0, true);
+  EXPECT_EQ(book.revision(), catalog.revision());
+  EXPECT_EQ(ListBook(book.save(), catalog).revision(), catalog.revision());
+}
+
+TEST_F(Books, TakeOnlyTheFirstProposalOfThePresentDefinitionAndTheSealedStep) {
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   define("a");
   const wire::ListResult outdated = proposal("a", 101);
   define("a", 50);

@@ -36,7 +36,7 @@ class SealBench : public testing::Test {
   SealBench() { declare({}); }
 
   void apply(wire::Record record) {
-    record.set_format(kRecordFormat);
+    record.set_format(wire::kFirstActiveFormat);
     ledger.apply(record);
     poll();
   }

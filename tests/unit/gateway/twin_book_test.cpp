@@ -88,7 +88,7 @@ class TwinLedger : public testing::Test {
 
   void apply(const auto& write) {
     wire::Record record;
-    record.set_format(kRecordFormat);
+    record.set_format(wire::kFirstActiveFormat);
     write(record);
     ledger.apply(record);
   }

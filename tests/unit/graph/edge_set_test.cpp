@@ -20,6 +20,34 @@ void expect_equal(const Graph& a, const Graph& b) {
   }
 }
 
+TEST(EdgeSet, ACrewSharesOutTheRowsOfOneStripe) {
+  constexpr Vertex kVertices = 6000;
+  Random random(2);
+  Crew crew(3);
+  // The first are flipped one by one, and the others by rewriting the matrix.
+  for (const double density : {0.007, 0.125}) {
+    const Graph flips = random_graph(random, kVertices, density);
+    std::string bytes = encode_edges(flips);
+    const RowHash hash = [](EdgeSetReader& reader) { return mix(reader.row()); };
+    const auto apply = [&](Graph& graph, Crew& hands) {
+      const StripeSets whole{.sets = {bytes}};
+      return apply_edge_sets({&whole, 1}, graph, hands, hash);
+    };
+    Graph shared(kVertices);
+    Graph alone(kVertices);
+    EXPECT_EQ(apply(shared, crew), apply(alone, Crew::alone()));
+    expect_equal(shared, flips);
+
+    EdgeSetReader rest(bytes, kVertices);
+    EdgeSetReader before = rest.split_before(3000);
+    while (before.next()) continue;
+    EXPECT_EQ(before.row(), 2999);
+    EXPECT_TRUE(rest.next() && rest.row() == 3000);
+    bytes.resize(bytes.size() / 3);
+    EXPECT_THROW(apply(shared, crew), Error);
+  }
+}
+
 TEST(EdgeSet, StripesFlipExactlyTheirPairsAtEveryDensity) {
   Random random(1);
   for (const double density : {0.0, 0.002, 0.05, 0.13, 0.6, 1.0}) {

@@ -131,6 +131,22 @@ TEST_F(BrowsingTest, AWholeLogCanBeBrowsedFromItsFirstResult) {
   EXPECT_EQ(get("/v1/events?from=1000").at("events").as_array().size(), 2);
 }
 
+TEST_F(BrowsingTest, TheFirstResultIsReadAgainOnlyOnceItsStepIsDeleted) {
+  fill_log();
+  get("/v1/range");
+  const auto next_first = [&] {
+    const auto later = std::chrono::steady_clock::now() + 1050ms;  // Answers are reused for 1 s.
+    site.run_until([&] { return std::chrono::steady_clock::now() > later; });
+    return get("/v1/range").at("first").as_int64();
+  };
+  const std::vector<wire::Step> steps = site.log.steps;
+  site.log.delete_before(1001);
+  site.log.steps = steps;  // Only the result is out of reach.
+  EXPECT_EQ(next_first(), 1000);
+  site.log.delete_before(1001);
+  EXPECT_EQ(next_first(), 1001);
+}
+
 TEST_F(BrowsingTest, TheRangeSaysWhenSealedVersionsAwaitTheirResults) {
   fill_log();
   EXPECT_FALSE(get("/v1/range").as_object().contains("computing"));

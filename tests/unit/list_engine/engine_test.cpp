@@ -111,6 +111,56 @@ TEST(ListEngine, IdsAndEventsSurviveMovesToJudgesWithOnlyTheLastResult) {
   }
 }
 
+TEST(ListEngine, AStandbyCoversWithTheResultThatTheFirstJudgeWouldGive) {
+  lists::Engine first;
+  lists::Engine second;
+  const lists::Definition list = define("v", names_of(0, 50));
+  first.set_view(list);
+  second.set_view(list);
+  second.set_standby("v", true);
+  for (int t = 0; const wire::Step& step : life_of_a_group(far_reaching(60))) {
+    first.take(step);
+    second.take(step);
+    const ResultPtr result = answers(first).at("v");
+    ASSERT_EQ(answers(second).size(), t == 0 ? 1 : 0);
+    ++t;
+    if (t % 97 == 0 || t % 100 == 0) {
+      std::string covered;
+      second.cover([&](const auto& answer) { covered = answer.result->SerializeAsString(); });
+      ASSERT_EQ(covered, result->SerializeAsString()) << t;
+    }
+    const auto bare = std::make_shared<wire::Result>();
+    bare->set_version(result->version());
+    second.follow("v", bare);
+    second.read_later("v", [result] { return *result; });
+    first.prepare();
+    second.prepare();
+  }
+}
+
+TEST(ListEngine, AViewThatMovesFillsItsWindowBeforeTheNextClose) {
+  lists::Engine first;
+  lists::Engine second;
+  const lists::Definition list = define("v", names_of(0, 50));
+  first.set_view(list);
+  for (int t = 0; const wire::Step& step : life_of_a_group(far_reaching(60))) {
+    first.take(step);
+    second.take(step);
+    const ResultPtr result = answers(first).at("v");
+    if (second.definition("v")) {
+      ASSERT_EQ(answers(second).size(), 0) << "only one that is unfilled leaves its standby";
+      second.set_standby("v", false);
+      ASSERT_EQ(answers(second).at("v")->SerializeAsString(), result->SerializeAsString()) << t;
+      second.drop_view("v");
+    }
+    if (++t % 23 != 0) continue;
+    second.set_view(list, result);
+    second.set_standby("v", t % 2 == 0);
+    second.prepare();
+    second.set_standby("v", true);
+  }
+}
+
 class ListViews : public testing::Test {
  protected:
   ListViews() {

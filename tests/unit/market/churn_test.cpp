@@ -62,7 +62,7 @@ struct Follower {
   std::vector<std::string> names;
 };
 
-/// The returns by docs/concepts.md, from the whole log at each seal.
+/// The returns by spec/arithmetic.md, from the whole log at each seal.
 struct Definition {
   Returns seal(Version version) {
     const std::map<std::string, Quote> before = prices;

@@ -219,7 +219,7 @@ TEST(Cell, IsWithinItsStatedError) {
     for (const float number : {size, -size}) {
       const auto bits = static_cast<std::uint32_t>(cell::from(number) * (1 << cell::kShift));
       const auto read = std::bit_cast<float>((bits & cell::kOwnBits) | cell::kSharedBits);
-      ASSERT_LE(std::abs(read - number),
+      ASSERT_LE(std::abs(read - std::copysign(cell::kOffset, read) - number),
                 cell::kRelativeError * std::exp2(std::logb(read)) + cell::kAbsoluteError);
     }
   }

@@ -186,7 +186,13 @@ class FakeLog final : public Role {
   void send_last(Link& follower, const std::string& view) {
     wire::Message message;
     message.set_lists(last_of_list_[view]);
-    follower.send(message);
+    wire::ListMessage last = lists::list_message(message);
+    // A gateway only names a result of an earlier definition.
+    if (const lists::Definition list = lists::find_view(catalog_, view);
+        !list || list->definition() != last.committed().results(0).definition()) {
+      last.mutable_committed()->mutable_results(0)->clear_packed();
+    }
+    follower.send(lists::encode(last));
   }
 
   void serve_catalog(Link& caller, wire::CatalogMessage message) {

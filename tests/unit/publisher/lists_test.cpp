@@ -45,10 +45,55 @@ TEST_F(ListsTest, AScreenResumesAtAPublisherThatDidNotFollowItsView) {
   EXPECT_EQ(screen.take(), "3 late; 4; 5; ");
 }
 
+<<<<<<< HEAD
 TEST_F(ListsTest, AScreenResumesAsFarBackAsInTheWholeMarket) {
   compute_to(70);
   watch({.after = sim::World::kStart + 6s});
   EXPECT_THAT(screen.take(), testing::StartsWith("7 late; 8 late; "));
+=======
+TEST_F(ListsTest, ThePastIsReadOnlyOnceAScreenResumes) {
+  compute_to(5);
+  watch();
+  compute_to(6);
+  EXPECT_EQ(screen.take(), "5; 6; ");
+  EXPECT_EQ(publisher->outlook().board()->newest()->lists[0]->channel->follows(),
+            sim::World::kStart + 4s);
+  screen.seat.reset();
+  watch({.after = sim::World::kStart + 3s});
+  EXPECT_EQ(screen.take(), "4 late; 5; 6; ");
+}
+
+TEST_F(ListsTest, ThePastIsReadAgainAfterTheLogWasInDoubt) {
+  compute_to(5);
+  watch({.after = sim::World::kStart + 3s});
+  compute_to(9);
+  screen.take();
+  const std::set<Link*> followers = std::exchange(log->followed_lists["mine"], {});
+  compute_to(11);
+  wire::ListMessage doubt;
+  doubt.set_rewind(1);
+  wire::Message message;
+  message.set_lists(doubt.SerializeAsString());
+  for (Link* follower : followers) follower->send(message);
+  world.run_for(300ms);
+  EXPECT_THAT(screen.take(), testing::EndsWith("10; 11; "));
+}
+
+TEST_F(ListsTest, AViewThatHasJustChangedBeginsWithItsNewestResultToo) {
+  compute_to(20);
+  log->define("mine");
+  watch();
+  EXPECT_EQ(screen.take(), "20; ");
+  EXPECT_EQ(publisher->outlook().board()->newest()->lists[0]->channel->follows(),
+            sim::World::kStart + 19s);
+}
+
+TEST_F(ListsTest, WhatCameBeforeAShareIsNotShown) {
+  compute_to(5);
+  watch({.after = sim::World::kStart + 2s, .hidden_until = sim::World::kStart + 5s});
+  compute_to(6);
+  EXPECT_EQ(screen.take(), "no result yet; view not in force; 6; ");
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 TEST_F(ListsTest, OnlyWhatIsWatchedIsFollowed) {

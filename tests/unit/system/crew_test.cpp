@@ -1,15 +1,36 @@
 #include "base/crew.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <atomic>
 #include <latch>
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/niceness.hpp"
 
 namespace comove {
 namespace {
+
+TEST(Crew, GivesWayWithTheThreadThatItWorksFor) {
+  const auto niceness = [] { return ::getpriority(PRIO_PROCESS, 0); };
+  const int usual = niceness();
+  Crew crew(3);
+  const auto expect_all_at = [&](int expected) {
+    std::latch all_here(3);
+    crew.for_each(3, [&](std::size_t) {
+      all_here.arrive_and_wait();
+      EXPECT_EQ(niceness(), std::min(expected, 19));
+    });
+  };
+  std::jthread([&] {
+    expect_all_at(usual);
+    for (const int steps : {2, 2, 1}) give_way(steps);
+    expect_all_at(usual + 2);
+  }).join();
+  EXPECT_EQ(niceness(), usual);
+}
 
 TEST(Crew, RunsTasksSideBySide) {
   Crew crew(3);

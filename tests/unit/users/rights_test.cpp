@@ -46,10 +46,13 @@ TEST(Rights, InDoubtOnlyTheWholeMarketIsServed) {
 }
 
 TEST(Rights, AShareNamesSomeone) {
-  for (const char* share : {"ann", "user:", "manage:", "file:view", "team:a\nb"}) {
+  for (const char* share :
+       {"ann", "user:", "manage:", "file:view", "team:a\nb", "user: bob", "user:bob ",
+        "user:bob, team:risk", "user:ann,bob", "team:a,everyone"}) {
     EXPECT_THROW(require_share(share), Error) << share;
   }
   EXPECT_NO_THROW(require_share("manage:team:Équipe 1"));
+  EXPECT_NO_THROW(require_share("team:CN=Oil, OU=not everyone"));
 }
 
 TEST(Rights, SeveralSharesAreNotTakenForOne) {

@@ -1,13 +1,14 @@
 // The publishers' HTTP interface. Every request that the page makes starts here or in stream.js.
 
 import { expandFollowers } from "./lean.js";
+import { RiskApi } from "./risk-api.js";
 
 /** @import { Cluster, Followers, Gap, GroupDetail, GroupEvent, Instrument } from "./types.js" */
-/** @import { ListView } from "./types.js" */
+/** @import { Company, ListView, Spells } from "./types.js" */
 /** @import { Definition } from "../model/list-views.js" */
 /** @import { Range, Related, Result, SizesAt, Subject } from "./types.js" */
 
-/** @typedef {Record<string, string | number>} Query */
+/** @typedef {Record<string, string | number | string[]>} Query */
 /** @typedef {{method: string, headers?: Record<string, string>, body?: string}} Change */
 
 const PATIENCE_MS = 10_000;
@@ -117,6 +118,8 @@ function bearing(secret) {
 export class Api {
   /** @type {string | null} What it shows to the publishers, if they ask for one. */
   ticket = null;
+  /** @type {RiskApi} */
+  risk = new RiskApi(this);
   #origins = [home()];
   #current = home();
   /** @type {Cluster | undefined} */
@@ -131,7 +134,7 @@ export class Api {
   /** @returns {Promise<Cluster>} */
   async cluster() {
     /** @type {Cluster} */
-    const cluster = await this.#json("/v1/cluster");
+    const cluster = await this.json("/v1/cluster");
     if (!this.#cluster) this.#origins = originsOf(cluster);
     this.ticket = secretOf(cluster) ?? (cluster.user ? null : this.ticket);
     return (this.#cluster = cluster);
@@ -155,12 +158,12 @@ export class Api {
 
   /** @returns {Promise<Instrument[]>} */
   async instruments() {
-    return (await this.#json("/v1/instruments")).instruments;
+    return (await this.json("/v1/instruments")).instruments;
   }
 
   /** @returns {Promise<string[]>} */
   async symbols() {
-    return (await this.#json("/v1/symbols")).symbols;
+    return (await this.json("/v1/symbols")).symbols;
   }
 
   /**
@@ -168,7 +171,7 @@ export class Api {
    * @returns {Promise<Range>}
    */
   range(view) {
-    return this.#json("/v1/range", { view, groups_first: "true" });
+    return this.json("/v1/range", { view, groups_first: "true" });
   }
 
   /**
@@ -180,7 +183,7 @@ export class Api {
   async result(view, version, side) {
     const query = { view, groups_first: "true", ...(side && { [`or_${side}`]: "true" }) };
     try {
-      return { result: { ...(await this.#json(`/v1/results/${version}`, query)), view } };
+      return { result: { ...(await this.json(`/v1/results/${version}`, query)), view } };
     } catch (error) {
       if (isRefusal(error, NOT_FOUND)) return { cause: error.code };
       throw error;
@@ -205,7 +208,7 @@ export class Api {
    * @returns {Promise<GroupDetail>}
    */
   group(view, version, id, limit, include, keep = []) {
-    return this.#json(`/v1/results/${version}/groups/${id}`, {
+    return this.json(`/v1/results/${version}/groups/${id}`, {
       view,
       limit,
       ...(include && { include }),
@@ -221,7 +224,7 @@ export class Api {
    */
   async followers(view, version, base) {
     const query = { view, ...(base && { base: base.version }) };
-    const { groups } = await this.#json(`/v1/results/${version}/followers`, query);
+    const { groups } = await this.json(`/v1/results/${version}/followers`, query);
     return expandFollowers(groups, base?.groups ?? []);
   }
 
@@ -233,7 +236,7 @@ export class Api {
    * @returns {Promise<Related>}
    */
   related(view, version, subject, limit) {
-    return this.#json("/v1/related", { view, version, ...subject, limit });
+    return this.json("/v1/related", { view, version, ...subject, limit });
   }
 
   /**
@@ -242,7 +245,7 @@ export class Api {
    * @returns {Promise<SizesAt[]>} The 300 steps up to that version.
    */
   async sizes(view, to) {
-    return (await this.#json("/v1/sizes", { view, to })).sizes;
+    return (await this.json("/v1/sizes", { view, to })).sizes;
   }
 
   /**
@@ -252,7 +255,28 @@ export class Api {
    * @returns {Promise<{events: GroupEvent[], gaps: Gap[]}>}
    */
   events(view, from, to) {
-    return this.#json("/v1/events", { view, from, to });
+    return this.json("/v1/events", { view, from, to });
+  }
+
+  /**
+   * The last spell in which most of the symbols shared a group. It looks for a few seconds.
+   * @param {string} view
+   * @param {Company} company
+   * @returns {Promise<Spells>}
+   */
+  async lastSpell(view, { symbols, to }, pages = 4) {
+    const query = { view, symbol: symbols, at_least: Math.floor(symbols.length / 2) + 1, to };
+    const page = await this.json("/v1/groups", { ...query, limit: 1 });
+    if (page.spells.length > 0 || page.earlier === null || pages === 1) return page;
+    return this.lastSpell(view, { symbols, to: page.earlier }, pages - 1);
+  }
+
+  /**
+   * @param {string} view
+   * @returns {Promise<{members: string[]}[]>}
+   */
+  async preview(view) {
+    return (await this.json("/v1/preview", { view })).groups;
   }
 
   /**
@@ -262,7 +286,7 @@ export class Api {
    * @returns {Promise<{views: ListView[], total: number}>}
    */
   views(search, mine, limit) {
-    return this.#json("/v1/views", { ...(search && { search }), mine: String(mine), limit });
+    return this.json("/v1/views", { ...(search && { search }), mine: String(mine), limit });
   }
 
   /**
@@ -270,7 +294,7 @@ export class Api {
    * @returns {Promise<ListView>}
    */
   view(id) {
-    return this.#json(pathOfView(id));
+    return this.json(pathOfView(id));
   }
 
   /**
@@ -279,6 +303,7 @@ export class Api {
    * @param {number} [revision] The one to replace. Without it, the view must be new.
    * @returns {Promise<ListView>}
    */
+<<<<<<< HEAD
   async putView(name, definition, revision) {
     /** @type {Record<string, string>} */
     const headers = revision ? { "If-Match": `"${revision}"` } : { "If-None-Match": "*" };
@@ -290,12 +315,38 @@ export class Api {
   async dropView({ id, revision }) {
     const headers = { "If-Match": `"${revision}"` };
     await this.#changeView(id, { method: "DELETE", headers });
+=======
+  putView(name, definition, revision) {
+    return this.put(pathOfView(name), definition, revision);
+  }
+
+  /** @param {ListView} view It is dropped only if it is still like this. */
+  dropView({ id, revision }) {
+    return this.drop(pathOfView(id), revision);
+  }
+
+  /**
+   * @param {string} path
+   * @param {object} body
+   * @param {number} [revision] The one to replace. Without it, there must be none.
+   */
+  put(path, body, revision) {
+    /** @type {Record<string, string>} */
+    const headers = revision ? { "If-Match": `"${revision}"` } : { "If-None-Match": "*" };
+    return this.json(path, {}, { method: "PUT", headers, body: JSON.stringify(body) });
+  }
+
+  /** @type {(path: string, revision: number) => Promise<void>} */
+  async drop(path, revision) {
+    await this.#request(path, {}, { method: "DELETE", headers: { "If-Match": `"${revision}"` } });
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 
   /**
    * @param {string} name
    * @param {Change} change It is void if it arrives after a later request for its view.
    */
+<<<<<<< HEAD
   async #changeView(name, change) {
     for (let races = 0; ; races += 1) {
       const { revision } = await this.#json("/v1/views", { limit: 1 });
@@ -307,6 +358,10 @@ export class Api {
         if (!isOvertaken || races === MAX_RACES) throw error;
       }
     }
+=======
+  async json(path, query = {}, change = undefined) {
+    return JSON.parse(await (await this.#request(path, query, change)).text());
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 
   /**
@@ -372,7 +427,9 @@ export class Api {
    */
   async #ask(url, query, done, change) {
     const id = this.#cluster?.id;
-    for (const [name, value] of Object.entries(query)) url.searchParams.set(name, String(value));
+    for (const [name, values] of Object.entries(query)) {
+      for (const value of [values].flat()) url.searchParams.append(name, String(value));
+    }
     if (id) url.searchParams.set("cluster", id);
     try {
       const response = await fetch(url, {

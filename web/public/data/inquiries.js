@@ -9,6 +9,8 @@ import { Inquiry } from "./inquiry.js";
 /** @import { Picture } from "../model/circles.js" */
 /** @import { Scene } from "../model/status.js" */
 /** @import { Api } from "./api.js" */
+/** @import { Ranking } from "./risk-api.js" */
+/** @import { Company, Spells } from "./types.js" */
 /** @import { Cluster, Followers, GroupEvent, Related, Result, Subject } from "./types.js" */
 
 /** @typedef {GroupEvent & {view: string, members: string[]}} Rise */
@@ -16,10 +18,17 @@ import { Inquiry } from "./inquiry.js";
 const PAUSE_MS = 3000;
 const CROWDS_PAUSE_MS = 2000;
 const RELATED_LIMIT = 40;
+const RANKED_BOOKS = 50;
 
 export class Inquiries {
   /** @type {Inquiry<Subject, Related>} */
   related;
+  /** @type {Inquiry<{group: number, by: string}, Ranking>} Of the books that the cluster keeps. */
+  ranking;
+  /** @type {Inquiry<Company, Spells>} */
+  lastSpell;
+  /** @type {Inquiry<number | undefined, {members: string[]}[]>} Of a list view's definition. */
+  preview;
   /** @type {Inquiry<null, Followers[]>} Alerts need these also while history is on show. */
   #liveFollowers;
   /** @type {Inquiry<null, Followers[]>} */
@@ -58,6 +67,18 @@ export class Inquiries {
       PAUSE_MS,
       changed,
     );
+    this.ranking = new Inquiry(
+      ({ view, version }, { group, by }) =>
+        api.risk.ranking(view, version, group, by, RANKED_BOOKS),
+      PAUSE_MS,
+      changed,
+    );
+    this.lastSpell = new Inquiry(
+      ({ view }, company) => api.lastSpell(view, company),
+      PAUSE_MS,
+      changed,
+    );
+    this.preview = new Inquiry(({ view }) => api.preview(view), PAUSE_MS, changed);
     this.#crowds = new Inquiry(
       async (result, views) => {
         const before = this.#crowds.outcome?.answer ?? [];
@@ -71,7 +92,15 @@ export class Inquiries {
   }
 
   close() {
-    const all = [this.related, this.#liveFollowers, this.#pastFollowers, this.#crowds];
+    const all = [
+      this.related,
+      this.ranking,
+      this.lastSpell,
+      this.preview,
+      this.#liveFollowers,
+      this.#pastFollowers,
+      this.#crowds,
+    ];
     for (const inquiry of all) inquiry.close();
   }
 

@@ -51,6 +51,7 @@
  * @property {string[]} members
  * @property {number} mean_correlation
  * @property {number} return_bp
+ * @property {number} [move_sd] Its move over the last few periods, in its own deviations.
  * @property {string[]} quiet
  * @property {number} [rests_on] The version of one step without which it would not hold.
  * @property {boolean} [warming_up] Its members traded in too little of the window.
@@ -144,6 +145,12 @@
  * @property {number} [moves] How often the symbol moved in the window.
  * @property {Relative[]} with
  * @property {Relative[]} against
+ */
+
+/**
+ * @typedef {{from: number, to: number, group: number}} Spell
+ * @typedef {{spells: Spell[], earlier: number | null}} Spells
+ * @typedef {{symbols: string[], to: number}} Company Whose spells are sought, and up to when.
  */
 
 export {};

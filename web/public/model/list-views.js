@@ -78,6 +78,15 @@ export function readList(text, listed, { carried, keyOf }) {
 }
 
 /**
+ * A team's name may hold commas and spaces, so those separate only where another share begins.
+ * @param {string} text
+ */
+export function sharesIn(text) {
+  const between = /\n|[,; ](?=(?:manage:)?(?:user|token|team):)|[,;](?= *(?:manage:)?everyone\b)/;
+  return text.split(between).flatMap((share) => share.replace(/[\s,;]+$/, "").trim() || []);
+}
+
+/**
  * What a view is called to this user: only another's needs its owner.
  * @param {string} id
  * @param {{user?: string}} cluster

@@ -1,4 +1,4 @@
-// Lists of symbols as people paste or save them. docs/clients.md has the rules.
+// Lists of symbols as people paste or save them. docs/list-views.md has the rules.
 
 const SEPARATORS = ",;\t|";
 const MAX_SYMBOL_BYTES = 64;

@@ -53,6 +53,8 @@ const ROWS_NAMED = 4;
 /** Each may take a pass over all rows, so only the last so many are. */
 const TOTALS_CHECKED = 100;
 /** These are tickers too. */
+const TOTAL_BOOK =
+  /(?<![a-z\d])(?:totals?|subtotal|sum|all|overall|consolidated|combined|aggregate|firm|firmwide)(?![a-z\d])/i;
 const SUMMARY_WORD = /^(?:cash|usd|net|total|sum)$/i;
 const TOTAL_LABEL =
   /^(?:(?:grand|sub)[ -]?)?totals?\b|\btotals?:?$|^(?:gesamt|(?:zwischen)?summe)/i;
@@ -110,6 +112,10 @@ export class Reading {
     this.#applySides();
     const sums = findSums(this.entries.filter(({ amount }) => amount));
     this.#askAbout("sums", "Sums", "Equal to a sum of its symbol's rows", (one) => sums.has(one));
+    const hasBooks = new Set(this.entries.map(({ book }) => book)).size > 1;
+    this.#askAbout("total-books", "Total books", "Its book is named as a total", (one) => {
+      return hasBooks && !sums.has(one) && TOTAL_BOOK.test(one.book);
+    });
     const totals = findTotals(this.entries.filter(({ amount }) => amount));
     this.#askAbout("totals", "Totals", "Equal to a sum of other rows", (one) => totals.has(one));
     this.#askAboutRepeats();

@@ -1,6 +1,7 @@
 // Finds the rows that equal a sum of others, by their amounts alone.
 
 import { groupBy } from "../model/group-by.js";
+import { findTotalBooks } from "./total-books.js";
 
 /** @typedef {{key: string, book: string, amount: number}} Part The key is its symbol's. */
 
@@ -11,8 +12,8 @@ import { groupBy } from "../model/group-by.js";
  * @returns {Set<Row>}
  */
 export function findSums(rows) {
-  /** @type {Set<Row>} */
-  const sums = new Set();
+  const totals = findTotalBooks(rows);
+  const sums = new Set(rows.filter(({ book }) => totals.has(book)));
   const groups = [
     ...groupBy(rows, ({ key, book }) => `${book}\n${key}`).values(),
     ...groupBy(rows, ({ key }) => key).values(),

@@ -23,6 +23,8 @@ import { showDoubt } from "./rests-on.js";
 
 /** More than the widest screen has room for. */
 const SYMBOLS_IN_ROW = 40;
+/** A move of this many deviations is marked. */
+const SHARP_MOVE = 4;
 
 /** The list of groups. Live rows keep their places, and history is in exact rank. */
 export class GroupTable {
@@ -135,12 +137,14 @@ function showFigures(row, group, { result, sizes }, { book }) {
     age: duration((result?.version ?? group.since) - group.since),
     correlation: group.mean_correlation.toFixed(2),
     move: signed(group.return_bp),
+    jump: group.move_sd === undefined ? "–" : signed(group.move_sd),
     net: exposure?.held ? signed(exposure.net, money) : "–",
     gross: exposure?.held ? money(exposure.gross) : "–",
     quiet: group.quiet.length > 0 ? `${group.quiet.length} quiet` : "",
   });
   showDoubt(row, group);
   setAttributes(part(row, "move"), { "data-sign": Math.sign(group.return_bp) });
+  setAttributes(part(row, "jump"), { "data-sharp": Math.abs(group.move_sd ?? 0) >= SHARP_MOVE });
   const series = sizes.of(group.id);
   const known = series.map((size) => size ?? 0);
   const first = series.findIndex((size) => size !== null);

@@ -1,8 +1,13 @@
 import { CHANGED, isRefusal, reasonOf } from "../data/api.js";
 import { counted, whole } from "../model/format.js";
 import { BLANK, FLAGS, NUMBERS, definitionOf } from "../model/list-views.js";
+<<<<<<< HEAD
 import { labelOf, readList, withChanges } from "../model/list-views.js";
 import { ListError, formatList, parseList } from "../model/symbol-list.js";
+=======
+import { labelOf, readList, sharesIn, withChanges } from "../model/list-views.js";
+import { formatList, parseList } from "../model/symbol-list.js";
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 import { byId, part, reconcile, setText } from "./dom.js";
 
 /** @import { Api } from "../data/api.js" */
@@ -104,6 +109,13 @@ export class ListEditor {
     this.#preview();
   }
 
+  /** @type {(name: string, symbols: string[]) => Promise<void>} Opens it for a new view of these. */
+  async propose(name, symbols) {
+    await this.open();
+    field("name").value = name;
+    this.#add(symbols);
+  }
+
   get #opened() {
     return this.#view ? definitionOf(this.#view) : BLANK;
   }
@@ -188,10 +200,9 @@ export class ListEditor {
   #wanted() {
     const number = (/** @type {string} */ name) =>
       field(name).value ? field(name).valueAsNumber : undefined;
-    const shares = field("shares").value.split("\n");
     return {
       symbols: this.#list().symbols,
-      shares: shares.map((share) => share.trim()).filter(Boolean),
+      shares: sharesIn(field("shares").value),
       threshold: number("threshold"),
       window: number("window"),
       horizon: number("horizon") ?? 1,

@@ -293,6 +293,7 @@ export class PositionsDialog {
     const confirmed = this.layouts[layoutOf(sheet)]?.picked;
     const isNew = !ROLES.every((role) => confirmed?.[role] === choices[role]);
     this.#accept.disabled = !this.#outcome;
+    byId("use-and-save").toggleAttribute("disabled", !this.#outcome);
     setText(this.#accept, isNew ? "Confirm columns and use" : "Use these positions");
     setAttributes(this.#root, { "data-new": isNew });
     setTexts(this.#root, {

@@ -19,6 +19,13 @@ bool is_no_tighter(const Limit& a, const Limit& b) {
   return allows(a.bytes(), b.bytes()) && allows(a.age_ns(), b.age_ns());
 }
 
+Reach reach_of(const Store& store) {
+  const Index first = store.base().index + 1;
+  if (!store.joins_archive()) return {first, store.first_kept(), store.first_marked()};
+  const Index whole = std::min(first, store.archived()->first_whole());
+  return {whole, whole, std::min(first, store.archived()->first_marked())};
+}
+
 wire::LogHoldings describe_holdings(const Store& store, const Config& config) {
   const Retention& retention = config.retention;
   wire::LogHoldings holdings;

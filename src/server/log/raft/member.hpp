@@ -49,7 +49,7 @@ class Member {
   /// Our link to the peer has opened; its link to us has been replaced; or that has closed.
   void dialled(std::size_t peer);
   void accepted(std::size_t peer);
-  void lost(std::size_t peer) { timer_.lost(peer); }
+  void lost(std::size_t peer);
 
   /// The peer has refused our link, since it holds another log. That is an empty disk's answer.
   void refused(std::size_t peer);

@@ -102,6 +102,11 @@ Duration PeerHealth::majority_round_trip(Case which) const {
   return times.size() > half ? times[half] : Duration{};
 }
 
+Duration PeerHealth::round_trip() const {
+  const Duration worst = majority_round_trip(Case::kWorst);
+  return worst > Duration{} ? worst + strain_.reluctance() : worst;
+}
+
 bool PeerHealth::is_far_quicker(std::size_t peer) const {
   const Duration theirs(recent(peer) != nullptr ? recent(peer)->round_trip_ns() : 0);
   return theirs > Duration{} && is_far_slower_than(theirs);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "log/membership.hpp"
+#include "log/raft/strain.hpp"
 
 namespace comove::log {
 
@@ -41,8 +42,11 @@ class PeerHealth {
   bool is_heard_by(std::size_t peer) const { return !peers_[peer].misses_us; }
 
   /// How long this replica has lately taken, at worst, to hear back from a majority. A slow network
-  /// and a busy thread both show here. Zero if unknown.
-  Duration round_trip() const { return majority_round_trip(Case::kWorst); }
+  /// and a busy thread both show here, and so does its reluctance. Zero if unknown.
+  Duration round_trip() const;
+
+  Strain& strain() { return strain_; }
+  const Strain& strain() const { return strain_; }
 
   /// Whether `peer` at its worst reaches a majority so much sooner than we do at our best that it
   /// should lead instead.
@@ -80,6 +84,7 @@ class PeerHealth {
   const Config& config_;
   const Membership& members_;
   std::vector<Peer> peers_;
+  Strain strain_;
 };
 
 }  // namespace comove::log

@@ -1,13 +1,12 @@
 #include "log/storage/history_file.hpp"
 
-#include <zstd.h>
-
 #include <algorithm>
 #include <map>
 #include <regex>
 #include <utility>
 
 #include "base/error.hpp"
+#include "log/storage/compression.hpp"
 
 namespace comove::log {
 namespace {
@@ -15,35 +14,14 @@ namespace {
 constexpr const char* kDraftName = "history.new";
 /// Seeds the checksum of a piece's head, so that a scan cannot take the table for one.
 constexpr std::string_view kPieceKind = "piece";
-constexpr int kCompressionLevel = 3;
 /// A file is synced in parts of this size, so that a commit's sync never queues behind much.
 constexpr std::size_t kSyncBytes = 1 << 20;
 
-wire::HistoryChunk compress(const wire::LogFetched& entries) {
-  const std::string plain = entries.SerializeAsString();
-  wire::HistoryChunk chunk;
-  std::string& packed = *chunk.mutable_packed();
-  packed.resize(ZSTD_compressBound(plain.size()));
-  const std::size_t size =
-      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), kCompressionLevel);
-  invariant(ZSTD_isError(size) == 0, "zstd compresses within its own bound");
-  packed.resize(size);
-  return chunk;
-}
-
 /// Adds the entries of a chunk's block to `entries`. False if it is damaged.
-bool expand(std::string_view block, Entries& entries) {
+bool take_chunk(std::string_view block, Entries& entries) {
   wire::HistoryChunk chunk;
-  if (!take_block(block, chunk)) return false;
-  const std::string& packed = chunk.packed();
-  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-  if (size >= ZSTD_CONTENTSIZE_ERROR) return false;
-  std::string plain(size, '\0');
   wire::LogFetched stored;
-  if (ZSTD_decompress(plain.data(), size, packed.data(), packed.size()) != size ||
-      !stored.ParseFromString(plain)) {
-    return false;
-  }
+  if (!take_block(block, chunk) || !expand(chunk.packed(), stored)) return false;
   for (wire::LogEntry& entry : *stored.mutable_entries()) {
     entries.push_back(share(std::move(entry)));
   }
@@ -76,7 +54,7 @@ bool read_piece(File& file, std::uint64_t offset, const wire::HistoryPiece& head
     const bool is_wanted = selection.stream.empty() || (chunk.stream() == selection.stream &&
                                                         chunk.last_key() >= selection.first_key &&
                                                         chunk.first_key() <= selection.last_key);
-    if (is_wanted && !expand(file.read(offset, chunk.block_bytes()), entries)) return false;
+    if (is_wanted && !take_chunk(file.read(offset, chunk.block_bytes()), entries)) return false;
     offset += chunk.block_bytes();
   }
   std::ranges::sort(entries, {}, [](const Entry& entry) { return entry->index(); });
@@ -156,7 +134,8 @@ Piece pack_piece(const Entries& entries, Index last) {
   Piece piece;
   piece.head.set_last(last);
   for (const auto& [name, stream] : streams) {
-    const wire::HistoryChunk chunk = compress(stream);
+    wire::HistoryChunk chunk;
+    chunk.set_packed(compress(stream));
     put_block(piece.chunks, chunk);
     auto& listed = *piece.head.add_chunks();
     listed.set_stream(name);

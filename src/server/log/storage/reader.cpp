@@ -45,6 +45,14 @@ Handle Reader::select(Selection selection, std::function<void(Found)> callback) 
 }
 
 Found Reader::select_cached(Selection selection) const {
+  // Keys rise and most questions are about the newest, so the start is sought from the end.
+  for (Index index = selection.last; !selection.stream.empty() && index > selection.first;
+       --index) {
+    const Entry& entry = store_.entry(index);
+    if (entry->stream() == selection.stream && entry->key() < selection.first_key) {
+      selection.first = index;
+    }
+  }
   Found found;
   std::size_t bytes = 0;
   for (; selection.first <= selection.last && bytes < selection.max_bytes; ++selection.first) {

@@ -38,6 +38,7 @@ class Reader {
   Found select_cached(Selection selection) const;
 
   std::optional<std::int64_t> first_key(std::string_view stream) const;
+  std::optional<std::int64_t> first_key_after_base(std::string_view stream) const;
 
   /// The marked entries from `first` on that lie together in one file or in memory, at most to
   /// `last`. Skips nothing: if that entry is not here, or is damaged, the read does not advance.
@@ -55,7 +56,6 @@ class Reader {
   /// Whether the entry, if it is marked, can be had from the shelf and from nowhere else here.
   bool is_only_shelved(Index index) const;
   void advance(const std::shared_ptr<Query>& query);
-  std::optional<std::int64_t> first_key_after_base(std::string_view stream) const;
   /// The first index up to the log's base that may be one of the selection's.
   std::optional<Index> seek_history(const Selection& selection) const;
   /// Goes on from the shelf, or crosses a gap in it.

@@ -179,6 +179,13 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   }
 }
 
+void Store::create(const Folder& folder, const wire::LogCheckpoint& checkpoint,
+                   MembersRecord members) {
+  save_vote(folder, {.term = checkpoint.term(), .members = std::move(members)}, true);
+  folder.save(kCheckpointFile, checkpoint);
+  write_open_segment(folder, {.after = {checkpoint.term(), checkpoint.index()}}, {}, "start.new");
+}
+
 void Store::recover_tail(std::vector<SegmentName> names) {
   std::erase_if(names, [](const SegmentName& name) { return name.last.has_value(); });
   const wire::LogCheckpoint& checkpoint = *checkpoints_.latest();
@@ -433,7 +440,7 @@ void Store::tidy() {
       roll_at_ = env_.now() + config_.segment_age;
     }
   }
-  if ((!config_.retention.keeps_all() || base() != kOrigin) && archive_.last() != kOrigin &&
+  if ((!keeps_all() || base() != kOrigin) && archive_.last() != kOrigin &&
       spare_.latest()->index() < archive_.last().index) {
     spare_.save(checkpoints_.due());
   }

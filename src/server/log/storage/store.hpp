@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 
+#include "comove/archive_files.pb.h"
 #include "log/membership.hpp"
 #include "log/storage/age_clock.hpp"
 #include "log/storage/archive.hpp"
@@ -37,6 +38,22 @@ class Store {
  public:
   /// Reads the disk. `on_flushed` is called after each batch, whether or not it was stored.
   Store(Env& env, const Config& config, std::function<void()> on_flushed);
+
+  /// Fills an empty folder with a log that starts after `checkpoint`. Blocks.
+  static void create(const Folder& folder, const wire::LogCheckpoint& checkpoint,
+                     MembersRecord members);
+
+  /// What the log says of its archive in an object store, if it has one.
+  const std::optional<wire::ArchiveState>& archived() const { return archived_; }
+  void note_archived(std::optional<wire::ArchiveState> state) { archived_ = std::move(state); }
+  /// Whether that reaches base(), and so stands in for the history and the shelf.
+  bool joins_archive() const { return archived_ && archived_->last() >= base().index; }
+  bool keeps_all() const { return config_.retention.keeps_all() && !archived_; }
+  /// Whether it starts later than a limit of its own, or the archive, explains.
+  bool lacks_start() const {
+    return config_.retention.keeps_all() && base() != kOrigin &&
+           (!archived_ || base().index > archived_->released());
+  }
 
   Position base() const { return archive_.base(); }
   /// The oldest entry that is retained if it is marked. The history may reach back before base().
@@ -210,6 +227,7 @@ class Store {
 
   /// Of the entries, which need not agree with the checkpoint where that covers them.
   Eras entry_eras_;
+  std::optional<wire::ArchiveState> archived_;
   Position cache_base_;
   std::deque<Entry> cache_;
   Entries stranded_;

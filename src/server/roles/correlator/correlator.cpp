@@ -7,6 +7,8 @@
 
 #include "base/error.hpp"
 #include "base/memory.hpp"
+#include "catalog/list_view.hpp"
+#include "farm/shedding.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -61,7 +63,14 @@ Correlator::Correlator(Env& env, const Cluster& cluster, const NodeSpec& node)
       crew_(count_threads(env, cluster, node)),
       courtesy_(env, [this] { work(); }),
       follower_(env, cluster, node.name, log_handlers(shares_machine_with_results(cluster, node))),
-      lane_(env.make_lane("stripe")) {}
+      lane_(env.make_lane("stripe")) {
+  if (!shares_machine_with_results(cluster, node)) return;
+  places_ = std::make_unique<CatalogClient>(
+      env, cluster, node.name, std::vector{lists::kPlacePrefix}, [this](const auto&) {
+        courtesy_.note_list_views(
+            std::ranges::distance(places_->copy().starting_with(lists::kPlacePrefix)));
+      });
+}
 
 LogFollower::Handlers Correlator::log_handlers(bool shares_machine) {
   LogFollower::Handlers handlers{
@@ -210,6 +219,7 @@ void Correlator::compute(const std::shared_ptr<View>& view) {
   computing_ = true;
   lane_->post(
       [=] {
+        let_shed(Shed::kGraphs, window->instruments());
         wire::StripeUpdate update = view->stripe.advance(window);
         const bool is_snapshot = update.base() == 0;
         *frame = encode_update(std::move(update));

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/crew.hpp"
+#include "client/catalog_client.hpp"
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
 #include "farm/followed_tape.hpp"
@@ -116,6 +117,8 @@ class Correlator : public Role {
   Respite respite_;
   Handle rested_;
   Courtesy courtesy_;
+  /// Of the list views, if the courtesy needs their number.
+  std::unique_ptr<CatalogClient> places_;
   LogFollower follower_;
   std::unique_ptr<Lane> lane_;
 };

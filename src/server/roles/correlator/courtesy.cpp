@@ -32,7 +32,8 @@ void Courtesy::note_result(const wire::Result& result) {
 void Courtesy::check_results() {
   const auto is_due = [&](const auto& entry) { return entry.second < sealed_; };
   if (stage_ != Stage::kAwaitingResults || std::ranges::any_of(early_, is_due)) return;
-  enter(Stage::kPublishing, kPublishingTime);
+  enter(Stage::kPublishing,
+        std::min(kPublishingTime + list_views_ * kListViewTime, kMaxPublishingTime));
 }
 
 void Courtesy::enter(Stage stage, Duration longest) {

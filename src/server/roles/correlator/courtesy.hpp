@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <functional>
 #include <map>
 #include <string>
@@ -21,6 +22,10 @@ class Courtesy {
  public:
   /// About how long publishers take to write a result to some hundreds of screens.
   static constexpr Duration kPublishingTime = 10ms;
+  /// The results of list views follow those of the whole market by about this much for each.
+  static constexpr Duration kListViewTime = 50us;
+  /// Beyond this, the graph would lose more than the lists gain.
+  static constexpr Duration kMaxPublishingTime = 100ms;
   /// The longest hold, for when no judge answers.
   static constexpr Duration kMaxHold = 250ms;
 
@@ -30,6 +35,7 @@ class Courtesy {
   /// A live version has been sealed. One that comes during a hold ends it, and starts none.
   void note_step(const wire::Step& step);
   void note_result(const wire::Result& result);
+  void note_list_views(std::ptrdiff_t count) { list_views_ = count; }
 
   bool holds(const std::string& view) const {
     return stage_ != Stage::kClear && early_.contains(view);
@@ -45,6 +51,7 @@ class Courtesy {
   std::function<void()> on_clear_;
   Stage stage_ = Stage::kClear;
   Version sealed_;
+  std::ptrdiff_t list_views_ = 0;
   /// The views whose last result was ahead of its graph, and its version.
   std::map<std::string, Version> early_;
   Handle timer_;

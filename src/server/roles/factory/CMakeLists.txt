@@ -1,2 +1,2 @@
 comove_library(roles PUBLIC comove::cluster PRIVATE comove::correlator comove::gateway comove::judge
-  comove::publisher comove::relay comove::searcher)
+  comove::objects comove::publisher comove::relay comove::searcher)

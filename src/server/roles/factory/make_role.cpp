@@ -1,6 +1,7 @@
 #include "roles/factory/make_role.hpp"
 
 #include "base/error.hpp"
+#include "objects/stores.hpp"
 #include "roles/correlator/correlator.hpp"
 #include "roles/gateway/gateway.hpp"
 #include "roles/judge/judge.hpp"
@@ -13,7 +14,7 @@ namespace comove {
 std::unique_ptr<Role> make_role(Env& env, const Cluster& cluster, const NodeSpec& spec) {
   switch (spec.role) {
     case RoleKind::kGateway:
-      return std::make_unique<Gateway>(env, cluster, spec);
+      return std::make_unique<Gateway>(env, cluster, spec, 1, objects::open_store);
     case RoleKind::kCorrelator:
       return std::make_unique<Correlator>(env, cluster, spec);
     case RoleKind::kRelay:

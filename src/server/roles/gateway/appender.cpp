@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "market/quote_codec.hpp"
 #include "roles/gateway/ledger.hpp"
 
 namespace comove {
@@ -12,6 +11,7 @@ struct Appender::Job {
   /// These belong to a lane until `ready`.
   wire::Record record;
   std::vector<Quote> quotes;
+  QuotePacker::Task packing;
   std::function<void(wire::Record&)> complete;
   std::string payload;
 
@@ -20,9 +20,8 @@ struct Appender::Job {
   bool ready = false;
 
   void encode() {
-    record.set_format(kRecordFormat);
     if (!quotes.empty()) {
-      record.mutable_quotes()->set_packed(pack_quotes(quotes));
+      record.mutable_quotes()->set_packed(packing.pack(quotes));
       // Quotes may be stored long before their seal, so retention must know how far they reach.
       const UnixNanos newest = std::ranges::max(quotes, {}, &Quote::time).time;
       mark = {.key = count(Version{std::chrono::floor<std::chrono::seconds>(newest)})};
@@ -35,12 +34,14 @@ struct Appender::Job {
 void Appender::append(wire::Record record, std::optional<log::Mark> mark,
                       std::vector<Quote> quotes) {
   const std::size_t bytes = record.ByteSizeLong() + quotes.size() * sizeof(Quote);
+  record.set_format(format_);
   const auto job = waiting_.emplace_back(std::make_shared<Job>(Job{.record = std::move(record),
                                                                    .quotes = std::move(quotes),
                                                                    .mark = std::move(mark),
                                                                    .bytes = bytes}));
   waiting_bytes_ += bytes;
-  if (const std::size_t size = job->quotes.size(); lanes_.wants(size)) {
+  if (!job->quotes.empty()) job->packing = packer_.plan(job->record.quotes().line());
+  if (const std::size_t size = job->packing.cost(job->quotes.size()); lanes_.wants(size)) {
     return lanes_.post(
         size, [job] { job->encode(); }, [this, job] { finish(*job); });
   }
@@ -50,6 +51,7 @@ void Appender::append(wire::Record record, std::optional<log::Mark> mark,
 
 void Appender::append_later(wire::Record record, log::Mark mark, std::size_t bytes,
                             std::function<void(wire::Record&)> complete) {
+  record.set_format(format_);
   const auto job = waiting_.emplace_back(std::make_shared<Job>(Job{.record = std::move(record),
                                                                    .complete = std::move(complete),
                                                                    .mark = std::move(mark),
@@ -61,6 +63,7 @@ void Appender::append_later(wire::Record record, log::Mark mark, std::size_t byt
 
 void Appender::finish(Job& job) {
   job.ready = true;
+  packer_.learn(job.packing);
   drain();
 }
 

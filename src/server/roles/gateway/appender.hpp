@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <map>
@@ -13,6 +14,7 @@
 #include "comove/record.pb.h"
 #include "log/replicated_log.hpp"
 #include "roles/gateway/quote_lanes.hpp"
+#include "roles/gateway/quote_packer.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
@@ -24,7 +26,12 @@ class Appender {
   /// Beyond this many quotes that wait for their commit, further ones are unpacked again.
   static constexpr std::size_t kMaxKeptQuotes = 1 << 20;
 
-  Appender(Env& env, log::ReplicatedLog& log) : log_(log), lanes_(env, "pack") {}
+  Appender(Env& env, log::ReplicatedLog& log, std::uint32_t format)
+      : log_(log), format_(format), lanes_(env, "pack") {}
+
+  /// The format of the records that it is given from now on.
+  std::uint32_t format() const { return format_; }
+  void set_format(std::uint32_t format) { format_ = format; }
 
   /// `quotes` go into a record of quotes. If the log does not take the record, this leadership is
   /// ending, and it takes no later one either.
@@ -47,10 +54,12 @@ class Appender {
   void drain();
 
   log::ReplicatedLog& log_;
+  std::uint32_t format_;
   std::deque<std::shared_ptr<Job>> waiting_;
   std::size_t waiting_bytes_ = 0;
   std::map<log::Index, std::vector<Quote>> unapplied_;
   std::size_t unapplied_quotes_ = 0;
+  QuotePacker packer_;
   QuoteLanes lanes_;
 };
 

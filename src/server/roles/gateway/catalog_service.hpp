@@ -38,6 +38,11 @@ class CatalogService {
   /// Passes on the effect of a change that has just been applied.
   void publish(const wire::CatalogUpdate& update);
 
+  /// Logs a change of this gateway's own, or passes it to the leader if it can.
+  void submit(const wire::CatalogChange& change) {
+    if (!handlers_.propose(change)) forward(change);
+  }
+
   /// The catalog has been replaced by a checkpoint's.
   void restart();
 

@@ -8,9 +8,12 @@
 
 #include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
+#include "roles/gateway/archive_entry.hpp"
+#include "roles/gateway/attachment_keeper.hpp"
 #include "roles/gateway/catalog_service.hpp"
 #include "roles/gateway/checkpointer.hpp"
 #include "roles/gateway/feed_service.hpp"
+#include "roles/gateway/format_guard.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "roles/gateway/lists/list_service.hpp"
@@ -32,8 +35,9 @@ namespace comove {
 /// what is committed.
 class Gateway : public Role, private log::Listener {
  public:
-  /// `weight` is for simulations. See Ledger::set_weight().
-  Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec, std::size_t weight = 1);
+  /// `weight` is for simulations. See Ledger::set_weight(). An archive needs `open_store`.
+  Gateway(Env& env, const Cluster& cluster, const NodeSpec& spec, std::size_t weight = 1,
+          OpenObjectStore open_store = {});
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
   void describe(wire::NodeStatus& status) const override;
@@ -54,10 +58,12 @@ class Gateway : public Role, private log::Listener {
   bool on_preview(log::Index index, std::shared_ptr<const std::string> payload) override;
   void on_apply(log::Index index, std::string_view payload) override;
   void on_leadership(bool leading) override;
+  void on_archived(const std::string& state) override { archive_.propose(state); }
 
   void propose(wire::ArchiveMessage& proposal);
   std::unique_ptr<Dialer> dial_leader(const wire::Hello& hello, Dialer::Handlers handlers);
   CatalogService::Handlers catalog_handlers(const wire::Hello& hello);
+  std::string finish_upgrade(std::uint32_t format);
   bool is_current() const;
   void after_commits();
   void tick();
@@ -70,6 +76,7 @@ class Gateway : public Role, private log::Listener {
   std::size_t weight_;
   ClusterClock clock_;
   Ledger committed_;
+  FormatGuard formats_{committed_, cluster_.formats};
   log::Index applied_ = 0;
   log::Index checkpointed_ = 0;
   /// The key of the site's mark in that checkpoint, if this process has saved it.
@@ -86,6 +93,8 @@ class Gateway : public Role, private log::Listener {
   StallWatch stalls_;
   RestoredAccess restored_access_;
   CatalogService catalog_;
+  AttachmentKeeper attachments_;
+  ArchiveEntry archive_{env_, *log_, committed_, catalog_, attachments_};
   ListService lists_;
   SeatService seats_;
   SiteService sites_;

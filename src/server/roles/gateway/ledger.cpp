@@ -31,6 +31,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   wire::LedgerState state;
   invariant(state.ParseFromArray(checkpoint.data(), checkpoint.size()), "a checkpoint parses");
   require_record_format("checkpoint", state.format());
+  format_ = std::max(format_, state.format());
   keeper_ = Bookkeeper(LogStepper(state.book()));
   settings_ = book().settings();
   sealed_ = book().sealed();
@@ -54,7 +55,7 @@ Ledger::Ledger(std::string_view checkpoint) {
 std::string Ledger::checkpoint() const {
   google::protobuf::Arena arena;
   auto& state = *google::protobuf::Arena::CreateMessage<wire::LedgerState>(&arena);
-  state.set_format(kRecordFormat);
+  state.set_format(format_);
   book().save(*state.mutable_book());
   lines_.save(state);
   twins_.save(*state.mutable_twins());
@@ -80,6 +81,7 @@ bool Ledger::fits_checkpoint() const {
 void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked) {
   invariant(is_started() || record.has_settings(), "the log starts with its settings");
   require_record_format("record", record.format());
+  format_ = std::max(format_, record.format());
   switch (record.kind_case()) {
     case wire::Record::kSettings:
       keeper_.stepper().apply(record);

@@ -71,6 +71,8 @@ class Ledger {
   const PriceBook& book() const { return keeper_.stepper().book(); }
   const wire::Settings& settings() const { return *settings_; }
   Version sealed() const { return sealed_; }
+  /// The log's active format: that of its newest record. Checkpoints and all rules go by it.
+  std::uint32_t format() const { return format_; }
   std::uint64_t settings_serial() const { return settings_serial_; }
   /// The last index of the damage for which cursors have been cleared, or 0.
   std::uint64_t void_cursors() const { return void_cursors_; }
@@ -112,6 +114,7 @@ class Ledger {
   void note_gaps(const wire::Step& step);
   void note_misses(wire::Step& step);
 
+  std::uint32_t format_ = wire::kFirstActiveFormat;
   Bookkeeper keeper_;
   /// These two are as in the book.
   std::optional<wire::Settings> settings_;

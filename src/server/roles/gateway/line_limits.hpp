@@ -1,4 +1,4 @@
-// Every length of time that the rules for lines and seals use. docs/protocol.md lists the same.
+// Every length of time that the rules for lines and seals use. spec/sealing.md lists the same.
 #pragma once
 
 #include "base/time.hpp"

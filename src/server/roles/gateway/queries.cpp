@@ -283,6 +283,7 @@ bool is_private(const log::Record& stored) {
   return record.has_catalog() || record.has_lists() || record.has_past_definition();
 }
 
+<<<<<<< HEAD
 /// Only the audit trail is wanted of them, and the rest may be private. Each gives its time, and as
 /// `seen` the revision before it, so a reader can tell what is missing. One with no time ends them.
 Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
@@ -293,13 +294,21 @@ Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const 
     page.add_records(record.SerializeAsString());
   };
   const auto add = [put](log::Record& stored, wire::Page& page) {
+=======
+/// Only a node may ask for other keys than those of the audit trail.
+Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
+  const std::string prefix{query.with_private() && !query.view().empty() ? query.view()
+                                                                         : kAuditPrefix};
+  const auto add = [prefix](log::Record& stored, wire::Page& page) {
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     page.set_next(stored.key + 1);
     wire::CatalogChange change;
-    wire::CatalogChange audited;
+    wire::CatalogChange wanted;
     invariant(change.ParseFromString(parse(stored).catalog()), "a change to the catalog parses");
     for (const wire::CatalogEntry& entry : change.writes()) {
-      if (entry.key().starts_with(kAuditPrefix)) *audited.add_writes() = entry;
+      if (entry.key().starts_with(prefix)) *wanted.add_writes() = entry;
     }
+<<<<<<< HEAD
     audited.set_seen(stored.key - 1);
     audited.set_time_ns(std::max<std::int64_t>(change.time_ns(), 1));
     put(audited, page);
@@ -309,6 +318,11 @@ Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const 
   const auto finish = [put, end, reply](wire::Page& page) {
     if (page.next() == 0 && page.error().empty()) put(end, page);
     reply(page);
+=======
+    wire::Record record;
+    record.set_catalog(wanted.SerializeAsString());
+    if (!wanted.writes().empty()) page.add_records(record.SerializeAsString());
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   };
   return log.read_marked(kCatalogStream, query.from(), query.to(), page_bytes(query),
                          paged(add, finish));
@@ -427,6 +441,19 @@ Handle decline(const std::string& reason, const Reply& reply) {
   return reply_now(page, reply);
 }
 
+/// A quote that counts for a version is no older than the version before, or follows its seal.
+Handle position(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
+                const Reply& reply) {
+  const auto done = [first = log.status().first, reply](log::Index found,
+                                                        const std::string& error) {
+    wire::Page page;
+    page.set_error(error);
+    if (found > first) page.mutable_summary()->set_first_position(found);
+    reply(page);
+  };
+  return log.seek({kStepStream, query.from() - ledger.settings().step_s()}, done);
+}
+
 /// Answers from what this replica has applied.
 Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
             const Reply& send) {
@@ -513,9 +540,13 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
             : "the gateway is catching up");
     return reply_now(page, reply);
   }
+<<<<<<< HEAD
   const bool wants_oldest =
       query.kind() == wire::Query::RECORDS && query.all_symbols() && query.from() == 0;
   if (wants_oldest && status.awaits_shelf) return decline("the gateway is copying history", reply);
+=======
+  if (query.kind() == wire::Query::POSITION) return position(query, log, committed, reply);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   const std::int64_t known = known_until(query, status, committed);
   if (query.to() <= known) return read(query, log, committed, reply);
   if (status.leading) return read_confirmed(query, log, committed, reply);

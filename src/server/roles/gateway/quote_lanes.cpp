@@ -6,17 +6,21 @@
 namespace comove {
 namespace {
 
-/// The loop is busy at this many quotes in a spell, which is 1.5 million a second.
+/// The loop is busy at this many quotes in a spell, which is 6 million a second.
 constexpr Duration kSpell = 20ms;
-constexpr std::size_t kBusyQuotes = 30'000;
+constexpr std::size_t kBusyQuotes = 120'000;
 /// A lane takes no further job once it has this many quotes, since a seal may wait for them.
-constexpr std::size_t kQuotesAtOnce = 4096;
+constexpr std::size_t kQuotesAtOnce = 16'384;
+
+bool is_always_busy = false;
 
 }  // namespace
 
 // Never fewer than two, so that the simulator too sees jobs overtake each other.
 QuoteLanes::QuoteLanes(Env& env, std::string name)
     : env_(env), name_(std::move(name)), workers_(std::clamp(env.cores() / 2, 2U, 4U)) {}
+
+void QuoteLanes::assume_busy() { is_always_busy = true; }
 
 bool QuoteLanes::wants(std::size_t quotes) {
   if (const Instant now = env_.now(); now >= spell_from_ + kSpell) {
@@ -25,7 +29,7 @@ bool QuoteLanes::wants(std::size_t quotes) {
     spell_from_ = now;
   }
   spell_quotes_ += quotes;
-  const bool is_busy = std::max(spell_quotes_, last_spell_quotes_) >= kBusyQuotes;
+  const bool is_busy = is_always_busy || std::max(spell_quotes_, last_spell_quotes_) >= kBusyQuotes;
   return quotes >= kLargeBatch || (quotes > 0 && is_busy);
 }
 

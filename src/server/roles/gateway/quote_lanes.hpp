@@ -13,14 +13,17 @@ namespace comove {
 
 /// A few lanes that share out work on batches of quotes. Jobs start in order, and end in any.
 ///
-/// Passing work to a thread costs microseconds. So a lane that comes free takes several of the jobs
-/// that are waiting, and a quiet gateway starts no lane at all.
+/// Passing work to a thread costs as much as packing 3,000 quotes. So a lane that comes free takes
+/// several of the jobs that are waiting, and a quiet gateway starts no lane at all.
 class QuoteLanes {
  public:
   /// A smaller batch is not worth passing on, unless the loop is busy with many such.
-  static constexpr std::size_t kLargeBatch = 1024;
+  static constexpr std::size_t kLargeBatch = 8192;
 
   QuoteLanes(Env& env, std::string name);
+
+  /// Has all lanes of this process take every batch, as they do in a busy gateway.
+  static void assume_busy();
 
   /// Whether to post the work on a batch of this size. Ask once for every batch.
   bool wants(std::size_t quotes);

@@ -40,17 +40,25 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
     log_.found(request.founding());
   } else if (request.has_stand_in()) {
     log_.stand_in(request.stand_in());
+  } else if (request.format() != 0) {
+    obstacle = upgrade_(request.format());
   } else if (request.has_seat()) {
     obstacle = log_.seat(request.rank(), {request.seat().name(), address_of(request.seat())});
   }
   wire::NodeStatus status;
   gateway_.describe(status);
   wire::SeatReport report = log_.report();
+<<<<<<< HEAD
   // A change of gateways concerns only their own log.
   report.set_ready(status.ready() ||
                    (status.state() == kNotLinked && !log_.status().copying_history));
   report.set_obstacle(report.leads() ? obstacle : trouble_of(log_.status()));
   *report.mutable_excused() = status.excused();
+=======
+  report.set_ready(status.ready());
+  report.set_active_format(status.active_format());
+  report.set_obstacle(obstacle);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   return report;
 }
 

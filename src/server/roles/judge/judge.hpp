@@ -9,6 +9,7 @@
 #include "cluster/cluster.hpp"
 #include "farm/callers.hpp"
 #include "farm/followed_tape.hpp"
+#include "farm/follows_nodes.hpp"
 #include "farm/stripe_feed.hpp"
 #include "roles/judge/judged_view.hpp"
 #include "roles/judge/lists/list_host.hpp"
@@ -25,7 +26,7 @@ namespace comove {
 ///
 /// It chooses for one view on each core, and each judge of a cluster starts with a different one.
 /// So the judges share the views while all are well, and each does them all if it must.
-class Judge : public Role {
+class Judge : public Role, public FollowsNodes {
  public:
   /// A view whose windows have waited this long for a graph makes the judge not ready.
   static constexpr Duration kStallLimit = 5s;
@@ -35,6 +36,7 @@ class Judge : public Role {
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
   void describe(wire::NodeStatus& status) const override;
   void leave(const std::function<void()>& done) override { lists_.leave(done); }
+  void follow(const Cluster& cluster) override { feed_.follow(cluster); }
 
  private:
   void take_step(const wire::Step& step, bool more);

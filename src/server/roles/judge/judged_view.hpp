@@ -7,6 +7,7 @@
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <vector>
 
 #include "client/log_follower.hpp"
 #include "cluster/cluster.hpp"
@@ -97,7 +98,10 @@ class JudgedView {
   Version next_in_turn() const;
   void note_lacking(Version version);
   void move(GraphName graph);
-  void decide(std::uint32_t searchers);
+  void decide(const WindowPtr& window, std::uint32_t searchers);
+  std::vector<Round::Leg> take_stretch();
+  Open leave_for(Version version);
+  void start_again(const Error& failure);
   void check(wire::Result result);
   void survey();
   void hear(Tally report);

@@ -7,11 +7,11 @@
 
 namespace comove {
 
-void Proposals::add(wire::Result draft, Version previous, const ResultPtr& followed) {
+void Proposals::add(wire::Result draft, Version previous, const ResultPtr& followed, bool in_turn) {
   if (draft.version() <= committed_->version()) return;
   drafts_.push_back(
       {std::make_shared<wire::Result>(std::move(draft)), previous, followed, env_.now()});
-  const bool overflows = drafts_.size() > kMaxDrafts;
+  const bool overflows = !in_turn && drafts_.size() > kMaxDrafts;
   if (overflows) drafts_.pop_front();
   if (overflows || drafts_.size() == 1) propose_first();
 }

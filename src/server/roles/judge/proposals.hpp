@@ -25,7 +25,9 @@ class Proposals {
 
   /// `draft` is later than newest(). `previous` is the version of the step before it, or 0. Its
   /// groups have been named after `followed`, and are named again unless that is still committed.
-  void add(wire::Result draft, Version previous, const ResultPtr& followed = nullptr);
+  /// One that is `in_turn` pushes none out, so the caller must bound those.
+  void add(wire::Result draft, Version previous, const ResultPtr& followed = nullptr,
+           bool in_turn = false);
 
   void note_committed(const ResultPtr& result);
 

@@ -64,6 +64,7 @@ class Audience {
     bool spare = false;
     /// For a list view, in place of `view`.
     WatchPtr watch;
+    std::size_t slot = watch ? watch->slot : 0;
     /// Null where they are free.
     std::vector<const Seat*> seats;
     std::vector<std::size_t> free;

@@ -18,7 +18,7 @@ const Topic* Bulletin::find(std::string_view view) const {
 }
 
 const ListTopic* Bulletin::find(const Watch& watch) const {
-  const ListTopic* topic = watch.slot < lists.size() ? lists[watch.slot].get() : nullptr;
+  const ListTopic* topic = in_slot(watch.slot);
   return topic != nullptr && topic->watch == watch.serial ? topic : nullptr;
 }
 

@@ -46,8 +46,13 @@ struct ListTopic : Topic {
   std::optional<events::Lineage> ending;
   /// The catalog's revision when the definition was read, or 0 before then.
   std::uint64_t revision = 0;
+<<<<<<< HEAD
   /// The definition of its newest result. Results may come before the catalog's change does.
   std::uint64_t result_definition = 0;
+=======
+  /// Whether the results from before the watch have been read, as far as they will be.
+  bool has_past = false;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 };
 
 /// Its topic takes no more results. It is empty if the view was removed before we knew it.
@@ -94,6 +99,10 @@ struct Bulletin {
   const Topic* find(std::string_view view) const;
   /// Null until the publisher has taken the watch up.
   const ListTopic* find(const Watch& watch) const;
+  /// Of whichever watch has it. The topic itself is not fetched from memory.
+  const ListTopic* in_slot(std::size_t slot) const {
+    return slot < lists.size() ? lists[slot].get() : nullptr;
+  }
   /// Null unless it has been removed, and the gateways remember that.
   const RemovedView* find_removed(std::string_view view) const;
 

@@ -75,6 +75,14 @@ void Channel::add(const wire::Result& result, const Moment& moment,
   if (entries_.size() > kKeptResults) entries_.erase(entries_.begin());
 }
 
+void Channel::extend_back(const Channel& older) {
+  if (entries_.empty() || older.newest_ != follows()) return;
+  if (older.silent_) renew(entries_.front()).absorb(*older.silent_, step_);
+  const auto taken =
+      std::min<std::ptrdiff_t>(std::ssize(older.entries_), kKeptResults - entries_.size());
+  entries_.insert(entries_.begin(), older.entries_.end() - taken, older.entries_.end());
+}
+
 void Channel::add(const wire::GraphReport& report, const Moment& moment) {
   const Version version = to_version(report.version());
   give_up_before(version);

@@ -78,6 +78,12 @@ class Channel {
   void add(const wire::Result& result, const Moment& moment,
            const documents::KnownEvents& events = {});
 
+  /// The version of the result before the oldest that is kept, or 0.
+  Version follows() const { return entries_.empty() ? Version{} : entries_.front()->follows; }
+
+  /// Takes the results of a channel that ends at follows(), as far as there is room.
+  void extend_back(const Channel& older);
+
   /// Gives a result that was added as `graph_pending` its final form. Reports come in order.
   void add(const wire::GraphReport& report, const Moment& moment);
 

@@ -1,6 +1,8 @@
 #include "roles/publisher/list_topics.hpp"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
 #include <utility>
 
 #include "wire/settings.hpp"
@@ -24,10 +26,16 @@ void ListTopics::connect() {
   };
   follower_.emplace(
       env_, cluster_, name_,
-      ListFollower::Handlers{.on_result = [this](const wire::Result& result) { publish(result); },
+      ListFollower::Handlers{.on_result =
+                                 [this](const wire::Result& result) {
+                                   queue(
+                                       result.view(), [result](auto&) -> auto& { return result; });
+                                 },
                              .on_rewind = rewound,
-                             .judges_age = false},
+                             .judges_age = false,
+                             .on_packed = std::bind_front(&ListTopics::queue, this)},
       kRecentResults);
+  crew_.emplace(std::min(env_.cores(), kMaxHands));
 }
 
 void ListTopics::take_watches() {
@@ -39,7 +47,7 @@ void ListTopics::take_watches() {
     empty(topic);
     state_.lists.resize(std::max(state_.lists.size(), watch->slot + 1));
     state_.lists[watch->slot] = std::make_shared<const ListTopic>(std::move(topic));
-    slots_[watch->view] = watch->slot;
+    watches_[watch->view] = watch.get();
     catalog_->has_copy() ? define(watch->view) : undefined_.push_back(watch->view);
     follower_->follow(watch->view);
   }
@@ -48,8 +56,13 @@ void ListTopics::take_watches() {
 void ListTopics::drop_idle() {
   for (const WatchPtr& watch : state_.watchlist->take_idle(env_.now())) {
     state_.lists[watch->slot].reset();
+<<<<<<< HEAD
     slots_.erase(watch->view);
     endings_.erase(watch->view);
+=======
+    watches_.erase(watch->view);
+    reads_.erase(watch->view);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     follower_->unfollow(watch->view);
   }
 }
@@ -60,20 +73,26 @@ void ListTopics::rewind() {
 }
 
 void ListTopics::forget_results() {
-  for (const auto& [view, slot] : slots_) empty(*edit(view));
+  queued_.clear();
+  reads_.clear();
+  for (const auto& [view, watch] : watches_) empty(*edit(view));
 }
 
 ListTopic* ListTopics::edit(const std::string& view) {
-  const auto found = slots_.find(view);
-  if (found == slots_.end()) return nullptr;
-  const auto copy = std::make_shared<ListTopic>(*state_.lists[found->second]);
-  state_.lists[found->second] = copy;
+  const auto found = watches_.find(view);
+  if (found == watches_.end()) return nullptr;
+  const auto copy = std::make_shared<ListTopic>(*state_.lists[found->second->slot]);
+  state_.lists[found->second->slot] = copy;
   return copy.get();
 }
 
 void ListTopics::empty(ListTopic& topic) {
   topic.serial = ++topics_made_;
+<<<<<<< HEAD
   topic.result_definition = 0;
+=======
+  topic.has_past = false;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   topic.channel = std::make_shared<const Channel>(step_);
   topic.outlines = std::make_shared<Outlines>(kKeptOutlines);
 }
@@ -107,10 +126,50 @@ void ListTopics::redefine(const std::vector<std::string>& keys) {
   }
 }
 
-void ListTopics::publish(const wire::Result& result) {
-  ListTopic* topic = edit(result.view());
-  if (topic == nullptr || to_version(result.version()) <= topic->channel->newest()) return;
+void ListTopics::read_pasts() {
+  for (const auto& [view, watch] : watches_) {
+    if (reads_.size() == kReadsAtOnce) return;
+    if (!watch->wants_past || reads_.contains(view)) continue;
+    const ListTopic& topic = *state_.lists[watch->slot];
+    const Version last = topic.channel->follows();
+    if (!topic.has_past && last != Version{}) read_past(view, last);
+    watch->wants_past = false;
+  }
+}
+
+void ListTopics::read_past(const std::string& view, Version last) {
+  if (!archive_) archive_.emplace(env_, cluster_, name_).do_without_absent_gateways();
+  const auto older = std::make_shared<Channel>(step_);
+  const auto take = [=, this](const wire::Result& result) {
+    // Without the time, none counts as one that a screen could have read in time.
+    older->add(result, {env_.now()}, Outlines{1}.add(result, cluster_.settings));
+  };
+  const auto done = [=, this](const std::optional<Error>&) {
+    ListTopic& topic = *edit(view);
+    const auto channel = std::make_shared<Channel>(*topic.channel);
+    channel->extend_back(*older);
+    topic.channel = channel;
+    topic.has_past = true;
+    issue_soon();
+    reads_.erase(view);
+    read_pasts();
+  };
+  reads_[view] = archive_->results(view, last - (kRecentResults - 1) * step_, last, take, done);
+}
+
+void ListTopics::queue(const std::string& view, Unpack unpack) {
+  if (queued_.size() == kResultsInBulletin ||
+      std::ranges::count(std::views::keys(queued_), view) > 0) {
+    issue_now();
+  }
+  queued_.emplace_back(view, std::move(unpack));
+  issue_soon();
+}
+
+void ListTopics::encode_queued() {
+  const auto queued = std::exchange(queued_, {});
   const Moment moment = state_.moment(env_.now());
+<<<<<<< HEAD
   const auto channel = std::make_shared<Channel>(*topic->channel);
   // A list view's result states all that its outline needs.
   channel->add(result, moment, topic->outlines->add(result, cluster_.settings));
@@ -119,6 +178,25 @@ void ListTopics::publish(const wire::Result& result) {
   if (!channel->is_current(moment)) return issue_soon();
   env_.metrics().time("list_close_to_screens", *moment.latest - to_version(result.version()));
   ++unissued_ < kResultsInBulletin ? issue_soon() : issue_now();
+=======
+  std::vector<std::optional<Duration>> ages(queued.size());
+  crew_->for_each(queued.size(), [&](std::size_t task) {
+    alignas(std::max_align_t) std::array<char, lists::kArenaBytes> memory;
+    google::protobuf::Arena arena(memory.data(), memory.size());
+    const wire::Result& result =
+        queued[task].second(*google::protobuf::Arena::CreateMessage<wire::PackedResult>(&arena));
+    ListTopic* topic = edit(result.view());
+    if (topic == nullptr || to_version(result.version()) <= topic->channel->newest()) return;
+    const auto channel = std::make_shared<Channel>(*topic->channel);
+    // A list view's result states all that its outline needs.
+    channel->add(result, moment, topic->outlines->add(result, cluster_.settings));
+    topic->channel = channel;
+    if (channel->is_current(moment)) ages[task] = *moment.latest - channel->newest();
+  });
+  for (const std::optional<Duration>& age : ages) {
+    if (age) env_.metrics().time("list_close_to_screens", *age);
+  }
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 void ListTopics::issue_soon() {
@@ -127,7 +205,7 @@ void ListTopics::issue_soon() {
 
 void ListTopics::issue_now() {
   issuing_.reset();
-  unissued_ = 0;
+  encode_queued();
   issue_();
 }
 

@@ -6,8 +6,10 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
+#include "base/crew.hpp"
 #include "client/catalog_client.hpp"
 #include "client/list_follower.hpp"
 #include "roles/publisher/bulletin.hpp"
@@ -18,8 +20,13 @@ namespace comove::publisher {
 /// watched. Until the first is, it has no link to the gateways.
 class ListTopics {
  public:
+<<<<<<< HEAD
   /// A view that is newly watched starts with this many results, for screens that resume.
   static constexpr std::uint32_t kRecentResults = 64;
+=======
+  /// For a screen that resumes, this many results from before the watch are read.
+  static constexpr std::uint32_t kRecentResults = 16;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   /// Enough for the sizes and events that a live screen asks for.
   static constexpr std::size_t kKeptOutlines = 320;
 
@@ -31,14 +38,22 @@ class ListTopics {
   void take_watches();
   /// Stops following what nobody watches. Call it now and then.
   void drop_idle();
+  /// Reads what screens that resume are waiting for. Call it now and then.
+  void read_pasts();
   /// Forgets all results, as the log has lost some. It issues nothing.
   void rewind();
 
-  std::size_t size() const { return slots_.size(); }
+  std::size_t size() const { return watches_.size(); }
 
  private:
   /// The screens of the first results of a batch are served while the rest are encoded.
-  static constexpr int kResultsInBulletin = 24;
+  static constexpr std::size_t kResultsInBulletin = 256;
+  /// The threads that encode. Beyond these, the writes to the screens are the limit.
+  static constexpr unsigned kMaxHands = 8;
+  /// Gateways decline a reader's further queries.
+  static constexpr std::size_t kReadsAtOnce = 4;
+
+  using Unpack = ListFollower::Unpack;
 
   void connect();
   /// The view's topic, which no issued bulletin has. Null if it is not watched.
@@ -48,7 +63,9 @@ class ListTopics {
   void read_ending(const std::string& view);
   void redefine(const std::vector<std::string>& keys);
   void forget_results();
-  void publish(const wire::Result& result);
+  void read_past(const std::string& view, Version last);
+  void queue(const std::string& view, Unpack unpack);
+  void encode_queued();
   void issue_soon();
   void issue_now();
 
@@ -57,18 +74,26 @@ class ListTopics {
   std::string name_;
   Bulletin& state_;
   std::function<void()> issue_;
-  std::map<std::string, std::size_t, std::less<>> slots_;
+  /// The watchlist owns them. One that we held would never be idle.
+  std::map<std::string, const Watch*, std::less<>> watches_;
   /// Watched before the catalog had come.
   std::vector<std::string> undefined_;
   /// Its channels have it. It is fixed for the life of a cluster.
   std::chrono::seconds step_{};
   std::uint64_t topics_made_ = 0;
-  int unissued_ = 0;
+  /// At most one result of each view.
+  std::vector<std::pair<std::string, Unpack>> queued_;
+  std::optional<Crew> crew_;
   Handle issuing_;
   std::optional<CatalogClient> catalog_;
   std::optional<ListFollower> follower_;
+<<<<<<< HEAD
   /// The queries for the endings of the views that are not in force.
   std::map<std::string, Handle> endings_;
+=======
+  std::optional<Archive> archive_;
+  std::map<std::string, Handle> reads_;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 };
 
 }  // namespace comove::publisher

@@ -39,6 +39,9 @@ class Publisher final : public Role {
   /// Takes up new watches at once, and not at the next tick.
   void take_watches() { lists_.take_watches(); }
 
+  /// Adds this to the detail of its status.
+  void set_note(const std::string& note) { note_ = note; }
+
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
 
   /// It is ready only while every whole-market view has a current whole result. So a new
@@ -69,6 +72,7 @@ class Publisher final : public Role {
   /// The views whose newest result says that it is.
   std::set<std::string> unaided_;
   std::string logged_trouble_;
+  std::string note_;
   ClusterClock clock_;
   publisher::ListTopics lists_;
   LogFollower follower_;

@@ -7,6 +7,12 @@
 #include "wire/versions.hpp"
 
 namespace comove::publisher {
+namespace {
+
+/// After this, a screen that resumes is told of a skip, and no longer kept from the newest groups.
+constexpr Duration kPastPatience = 2s;
+
+}  // namespace
 
 Subscription::Subscription(Wish wish, const Bulletin& bulletin, Instant now)
     : wish_(std::move(wish)),
@@ -127,6 +133,13 @@ std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const 
       return skip_to(cursor_, hidden, step,
                      documents::skip_reason(events::Gap::Cause::kViewAbsent));
     }
+  }
+  if (!topic->has_past && cursor_.covered && *cursor_.covered < channel.follows()) {
+    if (!past_by_) past_by_ = moment.now + kPastPatience;
+    wish_.watch->wants_past = true;
+    if (moment.now < *past_by_) return {};
+  } else {
+    past_by_.reset();
   }
   if (!topic->definition) {
     if (auto message = last_news(channel, moment)) return message;

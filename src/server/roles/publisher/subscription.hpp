@@ -110,6 +110,8 @@ class Subscription {
   std::optional<Version> readable_after_;
   /// Until then a list view may be loading, which is no reason to call it stale.
   Instant loaded_by_;
+  /// While it lacks the past of a list view, it waits for that until then.
+  std::optional<Instant> past_by_;
   Instant last_sent_;
   /// The reason that the screen was given, for as long as we are stale.
   std::optional<std::string_view> told_stale_;

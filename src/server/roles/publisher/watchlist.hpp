@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -24,6 +25,8 @@ struct Watch {
   std::size_t slot = 0;
   std::uint64_t serial = 0;
   Instant since;
+  /// A screen is owed results from before the watch began.
+  mutable std::atomic<bool> wants_past = false;
 };
 using WatchPtr = std::shared_ptr<const Watch>;
 

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "farm/messages.hpp"
 #include "farm/schedule.hpp"
+#include "farm/shedding.hpp"
 #include "farm/tree.hpp"
 #include "farm/uplink.hpp"
 #include "roles/relay/root.hpp"
@@ -70,6 +71,10 @@ std::unique_ptr<Upstream> Relay::dial_upstream(const NodeSpec& self) {
   return std::make_unique<Uplink>(env_, cluster_, self, handlers);
 }
 
+void Relay::follow(const Cluster& cluster) {
+  if (auto* root = dynamic_cast<Root*>(upstream_.get())) root->follow(cluster);
+}
+
 void Relay::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
   if (hello.purpose() != wire::Hello::GRAPH) throw Error("a relay serves only the graph");
   if (!upstream_->is_connected()) throw Error("this relay is cut off from the graph or the judges");
@@ -85,6 +90,7 @@ void Relay::describe(wire::NodeStatus& status) const {
 }
 
 void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
+  let_shed(Shed::kFarm, update.instruments());
   drop_outdated(views_, update);
   View& view = views_.find_or_add(update.view(), *this, update.view());
   if (view.unapplied) apply(view);

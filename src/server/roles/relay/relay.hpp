@@ -9,6 +9,7 @@
 #include "cluster/cluster.hpp"
 #include "farm/callers.hpp"
 #include "farm/collector.hpp"
+#include "farm/follows_nodes.hpp"
 #include "farm/upstream.hpp"
 #include "round/graph_copy.hpp"
 #include "runtime/role.hpp"
@@ -22,12 +23,13 @@ namespace comove {
 /// No child is waited for: one that cannot take an update is passed over, and gets
 /// a snapshot once it has caught up. The relay's own copy of the graph, from which it checks
 /// cliques and makes snapshots, is brought up to date only after the update has left.
-class Relay : public Role {
+class Relay : public Role, public FollowsNodes {
  public:
   Relay(Env& env, const Cluster& cluster, const NodeSpec& self);
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
   void describe(wire::NodeStatus& status) const override;
+  void follow(const Cluster& cluster) override;
 
  private:
   struct View {

@@ -13,14 +13,22 @@ Root::Root(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers hand
     : env_(env),
       handlers_(std::move(handlers)),
       feed_(env, cluster, self, Assembly::Check::kOnArrival,
-            std::bind_front(&Root::start_round, this)) {
-  const wire::Hello hello = cluster.hello(self.name, wire::Hello::REPORT);
+            std::bind_front(&Root::start_round, this)),
+      hello_(cluster.hello(self.name, wire::Hello::REPORT)) {
+  follow(cluster);
+}
+
+void Root::follow(const Cluster& cluster) {
+  feed_.follow(cluster);
+  std::vector<Address> undialled = cluster.addresses(RoleKind::kJudge);
+  std::erase_if(judges_,
+                [&](const auto& judge) { return std::erase(undialled, judge->address()) == 0; });
   const Dialer::Handlers from_judge{.on_message = [this](wire::Message& message) {
     if (!message.farm().has_published()) throw Error("expected published groups");
     take_published(*message.mutable_farm()->mutable_published());
   }};
-  for (const Address& judge : cluster.addresses(RoleKind::kJudge)) {
-    judges_.push_back(std::make_unique<Dialer>(env, std::vector{judge}, hello, from_judge));
+  for (const Address& judge : undialled) {
+    judges_.push_back(std::make_unique<Dialer>(env_, std::vector{judge}, hello_, from_judge));
   }
 }
 

@@ -18,6 +18,9 @@ class Root final : public Upstream {
  public:
   Root(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers handlers);
 
+  /// Dials the correlators and judges of `cluster` from now on, and no others.
+  void follow(const Cluster& cluster);
+
   void report(wire::Frame frame) override;
   void restart(const std::string& view) override { feed_.restart(view); }
   bool is_connected() const override;
@@ -39,6 +42,7 @@ class Root final : public Upstream {
   Handlers handlers_;
   ViewTable<View> views_;
   StripeFeed feed_;
+  wire::Hello hello_;
   std::vector<std::unique_ptr<Dialer>> judges_;
 };
 

@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "farm/messages.hpp"
 #include "farm/schedule.hpp"
+#include "farm/shedding.hpp"
 #include "groups/pool.hpp"
 
 namespace comove {
@@ -63,13 +64,14 @@ GraphName Searcher::graph_held(const std::string& view) {
   return known != nullptr ? known->name : GraphName{};
 }
 
-void Searcher::take_update(const wire::GraphUpdate& update, Instant started_at) {
+void Searcher::take_update(wire::GraphUpdate& update, Instant started_at) {
+  let_shed(Shed::kFarm, update.instruments());
   const bool overflows = arrivals_.size() >= kMaxArrivals;
   if (overflows || update.base() == 0) {
     std::erase_if(arrivals_,
                   [&](const Arrival& old) { return old.update.view() == update.view(); });
   }
-  if (!overflows || update.base() == 0) arrivals_.push_back({update, started_at});
+  if (!overflows || update.base() == 0) arrivals_.push_back({std::move(update), started_at});
   work();
 }
 
@@ -102,6 +104,7 @@ void Searcher::apply(Arrival arrival) {
   view.report_at = arrival.started_at + report_time(*update);
   view.is_live = update->period_ms() * 1ms >= kLeastLivePeriod;
   const auto job = [update, &view] {
+    let_shed(Shed::kFarm, update->instruments());
     try {
       view.copy.apply(*update);
     } catch (const Error& error) {

@@ -64,7 +64,7 @@ class Searcher : public Role {
 
   bool is_tireless() const { return tuning_.search_duty >= 1; }
   GraphName graph_held(const std::string& view);
-  void take_update(const wire::GraphUpdate& update, Instant started_at);
+  void take_update(wire::GraphUpdate& update, Instant started_at);
   void take_published(const wire::Cliques& message);
   void wake(Duration delay);
   void work();

@@ -73,7 +73,7 @@ void Leader::keep_definitions(const wire::CatalogChange& change) {
 }
 
 void Leader::append_for_lists(wire::Record& record, const std::string& stream) {
-  record.set_format(kRecordFormat);
+  record.set_format(appender_.format());
   ledger_.apply(record);
   appender_.append(std::move(record), log::Mark{stream, ledger_.lists().key()});
 }

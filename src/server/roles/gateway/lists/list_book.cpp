@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <utility>
 
@@ -41,7 +42,7 @@ std::int64_t ListBook::first_key(std::int64_t version) {
          kKeysPerSecond;
 }
 
-ListBook::ListBook(std::string_view saved, const Catalog& catalog) {
+ListBook::ListBook(std::string_view saved, const Catalog& catalog) : revision_(catalog.revision()) {
   wire::ListBookState state;
   invariant(state.ParseFromArray(saved.data(), static_cast<int>(saved.size())) &&
                 state.open_size() == state.sealed_at_ns_size(),
@@ -82,6 +83,7 @@ std::string ListBook::save() const {
   return state.SerializeAsString();
 }
 
+<<<<<<< HEAD
 void ListBook::read_formers(const std::string& view, const Catalog& catalog) {
   formers_[view] = lists::find_formers(catalog, view);
   if (formers_[view].empty()) formers_.erase(view);
@@ -92,6 +94,13 @@ void ListBook::add(const wire::CatalogUpdate& update, const Catalog& catalog) {
     if (entry.key().starts_with(lists::kFormerPrefix)) {
       read_formers(lists::view_of_former(entry.key()), catalog);
     }
+=======
+void ListBook::add(const wire::CatalogUpdate& update) {
+  static const std::array<std::string, 3> kPrefixes{lists::kViewPrefix, lists::kPlacePrefix,
+                                                    lists::kJudgePrefix};
+  for (const wire::CatalogEntry& entry : update.entries()) {
+    if (starts_with_any(entry.key(), kPrefixes)) revision_ = update.revision();
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     if (!entry.key().starts_with(lists::kViewPrefix)) continue;
     const std::string view = entry.key().substr(lists::kViewPrefix.size());
     if (const auto list = entry.removed() ? nullptr : lists::definition_in(&entry)) {
@@ -144,7 +153,7 @@ void ListBook::add(const wire::Step& step) {
 }
 
 void ListBook::add_batch(const std::string& serialized) {
-  wire::ListBatch batch;
+  thread_local wire::ListBatch batch;  // It keeps its memory.
   invariant(batch.ParseFromString(serialized), "a batch of results parses");
   ++key_;
   for (const wire::ListResult& result : batch.results()) {

@@ -89,6 +89,9 @@ class ListBook {
   /// Throws Error if the settings would take the name or the steps of a list view.
   void require_fit(const wire::Settings& settings) const;
 
+  /// The catalog's, when a view, a place or a judge last changed. Most changes are trades.
+  std::uint64_t revision() const { return revision_; }
+
   const Definitions& definitions() const { return definitions_; }
   /// Null unless the view is in force.
   lists::Definition definition(std::string_view view) const;
@@ -120,6 +123,7 @@ class ListBook {
   void note_jump(const wire::ListResult& result);
   void forget_a_chain();
 
+  std::uint64_t revision_ = 0;
   Definitions definitions_;
   std::map<std::string, lists::Formers, std::less<>> formers_;
   std::map<std::string, Chain, std::less<>> chains_;

@@ -35,7 +35,7 @@ void ListService::receive(Caller& caller, wire::ListMessage& message) {
   if (message.has_proposed()) return take(caller, *message.mutable_proposed());
   if (!wire::is_name(message.pulse().judge())) throw Error("a judge's pulse has its name");
   placer_.value().take(message.pulse(), leader_->ledger().lists(), env_.now());
-  tell_term(caller);
+  tell_term(caller, message.pulsed_at_ns());
 }
 
 void ListService::follow(Caller& caller, const wire::ListFollow& request) {
@@ -56,34 +56,34 @@ void ListService::follow(Caller& caller, const wire::ListFollow& request) {
 void ListService::greet(Caller& caller) {
   if (caller.ungreeted.empty() || !handlers_.is_current()) return;
   std::size_t bytes = caller.link->backlog_bytes();
+  wire::ListBatch unread;
   while (!caller.ungreeted.empty() && bytes < kGreetingBytes) {
     const std::string view = std::move(caller.ungreeted.extract(caller.ungreeted.begin()).value());
     caller.views[view] = 0;
     const lists::Definition list = committed_.lists().definition(view);
     const auto last = last_.find(view);
-    if (list && last != last_.end() && last->second.result.definition() == list->definition()) {
-      bytes += list->ByteSizeLong() + last->second.result.ByteSizeLong();
-      queue(caller, last->second.result, last->second.decided_at_ns);
+    if (list && last != last_.end() && last->second->result.definition() == list->definition()) {
+      bytes += list->ByteSizeLong() + last->second->result.ByteSizeLong();
+      queue(caller, last->second);
       continue;
     }
     const ListBook::Chain& chain = committed_.lists().chain(view);
-    wire::ListResult& bare = *caller.unsent.mutable_committed()->add_results();
+    wire::ListResult& bare = *unread.add_results();
     bare.set_view(view);
     bare.set_version(chain.last());
     bare.set_next_group_id(chain.next_group_id());
   }
   flush(caller);
+  flush(caller, std::move(unread));
 }
 
 void ListService::publish(const std::string& serialized) {
   wire::ListBatch batch;
   invariant(batch.ParseFromString(serialized), "a batch of results parses");
   for (wire::ListResult& result : *batch.mutable_results()) {
-    for (Caller& caller : callers_) {
-      if (caller.views.contains(result.view())) queue(caller, result, batch.decided_at_ns());
-    }
-    Last& last = last_[result.view()];
-    last = {std::move(result), batch.decided_at_ns()};
+    CommittedPtr& last = last_[result.view()];
+    last = std::make_shared<Committed>(Committed{std::move(result), batch.decided_at_ns()});
+    for (Caller& caller : callers_) queue(caller, last);
   }
   if (flushing_) return;
   flushing_ = env_.after(0s, [this] {
@@ -92,28 +92,48 @@ void ListService::publish(const std::string& serialized) {
   });
 }
 
-void ListService::queue(Caller& caller, const wire::ListResult& result,
-                        std::int64_t decided_at_ns) {
-  if (caller.unsent.committed().decided_at_ns() != decided_at_ns ||
-      caller.unsent_bytes > kFrameBytes) {
+void ListService::queue(Caller& caller, const CommittedPtr& committed) {
+  const wire::ListResult& result = committed->result;
+  const auto followed = caller.views.find(result.view());
+  if (followed == caller.views.end()) return;
+  // A follower keeps one definition of a view, so a new one has a frame to itself.
+  const bool is_new = std::exchange(followed->second, result.definition()) != result.definition();
+  if (is_new || caller.unsent_bytes > kFrameBytes ||
+      (!caller.unsent.empty() && caller.unsent.back()->decided_at_ns != committed->decided_at_ns)) {
     flush(caller);
   }
-  wire::ListBatch& batch = *caller.unsent.mutable_committed();
-  batch.set_decided_at_ns(decided_at_ns);
-  *batch.add_results() = result;
+  caller.unsent.push_back(committed);
   caller.unsent_bytes += result.packed().size();
+<<<<<<< HEAD
   if (std::exchange(caller.views[result.view()], result.definition()) == result.definition()) {
     return;
   }
   *batch.add_definitions() = *committed_.lists().definition(result.view(), result.definition());
   // A follower keeps one definition of a view, so none may share a frame with the next.
   flush(caller);
+=======
+  if (!is_new) return;
+  wire::ListBatch batch;
+  *batch.add_definitions() = *committed_.lists().definition(result.view());
+  flush(caller, std::move(batch));
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
-void ListService::flush(Caller& caller) {
-  if (caller.unsent.has_committed()) caller.link->send(lists::encode(caller.unsent));
-  caller.unsent.Clear();
+void ListService::flush(Caller& caller, wire::ListBatch batch) {
+  if (caller.unsent.empty() && batch.results().empty()) return;
+  wire::ListMessage message;
+  wire::ListBatch& sent = *message.mutable_committed() = std::move(batch);
+  // The callers share the results, so a message only borrows them.
+  for (const CommittedPtr& committed : caller.unsent) {
+    sent.set_decided_at_ns(committed->decided_at_ns);
+    sent.mutable_results()->UnsafeArenaAddAllocated(&committed->result);
+  }
+  wire::Frame frame = lists::encode(message);
+  for (; !caller.unsent.empty(); caller.unsent.pop_back()) {
+    sent.mutable_results()->UnsafeArenaReleaseLast();
+  }
   caller.unsent_bytes = 0;
+  caller.link->send(std::move(frame));
 }
 
 void ListService::take(Caller& caller, wire::ListBatch& proposed) {
@@ -148,9 +168,10 @@ void ListService::forward(wire::ListMessage& message) {
   to_leader_->send(lists::encode(message));
 }
 
-void ListService::tell_term(const Caller& caller) const {
+void ListService::tell_term(const Caller& caller, std::int64_t pulsed_at_ns) const {
   wire::ListMessage message;
   message.set_term(term_);
+  message.set_pulsed_at_ns(pulsed_at_ns);
   caller.link->send(lists::encode(message));
 }
 
@@ -180,8 +201,7 @@ void ListService::tick(std::uint64_t term) {
     return caller.link->backlog_bytes() > kMaxBacklogBytes;
   });
   for (Caller& caller : callers_) greet(caller);
-  if (std::exchange(revision_, committed_.catalog().revision()) !=
-      committed_.catalog().revision()) {
+  if (std::exchange(revision_, committed_.lists().revision()) != committed_.lists().revision()) {
     const ListBook::Definitions& views = committed_.lists().definitions();
     std::erase_if(last_, [&](const auto& entry) { return !views.contains(entry.first); });
     env_.metrics().set("list_views", static_cast<double>(views.size()));

@@ -4,11 +4,11 @@
 #include <cstdint>
 #include <functional>
 #include <list>
-#include <map>
 #include <memory>
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -52,37 +52,41 @@ class ListService {
   void tick(std::uint64_t term);
 
  private:
+  struct Committed {
+    wire::ListResult result;
+    std::int64_t decided_at_ns = 0;
+  };
+  using CommittedPtr = std::shared_ptr<Committed>;
+
   struct Caller {
     std::unique_ptr<Link> link;
     /// The views that it follows, each with the definition that it was sent last.
-    std::map<std::string, std::uint64_t> views;
+    std::unordered_map<std::string, std::uint64_t> views;
     /// Those that it has yet to be sent the last result of.
     std::set<std::string> ungreeted;
-    wire::ListMessage unsent;
+    /// All were decided at one time.
+    std::vector<CommittedPtr> unsent;
     std::size_t unsent_bytes = 0;
-  };
-
-  struct Last {
-    wire::ListResult result;
-    std::int64_t decided_at_ns = 0;
   };
 
   void receive(Caller& caller, wire::ListMessage& message);
   void follow(Caller& caller, const wire::ListFollow& request);
   void greet(Caller& caller);
-  void queue(Caller& caller, const wire::ListResult& result, std::int64_t decided_at_ns);
-  static void flush(Caller& caller);
+  /// Does nothing unless the caller follows the view.
+  void queue(Caller& caller, const CommittedPtr& committed);
+  /// Adds the unsent results to `batch`, and sends it.
+  static void flush(Caller& caller, wire::ListBatch batch = {});
   void take(Caller& caller, wire::ListBatch& proposed);
   void log_proposals();
   void forward(wire::ListMessage& message);
-  void tell_term(const Caller& caller) const;
+  void tell_term(const Caller& caller, std::int64_t pulsed_at_ns = 0) const;
 
   Env& env_;
   const Ledger& committed_;
   Handlers handlers_;
   std::list<Caller> callers_;
   /// Of the views in force, since this gateway started.
-  std::map<std::string, Last> last_;
+  std::unordered_map<std::string, CommittedPtr> last_;
   std::uint64_t revision_ = 0;
   Handle flushing_;
 

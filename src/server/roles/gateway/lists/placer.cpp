@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 #include <utility>
 
 #include "lists/cost.hpp"
@@ -57,6 +58,7 @@ void Placer::take(const wire::ListPulse& pulse, const ListBook& book, Instant no
   Judge& judge = judges_[pulse.judge()];
   judge.machine = pulse.machine();
   judge.heard_at = now;
+  judge.is_far = pulse.is_far();
   if (!pulse.is_behind()) judge.kept_up_at = now;
   for (int i = 0; i < std::min(pulse.views_size(), pulse.cost_us_size()); ++i) {
     const lists::Definition list = book.definition(pulse.views(i));
@@ -80,7 +82,8 @@ std::optional<wire::CatalogChange> Placer::poll(const Ledger& ledger, Instant no
   note_losses(now);
   const Catalog& catalog = ledger.catalog();
   const bool is_round = now >= next_round_;
-  if (!std::exchange(has_news_, false) && !is_round && revision_ == catalog.revision()) return {};
+  has_news_ |= ledger.lists().revision() > revision_;
+  if (!std::exchange(has_news_, false) && !is_round) return {};
   if (is_round) next_round_ = now + kRound;
   const ListBook::Definitions& views = ledger.lists().definitions();
   std::erase_if(measured_us_, [&](const auto& entry) { return !views.contains(entry.first); });
@@ -107,6 +110,12 @@ void Placer::write_judges(const Catalog& catalog, wire::CatalogChange& change) c
 
 void Placer::write_places(const Ledger& ledger, Instant now, int max_moves,
                           wire::CatalogChange& change) const {
+  const auto is_slow = [&](const Judge& judge) { return now - judge.kept_up_at > kSlowness; };
+  // Far judges are passed over only while each view can have two zones without them.
+  std::set<std::string_view> near_zones;
+  for (const auto& [name, judge] : judges_) {
+    if (!judge.is_far && !is_slow(judge)) near_zones.insert(judge.machine.zone());
+  }
   std::vector<std::string> names;
   std::vector<placement::Judge> judges;
   for (const auto& [name, judge] : judges_) {
@@ -114,7 +123,7 @@ void Placer::write_places(const Ledger& ledger, Instant now, int max_moves,
     judges.push_back({.zone = judge.machine.zone(),
                       .time_us = lists::time_for_a_version_us(judge.machine),
                       .memory_bytes = std::max(1.0, 1.0 * judge.machine.memory_bytes()),
-                      .is_behind = now - judge.kept_up_at > kSlowness});
+                      .is_behind = is_slow(judge) || (judge.is_far && near_zones.size() >= 2)});
   }
   std::vector<placement::View> views;
   wire::ListPlace place;

@@ -37,6 +37,7 @@ class Placer {
     wire::ListJudge machine;
     Instant heard_at;
     Instant kept_up_at;
+    bool is_far = false;
   };
 
   void note_losses(Instant now);

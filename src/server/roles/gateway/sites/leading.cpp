@@ -275,7 +275,7 @@ void Leader::pass_up(std::vector<PricePart> parts, const wire::Step& step) {
     number_part(head, ledger_.site(), passed_up_, step.sealed_at_ns(), env_);
     head.set_closes(&part == &parts.back());
     wire::Record record;
-    record.set_format(kRecordFormat);
+    record.set_format(appender_.format());
     *record.mutable_prices()->mutable_part() = head;
     ledger_.apply(record);
     const std::size_t bytes = record.ByteSizeLong() + part.names.size() * 2;

@@ -19,7 +19,7 @@ Quote as_quote(const Tick& tick, Version version) {
 
 void PricePart::pack(wire::SitePrices& prices) const {
   prices.set_symbols(pack_names(names));
-  prices.set_packed(pack_quotes(quotes));
+  prices.set_packed(compress_quotes(quotes));
   prices.mutable_part()->mutable_splits()->Add(splits.begin(), splits.end());
 }
 

@@ -146,7 +146,12 @@ void SiteService::acknowledge(Caller& caller) {
                   .settings_serial = committed_.settings_serial(),
                   .others = leader_->beside(caller.session.line),
                   .log = is_gone(committed_, caller.session.line) ? kGoneLog : site.log(),
+<<<<<<< HEAD
                   .lost_lines = {site.lost_lines().begin(), site.lost_lines().end()}};
+=======
+                  .lost_lines = {site.lost_lines().begin(), site.lost_lines().end()},
+                  .format = committed_.format()};
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   if (std::exchange(caller.told, news) == news) return;
   wire::Message message;
   wire::SiteReceipt& receipt = *message.mutable_site()->mutable_receipt();
@@ -157,6 +162,7 @@ void SiteService::acknowledge(Caller& caller) {
   receipt.set_others_timely(news.others.is_timely);
   receipt.set_others_backlog_ns(count(news.others.backlog_since));
   receipt.set_sealed(count(news.others.sealed));
+  receipt.set_format(news.format);
   receipt.set_log(news.log);
   *receipt.mutable_lost_lines() = site.lost_lines();
   receipt.set_spread_after(count(leader_->spread_after()));

@@ -92,7 +92,12 @@ Dialer::Handlers SiteUplink::add_gateway(std::size_t rank) {
 }
 
 void SiteUplink::take_receipt(std::size_t gateway, const wire::SiteReceipt& receipt) {
-  if (receipt.leads()) {
+  const std::uint32_t format = std::max(receipt.format(), wire::kFirstActiveFormat);
+  if (receipt.leads() && format < committed_.format()) {
+    // It was restored to before an upgrade, and its gateways might misread this site's prices.
+    receipts_.erase(gateway);
+    trouble_ = fmt::format("it is back in format {}: run `comove upgrade finish`", format);
+  } else if (receipt.leads()) {
     wire::validate(receipt.settings());
     receipts_[gateway] = receipt;
   } else {
@@ -121,10 +126,17 @@ void SiteUplink::retarget() {
   const std::optional<Target> before = std::exchange(target_, std::nullopt);
   if (newest != receipts_.end()) {
     known_as_ = newest->second.log();
+<<<<<<< HEAD
     // Only the leader is sure to know all the site's lines. The others wait until it is taken back.
     if (known_as_ == kGoneLog && leader_ != nullptr) {
       if (claims_.contains(newest->first)) leader_->take(claims_.at(newest->first));
       if (disputed_line().empty()) known_as_ = 0;
+=======
+    if (known_as_ == kGoneLog) {
+      const auto told = claims_.find(newest->first);
+      disputed_line_ = told != claims_.end() ? line_in_two_logs(committed_, told->second) : "";
+      if (disputed_line_.empty()) known_as_ = 0;
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     }
     passed_up_ = newest->second.number();
     if (!is_refused()) target_ = {newest->first, newest->second.term()};
@@ -214,6 +226,7 @@ std::string SiteUplink::disputed_line() const {
 }
 
 std::string SiteUplink::obstacle() const {
+<<<<<<< HEAD
   if (const std::string line = disputed_line(); !line.empty()) {
     return fmt::format(
         "site {} was called gone, and another log has taken its line \"{}\", so quotes may be in "
@@ -223,6 +236,13 @@ std::string SiteUplink::obstacle() const {
   // Until the main log has taken it back, other logs may take its names.
   if (known_as_ == kGoneLog || was_told_gone(committed_)) {
     return fmt::format("site {} was called gone, and is yet to be taken back", cluster_.site);
+=======
+  if (known_as_ == kGoneLog) {
+    return fmt::format(
+        "site {} was called gone, and another log has taken its line \"{}\", so quotes may be in "
+        "both. Stop its gateways, or accept that by `comove retire {}` without --gone",
+        cluster_.site, disputed_line_, line_of_site(cluster_.site));
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
   if (is_refused()) {
     return fmt::format("site {} has the log {}, but the main log knows it as {}: {}", cluster_.site,
@@ -299,6 +319,7 @@ void SiteUplink::inform_leader() {
   // The main log refuses the prices of a site with another step, and says why.
   const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;
   if (receipt.settings().step_s() != own.step_s()) return;
+  if (cluster_.formats.has(receipt.format())) leader_->activate(receipt.format());
   leader_->propose(cluster_.own_settings(receipt.settings()), to_version(receipt.spread_after()));
   for (const std::string& line : receipt.lost_lines()) leader_->restore_line(line);
   leader_->note_elsewhere({to_version(receipt.others_passed()), receipt.others_timely(),

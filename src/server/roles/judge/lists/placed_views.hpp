@@ -31,8 +31,12 @@ class PlacedViews {
   PlacedViews(Env& env, const Cluster& cluster, const NodeSpec& self);
 
   /// Takes what the catalog says of a view. `list` is null if there is no such view.
+<<<<<<< HEAD
   void update(const std::string& name, lists::Definition list, lists::Formers formers,
               bool is_placed_here);
+=======
+  void update(const std::string& name, lists::Definition list, const wire::ListPlace& place);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
   /// Has the leader move all its views to other judges.
   void leave();
@@ -59,6 +63,9 @@ class PlacedViews {
     lists::Formers formers;
     /// The log's last result, or only its version and next id. Null until that is known.
     ResultPtr last;
+    /// Gives it whole, if it is at hand but has not been unpacked.
+    std::function<wire::Result()> read_last;
+    bool is_standby = false;
     ListWorker* worker = nullptr;
     /// `last` is still being read. A result that followed it now would give its groups new ids.
     bool is_reading = false;
@@ -74,14 +81,19 @@ class PlacedViews {
   void take_step(const wire::Step& step, bool more);
   void restart_steps();
   void forget_results();
-  bool take_last(const wire::ListResult& stored);
+  void take_last(const wire::ListResult& stored, const lists::Definition& list);
   void take_result(const wire::Result& result);
   void do_without_last(const std::string& name);
   void take_drafts(std::vector<ListWorker::Draft>& drafts);
+<<<<<<< HEAD
   void take_leader(std::uint64_t term);
   static void start_from_last(const std::string& name, View& view);
   static void go_on(const std::string& name, View& view);
   bool choose_worker(const std::string& name, View& view);
+=======
+  void take_leader(std::uint64_t term, Instant pulsed_at);
+  void start_from_last(const std::string& name, View& view);
+>>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void drop(const std::string& name);
   std::optional<Version> steps_to_repeat(const View& view) const;
   void repeat_steps();
@@ -101,6 +113,7 @@ class PlacedViews {
   Handle offering_;
   std::uint64_t term_ = 0;
   Instant leader_heard_at_ = env_.now();
+  Instant leader_near_at_ = env_.now();
   ListWorker small_;
   ListWorker large_;
   ListFollower results_;

@@ -1,0 +1,180 @@
+"""Books: positions that the cluster keeps, and their exposure to a group."""
+
+import os
+import warnings
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Literal, TypeVar, cast
+from urllib.parse import quote
+
+from comove.client import Client
+from comove.cluster import Cluster
+from comove.messages import known_fields
+from comove.positions import Table, Values, checked, is_table, read_table
+from comove.program import Program
+from comove.publishers import Document
+
+Shares = str | Iterable[str] | None
+"""All who may read a book. None leaves them as they are."""
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Unmatched:
+    """The positions that match no instrument."""
+
+    size: int
+    gross: float
+    symbols: list[str] = field(default_factory=list)
+    """The largest 20 of a Book."""
+
+
+@dataclass(frozen=True)
+class Book:
+    """docs/books-and-alerts.md describes the fields of this and the next three."""
+
+    name: str
+    id: str
+    owner: str
+    revision: int
+    first_version: int
+    size: int
+    net: float
+    gross: float
+    unmatched: Unmatched
+    shares: list[str]
+    may_manage: bool
+    positions: dict[str, float] = field(default_factory=dict, repr=False)
+    """Only `Books.get` gives these."""
+
+
+@dataclass(frozen=True)
+class Stake:
+    net: float
+    gross: float
+    share: float
+    gain_per_sd: float
+    book_gross: float
+    unmatched: Unmatched
+
+
+@dataclass(frozen=True)
+class BookExposure(Stake):
+    name: str
+    id: str
+    revision: int
+    first_version: int
+
+
+@dataclass(frozen=True)
+class Exposure:
+    view: str
+    version: int
+    id: int
+    size: int
+    period: int
+    window: int
+    sd_bp: float
+    count: int
+    total: Stake
+    books: list[BookExposure]
+    lost: list[str]
+    """The ids of the books that are left out, as the cluster no longer has those positions."""
+
+
+class Books(Client):
+    """A cluster's books. Wherever a call takes a name, it also takes an id.
+
+    A call tries the publishers in turn. It raises Refused if they turn it down, and Error if none
+    answers. A change may then have been made or not, and is safe to repeat.
+    """
+
+    def __init__(self, cluster: Cluster | str | os.PathLike[str]) -> None:
+        super().__init__(cluster)
+        self._revisions: dict[str, int] = {}
+
+    def find(self, *, mine: bool = False) -> list[Book]:
+        """Those that you may read."""
+        with self._publishers() as publishers:
+            answer = publishers.get("books", {"mine": str(mine).lower()})
+        _warn_of_lost(answer)
+        return [_made(Book, each) for each in answer["books"]]
+
+    def get(self, name: str, version: int | None = None) -> Book:
+        """With the positions that applied at `version`, or else today's."""
+        query = {} if version is None else {"version": version}
+        with self._publishers() as publishers:
+            return _made(Book, publishers.get(_path(name), query))
+
+    def put(
+        self, name: str, positions: Values | Table, *, shares: Shares = None,
+        binary: Program = "comove", **flags: object,
+    ) -> Book:
+        """Creates or replaces a book. `flags` are those of `comove books read`, for a table."""
+        if is_table(positions):
+            body = read_table(cast(Table, positions), binary, flags)
+        elif flags:
+            raise TypeError(f"only a file or a DataFrame takes {', '.join(flags)}")
+        else:
+            body = {"positions": checked(cast(Values, positions))}
+        return self._send("PUT", name, body | _sharing(shares))
+
+    def load(
+        self, table: Table, *, shares: Shares = None, binary: Program = "comove", **flags: object
+    ) -> list[Book]:
+        """Creates or replaces each book that a column of the table names."""
+        bodies, sharing = read_table(table, binary, flags | {"all": True}), _sharing(shares)
+        return [self._send("PUT", name, body | sharing) for name, body in bodies.items()]
+
+    def change(self, name: str, positions: Values | None = None, *, shares: Shares = None) -> Book:
+        """Sets these positions to their new values, and keeps the rest. 0 removes one."""
+        body: Document = {"positions": {} if positions is None else checked(positions)}
+        return self._send("PATCH", name, body | _sharing(shares))
+
+    def drop(self, name: str) -> None:
+        """Dropping a book that is not there does nothing."""
+        self._revisions.pop(name, None)
+        with self._publishers() as publishers:
+            publishers.overwrite("DELETE", _path(name), None)
+
+    def exposure(
+        self, version: int, group: int, *, view: str | None = None,
+        by: Literal["loss", "net", "gross", "share"] = "loss", limit: int | None = None,
+        positions: Literal["then", "now"] = "then",
+    ) -> Exposure:
+        """Ranks the books that you may read, for the group of that id."""
+        query = {"view": view, "by": by, "limit": limit, "positions": positions}
+        with self._publishers() as publishers:
+            answer = publishers.get(f"results/{version}/groups/{group}/exposure",
+                                    {key: it for key, it in query.items() if it is not None})
+        answer["lost"] = _warn_of_lost(answer)
+        answer["total"] = _made(Stake, answer["total"])
+        answer["books"] = [_made(BookExposure, each) for each in answer["books"]]
+        return Exposure(**known_fields(Exposure, answer))
+
+    def _send(self, method: str, name: str, body: Document) -> Book:
+        with self._publishers() as publishers:
+            answer = publishers.overwrite(method, _path(name), body, self._revisions.get(name, 0))
+        self._revisions[name] = answer["revision"]
+        return _made(Book, answer)
+
+
+def _path(name: str) -> str:
+    return "books/" + quote(name, safe="")
+
+
+def _sharing(shares: Shares) -> Document:
+    return {} if shares is None else {"shares": [shares] if isinstance(shares, str) else [*shares]}
+
+
+def _warn_of_lost(answer: Document) -> list[str]:
+    ids = [book["id"] for book in answer["lost"]]
+    if ids:
+        warnings.warn(f"this leaves out {', '.join(ids)}, as the cluster no longer has those "
+                      "positions; `put` gives a book new ones", stacklevel=3)
+    return ids
+
+
+def _made(kind: type[T], document: Document) -> T:
+    unmatched = Unmatched(**known_fields(Unmatched, document["unmatched"]))
+    return kind(**known_fields(kind, document | {"unmatched": unmatched}))

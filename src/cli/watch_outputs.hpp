@@ -1,0 +1,38 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <optional>
+#include <string>
+
+#include "kafka/writer.hpp"
+#include "screen/message.hpp"
+
+namespace comove::cli {
+
+/// Writes a view's message, and each of its events. A repeat has the same key.
+void write_to_topic(kafka::Writer& writer, const std::string& view, const screen::Message& message);
+
+/// A file that says up to which version each view has been passed on, and up to which id alerts.
+class PositionFile {
+ public:
+  /// Throws Error if the file is there and is no position in that cluster.
+  PositionFile(std::string path, const std::string& cluster);
+
+  std::optional<Version> after(const std::string& view) const;
+  void advance(const std::string& view, Version version);
+  std::optional<std::int64_t> last_alert() const { return last_alert_; }
+  void pass_alert(std::int64_t id);
+  bool has_moved() const { return has_moved_; }
+
+  /// A kill or a power cut leaves the old file or the new.
+  void save();
+
+ private:
+  std::string path_;
+  std::string cluster_;
+  boost::json::object views_;
+  std::optional<std::int64_t> last_alert_;
+  bool has_moved_ = false;
+};
+
+}  // namespace comove::cli

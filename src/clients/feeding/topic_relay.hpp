@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "cluster/cluster.hpp"
+#include "feeding/ledger.hpp"
+#include "files/read_options.hpp"
+#include "kafka/topic.hpp"
+
+namespace comove::feeding {
+
+struct RelayOptions {
+  kafka::Place place;
+  ReadOptions read;
+  /// Partition N feeds the line LINE-N. Empty for the topic's name.
+  std::string line;
+  /// As FeedOptions::twin.
+  std::string twin;
+  /// Where a partition starts if its line has no cursor.
+  std::optional<UnixNanos> after;
+  bool skips_deleted = false;
+};
+
+/// Stores each message of a Kafka topic once, until it is stopped. Each partition has a feed line,
+/// whose cursor is its offset. So the gateways close windows for partitions as for any lines.
+///
+/// The lines are left open, since the topic goes on, and results must say that they lack it.
+void relay_topic(const Cluster& cluster, const RelayOptions& options, Ledger& ledger,
+                 const std::stop_token& stop);
+
+}  // namespace comove::feeding

@@ -1,0 +1,116 @@
+#include "kafka/topic.hpp"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+
+#include "base/error.hpp"
+#include "files/csv.hpp"
+#include "files/input.hpp"
+
+namespace comove::kafka {
+namespace {
+
+using Text = std::array<char, 512>;
+
+void set(rd_kafka_conf_t* config, const std::string& name, const std::string& value) {
+  Text why{};
+  if (rd_kafka_conf_set(config, name.c_str(), value.c_str(), why.data(), why.size()) !=
+      RD_KAFKA_CONF_OK) {
+    throw Error("{}", why.data());
+  }
+}
+
+std::string stripped(std::string_view text) {
+  return std::string{absl::StripAsciiWhitespace({text.data(), text.size()})};
+}
+
+/// No message shows a line, since it may hold a password.
+void read_properties(const std::string& path, rd_kafka_conf_t* config) {
+  LineReader lines{path};
+  while (const auto raw = lines.next()) {
+    const std::string line = stripped(without_byte_order_mark(*raw));
+    if (line.empty() || line[0] == '#' || line[0] == '!') continue;
+    try {
+      const std::size_t equals = line.find('=');
+      if (equals == line.npos) throw Error("write it as NAME=VALUE");
+      set(config, stripped(line.substr(0, equals)), stripped(line.substr(equals + 1)));
+    } catch (const Error& error) {
+      throw Error("{}:{}: {}", path, lines.line(), error.what());
+    }
+  }
+}
+
+}  // namespace
+
+Topic::Topic(const Place& place, rd_kafka_type_t type, const Properties& defaults,
+             const Properties& fixed) {
+  const std::size_t slash = place.url.find('/', kScheme.size());
+  if (!place.url.starts_with(kScheme) || slash == std::string::npos || slash == kScheme.size() ||
+      slash + 1 == place.url.size()) {
+    throw Error("write {} as kafka://HOST:PORT,HOST:PORT/TOPIC", shown(place.url));
+  }
+  name_ = place.url.substr(slash + 1);
+
+  std::unique_ptr<rd_kafka_conf_t, decltype(&rd_kafka_conf_destroy)> config{rd_kafka_conf_new(),
+                                                                            rd_kafka_conf_destroy};
+  set(config.get(), "client.id", "comove");
+  set(config.get(), "socket.nagle.disable", "true");
+  set(config.get(), "reconnect.backoff.max.ms", "1000");
+  for (const auto& [name, value] : defaults) set(config.get(), name, value);
+  if (!place.properties.empty()) read_properties(place.properties, config.get());
+  for (const auto& [name, value] : fixed) set(config.get(), name, value);
+  set(config.get(), "bootstrap.servers", place.url.substr(kScheme.size(), slash - kScheme.size()));
+  rd_kafka_conf_set_opaque(config.get(), this);
+  rd_kafka_conf_set_log_cb(config.get(), note_log);
+  if (type == RD_KAFKA_PRODUCER) rd_kafka_conf_set_dr_msg_cb(config.get(), note_delivery);
+
+  Text why{};
+  client_.reset(rd_kafka_new(type, config.get(), why.data(), why.size()));
+  if (!client_) throw Error("Kafka: {}", why.data());
+  std::ignore = config.release();  // The client has taken it.
+  handle_.reset(rd_kafka_topic_new(client(), name_.c_str(), nullptr));
+  if (!handle_) throw Error("topic {}: {}", shown(name_), rd_kafka_err2str(rd_kafka_last_error()));
+}
+
+std::int32_t Topic::count_partitions(Duration patience) const {
+  const rd_kafka_metadata_t* found = nullptr;
+  if (const auto error = rd_kafka_metadata(client(), 0, handle(), &found, to_ms(patience))) {
+    const std::string why = trouble();
+    throw Error("no Kafka broker answers: {}", why.empty() ? rd_kafka_err2str(error) : why);
+  }
+  const std::unique_ptr<const rd_kafka_metadata_t, decltype(&rd_kafka_metadata_destroy)> owned{
+      found, rd_kafka_metadata_destroy};
+  const auto error = found->topic_cnt == 1 ? found->topics->err : RD_KAFKA_RESP_ERR__UNKNOWN_TOPIC;
+  if (error != 0) throw Error("topic {}: {}", shown(name_), rd_kafka_err2str(error));
+  return found->topics->partition_cnt;
+}
+
+std::string Topic::trouble() const {
+  const std::lock_guard lock(mutex_);
+  return trouble_;
+}
+
+std::string Topic::undelivered() const {
+  const std::lock_guard lock(mutex_);
+  return undelivered_;
+}
+
+void Topic::note_log(const rd_kafka_t* client, int level, const char* /*kind*/, const char* text) {
+  constexpr int kWarning = 4;  // As syslog counts.
+  spdlog::log(level <= kWarning ? spdlog::level::warn : spdlog::level::info, "Kafka: {}", text);
+  if (level > kWarning) return;
+  Topic& topic = *static_cast<Topic*>(rd_kafka_opaque(client));
+  const std::lock_guard lock(topic.mutex_);
+  topic.trouble_ = text;
+}
+
+void Topic::note_delivery(rd_kafka_t* /*client*/, const rd_kafka_message_t* message, void* topic) {
+  if (message->err == 0) return;
+  Topic& self = *static_cast<Topic*>(topic);
+  const std::lock_guard lock(self.mutex_);
+  self.undelivered_ = rd_kafka_err2str(message->err);
+}
+
+}  // namespace comove::kafka

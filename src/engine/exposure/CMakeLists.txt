@@ -1,0 +1,1 @@
+comove_library(exposure PUBLIC comove::events comove::view)

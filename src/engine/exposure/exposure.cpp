@@ -1,0 +1,135 @@
+#include "exposure/exposure.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <iterator>
+#include <numeric>
+#include <utility>
+
+#include "view/digest.hpp"
+#include "view/fit.hpp"
+#include "wire/members.hpp"
+
+namespace comove::risk {
+namespace {
+
+constexpr double kReturnUnit = 1e-7;
+/// What a fit leaves of a series is rounding if its square is below this share of the series'.
+constexpr double kRounding = 1e-20;
+
+/// The last `length` sums of `horizon` steps in a row, less their mean.
+std::vector<double> centred_periods(std::span<const double> steps, std::size_t length,
+                                    std::size_t horizon) {
+  std::vector<double> periods(length);
+  for (std::size_t t = 0; t < length; ++t) {
+    const auto until = steps.first(steps.size() - length + t + 1);
+    const auto period = until.last(std::min(horizon, until.size()));
+    periods[t] = std::reduce(period.begin(), period.end());
+  }
+  const double mean = std::reduce(periods.begin(), periods.end()) / static_cast<double>(length);
+  for (double& x : periods) x -= mean;
+  return periods;
+}
+
+void remove_fit(std::vector<double>& series, const std::vector<double>& market) {
+  const double squares = dot(market, market);
+  const double beta = squares > 0 ? dot(series, market) / squares : 0;
+  for (std::size_t t = 0; t < series.size(); ++t) series[t] -= beta * market[t];
+}
+
+PositionsPtr unit_of_each(const wire::Group& group) {
+  Positions members;
+  for (const std::string_view name : wire::members_of(group)) {
+    members.push_back({symbol_key(name), 1});
+  }
+  std::ranges::sort(members, {}, &Position::key);
+  return std::make_shared<const Positions>(std::move(members));
+}
+
+}  // namespace
+
+void Stake::add(const Position& position) {
+  add(Stake{1, position.value, std::abs(position.value)});
+}
+
+void Stake::add(const Stake& other) {
+  size += other.size;
+  net += other.net;
+  gross += other.gross;
+}
+
+Stake total_of(const Positions& positions) {
+  Stake total;
+  for (const Position& position : positions) total.add(position);
+  return total;
+}
+
+Positions unmatched(const Positions& positions, const ReturnHistory* history) {
+  Positions found;
+  std::ranges::copy_if(positions, std::back_inserter(found), [&](const Position& position) {
+    return history == nullptr || !history->knows(position.key);
+  });
+  return found;
+}
+
+void GroupRisks::move_to(const wire::Result& result, HistoryPtr history) {
+  result_ = &result;
+  history_ = std::move(history);
+  ranks_.clear();
+  factors_.assign(result.groups_size(), std::nullopt);
+  absl::erase_if(series_, [&](const auto& each) {
+    return std::ranges::count(result.groups(), each.first, &wire::Group::id) == 0;
+  });
+}
+
+std::optional<std::size_t> GroupRisks::rank_of(std::uint64_t key) {
+  if (ranks_.empty()) {
+    for (std::size_t rank = 0; const wire::Group& group : result_->groups()) {
+      for (const std::string_view name : wire::members_of(group)) ranks_[symbol_key(name)] = rank;
+      ++rank;
+    }
+  }
+  const auto found = ranks_.find(key);
+  return found != ranks_.end() ? std::optional{found->second} : std::nullopt;
+}
+
+std::vector<Stake> GroupRisks::stakes(const Positions& positions) {
+  std::vector<Stake> stakes(factors_.size());
+  for (const Position& position : positions) {
+    if (const auto rank = rank_of(position.key)) stakes[*rank].add(position);
+  }
+  stakes.push_back(total_of(positions));
+  return stakes;
+}
+
+double GroupRisks::gain_per_sd(std::size_t rank, std::span<const double> gains) {
+  return dot(factor(rank).weights, gains);
+}
+
+const GroupRisks::Factor& GroupRisks::factor(std::size_t rank) {
+  if (factors_[rank]) return *factors_[rank];
+  Factor& factor = factors_[rank].emplace(Factor{0, std::vector<double>(history_->length())});
+  const wire::Group& group = result_->groups(static_cast<int>(rank));
+  const std::size_t length = std::min<std::size_t>(result_->window(), history_->length());
+  const std::size_t horizon = result_->horizon();
+  std::vector<double> series =
+      centred_periods(series_[group.id()].follow(history_, unit_of_each(group)), length, horizon);
+  const double before = dot(series, series);
+  if (result_->market_neutral()) {
+    remove_fit(series, centred_periods(history_->market(), length, horizon));
+  }
+  const double squares = dot(series, series);
+  if (squares <= kRounding * before) return factor;
+
+  const auto freedom = static_cast<double>(length - 1);
+  factor.sd = kReturnUnit * std::sqrt(squares / freedom) / wire::size_of(group);
+  // The covariance with the group's series over its standard deviation, step by step.
+  const double scale = kReturnUnit / std::sqrt(squares * freedom);
+  for (std::size_t t = 0; t < length; ++t) {
+    const auto until = std::span(factor.weights).first(history_->length() - length + t + 1);
+    for (double& weight : until.last(std::min(horizon, until.size()))) weight += scale * series[t];
+  }
+  return factor;
+}
+
+}  // namespace comove::risk

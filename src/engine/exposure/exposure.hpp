@@ -1,0 +1,68 @@
+// What a book has at stake in the groups of a result. See docs/books-and-alerts.md.
+#pragma once
+
+#include <optional>
+
+#include "comove/result.pb.h"
+#include "exposure/return_history.hpp"
+
+namespace comove::risk {
+
+/// The sums of some positions.
+struct Stake {
+  std::size_t size = 0;
+  double net = 0;
+  double gross = 0;
+
+  void add(const Position& position);
+  void add(const Stake& other);
+  double share_of(const Stake& whole) const { return whole.gross > 0 ? gross / whole.gross : 0; }
+};
+
+Stake total_of(const Positions& positions);
+
+/// Those whose instruments the market does not have. With no history, that is all.
+Positions unmatched(const Positions& positions, const ReturnHistory* history);
+
+/// The groups of one view's results, one result at a time.
+class GroupRisks {
+ public:
+  /// The result is borrowed until the next. `history` is of its version, or else null, and then
+  /// sd() and gain_per_sd() may not be asked.
+  void move_to(const wire::Result& result, HistoryPtr history);
+
+  /// Of the group that has this instrument.
+  std::optional<std::size_t> rank_of(std::uint64_t key);
+
+  /// By rank, the positions in each group's members. Last come all the positions together.
+  std::vector<Stake> stakes(const Positions& positions);
+
+  /// The standard deviation of the group's return over the view's period, as a fraction.
+  double sd(std::size_t rank) { return factor(rank).sd; }
+
+  /// `gains` are a book's GainSeries.
+  double gain_per_sd(std::size_t rank, std::span<const double> gains);
+  /// The same for one unit of each instrument that the market has, by its key.
+  absl::flat_hash_map<std::uint64_t, double> unit_gains_per_sd(std::size_t rank) {
+    return history_->weighted_sums(factor(rank).weights);
+  }
+
+ private:
+  struct Factor {
+    double sd = 0;
+    /// By place of the history: what a gain there adds to gain_per_sd().
+    std::vector<double> weights;
+  };
+
+  const Factor& factor(std::size_t rank);
+
+  const wire::Result* result_ = nullptr;
+  HistoryPtr history_;
+  /// These two are filled in as they are needed.
+  absl::flat_hash_map<std::uint64_t, std::size_t> ranks_;
+  std::vector<std::optional<Factor>> factors_;
+  /// By a group's id, of one unit in each member.
+  absl::flat_hash_map<std::uint64_t, GainSeries> series_;
+};
+
+}  // namespace comove::risk

@@ -1,0 +1,114 @@
+#include "exposure/return_history.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "view/tape.hpp"
+
+namespace comove::risk {
+namespace {
+
+/// What has to be added to `from` to give `to`.
+Positions difference(const Positions& from, const Positions& to) {
+  Positions changes;
+  auto old = from.begin();
+  for (const Position& position : to) {
+    for (; old != from.end() && old->key < position.key; ++old) {
+      changes.push_back({old->key, -old->value});
+    }
+    const double before = old != from.end() && old->key == position.key ? old++->value : 0;
+    if (before != position.value) changes.push_back({position.key, position.value - before});
+  }
+  for (; old != from.end(); ++old) changes.push_back({old->key, -old->value});
+  return changes;
+}
+
+double clamped_sum(const Slice& slice, std::int32_t limit) {
+  if (slice.largest() <= limit) return static_cast<double>(slice.market());
+  double sum = 0;
+  slice.for_each_move([&](Column, std::int32_t value) { sum += std::clamp(value, -limit, limit); });
+  return sum;
+}
+
+}  // namespace
+
+ReturnHistory::ReturnHistory(const Tape& tape, const ReturnHistory* earlier)
+    : version_(tape.version()), limit_(Track::Shape::of({}, tape.settings()).limit) {
+  for (const TapeEntry& entry : tape.entries()) slices_.push_back(entry.returns);
+  if (earlier != nullptr) {
+    const auto known = earlier->market().last(overlap(*earlier));
+    market_.assign(known.begin(), known.end());
+  }
+  while (market_.size() < length())
+    market_.push_back(clamped_sum(*slices_[market_.size()], limit_));
+
+  Index index{{tape.columns().keys().begin(), tape.columns().keys().end()}};
+  for (std::uint32_t column = 0; column < index.keys.size(); ++column) {
+    if (!tape.columns().is_held(Column{column})) index.keys[column] = 0;
+  }
+  if (earlier != nullptr && earlier->index_->keys == index.keys) {
+    index_ = earlier->index_;
+    return;
+  }
+  index.columns.reserve(index.keys.size());
+  for (std::uint32_t column = 0; column < index.keys.size(); ++column) {
+    if (index.keys[column] != 0) index.columns.emplace(index.keys[column], Column{column});
+  }
+  index_ = std::make_shared<const Index>(std::move(index));
+}
+
+std::size_t ReturnHistory::overlap(const ReturnHistory& earlier) const {
+  std::size_t places = earlier.limit_ == limit_ ? std::min(length(), earlier.length()) : 0;
+  while (!std::ranges::equal(std::span(slices_).first(places),
+                             std::span(earlier.slices_).last(places))) {
+    --places;
+  }
+  return places;
+}
+
+void ReturnHistory::add_gains(std::span<const Position> positions, std::size_t first,
+                              std::span<double> series) const {
+  if (first == length()) return;
+  std::vector<std::pair<Column, double>> held;
+  held.reserve(positions.size());
+  for (const Position& position : positions) {
+    const auto found = index_->columns.find(position.key);
+    if (found != index_->columns.end()) held.emplace_back(found->second, position.value);
+  }
+  for (std::size_t place = first; place < length(); ++place) {
+    const Slice& slice = *slices_[place];
+    double sum = 0;
+    for (const auto& [column, value] : held)
+      sum += value * std::clamp(slice[column], -limit_, limit_);
+    series[place] += sum;
+  }
+}
+
+absl::flat_hash_map<std::uint64_t, double> ReturnHistory::weighted_sums(
+    std::span<const double> weights) const {
+  std::vector<double> sums(index_->keys.size());
+  for (std::size_t place = 0; place < length(); ++place) {
+    if (weights[place] == 0) continue;
+    slices_[place]->for_each_move([&, weight = weights[place]](Column column, std::int32_t value) {
+      sums[index(column)] += weight * std::clamp(value, -limit_, limit_);
+    });
+  }
+  absl::flat_hash_map<std::uint64_t, double> by_key(index_->columns.bucket_count());
+  for (const auto& [key, column] : index_->columns) by_key.emplace(key, sums[index(column)]);
+  return by_key;
+}
+
+std::span<const double> GainSeries::follow(const HistoryPtr& history,
+                                           const PositionsPtr& positions) {
+  const std::size_t kept = history_ ? history->overlap(*history_) : 0;
+  if (kept == 0) positions_ = positions;
+  series_.erase(series_.begin(), series_.end() - static_cast<std::ptrdiff_t>(kept));
+  series_.resize(history->length());
+  history->add_gains(*positions_, kept, series_);
+  if (positions != positions_) history->add_gains(difference(*positions_, *positions), 0, series_);
+  history_ = history;
+  positions_ = positions;
+  return series_;
+}
+
+}  // namespace comove::risk

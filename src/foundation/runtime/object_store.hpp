@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace comove {
+
+/// Named objects in S3-compatible storage or a folder. Calls block, and throw Error if the store
+/// fails, so in a node they belong on a Lane. Different lanes may make them at once.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  /// Atomically and durably creates or replaces the object. After a failure it may still do so.
+  virtual void put(const std::string& name, std::string_view content) = 0;
+  /// Up to `bytes` bytes, and fewer only at the object's end. Empty if there is no such object.
+  virtual std::optional<std::string> get(const std::string& name, std::uint64_t offset,
+                                         std::uint64_t bytes) = 0;
+  /// It need not exist.
+  virtual void remove(const std::string& name) = 0;
+  /// Has calls that wait for the network fail soon, now and from now on. It does not block.
+  virtual void interrupt() {}
+};
+
+/// Does not block or throw. The store's calls do, if anything is wrong with the place.
+using OpenObjectStore =
+    std::function<std::shared_ptr<ObjectStore>(const std::string& url, const std::string& region)>;
+
+}  // namespace comove

@@ -1,0 +1,170 @@
+// The part of RiskApi that is about rules and their alerts.
+#include <algorithm>
+#include <utility>
+
+#include "http/risk/risk_api.hpp"
+#include "http/views.hpp"
+#include "screen/json.hpp"
+#include "wire/settings.hpp"
+#include "wire/versions.hpp"
+
+namespace comove::http {
+namespace {
+
+namespace json = boost::json;
+
+/// One owner may have half. A rule counts once for each kRuleBytes.
+constexpr std::size_t kMostRules = 8192;
+constexpr std::size_t kRuleBytes = 512;
+
+std::string_view owner_in(std::string_view key) {
+  const std::size_t mark = key.find(documents::kOwnerMark);
+  return mark != std::string_view::npos ? key.substr(mark + 1) : users::kAnyone;
+}
+
+/// Whoever may clear away a leaver's books may do so with the rules too.
+bool may_see(const users::Caller& who, std::string_view owner) {
+  return who.name == owner ||
+         users::may(who, users::Action::kManage, {users::Thing::Kind::kBook, std::string{owner}});
+}
+
+json::object describe_entry(const wire::CatalogEntry& entry, risk::Service& service) {
+  const risk::Aliases& aliases = service.books().aliases();
+  const std::chrono::seconds step = service.market().step();
+  const risk::Rule rule(entry, aliases);
+  const std::string id = entry.key().substr(risk::kRulePrefix.size());
+  json::object fields{{"name", documents::name_of(id)},
+                      {"id", id},
+                      {"owner", rule.terms.owner()},
+                      {"revision", rule.revision},
+                      {"first_version", count(wire::floor_version(rule.after, step) + step)}};
+  for (const auto& field : risk::describe_rule(rule.terms)) fields[field.key()] = field.value();
+  const risk::HistoryPtr history = service.market().newest();
+  json::array& unmatched = fields["unmatched"].emplace_array();
+  for (const std::string& symbol : rule.terms.symbols()) {
+    if (!history || !history->knows(aliases.key_of(symbol))) unmatched.emplace_back(symbol);
+  }
+  return fields;
+}
+
+std::optional<Response> refuse_growth(const Catalog& catalog, const wire::CatalogEntry& wanted) {
+  const auto weight = [](const auto& entry) { return 1 + entry.value().size() / kRuleBytes; };
+  std::size_t all = weight(wanted);
+  std::size_t own = all;
+  for (const auto& [key, entry] : catalog.starting_with(risk::kRulePrefix)) {
+    if (key == wanted.key()) continue;
+    all += weight(entry);
+    if (owner_in(key) == owner_in(wanted.key())) own += weight(entry);
+  }
+  if (own > kMostRules / 2) {
+    return limit_response(Status::too_many_requests, "owner_rules",
+                          fmt::format("one owner may have {} rules; delete some", kMostRules / 2));
+  }
+  if (all <= kMostRules) return std::nullopt;
+  return limit_response(Status::too_many_requests, "all_rules",
+                        fmt::format("the cluster may have {} rules; delete some", kMostRules));
+}
+
+}  // namespace
+
+void RiskApi::handle_rule(const Request& request, const Call& call, const Asker& asker) {
+  const auto find = [=, this] {
+    return may_see(call.who, owner_in(call.key)) ? catalog().find(call.key) : nullptr;
+  };
+  if (only_reads(request)) {
+    return start(asker, [=, this] {
+      const wire::CatalogEntry* entry = find();
+      if (entry == nullptr) return no_such("rule", call.name);
+      return tagged(describe_entry(*entry, service_), entry->revision());
+    });
+  }
+  require_name("rule", call.name);
+  if (request.method() == Verb::delete_) {
+    const auto attempt = [=, this] {
+      return find() != nullptr ? remove("rule", call, risk::kRuleStatePrefix + call.id)
+                               : no_content();
+    };
+    return start(asker, attempt, &call);
+  }
+  const wire::Rule rule = risk::parse_rule(request.body());
+  start(
+      asker, [=, this] { return put_rule(call, rule); }, &call, request.body().size());
+}
+
+Jobs::Step RiskApi::list_rules(const users::Caller& who) {
+  json::object fields;
+  json::array& rules = fields["rules"].emplace_array();
+  for (const auto& [key, entry] : catalog().starting_with(risk::kRulePrefix)) {
+    if (may_see(who, owner_in(key))) rules.push_back(describe_entry(entry, service_));
+  }
+  return json_response(screen::compact(fields));
+}
+
+std::optional<Response> RiskApi::resolve(const users::Caller& who, wire::Rule& rule) {
+  const wire::Settings& settings = service_.market().settings();
+  if (rule.view().empty()) rule.set_view(settings.views(0).name());
+  if (wire::find_view(settings, rule.view()) == nullptr) {
+    const std::string id = id_meant(who, rule.view());
+    const std::optional<users::Thing> list = risk::list_view_in(catalog(), id);
+    if (!list || !users::may(who, users::Action::kRead, *list)) return no_such_view(rule.view());
+    rule.set_view(id);
+    rule.set_is_of_list(true);
+  }
+  if (!rule.book().empty()) {
+    const std::string id = id_meant(who, rule.book());
+    if (!service_.books().find(who, id)) return no_such("book", rule.book());
+    rule.set_book(id);
+  }
+  for (const std::string& name : rule.to()) {
+    if (catalog().find(risk::kDestinationPrefix + name) == nullptr)
+      return no_such("destination", name);
+  }
+  return std::nullopt;
+}
+
+Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
+  const users::Caller& who = call.who;
+  if (!call.is_own()) return no_such("rule", call.name);
+  if (std::optional<Response> refusal = resolve(who, rule)) return *refusal;
+  rule.set_owner(who.name);
+  rule.set_grant(risk::lasting_grant(who));
+
+  wire::CatalogChange change;
+  risk::require_unchanged(change, catalog(), call.key);
+  for (const std::string& name : rule.to()) {
+    risk::require_unchanged(change, catalog(), risk::kDestinationPrefix + name);
+  }
+  const wire::CatalogEntry wanted = risk::add_write(change, call.key, &rule);
+  const wire::CatalogEntry* former = catalog().find(call.key);
+  const bool is_new = former == nullptr;
+  const auto answer = [=, this](wire::CatalogEntry entry) {
+    entry.MergeFrom(wanted);
+    return tagged(describe_entry(entry, service_), entry.revision(),
+                  is_new ? Status::created : Status::ok);
+  };
+  if (!is_new && former->value() == wanted.value()) return answer(*former);
+  if (!call.preconditions.hold(is_new ? 0 : former->revision())) return changed("rule", call.name);
+  if (std::optional<Response> refusal = refuse_growth(catalog(), wanted)) return *refusal;
+  return Jobs::Commit{std::move(change),
+                      fmt::format("{} rule {}", is_new ? "created" : "changed", call.id), answer};
+}
+
+Jobs::Step RiskApi::list_alerts(const users::Caller& who, std::optional<std::int64_t> after,
+                                std::size_t limit) {
+  const wire::Alerting alerting = service_.alerting();
+  const auto is_callers = [&](const wire::Alert& alert) {
+    return alert.owner() == who.name && alert.id() > alerting.dropped_through();
+  };
+  risk::AlertLog& log = service_.alerts();
+  const auto alerts = after ? log.after(*after, limit, is_callers) : log.newest(limit, is_callers);
+  if (!alerts) return Jobs::Wait{};
+  json::object fields;
+  fields["alerts"] =
+      screen::array_of(*alerts, [](const auto* it) { return risk::describe_alert(*it); });
+  // The newest id of all would tell when others have had an alert.
+  fields["last"] = alerts->empty() ? after.value_or(0) : alerts->back()->id();
+  fields["dropped_through"] = alerting.dropped_through();
+  return json_response(screen::compact(fields));
+}
+
+}  // namespace comove::http

@@ -1,0 +1,1 @@
+comove_library(machines PUBLIC comove::client comove::farm comove::monitoring)

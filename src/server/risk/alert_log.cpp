@@ -1,0 +1,123 @@
+#include "risk/alert_log.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "risk/rules.hpp"
+
+namespace comove::risk {
+namespace {
+
+/// Ends the key of a page that is kept only for the destinations.
+constexpr const char* kOwedMark = "/owed";
+constexpr std::size_t kMostMovedBytes = 512 << 10;
+
+std::string key_of(std::uint64_t id) { return fmt::format("{}{:020}", kAlertPrefix, id); }
+
+/// Writes the alerts behind those of `open`. `mark` ends the pages' keys.
+void write_pages(wire::AlertPage open, std::vector<wire::Alert> alerts, const std::string& mark,
+                 wire::CatalogChange& change) {
+  if (alerts.empty()) return;
+  for (wire::Alert& alert : alerts) {
+    *open.add_alerts() = std::move(alert);
+    if (open.alerts_size() < AlertLog::kPageAlerts) continue;
+    wire::CatalogEntry& entry = add_write(change, key_of(open.alerts(0).id()) + mark, &open);
+    entry.mutable_attachment()->swap(*entry.mutable_value());
+    open.Clear();
+  }
+  if (!open.alerts().empty()) add_write(change, key_of(open.alerts(0).id()) + mark, &open);
+}
+
+}  // namespace
+
+void AlertLog::take(const std::string& key, const wire::CatalogEntry* entry) {
+  if (entry == nullptr) {
+    pages_.erase(key);
+    return;
+  }
+  Page& page = pages_[key];
+  if (entry->attached_in() == 0) {
+    page.content = value_in<wire::AlertPage>(entry);
+  } else if (page.attached_in == 0) {
+    page.content.reset();
+  }
+  page.attached_in = entry->attached_in();
+  has_content(*pages_.find(key));
+}
+
+bool AlertLog::has_content(const Pages::value_type& page) {
+  if (page.second.content) return true;
+  const std::uint64_t revision = page.second.attached_in;
+  const auto take = [this, key = page.first, revision](const std::optional<std::string>& bytes) {
+    const auto found = pages_.find(key);
+    if (found != pages_.end() && found->second.attached_in == revision) {
+      if (!bytes) spdlog::error("the log has lost the page {}", key);
+      found->second.content.emplace().ParseFromString(bytes.value_or(""));
+    }
+    on_read_();
+  };
+  attachments_.read(revision, page.first, take);
+  return false;
+}
+
+std::optional<AlertLog::Alerts> AlertLog::after(std::uint64_t id, std::size_t limit,
+                                                const Filter& filter) {
+  Alerts found;
+  auto page = pages_.upper_bound(key_of(id));
+  if (page != pages_.begin()) --page;
+  for (; page != pages_.end() && found.size() < limit; ++page) {
+    if (!has_content(*page)) return std::nullopt;
+    for (const wire::Alert& alert : page->second.content->alerts()) {
+      if (alert.id() > id && found.size() < limit && filter(alert)) found.push_back(&alert);
+    }
+  }
+  return found;
+}
+
+std::optional<AlertLog::Alerts> AlertLog::newest(std::size_t limit, const Filter& filter) {
+  Alerts found;
+  for (auto page = pages_.rbegin(); page != pages_.rend() && found.size() < limit; ++page) {
+    if (!has_content(*page)) return std::nullopt;
+    const auto& alerts = page->second.content->alerts();
+    for (auto alert = alerts.rbegin(); alert != alerts.rend() && found.size() < limit; ++alert) {
+      if (filter(*alert)) found.push_back(&*alert);
+    }
+  }
+  std::ranges::reverse(found);
+  return found;
+}
+
+void AlertLog::append(std::vector<wire::Alert> alerts, wire::CatalogChange& change) const {
+  const bool has_open = !pages_.empty() && pages_.rbegin()->second.attached_in == 0;
+  write_pages(has_open ? *pages_.rbegin()->second.content : wire::AlertPage{}, std::move(alerts),
+              "", change);
+}
+
+std::uint64_t AlertLog::make_room(const Filter& is_owed, wire::CatalogChange& change) {
+  wire::AlertPage open;
+  auto page = pages_.begin();
+  std::size_t left = pages_.size();
+  for (; left > 0 && page->first.ends_with(kOwedMark); ++page, --left) {
+    if (has_content(*page) && std::ranges::none_of(page->second.content->alerts(), is_owed)) {
+      add_write(change, page->first, nullptr);
+    } else if (page->second.attached_in == 0) {
+      open = *page->second.content;
+    }
+  }
+  std::vector<wire::Alert> owed;
+  std::size_t bytes = 0;
+  std::uint64_t last = 0;
+  for (; left > kMostPages + 1 && bytes < kMostMovedBytes && has_content(*page); ++page, --left) {
+    add_write(change, page->first, nullptr);
+    for (const wire::Alert& alert : page->second.content->alerts()) {
+      if (is_owed(alert)) bytes += owed.emplace_back(alert).ByteSizeLong();
+      last = alert.id();
+    }
+  }
+  write_pages(std::move(open), std::move(owed), kOwedMark, change);
+  return last;
+}
+
+}  // namespace comove::risk

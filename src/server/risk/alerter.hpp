@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string>
+
+#include "client/catalog_client.hpp"
+#include "risk/evaluation.hpp"
+#include "risk/sender.hpp"
+#include "runtime/cluster_clock.hpp"
+
+namespace comove::risk {
+
+inline const std::string kAlertingKey = "alerting";
+
+/// Records alerts and sends them while its publisher holds the entry kAlertingKey, and takes that
+/// over when its holder falls silent.
+///
+/// Each change is on the condition that the entry is as our last change left it. So of two that
+/// think they hold it, only one records. After any doubt it starts again from what is recorded.
+class Alerter {
+ public:
+  /// The first so many publishers run one.
+  static constexpr std::size_t kCandidates = 3;
+  /// The holder writes at least this often. It is no whole second, so as to miss the next close.
+  static constexpr Duration kBeatPeriod = 600ms;
+  /// How long a silent holder is waited for, and how much longer by each further candidate.
+  static constexpr Duration kPatience = 1800ms;
+  static constexpr Duration kStagger = 400ms;
+
+  Alerter(Env& env, const Cluster& cluster, const NodeSpec& self, CatalogClient& catalog,
+          const Evaluation::Sources& sources, AlertLog& log, Transport transport);
+
+  /// Does soon whatever has become possible.
+  void wake();
+  /// Forgets all that is not recorded.
+  void start_again();
+
+  bool is_holder() const { return evaluation_.has_value(); }
+
+ private:
+  void tick();
+  void hold_noisy_rules();
+  void work();
+  bool is_needed(const wire::Alerting& recorded);
+  void claim(wire::Alerting next);
+  void record(wire::Alerting next, UnixNanos now);
+  void commit(wire::CatalogChange change, const wire::Alerting& next);
+
+  Env& env_;
+  std::string name_;
+  Duration patience_;
+  CatalogClient& catalog_;
+  Evaluation::Sources sources_;
+  AlertLog& log_;
+  /// Ids never fall, so one from a wrong clock would misdate all later alerts.
+  ClusterClock clock_;
+  Sender sender_;
+  /// The entry's revision, and when we first saw it. The holder knows only its own.
+  std::uint64_t revision_ = 0;
+  Instant changed_at_;
+  /// We have all the changes to the catalog that came before the seal of this version.
+  Version sealed_;
+  std::optional<Evaluation> evaluation_;
+  Handle committing_;
+  Handle waking_;
+  Handle timer_;
+  Handle backlog_timer_;
+};
+
+}  // namespace comove::risk

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "exposure/rule_checker.hpp"
+#include "risk/books.hpp"
+#include "risk/live_market.hpp"
+
+namespace comove::risk {
+
+/// Checks every rule against each result of its view, from where the catalog says that this was
+/// left. It only finds outcomes. If some are then not recorded, it has to be made anew.
+class Evaluation {
+ public:
+  /// A view is stale once it has had no result for a step and this long.
+  static constexpr Duration kStaleMargin = 3s;
+  /// How long a result waits for a book or the returns, before the rules that need them miss it.
+  static constexpr Duration kPatience = 2s;
+  /// A version that is sealed this long after its close is history.
+  static constexpr Duration kBackfillAge = 30min;
+  /// An interrupted rule has resumed after this many results in a row.
+  static constexpr int kSteadyResults = 5;
+
+  /// They outlive it.
+  struct Sources {
+    const Catalog& catalog;
+    const Rules& rules;
+    Books& books;
+    LiveMarket& market;
+  };
+
+  /// A rule's new state, and the alerts that go with it. They have no ids yet.
+  struct Outcome {
+    std::string rule;
+    wire::RuleState state;
+    std::vector<wire::Alert> alerts;
+  };
+
+  Evaluation(Env& env, const Sources& sources, std::chrono::seconds step, Version through)
+      : env_(env), sources_(sources), step_(step), start_(through), began_at_(env.now()) {}
+
+  /// Checks the results up to `sealed`, before whose seal the catalog is known to lack nothing.
+  /// Returns false if it has paused with more to do: between results after `slice`, or between the
+  /// rules of one that takes several times as long.
+  bool advance(Version sealed, Duration slice);
+
+  /// Whether a result after `sealed` is waiting.
+  bool has_results_after(Version sealed) const;
+
+  /// Interrupts the rules of views that have gone stale. Call it often.
+  void notice_silence();
+
+  /// From now on these rules are interrupted, and no longer those of the last call.
+  void hold(std::set<std::string> rules) { held_ = std::move(rules); }
+
+  /// As in wire::Alerting, once all outcomes so far are recorded. Empty if any version would do.
+  std::optional<Version> through();
+  /// The view's last result that has been checked.
+  Version last_of(const std::string& view) const;
+
+  /// Oldest first. The caller takes them.
+  std::deque<Outcome>& outcomes() { return outcomes_; }
+
+ private:
+  struct Memory {
+    wire::RuleState state;
+    int steady_results = 0;
+  };
+  struct View {
+    Version last;
+    Instant moved_at;
+    RuleChecker checker;
+    std::map<std::string, Memory> memories;
+    /// Of a list view: who may read it, as of that revision of its entry.
+    std::optional<users::Thing> thing;
+    std::uint64_t revision = 0;
+    /// What the checker is at: a result's version, when it arrived, and its history.
+    std::tuple<Version, Instant, HistoryPtr> begun;
+    /// The rule to go on from, if it has paused in that result.
+    std::string next_rule;
+  };
+  /// One rule as it is checked.
+  struct Subject {
+    const std::string& id;
+    const Rule& rule;
+    View& view;
+    Memory& memory;
+
+    /// It needs no result up to this version.
+    Version covered() const;
+  };
+
+  View& view_of(const std::string& id);
+  Subject subject_of(View& view, const Rules::OfView::value_type& rule) const;
+  bool lacks_inputs(const Rules::OfView& rules, Version version);
+  /// Returns false if it has paused. Each call checks at least one rule.
+  bool check_all(View& view, const Rules::OfView& rules, const LiveMarket::Arrival& arrival,
+                 Instant pause_at);
+  /// Returns why the rule could not be checked, or else empty text.
+  std::string_view check(const Subject& subject, const LiveMarket::Arrival& arrival);
+  void interrupt(const Subject& subject, std::string_view reason);
+
+  Env& env_;
+  Sources sources_;
+  std::chrono::seconds step_;
+  Version start_;
+  Instant began_at_;
+  std::map<std::string, View> views_;
+  std::set<std::string> held_;
+  std::deque<Outcome> outcomes_;
+};
+
+}  // namespace comove::risk

@@ -1,0 +1,230 @@
+#include "risk/json.hpp"
+
+#include <absl/time/time.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/url/parse.hpp>
+#include <cmath>
+#include <span>
+
+#include "base/error.hpp"
+#include "base/quote.hpp"
+#include "base/text.hpp"
+#include "documents/documents.hpp"
+#include "documents/request_body.hpp"
+#include "screen/json.hpp"
+
+namespace comove::risk {
+namespace {
+
+namespace json = boost::json;
+using documents::RequestBody;
+using screen::array_of;
+
+/// These are in the order of their enums.
+constexpr auto kWhens = std::to_array<std::string_view>({"share", "loss", "move", "event"});
+constexpr auto kAlertKinds = std::to_array<std::string_view>(
+    {"share", "loss", "move", "formed", "grew", "broke_up", "interrupted", "resumed"});
+constexpr auto kEventKinds = std::span(kAlertKinds).subspan(wire::Alert::FORMED, 3);
+constexpr auto kDestinationKinds = std::to_array<std::string_view>({"webhook", "alertmanager"});
+
+constexpr double kLargestValue = 1e15;
+constexpr std::size_t kMostWatched = 256;
+constexpr std::size_t kShortestSecret = 16;
+constexpr std::size_t kLongestText = 2048;
+
+int place_among(std::span<const std::string_view> words, std::string_view word,
+                std::string_view what) {
+  const auto found = std::ranges::find(words, word);
+  if (found == words.end()) throw Error("{} must be one of {}", what, fmt::join(words, ", "));
+  return static_cast<int>(found - words.begin());
+}
+
+void require_symbol(std::string_view symbol) {
+  if (symbol.empty() || symbol.size() > kMaxSymbolBytes || !is_printable(symbol)) {
+    throw Error("a symbol is text of 1 to {} bytes, with no control character", kMaxSymbolBytes);
+  }
+}
+
+std::vector<std::string> distinct(std::optional<std::vector<std::string>> given) {
+  std::vector<std::string> words = std::move(given).value_or(std::vector<std::string>{});
+  std::ranges::sort(words);
+  words.erase(std::ranges::unique(words).begin(), words.end());
+  return words;
+}
+
+void read_events(const RequestBody& body, wire::Rule& rule) {
+  if (body.find("above") != nullptr) throw Error("a rule on events has no limit; leave out above");
+  const std::vector<std::string> all(kEventKinds.begin(), kEventKinds.end());
+  for (const std::string& kind : distinct(body.texts("events").value_or(all))) {
+    const int place = place_among(kEventKinds, kind, "each of events");
+    rule.add_events(static_cast<wire::Alert::Kind>(wire::Alert::FORMED + place));
+  }
+  if (rule.events().empty()) throw Error("events is empty; leave it out to take them all");
+}
+
+void read_limit(const RequestBody& body, wire::Rule& rule) {
+  if (body.find("events") != nullptr) throw Error(R"(events goes only with "when":"event")");
+  const json::value* above = body.find("above");
+  if (above == nullptr || !above->is_number() || above->to_number<double>() < 0 ||
+      above->to_number<double>() > kLargestValue) {
+    throw Error("above must be a number from 0 to {}; it limits a size, in either direction",
+                kLargestValue);
+  }
+  rule.set_above(above->to_number<double>());
+  if (rule.when() == wire::Rule::SHARE && rule.above() >= 1) {
+    throw Error("no share is above {}; give a fraction, such as 0.25", rule.above());
+  }
+}
+
+std::string time_of(absl::Time time, std::string_view seconds = "%S") {
+  return absl::FormatTime(fmt::format("%FT%R:{}Z", seconds), time, absl::UTCTimeZone());
+}
+
+std::string text_of(const wire::Alert& alert) {
+  const std::int64_t more = std::int64_t{alert.size()} - alert.sample_size();
+  const std::string group =
+      fmt::format("#{} ({}{})", alert.group(), fmt::join(alert.sample(), ", "),
+                  more > 0 ? fmt::format(" and {} more", more) : "");
+  const std::string_view book = documents::name_of(alert.book());
+  const double value = alert.value();
+  switch (alert.kind()) {
+    case wire::Alert::SHARE:
+      return fmt::format("{} holds {:.1f}% of {}", group, 100 * value, book);
+    case wire::Alert::LOSS:
+      return fmt::format("{} loses {:.2f} if {} {} by one standard deviation", book,
+                         std::abs(value), group, value > 0 ? "falls" : "rises");
+    case wire::Alert::MOVE:
+      return fmt::format("{} {} by {:.1f} standard deviations", group, value > 0 ? "rose" : "fell",
+                         std::abs(value));
+    case wire::Alert::INTERRUPTED:
+      return fmt::format("the rule may miss alerts from {} on: {}",
+                         time_of(absl::FromUnixSeconds(alert.version())), alert.reason());
+    case wire::Alert::RESUMED:
+      return fmt::format("the rule is checked again, after an interruption from {}",
+                         time_of(absl::FromUnixSeconds(alert.since())));
+    case wire::Alert::BROKE_UP:
+      return group + " broke up";
+    default:
+      return fmt::format("{} {}", group, kAlertKinds.at(alert.kind()));
+  }
+}
+
+}  // namespace
+
+BookBody parse_book(std::string_view text) {
+  const RequestBody body(text, "a book", {"positions", "shares"},
+                         R"({"positions":{"XOM":1250000}})");
+  BookBody book{.shares = body.texts("shares")};
+  if (book.shares) std::ranges::for_each(*book.shares, users::require_share);
+  const json::value* positions = body.find("positions");
+  if (positions == nullptr) return book;
+  if (!positions->is_object()) throw Error("positions must map each symbol to its value");
+  book.positions.emplace();
+  for (const auto& position : positions->get_object()) {
+    const std::string_view symbol = position.key();
+    require_symbol(symbol);
+    json::error_code error;
+    const double value = position.value().is_null() ? 0 : position.value().to_number<double>(error);
+    if (error || std::abs(value) > kLargestValue) {
+      throw Error("the value of {} must be a number, of up to {} in size", symbol, kLargestValue);
+    }
+    book.positions->emplace(symbol, value);
+  }
+  return book;
+}
+
+wire::Rule parse_rule(std::string_view text, const std::string& book) {
+  const RequestBody body(text, "a rule",
+                         {"when", "view", "book", "above", "symbols", "events", "to"},
+                         R"({"when":"move","above":4})");
+  wire::Rule rule;
+  rule.set_when(static_cast<wire::Rule::When>(place_among(kWhens, body.text("when"), "when")));
+  rule.set_view(body.text("view"));
+  rule.set_book(body.find("book") != nullptr ? body.text("book") : book);
+  for (const std::string& name : distinct(body.texts("to"))) rule.add_to(name);
+  const std::vector<std::string> symbols = distinct(body.texts("symbols"));
+  if (body.find("symbols") != nullptr && (symbols.empty() || symbols.size() > kMostWatched)) {
+    throw Error("symbols lists 1 to {}; to watch more, name a book", kMostWatched);
+  }
+  std::ranges::for_each(symbols, require_symbol);
+  rule.mutable_symbols()->Add(symbols.begin(), symbols.end());
+  rule.when() == wire::Rule::EVENT ? read_events(body, rule) : read_limit(body, rule);
+  if ((rule.when() == wire::Rule::SHARE || rule.when() == wire::Rule::LOSS) &&
+      (rule.book().empty() || !symbols.empty())) {
+    throw Error("a rule on {} needs a book, and takes no symbols", kWhens.at(rule.when()));
+  }
+  return rule;
+}
+
+json::object describe_rule(const wire::Rule& rule) {
+  json::object fields{{"when", kWhens.at(rule.when())}, {"view", rule.view()}};
+  if (!rule.book().empty()) fields["book"] = rule.book();
+  if (rule.when() == wire::Rule::EVENT) {
+    fields["events"] = array_of(rule.events(), [](int kind) { return kAlertKinds.at(kind); });
+  } else {
+    fields["above"] = rule.above();
+  }
+  if (!rule.symbols().empty()) fields["symbols"] = array_of(rule.symbols());
+  fields["to"] = array_of(rule.to());
+  return fields;
+}
+
+wire::Destination parse_destination(std::string_view text) {
+  const RequestBody body(text, "a destination", {"kind", "url", "secret"},
+                         R"({"kind":"alertmanager","url":"http://alerts.example.com:9093"})");
+  wire::Destination destination;
+  destination.set_kind(static_cast<wire::Destination::Kind>(
+      place_among(kDestinationKinds, body.text("kind"), "kind")));
+  destination.set_url(body.text("url"));
+  destination.set_secret(body.text("secret"));
+  const auto url = boost::urls::parse_uri(destination.url());
+  if (!url || (url->scheme() != "http" && url->scheme() != "https") ||
+      url->encoded_host().empty() || url->size() > kLongestText) {
+    throw Error("url must be an http or https address of up to {} bytes", kLongestText);
+  }
+  const std::size_t bytes = destination.secret().size();
+  if (destination.kind() == wire::Destination::ALERTMANAGER) {
+    if (bytes > 0) throw Error("Alertmanager takes no secret; put a user and password in the url");
+  } else if (bytes < kShortestSecret || bytes > kLongestText) {
+    throw Error("a webhook needs a secret of {} to {} bytes to sign with", kShortestSecret,
+                kLongestText);
+  }
+  return destination;
+}
+
+std::string_view name_of(wire::Destination::Kind kind) { return kDestinationKinds.at(kind); }
+
+json::object describe_alert(const wire::Alert& alert) {
+  json::object fields;
+  if (alert.id() != 0) {
+    fields["id"] = alert.id();
+    fields["time"] = time_of(absl::FromUnixMicros(static_cast<std::int64_t>(alert.id())), "%E3S");
+    fields["rule"] = documents::name_of(alert.rule());
+    fields["owner"] = alert.owner();
+  }
+  fields["kind"] = kAlertKinds.at(alert.kind());
+  fields["view"] = alert.view();
+  fields["version"] = alert.version();
+  if (!alert.book().empty()) fields["book"] = alert.book();
+  if (alert.kind() == wire::Alert::INTERRUPTED) {
+    fields["reason"] = alert.reason();
+  } else if (alert.kind() == wire::Alert::RESUMED) {
+    fields["since"] = alert.since();
+  } else {
+    fields["group"] = alert.group();
+    fields["size"] = alert.size();
+    fields["sample"] = array_of(alert.sample());
+  }
+  if (alert.kind() < wire::Alert::FORMED) {
+    fields["value"] = screen::rounded(alert.value(), 6);
+    fields["above"] = alert.above();
+    fields["other_groups"] = array_of(alert.other_groups());
+  }
+  fields["text"] = text_of(alert);
+  return fields;
+}
+
+}  // namespace comove::risk

@@ -1,0 +1,33 @@
+// Books, rules, alerts and destinations in JSON. See docs/books-and-alerts.md. Each parser throws
+// Error, naming the field, unless the text is such a body.
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "risk/book.hpp"
+
+namespace comove::risk {
+
+struct BookBody {
+  std::optional<Values> positions;
+  std::optional<std::vector<std::string>> shares;
+};
+
+BookBody parse_book(std::string_view text);
+
+/// Its view and book are as the user wrote them, and it has no owner. `book` is the default.
+wire::Rule parse_rule(std::string_view text, const std::string& book = {});
+/// The fields that parse_rule() takes.
+boost::json::object describe_rule(const wire::Rule& rule);
+
+wire::Destination parse_destination(std::string_view text);
+std::string_view name_of(wire::Destination::Kind kind);
+
+/// One without an id has no id, time, rule or owner.
+boost::json::object describe_alert(const wire::Alert& alert);
+
+}  // namespace comove::risk

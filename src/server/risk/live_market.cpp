@@ -1,0 +1,115 @@
+#include "risk/live_market.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "events/detector.hpp"
+
+namespace comove::risk {
+namespace {
+
+/// A start reads this many results of each list view, and there may be a thousand views.
+constexpr std::uint32_t kRecentListResults = 16;
+
+}  // namespace
+
+LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name,
+                       bool takes_results, Handlers handlers)
+    : env_(env),
+      handlers_(std::move(handlers)),
+      log_(env, cluster, name, log_handlers(takes_results),
+           kMostKept + events::kEventLookbackSteps) {
+  if (!takes_results) return;
+  const auto rewind_lists = [this] {
+    for (auto& [id, view] : views_) {
+      if (view.is_list) view = {.is_list = true};
+    }
+    handlers_.on_rewind();
+  };
+  lists_.emplace(env, cluster, name,
+                 ListFollower::Handlers{.on_result = [this](const auto& result) { take(result); },
+                                        .on_rewind = rewind_lists,
+                                        .judges_age = false},
+                 kRecentListResults);
+}
+
+LogFollower::Handlers LiveMarket::log_handlers(bool takes_results) {
+  LogFollower::Handlers handlers{
+      .on_restart = [this] { tape_ = {}; },
+      .on_step = [this](const wire::Step& step, bool more) { take(step, more); },
+      .on_settings =
+          [this](const wire::Settings& settings) {
+            step_ = std::chrono::seconds{settings.step_s()};
+            handlers_.on_news();
+          },
+      .on_rewind = [this] { rewind(); },
+      .judges_age = false};
+  if (takes_results) {
+    handlers.on_result = [this](const wire::Result& result) { take(result); };
+    // With this, groups do not wait for their graph.
+    handlers.on_graph = [](const wire::GraphReport&) {};
+  }
+  return handlers;
+}
+
+HistoryPtr LiveMarket::history_at(Version version) const {
+  const auto found = std::ranges::lower_bound(histories_, version, {}, &ReturnHistory::version);
+  return found != histories_.end() && (*found)->version() == version ? *found : nullptr;
+}
+
+void LiveMarket::follow(const Rules& rules) {
+  for (const auto& [id, view] : views_) {
+    if (view.is_list && !rules.by_view().contains(id)) lists_->unfollow(id);
+  }
+  std::erase_if(views_, [&](const auto& each) {
+    return each.second.is_list && !rules.by_view().contains(each.first);
+  });
+  for (const auto& [id, own] : rules.by_view()) {
+    if (own.begin()->second.terms.is_of_list() && !std::exchange(views_[id].is_list, true)) {
+      lists_->follow(id);
+    }
+  }
+}
+
+const std::deque<LiveMarket::Arrival>& LiveMarket::results(const std::string& view) const {
+  static const std::deque<Arrival> kNone;
+  const auto found = views_.find(view);
+  return found != views_.end() ? found->second.results : kNone;
+}
+
+void LiveMarket::trim(const std::function<Version(const std::string&)>& needless_until) {
+  for (auto& [id, view] : views_) {
+    const std::int64_t until = count(needless_until(id));
+    while (!view.results.empty() && view.results.front().result.version() <= until) {
+      view.results.pop_front();
+    }
+  }
+}
+
+void LiveMarket::take(const wire::Step& step, bool more) {
+  tape_.absorb(step);
+  if (more && !tape_.is_whole()) return;
+  histories_.push_back(std::make_shared<ReturnHistory>(tape_, newest().get()));
+  if (histories_.size() > (lists_ ? kMostKept : 1)) histories_.pop_front();
+  handlers_.on_news();
+}
+
+void LiveMarket::take(const wire::Result& result) {
+  // A result states all that its events need but this.
+  wire::Settings settings;
+  settings.set_step_s(result.step_s());
+  View& view = views_[result.view()];
+  view.results.push_back({result, view.recent.add(result, settings).events, env_.now()});
+  if (view.results.size() > kMostKept) view.results.pop_front();
+  handlers_.on_news();
+}
+
+void LiveMarket::rewind() {
+  tape_ = {};
+  histories_.clear();
+  for (auto& [id, view] : views_) view = {.is_list = view.is_list};
+  if (lists_) lists_->start_afresh();
+  handlers_.on_rewind();
+}
+
+}  // namespace comove::risk

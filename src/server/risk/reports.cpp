@@ -1,0 +1,142 @@
+#include "risk/reports.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <ranges>
+#include <vector>
+
+#include "base/error.hpp"
+#include "documents/documents.hpp"
+#include "exposure/exposure.hpp"
+#include "screen/json.hpp"
+
+namespace comove::risk {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::size_t kMostUnmatchedNamed = 20;
+
+json::value figure(double value) { return screen::rounded(value, 6); }
+
+json::object heading(const BookHead& head, std::chrono::seconds step) {
+  return {{"name", documents::name_of(head.id())},
+          {"id", head.id()},
+          {"owner", head.book.owner()},
+          {"revision", head.entry.revision()},
+          {"first_version", head.entry.sealed() != 0 ? head.entry.sealed() + step.count() : 0}};
+}
+
+json::object describe_unmatched(const Stake& stake) {
+  return {{"size", stake.size}, {"gross", figure(stake.gross)}};
+}
+
+/// Of one book, or of several together.
+struct Exposure {
+  const BookHead* head = nullptr;
+  Stake members;
+  Stake all;
+  Stake unmatched;
+  double gain_per_sd = 0;
+
+  void add(const Exposure& other) {
+    members.add(other.members);
+    all.add(other.all);
+    unmatched.add(other.unmatched);
+    gain_per_sd += other.gain_per_sd;
+  }
+
+  double size_by(Ranking ranking) const {
+    if (ranking == Ranking::kLoss) return std::abs(gain_per_sd);
+    if (ranking == Ranking::kNet) return std::abs(members.net);
+    return ranking == Ranking::kGross ? members.gross : members.share_of(all);
+  }
+
+  json::object added_to(json::object fields) const {
+    fields["net"] = figure(members.net);
+    fields["gross"] = figure(members.gross);
+    fields["share"] = figure(members.share_of(all));
+    fields["gain_per_sd"] = figure(gain_per_sd);
+    fields["book_gross"] = figure(all.gross);
+    fields["unmatched"] = describe_unmatched(unmatched);
+    return fields;
+  }
+};
+
+}  // namespace
+
+json::object describe_book(const BookHead& head, const Positions& positions,
+                           const ReturnHistory* history, std::chrono::seconds step) {
+  const Stake total = total_of(positions);
+  Positions unknown = unmatched(positions, history);
+  std::ranges::stable_sort(unknown, std::greater{},
+                           [](const auto& it) { return std::abs(it.value); });
+  json::object lacking = describe_unmatched(total_of(unknown));
+  lacking["symbols"] =
+      screen::array_of(unknown | std::views::take(kMostUnmatchedNamed), &Position::symbol);
+  json::object fields = heading(head, step);
+  fields["size"] = total.size;
+  fields["net"] = figure(total.net);
+  fields["gross"] = figure(total.gross);
+  fields["unmatched"] = std::move(lacking);
+  return fields;
+}
+
+json::object describe_positions(Positions positions) {
+  std::ranges::sort(positions, {}, &Position::symbol);
+  json::object values;
+  for (const Position& position : positions) values[position.symbol] = position.value;
+  return values;
+}
+
+Ranking parse_ranking(std::string_view word) {
+  if (word.empty() || word == "loss") return Ranking::kLoss;
+  if (word == "net") return Ranking::kNet;
+  if (word == "gross") return Ranking::kGross;
+  if (word == "share") return Ranking::kShare;
+  throw Error("by must be loss, net, gross or share, not {}", word);
+}
+
+json::object describe_exposure(const wire::Result& result, std::size_t rank,
+                               const HistoryPtr& history, std::span<const RevisionPtr> books,
+                               Ranking ranking, std::size_t limit) {
+  GroupRisks groups;
+  groups.move_to(result, history);
+  const auto unit_gains = groups.unit_gains_per_sd(rank);
+  std::vector<Exposure> exposures;
+  Exposure total;
+  for (const RevisionPtr& book : books) {
+    Exposure& exposure = exposures.emplace_back(Exposure{book->head.get()});
+    const std::vector<Stake> stakes = groups.stakes(book->positions);
+    exposure.members = stakes[rank];
+    exposure.all = stakes.back();
+    for (const Position& position : book->positions) {
+      if (const auto found = unit_gains.find(position.key); found != unit_gains.end()) {
+        exposure.gain_per_sd += position.value * found->second;
+      } else {
+        exposure.unmatched.add(position);
+      }
+    }
+    total.add(exposure);
+  }
+  std::ranges::stable_sort(exposures, std::greater{},
+                           [&](const Exposure& each) { return each.size_by(ranking); });
+
+  const wire::Group& group = result.groups(static_cast<int>(rank));
+  json::object fields{{"view", documents::name_of(result.view())},
+                      {"version", result.version()},
+                      {"id", group.id()},
+                      {"size", group.members_size()},
+                      {"period", result.horizon() * result.step_s()},
+                      {"window", result.window()},
+                      {"sd_bp", figure(1e4 * groups.sd(rank))},
+                      {"count", exposures.size()}};
+  fields["total"] = total.added_to({});
+  fields["books"] = screen::array_of(exposures | std::views::take(limit), [&](const Exposure& it) {
+    return it.added_to(heading(*it.head, std::chrono::seconds{result.step_s()}));
+  });
+  return fields;
+}
+
+}  // namespace comove::risk

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "risk/alerter.hpp"
+
+namespace comove::risk {
+
+/// A publisher's part in books and alerts. Until there are any, or it is asked about them, it only
+/// watches the catalog.
+class Service {
+ public:
+  /// All 0 and empty unless this publisher checks the rules.
+  struct Status {
+    std::string text;
+    std::size_t failing_destinations = 0;
+    std::size_t undelivered_alerts = 0;
+  };
+
+  /// `on_news` is called when something that was being read may have come.
+  Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases aliases,
+          std::function<void()> on_news, Transport transport = send_by_http);
+
+  CatalogClient& catalog() { return catalog_; }
+  Books& books() { return parts().books; }
+  AlertLog& alerts() { return parts().alerts; }
+  const LiveMarket& market() { return parts().market; }
+  wire::Alerting alerting() const {
+    return value_in<wire::Alerting>(catalog_.copy().find(kAlertingKey));
+  }
+
+  Status status();
+
+ private:
+  struct Parts {
+    Parts(Service& service, bool is_candidate);
+
+    Attachments attachments;
+    Books books;
+    AlertLog alerts;
+    Rules rules;
+    LiveMarket market;
+    std::optional<Alerter> alerter;
+  };
+
+  Parts& parts();
+  void take(const std::vector<std::string>& keys);
+  void tell_news();
+
+  Env& env_;
+  const Cluster& cluster_;
+  const NodeSpec& self_;
+  Aliases aliases_;
+  std::function<void()> on_news_;
+  Transport transport_;
+  CatalogClient catalog_;
+  std::optional<Parts> parts_;
+};
+
+}  // namespace comove::risk

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "roles/gateway/attachment_keeper.hpp"
+#include "roles/gateway/catalog_service.hpp"
+#include "roles/gateway/ledger.hpp"
+
+namespace comove {
+
+/// Carries the archive's state between the replica, which acts on it, and the catalog.
+class ArchiveEntry {
+ public:
+  /// The references outlive this.
+  ArchiveEntry(Env& env, log::ReplicatedLog& log, const Ledger& committed, CatalogService& service,
+               AttachmentKeeper& attachments)
+      : env_(env), log_(log), committed_(committed), service_(service), attachments_(attachments) {}
+
+  /// Call it whenever the catalog has changed.
+  void take_change();
+  /// As log::Listener::on_archived().
+  void propose(const std::string& state);
+  void report(const log::Status& log);
+
+ private:
+  /// Every screen asks where its view starts. This keeps that cached, in case the store fails.
+  void read_oldest();
+
+  Env& env_;
+  log::ReplicatedLog& log_;
+  const Ledger& committed_;
+  CatalogService& service_;
+  AttachmentKeeper& attachments_;
+  log::Retention own_limits_ = attachments_.retention();
+  std::string state_;
+  std::optional<UnixNanos> level_at_;
+  std::vector<Handle> readings_;
+};
+
+}  // namespace comove

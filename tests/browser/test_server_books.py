@@ -1,0 +1,150 @@
+"""The cluster's books, rules and inbox on the screen."""
+
+import json
+
+import pytest
+from selenium.webdriver.common.keys import Keys
+from selenium.webdriver.support.select import Select
+
+from support import wait_for
+from support.api import ask, get
+from support.small_market import BANKS, MARKUP
+
+# Turns each answer into what it would be after damage to the log.
+LOSE_POSITIONS = """
+const ask = fetch;
+window.fetch = async (url, options) => {
+  const answer = await ask(url, options);
+  const { books, ...rest } = await answer.clone().json().catch(() => ({}));
+  const lost = books?.map(({ name, id, revision }) => ({ name, id, revision, may_manage: true }));
+  return lost ? Response.json({ ...rest, books: [], lost }, answer) : answer;
+};
+"""
+
+
+@pytest.fixture(autouse=True)
+def no_books(market):
+    wait_for(market.latest)
+    for kind in ("rules", "books"):
+        for each in get(market, f"/v1/{kind}")[kind]:
+            ask(market, "DELETE", f"/v1/{kind}/{each['id']}")
+
+
+def put_book(market, name, positions):
+    assert ask(market, "PUT", f"/v1/books/{name}", {"positions": positions})[0] in (200, 201)
+
+
+def click(page, selector):
+    ready = """const it = document.querySelector(arguments[0]);
+               return it?.checkVisibility() && !it.closest("[aria-busy]")"""
+    wait_for(lambda: page.run(ready, selector))
+    page.element(selector).click()
+
+
+def test_only_a_ticked_book_leaves_the_tab_and_only_when_it_is_sent(page, market):
+    def sent():
+        requests = [it["request"] for _, it in page.traffic() if "request" in it]
+        return json.dumps([[it.get("url"), it.get("postData")] for it in requests])
+
+    page.open(market)
+    page.offer_positions("Book,Symbol,Value\nOil desk,xom,1234567\nOil desk,BP LN Equity,-5\n"
+                         "Secret,WFC,7654321\n")
+    page.choose("unmatched", "Count")
+    click(page, "#use-and-save")
+    click(page, "#book-saver tr:nth-child(3) [type=checkbox]")
+    assert "1234567" not in sent()
+    put_book(market, "Oil-desk", {"KO": 2000})
+    click(page, "#book-send")
+    page.await_text("#book-saver", "Replaces one of 2.00K")
+    assert get(market, "/v1/books/Oil-desk")["positions"] == {"KO": 2000}
+    click(page, "#book-send")
+    page.await_text("#saved-books .entries", "1.23M")
+    assert "1234567" in (text := sent()) and "7654321" not in text and "Secret" not in text
+    assert [book["name"] for book in get(market, "/v1/books")["books"]] == ["Oil-desk"]
+    assert get(market, "/v1/books/Oil-desk")["positions"] == {"XOM": 1234567, "BP LN Equity": -5}
+    page.await_text("#ranking .ranks", "Oil-desk")
+
+
+def test_the_open_group_ranks_the_books_and_each_group_has_its_move(page, market):
+    put_book(market, "hedged", {"XOM": 9e6, "CVX": -8e6, "NONE": 3e6})
+    put_book(market, "long", {"XOM": 5e6})
+    page.open(market)
+    page.await_text("#ranking .remark", "bp over 1 s")
+    assert page.texts(".ranks .name") == ["All 2", "long", "hedged"]
+    assert page.texts(".ranks .net") == ["+6.00M", "+5.00M", "+1.00M"]
+    assert page.texts(".ranks .share") == ["88%", "100%", "85%"]
+    assert page.texts(".ranks .lacking") == ["12%", "–", "15%"]
+
+    result = wait_for(market.latest)
+    version, group = result["version"], result["groups"][0]["id"]
+    page.visit(market, f"?at={version}&group={group}")
+    total = get(market, f"/v1/results/{version}/groups/{group}/exposure")["total"]
+    page.await_text(".ranks tr:first-child .gain", f"−{total['gain_per_sd'] / 1000:#.3g}K")
+    moves = [float(text.replace("−", "-")) for text in page.texts("#group-rows .jump")]
+    assert moves == pytest.approx([it["move_sd"] for it in result["groups"]], abs=0.051)
+    Select(page.element("#rank-by")).select_by_value("gross")
+    wait_for(lambda: page.texts(".ranks .name") == ["All 2", "hedged", "long"])
+
+
+def test_a_rule_is_made_alerts_and_is_changed_and_deleted(page, market):
+    put_book(market, "odd", {MARKUP: 9, "KO": 1})
+    page.open(market)
+    page.press("b")
+    click(page, "#saved-books .add-rule")
+    click(page, "#rule-name")
+    page.press("crowded")
+    page.element("#rule-above").send_keys("57", Keys.ENTER)
+    page.await_text("#rules", "A group holds over 57% of odd, in the view default")
+    assert get(market, "/v1/rules/crowded")["above"] == pytest.approx(0.57)
+    page.press(Keys.ESCAPE)
+
+    wait_for(lambda: page.text("#show-inbox .badge").isdigit())
+    click(page, "#show-inbox")
+    page.await_text("#inbox [data-unread=true][data-kind=share] .text", MARKUP)
+    click(page, "#inbox [data-kind=share] button")
+    wait_for(lambda: page.state() == "history")
+    page.await_text("#members", MARKUP)
+    page.driver.refresh()
+    page.await_text("#inbox .summary", "alert")
+    page.press("i")
+    assert page.texts("#inbox [data-unread=false][data-kind=share]")
+
+    click(page, "#show-rules")
+    click(page, "#rules .edit")
+    wait_for(page.element("#rule-when").is_displayed)
+    assert page.element("#rule-above").get_attribute("value") == "57"
+    Select(page.element("#rule-when")).select_by_value("event")
+    click(page, "#rule-events [value=grew]")
+    page.element("#rule-symbols").send_keys("xom jpm")
+    click(page, "#rule-save")
+    page.await_text("#rules", "A group with JPM, XOM or a name of odd broke up or formed")
+    for _ in range(2):
+        click(page, "#rules .drop")
+    page.await_text("#rules .summary", "0 rules")
+
+
+def test_a_book_gives_a_list_view_and_is_deleted(page, market):
+    put_book(market, "banks", dict.fromkeys([*BANKS, "KO"], 1))
+    page.open(market)
+    page.press("b")
+    click(page, "#saved-books .add-list")
+    click(page, "#list-save")
+    page.await_text("#facts", "among 6 listed")
+    wait_for(lambda: page.texts(".ranks .share") == ["83%"])
+    assert get(market, "/v1/views/banks")["symbols"] == sorted([*BANKS, "KO"])
+    click(page, "#show-books")
+    for _ in range(2):
+        click(page, "#saved-books .drop")
+    wait_for(lambda: get(market, "/v1/books")["books"] == [])
+
+
+def test_a_book_whose_positions_are_lost_is_named_and_can_be_deleted(page, market):
+    put_book(market, "alpha", {"XOM": 5e6})
+    page.open(market)
+    page.run(LOSE_POSITIONS)
+    page.await_text("#ranking .remark", "positions are lost: alpha.")
+    click(page, "#show-books")
+    page.await_text("#saved-books .entries", "Lost")
+    for _ in range(2):
+        click(page, "#saved-books .drop")
+    wait_for(lambda: get(market, "/v1/books")["books"] == [])

@@ -1,0 +1,74 @@
+"""Each forgery of a sound record with a guest must breach its promise."""
+
+import json
+
+from faults.firm.checks import Checks
+
+
+def _message(note):
+    return note["kind"] == "message" and note["user"] == "ann" and note["message"].get("groups")
+
+
+def _history(note):
+    return note["kind"] == "history" and note["view"] == "default"
+
+
+def _of(kind):
+    return lambda note: note["kind"] == kind
+
+
+def _shrink_groups(notes):
+    for note in notes:
+        note["answer"]["results"][0]["groups"][0]["members"].pop()
+
+
+def _change_alerts(change):
+    def forge(notes):
+        for note in notes:
+            note["answer"]["alerts"] = [new for old in note["answer"]["alerts"]
+                                        for new in (change(old) if "book" in old else [old])]
+
+    return forge
+
+
+def _middle(notes):
+    return notes[len(notes) // 2]
+
+
+def _drop(notes):
+    for note in notes:
+        note["kind"] = "dropped"
+
+
+FORGERIES = {
+    "durable: acknowledged batches": (_of("export"), lambda n: n[0]["quotes"].pop(999)),
+    "durable: stored once, as sent": (
+        _of("export"), lambda n: n[0]["quotes"].append(n[0]["quotes"][9])),
+    "durable: confirmed changes are honoured": (
+        lambda note: note["kind"] == "read" and "SERIAL" in note["answer"].get("positions", ()),
+        lambda n: n[-1]["answer"]["positions"].update(SERIAL=1)),
+    "true": (_history, _shrink_groups),
+    "faithful": (_history, _shrink_groups),
+    "replayable": (_of("replay"), lambda n: n[0]["digests"].pop(5)),
+    "ordered": (_message, lambda n: _drop([_middle(n)])),
+    "one answer: screens": (_message, lambda n: _middle(n)["message"]["groups"].pop()),
+    "timely or marked": (_message, lambda n: n[-1].update(at=n[-1]["at"] + 2.5)),
+    "never stale in disguise": (lambda note: note["kind"] == "latest" and note["status"] == 200,
+                                lambda n: n[0].update(asked=n[0]["asked"] + 2.5)),
+    "private: strangers": (_of("pried"), lambda n: n[9].update(status=200)),
+    "private: dismissed users": (_of("guest"), lambda n: n[-1].update(status=200)),
+    "alerted: passes through Alertmanager": (_of("paged"), lambda n: _drop(n[:1])),
+    "alerted: reaches the webhook": (_of("hook"), lambda n: _drop(n[:20])),
+    "alerted: raised when due": (_of("alerts"), _change_alerts(lambda alert: [])),
+    "alerted: recorded once": (_of("alerts"), _change_alerts(lambda alert: [alert, alert])),
+    "alerted: true": (_of("alerts"), _change_alerts(lambda alert: [alert | {"value": 0.26}])),
+}
+
+
+def unnoticed(lines):
+    assert not Checks(map(json.loads, lines)).breaches, "the record must be sound"
+    for promise, (concerns, forge) in FORGERIES.items():
+        notes = list(map(json.loads, lines))
+        forge(list(filter(concerns, notes)))
+        if promise not in Checks(notes).breaches:
+            yield promise

@@ -1,0 +1,1 @@
+comove_test(machines comove::machines)

@@ -1,0 +1,94 @@
+import { counted, money, percentOver, signed, whole } from "../model/format.js";
+import { labelOf } from "../model/list-views.js";
+import { unmatchedShare } from "../model/rules.js";
+import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { attempt, offerDelete } from "./forms.js";
+
+/** @import { LostBook, SavedBook } from "../data/risk-api.js" */
+/** @import { Host } from "./risk-desk.js" */
+
+const SHOWN = 100;
+
+/** Lists the books that the cluster keeps. */
+export class BooksDialog {
+  #dialog = /** @type {HTMLDialogElement} */ (byId("saved-books"));
+  #search = /** @type {HTMLInputElement} */ (byId("book-search"));
+  /** @type {(SavedBook | LostBook)[]} */
+  #books = [];
+  #host;
+  #addRule;
+
+  /**
+   * @param {Host} host
+   * @param {(book: string) => void} addRule
+   */
+  constructor(host, addRule) {
+    this.#host = host;
+    this.#addRule = addRule;
+    this.#search.oninput = () => this.#show();
+    // Enter would otherwise close the dialog.
+    this.#search.onkeydown = ({ key }) => key !== "Enter";
+  }
+
+  open() {
+    this.#books = [];
+    this.#show();
+    this.#dialog.showModal();
+    attempt(this.#dialog, () => this.#load());
+  }
+
+  async #load() {
+    const { api, watch } = this.#host.source();
+    this.#books = await api.risk.books();
+    watch.renew();
+    this.#show();
+  }
+
+  #show() {
+    const search = this.#search.value.trim().toLowerCase();
+    const found = this.#books.filter(({ id }) => id.toLowerCase().includes(search));
+    const cut = found.length > SHOWN ? `, of which ${SHOWN} are shown` : "";
+    setText(part(this.#dialog, "summary"), `${counted(found.length, "book")}${cut}.`);
+    reconcile(
+      part(this.#dialog, "entries"),
+      found.slice(0, SHOWN),
+      ({ id }) => id,
+      (row, book) => this.#showRow(row, book),
+    );
+  }
+
+  /** @type {(row: HTMLElement, book: SavedBook | LostBook) => void} */
+  #showRow(row, book) {
+    const { api, cluster } = this.#host.source();
+    const { id } = book;
+    setText(part(row, "name"), labelOf(id, cluster));
+    if ("gross" in book) showFigures(row, book);
+    else setTexts(row, { size: "Lost", net: "–", gross: "–", lacking: "–" });
+    part(row, "add-rule").onclick = () => {
+      this.#dialog.close();
+      this.#addRule(id);
+    };
+    part(row, "add-list").onclick = () =>
+      attempt(this.#dialog, async () => {
+        const { positions = {} } = await api.risk.book(id);
+        this.#dialog.close();
+        this.#host.newList(book.name, Object.keys(positions));
+      });
+    part(row, "drop").toggleAttribute("disabled", !book.may_manage);
+    offerDelete(part(row, "drop"), () =>
+      attempt(this.#dialog, () => api.risk.drop("books", book).finally(() => this.#load())),
+    );
+  }
+}
+
+/** @type {(row: HTMLElement, book: SavedBook) => void} */
+function showFigures(row, { size, net, gross, unmatched, shares }) {
+  setTexts(row, {
+    size: whole(size),
+    net: signed(net, money),
+    gross: money(gross),
+    lacking: unmatched.size > 0 ? percentOver(unmatchedShare(unmatched, gross), 0) : "–",
+  });
+  setAttributes(part(row, "name"), { title: `Shared with ${shares.join(", ") || "nobody"}` });
+  setAttributes(part(row, "lacking"), { title: unmatched.symbols?.join(", ") ?? "" });
+}

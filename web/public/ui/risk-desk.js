@@ -1,0 +1,48 @@
+// Joins the dialogs for the cluster's books, rules and alerts.
+
+import { BookSaver } from "./book-saver.js";
+import { BooksDialog } from "./books-dialog.js";
+import { byId } from "./dom.js";
+import { Inbox } from "./inbox.js";
+import { RulesDialog } from "./rules-dialog.js";
+
+/** @import { Api } from "../data/api.js" */
+/** @import { RiskWatch } from "../data/risk-watch.js" */
+/** @import { Cluster } from "../data/types.js" */
+/** @import { Place } from "../model/place.js" */
+/** @import { Book } from "../positions/book.js" */
+/** @import { Context } from "./context.js" */
+/** @import { Holdings } from "./positions-dialog.js" */
+
+/**
+ * @typedef {object} Host
+ * @property {() => {api: Api, cluster: Cluster, watch: RiskWatch, navigation: {place: Place},
+ *   context: Context, books: Book[], holdings: Holdings | null, desktop: boolean}} source
+ * @property {(name: string, symbols: string[]) => void} newList
+ * @property {(place: Partial<Place>) => void} visit
+ */
+
+/** @param {Host} host */
+export function bindRiskDesk(host) {
+  const rules = new RulesDialog(host);
+  const books = new BooksDialog(host, (book) => rules.edit({ book }));
+  const saver = new BookSaver(host, () => books.open());
+  /** @type {(button: string, next: () => void) => void} */
+  const leadsOn = (button, next) => {
+    byId(button).onclick = () => {
+      byId(button).closest("dialog")?.close();
+      next();
+    };
+  };
+  leadsOn("show-books", () => books.open());
+  leadsOn("show-rules", () => rules.open());
+  leadsOn("go-to-rules", () => rules.open());
+  leadsOn("add-book", () =>
+    host.source().holdings ? saver.open() : byId("load-positions").click(),
+  );
+  leadsOn("use-and-save", () => {
+    byId("use-positions").click();
+    saver.open();
+  });
+  return new Inbox(host);
+}
