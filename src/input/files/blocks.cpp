@@ -74,7 +74,10 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
     for (std::string more; !json_->has_columns() && !file_ended_; buffer += more) {
       read_rows(more, false);
     }
-    if (!json_->has_columns()) return std::nullopt;
+    if (!json_->has_columns()) {
+      if (std::exchange(has_torn_message_, false)) hold_from(std::nullopt);
+      return std::nullopt;
+    }
     json_->describe(options);
   }
   const std::string_view start = without_byte_order_mark(buffer);
@@ -198,13 +201,26 @@ void BlockReader::convert_json(std::string& text) {
       !json_->is_whole(last)) {
     report_.skip(Skip::kUnfinished, 1, fmt::format("{}: {}", input_.name(), shown(last)));
     text.resize(text.size() - last.size());
+    has_torn_message_ = true;
   }
   std::string rows;
   json_->convert(text, rows);
   text = std::move(rows);
 }
 
+void BlockReader::hold_from(std::optional<UnixNanos> time) {
+  // With no time to go by, the row of one file may come before any row of the others.
+  if (!time && input_.is_member()) time = UnixNanos::min();
+  if (time) report_.unfinished_at = std::min(report_.unfinished_at.value_or(*time), *time);
+}
+
+std::optional<UnixNanos> BlockReader::last_time_in(std::string_view rows) const {
+  const Batch batch = parse_batch(*layout_, rows, options_, BatchOrder::kAsWritten);
+  return batch.quotes.empty() ? std::nullopt : std::optional{batch.quotes.back().time};
+}
+
 void BlockReader::judge_last_row(std::string& text) {
+  if (std::exchange(has_torn_message_, false)) hold_from(last_time_in(text));
   if (!options_.may_be_unfinished || text.empty() || text.ends_with('\n') || text.ends_with('\r')) {
     return;
   }
@@ -222,13 +238,7 @@ void BlockReader::judge_last_row(std::string& text) {
     report_.skip(Skip::kUnfinished, 1, fmt::format("{}: {}", input_.name(), shown(row)));
     const bool has_whole_time =
         !last.quotes.empty() && layout_->time + 1 != layout_->headings.size();
-    const Batch earlier = parse_batch(*layout_, before, options_, BatchOrder::kAsWritten);
-    if (has_whole_time || !earlier.quotes.empty()) {
-      const UnixNanos time = (has_whole_time ? last : earlier).quotes.back().time;
-      report_.unfinished_at = std::min(report_.unfinished_at.value_or(time), time);
-    } else if (input_.is_member()) {
-      report_.unfinished_at = UnixNanos::min();  // It may come before any other row.
-    }
+    hold_from(has_whole_time ? last.quotes.back().time : last_time_in(before));
     text.resize(whole);
   } else if (!last.quotes.empty()) {
     const Quote& quote = last.quotes.back();

@@ -43,11 +43,11 @@ class BlockReader {
   ReadOptions open_lobster(const std::string& book);
   std::shared_ptr<const Symbology> symbology_beside(const std::string& file);
   void read_rows(std::string& text, bool is_start);
-<<<<<<< HEAD
   void pass_lines(std::string& text, std::uint64_t lines);
-=======
   void convert_json(std::string& text);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  /// Notes that a last row is unfinished, and that it comes at `time` or later.
+  void hold_from(std::optional<UnixNanos> time);
+  std::optional<UnixNanos> last_time_in(std::string_view rows) const;
   void judge_last_row(std::string& text);
   void join_lobster_rows(std::string& text);
 
@@ -64,6 +64,7 @@ class BlockReader {
   /// The start of a row that the last block did not finish.
   std::string carried_;
   std::optional<JsonRows> json_;
+  bool has_torn_message_ = false;
   /// While a LOBSTER message file is open: its book file.
   std::optional<LineReader> book_;
   /// The list of ids that was last looked for, which serves a whole folder.

@@ -55,17 +55,13 @@ class QuoteStream::Reader {
     if (fault_) std::rethrow_exception(fault_);
   }
 
-<<<<<<< HEAD
   void end() {
     if (holds_rows()) refuse_held_rows();
     if (jumps_) jumps_->finish(census_);
   }
 
-  std::string_view unfinished() const { return text_; }
-  bool holds_rows() const { return held_bytes_ != 0; }
-=======
   std::string_view unfinished() const { return json_ ? messages_ : text_; }
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  bool holds_rows() const { return held_bytes_ != 0; }
   bool joins_rows() const { return census_.has_parts(); }
   Duration bar_delay() const { return stages_.bar_delay(); }
 
@@ -98,18 +94,13 @@ class QuoteStream::Reader {
       opening_->check(census_, is_end);
       quotes_ = std::move(unproven);
     }
-<<<<<<< HEAD
     if (holds_rows() && (is_end || held_bytes_ > std::uint64_t{options_.memory_mib} << 20)) {
       refuse_held_rows();
     }
-    if (text_.size() - held_bytes_ > LineReader::kMaxLineBytes) {
+    if (const auto row = unfinished().substr(json_ ? 0 : held_bytes_);
+        row.size() > LineReader::kMaxLineBytes) {
       throw Error("{}: the row that starts {} has no end within {} bytes; is a quote left open?",
-                  name_, shown(text_.substr(held_bytes_)), LineReader::kMaxLineBytes);
-=======
-    if (unfinished().size() > LineReader::kMaxLineBytes) {
-      throw Error("{}: the row that starts {} has no end within {} bytes; is a quote left open?",
-                  name_, shown(unfinished()), LineReader::kMaxLineBytes);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+                  name_, shown(row), LineReader::kMaxLineBytes);
     }
     if (is_end && layout_ && text_.find_first_not_of(" \t\r") != std::string::npos) {
       throw Error("{}:{}: the input ends in the middle of the row {}, which was left out", name_,
@@ -183,18 +174,11 @@ class QuoteStream::Reader {
       if (header && !header->sample.empty()) {
         layout_ = choose_layout(name_, false, *header, options_);
         guesses_.emplace(*layout_, *header, given_);
-<<<<<<< HEAD
         if (RepeatedHour::concerns(*layout_)) hour_.emplace(*layout_, options_);
-        census_.start_file(*layout_, header->lines);
-        if (census_.has_bars() &&
-            (JumpCheck::follows_jumps(options_) || layout_->states_splits())) {
-=======
         lines_ += header->lines;
         census_.start_file(*layout_, lines_);
-        // At a shorter step a split lies in a night, which makes no return.
-        const bool asks = options_.step > 1h && options_.jumps == JumpRule::kAsk;
-        if (census_.has_bars() && (asks || options_.jumps == JumpRule::kRescale)) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+        if (census_.has_bars() &&
+            (JumpCheck::follows_jumps(options_) || layout_->states_splits())) {
           jumps_.emplace(options_);
         }
         opening_.emplace(*layout_, text.substr(0, header->bytes), options_);
@@ -306,16 +290,12 @@ QuoteStream::~QuoteStream() = default;
 std::span<const Quote> QuoteStream::add(std::string_view bytes) {
   return reader_->add(bytes, false, false);
 }
-<<<<<<< HEAD
-std::span<const Quote> QuoteStream::finish() { return reader_->add({}, true); }
-void QuoteStream::stop() { reader_->end(); }
-bool QuoteStream::holds_rows() const { return reader_->holds_rows(); }
-=======
 std::span<const Quote> QuoteStream::add_whole(std::string_view rows) {
   return reader_->add(rows, false, true);
 }
 std::span<const Quote> QuoteStream::finish() { return reader_->add({}, true, true); }
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+void QuoteStream::stop() { reader_->end(); }
+bool QuoteStream::holds_rows() const { return reader_->holds_rows(); }
 void QuoteStream::check() const { reader_->check(); }
 std::string_view QuoteStream::unfinished() const { return reader_->unfinished(); }
 Duration QuoteStream::bar_delay() const { return reader_->bar_delay(); }

@@ -13,13 +13,8 @@
 
 namespace comove {
 
-<<<<<<< HEAD
-/// Reads CSV as it arrives, from a pipe or a growing file. It does no I/O, and holds back only
-/// the rows of a RepeatedHour.
-=======
 /// Reads CSV or JSON lines as they arrive, from a pipe or a growing file. It does no I/O, and holds
-/// back no row.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+/// back only the rows of a RepeatedHour.
 ///
 /// Quotes come in the order of their rows, even where the time steps back, so the sequence does not
 /// depend on how the bytes were cut. For the same reason the layout is chosen from the headings and

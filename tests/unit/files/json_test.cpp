@@ -75,6 +75,17 @@ TEST_F(JsonLines, AMessageThatIsStillBeingWrittenIsLeftOutWhereverItIsCut) {
   }
 }
 
+TEST_F(JsonLines, AMessageThatIsStillBeingWrittenHoldsBackTheLaterRowsOfOtherFiles) {
+  options.may_be_unfinished = true;
+  write("day/b.jsonl", R"({"ts":1739284300,"symbol":"B","bid":1.5,"ask":2})");
+  write("day/a.jsonl", kQuote + "\n" + kQuote.substr(0, 20));
+  read(folder / "day");
+  EXPECT_EQ(report.unfinished_at, UnixNanos{1739284200s});
+  write("day/a.jsonl", kQuote.substr(0, 20));
+  read(folder / "day");
+  EXPECT_EQ(report.unfinished_at, UnixNanos::min());
+}
+
 TEST_F(JsonLines, ADescriptionInAFolderIsNoFileOfQuotes) {
   write("day/a.jsonl", kQuote);
   write("day/metadata.json", R"({"date":"2025-02-11","files":1})");
