@@ -29,12 +29,10 @@ class PastFlags {
     selection_.lead_in = lead_in;
   }
 
-<<<<<<< HEAD
   /// See Selection::lead_in.
   void lead_in(std::uint32_t places) { selection_.lead_in = places; }
-=======
+
   void show_tape(const std::function<void(const Tape&)>& on_tape) { selection_.on_tape = on_tape; }
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
   bool reads_cluster() const { return !cluster_.empty(); }
 
