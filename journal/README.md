@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their figures, the choice, and what
 went wrong. An entry tells of the time when it was written, and a later one may overturn it.
 [`docs/`](../docs) describes the product as it is now, and [`experiments/`](../experiments) has the code of
-options that lost. [Where 0.6.0 stands](state-0.6.0.md) has its goals, open bugs and formats.
+options that lost.
 
 ## Building and checking
 
@@ -114,13 +114,9 @@ options that lost. [Where 0.6.0 stands](state-0.6.0.md) has its goals, open bugs
 | [one-log-rate](one-log-rate.md) | Taking work off the leader's loop: links on threads, lanes, and why it still has two ledgers |
 | [membership](membership.md) | Replacing and adding gateways |
 | [excused-gateways](excused-gateways.md) | Restarting beside a lost zone: a model, a proposal that loses entries, and a rule that does not |
-<<<<<<< HEAD
 | [pledges](pledges.md) | Excusing by pledges among three gateways, so that it never stops a majority |
-| [zones](zones.md) | Placing roles over data centres; designs for redundancy that returns, and for rolling upgrades |
-=======
 | [zones](zones.md) | Placing roles over data centres |
 | [rolling-upgrades](rolling-upgrades.md) | An active format in the log, and testing it before a second format exists |
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 | [founding](founding.md) | Why a cluster file must never say who votes, and how the first roster is agreed |
 | [founding-by-command](founding-by-command.md) | Why only a command founds or restores a log |
 | [restores](restores.md) | A restore as a recorded fact: lost entries, voided cursors and held access |
@@ -185,14 +181,11 @@ options that lost. [Where 0.6.0 stands](state-0.6.0.md) has its goals, open bugs
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for release 0.6.0, and what became of the tests that were expected to fail |
 | [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |
-<<<<<<< HEAD
 | [changed-tests-0.7.0](changed-tests-0.7.0.md) | A review of the tests that release 0.7.0 changed, and of those that 0.6.0 had loosened |
 | [suspects-0.7.0](suspects-0.7.0.md) | A verdict on each suspect of 0.6.0, and on its unexplained failures |
 | [variants-0.7.0](variants-0.7.0.md) | What 0.7.0 and 0.6.0 make of resaved files and lists |
 | [state-0.7.0](state-0.7.0.md) | What is fixed and open, the leads, the formats and the cost |
-=======
 | [outside-check-0.6.0](outside-check-0.6.0.md) | Each promise, held against a small firm's record where features meet; a skipped change, and a wrong clock that stopped the pager |
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 | [last-known-issues](last-known-issues.md) | The last fixes of losses and wrong answers, and what no rule closes |
 
 ## Not in the product

@@ -31,12 +31,7 @@ gone wrong once: the feed service took "not the feed token" to mean "a node", wh
 ## The trail
 
 Entries that stay in the catalog would fill its 32 MB in days. The lines go as entries that are written as removed, and `comove audit` reads the
-<<<<<<< HEAD
 logged changes. A line first followed its change, and is now [inside it](bugs/audit-line-apart-from-its-change.md).
-=======
-logged changes. A line first followed its change, since the log does not say whether a change's conditions held. A crash between the two lost it.
-But the leader knows the verdict as it logs the change. So the line is now inside, and the leader removes it from a change that will not be made.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 ## A mistake on the way
 

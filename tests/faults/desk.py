@@ -14,10 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from faults import evidence, screens
-<<<<<<< HEAD
 from faults.guests import Guests
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 from faults.record import STEADY_LIST, Journal
 from faults.screen_process import ScreenProcess
 from faults.target import Target, label
@@ -31,22 +28,15 @@ KINDS = (
 )  # None drops the view.
 CHANGE_INTERVAL_S = 2.7
 ROAMING_STAY_S = 3.1
-<<<<<<< HEAD
 USER = "desk"
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 
 def _with_own_token(target):
     if not target.tls:
         return target
     rights = "read,create,export"
-<<<<<<< HEAD
     made = comove("tokens", "create", USER, "--user", USER, "--rights", rights,
                   "--cluster", target.file)
-=======
-    made = comove("tokens", "create", "desk", "--rights", rights, "--cluster", target.file)
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     token = target.file.with_name("desk.token")
     token.touch(0o600)
     token.write_text(made.stdout)
@@ -60,12 +50,8 @@ class Desk:
     """Inside its `with`, its clients run."""
 
     def __init__(self, target, folder, symbols):
-<<<<<<< HEAD
         # The operator's view token is a stranger to private views.
         self._operator, self._target = target, _with_own_token(target)
-=======
-        self._stranger, self._target = target, _with_own_token(target)
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         self._folder, self._symbols = folder, sorted(symbols)
         self._dice = random.Random(1)
         self._publishers = itertools.cycle(target.publishers)
@@ -90,7 +76,6 @@ class Desk:
     def _start_clients(self):
         publishers = self._target.publishers
         self._open_screen("roaming", CHANGING_LIST, publishers, stay_s=ROAMING_STAY_S, lean=True)
-<<<<<<< HEAD
         self.start(self._keep_changing)
         if self._operator.tls:
             self.start(Guests(self._operator, USER, self._knock, self._note).run)
@@ -103,16 +88,6 @@ class Desk:
         thread = self._cleanup.enter_context(ThreadPoolExecutor(1))
         self._cleanup.callback(self._stop.set)
         self._jobs.append(thread.submit(job, *arguments, self._stop))
-=======
-        threads = self._cleanup.enter_context(ThreadPoolExecutor(1 + len(publishers)))
-        self._cleanup.callback(self._stop.set)
-        self._jobs.append(threads.submit(self._keep_changing))
-        for address in publishers:
-            self._open_screen(label(address), STEADY_LIST, [address])
-            self._jobs.append(threads.submit(
-                screens.poll, self._target, address, self._questions, self._note, self._stop
-            ))
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
     def _open_screen(self, name, view, publishers, **options):
         name = f"{name}/{view}"
@@ -128,20 +103,12 @@ class Desk:
             for view, version in list(self._journal.newest.items())
         ]
 
-<<<<<<< HEAD
     def _ask(self, method, path, body=None, secret=None):
         """Asks the next publisher. No answer counts as a 503."""
         headers = {"Authorization": f"Bearer {secret}"} if secret else self._target.headers
         with contextlib.closing(self._target.http(next(self._publishers), 5)) as connection:
             try:
                 connection.request(method, path, body and json.dumps(body), headers)
-=======
-    def _ask(self, target, method, path, body=None):
-        """Asks the next publisher. No answer counts as a 503."""
-        with contextlib.closing(target.http(next(self._publishers), 5)) as connection:
-            try:
-                connection.request(method, path, body and json.dumps(body), target.headers)
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
                 response = connection.getresponse()
                 return response.status, json.loads(response.read() or "null")
             except (OSError, http.client.HTTPException):
@@ -152,7 +119,6 @@ class Desk:
         symbols = self._dice.sample(self._symbols, min(60, len(self._symbols) * 3 // 4))
         body = None if kind is None else {"symbols": [*symbols, "UNKNOWN"], **kind}
         asked, status = time.time(), 503
-<<<<<<< HEAD
         while status in (401, 503):
             assert time.time() < asked + 180, f"no publisher would change {view}"
             time.sleep(0.05)
@@ -160,34 +126,21 @@ class Desk:
             status, answer = self._ask(method, f"/v1/views/{view}", body)
             if status == 401:
                 self._note("refused", asked=tried, status=status)
-=======
-        while status == 503:
-            assert time.time() < asked + 180, f"no publisher would change {view}"
-            time.sleep(0.05)
-            method = "PUT" if body else "DELETE"
-            status, answer = self._ask(self._target, method, f"/v1/views/{view}", body)
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         assert status < 300, answer
         self._note("defined", view=view, asked=asked, definition=answer)
         return answer
 
     def _read_back(self, view):
         asked = time.time()
-<<<<<<< HEAD
         status, answer = self._ask("GET", f"/v1/views/{view}")
         if status == 401:
             self._note("refused", asked=asked, status=status)
         elif status != 503:
-=======
-        status, answer = self._ask(self._target, "GET", f"/v1/views/{view}")
-        if status != 503:
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
             self._note("read back", view=view, asked=asked,
                        definition=None if status == 404 else answer)
 
     def _pry(self):
         path = self._dice.choice(["views/", "latest?view=", "range?view=", "sizes?view="])
-<<<<<<< HEAD
         status, _ = self._ask("GET", f"/v1/{path}{self._ids[STEADY_LIST]}",
                               secret=self._operator.credential("view_token"))
         self._note("pried", path=path, status=status)
@@ -198,19 +151,10 @@ class Desk:
     def _keep_changing(self, stop):
         for kind in itertools.cycle(KINDS):
             if stop.wait(CHANGE_INTERVAL_S):
-=======
-        status, _ = self._ask(self._stranger, "GET", f"/v1/{path}{self._ids[STEADY_LIST]}")
-        self._note("pried", path=path, status=status)
-
-    def _keep_changing(self):
-        for kind in itertools.cycle(KINDS):
-            if self._stop.wait(CHANGE_INTERVAL_S):
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
                 return
             self._read_back(self._dice.choice(VIEWS))
             self._change(CHANGING_LIST, kind)
             self._read_back(CHANGING_LIST)
-<<<<<<< HEAD
             if self._operator.tls:
                 self._pry()
 
@@ -222,11 +166,6 @@ class Desk:
         comove("tokens", "reinstate", USER, "--cluster", self._operator.file)
         self._note("restored", asked=asked)
 
-=======
-            if self._stranger is not self._target:
-                self._pry()
-
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     def forget_results(self):
         self._journal.newest.clear()
 

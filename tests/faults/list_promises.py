@@ -4,11 +4,7 @@ import dataclasses
 import itertools
 from collections import defaultdict
 
-<<<<<<< HEAD
 from faults import guests, naming
-=======
-from faults import naming
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 from faults.promises import Checker
 from faults.record import STEADY_LIST
 from faults.skips import Skips
@@ -17,31 +13,18 @@ from reference.lists import ListWindow, narrowed, view_of
 # Besides the first of each definition and of each fault, one result in so many is recomputed.
 RECOMPUTED_ONE_IN = 8
 # A publisher that begins to follow a list view starts with so many of its results.
-<<<<<<< HEAD
 RECALLED_RESULTS = 64
-=======
-RECALLED_RESULTS = 16
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 
 class ListChecker(Checker):
     """Takes the checker of the whole market, whose rules and returns it shares."""
 
-<<<<<<< HEAD
     def __init__(self, market):
         vars(self).update(vars(market))
         self._record = self._record.of_desk()
         for kind in "latest", "look-up", "refused":
             events = self._record.events
             events[kind] = list(itertools.filterfalse(self._is_token_held, events[kind]))
-=======
-    # A publisher that is cut off cannot check the desk's token.
-    LATEST_ANSWERS = *Checker.LATEST_ANSWERS, (503, "error")
-
-    def __init__(self, market):
-        vars(self).update(vars(market))
-        self._record = self._record.of_desk()
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         self._changes = defaultdict(list)
         for event in self._record.events["defined"]:
             self._changes[event["view"]].append(event)
@@ -59,14 +42,10 @@ class ListChecker(Checker):
                 self._screens_agree, self._history_agrees, self._look_ups_agree,
                 self._summaries_agree,
             ),
-<<<<<<< HEAD
             "private": (
                 self._strangers_learn_nothing, self._owner_is_admitted,
                 lambda: guests.breaches(self._record),
             ),
-=======
-            "private": (self._strangers_learn_nothing,),
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         }
 
     def _may_be_lost(self, change):
@@ -91,7 +70,6 @@ class ListChecker(Checker):
             if essence(read["definition"]) not in map(essence, possible):
                 yield f"{read['at']:.3f}: {read['view']} is not as it was last confirmed"
 
-<<<<<<< HEAD
     def _may_answer(self, view, result):
         """The definitions that may have been in force at its seal, or else have begun the view
         before the next. There are none if the view was dropped when the log took the result."""
@@ -107,20 +85,12 @@ class ListChecker(Checker):
             found += [one for one in made if one and one["first_version"] == version + self._step]
         return found
 
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     def _results_are_right(self):
         firsts = {int(fault.start) + self._step for fault in self._faults}
         recomputed = set()
         for name, version, result in self._live_results():
-<<<<<<< HEAD
             named = [one for one in self._may_answer(name, result)
                      if one["definition"] == result["definition"]]
-=======
-            decided = version + result["stages_ms"]["decided"] / 1000
-            possible = self._possible(name, decided - self._tolerance_s, decided + 1)
-            named = [one for one in possible if one and one["definition"] == result["definition"]]
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
             if not named:
                 yield f"{version} {name}: definition {result['definition']} was not in force"
             elif (result["definition"] not in recomputed or version in firsts
@@ -162,7 +132,6 @@ class ListChecker(Checker):
         skips = Skips(self._record, self._quoting, self._tolerance_s, in_force, RECALLED_RESULTS)
         return skips.breaches(self._record.events["message"])
 
-<<<<<<< HEAD
     def _may_be_latest(self, event):
         """A publisher that is cut off cannot check the desk's token."""
         is_in_doubt = (event["status"], event["message"]["type"]) == (503, "error")
@@ -178,8 +147,6 @@ class ListChecker(Checker):
         for event in self._record.events["refused"]:
             yield f"{event['at']:.3f}: the desk's token was refused"
 
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     def _strangers_learn_nothing(self):
         for event in self._record.events["pried"]:
             if event["status"] not in (404, 503):

@@ -30,8 +30,6 @@ SYMBOLS_FOR_WORKERS = 500
 class Checker:
     """`tolerance_s` bounds the difference between the recorder's clock and the cluster's."""
 
-    LATEST_ANSWERS = (200, "result"), (503, "stale")
-
     def __init__(self, record, faults=(), samples=10, tolerance_s=0.05):
         self._record, self._faults, self._samples = record, faults, samples
         self._tolerance_s, self._step = tolerance_s, record.rules.step
@@ -57,14 +55,10 @@ class Checker:
     def checks(self):
         early = GroupsFirst(self._record, self._tolerance_s)
         return {
-<<<<<<< HEAD
             "durable": (
                 self._load_is_stored, self._probes_are_stored,
                 lambda: splits.breaches(self._record),
             ),
-=======
-            "durable": (self._load_is_stored, self._probes_are_stored),
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
             "replayable": (self._replay_agrees,),
             "true": (
                 self._results_are_right, self._instruments_are_counted,
@@ -235,17 +229,13 @@ class Checker:
         )
 
     def _crowd_events(self, kind, lost=False):
-        """Its screens share threads, so their handshakes delay their reads.
-
-        They all connect before the run's first version, and again after an outage.
-        """
+        """Its screens share threads, so after an outage their handshakes delay their reads."""
         outages = [fault for fault in self._faults if not fault.single]
-        view, first = self._record.views[0], self._record.versions()[0]
+        view = self._record.views[0]
         for line in self._record.crowd:
             if line["type"] == kind:
                 at = line["arrival_ns"] / SECOND
                 held = any(fault.start <= at <= fault.end for fault in outages)
-                held |= at < first
                 if self._record.is_lost(line.get("version", 0), at) and not lost:
                     continue
                 yield {"at": at, "publisher": line["publisher"], "view": view, "message": line,
@@ -325,11 +315,7 @@ class Checker:
                 if event.get("asked", since) - since > self._step + 1 + self._tolerance_s:
                     yield f"{event['at']:.3f}: {publisher} still served {version} as current"
         for event in self._record.events["latest"] + self._record.events["early latest"]:
-<<<<<<< HEAD
             if not self._may_be_latest(event):
-=======
-            if (event["status"], event["message"]["type"]) not in self.LATEST_ANSWERS:
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
                 yield f"{event['at']:.3f}: /v1/latest gave {event['status']} {event['message']}"
 
     def _may_be_latest(self, event):

@@ -132,12 +132,9 @@ class Record:
         record.answers, record.crowd = _answers_in(record.events), []
         return record
 
-<<<<<<< HEAD
     def splits(self):
         return [tuple(event["split"]) for event in self.events["split stored"]]
 
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     def era(self, version):
         return next(era for era in reversed(self.eras) if era.after < version)
 

@@ -15,11 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-<<<<<<< HEAD
 from faults import evidence, screens, splits
-=======
-from faults import evidence, screens
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 from faults.desk import Desk
 from faults.line import Line
 from faults.record import Journal
@@ -64,12 +60,7 @@ class Recorder:
             self._start_readers()
             self.probe = self.open_line("probe")
             if self._has_desk:
-<<<<<<< HEAD
                 self._start_desk()
-=======
-                desk = Desk(self.target, self.folder / "desk", wait_for(self._grouped_symbols))
-                self._desk = self._cleanup.enter_context(desk)
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
             wait_for(self._has_crowd_joined)
             time.sleep(1)
             self._cleanup = self._cleanup.pop_all()
@@ -123,14 +114,11 @@ class Recorder:
     def _grouped_symbols(self):
         groups = self._newest(self.views[0])["groups"]
         return [symbol for group in groups for symbol in group["members"][:12]]
-<<<<<<< HEAD
 
     def _start_desk(self):
         symbols = wait_for(self._grouped_symbols)
         self._desk = self._cleanup.enter_context(Desk(self.target, self.folder / "desk", symbols))
         self._desk.start(splits.announce, self.target, symbols[::3], self.note)
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
     def _start_readers(self):
         publishers = self.target.publishers

@@ -122,20 +122,13 @@ def leave_a_crowd_screen_without_a_version(record):
 
 def deliver_late_unmarked(record):
     delivery(record)["at"] += 2.2
-<<<<<<< HEAD
     delivery(record)["unread_ms"] = 100
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     delivery(record)["message"]["late"] = False
 
 
 def deliver_late_unmarked_to_the_crowd(record):
     crowd_lines(record)[0]["arrival_ns"] += 2_200_000_000
-<<<<<<< HEAD
     crowd_lines(record)[0].update(late=False, unread_ms=100)
-=======
-    crowd_lines(record)[0]["late"] = False
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 
 def deliver_before_the_close(record):

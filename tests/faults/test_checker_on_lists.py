@@ -1,45 +1,31 @@
-<<<<<<< HEAD
 """The checks of list views, named tokens and splits pass a true record, and catch false ones."""
-=======
-"""The checker of list views passes a true record, and catches a breach of each promise."""
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 import copy
 import time
 
 import pytest
 
-<<<<<<< HEAD
 from faults import report, splits
 from faults.desk import CHANGING_LIST, KINDS
 from faults.guests import REVOKING_S
-=======
-from faults import report
-from faults.desk import CHANGE_INTERVAL_S, CHANGING_LIST, KINDS
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 from faults.list_promises import ListChecker
 from faults.loads import Generated
 from faults.promises import Checker
 from faults.record import STEADY_LIST, Record
 from faults.recorder import Recorder
 from faults.target import Target
-<<<<<<< HEAD
 from support import wait_for
 from support.planned import PlannedCluster
 
 
 def has_noted(folder, kind, times):
     return (folder / "events.jsonl").read_text().count(f'{{"kind": "{kind}"') >= times
-=======
-from support import LocalCluster
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 
 @pytest.fixture(scope="module")
 def true_record(tmp_path_factory):
     folder = tmp_path_factory.mktemp("record")
     with (
-<<<<<<< HEAD
         PlannedCluster(folder, "--window", 30, "--min-moves", 8, "--searchers", 1) as cluster,
         Recorder(Target(cluster.file), folder, Generated("small", 1, "--history", 70), crowd=2,
                  has_desk=True) as recorder,
@@ -47,13 +33,6 @@ def true_record(tmp_path_factory):
         wait_for(lambda: has_noted(folder / "desk", "defined", 2 + len(KINDS)), 300)
         wait_for(lambda: has_noted(folder / "desk", "create", 2), 300)
         wait_for(lambda: has_noted(folder, "split announced", 4), 300)
-=======
-        LocalCluster(folder, "--window", 30, "--min-moves", 8, "--searchers", 1) as cluster,
-        Recorder(Target(cluster.file), folder, Generated("small", 1, "--history", 70), crowd=2,
-                 has_desk=True) as recorder,
-    ):
-        time.sleep(CHANGE_INTERVAL_S * (len(KINDS) - 1))  # The length of the record.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         recorder.finish()
     return Record(folder)
 
@@ -95,15 +74,12 @@ def name_another_definition(desk):
     first_answer(desk)["definition"] += 1
 
 
-<<<<<<< HEAD
 def answer_before_the_first_version(desk):
     for event in desk.events["defined"]:
         if event["view"] == STEADY_LIST:
             event["definition"]["first_version"] = first_answer(desk)["version"] + 2
 
 
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 def repeat_a_version(desk):
     desk.events["message"].append(deliveries(desk)[0] | {"at": time.time()})
 
@@ -117,11 +93,7 @@ def call_a_skip_an_absence(desk):
 
 def deliver_late_unmarked(desk):
     event = deliveries(desk)[-1]
-<<<<<<< HEAD
     event.update(at=event["at"] + 3, unread_ms=100)
-=======
-    event["at"] += 3
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     event["message"] |= {"late": False, "age_ms": 10}
 
 
@@ -138,7 +110,6 @@ def tell_a_stranger(desk):
     desk.events["pried"].append({"at": 0, "path": "latest", "status": 200})
 
 
-<<<<<<< HEAD
 def admit_a_revoked_token(desk):
     revocation = next(event for event in desk.events["revoke"] if event["is_confirmed"])
     later = revocation["at"] + REVOKING_S + 0.01
@@ -182,10 +153,6 @@ def store_a_refused_split(record):
 
 def test_a_true_record_passes(record):
     assert not broken(record) and not list(splits.breaches(record))
-=======
-def test_a_true_record_passes(record):
-    assert not broken(record)
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 
 @pytest.mark.parametrize(("sabotage", "promise"), [
@@ -193,17 +160,13 @@ def test_a_true_record_passes(record):
     (replay_otherwise, "replayable"),
     (leave_a_member_out, "true"),
     (name_another_definition, "true"),
-<<<<<<< HEAD
     (answer_before_the_first_version, "true"),
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     (repeat_a_version, "ordered"),
     (call_a_skip_an_absence, "ordered"),
     (deliver_late_unmarked, "timely or marked"),
     (serve_an_old_result, "never stale in disguise"),
     (forget_history, "one answer"),
     (tell_a_stranger, "private"),
-<<<<<<< HEAD
     (admit_a_revoked_token, "private"),
     (admit_it_after_a_restore, "private"),
     (refuse_a_new_token, "private"),
@@ -212,16 +175,10 @@ def test_a_true_record_passes(record):
 ])
 def test_a_false_record_fails(record, sabotage, promise):
     record.desk_events |= {"restored": [], "refused": []}
-=======
-])
-def test_a_false_record_fails(record, sabotage, promise):
-    record.desk_events.setdefault("pried", [])  # This cluster has no credentials, so no strangers.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     sabotage(record.of_desk())
     assert promise in broken(record)
 
 
-<<<<<<< HEAD
 @pytest.mark.parametrize(
     "sabotage", [lose_a_split, store_a_split_twice, invent_a_split, store_a_refused_split]
 )
@@ -235,8 +192,6 @@ def test_results_must_go_by_the_splits_of_the_log(record):
     assert "true" in broken(record)
 
 
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 def test_a_version_that_a_list_view_lacks_counts_as_skipped(record):
     lost = record.versions()[2]
     record.desk_events["message"] = [
