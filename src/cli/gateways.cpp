@@ -232,6 +232,12 @@ void replace(const Options& options) {
   }
 }
 
+void audit(const Options& options, const std::string& what) {
+  const Cluster cluster = load_cluster(options.cluster);
+  SystemEnv env(cluster.credentials);
+  audit_change(env, cluster, fmt::format("{} {}", what, fmt::join(options.hosts, " and ")));
+}
+
 }  // namespace
 
 void add_gateways(CLI::App& app) {
@@ -248,8 +254,8 @@ void add_gateways(CLI::App& app) {
 
   CLI::App* replacing =
       add_command("replace", "Move a gateway to another address", [](const Options& given) {
-        audit_and_do(given.cluster, fmt::format("move {} to {}", given.name, given.hosts.at(0)),
-                     [&] { replace(at_site_of_gateway(given)); });
+        replace(at_site_of_gateway(given));
+        audit(given, "moved " + given.name + " to");
       });
   replacing->add_option("name", options->name, "The gateway, such as gateway-2")->required();
   replacing->add_option("host", options->hosts, "Its new host")->required()->expected(1);
@@ -258,9 +264,8 @@ void add_gateways(CLI::App& app) {
 
   CLI::App* adding =
       add_command("add", "Grow from three gateways to five", [](const Options& given) {
-        audit_and_do(given.cluster,
-                     fmt::format("add gateways at {}", fmt::join(given.hosts, " and ")),
-                     [&] { add(given); });
+        add(given);
+        audit(given, "added gateways at");
       });
   adding->add_option("hosts", options->hosts, "The hosts of gateway-4 and gateway-5")->required();
 

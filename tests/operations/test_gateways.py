@@ -191,7 +191,7 @@ def test_three_grow_to_five_under_load_and_then_survive_two_losses(cluster, load
     assert hosts(cluster) == cluster.founders + SPARES[:2]
     assert cluster.credential("node.pem") == certificate
     await_gateways(cluster)
-    audited(cluster, who="node", what=f"asked to add gateways at {SPARES[0]} and {SPARES[1]}")
+    audited(cluster, who="node", what=f"added gateways at {SPARES[0]} and {SPARES[1]}")
 
     founders = sorted(cluster.nodes("gateway")[:3], key=lambda node: not node["leader"])
     with frozen(founders[:2]):
@@ -205,7 +205,7 @@ def test_a_lost_machine_is_replaced_while_the_others_run(cluster):
     cluster.file.write_text(cluster.file.read_text().replace(lost["host"], SPARES[0]))
     cluster.start_machine(SPARES[0])
     cluster.run("gateways", "replace", lost["name"], SPARES[0], "--wait", 60)
-    audited(cluster, who="node", what=f"asked to move {lost['name']} to {SPARES[0]}")
+    audited(cluster, who="node", what=f"moved {lost['name']} to {SPARES[0]}")
     others = [host for host in cluster.founders if host != lost["host"]]
     restart_in_turn(cluster, others)
     cluster.run("status", "--wait", 60, "--expect", "up")
@@ -356,7 +356,6 @@ def test_an_interrupted_command_is_given_again_and_keeps_the_rest_of_the_file(cl
     cluster.file.write_text("# Ours.\n" + cluster.file.read_text() + "\n# Also ours.\n")
     first = cluster.run("gateways", "add", *SPARES[:2], "--wait", 0, check=False)
     assert first.returncode == 1 and "gateway-4 does not answer" in first.stderr
-    audited(cluster, what="asked to add gateways")
     assert hosts(cluster) == cluster.founders
     text = cluster.file.read_text()
     change(cluster, "add", *SPARES[:2], hosts=SPARES[:2])

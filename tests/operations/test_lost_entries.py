@@ -2,11 +2,8 @@
 
 import contextlib
 import os
-<<<<<<< HEAD
-import shutil
-=======
 import re
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+import shutil
 import subprocess
 import sys
 import time
@@ -76,7 +73,6 @@ def test_feed_does_not_vouch_for_an_entry_that_a_lone_gateway_has_lost(tmp_path)
         assert cluster.run("export", "quotes", check=False).stdout.count(",PRECIOUS,") == 20
 
 
-<<<<<<< HEAD
 def test_a_producer_whose_cursor_is_void_is_refused_until_a_person_decides(tmp_path):
     environment = os.environ | {"PYTHONPATH": install_python_client(tmp_path / "client")}
 
@@ -241,7 +237,8 @@ def test_nor_does_it_by_a_restore(tmp_path):
         assert "restored from gateway-2" in cluster.found()
         cluster.wait_for_gateways()
         assert [row[1] for row in cluster.stored()] == ["PRECIOUS"]
-=======
+
+
 def test_books_whose_positions_are_lost_hide_no_other_and_can_be_dropped_or_put_anew(tmp_path):
     file = tmp_path / "book.csv"
     file.write_text("Symbol,Value\nPRECIOUS,5\n")
@@ -272,7 +269,6 @@ def test_books_whose_positions_are_lost_hide_no_other_and_can_be_dropped_or_put_
                               capture_output=True, text=True)
         assert "leaves out c," in done.stderr
         assert [book["name"] for book in cluster.json("/v1/books")["books"]] == ["b"]
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 
 def test_a_twin_is_not_told_that_a_lost_entry_is_stored(tmp_path):

@@ -73,13 +73,10 @@ struct Repairer::Draft {
   }
 };
 
-<<<<<<< HEAD
 Repairer::Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
                    LastWord last_word)
-=======
-Repairer::Repairer(Env& env, Store& store, Reader& reader, Peers& peers)
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     : env_(env),
+      config_(config),
       store_(store),
       reader_(reader),
       peers_(peers),
@@ -190,9 +187,10 @@ EntrySet Repairer::uncopied() const {
     if (held != nullptr && store_.members().votes(peer)) offered += wire::set_of(held->earlier());
   }
   if (offered.empty()) return offered;
-  const Index dropped = config_.retention.keeps_all() ? 0
-                                                      : std::max(store_.archive().first_owed() - 1,
-                                                                 store_.history().dropped());
+  Index dropped = store_.archived() ? store_.archived()->released() : 0;
+  if (!config_.retention.keeps_all()) {
+    dropped = std::max({dropped, store_.archive().first_owed() - 1, store_.history().dropped()});
+  }
   return wire::part_of(offered, Stretch(dropped, store_.base().index)) - store_.shelf().entries();
 }
 

@@ -19,12 +19,8 @@ namespace comove::log {
 /// Neither that nor a leader can cross a hole. What peers have before one is copied to the Shelf.
 class Repairer {
  public:
-<<<<<<< HEAD
   Repairer(Env& env, const Config& config, Store& store, Reader& reader, Peers& peers,
            LastWord last_word);
-=======
-  Repairer(Env& env, Store& store, Reader& reader, Peers& peers);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
   /// Serves a peer's repair.
   void receive(std::size_t peer, const wire::LogFetch& fetch);
@@ -60,6 +56,7 @@ class Repairer {
   void write(Entries entries);
 
   Env& env_;
+  const Config& config_;
   Store& store_;
   Reader& reader_;
   Peers& peers_;
@@ -74,13 +71,10 @@ class Repairer {
   /// Until when a failed repair is not tried again, by the last index of its segment.
   std::map<Index, Instant> postponed_;
   Instant next_start_ask_{};
-<<<<<<< HEAD
   /// Copies go round, so that a stretch which no peer gives does not hold up the rest.
   Index copied_to_ = 0;
   Instant next_copy_{};
-=======
   bool has_warned_ = false;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   Handle read_;
   std::vector<Handle> serving_;
   Handle timer_;

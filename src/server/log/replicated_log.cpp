@@ -7,12 +7,9 @@
 
 #include "base/error.hpp"
 #include "log/applier.hpp"
-<<<<<<< HEAD
-#include "log/crosscheck.hpp"
-=======
 #include "log/archive/archiver.hpp"
 #include "log/archive/joined_reader.hpp"
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+#include "log/crosscheck.hpp"
 #include "log/history_repair.hpp"
 #include "log/raft/holdings.hpp"
 #include "log/raft/member.hpp"
@@ -46,13 +43,9 @@ class Log final : public ReplicatedLog {
         member_(env, config_, store_, reader_, peers_, [this] { return holdings(); }),
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
-<<<<<<< HEAD
         crosscheck_(env, store_, reader_, peers_),
         rebuilder_(env, config_, store_, reader_, peers_),
         repairer_(env, config_, store_, reader_, peers_, std::bind_front(&Log::last_word, this)),
-=======
-        repairer_(env, store_, reader_, peers_),
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         history_repairer_(env, config_, store_, reader_, peers_,
                           std::bind_front(&Log::last_word, this)),
         retainer_(env, config_, store_),
@@ -273,16 +266,10 @@ class Log final : public ReplicatedLog {
             .unheard = store_.members().names(member_.unheard()),
             .excused = store_.members().names(member_.excused()),
             .term = store_.vote().term,
-<<<<<<< HEAD
-            .first = store_.base().index + 1,
-            .first_kept = store_.first_kept(),
-            .first_marked = store_.first_marked(),
-            .first_owed = std::max(store_.archive().first_owed(), store_.history().dropped() + 1),
-=======
             .first = reach.first,
             .first_kept = reach.first_kept,
             .first_marked = reach.first_marked,
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+            .first_owed = reach.first_owed,
             .is_blank = store_.is_blank(),
             .whole = reach.first == kOrigin.index + 1,
             .keeps_oldest = reach.first_kept == kOrigin.index + 1,
@@ -315,7 +302,6 @@ class Log final : public ReplicatedLog {
     std::function<void(bool)> callback;
   };
 
-<<<<<<< HEAD
   void describe_entries(wire::SeatReport& report) const {
     *report.mutable_sound() = wire::list_of(store_.sound());
     // This tells how far the log is committed, even if nothing there is sound.
@@ -357,17 +343,6 @@ class Log final : public ReplicatedLog {
     return store_.is_resetting() ||
            (!shelved.empty() && shelved.front().first() < store_.first_kept() &&
             history_repairer_.is_copying());
-=======
-  /// Whether it lacks entries, other than those that the log was founded without.
-  bool has_new_damage() const {
-    const Index known = roster().lineage().damaged_through();
-    const std::set<Index>& damaged = store_.archive().damaged();
-    // Without limits, a log that starts late has lost its start.
-    const bool lacks_start =
-        start_record_.has_lost_start() || (roster().seats_size() > 1 && store_.lacks_start());
-    return store_.lacks_end() || damaged.upper_bound(known) != damaged.end() ||
-           (lacks_start && store_.base().index > known);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 
   std::size_t count_damage() const {
@@ -607,17 +582,13 @@ class Log final : public ReplicatedLog {
         callback({.error = "this replica is still copying the log"});
       });
     }
-<<<<<<< HEAD
-    return reader_.select(std::move(selection), [this,
+    return joined_.select(std::move(selection), [this,
                                                  callback = std::move(callback)](Found found) {
       // History that has yet to be copied is not to be passed over.
       if (found.damage_ends != 0 && history_repairer_.is_copying() &&
           found.damage_ends <= store_.base().index + 1) {
         found.damage_ends = 0;
       }
-=======
-    return joined_.select(std::move(selection), [callback = std::move(callback)](Found found) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
       ReadResult result{
           .more = found.more, .error = std::move(found.error), .damage_ends = found.damage_ends};
       for (const Entry& entry : found.entries) {

@@ -91,7 +91,6 @@ struct Config {
   /// A leader takes entries for this long before that, to learn how steadily it is heard. So
   /// leaders are not replaced in haste more often than this.
   Duration trial = 2s;
-<<<<<<< HEAD
   /// If any replica has a zone, three that are all that is left of the voters excuse the rest, and
   /// can then restart in turn. The price is that one of the three cannot join the excused without
   /// hearing another of them first. That is worth paying only where two fail together, as those of
@@ -99,14 +98,7 @@ struct Config {
   bool has_zone = false;
   /// They wait this long for that, once they have missed the others.
   Duration excuse_after = 1s;
-=======
-  /// If two of five replicas are silent and stay so this long, the rest excuse them, and can then
-  /// restart in turn. The price is that the two cannot stand in for one of the three until all
-  /// three have recalled them. So it is set only where two fail together, as those of a zone do
-  /// (journal/excused-gateways.md).
-  std::optional<Duration> excuse_after;
   /// Only while the log has no archive.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   Retention retention;
   OpenObjectStore open_store;
   /// The cluster's time, if it is known, by which files age. Without this the machine's is used.

@@ -28,18 +28,12 @@ bool Retainer::is_past(const Retention::Bound& bound, std::uint64_t bytes, Oldes
 
 void Retainer::poll() {
   const Archive& archive = store_.archive();
-<<<<<<< HEAD
   if (draft_ || store_.is_shelving() || store_.is_retention_paused() || archive.is_removing() ||
-      store_.history().is_busy() || store_.shelf().is_removing() || clear_shelf() ||
-      store_.is_resetting()) {
-=======
-  if (draft_ || store_.is_resetting() || store_.is_retention_paused() || archive.is_removing() ||
       store_.history().is_busy() || store_.shelf().is_removing()) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     return;
   }
   if (store_.archived()) return delete_released();
-  if (clear_shelf()) return;
+  if (clear_shelf() || store_.is_resetting()) return;
   // Thinning comes first, as it may make room without deleting any history.
   if (is_past(retention_.unmarked, store_.disk_bytes() - store_.history().bytes(),
               [&](UnixNanos now) { return archive.oldest_sealed_at(now); }) &&
@@ -56,6 +50,7 @@ void Retainer::delete_released() {
   if (!shelved.empty() && shelved.front().last() <= released) {
     return store_.shelf().drop(shelved.front().last());
   }
+  if (store_.is_resetting()) return;
   History& history = store_.history();
   if (!history.empty() && history.extent().last <= released) return history.drop_oldest();
   const SealedSegment* oldest = store_.archive().find(store_.base().index + 1);

@@ -21,9 +21,12 @@ bool is_no_tighter(const Limit& a, const Limit& b) {
 
 Reach reach_of(const Store& store) {
   const Index first = store.base().index + 1;
-  if (!store.joins_archive()) return {first, store.first_kept(), store.first_marked()};
+  if (!store.joins_archive()) {
+    return {first, store.first_kept(), store.first_marked(),
+            std::max(store.archive().first_owed(), store.history().dropped() + 1)};
+  }
   const Index whole = std::min(first, store.archived()->first_whole());
-  return {whole, whole, std::min(first, store.archived()->first_marked())};
+  return {whole, whole, std::min(first, store.archived()->first_marked()), whole};
 }
 
 wire::LogHoldings describe_holdings(const Store& store, const Config& config) {

@@ -7,18 +7,17 @@
 
 namespace comove::log {
 
-<<<<<<< HEAD
 /// Gives what a peer last said that it holds, or null.
 using LastWord = std::function<const wire::LogHoldings*(std::size_t peer)>;
-=======
+
 /// Where a replica's reads can start, with the archive's help. The names are as in Status.
 struct Reach {
   Index first = 0;
   Index first_kept = 0;
   Index first_marked = 0;
+  Index first_owed = 0;
 };
 Reach reach_of(const Store& store);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 /// All but what the repairs and the scrub know.
 wire::LogHoldings describe_holdings(const Store& store, const Config& config);
