@@ -40,6 +40,17 @@ std::string path_of(std::string_view kind, const std::string& name) {
   return fmt::format("/v1/{}s/{}", kind, name);
 }
 
+Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request) {
+  for (int races = 0;; ++races) {
+    const Publishers::Answer listing =
+        publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}});
+    request.headers["Seen-Revision"] = cell_of(listing.value(), "revision");
+    Publishers::Answer answer = publishers.ask(request);
+    if (answer.status != kChanged || answer.body["cause"] != "overtaken") return answer;
+    if (races == kMaxRaces) throw Error("{}", answer.reason);
+  }
+}
+
 json::object overwrite(Publishers& publishers, const std::string& method, const std::string& path,
                        const json::object& body) {
   Publishers::Request request{.method = method, .path = path};
@@ -52,7 +63,7 @@ json::object overwrite(Publishers& publishers, const std::string& method, const 
     } else {
       request.headers = {{"If-Match", '"' + cell_of(present.value(), "revision") + '"'}};
     }
-    const Publishers::Answer answer = publishers.ask(request);
+    const Publishers::Answer answer = send_in_order(publishers, request);
     if (answer.status != kChanged || races == kMaxRaces) return answer.value();
   }
 }

@@ -14,6 +14,9 @@ namespace comove::cli {
 /// Such as /v1/books/alpha for the `kind` book. Throws Error for a bad name.
 std::string path_of(std::string_view kind, const std::string& name);
 
+/// Sends a PUT or DELETE that is void if it arrives after a later request for the same thing.
+Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request);
+
 /// Changes what is at `path`, on the condition that it is still as it was just read. So a copy of
 /// the request that a paused publisher takes later cannot undo a newer change.
 boost::json::object overwrite(Publishers& publishers, const std::string& method,

@@ -29,11 +29,10 @@
 namespace comove::cli {
 namespace {
 
-<<<<<<< HEAD
 void write_rows(std::string_view text) {
   if (!(std::cout << text)) throw Error("cannot write to standard output");
 }
-=======
+
 /// The quotes to print.
 struct Wanted {
   /// The versions that they counted for in their own log.
@@ -47,7 +46,6 @@ struct Wanted {
            (cells.empty() || cells.contains(cell));
   }
 };
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 /// Prints the quotes of one log's records, which it takes in order. The main log's records also
 /// tell for which versions the sites' quotes counted, so it must come first.
@@ -59,14 +57,9 @@ class QuotePrinter {
   /// `site` is the one whose log this is, or empty. `main` is the head of the main log.
   /// `ties` is null if only one log is printed.
   QuotePrinter(const wire::Head& main, Sites& sites, const std::string& site, bool prints,
-<<<<<<< HEAD
-               bool has_splits, SiteTies* ties)
-      : step_(wire::step_of(main.settings())),
-=======
-               bool has_splits, const Wanted& wanted)
+               bool has_splits, const Wanted& wanted, SiteTies* ties)
       : wanted_(wanted),
         step_(wire::step_of(main.settings())),
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         newest_(to_version(main.version())),
         sites_(sites),
         own_(site.empty() ? nullptr : &sites[line_of_site(site)]),
@@ -135,15 +128,12 @@ class QuotePrinter {
  private:
   void format_rows(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
     for (const Quote& quote : quotes) {
-<<<<<<< HEAD
-      const std::size_t begin = text_.size();
-=======
       Version version = first_version(quote.time, stored_.sealed(), step_);
       if (!wanted_.has(version, stored_.cell(quote))) {
         row_ends_.push_back(text_.size());
         continue;
       }
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+      const std::size_t begin = text_.size();
       text_ += fmt::format_int(count(quote.time)).c_str();
       text_.append(1, ',').append(stored_.cell(quote)).append(1, ',');
       append_price(text_, quote.bid);
@@ -243,7 +233,8 @@ bool print_opening(const std::list<OpenLog>& logs) {
   return !rows.empty();
 }
 
-void print_log(SystemEnv& env, OpenLog& log, std::int64_t first_version,
+/// Returns whether it has left out quotes whose symbols are in doubt.
+bool print_log(SystemEnv& env, OpenLog& log, std::int64_t first_version,
                std::span<const std::string> site_lines, QuotePrinter& printer) {
   std::int64_t from = 0;
   if (first_version > 0) {
@@ -252,16 +243,20 @@ void print_log(SystemEnv& env, OpenLog& log, std::int64_t first_version,
           to_version(first_version), [&](std::int64_t found) { from = found; }, std::move(done));
     });
   }
-  const auto print = [&](const wire::Record& record) {
-    printer.print(record);
+  SureRecords sure([&](const Archive::RecordsStart& start) { printer.start(start); },
+                   [&](const wire::Record& record) { printer.print(record); });
+  const auto take = [&](const wire::Record& record) {
+    sure.take(record);
     if (printer.is_done(site_lines)) env.stop();
   };
   await_query(env, [&](Archive::Done done) {
     return log.archive.records(
-        log.summary, print, std::move(done),
-        [&](const Archive::RecordsStart& start) { printer.start(start); }, true, nullptr, from);
+        log.summary, take, std::move(done),
+        [&](const Archive::RecordsStart& start) { sure.start(start); }, true, nullptr, from);
   });
+  sure.finish();
   printer.finish();
+  return sure.has_left_out();
 }
 
 void export_quotes(Options options) {
@@ -289,24 +284,12 @@ void export_quotes(Options options) {
   SiteTies ties(main.settings(), write_rows);
   for (OpenLog& log : logs) {
     QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty(),
-<<<<<<< HEAD
-                         has_splits, options.site.empty() && logs.size() > 1 ? &ties : nullptr);
-    SureRecords sure([&](const Archive::RecordsStart& start) { printer.start(start); },
-                     [&](const wire::Record& record) { printer.print(record); });
-    await_query(env, [&](Archive::Done done) {
-      return log.archive.records(
-          log.summary, [&](const wire::Record& record) { sure.take(record); }, std::move(done),
-          [&](const Archive::RecordsStart& start) { sure.start(start); }, true);
-    });
-    sure.finish();
-    printer.finish();
+                         has_splits, wanted,
+                         options.site.empty() && logs.size() > 1 ? &ties : nullptr);
+    const bool has_left_out = print_log(env, log, wanted.from, site_lines, printer);
     has_sure_names = has_sure_names && printer.has_sure_names();
-=======
-                         has_splits, wanted);
-    print_log(env, log, wanted.from, site_lines, printer);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     if (!printer.is_undamaged()) shortfall = "damaged parts of the log are left out";
-    if (sure.has_left_out()) shortfall = "those whose symbols are in doubt are left out";
+    if (has_left_out) shortfall = "those whose symbols are in doubt are left out";
     if (log.summary.doubt().empty()) continue;
     spdlog::warn(log.summary.doubt());
     shortfall = fmt::format("site {} is not linked", log.site);

@@ -18,11 +18,8 @@
 #include "cluster/cluster_file.hpp"
 #include "feeding/followed_file.hpp"
 #include "feeding/log_head.hpp"
-<<<<<<< HEAD
 #include "feeding/log_prices.hpp"
-=======
 #include "feeding/topic_relay.hpp"
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 #include "screen/encode.hpp"
 #include "wire/settings.hpp"
 
@@ -184,16 +181,10 @@ void feed(FeedFlags& flags) {
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
   flags.read.takes_splits = flags.read.has_sequel = true;
   fit_to(flags.read, head.settings());
-<<<<<<< HEAD
+  if (is_topic(flags)) return relay(flags, cluster);
   feeding::Schedule schedule = schedule_for(flags);
   if (!flags.live_from && (head.version() != 0 || ResultWatch::is_allowed(cluster))) {
     feeding::compare_with_log(flags.read, cluster, flags.send.line_name());
-=======
-  if (is_topic(flags)) return relay(flags, cluster);
-  feeding::Schedule schedule = schedule_for(flags, head);
-  if (head.version() != 0 && !flags.live_from) {
-    flags.read.earlier_prices = [&] { return feeding::read_last_prices(cluster); };
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
   if (flags.follow) return follow(flags, cluster, head, schedule);
   flags.read.may_be_unfinished = true;

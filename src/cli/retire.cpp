@@ -45,7 +45,6 @@ UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& 
              .if_void = cursor == "" ? kForget : kAdmit},
             {}, kPatience);
   const UnixNanos reached = feed.stored_time();
-<<<<<<< HEAD
   if (cursor && !is_site(name) && !feed.stored_cursor().empty() &&
       feed.stored_cursor() != *cursor) {
     feed.finish();
@@ -53,10 +52,6 @@ UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& 
   }
   try {
     feed.send(std::span<const Quote>{}, cursor.value_or(""));
-=======
-  try {
-    feed.send(std::span<const Quote>{}, cursor);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   } catch (const Error&) {
     // An idle site that is heard meanwhile ends the run itself, and so is back already. If the run
     // has failed instead, finish() says why.
@@ -87,16 +82,10 @@ UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name,
 
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
-<<<<<<< HEAD
   if (is_site(options.line)) {
     if (options.cursor) throw Error("--cursor is for a producer's line, and this is a site");
     // An empty cursor would leave an earlier --gone in force.
     end_line(cluster, {}, options.line, std::string(options.gone ? kGoneCursor : "away"));
-=======
-  if (options.line.starts_with(line_of_site(""))) {
-    // An empty cursor would leave an earlier --gone in force.
-    end_line(cluster, {}, options.line, options.gone ? kGoneCursor : "away");
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     if (options.gone) return fmt::print("Other logs may now take the names of {}.\n", options.line);
     fmt::print("Line {} is not waited for until the site is back, with its old log or a new one.\n",
                options.line);

@@ -23,6 +23,16 @@ std::size_t closing_quote(std::string_view text) {
   return at;
 }
 
+/// The comma of a company's name ends none.
+std::size_t end_of_cell(std::string_view line, std::string_view separators) {
+  std::size_t end = line.find_first_of(separators);
+  while (end < line.size() &&
+         (line.substr(end, 6) == ", Inc." || line.substr(end, 6) == ", Ltd.")) {
+    end = line.find_first_of(separators, end + 1);
+  }
+  return end;
+}
+
 bool has_odd_quotes(const std::string& line) { return std::ranges::count(line, '"') % 2 == 1; }
 
 /// Whether its last quote begins a cell's text, as that of 12" PIPE does not.
@@ -63,7 +73,7 @@ Cells cells_of(std::string_view line, std::string_view separators) {
       cells.push_back(absl::StrReplaceAll(inside, {{R"("")", "\""}}));
       line = trimmed(quoted.substr(end + 1));
     } else {
-      const std::string_view cell = line.substr(0, line.find_first_of(separators));
+      const std::string_view cell = line.substr(0, end_of_cell(line, separators));
       cells.emplace_back(trimmed(cell));
       line.remove_prefix(cell.size());
     }

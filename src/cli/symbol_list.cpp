@@ -12,32 +12,18 @@
 #include <span>
 #include <vector>
 
-<<<<<<< HEAD
 #include "base/error.hpp"
 #include "base/quote.hpp"
-#include "cluster/small_file.hpp"
-#include "files/csv.hpp"
-=======
 #include "cli/saved_text.hpp"
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+#include "files/csv.hpp"
 
 namespace comove::cli {
 namespace {
 
 using Lines = std::span<const std::string_view>;
 
-<<<<<<< HEAD
-constexpr std::string_view kSeparators = ",;\t|";
 constexpr std::size_t kMaxHeadingLength = 40;
 constexpr std::size_t kMaxTitleRows = 50;
-=======
-constexpr auto kHeadings = std::to_array<std::string_view>(
-    {"symbol", "symbols", "ticker", "tickers", "ticker symbol", "ticker symbols", "ticker_symbol",
-     "ticker_symbols", "tickersymbol", "tickersymbols", "instrument", "instruments", "security",
-     "securities"});
-constexpr auto kShortHeadings = std::to_array<std::string_view>(
-    {"sym", "code", "codes", "stock", "stocks", "name", "names", "ric"});
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 /// How surely a cell heads symbols. One of names heads them only if they look like symbols.
 enum Rank : std::uint8_t { kNone, kNames, kCodes, kQualified, kPlain };
@@ -104,7 +90,6 @@ bool is_in_capitals(const std::string& cell) {
          !is_figure(cell);
 }
 
-<<<<<<< HEAD
 bool is_plain_symbol(const std::string& cell) {
   return is_in_capitals(cell) && cell.find(' ') == std::string::npos;
 }
@@ -227,60 +212,11 @@ void refuse_sentences(const Cells& cells) {
 
 std::size_t count_filled(const Cells& row) { return row.size() - std::ranges::count(row, ""); }
 
-std::string_view trimmed(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(" \n"), text.size()));
-  return text.substr(0, text.find_last_not_of(" \n") + 1);
-}
-
-/// Where the quotation that starts `text` is closed, if it starts with one.
-std::size_t closing_quote(std::string_view text) {
-  if (text.starts_with('\'')) return text.find('\'', 1);
-  std::size_t at = text.starts_with('"') ? text.find('"', 1) : std::string_view::npos;
-  while (at < text.size() && text.substr(at).starts_with(R"("")")) at = text.find('"', at + 2);
-  return at;
-}
-
-/// The comma of a company's name ends none.
-std::size_t end_of_cell(std::string_view line, std::string_view separators) {
-  std::size_t end = line.find_first_of(separators);
-  while (end < line.size() &&
-         (line.substr(end, 6) == ", Inc." || line.substr(end, 6) == ", Ltd.")) {
-    end = line.find_first_of(separators, end + 1);
-  }
-  return end;
-}
-
-Cells cells_of(std::string_view line, std::string_view separators = kSeparators) {
-  Cells cells;
-  while (!(line = trimmed(line)).empty()) {
-    // A spreadsheet writes ="007" to keep text as text.
-    const std::string_view quoted = line.substr(line.starts_with("=\"") ? 1 : 0);
-    if (const std::size_t end = closing_quote(quoted); end < quoted.size()) {
-      const std::string inside{trimmed(quoted.substr(1, end - 1))};
-      cells.push_back(absl::StrReplaceAll(inside, {{R"("")", "\""}}));
-      line = trimmed(quoted.substr(end + 1));
-    } else {
-      const std::string_view cell = line.substr(0, end_of_cell(line, separators));
-      cells.emplace_back(trimmed(cell));
-      line.remove_prefix(cell.size());
-    }
-    if (line.substr(0, 1).find_first_of(separators) == 0) line.remove_prefix(1);
-  }
-  return cells;
-}
-
 /// The columns that every row has, and that are not empty.
 std::vector<Cells> columns_of(const std::vector<Cells>& rows) {
   std::vector<Cells> columns(std::ranges::min(rows, {}, &Cells::size).size());
   for (const Cells& row : rows) {
     for (std::size_t at = 0; at < columns.size(); ++at) columns[at].push_back(row[at]);
-=======
-Cells column_of(Lines lines, std::size_t column, std::string_view separators = kSeparators) {
-  Cells cells;
-  for (const std::string_view line : lines) {
-    const Cells row = cells_of(line, separators);
-    if (column < row.size()) cells.push_back(row[column]);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
   std::erase_if(columns, [](const Cells& cells) { return count_filled(cells) == 0; });
   return columns;

@@ -199,17 +199,6 @@ void show(const Options& options, Publishers& publishers) {
                   view.at("version").as_int64()));
 }
 
-<<<<<<< HEAD
-/// Sends a PUT or DELETE that is void if it arrives after a later request for its view.
-Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request) {
-  for (int races = 0;; ++races) {
-    json::object listing = publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}}).value();
-    // A publisher of 0.6.0 gives none, and ignores the header.
-    request.headers["Seen-Revision"] = screen::compact(listing["revision"]);
-    Publishers::Answer answer = publishers.ask(request);
-    if (answer.status != kChanged || answer.body["cause"] != "overtaken") return answer;
-    if (races == kMaxRaces) throw Error("{}", answer.reason);
-=======
 void preview(const Options& options, Publishers& publishers) {
   const json::object answer =
       publishers.ask({.path = "/v1/preview", .query = {{"view", options.name}}}).value();
@@ -219,7 +208,6 @@ void preview(const Options& options, Publishers& publishers) {
     const Names members = names_in(group.at("members"));
     fmt::print("{:4}  {:11.2f}  {}\n", members.size(),
                group.at("mean_correlation").to_number<double>(), fmt::join(members, ", "));
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 }
 
@@ -254,7 +242,7 @@ bool drop_held_shares(const json::object& view, const Options& options, Publishe
   if (!view.at("shares").as_array().empty()) return false;
   const Publishers::Answer answer =
       send_in_order(publishers, {.method = "PUT",
-                                 .path = path_of(options.name),
+                                 .path = path_of("view", options.name),
                                  .headers = if_match(view.at("revision")),
                                  .body = screen::compact(body_of(view))});
   return answer.status == kChanged || answer.value().at("revision") != view.at("revision");
@@ -263,25 +251,16 @@ bool drop_held_shares(const json::object& view, const Options& options, Publishe
 void change(const Options& options, Publishers& publishers) {
   const std::optional<Names> symbols = given_list(options);
   for (int races = 0;; ++races) {
-<<<<<<< HEAD
-    const json::object view = publishers.ask({.path = path_of(options.name)}).value();
+    const json::object view = publishers.ask({.path = path_of("view", options.name)}).value();
     if (races == 0 && !options.unshare.empty()) {
       if (drop_held_shares(view, options, publishers)) continue;
       require_shared(view, options.unshare);
     }
     const Publishers::Answer answer = send_in_order(
         publishers, {.method = "PUT",
-                     .path = path_of(options.name),
+                     .path = path_of("view", options.name),
                      .headers = if_match(view.at("revision")),
                      .body = screen::compact(amended(body_of(view), options, symbols))});
-=======
-    const json::object view = publishers.ask({.path = path_of("view", options.name)}).value();
-    const Publishers::Answer answer =
-        publishers.ask({.method = "PUT",
-                        .path = path_of("view", options.name),
-                        .headers = if_match(view.at("revision")),
-                        .body = screen::compact(amended(body_of(view), options, symbols))});
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     if (answer.status == kChanged && races < kMaxRaces) continue;
     const bool is_same = answer.value().at("revision") == view.at("revision");
     return report(is_same ? "No change to" : "Changed", answer.body, options, publishers);
@@ -293,15 +272,9 @@ void drop(const Options& options, Publishers& publishers) {
   const bool is_absent = view.status == kNotFound;
   // A copy that a paused publisher takes later must not drop a new view of this name.
   const json::value revision = is_absent ? json::value(0) : view.value().at("revision");
-<<<<<<< HEAD
-  send_in_order(publishers,
-                {.method = "DELETE", .path = path_of(options.name), .headers = if_match(revision)})
-=======
-  publishers
-      .ask({.method = "DELETE",
-            .path = path_of("view", options.name),
-            .headers = if_match(revision)})
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  send_in_order(
+      publishers,
+      {.method = "DELETE", .path = path_of("view", options.name), .headers = if_match(revision)})
       .value();
   if (is_absent) return fmt::print("There is no list view {} to drop.\n", options.name);
   fmt::print("Dropped {}. Its history stays readable.\n", options.name);

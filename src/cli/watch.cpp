@@ -51,19 +51,6 @@ std::string text_of(const screen::Message& message, const std::string& view,
                    : text;
 }
 
-<<<<<<< HEAD
-void watch(const WatchFlags& flags) {
-  const Cluster cluster = load_cluster(flags.cluster);
-  if (const std::size_t sockets = 2 * flags.views.size(); reserve_sockets(sockets) < sockets) {
-    throw Error("these views take {} connections; raise `ulimit -n`, or give fewer", sockets);
-  }
-  SystemEnv env{cluster.credentials};
-  screen::Client::Options options{.publishers = screen::publisher_addresses(cluster),
-                                  .first = env.entropy() % cluster.nodes.size()};
-  options.groups_first = flags.groups_first || !flags.json;
-  if (flags.after) {
-    options.after = to_version(*flags.after);
-=======
 std::string text_of(const boost::json::object& alert) {
   return fmt::format("{}  {} in {}: {}", cell_of(alert, "time"), cell_of(alert, "rule"),
                      cell_of(alert, "view"), cell_of(alert, "text"));
@@ -86,7 +73,6 @@ class Watcher {
     for (const std::string& view : flags.views) {
       if (results_.try_emplace(view).second) follow(view, first);
     }
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 
   void run() {
@@ -109,29 +95,11 @@ class Watcher {
       take =
           std::bind_front(&GapFiller::take, &fillers_.emplace_back(env_, *publishers_, view, take));
     }
-<<<<<<< HEAD
-  };
-  std::set<std::string> warned;
-  std::set<std::string> served;
-  std::set<std::string> lost;
-  const auto linked = [&](const std::string& view, std::size_t, bool is_up) {
-    served.insert(view);
-    if (is_up) lost.erase(view);
-  };
-  const auto closed = [&](const std::string& view, const Address& publisher,
-                          std::string_view reason, bool refused) {
-    if (refused) {
-      const bool is_new = lost.insert(view).second;
-      if (!served.contains(view) || lost.size() + finished >= results.size()) {
-        throw Error("{} refused: {}", to_string(publisher), reason);
-      }
-      if (is_new) spdlog::warn("view {} is refused, and the others go on: {}", view, reason);
-      return;
-=======
     clients_.emplace_back(
         env_, cluster_, options,
         screen::Client::Handlers{.on_message = take,
-                                 .on_close = std::bind_front(&Watcher::note_closed, this, view)});
+                                 .on_close = std::bind_front(&Watcher::note_closed, this, view),
+                                 .on_link = std::bind_front(&Watcher::note_link, this, view)});
   }
 
   void show(const std::string& view, const screen::Message& message) {
@@ -142,7 +110,6 @@ class Watcher {
     } else {
       fmt::print("{}", text_of(message, view, flags_));
       flush_output();
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     }
     if (position_ && (message.type == Type::kResult || message.type == Type::kSkipped)) {
       const bool is_first = !position_->after(view);
@@ -184,26 +151,25 @@ class Watcher {
     timer_ = env_.after(kSettlePeriod, [this] { settle(); });
   }
 
+  void note_link(const std::string& view, std::size_t /*publisher*/, bool is_up) {
+    served_.insert(view);
+    if (is_up) lost_.erase(view);
+  }
+
   void note_closed(const std::string& view, const Address& publisher, std::string_view reason,
                    bool refused) {
-    if (refused) throw Error("{} refused: {}", to_string(publisher), reason);
+    if (refused) {
+      const bool is_new = lost_.insert(view).second;
+      if (!served_.contains(view) || lost_.size() + finished_ >= results_.size()) {
+        throw Error("{} refused: {}", to_string(publisher), reason);
+      }
+      if (is_new) spdlog::warn("view {} is refused, and the others go on: {}", view, reason);
+      return;
+    }
     // Until there is a result, the cause is more likely a mistake than a failover.
     const bool is_news = results_[view] == 0 && warned_.insert(to_string(publisher)).second;
     spdlog::log(is_news ? spdlog::level::warn : spdlog::level::debug, "left {}: {}",
                 to_string(publisher), reason);
-<<<<<<< HEAD
-  };
-  std::list<screen::Client> clients;
-  for (const std::string& view : flags.views) {
-    if (!results.try_emplace(view).second) continue;
-    options.view = view;
-    options.expander = std::make_shared<screen::Expander>();
-    clients.emplace_back(env, cluster, options,
-                         screen::Client::Handlers{.on_message = std::bind_front(show, view),
-                                                  .on_close = std::bind_front(closed, view),
-                                                  .on_link = std::bind_front(linked, view)});
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 
   const WatchFlags& flags_;
@@ -215,6 +181,8 @@ class Watcher {
   std::map<std::string, std::uint64_t> results_;
   std::size_t finished_ = 0;
   std::set<std::string> warned_;
+  std::set<std::string> served_;
+  std::set<std::string> lost_;  ///< The views that were served, and are refused now.
   std::list<GapFiller> fillers_;
   std::list<screen::Client> clients_;
   std::optional<AlertReader> alerts_;

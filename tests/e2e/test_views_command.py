@@ -7,11 +7,7 @@ from pathlib import Path
 
 import pytest
 
-<<<<<<< HEAD
-from support import BINARY, LocalCluster, json_lines, wait_for
-=======
 from support import BINARY, LocalCluster, comove, json_lines, wait_for
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 from support.cluster import frozen
 from support.small_market import BANKS, ENERGY, start_feed
 
@@ -122,12 +118,6 @@ def test_watch_follows_more_views_than_a_shell_allows_open_files(cluster):
     names = [f"many{number}" for number in range(20)]
     for name in names:
         views(cluster, "create", name, "--symbols", "XOM,CVX,COP")
-<<<<<<< HEAD
-    words = ["prlimit", "--nofile=20:", BINARY, "watch", "--view", ",".join(names), "--count", "1"]
-    done = subprocess.run([*words, "--json", "--cluster", cluster.file], stdout=subprocess.PIPE,
-                          text=True, check=True, timeout=60)
-=======
     words = [BINARY, "watch", "--view", ",".join(names), "--count", 1, "--json"]
     done = comove("--nofile=20:", *words, "--cluster", cluster.file, binary="prlimit", timeout=60)
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     assert {message["for"] for message in json_lines(done.stdout)} == set(names)

@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+from collections.abc import Iterable
 
 from comove.error import Error
 
@@ -26,7 +27,8 @@ def _arguments(flags: dict[str, object]) -> list[str]:
     return [
         f"--{key.rstrip('_').replace('_', '-')}={value}"
         for key, given in flags.items()
-        for value in (given if isinstance(given, list | tuple) else [given])
+        for value in (given if isinstance(given, Iterable) and not isinstance(given, str)
+                      else [given])
         if value is not None
     ]
 

@@ -152,23 +152,3 @@ def _run(
     if remarks := [line.strip() for line in report if not _ROUTINE.match(line)]:
         warnings.warn(as_keywords(remarks), stacklevel=3)
     return done.stdout
-<<<<<<< HEAD
-
-
-def _arguments(flags: dict[str, object]) -> list[str]:
-    return [
-        f"--{key.rstrip('_').replace('_', '-')}={value}"
-        for key, given in flags.items()
-        for value in (given if isinstance(given, Iterable) and not isinstance(given, str)
-                      else [given])
-        if value is not None
-    ]
-
-
-def _as_keywords(lines: list[str]) -> str:
-    text = "\n".join(lines)
-    if flag := re.search(r"--([a-z][a-z-]+)", text):
-        text += f"\nIn Python, {flag[0]} is the keyword {flag[1].replace('-', '_')}=."
-    return text
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)

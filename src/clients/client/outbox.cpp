@@ -97,19 +97,14 @@ void Outbox::cut() {
   *batch.mutable_quotes() = to_columns(filling_);
   if (twin_) twin_->cut(batch);
   write_changes(std::exchange(marks_at_last_cut_, marks_), marks_, batch);
-<<<<<<< HEAD
   write_cursor(marks_, batch);
   if (filling_places_.empty()) {
     batch.clear_places();
   } else {
     *batch.mutable_places()->mutable_sent() = to_wire(std::exchange(filling_places_, {}), 1);
   }
-  batches_.push_back({added_, table_, table_->size(), marks_, wire::encode(message)});
-=======
-  batch.set_cursor(marks_.cursor);
   batches_.push_back(
       {added_, table_, table_->size(), marks_, wire::encode_batch(std::move(batch))});
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   filling_.clear();
 }
 
