@@ -37,7 +37,6 @@ def test_a_screen_that_waits_for_a_file_ends_on_its_newest_version(page, tmp_pat
         page.await_text("#members", "XOM")
 
 
-<<<<<<< HEAD
 def test_a_break_up_and_a_first_version_say_what_is_on_show(page, tmp_path):
     returns = noise(420, 60)
     link(returns, slice(0, 20), 0.95, since=150, until=280)
@@ -50,7 +49,8 @@ def test_a_break_up_and_a_first_version_say_what_is_on_show(page, tmp_path):
         assert "before the event of" in page.text("#toast")
         page.visit(cluster, f"?at={browsable(cluster)['first']}")
         page.await_text("#notices", "No price has moved in this window.")
-=======
+
+
 def test_a_click_opens_the_time_when_a_groups_names_were_last_together(page, tmp_path):
     returns = noise(500, 20)
     link(returns, slice(0, 8), 0.95, until=150)
@@ -65,7 +65,6 @@ def test_a_click_opens_the_time_when_a_groups_names_were_last_together(page, tmp
         page.element("#last-together button").click()
         wait_for(lambda: first + 150 < page.version() < first + 210)
         page.await_text("#last-together", "Most were not together before.")
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 
 def test_a_chart_over_midnight_has_dates(page, tmp_path):

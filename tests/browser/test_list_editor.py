@@ -153,8 +153,6 @@ def test_a_view_is_found_among_more_than_are_shown(page, market):
     market.run("views", "create", "k", "--symbols", "XOM,CVX,COP,LAST")
     page.press("f", "k", Keys.ENTER)
     page.await_text("#notices", "LAST")
-<<<<<<< HEAD
-=======
 
 
 def test_a_change_is_previewed_until_the_next_close(page, tmp_path):
@@ -169,4 +167,3 @@ def test_a_change_is_previewed_until_the_next_close(page, tmp_path):
         save(page)
         page.await_text("#preview-groups", " ".join(BANKS))
         assert page.element("#preview").is_displayed() and "XOM" in page.text("#group-rows")
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)

@@ -18,25 +18,6 @@ from support.small_market import BANKS, ENERGY, start_feed
 SMALL = ["--searchers", 1, "--window", 60, "--min-moves", 5]
 
 
-<<<<<<< HEAD
-def ask(cluster, method, path, body=None, publisher=0, **headers):
-    """The status, the JSON and the headers."""
-    publishers = wait_for(lambda: json.loads(cluster.get("/v1/cluster")[1]).get("publishers"))
-    url = publishers[publisher] + path
-    data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
-    headers = {name.replace("_", "-"): value for name, value in headers.items()}
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    request = urllib.request.Request(url, data, headers, method=method)
-    try:
-        response = opener.open(request, timeout=30)
-    except urllib.error.HTTPError as error:
-        response = error
-    with response:
-        return response.status, json.loads(response.read() or "null"), response.headers
-
-
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 def put(cluster, name, symbols, **fields):
     status, view, _ = ask(cluster, "PUT", f"/v1/views/{name}", {"symbols": symbols, **fields})
     assert status in (200, 201), view
@@ -161,7 +142,7 @@ def test_a_stream_follows_its_view_through_a_change_a_drop_and_a_return(live):
         elif "second" in made and last.get("definition") == made["second"]["definition"]:
             made["dropped"] = ask(live, "DELETE", "/v1/views/life")
         elif last.get("reason") == "view not in force" and "third" not in made:
-            newest = wait_for(live.latest)["version"]
+            newest = live.latest()["version"]
             wait_for(lambda: (live.latest() or {}).get("version", 0) > newest + 2)
             made["third"] = put(live, "life", BANKS + ENERGY)
         return "third" in made and last.get("definition") == made["third"]["definition"]
@@ -202,7 +183,6 @@ def test_a_list_view_is_stale_while_no_judge_runs(live):
     wait_for(lambda: live.latest("stalled"))
     with frozen(live.nodes("judge")):
         wait_for(lambda: not live.latest("stalled"))
-        wait_for(lambda: ask(live, "GET", "/v1/latest?view=stalled", publisher=1)[0] != 200)
         status, stale, _ = ask(live, "GET", "/v1/latest?view=stalled", publisher=1)
         assert (status, stale["reason"]) == (503, "no new version")
     after = stale["last_version"]

@@ -7,18 +7,10 @@ import urllib.request
 from support.cluster import wait_for
 
 
-def ask(*request, **options):
-    """The status, the JSON and the headers. As the clients do, it waits out a publisher's start."""
-    def attempt():
-        status, document, _ = answer = _ask_once(*request, **options)
-        is_starting = status == 503 and "cannot reach most gateways" in document["reason"]
-        return not is_starting and answer
-
-    return wait_for(attempt)
-
-
-def _ask_once(cluster, method, path, body=None, publisher=0, **headers):
-    url = json.loads(cluster.get("/v1/cluster")[1])["publishers"][publisher] + path
+def ask(cluster, method, path, body=None, publisher=0, **headers):
+    """The status, the JSON and the headers."""
+    publishers = wait_for(lambda: json.loads(cluster.get("/v1/cluster")[1]).get("publishers"))
+    url = publishers[publisher] + path
     data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
     headers = {name.replace("_", "-"): value for name, value in headers.items()}
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

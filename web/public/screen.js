@@ -7,10 +7,7 @@ import { RiskWatch } from "./data/risk-watch.js";
 import { Study } from "./data/study.js";
 import { FeedSymbols } from "./data/symbols.js";
 import { heirOf, recentRises } from "./model/crowds.js";
-<<<<<<< HEAD
 import { clock, moment } from "./model/format.js";
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 import { labelOf } from "./model/list-views.js";
 import { holds, whereIs } from "./model/members.js";
 import { LINKED_ID_LENGTH, formatPlace } from "./model/place.js";
@@ -158,14 +155,7 @@ export class Screen {
    * @param {Directory} directory
    */
   moveTo(api, cluster, directory) {
-<<<<<<< HEAD
     this.#disconnect();
-=======
-    this.#navigation.close();
-    this.#source.inquiries.close();
-    this.#source.study.close();
-    this.#source.watch.close();
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     history.replaceState(null, "", location.pathname);
     this.#source = this.#connect(api, cluster);
     this.#opensLargest = true;
@@ -186,6 +176,7 @@ export class Screen {
     this.#navigation.close();
     this.#source.inquiries.close();
     this.#source.study.close();
+    this.#source.watch.close();
   }
 
   /** @param {boolean} isSignedOut */
@@ -315,13 +306,8 @@ export class Screen {
       saved: (id) => this.#showView(id),
       dropped: (id) => {
         const { cluster } = this.#source;
-<<<<<<< HEAD
-        // The stream may have told of the drop already, so the view need not be among those known.
-        if ([id, labelOf(id, cluster)].includes(this.#navigation.place.view)) {
-=======
         // The stream may already have taken it out of the cluster's views.
         if (labelOf(id, cluster) === labelOf(this.#navigation.place.view, cluster)) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
           this.#showView(cluster.views[0].name);
         }
         cluster.views = cluster.views.filter((view) => view.id !== id);

@@ -29,15 +29,9 @@ void EventIndex::Search::take(std::string_view answer) {
   json::value found = json::parse(answer);
   const Version first = range.floor(range.from + range.step - 1s);
   const Version last = range.floor(range.to);
-  for (json::value& gap : found.at("gaps").as_array()) {
-    const Version from = std::max(first, version_at(gap, "from"));
-    const Version to = std::min(last, version_at(gap, "to"));
-    if (from > to) continue;
-    if (gaps.empty() || gaps.back().at("cause") != gap.at("cause") ||
-        version_at(gaps.back(), "to") + range.step != from) {
-      gaps.emplace_back(std::move(gap)).at("from") = count(from);
-    }
-    gaps.back().at("to") = count(to);
+  for (const json::value& gap : found.at("gaps").as_array()) {
+    add_gap(gaps, std::max(first, version_at(gap, "from")), std::min(last, version_at(gap, "to")),
+            gap.at("cause").as_string(), range.step);
   }
   for (json::value& event : found.at("events").as_array()) {
     const Version version = version_at(event, "version");
@@ -77,10 +71,8 @@ std::string EventIndex::Search::describe() {
   return range_json(range, std::move(gaps), "events", std::move(events));
 }
 
-EventIndex::EventIndex(Env& env, const publisher::Outlook& publisher, History& history,
-                       IndexFiles& files, SpellIndex& spells)
-    : publisher_(publisher),
-      history_(history),
+EventIndex::EventIndex(Env& env, History& history, IndexFiles& files, SpellIndex& spells)
+    : history_(history),
       files_(files),
       spells_(spells),
       timer_(files.keep_up([this](Range range) {
@@ -100,7 +92,7 @@ void EventIndex::events(const Range& range, std::string symbol, Reply reply) {
 void EventIndex::begin(const Range& range, std::string symbol, Reply reply) {
   if (searches_.size() == History::kMaxQueries) return reply(History::too_many());
   const auto search = searches_.insert(
-      searches_.end(), Search{range, std::move(symbol), std::move(reply), publisher_.rewinds()});
+      searches_.end(), Search{range, std::move(symbol), std::move(reply), history_.rewinds()});
   const auto go_on = [this, search](const ViewFiles& files) {
     search->files = files;
     read_files(search);
@@ -125,7 +117,7 @@ void EventIndex::ask_history(SearchRef search) {
   const bool is_whole = part.to < part.last && !part.hides(part.from);
   if (!is_whole) part = {part, search->next, std::min(part.to, search->range.to)};
   const auto take = [this, search, is_whole](Answer found) {
-    if (search->rewinds != publisher_.rewinds()) found = History::lost_tail();
+    if (search->rewinds != history_.rewinds()) found = History::lost_tail();
     if (found.status != Answer::Status::kOk) return ending(search)(std::move(found));
     const auto work = [search, is_whole, text = std::move(found.text)] {
       if (is_whole) search->save(text);

@@ -17,8 +17,7 @@ class EventIndex {
   /// The longest range. It is over a day at a step of a second.
   static constexpr int kMaxSteps = 100'000;
 
-  EventIndex(Env& env, const publisher::Outlook& publisher, History& history, IndexFiles& files,
-             SpellIndex& spells);
+  EventIndex(Env& env, History& history, IndexFiles& files, SpellIndex& spells);
 
   /// If `symbol` is not empty, only those of groups that list it.
   void events(const Range& range, std::string symbol, Reply reply);
@@ -32,7 +31,7 @@ class EventIndex {
     /// It has been through all before this.
     Version next = range.from;
     ViewFiles files;
-    boost::json::array gaps;
+    boost::json::array gaps = hidden_gaps(range);
     boost::json::array events;
     /// Of the symbol, the newest first.
     std::vector<Spell> spells;
@@ -55,7 +54,6 @@ class EventIndex {
   /// Ends the search with any answer.
   Reply ending(SearchRef search);
 
-  const publisher::Outlook& publisher_;
   History& history_;
   IndexFiles& files_;
   SpellIndex& spells_;

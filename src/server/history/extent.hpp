@@ -45,15 +45,11 @@ class Extents {
   [[nodiscard]] Handle read(const std::string& view, Archive::Each<Extent> each,
                             Archive::Done done);
 
-<<<<<<< HEAD
-  void forget() { known_.clear(); }
-  void forget(const std::string& view) { known_.erase(view); }
-=======
   void forget() {
     known_.clear();
     beginnings_.clear();
   }
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  void forget(const std::string& view) { known_.erase(view); }
 
  private:
   class Reading;

@@ -65,6 +65,10 @@ class History {
   /// Replies with what `make` returns on the lane. An Error from it means not found.
   static void run(Lane& lane, std::function<Answer()> make, Reply reply);
 
+  /// Grows whenever the log may have lost its tail. The publisher can learn that later than the
+  /// archive, and does not count the loss of a list view's results.
+  std::uint64_t rewinds() { return publisher_.rewinds() + archive_.changes_of_history(); }
+
   const Names& names() const { return names_; }
   /// It gives also the results that lack their graph.
   Archive& archive() { return archive_; }
@@ -139,16 +143,7 @@ class History {
   };
 
   static Answer unshared();
-<<<<<<< HEAD
-  /// Replies with what `make` returns on the lane. An Error from it means not found.
-  static void run(Lane& lane, std::function<Answer()> make, Reply reply);
-  /// Grows whenever the log may have lost its tail. The publisher can learn that later than the
-  /// archive, and does not count the loss of a list view's results.
-  std::uint64_t rewinds() { return publisher_.rewinds() + archive_.changes_of_history(); }
-  /// Forgets what was read before then.
-=======
-  /// Forgets what was read before the log last lost its tail.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  /// Forgets what was read before rewinds() last grew.
   void notice_rewinds();
 
   static bool is_live(const Subject& subject, Version version);

@@ -18,8 +18,9 @@ using screen::array_of;
 constexpr int kStretchSteps = 64;
 
 std::string key_of(std::string_view kind, const Range& range) {
-  return fmt::format("{} {} {} {} {} {}", kind, range.view, range.in_force, count(range.last),
-                     count(range.from), count(range.to));
+  return fmt::format("{} {} {} {} {} {} {}", kind, range.view, range.in_force, count(range.last),
+                     count(range.from), count(range.to),
+                     count(range.hidden_from.value_or(range.from)));
 }
 
 }  // namespace
@@ -84,7 +85,7 @@ void History::read_recalled(QueryRef query, const Range& range, const std::funct
 
 void History::extend_recent(const Query& query, const std::string& view) {
   publisher::Outlines* recent = publisher_.outlines(view);
-  if (recent != nullptr && query.rewinds == publisher_.rewinds()) {
+  if (recent != nullptr && query.rewinds == rewinds()) {
     recent->extend_back(query.outlines);
   }
 }
@@ -105,7 +106,25 @@ void History::recall_for_streams() {
   }
 }
 
+/// The publisher may remember what retention has deleted, which is never of the newest window.
 void History::read_outlines(QueryRef query, const Range& range, const std::function<void()>& next) {
+  gather_outlines(query, range, [=, this] {
+    const wire::Settings* settings = publisher_.settings();
+    if (!settings || query->outlines.empty() ||
+        query->outlines.front()->version >= range.last - settings->window() * range.step) {
+      return next();
+    }
+    read_extent(query, range.view, [=] {
+      std::erase_if(query->outlines, [&](const OutlinePtr& outline) {
+        return query->extent.has_deleted(outline->version);
+      });
+      next();
+    });
+  });
+}
+
+void History::gather_outlines(QueryRef query, const Range& range,
+                              const std::function<void()>& next) {
   const publisher::Outlines* kept = publisher_.outlines(range.view);
   auto found = kept != nullptr ? kept->between(range.from, range.to)
                                : publisher::Outlines::Known{.unknown_to = range.to};

@@ -89,35 +89,39 @@ std::string describe_gap(const Gap& gap, const std::string& view) {
   }
 }
 
+void add_gap(boost::json::array& gaps, Version from, Version to, std::string_view cause,
+             std::chrono::seconds step) {
+  if (from > to) return;
+  if (gaps.empty() || gaps.back().at("cause").as_string() != cause ||
+      gaps.back().at("to") != count(from - step)) {
+    gaps.emplace_back(boost::json::object{{"from", count(from)}, {"to", 0}, {"cause", cause}});
+  }
+  gaps.back().at("to") = count(to);
+}
+
+boost::json::array hidden_gaps(const Range& range) {
+  boost::json::array gaps;
+  if (range.hidden_from) {
+    add_gap(gaps, range.floor(*range.hidden_from + range.step - 1s),
+            std::min(range.floor(range.to), range.from - range.step),
+            documents::history_cause(Gap::Cause::kViewAbsent), range.step);
+  }
+  return gaps;
+}
+
 std::string range_json(const Range& range, std::span<const Gap> gaps, const char* key,
                        boost::json::array items) {
-<<<<<<< HEAD
-  std::vector<Gap> all{gaps.begin(), gaps.end()};
-  if (range.hidden_from) {
-    const Gap hidden{range.floor(*range.hidden_from + range.step - 1s),
-                     std::min(range.floor(range.to), range.from - range.step),
-                     Gap::Cause::kViewAbsent};
-    if (hidden.from <= hidden.to) all.push_back(hidden);
-    all = join_gaps(std::move(all), range.step);
+  boost::json::array all = hidden_gaps(range);
+  for (const Gap& gap : gaps) {
+    add_gap(all, gap.from, gap.to, documents::history_cause(gap.cause), range.step);
   }
-  boost::json::object answer{{"view", documents::name_of(range.view)},
-                             {"from", count(range.hidden_from.value_or(range.from))},
-                             {"to", count(range.to)}};
-  answer["gaps"] = screen::array_of(all, [](const Gap& gap) {
-=======
-  const auto describe = [](const Gap& gap) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
-    return boost::json::object{{"from", count(gap.from)},
-                               {"to", count(gap.to)},
-                               {"cause", documents::history_cause(gap.cause)}};
-  };
-  return range_json(range, screen::array_of(gaps, describe), key, std::move(items));
+  return range_json(range, std::move(all), key, std::move(items));
 }
 
 std::string range_json(const Range& range, boost::json::array gaps, const char* key,
                        boost::json::array items) {
   boost::json::object answer{{"view", documents::name_of(range.view)},
-                             {"from", count(range.from)},
+                             {"from", count(range.hidden_from.value_or(range.from))},
                              {"to", count(range.to)}};
   answer["gaps"] = std::move(gaps);
   answer[key] = std::move(items);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "catalog/list_view.hpp"
@@ -63,9 +64,16 @@ std::vector<events::Gap> join_gaps(std::vector<events::Gap> gaps, std::chrono::s
 /// The sentence that says why a version has no result.
 std::string describe_gap(const events::Gap& gap, const std::string& view);
 
+/// The start of an answer's gaps: what was asked for before the caller's share began, if anything.
+boost::json::array hidden_gaps(const Range& range);
+/// Adds a later gap to an answer's, unless it is empty. It joins a neighbour with its cause.
+void add_gap(boost::json::array& gaps, Version from, Version to, std::string_view cause,
+             std::chrono::seconds step);
+
 /// The answer for a range, with `items` under `key`.
 std::string range_json(const Range& range, std::span<const events::Gap> gaps, const char* key,
                        boost::json::array items);
+/// Here `gaps` began as hidden_gaps().
 std::string range_json(const Range& range, boost::json::array gaps, const char* key,
                        boost::json::array items);
 

@@ -44,11 +44,10 @@ SpellIndex::Page SpellIndex::Search::page() const {
   return page;
 }
 
-SpellIndex::SpellIndex(Env& env, const publisher::Outlook& publisher, Archive& archive,
-                       IndexFiles& files)
+SpellIndex::SpellIndex(Env& env, History& history, IndexFiles& files)
     : env_(env),
-      publisher_(publisher),
-      archive_(archive),
+      history_(history),
+      archive_(history.archive()),
       files_(files),
       shared_(env),
       timer_(files.keep_up([this](const Range& range) {
@@ -57,7 +56,7 @@ SpellIndex::SpellIndex(Env& env, const publisher::Outlook& publisher, Archive& a
       lane_(env.make_lane("spells")) {}
 
 void SpellIndex::describe(const Range& range, Company company, std::size_t limit, Reply reply) {
-  const std::string key = fmt::format("{} {} {} {} {} {} {}", publisher_.rewinds(), range.view,
+  const std::string key = fmt::format("{} {} {} {} {} {} {}", history_.rewinds(), range.view,
                                       count(range.from), count(range.to), limit, company.at_least,
                                       screen::compact(screen::array_of(company.symbols)));
   const Reply to_all = shared_.join(key, std::move(reply));
@@ -78,7 +77,7 @@ void SpellIndex::find(const Range& range, Company company, std::size_t limit,
                       std::function<void(const Page&)> found, Reply failed) {
   if (searches_.size() == kMaxSearches) return failed(History::too_many());
   Search& added = searches_.emplace_back(Search{range, std::move(company), limit, std::move(found),
-                                                std::move(failed), publisher_.rewinds()});
+                                                std::move(failed), history_.rewinds()});
   added.range.to = range.floor(std::min(range.to, range.last));
   added.searched_from = added.range.to + 1s;
   if (searches_.size() == 1) begin();
@@ -163,7 +162,7 @@ Archive::Done SpellIndex::then(std::function<void()> next) {
   return [this, next = std::move(next)](const std::optional<Error>& error) {
     if (error) return end().failed({Answer::Status::kUnavailable, error->what()});
     if (!searches_.front().failed.is_wanted()) return end().failed(unwanted());
-    searches_.front().rewinds != publisher_.rewinds() ? end().failed(History::lost_tail()) : next();
+    searches_.front().rewinds != history_.rewinds() ? end().failed(History::lost_tail()) : next();
   };
 }
 

@@ -31,7 +31,7 @@ class SpellIndex {
     std::optional<Version> earlier;
   };
 
-  SpellIndex(Env& env, const publisher::Outlook& publisher, Archive& archive, IndexFiles& files);
+  SpellIndex(Env& env, History& history, IndexFiles& files);
 
   /// Calls `found`, or else `failed`.
   void find(const Range& range, Company company, std::size_t limit,
@@ -76,7 +76,7 @@ class SpellIndex {
   Search end();
 
   Env& env_;
-  const publisher::Outlook& publisher_;
+  History& history_;
   Archive& archive_;
   IndexFiles& files_;
   SharedAnswers shared_;

@@ -102,11 +102,6 @@ users::Finding Access::identify(std::string_view secret) const {
   return is_for_gateways ? users::Finding{} : found;
 }
 
-bool Access::shows_new_token(const Request& request) const {
-  return std::ranges::any_of(shown_secrets(request),
-                             [this](std::string_view it) { return registry_.may_be_new(it); });
-}
-
 std::vector<users::Finding> Access::findings(const Request& request) const {
   if (!cluster_.credentials.secured()) return {identify({})};
   std::vector<users::Finding> found;

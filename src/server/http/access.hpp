@@ -38,9 +38,6 @@ class Access {
   /// Throws Refusal if the request comes from a foreign page that shows no secret.
   void check_origin(const Request& request) const;
 
-  /// Whether it shows a token that Registry::may_be_new().
-  bool shows_new_token(const Request& request) const;
-
   /// What each secret in the request stands for, the cookie's last.
   std::vector<users::Finding> findings(const Request& request) const;
 

@@ -46,13 +46,8 @@ Response preflight() {
   Response response;
   response.result(Status::no_content);
   response.set(Field::access_control_allow_headers,
-<<<<<<< HEAD
                "Authorization, Content-Type, If-Match, If-None-Match, Seen-Revision");
-  response.set(Field::access_control_allow_methods, "GET, HEAD, PUT, DELETE");
-=======
-               "Authorization, Content-Type, If-Match, If-None-Match");
   response.set(Field::access_control_allow_methods, "GET, HEAD, PUT, PATCH, DELETE");
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   response.set(Field::access_control_max_age, "3600");
   return response;
 }
@@ -180,15 +175,14 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
       sessions_(env, cluster, access_),
       history_(env, cluster, spec.name, publisher),
       index_files_(env, cluster, spec.name, publisher, history_, disk),
-      spells_(env, publisher, history_.archive(), index_files_),
-      events_(env, publisher, history_, index_files_, spells_),
+      spells_(env, history_, index_files_),
+      events_(env, history_, index_files_, spells_),
       names_(history::compressed({.text = history::names_json(history_.names())})),
       views_(env, cluster, spec.name, publisher, access_.registry()),
       finder_(env, views_, history_, publisher),
       risk_(env, cluster, spec, access_.registry(), history_) {}
 
 void Api::handle(const Request& request, Caller caller) {
-<<<<<<< HEAD
   if (publisher_.awaits_time() || (publisher_.has_quorum() && access_.awaits_pass(request))) {
     const auto slot = put_off_.emplace(put_off_.end());
     *slot = env_.after(5ms, [this, slot, request = request, caller = std::move(caller)] {
@@ -219,11 +213,6 @@ bool Api::must_catch_up(const Request& request) {
     });
   }
   return path == "/v1/signed-on" || (path == "/v1/session" && request.method() == Verb::post);
-=======
-  if (!access_.shows_new_token(request)) return answer(request, std::move(caller));
-  access_.registry().catch_up(
-      [this, kept = std::make_shared<Request>(request), caller] { answer(*kept, caller); });
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 void Api::answer(const Request& request, Caller caller) {
@@ -331,11 +320,7 @@ void Api::route(const Request& request, const Target& target, const Caller& call
   if (route == Route::kViews) return views_.list(target, caller.who, caller.respond);
   if (route == Route::kView) {
     if (!only_reads(request)) require(caller.who, users::Action::kCreate);
-<<<<<<< HEAD
-    return views_.handle(request, view_in(target), caller.who, caller.respond, caller.is_waiting);
-=======
-    return views_.handle(request, name_in(target), caller.who, caller.respond);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+    return views_.handle(request, name_in(target), caller.who, caller.respond, caller.is_waiting);
   }
   if (risk_.handle(route, request, target, {caller.who, caller.respond})) return;
   if (route == Route::kStream && !boost::beast::websocket::is_upgrade(request)) {

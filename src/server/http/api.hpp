@@ -45,19 +45,13 @@ class Api {
 
   void handle(const Request& request, Caller caller);
 
-<<<<<<< HEAD
   users::Registry& registry() { return access_.registry(); }
+  risk::Service::Status alerting() { return risk_.status(); }
 
  private:
   /// Whether a credential in the request is to be checked, or a session begun, by a newer catalog.
   bool must_catch_up(const Request& request);
   /// handle(), once there is no more to wait for.
-=======
-  risk::Service::Status alerting() { return risk_.status(); }
-
- private:
-  /// handle(), once any token that the request shows can be judged.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void answer(const Request& request, Caller caller);
   /// Answers what strangers may ask. For the rest it finds out who asks, and checks the route's
   /// rule.
@@ -95,12 +89,9 @@ class Api {
   history::Answer names_;
   Views views_;
   ViewFinder finder_;
-<<<<<<< HEAD
+  RiskApi risk_;
   /// The requests that wait for the time or for the pass.
   std::list<Handle> put_off_;
-=======
-  RiskApi risk_;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 };
 
 }  // namespace comove::http

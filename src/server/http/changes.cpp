@@ -1,5 +1,7 @@
 #include "http/changes.hpp"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 #include "documents/documents.hpp"
@@ -37,6 +39,10 @@ Preconditions::Preconditions(const Request& request)
   if (only_creates_ && (request[Field::if_none_match] != "*" || request.method() != Verb::put)) {
     throw Error("If-None-Match goes with a PUT, and must be *");
   }
+  if (const auto seen = request.find("Seen-Revision");
+      seen != request.end() && !absl::SimpleAtoi(std::string{seen->value()}, &seen_.emplace())) {
+    throw Error("Seen-Revision must be the revision that /v1/views gives");
+  }
 }
 
 bool Preconditions::hold(std::uint64_t revision) const {
@@ -61,6 +67,13 @@ Response changed(std::string_view kind, std::string_view name) {
   return error_response(Status::precondition_failed,
                         fmt::format("{} {} is not as you expect; read it again", kind, name),
                         "changed");
+}
+
+Response overtaken() {
+  return error_response(
+      Status::precondition_failed,
+      "another request may have come after your Seen-Revision; take a new one from /v1/views",
+      "overtaken");
 }
 
 Response only_readable(std::string_view kind, std::string_view name) {

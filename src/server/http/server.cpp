@@ -85,12 +85,8 @@ class Server::Parts {
     for (unsigned number = 0; number < threads; ++number) {
       threads_.emplace_back(outlook_.board(), CoreShare{number, threads});
     }
-<<<<<<< HEAD
-    api_.emplace(env_, cluster, spec, outlook_);
-    if (disk != nullptr) api_->registry().keep_audit_in(*disk, "unsent-audit-of-http");
-=======
     api_.emplace(env_, cluster, spec, outlook_, disk);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+    if (disk != nullptr) api_->registry().keep_audit_in(*disk, "unsent-audit-of-http");
     refreshing_ = env_.every(kRefreshPeriod, [this] { outlook_.refresh(); });
     listener_ = listen_tcp(env_.io(), {spec.address.host, spec.http_port},
                            [this](Socket socket) { admit(std::move(socket)); });

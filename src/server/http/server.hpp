@@ -24,13 +24,8 @@ struct Limits {
 /// given by reference outlives it.
 class Server {
  public:
-<<<<<<< HEAD
-  /// Throws Error if the port cannot be had or the cluster's names are malformed. Lines of the
-  /// audit trail that the log lacks at the end are kept on `disk`, if there is one.
-=======
   /// Throws Error if the port cannot be had or the cluster's names are malformed. `disk`, if given,
-  /// is for the index of groups.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  /// keeps the index of groups, and the lines of the audit trail that the log lacks at the end.
   Server(SystemEnv& env, const Cluster& cluster, const NodeSpec& spec, Publisher& publisher,
          Limits limits = {}, Disk* disk = nullptr);
   ~Server();

@@ -1,6 +1,5 @@
 #include "http/views.hpp"
 
-#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -19,36 +18,18 @@ namespace comove::http {
 namespace {
 
 namespace json = boost::json;
-using documents::kOwnerMark;
 using documents::name_of;
 using users::Action;
 
 /// Long enough for an election, and shorter than a client waits for a stream.
 constexpr Duration kConfirmPatience = 2s;
 
-<<<<<<< HEAD
-/// The id that a view of this name has if it is the caller's.
-std::string own_id(const users::Caller& who, std::string_view name) {
-  if (who.name == users::kAnyone) return std::string{name};
-  return fmt::format("{}{}{}", name, kOwnerMark, who.name);
-=======
-users::Thing thing_of(const wire::ListView& list) {
-  return {users::Thing::Kind::kView, list.owner(), {list.shares().begin(), list.shares().end()}};
-}
-
-/// The earliest of the caller's shares counts.
-Version hidden_until(const users::Caller& who, const wire::ListView& list) {
-  users::Thing thing{users::Thing::Kind::kView, list.owner()};
-  if (users::may(who, Action::kRead, thing)) return {};
-  Version until = Version::max();
-  for (int place = 0; place < list.shares_size(); ++place) {
-    thing.shares = {list.shares(place)};
-    if (users::may(who, Action::kRead, thing)) {
-      until = std::min(until, to_version(list.shared_after(place)));
-    }
-  }
-  return until;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+/// Release 0.6.0 did not record which defaults of an emerging view were stated.
+void omit_unrecorded(wire::ListView& wanted, const wire::ListView& stored) {
+  if (stored.states_threshold() || stored.states_window() || !stored.stated_flags().empty()) return;
+  wanted.clear_states_threshold();
+  wanted.clear_states_window();
+  wanted.clear_stated_flags();
 }
 
 bool matches(const wire::ListView& list, const std::string& search) {
@@ -59,52 +40,6 @@ bool matches(const wire::ListView& list, const std::string& search) {
          has(boost::algorithm::to_upper_copy(search));
 }
 
-<<<<<<< HEAD
-std::vector<std::string> tags_of(const Request& request, Field field) {
-  std::vector<std::string> tags;
-  for (std::string_view tag : split(request, field, ',')) {
-    if (tag.starts_with('"')) tag.remove_prefix(1);
-    if (tag.ends_with('"')) tag.remove_suffix(1);
-    tags.emplace_back(tag);
-  }
-  return tags;
-}
-
-bool holds(const std::vector<std::string>& if_match, const Views::Found& found) {
-  const auto fits = [&](const std::string& tag) {
-    return found.list && (tag == "*" || tag == std::to_string(found.revision));
-  };
-  return if_match.empty() || std::ranges::any_of(if_match, fits);
-}
-
-/// Release 0.6.0 did not record which defaults of an emerging view were stated.
-void omit_unrecorded(wire::ListView& wanted, const wire::ListView& stored) {
-  if (stored.states_threshold() || stored.states_window() || !stored.stated_flags().empty()) return;
-  wanted.clear_states_threshold();
-  wanted.clear_states_window();
-  wanted.clear_stated_flags();
-}
-
-Response changed(std::string_view name) {
-  return error_response(Status::precondition_failed,
-                        fmt::format("view {} is not as you expect; read it again", name),
-                        "changed");
-}
-
-Response overtaken() {
-  return error_response(
-      Status::precondition_failed,
-      "another request may have come after your Seen-Revision; take a new one from /v1/views",
-      "overtaken");
-}
-
-Response only_readable(std::string_view name) {
-  return error_response(Status::forbidden,
-                        fmt::format("you may read view {}, but not change it", name));
-}
-
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 Response not_a_list(std::string_view name) {
   return error_response(
       Status::conflict,
@@ -247,20 +182,7 @@ void Views::handle(const Request& request, std::string_view name, const users::C
   require_name("view", name);
   const auto change = std::make_shared<Change>(Change{who, std::string{name}});
   if (request.method() == Verb::put) change->body = parse_view(request.body());
-<<<<<<< HEAD
-  change->if_match = tags_of(request, Field::if_match);
-  change->only_creates = request.count(Field::if_none_match) > 0;
-  if (change->only_creates && (request[Field::if_none_match] != "*" || !change->body)) {
-    throw Error("If-None-Match goes with a PUT, and must be *");
-  }
-  if (const auto seen = request.find("Seen-Revision");
-      seen != request.end() &&
-      !absl::SimpleAtoi(std::string{seen->value()}, &change->seen.emplace())) {
-    throw Error("Seen-Revision must be the revision that /v1/views gives");
-  }
-=======
   change->preconditions = Preconditions{request};
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   change->respond = respond;
   change->is_waiting = std::move(is_waiting);
   change->deadline = env_.now() + CatalogClient::kPatience;
@@ -313,7 +235,7 @@ std::optional<Response> Views::put(const Change& change) {
     }
     wanted.set_owner(found->list->owner());
     if (!change.body->states_shares) *wanted.mutable_shares() = found->list->shares();
-    if (change.only_creates) omit_unrecorded(wanted, *found->list);
+    if (change.preconditions.only_creates()) omit_unrecorded(wanted, *found->list);
   } else if (publisher_.knows(name_of(change.name))) {
     return not_a_list(name_of(change.name));
   } else if (who.name != users::kAnyone) {
@@ -359,32 +281,21 @@ std::optional<Response> Views::drop(const Change& change) {
   if (!users::may(change.who, Action::kManage, thing_of(*found->list))) {
     return only_readable("view", change.name);
   }
-<<<<<<< HEAD
-  if (!holds(change.if_match, *found)) return changed(change.name);
+  if (!change.preconditions.hold(found->revision)) return changed("view", change.name);
   return commit(lists::drop(found->id, catalog_->copy()), found->id, "deleted view " + found->id,
                 made);
-=======
-  if (!change.preconditions.hold(found->revision)) return changed("view", change.name);
-  commit(lists::drop(found->id, catalog_->copy()), "deleted view " + found->id,
-         [](std::uint64_t) { return no_content(); });
-  return {};
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 std::optional<Response> Views::commit(wire::CatalogChange change, const std::string& id,
                                       const std::string& what,
                                       const std::function<Response(std::uint64_t)>& made) {
   using Outcome = wire::CatalogOutcome;
-<<<<<<< HEAD
   lists::fence(change, id, catalog_->copy(), *publisher_.settings());
-  const auto is_overtaken = [seen = changes_.front().seen](const auto& condition) {
+  const auto is_overtaken = [seen = changes_.front().preconditions.seen()](const auto& condition) {
     return seen && condition.key().starts_with(lists::kFencePrefix) && condition.revision() > *seen;
   };
   if (!what.empty() && std::ranges::any_of(change.conditions(), is_overtaken)) return overtaken();
   if (!what.empty()) registry_.audit_in(change, changes_.front().who, users::Event::kChange, what);
-=======
-  registry_.audit_within(change, changes_.front().who, what);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   committing_ = catalog_->change(std::move(change), [=, this](const Outcome& outcome) {
     committing_.reset();
     const Respond& respond = changes_.front().respond;

@@ -57,14 +57,7 @@ class Views {
     std::string name;
     /// Empty to drop the view.
     std::optional<ViewBody> body;
-<<<<<<< HEAD
-    std::vector<std::string> if_match;
-    bool only_creates = false;
-    /// The catalog's revision before its caller sent it.
-    std::optional<std::uint64_t> seen;
-=======
     Preconditions preconditions;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     Respond respond;
     /// Whether its caller still awaits the answer.
     std::function<bool()> is_waiting;

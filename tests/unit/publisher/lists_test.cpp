@@ -45,12 +45,12 @@ TEST_F(ListsTest, AScreenResumesAtAPublisherThatDidNotFollowItsView) {
   EXPECT_EQ(screen.take(), "3 late; 4; 5; ");
 }
 
-<<<<<<< HEAD
 TEST_F(ListsTest, AScreenResumesAsFarBackAsInTheWholeMarket) {
   compute_to(70);
   watch({.after = sim::World::kStart + 6s});
   EXPECT_THAT(screen.take(), testing::StartsWith("7 late; 8 late; "));
-=======
+}
+
 TEST_F(ListsTest, ThePastIsReadOnlyOnceAScreenResumes) {
   compute_to(5);
   watch();
@@ -93,7 +93,6 @@ TEST_F(ListsTest, WhatCameBeforeAShareIsNotShown) {
   watch({.after = sim::World::kStart + 2s, .hidden_until = sim::World::kStart + 5s});
   compute_to(6);
   EXPECT_EQ(screen.take(), "no result yet; view not in force; 6; ");
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 TEST_F(ListsTest, OnlyWhatIsWatchedIsFollowed) {

@@ -145,7 +145,7 @@ export class Api {
    *   out or revoked, and who is signed in now.
    */
   session() {
-    return this.#json("/v1/session").catch((error) => {
+    return this.json("/v1/session").catch((error) => {
       // A page behind a proxy is a stranger to the other publishers once its ticket has run out.
       if (!isRefusal(error, FORBIDDEN)) throw error;
       return { ended: false, name: null };
@@ -303,19 +303,6 @@ export class Api {
    * @param {number} [revision] The one to replace. Without it, the view must be new.
    * @returns {Promise<ListView>}
    */
-<<<<<<< HEAD
-  async putView(name, definition, revision) {
-    /** @type {Record<string, string>} */
-    const headers = revision ? { "If-Match": `"${revision}"` } : { "If-None-Match": "*" };
-    const change = { method: "PUT", headers, body: JSON.stringify(definition) };
-    return JSON.parse(await (await this.#changeView(name, change)).text());
-  }
-
-  /** @param {ListView} view It is dropped only if it is still like this. */
-  async dropView({ id, revision }) {
-    const headers = { "If-Match": `"${revision}"` };
-    await this.#changeView(id, { method: "DELETE", headers });
-=======
   putView(name, definition, revision) {
     return this.put(pathOfView(name), definition, revision);
   }
@@ -330,45 +317,40 @@ export class Api {
    * @param {object} body
    * @param {number} [revision] The one to replace. Without it, there must be none.
    */
-  put(path, body, revision) {
+  async put(path, body, revision) {
     /** @type {Record<string, string>} */
     const headers = revision ? { "If-Match": `"${revision}"` } : { "If-None-Match": "*" };
-    return this.json(path, {}, { method: "PUT", headers, body: JSON.stringify(body) });
+    const change = { method: "PUT", headers, body: JSON.stringify(body) };
+    return JSON.parse(await (await this.#change(path, change)).text());
   }
 
   /** @type {(path: string, revision: number) => Promise<void>} */
   async drop(path, revision) {
-    await this.#request(path, {}, { method: "DELETE", headers: { "If-Match": `"${revision}"` } });
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+    await this.#change(path, { method: "DELETE", headers: { "If-Match": `"${revision}"` } });
   }
 
   /**
-   * @param {string} name
-   * @param {Change} change It is void if it arrives after a later request for its view.
+   * @param {string} path
+   * @param {Change} change It is void if it arrives after a later request for the same thing.
    */
-<<<<<<< HEAD
-  async #changeView(name, change) {
+  async #change(path, change) {
     for (let races = 0; ; races += 1) {
-      const { revision } = await this.#json("/v1/views", { limit: 1 });
+      const { revision } = await this.json("/v1/views", { limit: 1 });
       const headers = { ...change.headers, "Seen-Revision": String(revision) };
       try {
-        return await this.#request(pathOfView(name), {}, { ...change, headers });
+        return await this.#request(path, {}, { ...change, headers });
       } catch (error) {
         const isOvertaken = error instanceof Refusal && error.code === "overtaken";
         if (!isOvertaken || races === MAX_RACES) throw error;
       }
     }
-=======
-  async json(path, query = {}, change = undefined) {
-    return JSON.parse(await (await this.#request(path, query, change)).text());
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 
   /**
    * @param {string} path
    * @param {Query} query
    */
-  async #json(path, query = {}) {
+  async json(path, query = {}) {
     return JSON.parse(await (await this.#request(path, query)).text());
   }
 

@@ -1,13 +1,8 @@
 import { CHANGED, isRefusal, reasonOf } from "../data/api.js";
 import { counted, whole } from "../model/format.js";
 import { BLANK, FLAGS, NUMBERS, definitionOf } from "../model/list-views.js";
-<<<<<<< HEAD
-import { labelOf, readList, withChanges } from "../model/list-views.js";
-import { ListError, formatList, parseList } from "../model/symbol-list.js";
-=======
 import { labelOf, readList, sharesIn, withChanges } from "../model/list-views.js";
-import { formatList, parseList } from "../model/symbol-list.js";
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+import { ListError, formatList, parseList } from "../model/symbol-list.js";
 import { byId, part, reconcile, setText } from "./dom.js";
 
 /** @import { Api } from "../data/api.js" */

@@ -68,13 +68,8 @@ void Audience::take(BulletinPtr bulletin, Instant now) {
   }
   for (Row& row : rows_) {
     // Results of list views come in many bulletins, each of which is news to few rows.
-<<<<<<< HEAD
-    const bool is_redone = row.watch && bulletin->find(*row.watch) != bulletin_->find(*row.watch);
-    if (row.watch && !is_redone && !has_ticked && !was_silent) continue;
-=======
     const bool is_redone = row.watch && bulletin->in_slot(row.slot) != bulletin_->in_slot(row.slot);
-    if (row.watch && !is_redone && !has_ticked) continue;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+    if (row.watch && !is_redone && !has_ticked && !was_silent) continue;
     const Instant deadline = now + (row.spare ? kPatience : 0s);
     const Channel* before = channel_of(row, *bulletin_);
     const Channel* channel = channel_of(row, *bulletin);

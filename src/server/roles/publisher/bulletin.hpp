@@ -46,13 +46,10 @@ struct ListTopic : Topic {
   std::optional<events::Lineage> ending;
   /// The catalog's revision when the definition was read, or 0 before then.
   std::uint64_t revision = 0;
-<<<<<<< HEAD
   /// The definition of its newest result. Results may come before the catalog's change does.
   std::uint64_t result_definition = 0;
-=======
   /// Whether the results from before the watch have been read, as far as they will be.
   bool has_past = false;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 };
 
 /// Its topic takes no more results. It is empty if the view was removed before we knew it.

@@ -56,13 +56,9 @@ void ListTopics::take_watches() {
 void ListTopics::drop_idle() {
   for (const WatchPtr& watch : state_.watchlist->take_idle(env_.now())) {
     state_.lists[watch->slot].reset();
-<<<<<<< HEAD
-    slots_.erase(watch->view);
-    endings_.erase(watch->view);
-=======
     watches_.erase(watch->view);
+    endings_.erase(watch->view);
     reads_.erase(watch->view);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     follower_->unfollow(watch->view);
   }
 }
@@ -88,11 +84,8 @@ ListTopic* ListTopics::edit(const std::string& view) {
 
 void ListTopics::empty(ListTopic& topic) {
   topic.serial = ++topics_made_;
-<<<<<<< HEAD
   topic.result_definition = 0;
-=======
   topic.has_past = false;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   topic.channel = std::make_shared<const Channel>(step_);
   topic.outlines = std::make_shared<Outlines>(kKeptOutlines);
 }
@@ -169,16 +162,6 @@ void ListTopics::queue(const std::string& view, Unpack unpack) {
 void ListTopics::encode_queued() {
   const auto queued = std::exchange(queued_, {});
   const Moment moment = state_.moment(env_.now());
-<<<<<<< HEAD
-  const auto channel = std::make_shared<Channel>(*topic->channel);
-  // A list view's result states all that its outline needs.
-  channel->add(result, moment, topic->outlines->add(result, cluster_.settings));
-  topic->channel = channel;
-  topic->result_definition = result.definition();
-  if (!channel->is_current(moment)) return issue_soon();
-  env_.metrics().time("list_close_to_screens", *moment.latest - to_version(result.version()));
-  ++unissued_ < kResultsInBulletin ? issue_soon() : issue_now();
-=======
   std::vector<std::optional<Duration>> ages(queued.size());
   crew_->for_each(queued.size(), [&](std::size_t task) {
     alignas(std::max_align_t) std::array<char, lists::kArenaBytes> memory;
@@ -191,12 +174,12 @@ void ListTopics::encode_queued() {
     // A list view's result states all that its outline needs.
     channel->add(result, moment, topic->outlines->add(result, cluster_.settings));
     topic->channel = channel;
+    topic->result_definition = result.definition();
     if (channel->is_current(moment)) ages[task] = *moment.latest - channel->newest();
   });
   for (const std::optional<Duration>& age : ages) {
     if (age) env_.metrics().time("list_close_to_screens", *age);
   }
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 void ListTopics::issue_soon() {

@@ -20,13 +20,8 @@ namespace comove::publisher {
 /// watched. Until the first is, it has no link to the gateways.
 class ListTopics {
  public:
-<<<<<<< HEAD
-  /// A view that is newly watched starts with this many results, for screens that resume.
-  static constexpr std::uint32_t kRecentResults = 64;
-=======
   /// For a screen that resumes, this many results from before the watch are read.
-  static constexpr std::uint32_t kRecentResults = 16;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  static constexpr std::uint32_t kRecentResults = 64;
   /// Enough for the sizes and events that a live screen asks for.
   static constexpr std::size_t kKeptOutlines = 320;
 
@@ -87,13 +82,10 @@ class ListTopics {
   Handle issuing_;
   std::optional<CatalogClient> catalog_;
   std::optional<ListFollower> follower_;
-<<<<<<< HEAD
   /// The queries for the endings of the views that are not in force.
   std::map<std::string, Handle> endings_;
-=======
   std::optional<Archive> archive_;
   std::map<std::string, Handle> reads_;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 };
 
 }  // namespace comove::publisher
