@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from support import LocalCluster, json_lines, wait_for
-from support.api import get
+from support.api import ask, get
 from support.faithful import digests
 from support.made_market import START, link, names_of, noise, prices_of, write_quotes
 
@@ -161,3 +161,39 @@ def test_the_index_outlives_a_restart_but_not_a_restore(tmp_path):
         cluster.start()
         feed("q.csv", STEPS, slice(4, 12))
         assert crowds() == ([NAMES[4]], [0, 1])
+
+
+def test_a_name_that_is_dropped_and_used_again_has_the_spells_of_each_life(tmp_path):
+    returns = noise(STEPS, 16)
+    link(returns, slice(0, 8), 0.95)
+    link(returns, slice(8, 16), 0.95)
+    oil, banks = NAMES[:8], NAMES[8:16]
+
+    def feed_until(steps):
+        cluster.run("feed", write_quotes(tmp_path / "q.csv", prices_of(returns[:steps])))
+        wait_for(lambda: (get(cluster, "/v1/range")["last"] or 0) >= START + steps)
+
+    def spells(symbol):
+        path = f"/v1/groups?view=mine&symbol={symbol}"
+        return wait_for(lambda: (page := get(cluster, path))["earlier"] is None and page)["spells"]
+
+    def absence():
+        gaps = get(cluster, f"/v1/events?view=mine&from={START + 100}&symbol={oil[0]}")["gaps"]
+        return [gap for gap in gaps if gap["cause"] == "view not in force"]
+
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--window", 60) as cluster:
+        cluster.run("views", "create", "mine", "--symbols", ",".join(oil))
+        feed_until(1100)
+        assert ask(cluster, "DELETE", "/v1/views/mine")[0] == 204
+        feed_until(1200)
+        [first] = spells(oil[0])
+        assert first["to"] == START + 1100 and spells(banks[0]) == absence() == []
+
+        cluster.run("views", "create", "mine", "--symbols", ",".join(banks))
+        feed_until(STEPS)
+        for _ in range(2):
+            [second] = spells(banks[0])
+            assert spells(oil[0]) == [first] and second["group"] != first["group"]
+            assert START + 1200 <= second["from"] <= START + 1201 and second["to"] == START + STEPS
+            assert absence() == [
+                {"from": first["to"] + 1, "to": second["from"] - 1, "cause": "view not in force"}]

@@ -104,9 +104,7 @@ def test_a_share_does_not_open_the_lists_that_the_view_had_before(cluster, name)
                     f"results/{old}/groups/{group}?", f"related?version={old}&symbol=CVX&",
                     f"symbols?version={old}&"):
         whole, part = (who("GET", f"/v1/{request}view={view}")[1] for who in (owner, other))
-        # A new view also takes the version just before it, if the old one had not.
-        is_new = whole.get("definition") == made["definition"] and whole["version"] > old
-        assert is_new or "XOM" in str(whole.get("active", whole)), request
+        assert "XOM" in str(whole.get("active", whole)), request
         assert "XOM" not in str(part.get("active", part)), request
     assert other("GET", f"/v1/sizes?view={view}")[1]["from"] == first
     assert other("GET", f"/v1/events?view={view}&from={old}&to={old}")[1]["events"] == []
@@ -115,6 +113,14 @@ def test_a_share_does_not_open_the_lists_that_the_view_had_before(cluster, name)
             answer = other("GET", f"/v1/{kind}?view={view}&from={old}&to={to}")[1]
             hidden = {"from": old, "to": min(to, first - 1), "cause": "view not in force"}
             assert (answer["from"], answer["gaps"][:1]) == (old, [hidden])
+    # These go through the index, which the owner's question has filled.
+    for asked in (f"from={old}&symbol=XOM", f"from={old - 5000}"):
+        answer = [who("GET", f"/v1/events?view={view}&{asked}")[1] for who in (owner, other)][1]
+        assert answer["gaps"][0] == {"from": answer["from"], "to": first - 1,
+                                     "cause": "view not in force"}
+        assert answer["from"] <= old and "XOM" not in str(answer)
+    spells = f"/v1/groups?view={view}&symbol=XOM"
+    assert owner("GET", spells)[1]["spells"] and other("GET", spells)[1]["spells"] == []
 
     owner("PUT", path, {"symbols": BANKS[1:], "shares": [f"manage:{share}"]})
     assert other("GET", f"/v1/range?view={view}")[1]["first"] == first

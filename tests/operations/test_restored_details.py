@@ -23,6 +23,11 @@ def test_a_lost_list_views_details_are_not_served_for_the_next(tmp_path: Path) -
             cluster.run("views", "create", "mine", "--symbols", ",".join(symbols))
             return members_of(f"/v1/results/{START + 40}?view=mine")
 
+        def has_spell(symbol: str) -> bool:
+            path = f"/v1/groups?view=mine&symbol={symbol}"
+            body = wait_for(lambda: (got := cluster.get(path))[0] == 200 and json.loads(got[1]))
+            return body["spells"] != []
+
         folder, backup = cluster.folder / "gateway-1", tmp_path / "backup"
         cluster.run("feed", prices)
         wait_for(lambda: "digest" in cluster.get(f"/v1/results/{START + 40}")[1])
@@ -31,6 +36,7 @@ def test_a_lost_list_views_details_are_not_served_for_the_next(tmp_path: Path) -
         cluster.start_nodes("gateway-1")
         cluster.wait_for_gateways()
         assert detail_of_list(ENERGY) == ENERGY
+        assert has_spell(ENERGY[0]) and not has_spell(BANKS[0])
 
         cluster.stop_nodes("gateway-1")
         shutil.rmtree(folder)
@@ -39,3 +45,4 @@ def test_a_lost_list_views_details_are_not_served_for_the_next(tmp_path: Path) -
         cluster.found("--restore")
         wait_for(lambda: cluster.get("/v1/views/mine")[0] == 404)
         assert detail_of_list(BANKS) == BANKS
+        assert has_spell(BANKS[0]) and not has_spell(ENERGY[0])

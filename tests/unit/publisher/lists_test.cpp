@@ -90,7 +90,8 @@ TEST_F(ListsTest, AViewThatHasJustChangedBeginsWithItsNewestResultToo) {
 
 TEST_F(ListsTest, WhatCameBeforeAShareIsNotShown) {
   compute_to(5);
-  watch({.after = sim::World::kStart + 2s, .hidden_until = sim::World::kStart + 5s});
+  watch({.after = sim::World::kStart + 2s,
+         .readable_after = [](const wire::ListView*) { return sim::World::kStart + 5s; }});
   compute_to(6);
   EXPECT_EQ(screen.take(), "no result yet; view not in force; 6; ");
 }

@@ -108,7 +108,7 @@ export class ListEditor {
   async propose(name, symbols) {
     await this.open();
     field("name").value = name;
-    this.#add(symbols);
+    this.#add(() => symbols);
   }
 
   get #opened() {
