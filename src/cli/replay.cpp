@@ -60,16 +60,12 @@ class Printer {
     wire::Settings settings;
     settings.set_step_s(result.step_s());
     const documents::KnownEvents& events = recent_.add(result, settings).events;
-<<<<<<< HEAD
     if (result.version() < options_.from) return;
     if (!events) last_unknown_ = result.version();
-    if (!options_.events) {
-=======
     if (trial_) {
       std::cout << trial_->check(result, events.value_or(std::vector<events::Event>{}),
                                  options_.json);
     } else if (!options_.events) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
       const std::string json = documents::result_json(result, events);
       std::cout << (options_.json ? json + "\n" : screen::to_text(screen::decode(json)));
     } else if (events) {
@@ -82,14 +78,10 @@ class Printer {
 
  private:
   const Options& options_;
-<<<<<<< HEAD
+  std::optional<RuleTrial> trial_;
   events::Recent recent_{kLeadIn};
   std::int64_t first_follows_ = 0;
   std::int64_t last_unknown_ = 0;
-=======
-  std::optional<RuleTrial> trial_;
-  events::Recent recent_{events::kEventLookbackSteps + 1};
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 };
 
 void run(Options options) {

@@ -7,23 +7,15 @@
 
 namespace comove {
 
-<<<<<<< HEAD
 bool StoredQuotes::start(const Archive::RecordsStart& start) {
   const bool are_sure =
       names_ != Names::kUsedEarly || !start.is_after_loss || last_seal_ == sealed_;
   if (start.is_after_loss) {
     names_ = Names::kInLoss;
   } else if (names_ != Names::kUsedEarly) {
-=======
-void StoredQuotes::start(const Archive::RecordsStart& start) {
-  if (names_ != Names::kUsedEarly) {
+    // Damage hides no seal from a gateway, which has read the next one or given no table.
     const bool is_origin = start.is_whole && start.sealed == Version{};
     names_ = is_origin && !start.is_after_damage ? Names::kConfirmed : Names::kAwaitSeal;
-    if (start.is_after_loss) names_ = Names::kInLoss;
-  } else if (start.is_after_loss || !start.is_after_damage) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
-    // Damage hides no seal from a gateway, which has read the next one or given no table.
-    names_ = start.is_whole && !start.is_after_damage ? Names::kConfirmed : Names::kAwaitSeal;
   }
   if (names_ == Names::kConfirmed) last_seal_ = start.sealed;
   sealed_ = start.sealed;

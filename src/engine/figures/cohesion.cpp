@@ -175,7 +175,6 @@ Cohesion cohesion_of(std::span<const Vertex> members, const MemberSeries& series
   // An opening bell rings on for a few steps. Any group loses much without its five loudest in a
   // short window, so it must lose nearly all.
   const Stretch echo{step.width + 3, 0.5, 1.0 / 3};
-<<<<<<< HEAD
   const auto leaves_enough = [&](const Stretch& out) {
     return out.width + kLeastLeft <= window.length();
   };
@@ -184,18 +183,6 @@ Cohesion cohesion_of(std::span<const Vertex> members, const MemberSeries& series
     if (!whole.rests_on) whole.rests_on = rests_on(step_and_next, members, series, whole, crew);
   }
   if (!whole.rests_on && window.length() >= kLeastEchoWindow && leaves_enough(echo)) {
-=======
-  // Most groups have no place so loud that a stretch of such would reach its share.
-  const auto may_rest_on = [&, all = dot(whole.together, whole.together)](const Stretch& stretch) {
-    const double loud = 0.99 * stretch.least_share * all / static_cast<double>(stretch.width);
-    return std::ranges::any_of(whole.together, [loud](double x) { return x * x >= loud; });
-  };
-  if (2 * step.width < window.length() && may_rest_on(step)) {
-    whole.rests_on = rests_on(step, members, series, whole, crew);
-    if (!whole.rests_on) whole.rests_on = rests_on(step_and_next, members, series, whole, crew);
-  }
-  if (!whole.rests_on && 4 * echo.width <= window.length() && may_rest_on(echo)) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     whole.rests_on = rests_on(echo, members, series, whole, crew);
   }
   return std::move(static_cast<Cohesion&>(whole));

@@ -55,15 +55,12 @@ struct Books : testing::Test {
   ListBook book;
 };
 
-<<<<<<< HEAD
-TEST_F(Books, TakeOnlyTheFirstProposalOfTheSealedStepAndItsDefinition) {
-=======
 TEST_F(Books, HaveNoNewsOfOtherEntriesOfTheCatalog) {
   const auto is_news = [&](const std::string& prefix) {
     wire::CatalogChange change;
     change.add_writes()->set_key(prefix + "a");
     const std::uint64_t before = book.revision();
-    book.add(catalog.apply(change, {}));
+    book.add(catalog.apply(change, {}), catalog);
     return book.revision() != before;
   };
   EXPECT_FALSE(is_news("book/"));
@@ -74,8 +71,7 @@ TEST_F(Books, HaveNoNewsOfOtherEntriesOfTheCatalog) {
   EXPECT_EQ(ListBook(book.save(), catalog).revision(), catalog.revision());
 }
 
-TEST_F(Books, TakeOnlyTheFirstProposalOfThePresentDefinitionAndTheSealedStep) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+TEST_F(Books, TakeOnlyTheFirstProposalOfTheSealedStepAndItsDefinition) {
   define("a");
   const wire::ListResult outdated = proposal("a", 101);
   define("a", 50);

@@ -83,24 +83,19 @@ std::string ListBook::save() const {
   return state.SerializeAsString();
 }
 
-<<<<<<< HEAD
 void ListBook::read_formers(const std::string& view, const Catalog& catalog) {
   formers_[view] = lists::find_formers(catalog, view);
   if (formers_[view].empty()) formers_.erase(view);
 }
 
 void ListBook::add(const wire::CatalogUpdate& update, const Catalog& catalog) {
-  for (const wire::CatalogEntry& entry : update.entries()) {
-    if (entry.key().starts_with(lists::kFormerPrefix)) {
-      read_formers(lists::view_of_former(entry.key()), catalog);
-    }
-=======
-void ListBook::add(const wire::CatalogUpdate& update) {
   static const std::array<std::string, 3> kPrefixes{lists::kViewPrefix, lists::kPlacePrefix,
                                                     lists::kJudgePrefix};
   for (const wire::CatalogEntry& entry : update.entries()) {
     if (starts_with_any(entry.key(), kPrefixes)) revision_ = update.revision();
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+    if (entry.key().starts_with(lists::kFormerPrefix)) {
+      read_formers(lists::view_of_former(entry.key()), catalog);
+    }
     if (!entry.key().starts_with(lists::kViewPrefix)) continue;
     const std::string view = entry.key().substr(lists::kViewPrefix.size());
     if (const auto list = entry.removed() ? nullptr : lists::definition_in(&entry)) {

@@ -104,19 +104,10 @@ void ListService::queue(Caller& caller, const CommittedPtr& committed) {
   }
   caller.unsent.push_back(committed);
   caller.unsent_bytes += result.packed().size();
-<<<<<<< HEAD
-  if (std::exchange(caller.views[result.view()], result.definition()) == result.definition()) {
-    return;
-  }
-  *batch.add_definitions() = *committed_.lists().definition(result.view(), result.definition());
-  // A follower keeps one definition of a view, so none may share a frame with the next.
-  flush(caller);
-=======
   if (!is_new) return;
   wire::ListBatch batch;
-  *batch.add_definitions() = *committed_.lists().definition(result.view());
+  *batch.add_definitions() = *committed_.lists().definition(result.view(), result.definition());
   flush(caller, std::move(batch));
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 void ListService::flush(Caller& caller, wire::ListBatch batch) {

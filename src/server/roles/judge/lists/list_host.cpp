@@ -34,13 +34,9 @@ void ListHost::take(const std::vector<std::string>& keys) {
     wire::ListPlace place;
     const bool is_here = entry != nullptr && place.ParseFromString(entry->value()) &&
                          std::ranges::count(place.judges(), self_.name) > 0;
-<<<<<<< HEAD
     if (!is_here && !views_->has(name)) continue;
     views_->update(name, lists::find_view(catalog, name), lists::find_formers(catalog, name),
-                   is_here);
-=======
-    if (is_here || views_->has(name)) views_->update(name, lists::find_view(catalog, name), place);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+                   place);
   }
 }
 

@@ -31,12 +31,8 @@ class PlacedViews {
   PlacedViews(Env& env, const Cluster& cluster, const NodeSpec& self);
 
   /// Takes what the catalog says of a view. `list` is null if there is no such view.
-<<<<<<< HEAD
   void update(const std::string& name, lists::Definition list, lists::Formers formers,
-              bool is_placed_here);
-=======
-  void update(const std::string& name, lists::Definition list, const wire::ListPlace& place);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+              const wire::ListPlace& place);
 
   /// Has the leader move all its views to other judges.
   void leave();
@@ -85,15 +81,10 @@ class PlacedViews {
   void take_result(const wire::Result& result);
   void do_without_last(const std::string& name);
   void take_drafts(std::vector<ListWorker::Draft>& drafts);
-<<<<<<< HEAD
-  void take_leader(std::uint64_t term);
+  void take_leader(std::uint64_t term, Instant pulsed_at);
   static void start_from_last(const std::string& name, View& view);
   static void go_on(const std::string& name, View& view);
   bool choose_worker(const std::string& name, View& view);
-=======
-  void take_leader(std::uint64_t term, Instant pulsed_at);
-  void start_from_last(const std::string& name, View& view);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void drop(const std::string& name);
   std::optional<Version> steps_to_repeat(const View& view) const;
   void repeat_steps();
