@@ -18,7 +18,6 @@ namespace comove::cli {
 namespace {
 
 constexpr std::string_view kName = "command";
-<<<<<<< HEAD
 constexpr Duration kMaxClockDoubt = 1min;
 
 bool run_until(SystemEnv& env, const std::function<bool()>& holds) {
@@ -28,9 +27,6 @@ bool run_until(SystemEnv& env, const std::function<bool()>& holds) {
   env.run();
   return holds();
 }
-=======
-constexpr std::string_view kUnwritten = "this change may be missing from the audit trail";
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 Cluster with_node_token(const Cluster& cluster) {
   if (!cluster.credentials.secured()) {
@@ -42,25 +38,6 @@ Cluster with_node_token(const Cluster& cluster) {
   return cluster;
 }
 
-<<<<<<< HEAD
-=======
-users::Caller the_operator() { return {.name = std::string(users::kNodeFile)}; }
-
-/// Returns false if the cluster has an audit trail, and that may lack the line.
-bool write_line(SystemEnv& env, const Cluster& cluster, const std::string& what) {
-  if (!cluster.credentials.secured()) return true;
-  CatalogClient catalog(env, cluster, kName, {users::kTokenPrefix}, {});
-  users::AuditTrail trail(env, catalog, std::string(kName), [&] { return env.wall_clock(); });
-  bool is_written = false;
-  trail.record(the_operator(), users::Event::kChange, what, [&](bool is_logged) {
-    is_written = is_logged;
-    env.stop();
-  });
-  env.run();
-  return is_written;
-}
-
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }  // namespace
 
 CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster,
@@ -77,7 +54,6 @@ CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster,
   }
 }
 
-<<<<<<< HEAD
 UnixNanos CatalogSession::await_time() {
   if (run_until(env_, [this] { return latest() - now() < kMaxClockDoubt; })) return now();
   throw Error("the clocks of the gateways that answer are {} s apart; set them, or start the rest",
@@ -87,12 +63,6 @@ UnixNanos CatalogSession::await_time() {
 void CatalogSession::change(wire::CatalogChange change, const std::string& what) {
   const users::Caller who{.name = std::string(users::kNodeFile)};
   users::attach_audit(env_, change, {clock_.likeliest(), kName, who, users::Event::kChange, what});
-=======
-void CatalogSession::change(wire::CatalogChange change, const std::string& what) {
-  users::AuditTrail(env_, catalog_, std::string(kName), [this] {
-    return env_.wall_clock();
-  }).attach(change, the_operator(), users::Event::kChange, what);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   auto verdict = wire::CatalogOutcome::UNKNOWN;
   const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
     verdict = outcome.verdict();
@@ -121,34 +91,23 @@ std::vector<std::string> read_audit_trail(SystemEnv& env, const Cluster& cluster
   return std::move(trail).lines();
 }
 
-<<<<<<< HEAD
 void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what) {
   if (!cluster.credentials.secured()) return;
-=======
-void audit_and_do(const std::string& cluster_file, const std::string& what,
-                  const std::function<void()>& act) {
-  const auto write = [&] {
-    const Cluster cluster = load_cluster(cluster_file);
-    SystemEnv env(cluster.credentials);
-    return write_line(env, cluster, "asked to " + what);
-  };
-  const bool is_written = write();
-  act();
-  if (!is_written && !write()) spdlog::warn(kUnwritten);
-}
-
-std::string note_restore(SystemEnv& env, const Cluster& cluster) {
-  if (!write_line(env, cluster,
-                  "restored the log, so the trail may lack the lines just before this")) {
-    spdlog::warn(kUnwritten);
-  }
-  std::string tokens = "those that `comove tokens` lists";
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   try {
     CatalogSession(env, cluster, {users::kTokenPrefix}).change({}, what);
   } catch (const Error&) {
     spdlog::warn("this change may be missing from the audit trail");
   }
+}
+
+void audit_and_do(const std::string& cluster_file, const std::string& what,
+                  const std::function<void()>& act) {
+  {
+    const Cluster cluster = load_cluster(cluster_file);
+    SystemEnv env(cluster.credentials);
+    audit_change(env, cluster, "asked to " + what);
+  }
+  act();
 }
 
 }  // namespace comove::cli

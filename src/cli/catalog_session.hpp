@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -20,16 +21,11 @@ class CatalogSession {
 
   const Catalog& copy() const { return catalog_.copy(); }
 
-<<<<<<< HEAD
   /// Bounds on the cluster's time, by which entries expire. This machine's may be wrong.
   UnixNanos now() const { return clock_.earliest().value(); }
   UnixNanos latest() const { return clock_.latest().value(); }
   /// Waits until those are close, which takes most gateways' clocks to agree, and gives the first.
   UnixNanos await_time();
-=======
-  /// Makes the change, with `what` as its line of the audit trail.
-  void change(wire::CatalogChange change, const std::string& what);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
   /// Makes the change, together with the line `what` of the audit trail.
   void change(wire::CatalogChange change, const std::string& what);
@@ -43,9 +39,10 @@ class CatalogSession {
   ClusterClock clock_;
 };
 
-/// Writes into the audit trail, if the cluster has one, that an operator asked to do `what`, and
-/// then calls `act`. That may be what mends the log, so a line that cannot come before it comes
-/// after.
+/// Writes a change that an operator has made into the audit trail, if the cluster has one.
+void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what);
+
+/// Writes that an operator asked to do `what`, which is no change to the catalog, and calls `act`.
 void audit_and_do(const std::string& cluster_file, const std::string& what,
                   const std::function<void()>& act);
 

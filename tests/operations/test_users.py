@@ -236,9 +236,6 @@ def test_only_an_operator_changes_the_settings_or_reads_the_trail(cluster, tmp_p
     assert line in json_lines(comove("audit", "--cluster", operator).stdout)
 
 
-<<<<<<< HEAD
-def test_a_revocation_outlasts_failovers_and_a_restore(tmp_path):
-=======
 def test_a_named_token_gets_every_nodes_status_until_it_is_revoked(cluster, tmp_path):
     file = client_file(cluster, tmp_path, create_token(cluster, "probe", "--rights", "operate"))
     comove("status", "--cluster", file, "--wait", 60, "--expect", "up")
@@ -246,8 +243,7 @@ def test_a_named_token_gets_every_nodes_status_until_it_is_revoked(cluster, tmp_
     wait_for(lambda: "revoked" in comove("status", "--cluster", file, check=False).stderr)
 
 
-def test_a_revocation_outlasts_failovers_and_a_restore_names_what_it_may_undo(tmp_path):
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+def test_a_revocation_outlasts_failovers_and_a_restore(tmp_path):
     with PlannedCluster(tmp_path / "cluster") as cluster:
         early, late = create_token(cluster, "early"), create_token(cluster, "late")
         cluster.run("tokens", "revoke", "early")

@@ -184,13 +184,8 @@ std::optional<wire::CatalogOutcome> CatalogClient::outcome_of(std::uint64_t seri
 }
 
 bool CatalogClient::most(const std::function<bool(const Gateway&)>& test) const {
-<<<<<<< HEAD
   return dialers_.are_most(
       [&](std::size_t rank) { return gateways_[rank].log == log_ && test(gateways_[rank]); });
-=======
-  const auto passes = [&](const Gateway& gateway) { return gateway.log == log_ && test(gateway); };
-  return 2 * std::ranges::count_if(gateways_, passes) > std::ssize(gateways_);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 }  // namespace comove

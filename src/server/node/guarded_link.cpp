@@ -14,11 +14,7 @@ using users::Event;
 constexpr std::string_view kEnded = "the token has been revoked, or has expired";
 /// A caller that asks without reading the answers loses its link past this.
 constexpr std::size_t kMaxBacklogBytes = 1 << 20;
-<<<<<<< HEAD
 /// Then a change's line is kept on disk instead, since a site that is cut off must take a split.
-=======
-/// A change waits no longer for its line, since a site that is cut off must still take a split.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 constexpr Duration kLongestAuditWait = 2s;
 
 struct Guard {
@@ -77,14 +73,10 @@ struct Guard {
   /// The change that the message asks for, or else empty text.
   std::string change_in(const wire::Message& message) const {
     const wire::FeedMessage& feed = message.feed();
-<<<<<<< HEAD
     if (const wire::Split& split = feed.split(); feed.has_split()) {
       return fmt::format("announced a split of {}, {}:{} at {}", split.symbol(), split.shares(),
                          split.per(), users::audit_time(to_time(split.time_ns())));
     }
-=======
-    if (feed.has_split()) return "announced a split of " + feed.split().symbol();
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     if (feed.open().existing()) return "asked to retire line " + feed.open().line();
     if (!message.archive().has_settings() || !leads()) return {};
     return "proposed " + format_settings(message.archive().settings());
@@ -100,12 +92,8 @@ class GuardedLink final : public Link {
         link_(std::move(link)) {
     if (!guard_.caller.is_revocable()) return;
     registry.watch(
-<<<<<<< HEAD
         alive_, guard_.caller, [](const auto&) { return true; },
         [this] { cut(guard_.why_ended()); });
-=======
-        alive_, guard_.caller, [](const auto&) { return true; }, [this] { cut(kEnded); });
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 
   void set_handlers(Handlers handlers) override {
@@ -139,7 +127,6 @@ class GuardedLink final : public Link {
     }
     std::string change = guard_.change_in(message);
     if (change.empty() || change == guard_.last_audited) return deliver(message);
-<<<<<<< HEAD
     unanswered_ = message.has_feed() ? change : "";
     held_ = std::move(message);
     link_->set_paused(true);
@@ -171,18 +158,6 @@ class GuardedLink final : public Link {
     const std::string& refusal =
         feed.has_notice() ? feed.notice().text() : feed.split_receipt().refusal();
     if (!refusal.empty()) guard_.audit(Event::kRefusal, fmt::format("{}: {}", change, refusal));
-=======
-    held_ = std::move(message);
-    link_->set_paused(true);
-    release_in(kLongestAuditWait);
-    guard_.audit(Event::kChange, std::move(change), [this, hold = std::weak_ptr(holding_)](bool) {
-      if (!hold.expired()) release_in(0s);
-    });
-  }
-
-  void release_in(Duration delay) {
-    holding_ = env_.after(delay, [this] { release(); });
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
 
   void release() {
@@ -222,10 +197,7 @@ class GuardedLink final : public Link {
   /// A change, while its line is being written.
   wire::Message held_;
   Handle holding_;
-<<<<<<< HEAD
   std::string unanswered_;
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   Handle alive_ = std::make_shared<char>();
 };
 

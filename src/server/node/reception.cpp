@@ -25,12 +25,9 @@ Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Rol
       identity_(std::move(identity)),
       expiry_(find_expiry(cluster.credentials)) {
   identity_.set_name(spec.name);
-<<<<<<< HEAD
+  wire::state_formats(cluster.formats, identity_);
   // A site needs its copy most when it can no longer get one.
   if (is_gateway_) registry_.follow();
-=======
-  wire::state_formats(cluster.formats, identity_);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   listener_ = env.listen(spec.address, [this](auto link) { greet(std::move(link)); });
   if (const auto start = find_start(cluster.credentials); start && env.wall_clock() < *start) {
     spdlog::warn(
@@ -65,11 +62,7 @@ void Reception::greet(std::unique_ptr<Link> link) {
 }
 
 void Reception::hear(std::uint64_t ticket, const wire::Message& first) {
-<<<<<<< HEAD
   if (!is_gateway_ || !registry_.is_unsure_of(first.hello().token())) return admit(ticket, first);
-=======
-  if (!is_gateway_ || !registry_.may_be_new(first.hello().token())) return admit(ticket, first);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   strangers_.at(ticket).link->set_paused(true);
   registry_.catch_up([this, ticket, first] {
     const auto stranger = strangers_.find(ticket);
@@ -152,9 +145,6 @@ std::optional<users::Caller> Reception::check(const wire::Message& first, const 
   return found.caller;
 }
 
-<<<<<<< HEAD
-Handle Reception::take_seat(const users::Caller& caller) {
-=======
 void Reception::tell_status(Link& link, const users::Caller& caller) const {
   wire::Message message;
   if (!caller.token.empty()) {
@@ -165,8 +155,7 @@ void Reception::tell_status(Link& link, const users::Caller& caller) const {
   link.send(message);
 }
 
-Handle Reception::take_seat(const users::Caller& caller) const {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+Handle Reception::take_seat(const users::Caller& caller) {
   if (caller.is_unlimited) return nullptr;
   ClientLimit& seats = may(caller, users::Action::kFeed) ? feed_seats_ : view_seats_;
   Handle seat = seats.take(caller.name);

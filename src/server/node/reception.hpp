@@ -46,20 +46,13 @@ class Reception {
 
   void warn_of_expiry() const;
   void greet(std::unique_ptr<Link> link);
-<<<<<<< HEAD
   /// Admits the caller, at once unless its token may be newer than our copy of the catalog.
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void hear(std::uint64_t ticket, const wire::Message& first);
   void admit(std::uint64_t ticket, const wire::Message& first);
   /// Nothing if the caller's token cannot be checked yet.
   std::optional<users::Caller> check(const wire::Message& first, const std::string& peer);
-<<<<<<< HEAD
-  Handle take_seat(const users::Caller& caller);
-=======
   void tell_status(Link& link, const users::Caller& caller) const;
-  Handle take_seat(const users::Caller& caller) const;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  Handle take_seat(const users::Caller& caller);
   void keep_visitor(std::uint64_t ticket, std::unique_ptr<Link>&& link);
 
   Env& env_;

@@ -61,7 +61,6 @@ std::string_view without_port(std::string_view what) {
 
 }  // namespace
 
-<<<<<<< HEAD
 std::string audit_time(UnixNanos time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::FromUnixNanos(count(time)),
                           absl::UTCTimeZone());
@@ -71,8 +70,6 @@ void attach_audit(Env& env, wire::CatalogChange& change, const AuditLine& line) 
   *change.add_writes() = entry_of(env, line);
 }
 
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 AuditTrail::AuditTrail(Env& env, CatalogClient& catalog, std::string node, Clock clock)
     : env_(env), catalog_(catalog), node_(std::move(node)), clock_(std::move(clock)) {}
 
@@ -129,39 +126,8 @@ void AuditTrail::add(const Caller& caller, Event event, std::string_view what, s
     if (!minute_) minute_ = env_.after(1min, [this] { end_minute(); });
     return;
   }
-<<<<<<< HEAD
   waiting_.push_back(entry_of(env_, {clock_(), node_, caller, event, what, times}));
   if (!sending_) send();
-=======
-  waiting_.push_back(line_of(caller, event, what, times));
-  if (!sending_) send();
-}
-
-void AuditTrail::attach(wire::CatalogChange& change, const Caller& caller, Event event,
-                        std::string_view what) const {
-  add_entry(change, line_of(caller, event, what, 1));
-}
-
-void AuditTrail::add_entry(wire::CatalogChange& change, std::string lines) const {
-  wire::CatalogEntry& entry = *change.add_writes();
-  entry.set_key(fmt::format("{}{:016x}", kAuditPrefix, env_.entropy()));
-  entry.set_removed(true);
-  entry.set_value(std::move(lines));
-}
-
-std::string AuditTrail::line_of(const Caller& caller, Event event, std::string_view what,
-                                std::size_t times) const {
-  const absl::Time now = absl::FromUnixNanos(count(clock_()));
-  boost::json::object line{
-      {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", now, absl::UTCTimeZone())},
-      {"who", caller.name.empty() ? boost::json::value() : boost::json::value(caller.name)},
-      {"event", kEventNames.at(static_cast<std::size_t>(event))},
-      {"what", shortened(what)},
-      {"node", node_}};
-  if (!caller.token.empty()) line["token"] = caller.token;
-  if (times > 1) line["count"] = times;
-  return boost::json::serialize(line) + "\n";
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 void AuditTrail::end_minute() {
@@ -176,21 +142,10 @@ void AuditTrail::end_minute() {
 }
 
 void AuditTrail::send() {
-<<<<<<< HEAD
   sent_lines_ = std::min(waiting_.size(), kMaxChangeLines);
   wire::CatalogChange change;
   for (std::size_t i = 0; i < sent_lines_; ++i) *change.add_writes() = waiting_[i];
   sending_ = catalog_.change(change, [this](const auto& outcome) { take(outcome); });
-=======
-  if (sent_lines_ == 0) {
-    sent_lines_ = std::min(waiting_.size(), kMaxChangeLines);
-    sent_.Clear();
-    std::string lines;
-    for (std::size_t i = 0; i < sent_lines_; ++i) lines += waiting_[i];
-    add_entry(sent_, std::move(lines));
-  }
-  sending_ = catalog_.change(sent_, [this](const auto& outcome) { take(outcome); });
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 void AuditTrail::take(const wire::CatalogOutcome& outcome) {

@@ -17,7 +17,6 @@ namespace comove::users {
 
 enum class Event : std::uint8_t { kSignIn, kSignOut, kRefusal, kChange, kExport };
 
-<<<<<<< HEAD
 struct AuditLine {
   UnixNanos time;
   std::string_view node;
@@ -34,10 +33,6 @@ std::string audit_time(UnixNanos time);
 void attach_audit(Env& env, wire::CatalogChange& change, const AuditLine& line);
 
 /// Writes who did what into the log, as JSON lines, for events that are no change to the catalog.
-=======
-/// Writes who did what into the log, as JSON lines. They travel in changes to the catalog, as
-/// entries under kAuditPrefix.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 ///
 /// Changes are always written. Of each other event a caller gets a number of lines a minute, and
 /// then one that counts the rest. All strangers are one caller, with a single line. A client that
@@ -56,7 +51,6 @@ class AuditTrail {
   void record(const Caller& caller, Event event, std::string_view what,
               std::function<void(bool)> then = {});
 
-<<<<<<< HEAD
   /// Writes the counts now. `then` is told whether all so far is in the log.
   void flush(std::function<void(bool)> then);
 
@@ -76,16 +70,6 @@ class AuditTrail {
   };
 
   void await_waiting(std::function<void(bool)> then);
-=======
-  /// Puts the line into the change itself, so that the log has both or neither.
-  void attach(wire::CatalogChange& change, const Caller& caller, Event event,
-              std::string_view what) const;
-
- private:
-  std::string line_of(const Caller& caller, Event event, std::string_view what,
-                      std::size_t times) const;
-  void add_entry(wire::CatalogChange& change, std::string lines) const;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void add(const Caller& caller, Event event, std::string_view what, std::size_t times);
   void end_minute();
   void send();

@@ -98,7 +98,7 @@ std::optional<std::string> Keyring::unseal(std::string_view purpose,
 }
 
 Verdict verdict_on(const Caller& caller, const Catalog* catalog, UnixNanos now) {
-  if (!caller.is_revocable()) return Verdict::kValid;
+  if (!caller.is_revocable()) return now < caller.until ? Verdict::kValid : Verdict::kUnknown;
   if (catalog == nullptr) return Verdict::kUndecided;
   if (now >= caller.until) return Verdict::kUnknown;
   return has_ended(caller, *catalog) ? Verdict::kEnded : Verdict::kValid;

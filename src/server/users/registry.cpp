@@ -20,11 +20,7 @@ constexpr std::size_t kSessionBytes = 12;
 
 struct Registry::Links {
   Links(Env& env, const Cluster& main, const std::string& node, AuditTrail::Clock clock)
-<<<<<<< HEAD
       : catalog(env, main, node, {kTokenPrefix, kEndedPrefix, kHeldPrefix + kTokenPrefix}, {}),
-=======
-      : catalog(env, main, node, {kTokenPrefix, kEndedPrefix}, {}),
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
         trail(env, catalog, node, std::move(clock)) {}
 
   CatalogClient catalog;
@@ -98,28 +94,17 @@ void Registry::flush_audit(std::function<void()> then) {
 
 Registry::Links& Registry::links() {
   if (!links_) {
-<<<<<<< HEAD
     links_ =
         std::make_unique<Links>(env_, cluster_.at_site(""), node_, [this] { return likeliest(); });
-=======
-    links_ = std::make_unique<Links>(env_, cluster_.at_site(""), node_, [this] { return now(); });
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
   return *links_;
 }
 
 void Registry::follow() {
-<<<<<<< HEAD
   if (confirming_ || !cluster_.credentials.secured()) return;
   clock_.emplace(env_, cluster_.addresses(RoleKind::kGateway),
                  cluster_.hello(node_, wire::Hello::CLOCK),
                  ClusterClock::Evidence::kAlsoGatewaysWord);
-=======
-  if (clock_) return;
-  clock_.emplace(env_, cluster_.addresses(RoleKind::kGateway),
-                 cluster_.hello(node_, wire::Hello::CLOCK));
-  if (!cluster_.credentials.secured()) return;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   confirming_ = env_.every(kConfirmPeriod, [this] { ask_for_confirmation(); });
   ask_for_confirmation();
 }
@@ -128,15 +113,12 @@ UnixNanos Registry::now() const {
   return (clock_ ? clock_->earliest() : std::nullopt).value_or(env_.wall_clock());
 }
 
-<<<<<<< HEAD
 UnixNanos Registry::latest() const {
   return (clock_ ? clock_->latest() : std::nullopt).value_or(env_.wall_clock());
 }
 
 UnixNanos Registry::likeliest() const { return clock_ ? clock_->likeliest() : env_.wall_clock(); }
 
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 void Registry::ask_for_confirmation() {
   // Earlier ones go on, since a distant gateway may take longer than a period.
   if (confirmations_.size() * kConfirmPeriod > kMaxAge) confirmations_.pop_front();
@@ -158,23 +140,15 @@ bool Registry::is_in_doubt() const {
 
 Finding Registry::identify(std::string_view secret) const {
   Finding found = keys_.identify(secret, copy(), now());
-<<<<<<< HEAD
   if (found.verdict == Verdict::kValid &&
       verdict_on(found.caller, copy(), latest()) != Verdict::kValid) {
     found = {Verdict::kUndecided};
-=======
-  found.caller.is_in_doubt = !found.caller.is_unlimited && is_in_doubt();
-  // The token may be newer than our copy.
-  if (found.verdict == Verdict::kUnknown && secret.starts_with(kTokenMark) && is_in_doubt()) {
-    found.verdict = Verdict::kUndecided;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
   found.caller.is_in_doubt = !found.caller.is_unlimited && is_in_doubt();
   if (found.may_be_new && is_in_doubt()) found.verdict = Verdict::kUndecided;
   return found;
 }
 
-<<<<<<< HEAD
 bool Registry::is_unsure_of(std::string_view secret) const {
   const Finding found = identify(secret);
   return found.may_be_new || found.verdict == Verdict::kUndecided;
@@ -201,40 +175,12 @@ void Registry::end_catching_up() {
   asking_.reset();
   giving_up_.reset();
   if (!waiting_.empty()) begin_catching_up();
-=======
-bool Registry::may_be_new(std::string_view secret) const {
-  return cluster_.credentials.secured() && secret.starts_with(kTokenMark) &&
-         (copy() == nullptr || copy()->find(token_key(secret)) == nullptr);
-}
-
-void Registry::catch_up(std::function<void()> then) {
-  follow();
-  waiting_.push_back(std::move(then));
-  if (!catching_up_) ask_for_waiting();
-}
-
-void Registry::ask_for_waiting() {
-  asked_for_ = std::exchange(waiting_, {});
-  catching_up_ = links().catalog.confirm([this](bool) { end_catching_up(); });
-  giving_up_ = env_.after(kMaxAge, [this] { end_catching_up(); });
-}
-
-void Registry::end_catching_up() {
-  const auto served = std::exchange(asked_for_, {});
-  catching_up_.reset();
-  giving_up_.reset();
-  if (!waiting_.empty()) ask_for_waiting();
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   for (const auto& then : served) then();
 }
 
 bool Registry::confirm(Caller& caller) const {
   caller.is_in_doubt = !caller.is_unlimited && is_in_doubt();
-<<<<<<< HEAD
   return verdict_on(caller, copy(), latest()) == Verdict::kValid;
-=======
-  return verdict_on(caller, copy(), now()) == Verdict::kValid;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 bool Registry::is_held(const Caller& caller) const {
@@ -245,15 +191,9 @@ bool Registry::is_held(const Caller& caller) const {
 std::optional<Caller> Registry::with_session(Caller caller, Duration length) const {
   if (is_in_doubt()) return std::nullopt;
   if (caller.session.empty()) caller.session = random_hex(kSessionBytes);
-<<<<<<< HEAD
   date_session(caller, *copy());
   caller.until = std::min(caller.until, now() + length);
   if (caller.until <= latest()) return std::nullopt;
-=======
-  caller.since = now();
-  caller.revision = copy() != nullptr ? copy()->revision() : 0;
-  caller.until = std::min(caller.until, caller.since + length);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   caller.rights.erase(Right::kFeed);
   caller.lines.clear();
   return caller;
@@ -264,15 +204,10 @@ void Registry::sign_out(std::span<const Caller> callers, std::function<void(bool
   CatalogClient& catalog = links().catalog;
   std::set<std::string_view> sessions;
   for (const Caller& caller : callers) {
-<<<<<<< HEAD
     if (!sessions.insert(caller.session).second) continue;
     end_session(change, caller, catalog.copy(), latest());
     audit_in(change, caller, Event::kSignOut, "");
-=======
-    end_session(change, caller, catalog.copy(), now());
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
-  links().trail.attach(change, callers.front(), Event::kSignOut, "");
   const auto slot = sign_outs_.emplace(sign_outs_.end());
   *slot = catalog.change(change, [this, slot, done = std::move(done)](const auto& outcome) {
     sign_outs_.erase(slot);
@@ -309,12 +244,11 @@ void Registry::check_watches() {
 
 void Registry::audit(const Caller& caller, Event event, std::string_view what,
                      std::function<void(bool)> then) {
-  if (cluster_.credentials.secured()) links().trail.record(caller, event, what, std::move(then));
-}
-
-void Registry::audit_within(wire::CatalogChange& change, const Caller& caller,
-                            std::string_view what) {
-  if (cluster_.credentials.secured()) links().trail.attach(change, caller, Event::kChange, what);
+  if (cluster_.credentials.secured()) {
+    links().trail.record(caller, event, what, std::move(then));
+  } else if (then) {
+    then(true);
+  }
 }
 
 void Registry::audit_in(wire::CatalogChange& change, const Caller& caller, Event event,

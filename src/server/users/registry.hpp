@@ -20,7 +20,7 @@
 namespace comove::users {
 
 /// What a publisher or a gateway knows of users: who holds a secret, whether that still holds, and
-/// the audit trail. It calls no gateway until it has to.
+/// the audit trail. It calls no gateway until it has to, and in an open cluster never.
 class Registry {
  public:
   /// A revocation takes effect within this.
@@ -40,34 +40,19 @@ class Registry {
 
   const Keyring& keys() const { return keys_; }
 
-<<<<<<< HEAD
   /// From now on it keeps the cluster's time, and a confirmed copy of the tokens and the ended
   /// sessions. Until it has both, it can check only token files.
-=======
-  /// From now on it keeps a confirmed copy of the tokens and the ended sessions, and the
-  /// cluster's time.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void follow();
   bool is_in_doubt() const;
   /// At most the cluster's time, or this machine's until that is known.
   UnixNanos now() const;
 
-  /// The cluster's time, or this node's until most gateways have answered.
-  UnixNanos now() const;
-
   Finding identify(std::string_view secret) const;
 
-<<<<<<< HEAD
   /// Whether identify() might know better after catch_up().
   bool is_unsure_of(std::string_view secret) const;
   /// Calls `then`, later, once the copy has all that was made before now, or else is in doubt.
   /// It needs follow().
-=======
-  /// Whether it may be a named token that has been made since the copy was last confirmed.
-  bool may_be_new(std::string_view secret) const;
-  /// Calls `then` once the copy has every token that was made before now, or else is in doubt.
-  /// Those who wait together cost the gateways one question.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void catch_up(std::function<void()> then);
 
   /// Whether the credential still holds. It also brings `is_in_doubt` up to date.
@@ -88,10 +73,9 @@ class Registry {
   Lease watch(std::weak_ptr<const void> alive, Caller caller,
               std::function<bool(const Caller&)> allows, std::function<void()> cut);
 
-  /// See AuditTrail::record() and attach(). An open cluster has no trail, and never calls `then`.
+  /// See AuditTrail::record(). An open cluster has no trail, and calls `then` at once.
   void audit(const Caller& caller, Event event, std::string_view what,
              std::function<void(bool)> then = {});
-<<<<<<< HEAD
   /// See attach_audit().
   void audit_in(wire::CatalogChange& change, const Caller& caller, Event event,
                 std::string_view what) const;
@@ -104,9 +88,6 @@ class Registry {
   void keep_audit_in(Disk& disk, std::string file);
   /// Keeps it there now, until the log has it. `then` is told whether it would outlast a crash.
   void save_audit(std::function<void(bool)> then);
-=======
-  void audit_within(wire::CatalogChange& change, const Caller& caller, std::string_view what);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
  private:
   struct Links;
@@ -128,27 +109,19 @@ class Registry {
   const Catalog* copy() const;
   std::optional<Instant> confirmed_at() const;
   void ask_for_confirmation();
-<<<<<<< HEAD
   void begin_catching_up();
   void ask_to_catch_up();
   void end_catching_up();
   /// Whether the watch goes on.
   bool renew(Watch& watch) const;
-=======
-  void ask_for_waiting();
-  void end_catching_up();
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   void check_watches();
 
   Env& env_;
   const Cluster& cluster_;
   std::string node_;
   Keyring keys_;
-<<<<<<< HEAD
   Disk* disk_ = nullptr;
   std::string audit_file_;
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   std::optional<ClusterClock> clock_;
   std::unique_ptr<Links> links_;
   /// Those who wait for the catching up that is under way, and those who came since it began.
@@ -159,11 +132,6 @@ class Registry {
   std::list<Handle> sign_outs_;
   std::deque<Handle> confirmations_;
   std::list<Watch> watches_;
-  /// The callers of catch_up() whose question is under way, and those who came after it.
-  std::vector<std::function<void()>> asked_for_;
-  std::vector<std::function<void()>> waiting_;
-  Handle catching_up_;
-  Handle giving_up_;
   Handle confirming_;
   Handle checking_;
   Handle clearing_;

@@ -1,6 +1,5 @@
 #include "users/rights.hpp"
 
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -30,15 +29,11 @@ bool has_kind(std::string_view whom) {
 }
 
 bool may_manage(const Caller& caller, const Thing& thing) {
-<<<<<<< HEAD
-  if (thing.kind == Thing::Kind::kView && caller.rights.contains(Right::kManageAllViews) &&
-      caller.rights.contains(Right::kCreate)) {
-=======
   const bool is_open_to_administrator =
       thing.kind == Thing::Kind::kView ||
       (thing.kind == Thing::Kind::kBook && caller.rights.contains(Right::kReadAllBooks));
-  if (is_open_to_administrator && caller.rights.contains(Right::kManageAllViews)) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  if (is_open_to_administrator && caller.rights.contains(Right::kManageAllViews) &&
+      caller.rights.contains(Right::kCreate)) {
     return true;
   }
   return thing.owner == caller.name || std::ranges::any_of(thing.shares, [&](const auto& share) {
@@ -142,19 +137,6 @@ void require_share(std::string_view share) {
         "before it to allow changes",
         kMaxShareBytes);
   }
-<<<<<<< HEAD
-  // Only a team's name may have a comma.
-  const std::vector<std::string> words = absl::StrSplit(std::string(whom), absl::ByAnyChar(",; "));
-  const auto is_share = [](std::string_view word) {
-    return has_kind(whom_of(word)) || whom_of(word) == kEveryone;
-  };
-  if (std::any_of(words.begin() + 1, words.end(), is_share) ||
-      (!whom.starts_with(kTeam) && whom.find(',') < whom.size()) || whom.ends_with(' ') ||
-      whom[whom.find(':') + 1] == ' ') {
-    throw Error("\"{}\" names nobody; give each share by itself, with no space round the name",
-                share);
-  }
-=======
   const bool has_several =
       shares_in(share).size() > 1 || (!whom.starts_with(kTeam) && whom.find(',') < whom.size());
   if (has_several || whom.ends_with(' ') || whom[whom.find(':') + 1] == ' ') {
@@ -180,7 +162,6 @@ std::vector<std::string> shares_in(std::string_view text) {
     }
   }
   return shares;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 }
 
 }  // namespace comove::users

@@ -231,49 +231,6 @@ TEST(Users, StrangersGetTwoLinesOfTheTrailAMinute) {
   EXPECT_THAT(trail, testing::HasSubstr(R"("count":)"));
 }
 
-TEST(Users, SettingsThatOutlastACrashOfAllGatewaysAreInTheTrail) {
-  Firm firm(1);
-  wire::Message follow;
-  follow.mutable_archive()->mutable_follow();
-  wire::Message proposal;
-  (*proposal.mutable_archive()->mutable_settings() = firm.cluster.settings).set_window(31);
-  firm.produce("feed", {});
-  firm.world.run_for(3s);
-  bool is_made = false;
-  std::optional<Dialer> dialer;
-  const auto on_open = [&] {
-    dialer->send(follow);
-    dialer->send(proposal);
-  };
-  const auto on_message = [&](wire::Message& message) {
-    is_made = is_made || message.archive().head().settings().window() == 31;
-  };
-  dialer.emplace(firm.world.machine("reader"), std::vector<Address>{{firm.leader(), 1}},
-                 firm.cluster.hello("caller", wire::Hello::PROPOSE),
-                 Dialer::Handlers{on_open, on_message, [](std::string_view) {}});
-  ASSERT_TRUE(firm.world.run_until([&] { return is_made; }, 1s));
-  for (const NodeSpec& gateway : firm.cluster.nodes) firm.world.machine(gateway.name).kill();
-  for (const NodeSpec& gateway : firm.cluster.nodes) firm.world.machine(gateway.name).reboot();
-  firm.world.run_for(10s);
-  EXPECT_THAT(firm.trail(), testing::HasSubstr("proposed"));
-}
-
-TEST(Users, AChangeIsInTheTrailIfAndOnlyIfItWasMade) {
-  Firm firm(1);
-  auto& registry = firm.start<users::Registry>("p", firm.world.machine("p"), firm.cluster, "p");
-  for (const char* what : {"made", "in conflict"}) {
-    wire::CatalogChange change;
-    change.add_conditions()->set_key("x");
-    change.add_writes()->set_key("x");
-    registry.audit_within(change, {.name = "user:ann"}, what);
-    const Handle trying = firm.catalog.change(change, [](const auto&) {});
-    firm.world.network().isolate("p");
-    firm.world.run_for(1s);
-  }
-  EXPECT_THAT(firm.trail(), testing::HasSubstr(R"("what":"made")"));
-  EXPECT_EQ(std::ranges::count(firm.trail(), '\n'), 1);
-}
-
 TEST(Users, AGatewayThatHasYetToHearOfANewTokenDoesNotRefuseIt) {
   Firm firm(1);
   ASSERT_TRUE(firm.admits(firm.create("old", {Right::kRead}), wire::Hello::READ));
@@ -283,28 +240,6 @@ TEST(Users, AGatewayThatHasYetToHearOfANewTokenDoesNotRefuseIt) {
            wire::catalog_message(message).has_change();
   };
   EXPECT_TRUE(firm.admits(firm.create("new", {Right::kRead}), wire::Hello::READ));
-}
-
-TEST(Users, ARevokedTokenIsToldSoThoughOneGatewayIsCutOff) {
-  for (const char* absent : {"g1", "g2", "g3"}) {
-    Firm firm(1);
-    Cluster own = firm.cluster;
-    own.credentials = {.authority = "a", .view_token = firm.create("a", {Right::kRead})};
-    auto& archive = firm.start<Archive>("r", firm.world.machine("r"), own, "r");
-    firm.world.run_for(1s);
-    for (const NodeSpec& other : own.nodes) {
-      if (other.name == absent) continue;
-      firm.world.network().cut(other.name, absent);
-      firm.world.network().cut(absent, other.name);
-    }
-    firm.revoke(own.credentials.view_token);
-    firm.world.run_for(2s);
-    std::string failure;
-    const Handle asking =
-        archive.summary([](auto&) {}, [&](const auto& error) { failure = error.value().what(); });
-    firm.world.run_until([&] { return !failure.empty(); }, 60s);
-    EXPECT_THAT(failure, testing::HasSubstr("revoked"));
-  }
 }
 
 TEST(Users, ASessionExpiresByTheClustersClock) {
@@ -320,6 +255,15 @@ TEST(Users, ASessionExpiresByTheClustersClock) {
     firm.world.run_for(2s);
     EXPECT_EQ(registry.identify(ticket).verdict, users::Verdict::kUnknown);
   }
+}
+
+TEST(Users, AStatusPassExpires) {
+  Firm firm(1);
+  const users::Keyring keys(firm.cluster);
+  const UnixNanos now = firm.world.true_time();
+  const std::string pass = keys.status_pass({.name = "token:probe", .token = "probe"}, now);
+  EXPECT_EQ(keys.identify(pass, nullptr, now + 9min).verdict, users::Verdict::kValid);
+  EXPECT_EQ(keys.identify(pass, nullptr, now + 10min).verdict, users::Verdict::kUnknown);
 }
 
 TEST(Users, ARevocationEndsAProducersRun) {

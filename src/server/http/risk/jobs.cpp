@@ -64,7 +64,7 @@ void Jobs::run(Ref job) {
 void Jobs::commit(Ref job, Commit commit) {
   using Outcome = wire::CatalogOutcome;
   wire::CatalogChange change = std::exchange(commit.change, {});
-  registry_.audit_within(change, job->asker.who, commit.what);
+  registry_.audit_in(change, job->asker.who, users::Event::kChange, commit.what);
   if (change.ByteSizeLong() > Catalog::kMaxChangeBytes) {
     return finish(job, limit_response(Status::payload_too_large, "stored_bytes",
                                       "this is too long to store; use fewer or shorter symbols"));
