@@ -12,12 +12,6 @@
 
 namespace comove {
 
-<<<<<<< HEAD
-/// The format in which records and checkpoints are written. Every earlier one is read too.
-inline constexpr std::uint32_t kRecordFormat = 6;
-
-=======
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 /// Throws Error, naming `what`, if this program cannot read that format.
 void require_record_format(std::string_view what, std::uint32_t format);
 

@@ -1,11 +1,8 @@
 #include "catalog/list_view.hpp"
 
 #include <algorithm>
-<<<<<<< HEAD
-#include <charconv>
-=======
 #include <array>
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+#include <charconv>
 #include <utility>
 
 #include "base/error.hpp"

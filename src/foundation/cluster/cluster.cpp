@@ -157,14 +157,11 @@ wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) 
   const bool writes = purpose == wire::Hello::REPLICA || purpose == wire::Hello::PROPOSE ||
                       purpose == wire::Hello::CATALOG || purpose == wire::Hello::LISTS;
   greeting.set_protocol(writes ? wire::kWritersProtocol : wire::kProtocol);
-<<<<<<< HEAD
   greeting.set_rules(wire::kRules);
-=======
   // A producer is named after its line, which may be named like a node.
   const bool is_node =
       purpose != wire::Hello::FEED && std::ranges::count(nodes, name, &NodeSpec::name) > 0;
   if (writes || is_node) wire::state_formats(formats, greeting);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   greeting.set_cluster_id(log_id());
   greeting.set_name(std::string(name));
   greeting.set_purpose(purpose);

@@ -50,14 +50,9 @@ void Dialer::redial(std::string_view reason) {
   link_.reset();
   open_ = false;
   const auto rounds = static_cast<int>(++failures_ / addresses_.size());
-<<<<<<< HEAD
-  timer_ = env_.after(std::min(kRetryStep * rounds, kMaxRetryDelay), [this] {
-    if (!std::exchange(has_moved_, false)) current_ = (current_ + 1) % addresses_.size();
-=======
   timer_ = env_.after(std::min(kRetryStep * rounds, kMaxRetryDelay), [this, why] {
     end_if_unspoken(why);
-    current_ = (current_ + 1) % addresses_.size();
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+    if (!std::exchange(has_moved_, false)) current_ = (current_ + 1) % addresses_.size();
     dial();
   });
   if (const auto handlers = handlers_; handlers->on_close) handlers->on_close(why);

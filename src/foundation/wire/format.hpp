@@ -8,7 +8,7 @@
 namespace comove::wire {
 
 /// The active format of a log that names none. Earlier ones are only read.
-inline constexpr std::uint32_t kFirstActiveFormat = 5;
+inline constexpr std::uint32_t kFirstActiveFormat = 7;
 
 /// The formats that a program can write and behave by. It reads every earlier one too.
 struct Formats {

@@ -11,15 +11,9 @@
 namespace comove::wire {
 
 inline constexpr std::uint32_t kProtocol = 1;
-<<<<<<< HEAD
-/// Callers that write to the log say this instead. It rises with the format of the records, so that
-/// a gateway is never handed a record or a result that it would misread.
-inline constexpr std::uint32_t kWritersProtocol = 5;
-=======
-/// Callers that write to the log say this instead, which releases up to 0.5.0 refuse. It rises no
+/// Callers that write to the log say this instead, which releases up to 0.7.0 refuse. It rises no
 /// further: later releases are told apart by their formats.
-inline constexpr std::uint32_t kWritersProtocol = 4;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+inline constexpr std::uint32_t kWritersProtocol = 6;
 inline constexpr std::size_t kFrameHeaderBytes = 4;
 /// The bound on a frame from a caller that has not yet been admitted.
 inline constexpr std::size_t kMaxHelloBytes = 4096;
