@@ -112,12 +112,12 @@ export class Reading {
     this.#applySides();
     const sums = findSums(this.entries.filter(({ amount }) => amount));
     this.#askAbout("sums", "Sums", "Equal to a sum of its symbol's rows", (one) => sums.has(one));
-    const hasBooks = new Set(this.entries.map(({ book }) => book)).size > 1;
-    this.#askAbout("total-books", "Total books", "Its book is named as a total", (one) => {
-      return hasBooks && !sums.has(one) && TOTAL_BOOK.test(one.book);
-    });
     const totals = findTotals(this.entries.filter(({ amount }) => amount));
     this.#askAbout("totals", "Totals", "Equal to a sum of other rows", (one) => totals.has(one));
+    const hasBooks = new Set(this.entries.map(({ book }) => book)).size > 1;
+    this.#askAbout("total-books", "Total books", "Its book is named as a total", (one) => {
+      return hasBooks && !sums.has(one) && !totals.has(one) && TOTAL_BOOK.test(one.book);
+    });
     this.#askAboutRepeats();
     const isTotal = (/** @type {Entry} */ one) =>
       !isKnown(one) && (one.symbol ? [one.symbol] : one.cells).some((c) => TOTAL_LABEL.test(c));
