@@ -8,7 +8,11 @@ class Error(Exception):
 class Refused(Error):
     """A publisher has turned a request down. docs/api.md lists the causes."""
 
-    def __init__(self, reason: str, status: int = 0, cause: str = "") -> None:
+    def __init__(
+        self, reason: str, status: int = 0, cause: str = "", may_pass: bool = False
+    ) -> None:
         super().__init__(reason)
         self.status = status
         self.cause = cause
+        self.may_pass = may_pass
+        """The publisher is busy or stale, or a restore holds the token."""

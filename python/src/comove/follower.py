@@ -80,7 +80,7 @@ def _get(publishers: Publishers, path: str, query: Document) -> Document:
         try:
             return publishers.get(path, query)
         except Error as error:
-            if isinstance(error, Refused) and error.status < 500 and error.status != 429:
+            if isinstance(error, Refused) and not error.may_pass:
                 raise
             log.warning("waiting for history: %s", error)
             time.sleep(RETRY_PAUSE_S)

@@ -47,10 +47,17 @@ class Publishers:
     def change(
         self, method: str, path: str, body: Document | None, headers: dict[str, str]
     ) -> Document:
-        """The change must be safe to repeat."""
+        """The change must be safe to repeat. It is void if it arrives after a later one."""
         # A number may be one of NumPy's.
         text = None if body is None else json.dumps(body, default=lambda number: number.item())
-        return self._ask(method, path, {}, text, headers)
+        races = 0
+        while True:
+            seen = {"Seen-Revision": str(self.get("views", {"limit": 1})["revision"])}
+            try:
+                return self._ask(method, path, {}, text, headers | seen)
+            except Refused as refusal:
+                if refusal.cause != "overtaken" or (races := races + 1) > MAX_OVERWRITES:
+                    raise
 
     def overwrite(
         self, method: str, path: str, body: Document | None, revision: int = 0
@@ -88,9 +95,9 @@ class Publishers:
                 answer: Document = json.loads(response.read() or "{}")
                 if response.status < 300:
                     return answer
-                trouble: Error = Refused(f"{place}: {answer.get('reason', response.reason)}",
-                                         response.status, answer.get("cause", ""))
                 is_final = response.status < 500 and "Retry-After" not in response.headers
+                trouble: Error = Refused(f"{place}: {answer.get('reason', response.reason)}",
+                                         response.status, answer.get("cause", ""), not is_final)
             except (OSError, ValueError, http.client.HTTPException) as error:
                 trouble = Error(f"{place}: {error}")
                 is_final = isinstance(error, ssl.SSLCertVerificationError)

@@ -80,7 +80,7 @@ class Views(Client):
                       emerging=emerging, shares=_words(share))
         try:
             with self._publishers() as publishers:
-                return _view(_send(publishers, "PUT", name, body, {"If-None-Match": "*"}))
+                return _view(publishers.change("PUT", _path(name), body, {"If-None-Match": "*"}))
         except Refused as refusal:
             if refusal.cause != "changed":
                 raise
@@ -123,7 +123,7 @@ class Views(Client):
                 body["shares"] += shares
                 try:
                     condition = {"If-Match": f'"{view["revision"]}"'}
-                    return _view(_send(publishers, "PUT", name, body, condition))
+                    return _view(publishers.change("PUT", _path(name), body, condition))
                 except Refused as refusal:
                     if refusal.cause != "changed" or (races := races + 1) > MAX_RACES:
                         raise
@@ -138,26 +138,11 @@ class Views(Client):
                     raise
                 revision = 0
             # A copy that a paused publisher takes later must not drop a new view of this name.
-            _send(publishers, "DELETE", name, None, {"If-Match": f'"{revision}"'})
+            publishers.change("DELETE", _path(name), None, {"If-Match": f'"{revision}"'})
 
 
 def _path(name: str) -> str:
     return "views/" + quote(name, safe="")
-
-
-def _send(
-    publishers: Publishers, method: str, name: str, body: Document | None, headers: dict[str, str]
-) -> Document:
-    """The request is void if it arrives after a later one for its view."""
-    races = 0
-    while True:
-        # A publisher of 0.6.0 gives none, and ignores the header.
-        seen = {"Seen-Revision": str(publishers.get("views", {"limit": 1}).get("revision"))}
-        try:
-            return publishers.change(method, _path(name), body, headers | seen)
-        except Refused as refusal:
-            if refusal.cause != "overtaken" or (races := races + 1) > MAX_RACES:
-                raise
 
 
 def _view(document: Document) -> ListView:
@@ -178,7 +163,7 @@ def _drop_held_shares(publishers: Publishers, name: str, view: Document) -> bool
         return False
     try:
         condition = {"If-Match": f'"{view["revision"]}"'}
-        after = _send(publishers, "PUT", name, _body_of(view, []), condition)
+        after = publishers.change("PUT", _path(name), _body_of(view, []), condition)
     except Refused as refusal:
         if refusal.cause != "changed":
             raise
