@@ -52,12 +52,13 @@ UnixNanos end_line(Cluster cluster, const std::string& site, const std::string& 
   }
   try {
     feed.send(std::span<const Quote>{}, cursor.value_or(""));
+    feed.finish();
   } catch (const Error&) {
-    // An idle site that is heard meanwhile ends the run itself, and so is back already. If the run
-    // has failed instead, finish() says why.
     if (!feed.has_ended()) throw;
+    // A site that is heard meanwhile ends the run or starts another, and so is back already.
+    // Otherwise finish() says why the run has failed.
+    if (!is_site(name) || cursor == kGoneCursor) feed.finish();
   }
-  feed.finish();
   return reached;
 }
 

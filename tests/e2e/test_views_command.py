@@ -1,7 +1,6 @@
 """`comove views`, and `comove watch` of several views."""
 
 import json
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 

@@ -8,7 +8,7 @@ from urllib.parse import quote
 from comove.client import Client
 from comove.error import Refused
 from comove.messages import known_fields
-from comove.publishers import Document
+from comove.publishers import Document, Publishers
 from comove.symbol_list import Symbols, symbols_of
 
 MAX_RACES = 20

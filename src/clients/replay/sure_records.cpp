@@ -12,7 +12,7 @@ void SureRecords::start(const Archive::RecordsStart& start) {
     // Damage hides no seal from a gateway, which has read the next one or given no table.
     held_.emplace_back(start);
     return;
-  } else if (start.is_whole && !start.is_after_damage) {
+  } else if (start.is_whole && start.sealed == Version{} && !start.is_after_damage) {
     last_seal_ = start.sealed;
   }
   is_holding_ = last_seal_ != start.sealed;

@@ -85,6 +85,17 @@ TEST(SureRecords, SoAreThoseBetweenALateStartAndALossWhateverDamageLiesBetween) 
   }
 }
 
+TEST(SureRecords, AndThoseBetweenAStartThatWasAskedForAndALoss) {
+  Export out;
+  out.records.start({.sealed = to_version(200), .symbols = {"A"}});
+  out.quote();
+  out.lose("B");
+  out.quote();
+  out.seal(201);
+  EXPECT_EQ(out.printed, "B");
+  EXPECT_TRUE(out.is_sure);
+}
+
 TEST(SureRecords, AfterALossWhatCannotBeHeldIsLeftOutButStillNamesLaterQuotes) {
   Export out(1000);
   out.lose("A");
