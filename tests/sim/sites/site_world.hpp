@@ -85,16 +85,14 @@ class SiteWorld {
   /// Restarts a site's gateways with a cluster file that gives it those lines. No other file does.
   void give_lines(const std::string& site, const std::vector<std::string>& lines);
 
-<<<<<<< HEAD
   /// Restarts a site's gateways with a cluster file that has those sites.
   void give_sites(const std::string& site, const std::vector<Site>& all);
 
   /// Restarts a site's gateways with that `retention_bytes`.
   void limit(const std::string& site, std::uint64_t bytes);
-=======
+
   /// Restarts a gateway with a release that speaks those formats.
   void install(const std::string& host, wire::Formats formats);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
   /// Ends a line as `comove retire` does.
   void retire(const std::string& line, const std::optional<std::string>& log = {});

@@ -9,8 +9,8 @@
 
 namespace comove::sim {
 
-inline constexpr std::uint32_t kOld = 5;
-inline constexpr std::uint32_t kNew = 6;
+inline constexpr std::uint32_t kOld = 7;
+inline constexpr std::uint32_t kNew = 8;
 inline constexpr const char* kTooOld =
     "the log is in format 6, but this program speaks only up to 5: install the newer release";
 

@@ -283,9 +283,9 @@ bool is_private(const log::Record& stored) {
   return record.has_catalog() || record.has_lists() || record.has_past_definition();
 }
 
-<<<<<<< HEAD
-/// Only the audit trail is wanted of them, and the rest may be private. Each gives its time, and as
-/// `seen` the revision before it, so a reader can tell what is missing. One with no time ends them.
+/// Only a node may ask for other keys than those of the audit trail, since they may be private.
+/// Each change gives its time, and as `seen` the revision before it, so a reader can tell what is
+/// missing. One with no time ends them.
 Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
                        const Reply& reply) {
   const auto put = [](const wire::CatalogChange& change, wire::Page& page) {
@@ -293,14 +293,9 @@ Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const 
     record.set_catalog(change.SerializeAsString());
     page.add_records(record.SerializeAsString());
   };
-  const auto add = [put](log::Record& stored, wire::Page& page) {
-=======
-/// Only a node may ask for other keys than those of the audit trail.
-Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Reply& reply) {
   const std::string prefix{query.with_private() && !query.view().empty() ? query.view()
                                                                          : kAuditPrefix};
-  const auto add = [prefix](log::Record& stored, wire::Page& page) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
+  const auto add = [put, prefix](log::Record& stored, wire::Page& page) {
     page.set_next(stored.key + 1);
     wire::CatalogChange change;
     wire::CatalogChange wanted;
@@ -308,21 +303,15 @@ Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const 
     for (const wire::CatalogEntry& entry : change.writes()) {
       if (entry.key().starts_with(prefix)) *wanted.add_writes() = entry;
     }
-<<<<<<< HEAD
-    audited.set_seen(stored.key - 1);
-    audited.set_time_ns(std::max<std::int64_t>(change.time_ns(), 1));
-    put(audited, page);
+    wanted.set_seen(stored.key - 1);
+    wanted.set_time_ns(std::max<std::int64_t>(change.time_ns(), 1));
+    put(wanted, page);
   };
   wire::CatalogChange end;
   end.set_seen(std::min<std::uint64_t>(query.to(), ledger.catalog().revision()));
   const auto finish = [put, end, reply](wire::Page& page) {
     if (page.next() == 0 && page.error().empty()) put(end, page);
     reply(page);
-=======
-    wire::Record record;
-    record.set_catalog(wanted.SerializeAsString());
-    if (!wanted.writes().empty()) page.add_records(record.SerializeAsString());
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   };
   return log.read_marked(kCatalogStream, query.from(), query.to(), page_bytes(query),
                          paged(add, finish));
@@ -540,13 +529,10 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
             : "the gateway is catching up");
     return reply_now(page, reply);
   }
-<<<<<<< HEAD
   const bool wants_oldest =
       query.kind() == wire::Query::RECORDS && query.all_symbols() && query.from() == 0;
   if (wants_oldest && status.awaits_shelf) return decline("the gateway is copying history", reply);
-=======
   if (query.kind() == wire::Query::POSITION) return position(query, log, committed, reply);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   const std::int64_t known = known_until(query, status, committed);
   if (query.to() <= known) return read(query, log, committed, reply);
   if (status.leading) return read_confirmed(query, log, committed, reply);

@@ -48,17 +48,12 @@ wire::SeatReport SeatService::serve(const wire::SeatRequest& request) {
   wire::NodeStatus status;
   gateway_.describe(status);
   wire::SeatReport report = log_.report();
-<<<<<<< HEAD
   // A change of gateways concerns only their own log.
   report.set_ready(status.ready() ||
                    (status.state() == kNotLinked && !log_.status().copying_history));
   report.set_obstacle(report.leads() ? obstacle : trouble_of(log_.status()));
   *report.mutable_excused() = status.excused();
-=======
-  report.set_ready(status.ready());
   report.set_active_format(status.active_format());
-  report.set_obstacle(obstacle);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   return report;
 }
 

@@ -12,16 +12,11 @@
 
 namespace comove {
 
-<<<<<<< HEAD
 /// The state of a gateway that has caught up with its log, but whose site takes no quotes.
 inline constexpr const char* kNotLinked = "not linked";
 
-/// Serves `comove gateways`. Each SeatRequest gets one SeatReport, and nothing is remembered
-/// between them: the caller repeats its request until the roster shows the change.
-=======
 /// Serves `comove gateways` and `upgrade`. Each SeatRequest gets one SeatReport, and nothing is
 /// remembered between them: the caller repeats its request until a report shows the change.
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 class SeatService {
  public:
   /// Works towards that active format, and returns the obstacle, if any.

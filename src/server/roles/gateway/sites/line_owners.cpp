@@ -354,15 +354,11 @@ bool is_gone(const Ledger& ledger, const std::string& site_line) {
   return line != nullptr && line->site().retired() && line->cursor() == kGoneCursor;
 }
 
-<<<<<<< HEAD
 bool was_told_gone(const Ledger& ledger) { return standing_of(ledger).gone(); }
 
 std::string line_in_two_logs(const Ledger& ledger) {
   const wire::LineClaims& told = standing_of(ledger);
   if (!told.gone()) return {};
-=======
-std::string line_in_two_logs(const Ledger& ledger, const wire::LineClaims& told) {
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   for (const std::string& name : names_in(ledger.lines())) {
     if (std::ranges::binary_search(told.names(), name) && !has_left(ledger.lines(), name)) {
       return name;

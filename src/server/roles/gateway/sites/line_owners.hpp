@@ -85,16 +85,11 @@ bool is_gone(const Ledger& ledger, const std::string& site_line);
 /// A receipt names this log to a site that is gone.
 inline constexpr wire::LogIdentity kGoneLog = 1;
 
-<<<<<<< HEAD
 /// Whether the last that a site has logged from the main log is that it is gone.
 bool was_told_gone(const Ledger& ledger);
 
 /// A line that another log has had too, of a site that has logged that it is gone. Empty if none.
 std::string line_in_two_logs(const Ledger& ledger);
-=======
-/// A line of the site's that another log has had too, by what the site is `told`. Empty if none.
-std::string line_in_two_logs(const Ledger& ledger, const wire::LineClaims& told);
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
 
 /// Throws Error unless all names are valid and in order.
 void require_valid(const wire::LineClaims& claims);

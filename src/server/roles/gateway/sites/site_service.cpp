@@ -146,12 +146,8 @@ void SiteService::acknowledge(Caller& caller) {
                   .settings_serial = committed_.settings_serial(),
                   .others = leader_->beside(caller.session.line),
                   .log = is_gone(committed_, caller.session.line) ? kGoneLog : site.log(),
-<<<<<<< HEAD
-                  .lost_lines = {site.lost_lines().begin(), site.lost_lines().end()}};
-=======
                   .lost_lines = {site.lost_lines().begin(), site.lost_lines().end()},
                   .format = committed_.format()};
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   if (std::exchange(caller.told, news) == news) return;
   wire::Message message;
   wire::SiteReceipt& receipt = *message.mutable_site()->mutable_receipt();

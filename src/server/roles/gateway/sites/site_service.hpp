@@ -52,17 +52,10 @@ class SiteService {
   };
   struct Caller {
     std::unique_ptr<Link> link;
-<<<<<<< HEAD
     Leader::Session session;                   ///< Only its line is set.
     std::optional<News> told;                  ///< In its last receipt of this leadership.
     std::optional<std::uint64_t> told_claims;  ///< The same for the ledger's serial of claims.
     bool came_while_gone = false;              ///< And the site has not been taken back since.
-=======
-    Leader::Session session;                 ///< Only its line is set.
-    std::optional<News> told;                ///< In its last receipt of this leadership.
-    std::optional<ClaimsBasis> told_claims;  ///< The same for claims.
-    bool came_while_gone = false;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     bool paused = false;
     Instant heard_at;
     /// Set from a part to the next turn of the loop, so that a backlog does not hold up the log.

@@ -126,17 +126,10 @@ void SiteUplink::retarget() {
   const std::optional<Target> before = std::exchange(target_, std::nullopt);
   if (newest != receipts_.end()) {
     known_as_ = newest->second.log();
-<<<<<<< HEAD
     // Only the leader is sure to know all the site's lines. The others wait until it is taken back.
     if (known_as_ == kGoneLog && leader_ != nullptr) {
       if (claims_.contains(newest->first)) leader_->take(claims_.at(newest->first));
       if (disputed_line().empty()) known_as_ = 0;
-=======
-    if (known_as_ == kGoneLog) {
-      const auto told = claims_.find(newest->first);
-      disputed_line_ = told != claims_.end() ? line_in_two_logs(committed_, told->second) : "";
-      if (disputed_line_.empty()) known_as_ = 0;
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
     }
     passed_up_ = newest->second.number();
     if (!is_refused()) target_ = {newest->first, newest->second.term()};
@@ -226,7 +219,6 @@ std::string SiteUplink::disputed_line() const {
 }
 
 std::string SiteUplink::obstacle() const {
-<<<<<<< HEAD
   if (const std::string line = disputed_line(); !line.empty()) {
     return fmt::format(
         "site {} was called gone, and another log has taken its line \"{}\", so quotes may be in "
@@ -236,13 +228,6 @@ std::string SiteUplink::obstacle() const {
   // Until the main log has taken it back, other logs may take its names.
   if (known_as_ == kGoneLog || was_told_gone(committed_)) {
     return fmt::format("site {} was called gone, and is yet to be taken back", cluster_.site);
-=======
-  if (known_as_ == kGoneLog) {
-    return fmt::format(
-        "site {} was called gone, and another log has taken its line \"{}\", so quotes may be in "
-        "both. Stop its gateways, or accept that by `comove retire {}` without --gone",
-        cluster_.site, disputed_line_, line_of_site(cluster_.site));
->>>>>>> 3830b589 (Shelve books, alerts, Kafka, the archive, search and rolling upgrades)
   }
   if (is_refused()) {
     return fmt::format("site {} has the log {}, but the main log knows it as {}: {}", cluster_.site,

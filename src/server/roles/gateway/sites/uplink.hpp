@@ -106,8 +106,6 @@ class SiteUplink {
   Instant level_at_;  ///< When the main log last had all that the site had committed.
   /// As the main log has last said: which log of this site it knows, and up to which part.
   wire::LogIdentity known_as_ = 0;
-  /// While that is kGoneLog: the line that keeps the site from coming back.
-  std::string disputed_line_;
   std::optional<std::int64_t> passed_up_;
   std::string trouble_ = "no gateway has answered";
 
