@@ -3,27 +3,43 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/error.hpp"
-#include "catalog/list_view.hpp"
 #include "users/entries.hpp"
 #include "users/held_access.hpp"
 
 namespace comove::cli {
 namespace {
 
+struct HeldKind {
+  KeyKind kind;
+  std::string_view noun;
+  std::vector<std::string> Reinstatement::*wanted;
+};
+constexpr std::array kHeldKinds{
+    HeldKind{KeyKind::kView, "view", &Reinstatement::views},
+    HeldKind{KeyKind::kBook, "book", &Reinstatement::books},
+    HeldKind{KeyKind::kDestination, "destination", &Reinstatement::destinations}};
+
 std::string describe(const users::Caller& holder) {
   return fmt::format("token {}, which acts as {}", holder.token, holder.name);
 }
 
-std::string describe(const users::HeldShares& held) {
-  return fmt::format("the shares of view {}, with {}", held.view, fmt::join(held.shares, ", "));
+std::string describe(const users::HeldPart& held) {
+  const std::string_view noun = std::ranges::find(kHeldKinds, held.kind, &HeldKind::kind)->noun;
+  if (held.shares.empty()) return fmt::format("{} {}", noun, held.id);
+  return fmt::format("the shares of {} {}, with {}", noun, held.id, fmt::join(held.shares, ", "));
 }
 
 }  // namespace
 
 std::vector<std::string> held_prefixes() {
-  return {users::kTokenPrefix, users::kHeldPrefix, lists::kViewPrefix};
+  std::vector<std::string> prefixes{kHeldPrefix};
+  for (const KeyRules& rules : key_rules()) {
+    if (rules.on_restore == OnRestore::kHold) prefixes.emplace_back(rules.prefix);
+  }
+  return prefixes;
 }
 
 void reinstate(const Reinstatement& wanted, CatalogSession& session, UnixNanos now) {
@@ -44,14 +60,15 @@ void reinstate(const Reinstatement& wanted, CatalogSession& session, UnixNanos n
   const auto is_token = [&](const std::string& name) {
     return std::ranges::count(users::named_tokens(catalog, now), name, &users::Caller::token) > 0;
   };
-  const auto is_shared = [&](const std::string& name) {
-    const lists::Definition view = lists::find_view(catalog, name);
-    return view && !view->shares().empty();
-  };
   const auto tokens =
       choose(users::held_tokens(catalog, now), wanted.tokens, &users::Caller::token, is_token);
-  const auto views =
-      choose(users::held_shares(catalog), wanted.views, &users::HeldShares::view, is_shared);
+  std::vector<users::HeldPart> parts;
+  for (const HeldKind& each : kHeldKinds) {
+    const auto works = [&](const auto& id) { return users::has_part(catalog, each.kind, id); };
+    std::ranges::move(choose(users::held_parts(catalog, each.kind), wanted.*each.wanted,
+                             &users::HeldPart::id, works),
+                      std::back_inserter(parts));
+  }
   const auto give_back = [&](const auto& held) {
     wire::CatalogChange change;
     users::reinstate(change, held, catalog);
@@ -59,15 +76,19 @@ void reinstate(const Reinstatement& wanted, CatalogSession& session, UnixNanos n
     fmt::print("Reinstated {}.\n", describe(held));
   };
   // A reader that waits for its token would give up on a view that is still held.
-  std::ranges::for_each(views, give_back);
+  std::ranges::for_each(parts, give_back);
   std::ranges::for_each(tokens, give_back);
-  if (wanted.all && tokens.empty() && views.empty()) fmt::print("Nothing is held.\n");
+  if (wanted.all && tokens.empty() && parts.empty()) fmt::print("Nothing is held.\n");
 }
 
 std::string describe_held(const Catalog& catalog, UnixNanos now) {
   std::string lines;
   for (const auto& held : users::held_tokens(catalog, now)) lines += "  " + describe(held) + "\n";
-  for (const auto& held : users::held_shares(catalog)) lines += "  " + describe(held) + "\n";
+  for (const HeldKind& each : kHeldKinds) {
+    for (const auto& held : users::held_parts(catalog, each.kind)) {
+      lines += "  " + describe(held) + "\n";
+    }
+  }
   if (lines.empty()) return {};
   return "These may have been ended after the backup that was restored, so they are held:\n" +
          lines + "Each works again after `comove tokens reinstate`.\n";

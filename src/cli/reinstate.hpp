@@ -7,10 +7,12 @@
 
 namespace comove::cli {
 
-/// Which of the tokens and shares that a restore has held are to work again.
+/// Which of the tokens, shares and destinations that a restore has held are to work again.
 struct Reinstatement {
   std::vector<std::string> tokens;
   std::vector<std::string> views;
+  std::vector<std::string> books;
+  std::vector<std::string> destinations;
   bool all = false;
 };
 

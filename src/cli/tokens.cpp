@@ -180,12 +180,16 @@ void add_tokens(CLI::App& app) {
   which.require_option(1);
 
   CLI::App& reinstating = *command.add_subcommand(
-      "reinstate", "Let tokens or shares that a restore has held work again");
+      "reinstate", "Let tokens, shares or destinations that a restore has held work again");
   auto& held = *reinstating.add_option_group("What is to work again");
   held.add_option("names", options->reinstatement.tokens, "Named tokens");
   held.add_option("--view", options->reinstatement.views, "The shares of this view, by its id")
       ->allow_extra_args(false);
-  held.add_flag("--all", options->reinstatement.all, "Every token and share that is held");
+  held.add_option("--book", options->reinstatement.books, "The shares of this book, by its id")
+      ->allow_extra_args(false);
+  held.add_option("--destination", options->reinstatement.destinations, "This destination")
+      ->allow_extra_args(false);
+  held.add_flag("--all", options->reinstatement.all, "All that is held");
   held.require_option(1, 0);
 }
 

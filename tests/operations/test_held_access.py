@@ -42,6 +42,37 @@ def test_a_lost_unsharing_and_an_interrupted_reinstatement_can_be_repeated(tmp_p
         assert answer(cluster, "GET", "/v1/views/desk@user:ann", bob).status == 404
 
 
+def test_a_restore_holds_the_shares_of_books_until_they_are_reinstated_or_ended(
+    tmp_path: Path,
+) -> None:
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        ann, bob = (create_token(cluster, name, "--user", name, "--rights", "read,create")
+                    for name in ("ann", "bob"))
+        names = ("kept", "kept2", "traded", "ended")
+        for name in names:
+            body = {"positions": {"XOM": 1}, "shares": ["user:bob"]}
+            assert answer(cluster, "PUT", f"/v1/books/{name}", ann, body).status == 201
+        back_up(cluster)
+        put_back(cluster, 1)
+        cluster.found()
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        cluster.run("tokens", "reinstate", "ann", "bob")
+
+        def readable() -> list[str]:
+            return [name for name in names
+                    if answer(cluster, "GET", f"/v1/books/{name}@user:ann", bob).status == 200]
+
+        assert readable() == []
+        assert "the shares of book kept@user:ann, with user:bob" in cluster.run("tokens").stdout
+        trade = {"positions": {"CVX": 2}}
+        assert answer(cluster, "PATCH", "/v1/books/traded", ann, trade).status == 200
+        assert answer(cluster, "PATCH", "/v1/books/ended", ann, {"shares": []}).status == 200
+        cluster.run("tokens", "reinstate", "--book", "kept@user:ann")
+        assert readable() == ["kept"]
+        cluster.run("tokens", "reinstate", "--all")
+        assert readable() == ["kept", "kept2", "traded"]
+
+
 def test_pythons_feed_waits_for_its_token_to_be_reinstated(tmp_path: Path) -> None:
     environment = {**os.environ, "PYTHONPATH": str(install_python_client(tmp_path))}
     with PlannedCluster(tmp_path / "cluster") as cluster:

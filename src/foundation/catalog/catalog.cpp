@@ -1,20 +1,23 @@
 #include "catalog/catalog.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "base/error.hpp"
 #include "catalog/active_format.hpp"
-#include "catalog/archive_key.hpp"
 
 namespace comove {
 namespace {
 
 std::size_t bytes_of(const wire::CatalogEntry& entry) {
   constexpr std::size_t kNumbersBytes = 64;
-  // A full catalog must not keep the log from saying which format it is in, or what is archived.
-  if (entry.removed() || entry.key() == kFormatKey || entry.key() == kArchiveKey) return 0;
-  return entry.key().size() + entry.value().size() + kNumbersBytes;
+  return entry.removed() ? 0 : entry.key().size() + entry.value().size() + kNumbersBytes;
+}
+
+std::size_t room_of(const wire::CatalogEntry& entry) {
+  const KeyRules* rules = rules_of(entry.key());
+  return static_cast<std::size_t>(rules != nullptr ? rules->room : Room::kCluster);
 }
 
 }  // namespace
@@ -34,6 +37,7 @@ void Catalog::validate(const wire::CatalogChange& change) {
     if (key.empty() || key.size() > kMaxKeyBytes || !keys.insert(key).second) {
       throw Error("a key of the catalog has 1 to {} bytes, and is written once", kMaxKeyBytes);
     }
+    if (rules_of(key) == nullptr) throw Error("the catalog has no such kind of key as {}", key);
   }
 }
 
@@ -90,14 +94,16 @@ wire::CatalogOutcome::Verdict Catalog::decide(const wire::CatalogChange& change)
   if (!std::ranges::all_of(change.conditions(), [this](const auto& it) { return holds(it); })) {
     return wire::CatalogOutcome::CONFLICT;
   }
-  std::size_t bytes = bytes_;
+  auto bytes = bytes_;
   for (const wire::CatalogEntry& entry : change.writes()) {
     if (entry.key() == kRestoredKey) return wire::CatalogOutcome::MADE;
     const wire::CatalogEntry* former = find(entry.key());
-    bytes += bytes_of(entry) - (former != nullptr ? bytes_of(*former) : 0);
+    bytes.at(room_of(entry)) += bytes_of(entry) - (former != nullptr ? bytes_of(*former) : 0);
   }
-  return bytes > std::max(kMaxBytes, bytes_) ? wire::CatalogOutcome::FULL
-                                             : wire::CatalogOutcome::MADE;
+  for (std::size_t room = 0; room < kRooms; ++room) {
+    if (bytes.at(room) > std::max(kMaxBytes, bytes_.at(room))) return wire::CatalogOutcome::FULL;
+  }
+  return wire::CatalogOutcome::MADE;
 }
 
 bool Catalog::holds(const wire::CatalogChange::Condition& condition) const {
@@ -118,7 +124,8 @@ std::vector<std::string> Catalog::take(const wire::CatalogUpdate& update) {
     former.swap(*entries_);
     expiries_.clear();
     attached_.clear();
-    bytes_ = attached_bytes_ = 0;
+    bytes_ = {};
+    attached_bytes_ = 0;
     outcomes_.clear();
   }
   for (const wire::CatalogEntry& entry : update.entries()) {
@@ -138,7 +145,7 @@ std::vector<std::string> Catalog::take(const wire::CatalogUpdate& update) {
 
 void Catalog::write(const wire::CatalogEntry& entry) {
   if (const auto former = entries_->extract(entry.key())) {
-    bytes_ -= bytes_of(former.mapped());
+    bytes_.at(room_of(entry)) -= bytes_of(former.mapped());
     expiries_.erase({former.mapped().expires_ns(), entry.key()});
     attached_.erase({former.mapped().attached_in(), entry.key()});
     attached_bytes_ -= former.mapped().attached_bytes();
@@ -148,7 +155,7 @@ void Catalog::write(const wire::CatalogEntry& entry) {
   if (entry.attached_in() != 0) attached_.emplace(entry.attached_in(), entry.key());
   attached_bytes_ += entry.attached_bytes();
   entries_->emplace(entry.key(), entry);
-  bytes_ += bytes_of(entry);
+  bytes_.at(room_of(entry)) += bytes_of(entry);
 }
 
 wire::CatalogUpdate Catalog::whole(std::span<const std::string> prefixes) const {
@@ -166,6 +173,15 @@ const wire::CatalogEntry* Catalog::find(std::string_view key) const {
   const auto found = entries_->find(key);
   return found == entries_->end() ? nullptr : &found->second;
 }
+
+const wire::CatalogEntry* Catalog::held_of(std::string_view key) const {
+  const wire::CatalogEntry* entry = find(key);
+  const wire::CatalogEntry* held = find(kHeldPrefix + std::string(key));
+  const bool stands = entry != nullptr && held != nullptr && held->revision() == entry->revision();
+  return stands ? held : nullptr;
+}
+
+std::size_t Catalog::bytes() const { return std::reduce(bytes_.begin(), bytes_.end()); }
 
 std::ranges::subrange<Catalog::Entries::const_iterator> Catalog::starting_with(
     std::string_view prefix) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -15,6 +16,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "catalog/key_kinds.hpp"
 #include "comove/catalog.pb.h"
 
 namespace comove {
@@ -27,10 +29,10 @@ class Catalog {
 
   static constexpr std::size_t kMaxKeyBytes = 256;
   static constexpr std::size_t kMaxChangeBytes = 2 << 20;
-  /// A change that would make the entries larger than this is not made.
+  /// A change that would make the entries of a Room larger than this is not made.
   static constexpr std::size_t kMaxBytes = 32 << 20;
   /// Each change by which a restored log withholds access writes this, and is made however full the
-  /// catalog is. It adds a few hundred bytes for each token or view.
+  /// catalog is. It adds a few hundred bytes for each token, view or book.
   static constexpr std::string_view kRestoredKey = "restored";
   /// How many changes' outcomes are kept, to tell a repeated change from a new one.
   static constexpr std::size_t kOutcomes = 4096;
@@ -53,11 +55,15 @@ class Catalog {
   std::uint64_t revision() const { return revision_; }
   /// Null if there is none. An entry may be there after its `expires_ns`.
   const wire::CatalogEntry* find(std::string_view key) const;
+  /// What a restore holds of that entry, or null. It lapses once the entry is written without it.
+  const wire::CatalogEntry* held_of(std::string_view key) const;
   /// The pairs of key and entry, in the order of their keys.
   std::ranges::subrange<Entries::const_iterator> starting_with(std::string_view prefix) const;
   /// The `attached_in` and key of each entry that has an attachment, and the size of all those.
   const auto& attached() const { return attached_; }
   std::size_t attached_bytes() const { return attached_bytes_; }
+  /// Of all the entries, without their attachments.
+  std::size_t bytes() const;
   /// Null unless the change with that id is among the recent ones.
   const wire::CatalogOutcome* outcome_of(std::uint64_t id) const;
 
@@ -74,7 +80,8 @@ class Catalog {
   /// The time and key of each entry that expires.
   std::set<std::pair<std::int64_t, std::string>> expiries_;
   std::set<std::pair<std::uint64_t, std::string>> attached_;
-  std::size_t bytes_ = 0;
+  /// By Room.
+  std::array<std::size_t, kRooms + 1> bytes_{};
   std::size_t attached_bytes_ = 0;
   std::deque<wire::CatalogOutcome> outcomes_;
 };

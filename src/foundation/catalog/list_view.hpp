@@ -16,15 +16,15 @@
 namespace comove::lists {
 
 /// The catalog's keys are these and a name.
-inline const std::string kViewPrefix = "view/";
-inline const std::string kPlacePrefix = "place/";
-inline const std::string kJudgePrefix = "judge/";
-inline const std::string kRatePrefix = "rate/";
-inline const std::string kFencePrefix = "view-fence/";
+inline const std::string kViewPrefix = prefix_of(KeyKind::kView);
+inline const std::string kPlacePrefix = prefix_of(KeyKind::kPlace);
+inline const std::string kJudgePrefix = prefix_of(KeyKind::kJudge);
+inline const std::string kRatePrefix = prefix_of(KeyKind::kViewRate);
+inline const std::string kFencePrefix = prefix_of(KeyKind::kViewFence);
 /// A replaced definition, while versions await its results. The key ends with the last of them.
-inline const std::string kFormerPrefix = "former/";
+inline const std::string kFormerPrefix = prefix_of(KeyKind::kFormerView);
 /// The shares that a restore holds. They lapse once the view is written.
-inline const std::string kHeldSharesPrefix = "held/view/";
+inline const std::string kHeldSharesPrefix = prefix_of(KeyKind::kHeldView);
 
 inline constexpr std::size_t kMaxViews = 4096;
 inline constexpr std::size_t kMaxSymbols = 10'000;

@@ -3,11 +3,13 @@
 
 #include <string>
 
+#include "catalog/key_kinds.hpp"
+
 namespace comove::machines {
 
-inline const std::string kPrefix = "machines/";
-inline const std::string kAssignmentKey = "machines/assignment";
+inline const std::string kPrefix = prefix_of(KeyKind::kMachines);
+inline const std::string kAssignmentKey = kPrefix + "assignment";
 /// A host follows.
-inline const std::string kCapacityPrefix = "machines/capacity/";
+inline const std::string kCapacityPrefix = kPrefix + "capacity/";
 
 }  // namespace comove::machines

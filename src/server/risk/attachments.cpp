@@ -10,8 +10,8 @@ constexpr std::size_t kReadsAtOnce = 4;
 
 }  // namespace
 
-void Attachments::read(std::uint64_t revision, const std::string& prefix, Take take) {
-  const auto [found, is_new] = readings_.try_emplace({revision, prefix}, Reading{std::move(take)});
+void Attachments::read(std::uint64_t revision, const std::string& key, Take take) {
+  const auto [found, is_new] = readings_.try_emplace({revision, key}, Reading{std::move(take)});
   Reading& reading = found->second;
   if (is_new) reading.turn = waiting_.insert(waiting_.begin(), found->first);
   if (!reading.query) waiting_.splice(waiting_.begin(), waiting_, reading.turn);
@@ -23,10 +23,11 @@ void Attachments::start_more() {
        waiting_.pop_front()) {
     const Place& place = waiting_.front();
     Reading& reading = readings_.at(place);
-    const auto keep = [&reading](wire::Record& record) {
+    const auto keep = [&reading, key = place.second](wire::Record& record) {
       wire::CatalogChange change;
-      if (change.ParseFromString(record.catalog()) && !change.writes().empty()) {
-        reading.bytes = std::move(*change.mutable_writes(0)->mutable_attachment());
+      if (!change.ParseFromString(record.catalog())) return;
+      for (wire::CatalogEntry& entry : *change.mutable_writes()) {
+        if (entry.key() == key) reading.bytes = std::move(*entry.mutable_attachment());
       }
     };
     const auto done = [this, place](const std::optional<Error>& error) {

@@ -21,9 +21,9 @@ class Attachments {
   Attachments(Env& env, const Cluster& cluster, std::string_view name)
       : archive_(env, cluster, name) {}
 
-  /// Reads that of the key which starts with `prefix`, unless it has been asked for already. The
+  /// Reads that of the entry with that key, unless it has been asked for already. The
   /// last that was asked for goes first. If no gateway answers, `take` is not called: ask again.
-  void read(std::uint64_t revision, const std::string& prefix, Take take);
+  void read(std::uint64_t revision, const std::string& key, Take take);
 
  private:
   using Place = std::pair<std::uint64_t, std::string>;

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <bit>
 #include <tuple>
 #include <utility>
 
@@ -73,20 +72,6 @@ std::uint64_t hash_of(std::string_view id, std::string_view attachment) {
   return lists::stable_hash(attachment, lists::stable_hash(id));
 }
 
-void link_to(const BookHead& former, wire::Book& book) {
-  const std::uint64_t last = former.book.number();
-  book.set_number(last + 1);
-  for (wire::Book::Earlier earlier : former.book.earlier()) {
-    const std::uint64_t number = earlier.number();
-    if (number != 0 && (last ^ number) >> std::countr_zero(number) != 0) continue;
-    if (earlier.replaced_in() == 0) earlier.set_replaced_in(former.entry.revision());
-    *book.add_earlier() = std::move(earlier);
-  }
-  wire::Book::Earlier& newest = *book.add_earlier();
-  newest.set_number(last);
-  newest.set_sealed(former.entry.sealed());
-}
-
 }  // namespace
 
 void Aliases::add(std::string_view alias, std::string_view symbol) {
@@ -136,11 +121,7 @@ Draft draft_revision(std::string_view id, const users::Thing& thing, const BookH
   book.mutable_shares()->Add(thing.shares.begin(), thing.shares.end());
   if (former != nullptr) {
     unchanged.set_revision(former->entry.revision());
-    link_to(*former, book);
-    wire::CatalogEntry& replaced = *draft.change.add_writes();
-    replaced.set_key(kFormerKey);
-    replaced.set_removed(true);
-    replaced.set_attachment(former->entry.SerializeAsString());
+    link_to(former->entry, book, draft.change);
   }
 
   BasePtr base;

@@ -10,15 +10,11 @@
 #include <string_view>
 #include <vector>
 
-#include "comove/catalog.pb.h"
-#include "comove/risk.pb.h"
+#include "catalog/book_entry.hpp"
 #include "exposure/return_history.hpp"
 #include "users/rights.hpp"
 
 namespace comove::risk {
-
-inline const std::string kBookPrefix = "book/";
-inline const std::string kFormerKey = "former/";
 
 /// Other names for instruments.
 class Aliases {

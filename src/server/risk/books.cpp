@@ -47,13 +47,14 @@ Books::Found Books::at(HeadPtr head, Version version) {
     const std::tuple key{head->entry.key(), revision, earlier->sealed()};
     const auto found = formers_.find(key);
     if (found == formers_.end()) {
-      attachments_.read(revision, kFormerKey, [this, key](const std::optional<std::string>& bytes) {
+      const auto take = [this, key](const std::optional<std::string>& bytes) {
         wire::CatalogEntry entry;
         const bool is_sound =
             bytes && entry.ParseFromString(*bytes) && entry.key() == std::get<0>(key);
         formers_[key] = {is_sound ? std::make_shared<BookHead>(entry) : nullptr, env_.now()};
         on_read_();
-      });
+      };
+      attachments_.read(revision, replaced_key(head->entry.key()), take);
       return {.is_coming = true};
     }
     if (!found->second.value) return {};
@@ -71,7 +72,7 @@ Books::Found Books::shown_to(const users::Caller& who, const HeadPtr& head, Vers
 }
 
 Books::Found Books::build(const HeadPtr& head) {
-  const std::pair own{head->entry.revision(), head->entry.written_ns()};
+  const std::tuple own{head->entry.revision(), head->entry.written_ns(), head->entry.key()};
   if (const auto found = built_.find(own); found != built_.end()) {
     found->second.used_at = env_.now();
     return {found->second.value};
@@ -85,7 +86,7 @@ Books::Found Books::build(const HeadPtr& head) {
       build(head);
       on_read_();
     };
-    attachments_.read(head->entry.attached_in(), kBookPrefix, take);
+    attachments_.read(head->entry.attached_in(), head->entry.key(), take);
     return {.is_coming = true};
   }
   if (!base->second.value) return {};

@@ -65,8 +65,8 @@ class Books {
   std::map<std::pair<std::string, std::uint64_t>, Kept<BasePtr>> bases_;
   /// By the book's key, the revision that replaced it, and its own `sealed`.
   std::map<std::tuple<std::string, std::uint64_t, std::int64_t>, Kept<HeadPtr>> formers_;
-  /// By the entry's revision and time.
-  std::map<std::pair<std::uint64_t, std::int64_t>, Kept<RevisionPtr>> built_;
+  /// By the entry's revision, time and key.
+  std::map<std::tuple<std::uint64_t, std::int64_t, std::string>, Kept<RevisionPtr>> built_;
   Handle timer_;
 };
 

@@ -16,7 +16,8 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
       transport_(std::move(transport)),
       catalog_(env, cluster, self.name,
                {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
-                kDestinationPrefix, lists::kViewPrefix, users::kTokenPrefix, users::kEndedPrefix},
+                kDestinationPrefix, lists::kViewPrefix, kHeldPrefix, users::kTokenPrefix,
+                users::kEndedPrefix},
                std::bind_front(&Service::take, this)) {}
 
 Service::Parts::Parts(Service& service, bool is_candidate)

@@ -12,9 +12,8 @@
 
 namespace comove::users {
 
-inline const std::string kTokenPrefix = "token/";
-inline const std::string kEndedPrefix = "ended/";
-inline const std::string kHeldPrefix = "held/";
+inline const std::string kTokenPrefix = prefix_of(KeyKind::kToken);
+inline const std::string kEndedPrefix = prefix_of(KeyKind::kEnded);
 /// Every named token starts so.
 inline constexpr std::string_view kTokenMark = "comove_";
 /// The bound on the name of a user or a team. The id of a view has room for its owner's.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.hpp"
+#include "catalog/book_entry.hpp"
 #include "catalog/list_view.hpp"
 #include "users/entries.hpp"
 #include "wire/log_identity.hpp"
@@ -10,7 +12,44 @@
 namespace comove::users {
 namespace {
 
-const std::string kHeldTokens = kHeldPrefix + kTokenPrefix;
+/// An entry's value in two encoded messages. Both in a row are read as the whole.
+struct Parts {
+  std::string rest;
+  std::string held;
+  std::vector<std::string> shares;
+};
+
+template <typename Shared>
+Parts without_shares(Shared rest) {
+  Shared held;
+  held.mutable_shares()->Swap(rest.mutable_shares());
+  if constexpr (requires { rest.shared_after(); }) {
+    held.mutable_shared_after()->Swap(rest.mutable_shared_after());
+  }
+  return {rest.SerializeAsString(),
+          held.SerializeAsString(),
+          {held.shares().begin(), held.shares().end()}};
+}
+
+template <typename Value>
+Value parsed(const wire::CatalogEntry& entry) {
+  Value value;
+  return value.ParseFromString(entry.value()) ? value : Value{};
+}
+
+/// `held` is empty if the entry grants nothing.
+Parts split(KeyKind kind, const wire::CatalogEntry& entry) {
+  if (kind == KeyKind::kView) {
+    const lists::Definition list = lists::definition_in(&entry);
+    return list ? without_shares(*list) : Parts{};
+  }
+  if (kind == KeyKind::kBook) return without_shares(parsed<wire::Book>(entry));
+  invariant(kind == KeyKind::kDestination, "each kind that a restore holds says which part");
+  auto rest = parsed<wire::Destination>(entry);
+  wire::Destination held;
+  held.mutable_url()->swap(*rest.mutable_url());
+  return {rest.SerializeAsString(), held.SerializeAsString()};
+}
 
 void write(wire::CatalogChange& change, const std::string& key, std::string value,
            std::int64_t expires_ns = 0) {
@@ -18,6 +57,16 @@ void write(wire::CatalogChange& change, const std::string& key, std::string valu
   entry.set_key(key);
   entry.set_value(std::move(value));
   entry.set_expires_ns(expires_ns);
+}
+
+void rewrite(wire::CatalogChange& change, const wire::CatalogEntry& entry, std::string value) {
+  if (entry.key().starts_with(risk::kBookPrefix)) {
+    wire::Book book;
+    book.ParseFromString(value);
+    risk::link_to(entry, book, change);
+    value = book.SerializeAsString();
+  }
+  write(change, entry.key(), std::move(value));
 }
 
 void remove(wire::CatalogChange& change, const std::string& key) {
@@ -38,28 +87,31 @@ bool is_full(const wire::CatalogChange& change) {
   return change.writes_size() >= kMaxWrites || change.ByteSizeLong() > Catalog::kMaxChangeBytes / 4;
 }
 
-bool add_tokens(wire::CatalogChange& change, const Catalog& catalog) {
-  for (const auto& [key, entry] : catalog.starting_with(kTokenPrefix)) {
+/// Returns whether the change had room for all that is left of this kind.
+bool add_kind(wire::CatalogChange& change, const Catalog& catalog, const KeyRules& rules) {
+  for (const auto& [key, entry] : catalog.starting_with(rules.prefix)) {
     if (is_full(change)) return false;
-    remove(change, key);
-    write(change, kHeldPrefix + key, entry.value(), entry.expires_ns());
+    if (rules.on_restore == OnRestore::kDrop) {
+      remove(change, key);
+    } else if (rules.kind == KeyKind::kToken) {
+      remove(change, key);
+      write(change, kHeldPrefix + key, entry.value(), entry.expires_ns());
+    } else if (Parts parts = split(rules.kind, entry); !parts.held.empty()) {
+      rewrite(change, entry, std::move(parts.rest));
+      write(change, kHeldPrefix + key, std::move(parts.held));
+    }
   }
   return true;
 }
 
-bool add_shares(wire::CatalogChange& change, const Catalog& catalog) {
-  for (const auto& [key, entry] : catalog.starting_with(lists::kViewPrefix)) {
-    const lists::Definition shared = lists::definition_in(&entry);
-    if (!shared || shared->shares().empty()) continue;
-    if (is_full(change)) return false;
-    wire::ListView list = *shared;
-    wire::ListView held;
-    held.mutable_shares()->Swap(list.mutable_shares());
-    held.mutable_shared_after()->Swap(list.mutable_shared_after());
-    write(change, key, list.SerializeAsString());
-    write(change, kHeldPrefix + key, held.SerializeAsString());
-  }
-  return true;
+bool leaves_alone(const KeyRules& rules, Spared spared) {
+  if (rules.on_restore != OnRestore::kHold) return rules.on_restore == OnRestore::kKeep;
+  return rules.kind == KeyKind::kDestination ? spared.destinations : spared.access;
+}
+
+std::vector<std::string> shares_held(KeyKind kind, const wire::CatalogEntry& held) {
+  return kind == KeyKind::kView ? without_shares(parsed<wire::ListView>(held)).shares
+                                : split(kind, held).shares;
 }
 
 }  // namespace
@@ -71,30 +123,34 @@ bool awaits_hold(const Catalog& catalog, const wire::Lineage& log) {
 }
 
 bool add_hold(wire::CatalogChange& change, const Catalog& catalog, const wire::Lineage& log,
-              UnixNanos now) {
-  const bool is_last = add_tokens(change, catalog) && add_shares(change, catalog);
-  if (is_last) end_sessions(change, "", now);
+              UnixNanos now, Spared spared) {
+  const bool is_last = std::ranges::all_of(key_rules(), [&](const KeyRules& rules) {
+    return leaves_alone(rules, spared) || add_kind(change, catalog, rules);
+  });
+  if (is_last && !spared.access) end_sessions(change, "", now);
   write(change, std::string(Catalog::kRestoredKey),
         is_last ? wire::format_identity(log.identity()) : "");
   return is_last;
 }
 
 std::vector<Caller> held_tokens(const Catalog& catalog, UnixNanos now) {
-  return named_tokens(catalog, now, kHeldTokens);
+  return named_tokens(catalog, now, prefix_of(KeyKind::kHeldToken));
 }
 
-std::vector<HeldShares> held_shares(const Catalog& catalog) {
-  std::vector<HeldShares> all;
-  for (const auto& [key, entry] : catalog.starting_with(lists::kHeldSharesPrefix)) {
-    const wire::CatalogEntry* view = catalog.find(key.substr(kHeldPrefix.size()));
-    wire::ListView held;
-    if (view != nullptr && view->revision() == entry.revision() &&
-        held.ParseFromString(entry.value())) {
-      all.push_back({key.substr(lists::kHeldSharesPrefix.size()),
-                     {held.shares().begin(), held.shares().end()}});
+std::vector<HeldPart> held_parts(const Catalog& catalog, KeyKind kind) {
+  const std::string prefix = prefix_of(kind);
+  std::vector<HeldPart> all;
+  for (const auto& [key, entry] : catalog.starting_with(prefix)) {
+    if (const wire::CatalogEntry* held = catalog.held_of(key)) {
+      all.push_back({kind, key.substr(prefix.size()), shares_held(kind, *held)});
     }
   }
   return all;
+}
+
+bool has_part(const Catalog& catalog, KeyKind kind, std::string_view id) {
+  const wire::CatalogEntry* entry = catalog.find(prefix_of(kind).append(id));
+  return entry != nullptr && !split(kind, *entry).held.empty();
 }
 
 void reinstate(wire::CatalogChange& change, const Caller& holder, const Catalog& catalog) {
@@ -104,13 +160,11 @@ void reinstate(wire::CatalogChange& change, const Caller& holder, const Catalog&
   write(change, holder.token_key, held.value(), held.expires_ns());
 }
 
-void reinstate(wire::CatalogChange& change, const HeldShares& held, const Catalog& catalog) {
-  const wire::CatalogEntry& view = *catalog.find(lists::kViewPrefix + held.view);
-  require_unchanged(change, view);
-  remove(change, lists::kHeldSharesPrefix + held.view);
-  // Two encoded messages in a row are read as one.
-  write(change, view.key(),
-        view.value() + catalog.find(lists::kHeldSharesPrefix + held.view)->value());
+void reinstate(wire::CatalogChange& change, const HeldPart& held, const Catalog& catalog) {
+  const wire::CatalogEntry& entry = *catalog.find(prefix_of(held.kind) + held.id);
+  require_unchanged(change, entry);
+  remove(change, kHeldPrefix + entry.key());
+  rewrite(change, entry, entry.value() + catalog.held_of(entry.key())->value());
 }
 
 }  // namespace comove::users

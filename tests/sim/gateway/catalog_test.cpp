@@ -32,14 +32,14 @@ struct Counter {
   Counter(Env& env, const Cluster& cluster, Tally& shared, bool confirms_in)
       : tally(shared),
         confirms(confirms_in),
-        client(env, cluster, "counter", {"n"}, {}),
+        client(env, cluster, "counter", {"view/n"}, {}),
         ticker(env.every(30ms, [this] {
           if (!reading && counting) read();
           if (!busy && counting) add();
         })) {}
 
   int number() const {
-    const wire::CatalogEntry* entry = client.copy().find("n");
+    const wire::CatalogEntry* entry = client.copy().find("view/n");
     return entry != nullptr ? std::stoi(entry->value()) : 0;
   }
 
@@ -53,8 +53,9 @@ struct Counter {
   }
 
   void add() {
-    const wire::CatalogEntry* entry = client.copy().find("n");
-    const auto change = write("n", std::to_string(number() + 1), entry ? entry->revision() : 0);
+    const wire::CatalogEntry* entry = client.copy().find("view/n");
+    const auto change =
+        write("view/n", std::to_string(number() + 1), entry ? entry->revision() : 0);
     busy = client.change(change, [this](const Outcome& outcome) {
       busy.reset();
       tally.made += outcome.verdict() == Outcome::MADE;
@@ -119,17 +120,18 @@ INSTANTIATE_TEST_SUITE_P(Seed, Counted, sim::seeds(6));
 /// Adds an entry every 20 ms, and checks that its copy never loses or skips one.
 struct Collector {
   Collector(Env& env, const Cluster& cluster)
-      : client(env, cluster, "collector", {"n/"}, [this](const auto&) { check(); }),
+      : client(env, cluster, "collector", {"view/n/"}, [this](const auto&) { check(); }),
         ticker(env.every(20ms, [this, &env] {
           tries.push_back(
-              client.change(write(fmt::format("n/{}", env.entropy()), ""), [](auto&) {}));
+              client.change(write(fmt::format("view/n/{}", env.entropy()), ""), [](auto&) {}));
           if (tries.size() > 3) tries.pop_front();
         })) {}
 
   void check() {
     const std::uint64_t now = client.copy().revision();
     went_back += now < std::exchange(revision, now);
-    has_skipped |= std::cmp_less(std::ranges::distance(client.copy().starting_with("n/")), now);
+    has_skipped |=
+        std::cmp_less(std::ranges::distance(client.copy().starting_with("view/n/")), now);
   }
 
   std::uint64_t revision = 0;
@@ -172,14 +174,15 @@ INSTANTIATE_TEST_SUITE_P(OnlyTheLeaderIsLevel, Blackouts, testing::Values(69, 87
 
 void make(Rig& rig, CatalogClient& client, const std::string& value) {
   std::optional<Outcome> outcome;
-  const Handle trying = client.change(write("n", value), [&](const auto& it) { outcome = it; });
+  const Handle trying =
+      client.change(write("view/n", value), [&](const auto& it) { outcome = it; });
   ASSERT_TRUE(rig.world.run_until([&] { return outcome.has_value(); }, 10s));
   ASSERT_EQ(outcome->verdict(), Outcome::MADE);
 }
 
 CatalogClient& follow(Rig& rig, const std::string& host) {
   return rig.start<CatalogClient>(host, rig.world.machine(host), rig.cluster, host,
-                                  std::vector<std::string>{"n"}, CatalogClient::OnChange{});
+                                  std::vector<std::string>{"view/n"}, CatalogClient::OnChange{});
 }
 
 TEST(Catalog, ANodeThatStartsAfterABlackoutIsGivenNoOldCopy) {
@@ -194,7 +197,7 @@ TEST(Catalog, ANodeThatStartsAfterABlackoutIsGivenNoOldCopy) {
   for (const auto& [name, gateway] : rig.gateways) rig.world.machine(name).reboot();
   const CatalogClient& fresh = follow(rig, "b");
   ASSERT_TRUE(rig.world.run_until([&] { return fresh.has_copy(); }, 10s));
-  EXPECT_NE(fresh.copy().find("n"), nullptr);
+  EXPECT_NE(fresh.copy().find("view/n"), nullptr);
 }
 
 TEST(Catalog, ACopyGoesBackWithTheDisksOfAllGateways) {
@@ -213,7 +216,8 @@ TEST(Catalog, ACopyGoesBackWithTheDisksOfAllGateways) {
     disk(name).restore(backup);
     rig.world.machine(name).reboot();
   }
-  EXPECT_TRUE(rig.world.run_until([&] { return client.copy().find("n")->value() == "old"; }, 10s));
+  EXPECT_TRUE(
+      rig.world.run_until([&] { return client.copy().find("view/n")->value() == "old"; }, 10s));
 }
 
 TEST(CatalogSabotage, ANodeThatDoesNotConfirmIsCaughtReadingAnOldCopy) {
@@ -257,6 +261,26 @@ TEST(Catalog, ExpiresEntriesAndKeepsToItsBound) {
   EXPECT_EQ(made, 31);
   EXPECT_EQ(std::ranges::distance(catalog.starting_with("book/")), 31);
   EXPECT_EQ(catalog.find("session/1"), nullptr);
+}
+
+TEST(Catalog, FullRoomsRefuseOnlyTheirOwnKinds) {
+  for (const KeyRules& filled : key_rules()) {
+    if (filled.room == Room::kCluster) continue;
+    Catalog catalog;
+    catalog.apply(write(std::string(filled.prefix), std::string(Catalog::kMaxBytes - 100, 'x')),
+                  {});
+    for (const KeyRules& other : key_rules()) {
+      const std::string key = prefix_of(other.kind) + (other.prefix.ends_with('/') ? "a" : "");
+      EXPECT_EQ(catalog.decide(write(key, std::string(100, 'x'))),
+                other.room == filled.room ? Outcome::FULL : Outcome::MADE)
+          << key << " beside " << filled.prefix;
+    }
+  }
+}
+
+TEST(Catalog, TakesNoKeyOfAnUnknownKind) {
+  EXPECT_NO_THROW(Catalog::validate(write("book/a", "")));
+  EXPECT_THROW(Catalog::validate(write("note/a", "")), Error);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "catalog/book_entry.hpp"
+#include "catalog/machine_keys.hpp"
 #include "users/entries.hpp"
 
 namespace comove::users {
@@ -65,6 +67,90 @@ TEST_F(HeldToken, NorOnceANewTokenHasItsName) {
   ASSERT_TRUE(make(creation()));
   EXPECT_FALSE(make(slow));
   EXPECT_TRUE(has_ended(holder, catalog));
+}
+
+struct Restored : testing::Test {
+  void put(const std::string& key, const google::protobuf::MessageLite& value) {
+    wire::CatalogChange change;
+    change.add_writes()->set_key(key);
+    change.mutable_writes(0)->set_value(value.SerializeAsString());
+    make(change);
+  }
+
+  void make(const wire::CatalogChange& change) {
+    Catalog::validate(change);
+    ASSERT_EQ(catalog.apply(change, {}).outcomes(0).verdict(), wire::CatalogOutcome::MADE);
+  }
+
+  void hold(Spared spared = {}) {
+    for (bool is_last = false; !is_last;) {
+      wire::CatalogChange change;
+      is_last = add_hold(change, catalog, {}, {}, spared);
+      make(change);
+    }
+  }
+
+  void reinstate_all(KeyKind kind) {
+    for (const HeldPart& held : held_parts(catalog, kind)) {
+      wire::CatalogChange change;
+      reinstate(change, held, catalog);
+      make(change);
+    }
+  }
+
+  template <typename Value>
+  Value get(const std::string& key) const {
+    Value value;
+    value.ParseFromString(catalog.find(key)->value());
+    return value;
+  }
+
+  Catalog catalog;
+};
+
+TEST_F(Restored, HoldsTheSharesOfEveryBookInARevisionOfItsOwn) {
+  wire::Book shared;
+  shared.add_shares("user:bob");
+  for (int each = 0; each < 300; ++each) put("book/" + std::to_string(each), shared);
+  hold();
+  const std::vector<HeldPart> held = held_parts(catalog, KeyKind::kBook);
+  ASSERT_EQ(held.size(), 300);
+  for (const HeldPart& part : held) {
+    EXPECT_EQ(part.shares, std::vector<std::string>{"user:bob"});
+    EXPECT_TRUE(get<wire::Book>("book/" + part.id).shares().empty());
+  }
+  const std::uint64_t held_in = catalog.find("book/0")->revision();
+  reinstate_all(KeyKind::kBook);
+  const auto book = get<wire::Book>("book/0");
+  EXPECT_EQ(book.shares_size(), 1);
+  ASSERT_EQ(book.number(), 2);
+  EXPECT_EQ(book.earlier(0).replaced_in(), held_in);
+  EXPECT_TRUE(held_parts(catalog, KeyKind::kBook).empty());
+}
+
+TEST_F(Restored, HoldsDestinationsAndDropsMachines) {
+  wire::Destination pager;
+  pager.set_url("http://localhost/page");
+  put("destination/pager", pager);
+  put(machines::kAssignmentKey, pager);
+  hold({.access = true, .destinations = true});
+  EXPECT_EQ(catalog.find(machines::kAssignmentKey), nullptr);
+  EXPECT_EQ(get<wire::Destination>("destination/pager").url(), pager.url());
+  hold({.access = true});
+  EXPECT_EQ(get<wire::Destination>("destination/pager").url(), "");
+  reinstate_all(KeyKind::kDestination);
+  EXPECT_EQ(get<wire::Destination>("destination/pager").url(), pager.url());
+}
+
+TEST_F(Restored, KnowsWhatToDoWithEveryKind) {
+  for (const KeyRules& rules : key_rules()) put(prefix_of(rules.kind), wire::Book{});
+  hold();
+  for (const KeyRules& rules : key_rules()) {
+    const bool goes = rules.on_restore == OnRestore::kDrop || rules.kind == KeyKind::kToken;
+    EXPECT_EQ(catalog.find(rules.prefix) == nullptr, goes) << rules.prefix;
+    if (rules.on_restore != OnRestore::kHold) continue;
+    EXPECT_NE(rules_of(kHeldPrefix + prefix_of(rules.kind)), nullptr) << rules.prefix;
+  }
 }
 
 }  // namespace

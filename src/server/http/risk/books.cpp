@@ -152,14 +152,17 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
                            body.positions.value_or(risk::Values{}), books.aliases());
   const RevisionPtr wanted = draft.revision;
   // It may be a repeat, whose first try has itself spoiled the condition.
+  const wire::CatalogEntry* held = catalog().held_of(call.key);
   if (present && present->positions == wanted->positions &&
-      thing.shares == former->thing().shares) {
+      thing.shares == former->thing().shares && (held == nullptr || !body.shares)) {
     return tagged(describe(call.who, *former, present->positions, thing), former->entry.revision());
   }
   if (!is_as_expected) return changed("book", call.name);
   if (auto refusal = refuse_growth(books.heads(), wanted->head->book, former.get()))
     return *refusal;
 
+  // Shares that a restore holds outlast a change of positions, and end when shares are stated.
+  if (held != nullptr) (*draft.change.add_writes() = *held).set_removed(body.shares.has_value());
   books.expect(*wanted);
   const auto answer = [=, this, who = call.who](wire::CatalogEntry entry) {
     entry.MergeFrom(wanted->head->entry);
@@ -176,7 +179,7 @@ Jobs::Step RiskApi::delete_book(const Call& call) {
   if (!head) return no_content();
   if (!users::may(call.who, Action::kManage, head->thing()))
     return only_readable("book", call.name);
-  return remove("book", call);
+  return remove("book", call, kHeldPrefix + call.key);
 }
 
 void RiskApi::gather(const Asker& asker, Version version,

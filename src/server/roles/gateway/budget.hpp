@@ -70,7 +70,8 @@ inline constexpr std::size_t kBacklogBytes =
     kOpenBytes + kBatchBytes + kRemovedViewsBytes +
     wire::kMaxViews * (kResultBytes + std::max(kResultBytes, kEarlyBytesPerView));
 
-static_assert(kTablesBytes + kBacklogBytes + Catalog::kMaxBytes + ListBook::kMaxBytes <
+static_assert(kTablesBytes + kBacklogBytes + (kRooms + 1) * Catalog::kMaxBytes +
+                  ListBook::kMaxBytes <
               log::kMaxCheckpointBytes);
 
 }  // namespace comove::budget

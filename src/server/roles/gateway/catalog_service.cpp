@@ -1,5 +1,6 @@
 #include "roles/gateway/catalog_service.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "catalog/messages.hpp"
@@ -56,7 +57,7 @@ void CatalogService::forward(const wire::CatalogChange& change) {
 void CatalogService::publish(const wire::CatalogUpdate& update) {
   for (Caller& caller : callers_) {
     if (!caller.greeted) continue;
-    if (caller.link->backlog_bytes() > kMaxBacklogBytes) {
+    if (caller.link->backlog_bytes() > std::max(kMaxBacklogBytes, 2 * committed_.bytes())) {
       fall_behind(caller);
       continue;
     }

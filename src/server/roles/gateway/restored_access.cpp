@@ -7,8 +7,7 @@
 namespace comove {
 
 bool RestoredAccess::awaits_hold(const Catalog& catalog) const {
-  return cluster_.credentials.secured() && cluster_.site.empty() &&
-         users::awaits_hold(catalog, log_.roster().lineage());
+  return cluster_.site.empty() && users::awaits_hold(catalog, log_.roster().lineage());
 }
 
 void RestoredAccess::poll(Leader& leader) {
@@ -19,7 +18,8 @@ void RestoredAccess::poll(Leader& leader) {
   wire::CatalogChange change;
   change.set_id(env_.entropy());
   change.set_seen(catalog.revision());
-  if (users::add_hold(change, catalog, lineage, *now)) {
+  const users::Spared spared{.access = !cluster_.credentials.secured(), .destinations = true};
+  if (users::add_hold(change, catalog, lineage, *now, spared) && !spared.access) {
     const users::Caller who{.name = std::string(users::kNodeFile)};
     const std::string what = fmt::format(
         "restored the log from {}, so the trail may lack the lines just before this; ended every "

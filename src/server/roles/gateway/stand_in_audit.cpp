@@ -13,7 +13,7 @@ void audit_stand_ins(Env& env, const wire::Roster& roster, std::string_view node
   const Catalog& catalog = leader.ledger().catalog();
   for (const wire::Seat& seat : roster.seats()) {
     if (!seat.stands_in()) continue;
-    const std::string key = "stand-in/" + seat.name();
+    const std::string key = prefix_of(KeyKind::kStandIn) + seat.name();
     const std::string generation = std::to_string(seat.generation());
     const wire::CatalogEntry* audited = catalog.find(key);
     const std::optional<UnixNanos> now = leader.clock();
@@ -28,8 +28,7 @@ void audit_stand_ins(Env& env, const wire::Roster& roster, std::string_view node
     const std::string what = fmt::format("called {} gone, and gave its seat to {}", seat.name(),
                                          to_string(address_of(seat)));
     users::attach_audit(env, change, {*now, node, who, users::Event::kChange, what});
-    // A full catalog would refuse it at every tick.
-    if (catalog.decide(change) == wire::CatalogOutcome::MADE) leader.propose(std::move(change));
+    leader.propose(std::move(change));
   }
 }
 

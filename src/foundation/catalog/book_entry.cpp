@@ -1,0 +1,35 @@
+#include "catalog/book_entry.hpp"
+
+#include <bit>
+#include <cstdint>
+#include <utility>
+
+namespace comove::risk {
+
+std::string replaced_key(std::string_view key) {
+  return prefix_of(KeyKind::kReplacedBook).append(key);
+}
+
+void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogChange& change) {
+  wire::Book before;
+  before.ParseFromString(former.value());
+  const std::uint64_t last = before.number();
+  book.set_number(last + 1);
+  book.clear_earlier();
+  for (wire::Book::Earlier& earlier : *before.mutable_earlier()) {
+    const std::uint64_t number = earlier.number();
+    if (number != 0 && (last ^ number) >> std::countr_zero(number) != 0) continue;
+    if (earlier.replaced_in() == 0) earlier.set_replaced_in(former.revision());
+    *book.add_earlier() = std::move(earlier);
+  }
+  wire::Book::Earlier& newest = *book.add_earlier();
+  newest.set_number(last);
+  newest.set_sealed(former.sealed());
+
+  wire::CatalogEntry& replaced = *change.add_writes();
+  replaced.set_key(replaced_key(former.key()));
+  replaced.set_removed(true);
+  replaced.set_attachment(former.SerializeAsString());
+}
+
+}  // namespace comove::risk
