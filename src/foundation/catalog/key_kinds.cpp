@@ -38,7 +38,7 @@ constexpr std::array kTable{
     row(kHeldDestination, "held/destination/", kKeep, kOperators),
     row(kFence, "fence/", kKeep, kCluster),
     row(kToken, "token/", kHold, kOperators),
-    row(kHeldToken, "held/token/", kKeep, kOperators),
+    row(kHeldTokens, "held/token/", kKeep, kOperators),
     row(kEnded, "ended/", kKeep, kCluster),
     row(kPass, "pass/", kKeep, kCluster),
     row(kAudit, "audit/", kKeep, kCluster),

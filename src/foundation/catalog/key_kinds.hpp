@@ -29,7 +29,7 @@ enum class KeyKind : std::uint8_t {
   kHeldDestination,
   kFence,
   kToken,
-  kHeldToken,
+  kHeldTokens,
   kEnded,
   kPass,
   kAudit,

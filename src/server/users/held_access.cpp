@@ -134,7 +134,7 @@ bool add_hold(wire::CatalogChange& change, const Catalog& catalog, const wire::L
 }
 
 std::vector<Caller> held_tokens(const Catalog& catalog, UnixNanos now) {
-  return named_tokens(catalog, now, prefix_of(KeyKind::kHeldToken));
+  return named_tokens(catalog, now, prefix_of(KeyKind::kHeldTokens));
 }
 
 std::vector<HeldPart> held_parts(const Catalog& catalog, KeyKind kind) {
