@@ -161,6 +161,20 @@ TEST(ListEngine, AViewThatMovesFillsItsWindowBeforeTheNextClose) {
   }
 }
 
+TEST(ListEngine, ARestartedOneHasTheEvidenceOfTheStepsBeforeItsWindow) {
+  const auto steps = life_of_a_group(settings_for({}, 60, 6000));
+  const auto list = define("v", names_of(0, 50));
+  std::vector<ResultPtr> results;
+  const Story story = tell(steps, list, 999, &results);
+  ASSERT_FALSE(story.empty());
+  const std::size_t formed = story.front().first - steps.front().version();
+  lists::Engine engine;
+  engine.set_view(list, results[formed - 1]);
+  engine.restart();
+  for (std::size_t t = 0; t <= formed; ++t) engine.take(steps[t]);
+  EXPECT_EQ(answers(engine).at("v")->SerializeAsString(), results[formed]->SerializeAsString());
+}
+
 class ListViews : public testing::Test {
  protected:
   ListViews() {
@@ -219,6 +233,33 @@ TEST_F(ListViews, AChangedListLeavesEarlierVersionsToItsFormerDefinition) {
     ASSERT_EQ(answers(engine_).size(), 1);
     EXPECT_EQ(engine_.last_result("v")->definition(), 2);
   }
+}
+
+TEST_F(ListViews, AStandbyCoversAVersionByTheDefinitionThatItHad) {
+  const auto former = define("v", names_of(0, 5), {}, 1);
+  engine_.set_view(former);
+  const ResultPtr first = answers(engine_).at("v");
+  engine_.set_standby("v", true);
+  step();
+  const std::int64_t sealed = count(engine_.tape().version());
+  const auto list = std::make_shared<wire::ListView>(*define("v", names_of(2, 12), {}, 2));
+  list->set_answers_from(sealed + 1);
+  engine_.set_view(list, {}, {{sealed, former}});
+  engine_.prepare();
+  const auto cover = [&] {
+    engine_.cover([](const auto&) {});
+    return engine_.last_result("v");
+  };
+  EXPECT_TRUE(answers(engine_).empty());
+  EXPECT_EQ(cover()->definition(), 1);
+  EXPECT_EQ(cover()->groups(0).members_size(), 5);
+
+  engine_.prepare();
+  step();
+  EXPECT_TRUE(answers(engine_).empty()) << "it has filled the new definition's window ahead";
+  EXPECT_EQ(cover()->definition(), 2);
+  EXPECT_EQ(cover()->groups(0).members_size(), 10);
+  EXPECT_EQ(cover()->groups(0).id(), first->groups(0).id());
 }
 
 TEST_F(ListViews, CheapViewsComeFirstAndNewOnesLast) {
