@@ -186,7 +186,8 @@ EntrySet Repairer::uncopied() const {
     const wire::LogHoldings* held = last_word_(peer);
     if (held != nullptr && store_.members().votes(peer)) offered += wire::set_of(held->earlier());
   }
-  if (offered.empty()) return offered;
+  // An archive that has yet to start waits for the shelf to be moved away, one replica at a time.
+  if (offered.empty() || (store_.archived() && store_.archived()->last() == 0)) return {};
   Index dropped = store_.archived() ? store_.archived()->released() : 0;
   if (!config_.retention.keeps_all()) {
     dropped = std::max({dropped, store_.archive().first_owed() - 1, store_.history().dropped()});

@@ -2,8 +2,10 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "comove/archive_files.pb.h"
 #include "log/storage/segment.hpp"
 #include "sim/log/keeping.hpp"
+#include "sim/world/object_store.hpp"
 #include "sim/world/seeds.hpp"
 
 namespace comove::log {
@@ -14,8 +16,12 @@ using testing::HasSubstr;
 class Holes : public Keeping {
  protected:
   void begin(std::uint64_t seed = 1, std::size_t replicas = 3) {
-    cluster.emplace(seed, replicas, LogCluster::small_config(),
-                    [this](Config& config) { config.retention = retention; });
+    cluster.emplace(seed, replicas, LogCluster::small_config(), [this](Config& config) {
+      config.retention = retention;
+      config.open_store = [this](auto&&...) {
+        return std::make_shared<sim::ObjectStore>(cluster->world().random());
+      };
+    });
     cluster->audit_share = 0.02;
     cluster->settle();
     commit(500);
@@ -106,6 +112,26 @@ TEST_F(Holes, SabotageThatHidesWhatAPeerHasBeforeOneIsCaught) {
   wipe(0);
   await_all();
   EXPECT_THAT(lacked_by(0), testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(Holes, WhatAnArchiveHasReleasedOrWaitsToBeRidOfIsNotCopied) {
+  for (const bool has_started : {true, false}) {
+    begin();
+    remove(sealed.at(4));
+    restore();
+    ASSERT_THAT(files(1, "earlier-"), testing::Not(testing::IsEmpty()));
+    cluster->machine(1).kill();
+    for (const std::string& name : files(1, "earlier-")) cluster->disk(1).remove(name);
+    cluster->machine(1).reboot();
+    wire::ArchiveState state;
+    state.mutable_plan()->set_is_read_only(true);
+    state.set_last(has_started ? owed.rbegin()->first : 0);
+    state.set_released(state.last());
+    cluster->log(1).note_archive(state.SerializeAsString());
+    // A copy of what is released would be deleted again at once.
+    EXPECT_FALSE(await([&] { return !files(1, "earlier-").empty(); }));
+    EXPECT_FALSE(cluster->status(1).copying_history && has_started);
+  }
 }
 
 TEST_F(Holes, EachReplicaCanBeReplaced) {
