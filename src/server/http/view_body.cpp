@@ -57,13 +57,13 @@ ViewBody parse_view(std::string_view text) {
     view.set_threshold_e4(wire::parse_fraction("threshold", screen::compact(*threshold)));
   }
   view.set_window(read_steps(body, "window", 2, wire::kMaxWindow, view.window()));
-  parsed.list.set_states_threshold(view.emerging() && body.contains("threshold"));
-  parsed.list.set_states_window(view.emerging() && body.contains("window"));
+  parsed.list.set_states_threshold(view.emerging() && body.find("threshold") != nullptr);
+  parsed.list.set_states_window(view.emerging() && body.find("window") != nullptr);
   view.set_horizon(read_steps(body, "horizon", 1, wire::kMaxHorizon, 1));
   view.set_market_neutral(read_flag(body, "market_neutral", view.market_neutral()));
   view.set_robust(read_flag(body, "robust", view.robust()));
   for (const char* flag : {"market_neutral", "robust"}) {
-    if (view.emerging() && body.contains(flag)) parsed.list.add_stated_flags(flag);
+    if (view.emerging() && body.find(flag) != nullptr) parsed.list.add_stated_flags(flag);
   }
   if (!read_names(body, "symbols", *parsed.list.mutable_symbols())) {
     throw Error("symbols is missing; a PUT gives the whole definition");
