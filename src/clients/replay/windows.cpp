@@ -358,7 +358,8 @@ void read_windows(const Cluster& cluster, LogReturns returns, Selection selectio
   Selector selector(selection, each);
   if (selection.changes_reach()) selector.reslot();
   // The quotes give prices only from the log's start on. Other slots need those prices.
-  const bool starts_late = selection.from > Version{} && !selection.changes_reach() && !selection.has_every_mover;
+  const bool starts_late =
+      selection.from > Version{} && !selection.changes_reach() && !selection.has_every_mover;
   if (returns == LogReturns::kRecomputed && !starts_late) {
     log.read_recomputed(selection, selector);
   } else {
