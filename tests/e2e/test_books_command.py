@@ -159,13 +159,15 @@ def test_symbols_in_another_encoding_are_refused_with_the_remedy(cluster, tmp_pa
 
 
 def test_many_books_are_loaded_over_one_connection(cluster, tmp_path):
-    callers = []
+    callers, seen = [], []
 
     class Publisher(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def do_GET(self):
             callers.append(self.client_address)
+            if self.command == "PUT":
+                seen.append(self.headers["Seen-Revision"])
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
             self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(book), book))
 
@@ -180,7 +182,8 @@ def test_many_books_are_loaded_over_one_connection(cluster, tmp_path):
                                                          f"= {server.server_address[1]}\n"))
         books = write(tmp_path, "Book,Symbol,Value\na,XOM,1\nb,CVX,2")
         comove("books", "load", books, "--cluster", file)
-    assert len(callers) == 4 and len(set(callers)) == 1
+    assert len(callers) == 6 and len(set(callers)) == 1
+    assert seen == [str(json.loads(book)["revision"])] * 2
 
 
 def test_a_list_of_shares_is_split_only_between_shares(cluster, tmp_path):
