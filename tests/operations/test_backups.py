@@ -70,6 +70,7 @@ def test_users_views_books_rules_and_alerts_come_back_on_other_machines(tmp_path
 
     for use, destinations in ("--drill", []), ("--take-over", ["pager"]):
         with Successor(tmp_path / use.strip("-"), "--from", backup, use) as new:
+            new.run("tokens", "reinstate", "--all")
             assert belongings(new, ann.token, version) == before
             named = read(new, ann.token, "/v1/destinations")["destinations"]
             assert [each["name"] for each in named] == destinations
