@@ -126,6 +126,8 @@ def record(folder, release):
         cluster.founds = True
         cluster.start()
         wait_for(lambda: cluster.run("gateways", "list").stdout.count("  ready") == 5)
+        cluster.run("tokens", "reinstate", "--all")
+        wait_for(lambda: cluster.ask("GET", "/v1/views", ann)[0] == 200)
         changed = {"symbols": ENERGY + BANKS, "shares": ["user:bob"]}
         assert cluster.ask("PUT", "/v1/views/desk", ann, changed)[0] == 200
         cluster.feed(40, ann)
