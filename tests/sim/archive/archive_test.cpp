@@ -3,6 +3,7 @@
 #include "roles/gateway/restore.hpp"
 #include "sim/gateway/rig.hpp"
 #include "sim/world/seeds.hpp"
+#include "users/trail_reader.hpp"
 
 namespace comove {
 namespace {
@@ -285,6 +286,18 @@ TEST(Archive, PassesOverAnEntryThatNoGatewayHasOnlyOnceTheLogIsFoundedWithoutIt)
   it.rig.found();
   it.rig.world.run_for(2min);
   EXPECT_TRUE(archive::find_newest(*it.rig.store, "main"));
+}
+
+TEST(Archive, LeavesNoGapInTheAuditTrail) {
+  Archived it(1);
+  it.start();
+  it.rig.world.run_for(3min);
+  ASSERT_NE(it.state().point(), 0U);
+  const auto changes = it.rig.query<wire::Record>(
+      [](Archive& log, auto each, auto done) { return log.catalog_changes(each, done); });
+  users::TrailReader trail;
+  for (const wire::Record& change : changes.value()) trail.take(change);
+  EXPECT_THAT(trail.gaps(), IsEmpty());
 }
 
 TEST(Archive, HasRoomInAFullCatalog) {

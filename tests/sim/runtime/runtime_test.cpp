@@ -114,11 +114,13 @@ TEST_F(RuntimeTest, ReleasesThatMisreadEachOthersRecordsShareNoLog) {
   wire::Hello hello = cluster.hello("gateway", wire::Hello::REPLICA);
   EXPECT_EQ(try_hello(hello), "open");
   hello.set_protocol(1);
-  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 5, not 1"));
+  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 6, not 1"));
   hello.set_protocol(3);  // Release 0.5.0.
-  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 5, not 3"));
+  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 6, not 3"));
   hello.set_protocol(4);  // Release 0.6.0.
-  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 5, not 4"));
+  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 6, not 4"));
+  hello.set_protocol(5);  // Release 0.7.0.
+  EXPECT_THAT(try_hello(hello), HasSubstr("protocol 6, not 5"));
   hello.set_purpose(wire::Hello::PROPOSE);
   EXPECT_EQ(try_hello(hello), "open");
 }

@@ -100,7 +100,7 @@ TEST(Upgrade, EveryMachineCanGoBackUntilItIsFinished) {
 
 TEST(Upgrade, TheLeaderNamesTheCallersThatHaveGoneBack) {
   Rollout rollout(2);
-  EXPECT_THAT(rollout.finish(), StartsWith("the leader cannot speak format 6"));
+  EXPECT_THAT(rollout.finish(), StartsWith("the leader cannot speak format 8"));
   rollout.install_everywhere(kNew);
   const std::string peer = rollout.deployment.leader() == "gateway-1" ? "gateway-2" : "gateway-1";
   for (const char* host : {"correlator-1", peer.c_str(), "publisher-2"})
@@ -136,13 +136,34 @@ TEST(Upgrade, AnOlderNodeThatOnlyFollowersHearLosesItsLinks) {
   EXPECT_EQ(rollout.world.machine("judge-1").last_error(), kTooOld);
 }
 
+TEST(Upgrade, ANodeThatStatesNoFormatsIsRefusedAndAClientIsNot) {
+  Rollout rollout(6);
+  const auto answer_to = [&](const std::string& name, wire::Hello::Purpose purpose) {
+    wire::Hello hello = rollout.cluster.hello(name, purpose);
+    wire::state_formats({0, 0}, hello);
+    std::string answer;
+    const Dialer dialer(rollout.world.machine("caller"),
+                        rollout.cluster.addresses(RoleKind::kGateway), hello,
+                        {.on_open = [&] { answer = "open"; },
+                         .on_close = [&](std::string_view reason) { answer = reason; }});
+    rollout.world.run_for(100ms);
+    return answer;
+  };
+  const auto is_refused = testing::HasSubstr("runs comove 0.7.0 or earlier");
+  EXPECT_THAT(answer_to("correlator-1", wire::Hello::READ), is_refused);
+  EXPECT_THAT(answer_to("judge-1", wire::Hello::PROPOSE), is_refused);
+  EXPECT_THAT(answer_to("command", wire::Hello::CATALOG), is_refused);
+  EXPECT_THAT(answer_to("east-gateway-1", wire::Hello::SITE), is_refused);
+  EXPECT_EQ(answer_to("export", wire::Hello::READ), "open");
+}
+
 TEST(Upgrade, ANodeThatHasDroppedTheActiveFormatEndsWithTheReason) {
   Rollout rollout(5);
   rollout.deployment.install("judge-1", {kNew, kNew});
   rollout.scenario.faults.inject(Fault::kKill, "judge-1", 1ms);
   rollout.world.run_for(1s);
   EXPECT_THAT(rollout.world.machine("judge-1").last_error(),
-              StartsWith("the log is in format 5, but this program needs 6"));
+              StartsWith("the log is in format 7, but this program needs 8"));
 }
 
 /// It takes the new format from its own checkpoint on, as if it went by its program.

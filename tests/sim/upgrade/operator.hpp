@@ -12,7 +12,7 @@ namespace comove::sim {
 inline constexpr std::uint32_t kOld = 7;
 inline constexpr std::uint32_t kNew = 8;
 inline constexpr const char* kTooOld =
-    "the log is in format 6, but this program speaks only up to 5: install the newer release";
+    "the log is in format 8, but this program speaks only up to 7: install the newer release";
 
 /// Sends the request of `comove upgrade finish` to a gateway, once. It does not look at the nodes
 /// first, as if any might have gone back since. Returns the obstacle that it is told of.

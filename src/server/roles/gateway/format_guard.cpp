@@ -51,7 +51,13 @@ void FormatGuard::require_readable(std::uint32_t format) const {
 
 void FormatGuard::admit(std::unique_ptr<Link>& link, const wire::Hello& hello, bool is_current) {
   const wire::Formats formats = wire::formats_in(hello);
-  if (formats.newest == 0) return;
+  if (formats.newest == 0) {
+    const bool is_client = hello.purpose() != wire::Hello::SITE &&
+                           cluster_.hello(hello.name(), hello.purpose()).newest_format() == 0;
+    if (is_client) return;
+    throw Error("{} runs comove 0.7.0 or earlier, but this log needs 0.8.0 or later: upgrade it",
+                hello.name());
+  }
   const std::uint32_t active = committed_.format();
   // The format only rises, so a gateway that is behind cannot tell that a caller is too new.
   if (active > formats.newest || (active < formats.oldest && is_current)) {

@@ -6,18 +6,20 @@
 #include <set>
 #include <string>
 
+#include "cluster/cluster.hpp"
 #include "roles/gateway/ledger.hpp"
 #include "runtime/link.hpp"
 #include "wire/format.hpp"
 
 namespace comove {
 
-/// Lets nothing pass between a gateway and a caller that cannot speak the log's active format. A
-/// caller that states no formats is a client, whose protocol is the same in all.
+/// Lets nothing pass between a gateway and a caller that cannot speak the log's active format.
+/// Clients state no formats, since their protocol is the same in all.
 class FormatGuard {
  public:
-  /// The ledger outlives this, and this outlives the links that it has admitted.
-  FormatGuard(const Ledger& committed, wire::Formats own) : committed_(committed), own_(own) {}
+  /// The references outlive this, and this outlives the links that it has admitted.
+  FormatGuard(const Ledger& committed, const Cluster& cluster)
+      : committed_(committed), cluster_(cluster), own_(cluster.formats) {}
 
   /// Throws Error if this program is too old for a record or a checkpoint in that format.
   void require_readable(std::uint32_t format) const;
@@ -37,6 +39,7 @@ class FormatGuard {
   };
 
   const Ledger& committed_;
+  const Cluster& cluster_;
   wire::Formats own_;
   std::list<Caller> older_;
 };

@@ -76,7 +76,7 @@ class Gateway : public Role, private log::Listener {
   std::size_t weight_;
   ClusterClock clock_;
   Ledger committed_;
-  FormatGuard formats_{committed_, cluster_.formats};
+  FormatGuard formats_{committed_, cluster_};
   log::Index applied_ = 0;
   log::Index checkpointed_ = 0;
   /// The key of the site's mark in that checkpoint, if this process has saved it.
