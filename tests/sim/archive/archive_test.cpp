@@ -29,9 +29,10 @@ struct Archived {
             }),
         producer(rig.produce("a", {})),
         watcher(rig.watch("watcher")),
-        catalog(rig.start<CatalogClient>("operator", rig.world.machine("operator"), rig.cluster,
-                                         "operator", std::vector{std::string(kArchiveKey)},
-                                         CatalogClient::OnChange{})) {
+        catalog(rig.start<CatalogClient>(
+            "operator", rig.world.machine("operator"), rig.cluster, "operator",
+            std::vector<std::string>{std::string(kArchiveKey), "book/"},
+            CatalogClient::OnChange{})) {
     rig.world.run_for(1s);
     producer.ticker = producer.env.every(5s, [this] {
       if (producer.quoting) producer.send(producer.env.wall_clock());
@@ -186,7 +187,13 @@ TEST(Archive, TheCheckerNoticesAStoreThatLosesWhatItHadConfirmed) {
   it.rig.world.run_for(3 * kSegmentTime);
   ASSERT_THAT(it.breaches(), IsEmpty());
   it.expect_history(it.watcher.steps, it.watcher.results, 30);
-  const std::string lost = it.objects(archive::kHistory).front();
+  std::string lost;
+  archive::Blobs blobs(it.rig.store);
+  const auto has_steps = [](const auto& run) { return archive::find_span(run, kStepStream); };
+  archive::walk(blobs, it.state().root(), has_steps, [&](const wire::ArchiveRun& leaf) {
+    lost = leaf.stem() + archive::kHistory;
+    return false;
+  });
   it.rig.store->objects.erase(lost);
   EXPECT_THAT(it.breaches(), testing::ElementsAre(lost));
 
@@ -374,8 +381,11 @@ TEST(Archive, AnAttachmentHoldsUpDeletionForHalfAnHourAndOutlivesItsEntry) {
 
   it.rig.store->faults.fails = 1;
   std::optional<log::ReadResult> read;
+  const auto revision =
+      static_cast<std::int64_t>(it.catalog.copy().find("book/kept")->attached_in());
   const Handle reading = it.rig.gateways.at("g1").lock()->gateway.replica().read_marked(
-      kCatalogStream, 0, INT64_MAX, 1000, [&](const log::ReadResult& result) { read = result; });
+      kCatalogStream, revision, revision, 1000,
+      [&](const log::ReadResult& result) { read = result; });
   ASSERT_TRUE(it.rig.world.run_until([&] { return read.has_value(); }, 1s));
   EXPECT_THAT(read->records.at(0).payload, HasSubstr("positions"));
 }

@@ -138,6 +138,7 @@ TEST(Upgrade, AnOlderNodeThatOnlyFollowersHearLosesItsLinks) {
 
 TEST(Upgrade, ANodeThatStatesNoFormatsIsRefusedAndAClientIsNot) {
   Rollout rollout(6);
+  rollout.world.machine("caller").boot([](Env&) { return Handle{}; });
   const auto answer_to = [&](const std::string& name, wire::Hello::Purpose purpose) {
     wire::Hello hello = rollout.cluster.hello(name, purpose);
     wire::state_formats({0, 0}, hello);
