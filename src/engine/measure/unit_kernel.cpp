@@ -5,7 +5,7 @@
 
 // The sums below are arrays of vectors, which those of run-time length cannot form.
 #define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128)
-#define HWY_WANT_AVX3_DL
+#include "base/newest_vectors.hpp"
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "measure/unit_kernel.cpp"
 #include <hwy/cache_control.h>

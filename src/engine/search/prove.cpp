@@ -8,7 +8,7 @@
 #include "search/rows.hpp"
 #include "search/sort.hpp"
 
-#define HWY_WANT_AVX3_DL
+#include "base/newest_vectors.hpp"
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/prove.cpp"
 #include <hwy/foreach_target.h>
