@@ -15,9 +15,20 @@ find_package(tomlplusplus REQUIRED)
 pkg_check_modules(cjose REQUIRED IMPORTED_TARGET cjose)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
-pkg_check_modules(rdkafka REQUIRED IMPORTED_TARGET rdkafka)
+pkg_check_modules(rdkafka_needs REQUIRED IMPORTED_TARGET liblz4 libsasl2 zlib)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+
+# scripts/fetch-librdkafka builds it. It is linked statically, so the package needs no other suite.
+set(rdkafka_root ${PROJECT_SOURCE_DIR}/.deps/librdkafka)
+if(NOT EXISTS ${rdkafka_root}/copyright)
+  message(FATAL_ERROR "librdkafka is missing: run scripts/fetch-librdkafka")
+endif()
+add_library(rdkafka STATIC IMPORTED)
+set_target_properties(rdkafka PROPERTIES IMPORTED_LOCATION ${rdkafka_root}/lib/librdkafka.a)
+target_include_directories(rdkafka INTERFACE ${rdkafka_root}/include)
+target_link_libraries(rdkafka INTERFACE PkgConfig::rdkafka_needs PkgConfig::zstd CURL::libcurl
+  OpenSSL::SSL Threads::Threads)
 
 # scripts/fetch-libraft unpacks the one version that src/server/log is written against.
 set(raft_root ${PROJECT_SOURCE_DIR}/.deps/libraft/usr)

@@ -36,6 +36,8 @@ install(FILES ${debian_docs} DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/libcomove-
 # The notices of the libraries whose code is inside the program, as Debian ships them.
 install(FILES ${raft_root}/share/doc/libraft-dev/copyright DESTINATION ${doc_dir}/notices
   RENAME libraft COMPONENT runtime)
+install(FILES ${rdkafka_root}/copyright DESTINATION ${doc_dir}/notices RENAME librdkafka
+  COMPONENT runtime)
 foreach(library libabsl libboost1.81 libcli11 libfmt libhwy libprotobuf libspdlog libtomlplusplus
     libxxhash)
   install(FILES /usr/share/doc/${library}-dev/copyright DESTINATION ${doc_dir}/notices

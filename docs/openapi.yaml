@@ -139,6 +139,34 @@ paths:
                   symbols: { $ref: "#/components/schemas/Names" }
                   active: { $ref: "#/components/schemas/Names" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/symbol-list:
+    post:
+      operationId: readSymbolList
+      summary: Read a pasted or saved list of symbols, and store nothing
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                text: { type: string }
+                column: { type: string, description: A table's heading or a number from 1. }
+      responses:
+        "200":
+          description: Its symbols, and those of them that the feed has not carried.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [symbols, unknown]
+                properties:
+                  symbols: { $ref: "#/components/schemas/Names" }
+                  unknown: { $ref: "#/components/schemas/Names" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/preview:
     get:
       operationId: preview
@@ -195,6 +223,7 @@ paths:
                   in_force: { type: boolean }
                   live: { type: boolean }
                   computing: { type: boolean }
+                  start_unknown: { const: true, description: "The oldest history cannot be read now, so first and first_detail are null." }
         default: { $ref: "#/components/responses/Error" }
   /v1/results:
     get:
@@ -529,6 +558,7 @@ paths:
       summary: Create or replace a book
       parameters:
         - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/seen_revision"
         - { name: If-None-Match, in: header, description: Only create., schema: { const: "*" } }
       requestBody:
         required: true
@@ -543,6 +573,7 @@ paths:
       summary: Replace some positions of a book
       parameters:
         - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/seen_revision"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/BookBody" } } }
@@ -556,6 +587,7 @@ paths:
       summary: Delete a book
       parameters:
         - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/seen_revision"
       responses:
         "204": { description: There is none now. }
         default: { $ref: "#/components/responses/Error" }
@@ -587,6 +619,7 @@ paths:
       summary: Create or replace a rule
       parameters:
         - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/seen_revision"
         - { name: If-None-Match, in: header, description: Only create., schema: { const: "*" } }
       requestBody:
         required: true
@@ -601,6 +634,7 @@ paths:
       summary: Delete a rule
       parameters:
         - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/seen_revision"
       responses:
         "204": { description: There is none now. }
         default: { $ref: "#/components/responses/Error" }
@@ -632,6 +666,7 @@ paths:
       summary: Create or replace a destination
       parameters:
         - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/seen_revision"
         - { name: If-None-Match, in: header, description: Only create., schema: { const: "*" } }
       requestBody:
         required: true
@@ -646,6 +681,7 @@ paths:
       summary: Delete a destination
       parameters:
         - $ref: "#/components/parameters/if_match"
+        - $ref: "#/components/parameters/seen_revision"
       responses:
         "204": { description: There is none now. }
         default: { $ref: "#/components/responses/Error" }
@@ -695,6 +731,7 @@ paths:
                   rights: { type: array, items: { type: string } }
                   sign_on: { type: boolean, description: The cluster has single sign-on. }
                   ended: { type: boolean, description: The session was signed out or revoked. }
+                  revoked: { type: boolean, description: "Its token or its user was revoked. A restore, an expiry or a sign-out leaves this false." }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: signIn
@@ -800,6 +837,7 @@ components:
         stated_flags: { $ref: "#/components/schemas/Names" }
         may_manage: { type: boolean }
         shares: { $ref: "#/components/schemas/Names" }
+        unshared: { $ref: "#/components/schemas/Names" }
         symbols: { $ref: "#/components/schemas/Names" }
     Group:
       type: object
@@ -1147,6 +1185,7 @@ components:
       type: object
       allOf: [{ $ref: "#/components/schemas/Owned" }, { $ref: "#/components/schemas/RuleBody" }]
       properties:
+        fault: { type: string, description: The reason for which it is interrupted. Absent while it is checked. }
         unmatched: { $ref: "#/components/schemas/Names" }
     DestinationBody:
       type: object
@@ -1154,6 +1193,7 @@ components:
         kind: { enum: [webhook, alertmanager] }
         url: { type: string }
         secret: { type: string, writeOnly: true }
+        second_secret: { type: string, writeOnly: true }
     Destination:
       type: object
       allOf: [{ $ref: "#/components/schemas/DestinationBody" }]

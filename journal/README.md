@@ -10,6 +10,8 @@ options that lost.
 | Entry | About |
 |---|---|
 | [quick-ci](quick-ci.md) | Where CI's time went, and what is reused, shared or run side by side |
+| [shelved-work](shelved-work.md) | Books, alerts, Kafka and the archive, while they were not in the product |
+| [the-merge](the-merge.md) | Bringing those back as 0.8.0, and what is still open |
 | [manual-and-spec](manual-and-spec.md) | Parting the manual from the exact rules |
 | [figures](figures) | The full tables of measurements, with their methods |
 
@@ -39,6 +41,9 @@ options that lost.
 | [reading-files](reading-files.md) | Unsorted files, times with no zone, and what the reader may guess |
 | [market-files](market-files.md) | What a row means: venues, one-sided quotes, bars and splits |
 | [splits](splits.md) | A split as a record in the log, and which log keeps it |
+| [split-tables](split-tables.md) | Splits from a table, a column or a person, which prices only confirm |
+| [schemas](schemas.md) | A file proves its schema, and the reader obeys it |
+| [one-list-reader](one-list-reader.md) | One reader of pasted lists, which the market's symbols guide |
 | [mixed-series](mixed-series.md) | Finding the column that splits a symbol's rows into steadier series, without false alarms |
 | [unclear-bars](unclear-bars.md) | One check for bars that repeat, jump or lie a step apart; and holidays |
 | [rows-date-themselves](rows-date-themselves.md) | A row has one date alone and among others, or the reader asks; and whole archives |
@@ -82,8 +87,12 @@ options that lost.
 | [rings-before-the-close](rings-before-the-close.md) | Searching before the close, so that one thread mends the groups after it |
 | [all-pairs](all-pairs.md) | A window's whole graph in bytes, and a search of its core |
 | [list-engine](list-engine.md) | A small tape for each list, proving its groups, and events from the last result alone |
+| [halts](halts.md) | Events of groups whose members halt and return |
 | [standby-judges](standby-judges.md) | Halving the cost of list views, by letting the second judge keep only the window |
 | [catalog](catalog.md) | Named entries in the log, for all that users tell the cluster |
+| [kinds-of-key](kinds-of-key.md) | One table says what a restore does with each kind of entry, and which room it fills |
+| [one-way-to-change](one-way-to-change.md) | Views, books, rules and destinations are changed by one class; audit lines of sites |
+| [what-status-promises](what-status-promises.md) | When `status` fails because screens get nothing |
 | [list-views-in-the-cluster](list-views-in-the-cluster.md) | Placing a thousand views, storing their results, and keeping them apart |
 | [crash-sweep](crash-sweep.md) | A crash swept by the judge, against a list from the correlators |
 | [step-to-proposal](step-to-proposal.md) | Making a window from a step, and a proposal from the groups, in few passes |
@@ -120,8 +129,10 @@ options that lost.
 | [founding](founding.md) | Why a cluster file must never say who votes, and how the first roster is agreed |
 | [founding-by-command](founding-by-command.md) | Why only a command founds or restores a log |
 | [restores](restores.md) | A restore as a recorded fact: lost entries, voided cursors and held access |
+| [offline-restore](offline-restore.md) | Why one process restores a log from stopped folders |
 | [busy-leader](busy-leader.md) | Telling a leader that is busy from one that is slow |
 | [archive](archive.md) | Years of the log in object storage, backups, and the index of groups |
+| [archive-safety](archive-safety.md) | An archive that may be the only copy |
 | [searching-history](searching-history.md) | The index of groups and events |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |
 
@@ -136,6 +147,8 @@ options that lost.
 | [lean-stream](lean-stream.md) | Reaching ten thousand screens by sending only what changed |
 | [lists-after-the-close](lists-after-the-close.md) | Where a thousand list views spend their time, far and lost judges, and previews of a change |
 | [serving-lists](serving-lists.md) | A thousand list views at a publisher: names, following only what is watched, and bodies |
+| [what-a-confirmation-covers](what-a-confirmation-covers.md) | When a confirmed layout of positions asks again, and totals with ordinary names |
+| [what-the-screen-forgets](what-the-screen-forgets.md) | Revocations, unshared views, the tab's history and reused ids |
 | [firm-on-machines](firm-on-machines.md) | The firm on 15 machines in three zones, `world`, and 1,000 nodes: every run |
 | [screen-threads](screen-threads.md) | Threads that own the screens' sockets, and the order in which they write |
 | [result-bytes](result-bytes.md) | A result's names: packed in the log, and compressed once for all screens |
@@ -159,6 +172,11 @@ options that lost.
 | [layout-and-security](layout-and-security.md) | The cluster file, the placing of roles, and credentials |
 | [users](users.md) | Sessions that can be revoked within 2 s, one table of rights, and a trail that strangers cannot fill |
 | [kafka-and-json](kafka-and-json.md) | JSON as CSV rows, a line for each partition, and filling a stream's gaps |
+| [kafka-losses](kafka-losses.md) | Each message once, or the offsets that are lost |
+| [books-and-alerts](books-and-alerts.md) | Books, exposure and alerts |
+| [clients-of-books](clients-of-books.md) | The clients of books and alerts |
+| [rules-rights](rules-rights.md) | Whose rights a rule has, and who hears when it stops |
+| [substitutes](substitutes.md) | Substitutes, and adding and draining machines |
 | [joining-and-expiry](joining-and-expiry.md) | Letting a machine join without a new certificate |
 | [network-edge](network-edge.md) | What one client can cost a node |
 | [scaling](scaling.md) | Following the bottleneck on real machines |
@@ -187,6 +205,7 @@ options that lost.
 | [state-0.7.0](state-0.7.0.md) | What is fixed and open, the leads, the formats and the cost |
 | [outside-check-0.6.0](outside-check-0.6.0.md) | Each promise, held against a small firm's record where features meet; a skipped change, and a wrong clock that stopped the pager |
 | [last-known-issues](last-known-issues.md) | The last fixes of losses and wrong answers, and what no rule closes |
+| [state-0.6.0](state-0.6.0.md) | Where the shelved work stood: its goals, open bugs and formats |
 
 ## Not in the product
 
@@ -194,7 +213,6 @@ Speed work that followed 0.4.0 and was left out, so that its bugs could be fixed
 
 | Entry | About |
 |---|---|
-| [shelved-work](shelved-work.md) | Books, alerts, Kafka and the archive, which followed 0.6.0: where they are, and how to bring them back |
 | [seal-cost](seal-cost.md) | Shortening the way from the closing batch to a step |
 | [quote-cost](quote-cost.md) | What a quote costs a gateway, and storing quotes as columns of bits |
 | [judges-duties](judges-duties.md) | First, spare and standby judges, and why only two hold the whole graph |

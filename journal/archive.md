@@ -87,8 +87,8 @@ positions were logged again, about every 15 minutes. A restore then gave the pos
 - Nothing was measured at the firm's load or against a distant store. One gateway uploads at a time, over one connection, and each byte crosses it three times. Reads fetch one blob at a time.
 - An object that is damaged after its release is lost unless a backup has it, and only `archive verify` looks for that. A damaged index is read from its copy, but not mended.
 - Mending needs the same bytes again. If an upgrade changes zstd's output between an upload and its mending, releases stop, with the alert.
-- While the store is down, `/v1/range` and `/v1/events` still fail for a list view that is older than the local hours and that the publisher has not been asked about,
-  for any view once all gateways have restarted, and perhaps once history has begun to expire. After such a restart, results of a list view's former definitions fail too.
+- While the store is down, a publisher that has never read the start of history cannot give it ([later](what-the-screen-forgets.md)). Once all gateways
+  have restarted, results of a list view's former definitions fail too.
 - `earlier-*` files keep an archive from starting until they are moved. A backup needs an archive, and restores only to its newest point.
 - `export quotes --from` may leave `version` empty for a site's first version, if that had only late quotes and the main log stored its closing part in an earlier segment.
 - `plan` does not count the gateway's cache (64 MiB) or an upload's memory (about 200 MiB).

@@ -100,7 +100,7 @@ groups:
         expr: comove_archive_failing > 0
         for: 30m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.node }} cannot use the archive, and `comove status` says why."}
+        annotations: {summary: "{{ $labels.node }} cannot use the archive, or it is damaged, and `comove status` says why."}
 
       - alert: ComoveInstrumentsLeftOut
         expr: max(comove_instruments_left_out{site=""}) > 0

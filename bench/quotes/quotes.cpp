@@ -9,7 +9,7 @@
 
 #include "files/quote_file.hpp"
 #include "generator/generator.hpp"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "market/quote_codec.hpp"
 #include "wire/settings.hpp"
 
@@ -32,7 +32,7 @@ std::vector<Quote> read_quotes(QuoteSource& source, std::size_t limit) {
 
 void measure(std::span<const Quote> quotes, std::span<const std::string> symbols,
              std::size_t batch_size) {
-  PriceBook book(wire::default_settings());
+  PriceTable book(wire::default_settings());
   SymbolMap numbers;
   enum Stage { kEncode, kDecode, kPack, kUnpack, kBook, kStages };
   std::array<Duration, kStages> taken{};
@@ -83,7 +83,7 @@ void print_millis(std::string_view what, std::vector<double> millis) {
 }
 
 /// A gateway takes a checkpoint on the loop that acknowledges quotes.
-void measure_checkpoints(const PriceBook& book) {
+void measure_checkpoints(const PriceTable& book) {
   std::vector<double> millis(11);
   for (double& each : millis) {
     evict_caches();
@@ -107,7 +107,7 @@ void measure_seals(generator::Profile profile) {
   profile.rate = std::min<decltype(profile.rate)>(profile.rate, 2 * profile.instruments);
   generator::Generator source(
       {.profile = profile, .start = to_version(1'800'000'000), .history = 0s});
-  PriceBook book(wire::default_settings());
+  PriceTable book(wire::default_settings());
   SymbolMap numbers;
   std::vector<double> first;
   std::vector<double> warm;

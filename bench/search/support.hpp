@@ -3,7 +3,7 @@
 #include <ctime>
 #include <string>
 
-#include "files/input.hpp"
+#include "files/bytes/input.hpp"
 #include "graph/dimacs.hpp"
 
 namespace comove::bench {

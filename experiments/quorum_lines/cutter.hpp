@@ -7,7 +7,7 @@
 
 #include "agreement.hpp"
 #include "keeper.hpp"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "system/system_env.hpp"
 
 namespace comove::quorum {
@@ -57,7 +57,7 @@ class Cutter {
   SystemEnv& env_;
   std::uint32_t rank_;
   Version first_;
-  PriceBook book_;
+  PriceTable book_;
   std::deque<Line> lines_;
   std::map<Version, Agreement> agreements_;
   /// For each version from the first.

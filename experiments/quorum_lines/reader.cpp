@@ -1,7 +1,7 @@
 #include "reader.hpp"
 
 #include "base/error.hpp"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "market/quote_codec.hpp"
 #include "wire/settings.hpp"
 
@@ -39,7 +39,7 @@ void Reader::check(std::span<const Producer::Record> lines, Version last) const 
     SymbolMap numbers;
   };
   std::vector<Place> places(lines.size());
-  PriceBook book(wire::default_settings());
+  PriceTable book(wire::default_settings());
   std::vector<Quote> quotes;
   for (Version version = first_; version <= last; version += 1s) {
     const Sealed& sealed = arrival(version).sealed;

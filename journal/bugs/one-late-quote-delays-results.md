@@ -1,6 +1,6 @@
 # One slightly late quote delays every result
 
-**It is open.**
+**It is fixed for a line that starts with history, as a Kafka partition does.**
 
 **Found by.** A model that ran the Kafka tests under load. One failed once, and then in 3 of 60 runs.
 
@@ -20,5 +20,7 @@ The test's first message was sometimes a second old by the time that its second 
 
 **Wrong guesses.** That librdkafka hung while asking for offsets: the stacks and its log showed every query answered. That `go_live` was never sent: sending it at once changed nothing.
 
-**Done so far.** The test of a lost broker now starts from quotes that are 30 s old, and passed 48 runs. That avoids the bug and does not fix it. The bug has no test of its own.
-The likely fix is to let `has_outlived_its_lag` apply below the limit too.
+**Fix.** Session 1. A `history` line whose only batch was over 250 ms old now counts as a backlog: beside a timely line its age is forgotten after 4 s, and it is named as overdue.
+The test is `NorDoesOneThatIsOnlyALittleOldHoldResultsBack`.
+
+**Left as it is.** A live line's late quote, or a second batch, is evidence of a delayed source. Forgetting that would make its next quote late, so a thin line that sends no heartbeats still costs its delay.

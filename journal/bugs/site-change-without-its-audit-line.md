@@ -10,4 +10,4 @@
 
 **Where to start.** To refuse would keep a cut-off site from being repaired. The site's leader should write the line when its roster changes, and keep it in `unsent-audit` as it does a split's.
 
-**Test.** `tests/bugs/test_unaudited_site_change.py`.
+**Test.** `tests/operations/test_operators_trail.py`, since [the fix](../one-way-to-change.md#audit-lines-of-sites).

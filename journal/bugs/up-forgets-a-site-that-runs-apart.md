@@ -1,13 +1,17 @@
 # Without its note, a plain `up` starts a site that runs apart
 
-**Open.** A model tried this suspect, which [the earlier fix](operator-2-site-run-apart.md) had left, on real processes with a read-only mount.
+**Fixed.** A model tried this suspect, which [the earlier fix](operator-2-site-run-apart.md) had left, on real processes with a read-only mount.
 
 **It showed.** `up --only` had its own data folder, and warned that it could not write its note. Both were stopped, and the plain `up` started first.
 It ran the site's gateways on empty folders, which said `no log`, and `up --only` failed on their ports. Once the plain one was stopped, the site came back `ready`.
 
-**Why it is not fixed.** The cluster file's folder is all that the two commands share. Two ways were weighed, and neither was built:
+**Fix.** Session 1. On a machine with other nodes, `up --only` refuses to run if it can keep no note, unless it has the plain one's `--data`, which needs none.
 
-- `up --only` could refuse to run without its note. That would stop those who give both the same `--data`, which needs no note.
-- A plain `up` could pass over a site for which it has no folder. That would also pass over a gateway that was emptied on purpose.
+| Option | Why not |
+|---|---|
+| `sites add` marks the site in the cluster file | It was built, and taken out. Whoever adds a site and restarts the plain `up` got no site, and earlier clients refuse a file with a new key. |
+| A plain `up` passes over a site for which it has no folder | That would also pass over a gateway that was emptied on purpose. |
 
-**Test.** `tests/bugs/test_site_run_apart.py`, which is expected to fail.
+A note that somebody deletes is still lost.
+
+**Test.** `tests/operations/test_site_run_apart.py`.

@@ -60,7 +60,8 @@ def test_doubtful_positions_are_not_sent(cluster, positions, words):
 
 def test_a_file_of_books_is_loaded_and_ranked(cluster, tmp_path):
     books, file = comove.Books(cluster.file), tmp_path / "firm.csv"
-    file.write_text("Desk;Ticker;MV\nA 1;GS;1.000,5\nA 1;GS;1\nB;JPM;(30)\n;Total;9", "utf-16")
+    file.write_text("Desk;Ticker;MV\nA 1;GS;1.000,5\nA 1;GS;1\nB;JPM;(30)\n;Total;971,5",
+                    "utf-16")
     with pytest.warns(UserWarning, match="left out line 5"):
         assert [book.name for book in books.load(file, add_repeats=True)] == ["A-1", "B"]
     result = wait_for(cluster.latest)

@@ -82,7 +82,8 @@ def test_a_topic_gets_each_result_and_event_under_one_key_through_kills(
 
 
 @pytest.mark.parametrize(("text", "cause"), [
-    ("ts,symbol", "is no position"), ('{"cluster": "other", "views": {}}', "another cluster"),
+    ("ts,symbol", "is no position"),
+    ('{"cluster": "other", "views": {}, "marks": {}}', "another cluster"),
 ])
 def test_a_file_that_is_no_position_here_is_refused_and_kept(cluster, tmp_path, text, cause):
     (file := tmp_path / "position").write_text(text)

@@ -332,26 +332,26 @@ def test_a_frame_is_read_by_the_clusters_settings(tmp_path):
 def test_a_frames_split_goes_into_the_log_and_its_prices_stay(tmp_path, cut):
     days = pd.date_range("2025-03-10", periods=40)
     frame = pd.DataFrame({"date": days, "symbol": "A", "close": [100] * 30 + [25] * 10})
+    (table := tmp_path / "splits.csv").write_text(f"symbol,date,ratio\nA,{days[30].date()},4:1\n")
     with LocalCluster(tmp_path / "data", "--searchers", 1, "--step", 86400) as cluster:
         with comove.Feed(cluster.file, history=True) as feed:
-            comove.send_frame(feed, frame[:cut], jumps="rescale", binary=BINARY)
-            with pytest.warns(UserWarning, match="rescaled by 4"):
-                comove.send_frame(feed, frame[cut:], jumps="rescale", binary=BINARY)
+            for part in frame[:cut], frame[cut:]:
+                comove.send_frame(feed, part, splits=table, binary=BINARY)
         rows = list(csv.DictReader(cluster.run("export", "quotes").stdout.splitlines()))
     assert [(int(row["ts"]), row["split"]) for row in rows if row["split"]] == [
         (days[30].value, "4:1")]
     assert [float(row["bid"]) for row in rows if not row["split"]] == frame.close.tolist()
 
 
-def test_a_stated_split_is_refused_though_its_frame_has_no_earlier_price(tmp_path):
+def test_a_stated_split_is_logged_though_its_frame_has_no_earlier_price(tmp_path):
     frame = pd.DataFrame({"date": pd.date_range("2025-03-10", periods=3), "symbol": "A",
-                          "close": [150, 151, 100], "split_ratio": [1, 1.5, 1.5]})
+                          "close": [150, 151, 76], "split_ratio": [1, 2, 2]})
     with LocalCluster(tmp_path / "data", "--searchers", 1, "--step", 86400) as cluster:
         with comove.Feed(cluster.file, history=True) as feed:
-            comove.send_frame(feed, frame[:1], binary=BINARY)
-            comove.send_frame(feed, frame[1:2], binary=BINARY)  # Its price is adjusted.
-            with pytest.raises(comove.FrameError, match="its last price in the cluster"):
-                comove.send_frame(feed, frame[2:], binary=BINARY)
+            for day in range(3):  # The second price is adjusted.
+                comove.send_frame(feed, frame[day:day + 1], binary=BINARY)
+        splits = [row for row in cluster.run("export", "quotes").stdout.split() if ":" in row]
+    assert splits == [f"{frame.date[2].value},A,0,0,,2:1"]
 
 
 @pytest.mark.parametrize("kind", [list, set, pd.Index, pd.Series, np.array, iter])

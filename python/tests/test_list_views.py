@@ -1,23 +1,17 @@
 """List views from Python, and many views on one connection."""
 
 import contextlib
-import json
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy
 import pytest
 
 import comove
 from comove import subscriber
-from comove.symbol_list import symbols_of
 from support import LocalCluster, json_lines, wait_for
 from support import comove as run
-from support.bugs import known_bug, promised
 from support.small_market import BANKS, ENERGY, start_feed
 from support.users import client_file, create_token
-
-CASES = json.loads((Path(__file__).parents[2] / "tests/traces/lists/cases.json").read_bytes())
 
 
 @pytest.fixture(scope="module")
@@ -34,16 +28,20 @@ def first_result(messages):
         return next(each for each in messages if isinstance(each, comove.Result))
 
 
-@pytest.mark.parametrize("case", CASES, ids=lambda case: case["name"])
-def test_a_list_is_read_as_people_paste_or_save_it(case, tmp_path):
-    if "refusal" in case:
-        with pytest.raises(comove.Error, match=case["refusal"]):
-            symbols_of(case["text"])
-        return
-    assert symbols_of(case["text"]) == case["symbols"]
-    for encoding in ("utf-8", "utf-16"):
-        (tmp_path / "list").write_bytes(case["text"].encode(encoding))
-        assert symbols_of(tmp_path / "list") == case["symbols"]
+def test_a_pasted_or_saved_list_is_read_by_the_cluster(cluster, tmp_path, caplog):
+    views = comove.Views(cluster.file)
+    rows = [f"{7200 + at},{symbol}" for at, symbol in enumerate([*BANKS, "NONE"])]
+    assert views.create("pasted", "\n".join(rows)).symbols == sorted([*BANKS, "NONE"])
+    assert f"1 of {len(rows)} symbols have not been seen" in caplog.text
+    table = "\n".join(["Käufe,Verkäufe", *map(",".join, zip(BANKS[:4], ENERGY))])
+    with pytest.raises(comove.Refused, match='1 "Käufe", 2 "Verkäufe"') as refusal:
+        views.change("pasted", table)
+    assert (refusal.value.status, refusal.value.cause) == (400, "unclear column")
+    for encoding, column, symbols in ("utf-8", "Käufe", BANKS), ("utf-16", 2, ENERGY):
+        (tmp_path / "list").write_bytes(table.encode(encoding))
+        view = views.change("pasted", tmp_path / "list", column=column)
+        assert view.symbols == sorted(symbols[:4])
+    views.drop("pasted")
 
 
 def test_a_view_is_created_followed_and_dropped(cluster):
@@ -92,6 +90,7 @@ def test_a_change_keeps_the_rest_and_pins_no_default(cluster):
     assert "SECRET" not in views.get("kept").symbols
     view = views.change("kept", emerging=False, unshare="team:rates")
     assert (view.inherited, view.robust, view.shares) == (made.inherited, False, [])
+    assert views.change("kept", unshare="team:rates").revision == view.revision
 
 
 def test_many_views_each_cover_every_version_while_one_is_dropped(cluster):
@@ -147,16 +146,3 @@ def test_a_shared_view_is_followed_by_its_id_and_not_changed(secured, tmp_path):
     owners = {m["for"]: m["view_id"] for m in json_lines(watched.stdout) if m["type"] == "result"}
     assert owners == {"oil": "oil@user:bob", made.id: made.id}
     assert made.id in run("views", "list", "--cluster", bob).stdout
-
-
-@known_bug("unclear list")
-@pytest.mark.parametrize("text, symbols", [
-    ("AAPL,7203\nXOM,6758", ["6758", "7203", "AAPL", "XOM"]),
-    ("Gold\nNEM\nAEM", ["AEM", "NEM"])])
-def test_a_list_with_two_readings_gets_the_rarer_one_or_is_refused(
-    text: str, symbols: list[str]
-) -> None:
-    with contextlib.suppress(comove.Error):
-        found = symbols_of(text)
-        with promised():
-            assert found == symbols

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import random
 import shutil
 import signal
 import subprocess
@@ -10,8 +11,9 @@ import time
 import pytest
 import websockets
 
+import comove
 from comove import Error, Feed
-from support import wait_for
+from support import json_lines, wait_for
 from support.nodes import NodeCluster
 
 START_NS = 1_700_000_000 * 10**9
@@ -289,3 +291,41 @@ def test_producers_find_gateways_that_a_restore_has_moved_back(cluster):
     assert piped.wait(60) == 1
     with pytest.raises(Error):
         wait_for(lambda: feed.send("PYTHON", 1))
+
+
+@pytest.mark.parametrize("client", ["watch", "python"])
+def test_a_follower_with_a_position_is_told_which_results_are_void(cluster, client):
+    start = START_NS // 10**9
+
+    def store_seconds(seconds, seed):
+        chance = random.Random(seed)
+        with Feed(cluster.file, line="history", every_version=True) as feed:
+            for second in seconds:
+                feed.send_many([*"ABC"], [100 + chance.random()] * 3,
+                               times_ns=[START_NS + second * 10**9] * 3)
+
+    def follow(count):
+        """Each result's version, and each notice's as a negative number."""
+        file = cluster.folder / "position"
+        if client == "watch":
+            flags = "--json", "--after", start, "--position", file, "--count", count
+            return [each["version"] if each["type"] == "result" else -each["after"]
+                    for each in json_lines(cluster.run("watch", *flags, timeout=60).stdout)
+                    if each["type"] in ("result", "restored")]
+        seen = []
+        for each in comove.follow(cluster.file, after=start, position=file):
+            if sum(version > 0 for version in seen) == count:
+                return seen
+            if isinstance(each, comove.Result | comove.Restored):
+                seen.append(-each.after if isinstance(each, comove.Restored) else each.version)
+
+    store_seconds(range(20), 1)
+    assert follow(10) == list(range(start + 1, start + 11))
+    back_up(cluster, "backup")
+    store_seconds(range(20, 30), 2)
+    assert follow(20) == list(range(start + 11, start + 31))
+    put_back(cluster, "backup", *GATEWAYS)
+    store_seconds(range(20, 35), 3)
+    notice, *again = follow(15)
+    assert start + 10 <= -notice <= start + 20
+    assert again == list(range(1 - notice, 16 - notice))

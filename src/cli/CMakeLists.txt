@@ -37,4 +37,5 @@ target_link_libraries(comove PRIVATE
   comove::search
   comove::supervisor
   comove::users
+  tomlplusplus::tomlplusplus
 )

@@ -9,6 +9,12 @@ namespace {
 
 constexpr const char* kPath = "/v1/alerts";
 
+/// An id is a Unix microsecond, so no id is as small as a second.
+std::int64_t id_at(std::int64_t id_or_second) {
+  constexpr std::int64_t kMicroseconds = 1'000'000;
+  return id_or_second < kMicroseconds * kMicroseconds ? id_or_second * kMicroseconds : id_or_second;
+}
+
 std::int64_t end_of(const boost::json::object& page) {
   return std::max(page.at("last").as_int64(), page.at("dropped_through").as_int64());
 }
@@ -16,7 +22,7 @@ std::int64_t end_of(const boost::json::object& page) {
 }  // namespace
 
 AlertReader::AlertReader(Publishers& publishers, std::optional<std::int64_t> after)
-    : publishers_(publishers), after_(after.value_or(0)) {
+    : publishers_(publishers), after_(id_at(after.value_or(0))) {
   if (!after) after_ = end_of(publishers.ask({.path = kPath, .query = {{"limit", "1"}}}).value());
 }
 

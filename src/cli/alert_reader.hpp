@@ -11,7 +11,8 @@ namespace comove::cli {
 /// Reads the caller's alerts, each once and in order.
 class AlertReader {
  public:
-  /// `publishers` outlives this. Without `after` it starts from now, and throws Error if no
+  /// `publishers` outlives this. `after` is an alert's id, or a Unix second.
+  /// Without `after` it starts from now, and throws Error if no
   /// publisher says where that is.
   AlertReader(Publishers& publishers, std::optional<std::int64_t> after);
 

@@ -1,14 +1,18 @@
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cli/archive_access.hpp"
-#include "cli/catalog_session.hpp"
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
+#include "log/archive/ownership.hpp"
+#include "log/archive/upload.hpp"
+#include "log/archive/verification.hpp"
 #include "objects/stores.hpp"
 
 namespace comove::cli {
@@ -20,6 +24,8 @@ constexpr double kDay = 24 * kHour;
 struct Options {
   std::string cluster;
   Place place;
+  std::vector<std::string> places;
+  std::string mend_from;
   std::optional<std::uint32_t> period_s;
   std::optional<double> local_hours;
   std::optional<double> quote_days;
@@ -27,6 +33,16 @@ struct Options {
   bool has_region = false;
   bool forgets = false;
 };
+
+std::vector<std::string> urls_of(const wire::ArchivePlan& plan) {
+  std::vector urls{plan.url(), plan.second_url()};
+  std::erase(urls, "");
+  return urls;
+}
+
+std::string name_places(const wire::ArchivePlan& plan) {
+  return fmt::to_string(fmt::join(urls_of(plan), " with "));
+}
 
 wire::ArchiveState first_state(const std::string& site) {
   wire::ArchiveState state;
@@ -37,7 +53,10 @@ wire::ArchiveState first_state(const std::string& site) {
 }
 
 void apply(const Options& options, const Cluster& log, wire::ArchivePlan& plan) {
-  if (!options.place.given.empty()) plan.set_url(options.place.url());
+  if (!options.places.empty()) {
+    plan.set_url(objects::normal_place(options.places[0]));
+    plan.set_second_url(options.places.size() > 1 ? objects::normal_place(options.places[1]) : "");
+  }
   if (plan.url().empty()) throw Error("{} has no archive yet, so give --to", name_log(log.site));
   if (options.has_region || plan.region().empty()) plan.set_region(options.place.region);
   const auto whole = [](double seconds) { return static_cast<std::uint64_t>(std::ceil(seconds)); };
@@ -56,44 +75,63 @@ void print(const std::string& site, const wire::ArchiveState& state) {
   };
   if (plan.is_read_only()) return fmt::print("{}: {} is only read.\n", name_log(site), plan.url());
   const auto [shorter, longer] = std::minmax({plan.quotes_s(), plan.history_s()});
-  fmt::print("{}: {} keeps quotes for {}, and history for {}. {}\n", name_log(site), plan.url(),
-             limit(shorter != 0 ? shorter : longer), limit(plan.history_s()),
+  fmt::print("{}: {} keeps quotes for {}, and history for {}. {}\n", name_log(site),
+             name_places(plan), limit(shorter != 0 ? shorter : longer), limit(plan.history_s()),
              state.point() == 0 ? "It has no restore point yet."
                                 : "It restores to " + format_utc(to_time(state.point_ns())) + ".");
+  if (!archive::is_durable(plan)) {
+    fmt::print(
+        "One folder is one copy, so the gateways keep theirs too. To free their disks, give "
+        "--to a second folder as well, or a bucket.\n");
+  }
+  for (const auto& damage : state.damaged())
+    fmt::print("missing or damaged: {}\n", damage.object());
 }
 
-/// Makes a new place ready for a log's archive, which may grow meanwhile.
+/// Fills the places that a log's archive is to get, while it may grow.
 class Mover {
  public:
-  /// Throws unless the place can be used, and is free or a backup of `present`.
-  Mover(const wire::ArchiveState& present, const wire::ArchivePlan& plan)
-      : from_(objects::open_store(present.plan().url(), present.plan().region())),
-        to_(objects::open_store(plan.url(), plan.region())) {
-    const auto points = archive::list_points(*to_, plan.folder());
-    if (points.empty()) return;
-    if (!present.has_root() || present.plan().is_read_only()) {
-      throw Error("{} already has an archive or a backup; give an empty place", plan.url());
+  /// Throws unless each place of `plan` can be used, and is empty or in use by this log.
+  Mover(const wire::ArchiveState& present, const wire::ArchivePlan& plan, std::uint64_t entropy)
+      : from_(archive::open_stores(present.plan(), objects::open_store_for_command)) {
+    const archive::Stores stores = archive::open_stores(plan, objects::open_store_for_command);
+    const std::vector<std::string> urls = urls_of(plan);
+    for (std::size_t i = 0; i < stores.size(); ++i) {
+      const bool is_used = std::ranges::count(urls_of(present.plan()), urls[i]) > 0;
+      if (is_used && present.plan().is_read_only()) throw only_read(present);
+      if (archive::list_points(*stores[i], plan.folder()).empty()) {
+        to_.push_back(stores[i]);
+      } else if (!is_used) {
+        throw Error("{} already has an archive or a backup; give an empty place", urls[i]);
+      }
     }
-    archive::require_own(points,
-                         archive::load_newest(from_.store(), plan.folder()).point.lineage());
+    if (stores.size() > 1 && archive::are_same_place(*stores[0], *stores[1], entropy)) {
+      throw Error("{} and {} are the same place", urls[0], urls[1]);
+    }
   }
 
-  /// Copies what it has not yet, and has `state` wait for two gateways to see the new place.
+  static Error only_read(const wire::ArchiveState& state) {
+    return Error("this cluster only reads {}; --to copies that to an archive of its own",
+                 state.plan().url());
+  }
+
+  /// Copies what it has not yet, and has `state` wait for two gateways to see the new places.
   void catch_up(wire::ArchiveState& state) {
+    if (to_.empty()) return;
     state.mutable_plan()->set_is_read_only(false);
     state.set_shared(state.released());
     state.set_point(0);
     if (!state.has_root()) return;
-    wire::ArchiveState rest = state;
-    rest.set_first_marked(std::max(state.first_marked(), std::exchange(copied_, state.last())));
-    for (const std::string& name : archive::copy(from_, rest, *to_).damaged) {
-      spdlog::warn("missing or damaged, and not copied: {}", name);
+    archive::Inspection copying(from_, to_, archive::Inspection::Mode::kFill);
+    copying.check(state, {std::exchange(copied_, state.last()), state.last()});
+    for (const auto& damage : copying.tally.damaged) {
+      spdlog::warn("missing or damaged, and not copied: {}", damage.object());
     }
   }
 
  private:
   archive::Blobs from_;
-  std::shared_ptr<ObjectStore> to_;
+  archive::Stores to_;
   std::uint64_t copied_ = 0;
 };
 
@@ -104,12 +142,11 @@ void set_for(SystemEnv& env, const Options& options, const Cluster& log) {
   do {
     const wire::ArchiveState present = state = session.read().value_or(first_state(log.site));
     apply(options, log, *state.mutable_plan());
-    if (state.plan().url() != present.plan().url()) {
-      if (!mover) mover.emplace(present, state.plan());
+    if (!options.places.empty()) {
+      if (!mover) mover.emplace(present, state.plan(), env.entropy());
       mover->catch_up(state);
     } else if (present.plan().is_read_only()) {
-      throw Error("this cluster only reads {}; --to copies that to an archive of its own",
-                  present.plan().url());
+      throw Mover::only_read(present);
     }
   } while (!session.write(state));
   print(log.site, state);
@@ -129,7 +166,7 @@ void switch_off(const Options& options) {
     for (auto state = session.read(); state; state = session.read()) {
       if (state->released() != 0 && !options.forgets) {
         throw Error("{}: its older part is only in {}; --forget has the cluster do without that",
-                    name_log(log.site), state->plan().url());
+                    name_log(log.site), name_places(state->plan()));
       }
       session.write({});
     }
@@ -146,21 +183,27 @@ void show(const Options& options) {
   }
 }
 
-void verify(const Place& place) {
-  archive::Blobs blobs(place.open());
+void verify(const Options& options) {
+  const auto place = options.place.open();
+  const auto source =
+      options.mend_from.empty() ? nullptr : Place{options.mend_from, options.place.region}.open();
   std::vector<std::string> sites{""};
   std::size_t damaged = 0;
   for (std::size_t i = 0; i < sites.size(); ++i) {
-    const auto newest = archive::load_newest(blobs.store(), archive::folder_of(sites[i]));
-    const wire::ArchiveState& state = newest.point.state();
-    const archive::Tally tally = archive::verify(blobs, state);
+    const auto [newest, tally] = archive::verify(place, archive::folder_of(sites[i]), source);
     fmt::print("{}; {} objects, {} bytes\n", describe(sites[i], newest), tally.objects,
                tally.bytes);
-    for (const std::string& name : tally.damaged) fmt::print("missing or damaged: {}\n", name);
+    if (tally.cold > 0) fmt::print("in cold storage, and not read: {} objects\n", tally.cold);
+    for (const std::string& name : tally.mended) fmt::print("mended: {}\n", name);
+    for (const auto& damage : tally.damaged)
+      fmt::print("missing or damaged: {}\n", damage.object());
     damaged += tally.damaged.size();
-    if (i == 0) sites.insert(sites.end(), state.plan().sites().begin(), state.plan().sites().end());
+    const auto& listed = newest.point.state().plan().sites();
+    if (i == 0) sites.insert(sites.end(), listed.begin(), listed.end());
   }
-  if (damaged > 0) throw Error("objects missing or damaged: {}; copy them from a backup", damaged);
+  if (damaged > 0) {
+    throw Error("objects missing or damaged: {}; give --mend-from a place that has them", damaged);
+  }
 }
 
 }  // namespace
@@ -172,7 +215,12 @@ void add_archive(CLI::App& app) {
 
   CLI::App& setter = *command.add_subcommand("set", "Start the archive, or change what is given");
   setter.add_option("--cluster", options->cluster, "The cluster file")->required();
-  options->place.add_to(setter, "--to")->required(false);
+  setter
+      .add_option("--to", options->places, "https://HOST/BUCKET/PREFIX or a folder; once or twice")
+      ->expected(1, 2)
+      ->multi_option_policy(CLI::MultiOptionPolicy::Throw);
+  setter.add_option("--region", options->place.region, "The bucket's region")
+      ->capture_default_str();
   setter.add_option("--every", options->period_s, "The seconds between uploads [30]")
       ->check(CLI::Range(1, 300));
   setter.add_option("--local-hours", options->local_hours, "How long gateways keep a copy [1]")
@@ -183,18 +231,13 @@ void add_archive(CLI::App& app) {
       ->check(CLI::Range(0.0, 36'500.0));
   setter.callback([options, &setter] {
     options->has_region = setter.count("--region") > 0;
-    const std::string what = options->place.given.empty()
-                                 ? "change the archive"
-                                 : "set the archive in " + options->place.url();
-    audit_and_do(options->cluster, what, [&] { set(*options); });
+    set(*options);
   });
 
   CLI::App& ender = *command.add_subcommand("off", "Stop using the archive, and leave it as it is");
   ender.add_option("--cluster", options->cluster, "The cluster file")->required();
   ender.add_flag("--forget", options->forgets, "Even if it has what the gateways no longer do");
-  ender.callback([options] {
-    audit_and_do(options->cluster, "switch the archive off", [&] { switch_off(*options); });
-  });
+  ender.callback([options] { switch_off(*options); });
 
   CLI::App& shower = *command.add_subcommand("show", "Say where the archive is, and how far it is");
   shower.add_option("--cluster", options->cluster, "The cluster file")->required();
@@ -202,7 +245,8 @@ void add_archive(CLI::App& app) {
 
   CLI::App& verifier = *command.add_subcommand("verify", "Read all of an archive or a backup");
   options->place.add_to(verifier, "--from");
-  verifier.callback([options] { verify(options->place); });
+  verifier.add_option("--mend-from", options->mend_from, "A place with sound copies");
+  verifier.callback([options] { verify(*options); });
 }
 
 }  // namespace comove::cli

@@ -18,7 +18,9 @@ CLI::Option* Place::add_to(CLI::App& command, const std::string& flag) {
 
 std::string Place::url() const { return objects::normal_place(given); }
 
-std::shared_ptr<ObjectStore> Place::open() const { return objects::open_store(url(), region); }
+std::shared_ptr<ObjectStore> Place::open() const {
+  return objects::open_store_for_command(url(), region);
+}
 
 std::vector<Cluster> logs_of(const Cluster& cluster) {
   std::vector<Cluster> logs{cluster};
@@ -34,31 +36,19 @@ std::string format_utc(UnixNanos time) {
 }
 
 std::string describe(const std::string& site, const archive::Restorable& found) {
-  wire::LedgerState ledger;
-  if (!ledger.ParseFromString(found.checkpoint.state())) throw Error("a checkpoint is malformed");
-  require_record_format("checkpoint", ledger.format());
+  wire::LedgerState tally;
+  if (!tally.ParseFromString(found.checkpoint.state())) throw Error("a checkpoint is malformed");
+  require_record_format("checkpoint", tally.format());
   return fmt::format("{}: up to version {}, as it was at {}", name_log(site),
-                     count(PriceBook(ledger.book()).sealed()),
+                     count(PriceTable(tally.book()).sealed()),
                      format_utc(to_time(found.point.state().point_ns())));
 }
 
 ArchiveSession::ArchiveSession(SystemEnv& env, const Cluster& log)
-    : env_(env),
-      name_(name_log(log.site)),
-      catalog_(env, log, "command", {std::string(kArchiveKey)}, {}) {
-  if (log.credentials.secured() && log.credentials.node_token.empty()) {
-    throw Error("this needs the cluster's node token");
-  }
-}
+    : name_(name_log(log.site)), catalog_(env, log, {std::string(kArchiveKey)}) {}
 
 std::optional<wire::ArchiveState> ArchiveSession::read() {
-  bool is_current = false;
-  const Handle asking = catalog_.confirm([&](bool confirmed) {
-    is_current = confirmed;
-    env_.stop();
-  });
-  env_.run();
-  if (!is_current) throw Error("{}: most gateways do not answer; `comove status` says why", name_);
+  catalog_.catch_up();
   const wire::CatalogEntry* entry = catalog_.copy().find(kArchiveKey);
   wire::ArchiveState state;
   if (entry == nullptr || !state.ParseFromString(entry->value())) return {};
@@ -69,19 +59,9 @@ bool ArchiveSession::write(const std::optional<wire::ArchiveState>& state) {
   wire::CatalogChange change =
       change_of_archive(catalog_.copy(), state ? state->SerializeAsString() : "");
   change.mutable_writes(0)->set_removed(!state);
-  auto verdict = wire::CatalogOutcome::UNKNOWN;
-  const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
-    verdict = outcome.verdict();
-    env_.stop();
-  });
-  env_.run();
-  if (verdict == wire::CatalogOutcome::FULL) {
-    throw Error("the catalog is full; delete some views or tokens");
-  }
-  if (verdict == wire::CatalogOutcome::UNKNOWN) {
-    throw Error("{}: the gateways did not confirm this; run it again", name_);
-  }
-  return verdict == wire::CatalogOutcome::MADE;
+  return catalog_.try_change(
+      change, state ? fmt::format("set the archive in {}, for the {}", state->plan().url(), name_)
+                    : fmt::format("switched the archive off, for the {}", name_));
 }
 
 }  // namespace comove::cli

@@ -7,8 +7,9 @@
 #include <utility>
 #include <vector>
 
-#include "client/catalog_client.hpp"
+#include "cli/catalog_session.hpp"
 #include "log/archive/restore_point.hpp"
+#include "objects/stores.hpp"
 #include "system/system_env.hpp"
 
 /// What `archive`, `backup` and `restore` share. Calls block, and throw Error.
@@ -17,7 +18,7 @@ namespace comove::cli {
 /// An archive or a backup, as the command line names it.
 struct Place {
   std::string given;
-  std::string region = "us-east-1";
+  std::string region = objects::default_region();
 
   /// Returns the flag, which is required.
   CLI::Option* add_to(CLI::App& command, const std::string& flag);
@@ -45,9 +46,8 @@ class ArchiveSession {
   bool write(const std::optional<wire::ArchiveState>& state);
 
  private:
-  SystemEnv& env_;
   std::string name_;
-  CatalogClient catalog_;
+  CatalogSession catalog_;
 };
 
 }  // namespace comove::cli

@@ -8,6 +8,9 @@
 #include "cli/commands.hpp"
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
+#include "comove/record.pb.h"
+#include "log/archive/backup.hpp"
+#include "log/archive/ownership.hpp"
 #include "objects/stores.hpp"
 
 namespace comove::cli {
@@ -46,25 +49,37 @@ wire::ArchiveState await_point(SystemEnv& env, const Cluster& log) {
   }
 }
 
+std::uint32_t format_of(const archive::Restorable& found) {
+  wire::LedgerState tally;
+  if (!tally.ParseFromString(found.checkpoint.state())) throw Error("a checkpoint is malformed");
+  return tally.format();
+}
+
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   const auto to = options.place.open();
   SystemEnv env(cluster.credentials);
+  audit_change(env, cluster, "asked to make a backup in " + options.place.url());
   std::size_t damaged = 0;
   // The sites come last, so they have every quote that a version of the main log has counted.
   for (const Cluster& log : logs_of(cluster)) {
     const wire::ArchiveState state = await_point(env, log);
     const wire::ArchivePlan& plan = state.plan();
-    if (plan.url() == options.place.url()) throw Error("{} is the archive itself", plan.url());
-    archive::Blobs from(objects::open_store(plan.url(), plan.region()));
-    const archive::Restorable newest = archive::load_newest(from.store(), plan.folder());
+    const archive::Stores from = archive::open_stores(plan, objects::open_store_for_command);
+    for (const auto& store : from) {
+      if (archive::are_same_place(*to, *store, env.entropy())) {
+        throw Error("{} is the archive itself", options.place.url());
+      }
+    }
+    const archive::Restorable newest = archive::load_newest(*from.front(), plan.folder());
     if (newest.point.state().last() < state.point()) {
       throw Error("the archive's newest restore point is missing or damaged; run this again");
     }
-    const archive::Tally tally = archive::back_up(from, newest, *to);
+    const archive::Tally tally = archive::back_up(from, newest, format_of(newest), to);
     fmt::print("{}; copied {} objects, {} bytes\n", describe(log.site, newest), tally.objects,
                tally.bytes);
-    for (const std::string& name : tally.damaged) spdlog::warn("missing or damaged: {}", name);
+    for (const auto& damage : tally.damaged)
+      spdlog::warn("missing or damaged: {}", damage.object());
     damaged += tally.damaged.size();
   }
   if (damaged > 0) throw Error("the backup lacks objects that the archive has lost: {}", damaged);
@@ -78,10 +93,7 @@ void add_backup(CLI::App& app) {
       *app.add_subcommand("backup", "Copy all that a running cluster has, or what is new of it");
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
   options->place.add_to(command, "--to");
-  command.callback([options] {
-    audit_and_do(options->cluster, "make a backup in " + options->place.url(),
-                 [&] { run(*options); });
-  });
+  command.callback([options] { run(*options); });
 }
 
 }  // namespace comove::cli

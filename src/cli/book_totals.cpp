@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 
 namespace comove::cli {
@@ -15,6 +16,8 @@ using Places = std::vector<std::size_t>;
 constexpr std::size_t kNearest = 12;
 /// So many of a book's symbols show whether it can be a part of another.
 constexpr std::size_t kSample = 24;
+/// One value that two books share may be chance.
+constexpr std::size_t kTellingValues = 2;
 
 class Finder {
  public:
@@ -55,6 +58,10 @@ class Finder {
     /// A weighted sum of the values. Those of a total's parts add up to its own.
     double checksum = 0;
     bool is_total = false;
+
+    std::span<const std::pair<std::size_t, double>> sample() const {
+      return std::span(held).first(std::min(held.size(), kSample));
+    }
   };
 
   bool is_sum(std::size_t at) const {
@@ -62,8 +69,25 @@ class Finder {
     const Places parts = possible_parts(at);
     const auto rounded = static_cast<double>(parts.size() * whole.held.size());
     const double slack = std::min(whole.gross / 1000, 2 * unit_ * std::sqrt(rounded));
-    return is_sum_of_a_run(whole, parts, slack) || is_sum_of_some_first(whole, parts, slack) ||
+    return contains_some(whole, parts) || is_sum_of_a_run(whole, parts, slack) ||
+           is_sum_of_some_first(whole, parts, slack) ||
            is_sum_of_some_first(whole, {parts.rbegin(), parts.rend()}, slack);
+  }
+
+  bool contains_some(const Book& whole, const Places& parts) const {
+    const std::unordered_map<std::size_t, double> values(whole.held.begin(), whole.held.end());
+    std::unordered_set<std::size_t> alike;
+    for (const std::size_t part : parts) {
+      const auto sample = books_[part].sample();
+      const auto is_held = [&](const auto& it) { return values.contains(it.first); };
+      if (books_[part].held.size() >= values.size() || !std::ranges::all_of(sample, is_held)) {
+        continue;
+      }
+      for (const auto& [number, value] : sample) {
+        if (values.at(number) == value) alike.insert(number);
+      }
+    }
+    return alike.size() >= kTellingValues;
   }
 
   /// From the next book on, and round. A total may omit a symbol in which its parts cancel.
@@ -73,8 +97,7 @@ class Finder {
     Places parts;
     for (std::size_t step = 1; step < books_.size(); ++step) {
       const std::size_t other = (at + step) % books_.size();
-      const auto& held = books_[other].held;
-      const auto sample = std::span(held).first(std::min(held.size(), kSample));
+      const auto sample = books_[other].sample();
       const auto shared = std::ranges::count_if(sample, [&](auto it) { return is_held[it.first]; });
       if (!books_[other].is_total && shared > 0 && shared + 1 >= std::ssize(sample)) {
         parts.push_back(other);
@@ -142,6 +165,25 @@ class Finder {
 
 std::vector<std::size_t> find_totals(std::span<const PositionValues* const> books, double unit) {
   return Finder(books, unit).totals();
+}
+
+bool is_near(double total, double sum, std::size_t count, double unit) {
+  return std::abs(sum - total) <=
+         std::min(unit * std::sqrt(static_cast<double>(count)), std::abs(total) / 1000);
+}
+
+bool reaches(double total, std::span<const double> values, double unit) {
+  double longs = 0;
+  double shorts = 0;
+  std::size_t count = 0;
+  for (const double value : values) {
+    (value > 0 ? longs : shorts) += std::abs(value);
+    ++count;
+    for (const double sum : {longs, shorts, longs + shorts, std::abs(longs - shorts)}) {
+      if (is_near(std::abs(total), sum, count, unit)) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace comove::cli

@@ -12,7 +12,15 @@ namespace comove::cli {
 /// do. They are in the file's order, and each value may have been rounded to `unit`.
 ///
 /// The parts of a book are sought among those that hold its symbols: in each run of them,
-/// and in each choice of the nearest twelve.
+/// and in each choice of the nearest twelve. A total whose parts are scattered, or not all there,
+/// shows by holding all of smaller books' symbols, some of them with the very same values.
 std::vector<std::size_t> find_totals(std::span<const PositionValues* const> books, double unit);
+
+/// Whether `sum` is that of `count` values, each of which may have been rounded to `unit`.
+bool is_near(double total, double sum, std::size_t count, double unit);
+
+/// Whether the first few of `values` come to `total` in some way: net, gross, or the longs or the
+/// shorts alone.
+bool reaches(double total, std::span<const double> values, double unit);
 
 }  // namespace comove::cli

@@ -164,8 +164,10 @@ std::string exposure_path(const Options& options, Publishers& publishers) {
 }
 
 void exposure(const Options& options, Publishers& publishers) {
+  auto query = options.query;
+  if (options.version.empty()) query.try_emplace("positions", "now");
   const json::object answer =
-      publishers.ask({.path = exposure_path(options, publishers), .query = options.query}).value();
+      publishers.ask({.path = exposure_path(options, publishers), .query = query}).value();
   warn_of_lost(answer);
   if (options.json) return fmt::print("{}\n", screen::compact(answer));
   fmt::print("#{} of {} has {} members at version {}. One deviation is {:.2f} bp over {} s.\n",
@@ -195,7 +197,7 @@ void add_exposure_flags(CLI::App& command, Options& options) {
   add("view", "Its view [the first]");
   add("by", "Rank by loss, net, gross or share [loss]");
   add("limit", "How many books to show [20]");
-  add("positions", "Those of then, or of now [then]");
+  add("positions", "Those of then, or of now [then with --at, else now]");
 }
 
 }  // namespace

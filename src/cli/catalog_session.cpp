@@ -8,7 +8,6 @@
 
 #include "base/error.hpp"
 #include "client/blocking.hpp"
-#include "cluster/cluster_file.hpp"
 #include "users/audit_trail.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
@@ -29,12 +28,9 @@ bool run_until(SystemEnv& env, const std::function<bool()>& holds) {
 }
 
 Cluster with_node_token(const Cluster& cluster) {
-  if (!cluster.credentials.secured()) {
-    throw Error(
-        "this cluster is open to everyone on its machine; `comove plan --secure` makes one "
-        "that has users");
+  if (cluster.credentials.secured() && cluster.credentials.node_token.empty()) {
+    throw Error("this needs the cluster's node token");
   }
-  if (cluster.credentials.node_token.empty()) throw Error("this needs the cluster's node token");
   return cluster;
 }
 
@@ -47,11 +43,15 @@ CatalogSession::CatalogSession(SystemEnv& env, const Cluster& cluster,
       catalog_(env, cluster_, kName, std::move(prefixes), {}),
       clock_(env, cluster_.addresses(RoleKind::kGateway), cluster_.hello(kName, wire::Hello::CLOCK),
              ClusterClock::Evidence::kAlsoGatewaysWord) {
-  const auto is_current = [this] { return catalog_.confirmed_at() && clock_.earliest(); };
-  const Handle asking = catalog_.confirm([](bool) {});
-  if (!run_until(env, is_current)) {
-    throw Error("most gateways do not answer; `comove status` says why");
-  }
+  catch_up();
+}
+
+void CatalogSession::catch_up() {
+  bool is_confirmed = false;
+  const Handle asking = catalog_.confirm([&](bool confirmed) { is_confirmed = confirmed; });
+  if (run_until(env_, [&] { return is_confirmed && clock_.earliest(); })) return;
+  throw Error("most gateways{} do not answer; `comove status` says why",
+              cluster_.site.empty() ? "" : " of site " + cluster_.site);
 }
 
 UnixNanos CatalogSession::await_time() {
@@ -61,8 +61,16 @@ UnixNanos CatalogSession::await_time() {
 }
 
 void CatalogSession::change(wire::CatalogChange change, const std::string& what) {
-  const users::Caller who{.name = std::string(users::kNodeFile)};
-  users::attach_audit(env_, change, {clock_.likeliest(), kName, who, users::Event::kChange, what});
+  if (!try_change(std::move(change), what))
+    throw Error("that was changed meanwhile; run this again");
+}
+
+bool CatalogSession::try_change(wire::CatalogChange change, const std::string& what) {
+  if (cluster_.credentials.secured()) {
+    const users::Caller who{.name = std::string(users::kNodeFile)};
+    users::attach_audit(env_, change,
+                        {clock_.likeliest(), kName, who, users::Event::kChange, what});
+  }
   auto verdict = wire::CatalogOutcome::UNKNOWN;
   const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
     verdict = outcome.verdict();
@@ -71,13 +79,13 @@ void CatalogSession::change(wire::CatalogChange change, const std::string& what)
   env_.run();
   switch (verdict) {
     case wire::CatalogOutcome::MADE:
-      return;
+      return true;
     case wire::CatalogOutcome::CONFLICT:
-      throw Error("the tokens were changed meanwhile; run this again");
+      return false;
     case wire::CatalogOutcome::FULL:
-      throw Error("the catalog is full; delete some views or tokens");
+      throw Error("the catalog has no room for this; delete some of its kind");
     default:
-      throw Error("the gateways did not confirm this; `comove tokens` shows whether it was done");
+      throw Error("the gateways did not confirm this, so it may or may not have been done");
   }
 }
 
@@ -98,16 +106,6 @@ void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& wha
   } catch (const Error&) {
     spdlog::warn("this change may be missing from the audit trail");
   }
-}
-
-void audit_and_do(const std::string& cluster_file, const std::string& what,
-                  const std::function<void()>& act) {
-  {
-    const Cluster cluster = load_cluster(cluster_file);
-    SystemEnv env(cluster.credentials);
-    audit_change(env, cluster, "asked to " + what);
-  }
-  act();
 }
 
 }  // namespace comove::cli

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <string>
 #include <vector>
 
@@ -13,13 +12,15 @@ namespace comove::cli {
 /// Its lines, oldest first. It warns of any part that the log no longer has. Throws Error.
 std::vector<std::string> read_audit_trail(SystemEnv& env, const Cluster& cluster);
 
-/// An operator's hold on the named tokens and the sessions. Its calls block, and throw Error.
+/// An operator's hold on one log's catalog. Its calls block, and throw Error.
 class CatalogSession {
  public:
   /// Waits for a current copy of the entries that start with these, and for the cluster's time.
   CatalogSession(SystemEnv& env, const Cluster& cluster, std::vector<std::string> prefixes);
 
   const Catalog& copy() const { return catalog_.copy(); }
+  /// Waits until the copy has all that was made before now.
+  void catch_up();
 
   /// Bounds on the cluster's time, by which entries expire. This machine's may be wrong.
   UnixNanos now() const { return clock_.earliest().value(); }
@@ -29,6 +30,8 @@ class CatalogSession {
 
   /// Makes the change, together with the line `what` of the audit trail.
   void change(wire::CatalogChange change, const std::string& what);
+  /// The same, but it returns false if a condition did not hold.
+  bool try_change(wire::CatalogChange change, const std::string& what);
 
   std::vector<std::string> read_trail() { return read_audit_trail(env_, cluster_); }
 
@@ -41,9 +44,5 @@ class CatalogSession {
 
 /// Writes a change that an operator has made into the audit trail, if the cluster has one.
 void audit_change(SystemEnv& env, const Cluster& cluster, const std::string& what);
-
-/// Writes that an operator asked to do `what`, which is no change to the catalog, and calls `act`.
-void audit_and_do(const std::string& cluster_file, const std::string& what,
-                  const std::function<void()>& act);
 
 }  // namespace comove::cli

@@ -57,8 +57,10 @@ json::object overwrite(Publishers& publishers, const std::string& method, const 
   if (!body.empty()) request.body = screen::compact(body);
   for (int races = 0;; ++races) {
     const Publishers::Answer present = look_up(publishers, path);
-    if (present.status == kNotFound && method == "DELETE") return {};
-    if (present.status == kNotFound && method == "PUT") {
+    if (present.status == kNotFound && method == "DELETE") {
+      // It voids any earlier request that is still on its way.
+      request.headers = {{"If-Match", "\"0\""}};
+    } else if (present.status == kNotFound && method == "PUT") {
       request.headers = {{"If-None-Match", "*"}};
     } else {
       request.headers = {{"If-Match", '"' + cell_of(present.value(), "revision") + '"'}};

@@ -11,12 +11,12 @@
 #include "base/csv.hpp"
 #include "cli/commands.hpp"
 #include "cli/export_events.hpp"
-#include "cli/symbol_list.hpp"
 #include "cli/version_flag.hpp"
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
-#include "files/price_text.hpp"
-#include "files/time_text.hpp"
+#include "files/lists/symbol_list.hpp"
+#include "files/read/price_text.hpp"
+#include "files/read/time_text.hpp"
 #include "market/prices.hpp"
 #include "market/splits.hpp"
 #include "replay/site_ties.hpp"
@@ -72,11 +72,7 @@ class QuotePrinter {
   void start(const Archive::RecordsStart& start) {
     const bool is_known = stored_.is_in_loss();
     const Version before = stored_.sealed();
-    if (!stored_.start(start)) {
-      has_sure_names_ = false;
-      spdlog::warn("{}the quotes between two losses near version {} may have the wrong symbols",
-                   where_, count(before));
-    }
+    stored_.start(start);
     if (start.is_start_lost || (start.is_after_loss && !start.is_after_gap)) is_undamaged_ = false;
     if (start.is_after_damage) {
       is_undamaged_ = false;
@@ -123,7 +119,6 @@ class QuotePrinter {
 
   /// Whether no damage has been passed over.
   bool is_undamaged() const { return is_undamaged_; }
-  bool has_sure_names() const { return has_sure_names_; }
 
  private:
   void format_rows(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
@@ -174,7 +169,6 @@ class QuotePrinter {
   bool prints_;
   std::string_view row_end_;
   bool is_undamaged_ = true;
-  bool has_sure_names_ = true;
   std::int64_t passed_up_ = 0;  ///< In the log of a site, the number of the last part.
   StoredQuotes stored_;
   SiteTies* ties_;
@@ -224,9 +218,11 @@ bool print_opening(const std::list<OpenLog>& logs) {
       // Earlier releases took such a mistyped time, which no reader of files does.
       const UnixNanos time = to_time(split.time_ns());
       if (time < kEarliestRealTime || time >= kEndOfRealTime) continue;
+      const bool may_repeat =
+          !split.is_definite() && !known.between(split.symbol(), 0, split.time_ns()).empty();
       known.put(split);
-      rows += fmt::format("{},{},0,0,,{}:{}\n", split.time_ns(), csv_cell(split.symbol()),
-                          split.shares(), split.per());
+      rows += fmt::format("{},{},0,0,,{}:{}{}\n", split.time_ns(), csv_cell(split.symbol()),
+                          split.shares(), split.per(), may_repeat ? "?" : "");
     }
   }
   std::cout << "ts,symbol,bid,ask,version" << (rows.empty() ? "\n" : ",split\n") << rows;
@@ -262,7 +258,7 @@ bool print_log(SystemEnv& env, OpenLog& log, std::int64_t first_version,
 void export_quotes(Options options) {
   Wanted& wanted = options.wanted;
   if (wanted.from > wanted.to) throw Error("--from {} is after --to {}", wanted.from, wanted.to);
-  for (const auto& symbol : parse_symbol_list(options.symbols))
+  for (const auto& symbol : parse_symbol_list(options.symbols).symbols)
     wanted.cells.insert(csv_cell(symbol));
   const Cluster cluster = load_cluster(options.cluster);
   if (!options.site.empty()) require_site(cluster.sites, options.site);
@@ -280,14 +276,12 @@ void export_quotes(Options options) {
   QuotePrinter::Sites sites;
   const bool has_splits = print_opening(logs);
   std::string shortfall;
-  bool has_sure_names = true;
   SiteTies ties(main.settings(), write_rows);
   for (OpenLog& log : logs) {
     QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty(),
                          has_splits, wanted,
                          options.site.empty() && logs.size() > 1 ? &ties : nullptr);
     const bool has_left_out = print_log(env, log, wanted.from, site_lines, printer);
-    has_sure_names = has_sure_names && printer.has_sure_names();
     if (!printer.is_undamaged()) shortfall = "damaged parts of the log are left out";
     if (has_left_out) shortfall = "those whose symbols are in doubt are left out";
     if (log.summary.doubt().empty()) continue;
@@ -301,7 +295,6 @@ void export_quotes(Options options) {
     spdlog::warn("the quotes behind {} are left out: {} does not list that site", line,
                  options.cluster);
   }
-  if (!has_sure_names) throw Error("the export lacks quotes, and some may have the wrong symbols");
   if (!shortfall.empty()) throw Error("the export may lack quotes: {}", shortfall);
 }
 

@@ -35,7 +35,7 @@ struct FeedFlags {
   bool after_stored = false;
   bool numbered = false;
   std::string kafka_properties;
-  bool skip_deleted = false;
+  bool skip_lost = false;
   ReadOptions read;
   SendFlags send;
 };
@@ -115,7 +115,7 @@ bool has_only_unusable_rows(const ReadReport& report) {
 
 void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& head,
             feeding::Schedule schedule) {
-  feeding::Ledger ledger;
+  feeding::Tally tally;
   std::optional<feeding::Pacer> pacer;
   ReadOptions read = flags.read;
   read.is_passed = [&](UnixNanos time, std::string_view row, std::uint64_t place) {
@@ -126,13 +126,14 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
                              flags.numbered};
   schedule.pace = feeding::Pace::kArrival;
   schedule.bar_delay = [&] { return file.bar_delay(); };
+  schedule.prices = [&] { return file.report().prices; };
   schedule.on_send = warn_if_behind(head);
   const bool asks_at_end =
       is_live_pipe(flags) && !flags.from_start && !flags.after && !flags.after_stored;
   schedule.after_stored |= asks_at_end;
   if (flags.numbered) schedule.numbers = [&] { return file.numbers(); };
-  pacer.emplace(cluster, flags.send.line_name(), file, schedule, ledger);
-  const Sender sender{ledger, [&](const std::stop_token& stop) { pacer->run(stop); }};
+  pacer.emplace(cluster, flags.send.line_name(), file, schedule, tally);
+  const Sender sender{tally, [&](const std::stop_token& stop) { pacer->run(stop); }};
   run_senders({&sender, 1}, flags.send.json);
   fmt::print(stderr, "{}", to_string(file.report()));
   if (has_only_unusable_rows(file.report()))
@@ -151,10 +152,10 @@ void relay(const FeedFlags& flags, const Cluster& cluster) {
                                       .line = flags.send.line,
                                       .twin = flags.send.twin,
                                       .after = flags.after,
-                                      .skips_deleted = flags.skip_deleted};
-  feeding::Ledger ledger;
-  const Sender sender{ledger, [&](const std::stop_token& stop) {
-                        feeding::relay_topic(cluster, options, ledger, stop);
+                                      .skips_lost = flags.skip_lost};
+  feeding::Tally tally;
+  const Sender sender{tally, [&](const std::stop_token& stop) {
+                        feeding::relay_topic(cluster, options, tally, stop);
                       }};
   run_senders({&sender, 1}, flags.send.json);
 }
@@ -168,8 +169,8 @@ void check_source(const FeedFlags& flags) {
           "a topic goes on from its stored offsets, so it takes no --live-from, --from-start, "
           "--after stored or --numbered"};
     }
-  } else if (!flags.kafka_properties.empty() || flags.skip_deleted) {
-    throw CLI::ValidationError{"--kafka-properties and --skip-deleted need kafka://BROKERS/TOPIC"};
+  } else if (!flags.kafka_properties.empty() || flags.skip_lost) {
+    throw CLI::ValidationError{"--kafka-properties and --skip-lost need kafka://BROKERS/TOPIC"};
   } else if (!flags.send.twin.empty() && !flags.follow) {
     throw CLI::RequiresError{"--twin", "--follow"};
   }
@@ -194,6 +195,7 @@ void feed(FeedFlags& flags) {
 
   schedule.open_rows = [&] { return file->open_rows(); };
   schedule.bar_delay = [&] { return file->bar_delay(); };
+  schedule.prices = [&] { return file->report().prices; };
   schedule.is_unfinished = [&] { return file->report().skipped.contains(Skip::kUnfinished); };
   if (flags.live_from) {
     schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
@@ -255,8 +257,8 @@ void add_feed(CLI::App& app) {
       ->excludes("--live-from", "--from-start");
   command.add_option("--kafka-properties", flags->kafka_properties,
                      "A file of librdkafka's settings, such as those for TLS and SASL");
-  command.add_flag("--skip-deleted", flags->skip_deleted,
-                   "Go on although Kafka has deleted messages that were not read");
+  command.add_flag("--skip-lost", flags->skip_lost,
+                   "Go on without the messages that Kafka has deleted, compacted or damaged");
   add_read_flags(command, flags->read);
   command.callback([flags] { feed(*flags); });
 }

@@ -15,7 +15,7 @@
 #include "base/error.hpp"
 #include "client/lacking_results.hpp"
 #include "client/result_watch.hpp"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::cli {
@@ -135,8 +135,8 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     if (first_sent || sent.empty()) return;
     first_sent = first_version(sent.front().time, {}, wire::step_of(head.settings()));
   };
-  feeding::Ledger ledger;
-  feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, ledger};
+  feeding::Tally tally;
+  feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, tally};
   const auto run = [&](const std::stop_token& stop) {
     ProgressLine progress{milestones, quotes};
     Version last_result;
@@ -148,7 +148,7 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
       // The line is left open, and with it the last window.
       if (schedule.is_unfinished && schedule.is_unfinished()) return progress.clear();
       // Quotes that were left out need not be in the log, and so may never get results.
-      if (ledger.left_out() != 0) {
+      if (tally.left_out() != 0) {
         if (!first_sent) return progress.clear();
         milestones.start_at(*first_sent);
       }
@@ -165,7 +165,7 @@ void feed_history(const SendFlags& flags, const Cluster& cluster, const wire::He
     if (list_jump && !stop.stop_requested()) throw Error(*list_jump);
     fmt::print(stderr, "the newest result is of {}\n", to_text(last_result));
   };
-  const Sender sender{ledger, run};
+  const Sender sender{tally, run};
   run_senders({&sender, 1}, flags.json);
 }
 

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <ranges>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
@@ -65,15 +66,29 @@ bool is_end_lost(const SeatSurvey& found, wire::LogIdentity log) {
   auto keepers = std::views::values(found.reports) | std::views::filter([log](const auto& report) {
                    return report.roster().lineage().identity() == log;
                  });
-  return wire::lacks_end(*std::ranges::max_element(keepers, {}, wire::reach_of));
+  // Of two that go equally far, one may have its end.
+  const auto reach = [](const wire::SeatReport& report) {
+    return std::tuple(report.last_term(), report.last_index(), !report.lacks_end());
+  };
+  return (*std::ranges::max_element(keepers, {}, reach)).lacks_end();
+}
+
+/// Whether the log was restored, and no gateway that answers has gone on from its entries yet.
+bool awaits_start(const SeatSurvey& found, const wire::Lineage& log) {
+  return log.has_restore() && std::ranges::none_of(found.reports, [&](const auto& answer) {
+           const wire::SeatReport& report = answer.second;
+           return report.roster().lineage().identity() == log.identity() && !report.is_blank() &&
+                  !report.awaits_leader();
+         });
 }
 
 /// The report of a gateway whose log leads, or has its end and most of its members. Otherwise null.
 const wire::SeatReport* find_viable(const SeatSurvey& found) {
   std::map<wire::LogIdentity, int> members;
   for (const auto& [address, report] : found.reports) {
-    if (!report.is_member() || report.awaits_leader() || wire::lacks_end(report)) continue;
-    const wire::LogIdentity log = report.roster().lineage().identity();
+    const wire::Lineage& lineage = report.roster().lineage();
+    if (!report.is_member() || report.lacks_end() || awaits_start(found, lineage)) continue;
+    const wire::LogIdentity log = lineage.identity();
     const bool has_most = ++members[log] > report.roster().seats_size() / 2;
     if (report.leads() || (has_most && !is_end_lost(found, log))) return &report;
   }
@@ -91,39 +106,18 @@ bool can_elect(const SeatSurvey& found) {
   return std::ranges::count_if(roster.seats(), takes_part) > roster.seats_size() / 2;
 }
 
-/// Throws Error once the gateways of the restored log show that none of them can ever lead it.
-void require_a_checkpoint(const SeatSurvey& found, const wire::Roster& roster) {
-  std::vector<wire::SeatReport> reports;
-  for (const wire::Seat& seat : roster.seats()) {
-    const auto answer = found.reports.find(address_of(seat));
-    if (answer == found.reports.end()) return;
-    reports.push_back(answer->second);
-  }
-  if (!wire::lack_a_checkpoint(reports)) return;
-  throw Error(
-      "an earlier restore of this log found entries lost, and no folder has a checkpoint beyond "
-      "them, so no gateway can lead; stop the gateways, move their folders away, and use a backup "
-      "that has its checkpoint");
-}
-
 std::string name_log(const Cluster& cluster) {
   return cluster.site.empty() ? "The main log" : "The log of site " + cluster.site;
 }
 
-/// The command that made an earlier restore may have been killed before it could.
 void tell_of_losses(const wire::Lineage& lineage, bool is_new) {
-  if (lineage.has_restore() && lineage.damaged_through() != 0) {
-    say(fmt::format(
-        "{} `comove export quotes` shows what is left. A producer that had stored a cursor is "
-        "refused until `comove retire LINE --cursor TEXT` says where it goes on.",
-        is_new && lineage.restore().has_lost_entries()
-            ? "Some of its entries are lost, so it has forgotten how far each line was fed."
-            : "An earlier restore found entries lost, and voided the cursors of that time."));
-  }
-  if (lineage.restore().stranded() == wire::Restore::LEFT_OUT) {
-    say("A folder went on beyond a damaged entry, or beyond where the log went on without it. The "
-        "later quotes were left out, as by an older backup, and are in its `aside-*` files.");
-  }
+  if (!lineage.has_restore() || lineage.damaged_through() == 0) return;
+  say(fmt::format(
+      "{} `comove export quotes` shows what is left. A producer that had stored a cursor is "
+      "refused until `comove retire LINE --cursor TEXT` says where it goes on.",
+      is_new && lineage.restore().has_lost_entries()
+          ? "Some of its entries are lost, so it has forgotten how far each line was fed."
+          : "An earlier restore found entries lost, and voided the cursors of that time."));
 }
 
 }  // namespace
@@ -156,9 +150,8 @@ SeatSurvey GatewayChange::survey(const wire::SeatRequest& request) {
     addresses_.insert(address);
     answered_.insert(address);
   }
-  // The trail is in the main log.
-  if (!unaudited_.empty() && (found.leader() != nullptr || !cluster_.site.empty())) {
-    audit_change(env_, load_cluster(file_), std::exchange(unaudited_, {}));
+  if (!unaudited_.empty() && found.leader() != nullptr) {
+    audit_change(env_, load_cluster(file_).at_site(cluster_.site), std::exchange(unaudited_, {}));
   }
   return found;
 }
@@ -248,8 +241,7 @@ void GatewayChange::announce(const std::vector<NodeSpec>& newcomers) {
   }
 }
 
-std::vector<wire::SeatReport> GatewayChange::gather_founders(bool forced,
-                                                             std::optional<wire::Roster>& viable) {
+std::vector<wire::SeatReport> GatewayChange::gather_founders(std::optional<wire::Roster>& viable) {
   const std::vector<const NodeSpec*> gateways = cluster_.with_role(RoleKind::kGateway);
   for (const NodeSpec* gateway : gateways) newcomers_[gateway->address] = gateway->name;
   std::vector<wire::SeatReport> reports;
@@ -257,15 +249,25 @@ std::vector<wire::SeatReport> GatewayChange::gather_founders(bool forced,
   await(request, [&](const SeatSurvey& found) -> std::string {
     reports.clear();
     if (!found.refusal.empty()) throw Error("{}", found.refusal);
-    if (const wire::SeatReport* member = find_viable(found); member != nullptr && !forced) {
+    // A copy on other machines leads to the original's gateways, whose log is not the one meant.
+    const auto has_copy = [&](const NodeSpec* gateway) {
+      const auto answer = found.reports.find(gateway->address);
+      if (answer == found.reports.end()) return false;
+      const wire::SeatReport& report = answer->second;
+      return report.is_away() && !report.is_blank() && !report.is_member();
+    };
+    if (const wire::SeatReport* member = find_viable(found);
+        member != nullptr && std::ranges::none_of(gateways, has_copy)) {
       viable = member->roster();
       std::ranges::copy(std::views::values(found.reports), std::back_inserter(reports));
       return {};
     }
     for (const auto& [address, report] : found.reports) {
       if (newcomers_.contains(address) || !report.is_member() || !report.has_rejoined()) continue;
-      throw Error("{} still keeps the log at {}, and is not in {}: stop it first",
-                  report.sender().name(), to_string(address), file_.string());
+      throw Error(
+          "{} still keeps the log at {}, and is not in {}: stop it first, or use `comove restore "
+          "--drill` to run beside it",
+          report.sender().name(), to_string(address), file_.string());
     }
     for (const NodeSpec* gateway : gateways) {
       if (!found.reports.contains(gateway->address)) return describe_silence(found, *gateway);
@@ -278,41 +280,27 @@ std::vector<wire::SeatReport> GatewayChange::gather_founders(bool forced,
   return reports;
 }
 
-bool GatewayChange::found(bool forced) {
+void GatewayChange::found() {
   std::optional<wire::Roster> viable;
-  std::vector<wire::SeatReport> reports = gather_founders(forced, viable);
-  if (viable && !wire::is_just_restored(*viable, reports)) {
-    leave_alone(*viable, reports);
-    return true;
-  }
-  wire::Roster roster = viable ? *viable : wire::plan_founding(reports, env_.entropy());
-  // An empty gateway joins a log that can run by itself.
-  if (viable) std::erase_if(reports, [&](const auto& it) { return !keeps_parent(it, roster); });
+  const std::vector<wire::SeatReport> reports = gather_founders(viable);
+  if (viable) return leave_alone(*viable, reports);
+  wire::Roster roster = wire::plan_founding(reports, env_.entropy());
   tell_founders(roster, reports);
-  wire::Lineage& lineage = *roster.mutable_lineage();
+  const wire::Lineage& lineage = roster.lineage();
   await({}, [&](const SeatSurvey& found) {
     const wire::SeatReport* leader = found.leader();
-    if (leader == nullptr || leader->roster().lineage().identity() != lineage.identity()) {
-      require_a_checkpoint(found, roster);
-      return "no gateway leads; `comove status` says why";
-    }
-    // The old log may have gone on without them before its gateways were told.
-    if (lineage.restore().stranded() == wire::Restore::JOINED &&
-        wire::has_passed_over(*leader, reports)) {
-      lineage.mutable_restore()->set_stranded(wire::Restore::LEFT_OUT);
-    }
-    return "";
+    const bool leads =
+        leader != nullptr && leader->roster().lineage().identity() == lineage.identity();
+    return leads ? "" : "no gateway leads; `comove status` says why";
   });
   say(fmt::format("{} is {}, as {}.", name_log(cluster_),
                   lineage.has_restore() ? "restored from " + lineage.restore().source() : "founded",
                   wire::format_identity(lineage.identity())));
   tell_of_losses(lineage, true);
-  // The main log's leader writes the line for that log.
-  if (!cluster_.site.empty() && lineage.has_restore()) {
-    audit("restored the log of site " + cluster_.site);
+  if (lineage.restore().leaves_archive()) {
+    say("If it has an archive, it only reads that, until `comove archive set` gives it its own.");
   }
   if (holds_access(lineage)) tell_of_held_access();
-  return lineage.restore().stranded() != wire::Restore::LEFT_OUT;
 }
 
 void GatewayChange::tell_of_held_access() {
@@ -338,19 +326,23 @@ void GatewayChange::leave_alone(const wire::Roster& roster,
   const wire::LogIdentity identity = roster.lineage().identity();
   for (const wire::SeatReport& report : reports) {
     if (!report.awaits_leader() || !descends_from(report.roster().lineage(), identity)) continue;
-    throw Error("a restore has reached {}, but not the others: finish it with --restore",
-                report.sender().name());
+    throw Error(
+        "{} has a restored folder, but most gateways still keep the old log; stop them, and move "
+        "their folders away",
+        report.sender().name());
   }
   say(fmt::format("{} is already founded, as {}.", name_log(cluster_),
                   wire::format_identity(identity)));
   tell_of_losses(roster.lineage(), false);
-  if (holds_access(roster.lineage())) {
-    say("It was once restored. `comove tokens` lists any tokens and shares that are still held.");
-  }
+  if (!holds_access(roster.lineage())) return;
+  // The command that founded it may have been killed before it could say so.
+  say("It was once restored. `comove tokens` lists any tokens and shares that are still held.");
+  const auto members = std::ranges::count_if(reports, &wire::SeatReport::is_member);
+  if (members >= roster.seats_size()) tell_of_held_access();
 }
 
 void GatewayChange::tell_founders(wire::Roster& roster, std::vector<wire::SeatReport> reports) {
-  wire::order_founders(roster, reports);
+  wire::order_founders(reports);
   wire::SeatRequest request;
   for (const wire::SeatReport& report : reports) {
     const Address address = address_of(report.sender());

@@ -51,11 +51,9 @@ class GatewayChange {
   /// Says that the cluster file has been rewritten, and waits until `newcomers` run.
   void announce(const std::vector<NodeSpec>& newcomers);
 
-  /// Has the file's gateways found a log, which starts from any entries that they have, and waits
-  /// until one leads. Unless it is `forced`, it leaves alone a log that can run as it is. It goes
-  /// on with a restore that is half made, and reports one that has just been made. Returns false
-  /// if that has left out sound entries.
-  bool found(bool forced);
+  /// Has the file's gateways found a log, which starts from the entries of at most one sound
+  /// folder, and waits until one leads. It leaves alone a log that can run as it is.
+  void found();
 
   /// Has the gateways tell every caller who they are, which they do once the roster has changed.
   void publish(const wire::Roster& roster, std::size_t rank);
@@ -73,14 +71,13 @@ class GatewayChange {
 
  private:
   /// The reports of the file's gateways by rank, once all have checked their files. If there is a
-  /// log that can run as it is, and the founding is not `forced`, it sets `viable` and gives the
-  /// reports that it has.
-  std::vector<wire::SeatReport> gather_founders(bool forced, std::optional<wire::Roster>& viable);
+  /// log that can run as it is, it sets `viable` and gives the reports that it has.
+  std::vector<wire::SeatReport> gather_founders(std::optional<wire::Roster>& viable);
 
   /// Waits until each has stored `roster`, which gives way to a rival's new log.
   void tell_founders(wire::Roster& roster, std::vector<wire::SeatReport> reports);
 
-  /// Says that the log is founded. Throws Error if a restore of it is half made.
+  /// Says that the log is founded. Throws Error if a gateway has a folder restored from it.
   void leave_alone(const wire::Roster& roster, const std::vector<wire::SeatReport>& reports);
 
   bool holds_access(const wire::Lineage& lineage) const;

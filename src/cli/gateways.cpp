@@ -124,15 +124,20 @@ void warn_of_reverted(const GatewayChange& change, const std::vector<NodeSpec>& 
 }
 
 void found(const Options& given) {
-  Options options = given;
-  bool is_whole = options.begin().found(options.restore);
-  if (options.site.empty() && !options.only_main && !options.restore) {
-    for (const Site& site : load_cluster(options.cluster).sites) {
-      options.site = site.name;
-      is_whole = options.begin().found(false) && is_whole;
-    }
+  if (given.restore) {
+    throw Error(
+        "a restore is now made while the gateways are stopped: move their folders away, and run "
+        "`comove restore --cluster {}{} --from FOLDER --data DIR --take-over`. Then start them, "
+        "and give this command without --restore",
+        given.cluster, given.site.empty() ? "" : " --site " + given.site);
   }
-  if (!is_whole) throw Error("the restored log runs, but sound quotes were left out of it");
+  Options options = given;
+  options.begin().found();
+  if (!options.site.empty() || options.only_main) return;
+  for (const Site& site : load_cluster(options.cluster).sites) {
+    options.site = site.name;
+    options.begin().found();
+  }
 }
 
 void add(const Options& options) {
@@ -233,7 +238,7 @@ void replace(const Options& options) {
 }
 
 void audit(const Options& options, const std::string& what) {
-  const Cluster cluster = load_cluster(options.cluster);
+  const Cluster cluster = load_cluster(options.cluster).at_site(options.site);
   SystemEnv env(cluster.credentials);
   audit_change(env, cluster, fmt::format("{} {}", what, fmt::join(options.hosts, " and ")));
 }
@@ -243,7 +248,7 @@ void audit(const Options& options, const std::string& what) {
 void add_gateways(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& parent =
-      *app.add_subcommand("gateways", "List, replace or add gateways, or found or restore a log");
+      *app.add_subcommand("gateways", "List, replace or add gateways, or found a log");
   parent.require_subcommand(1);
   const auto add_command = [&](const char* name, const char* help, void (*run)(const Options&)) {
     CLI::App* command = parent.add_subcommand(name, help);
@@ -255,7 +260,7 @@ void add_gateways(CLI::App& app) {
   CLI::App* replacing =
       add_command("replace", "Move a gateway to another address", [](const Options& given) {
         replace(at_site_of_gateway(given));
-        audit(given, "moved " + given.name + " to");
+        audit(at_site_of_gateway(given), "moved " + given.name + " to");
       });
   replacing->add_option("name", options->name, "The gateway, such as gateway-2")->required();
   replacing->add_option("host", options->hosts, "Its new host")->required()->expected(1);
@@ -270,12 +275,11 @@ void add_gateways(CLI::App& app) {
   adding->add_option("hosts", options->hosts, "The hosts of gateway-4 and gateway-5")->required();
 
   CLI::App* founding =
-      add_command("found", "Start a new log, or restore one from the gateways' folders", found);
+      add_command("found", "Start a new log, or one that has been restored", found);
   auto* site = founding->add_option("--site", options->site,
                                     "Only this site's [the main log and every site's]");
   founding->add_flag("--main", options->only_main, "Only the main log")->excludes(site);
-  founding->add_flag("--restore", options->restore,
-                     "Restore the main log, or that of --site, even though it can run as it is");
+  founding->add_flag("--restore", options->restore)->group("");
 
   listing->add_option("--site", options->site,
                       "Only this site's [the main log's and every site's]");

@@ -26,7 +26,7 @@ class RelayedLine {
         market_(market),
         courier_(options),
         feed_(cluster, {.line = name, .history = true, .linger = 1ms, .twin = twin},
-              handlers_for(ledger_)) {}
+              handlers_for(tally_)) {}
 
   void wait_until_open() { not_before_ = market_.earliest(feed_); }
 
@@ -49,7 +49,7 @@ class RelayedLine {
     feed_.finish();
   }
 
-  const feeding::Ledger& ledger() const { return ledger_; }
+  const feeding::Tally& tally() const { return tally_; }
 
  private:
   void send(generator::Courier::Packet& packet, bool live) {
@@ -64,7 +64,7 @@ class RelayedLine {
       feed_.symbol(symbol);
       ++symbols_named_;
     }
-    ledger_.add_sent(packet.quotes.size(), live ? std::optional{packet.arrives} : std::nullopt);
+    tally_.add_sent(packet.quotes.size(), live ? std::optional{packet.arrives} : std::nullopt);
     feed_.send_numbered(packet.quotes, numbers);
     market_.note_sent(feed_);
   }
@@ -76,7 +76,7 @@ class RelayedLine {
   UnixNanos not_before_;
   generator::Courier courier_;
   std::size_t symbols_named_ = 0;
-  feeding::Ledger ledger_;
+  feeding::Tally tally_;
   Feed feed_;
 };
 
@@ -102,7 +102,7 @@ void send_lines(const SendFlags& flags, const Cluster& cluster, const generator:
   for (RelayedLine& line : lines) {
     // Every line is open before any sends, so that the cluster waits for the history of each.
     line.wait_until_open();
-    senders.push_back({line.ledger(), [&line](const std::stop_token& stop) { line.run(stop); }});
+    senders.push_back({line.tally(), [&line](const std::stop_token& stop) { line.run(stop); }});
   }
   run_senders(senders, flags.json);
 }

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "cli/catalog_session.hpp"
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/small_file.hpp"
@@ -44,17 +45,9 @@ Cluster load_as_node(const std::string& path) {
 class Session {
  public:
   explicit Session(const Options& options)
-      : file_(load_as_node(options.cluster)),
+      : file_(load_cluster(options.cluster)),
         env_(file_.credentials),
-        catalog_(env_, file_, "machines", {machines::kPrefix}, {}) {
-    bool is_current = false;
-    const Handle asking = catalog_.confirm([&](bool confirmed) {
-      is_current = confirmed;
-      env_.stop();
-    });
-    env_.run();
-    if (!is_current) throw Error("most gateways do not answer; `comove status` says why");
-  }
+        catalog_(env_, file_, {machines::kPrefix}) {}
 
   const Cluster& file() const { return file_; }
   Assignment assignment() const { return machines::find_assignment(catalog_.copy()); }
@@ -63,26 +56,16 @@ class Session {
     return catalog_.copy().find(machines::kCapacityPrefix + host) != nullptr;
   }
 
-  /// `edit` is called again if the assignment changes meanwhile.
-  void change(const std::function<void(Assignment&)>& edit) {
+  /// `edit` is called again if the assignment changes meanwhile. `what` is for the audit trail.
+  void change(const std::string& what, const std::function<void(Assignment&)>& edit) {
     if (catalog_.copy().starting_with(machines::kCapacityPrefix).empty()) {
       throw Error("this needs machines that are run by `comove up --cluster FILE --host HOST`");
     }
-    auto verdict = wire::CatalogOutcome::CONFLICT;
-    while (verdict == wire::CatalogOutcome::CONFLICT) {
-      Assignment next = assignment();
+    Assignment next;
+    do {
+      next = assignment();
       edit(next);
-      const Handle changing = catalog_.change(machines::replace_assignment(catalog_.copy(), next),
-                                              [&](const wire::CatalogOutcome& outcome) {
-                                                verdict = outcome.verdict();
-                                                env_.stop();
-                                              });
-      env_.run();
-    }
-    if (verdict == wire::CatalogOutcome::MADE) return;
-    if (verdict == wire::CatalogOutcome::FULL)
-      throw Error("the catalog is full; delete some views");
-    throw Error("the gateways did not confirm this; give the command again");
+    } while (!catalog_.try_change(machines::replace_assignment(catalog_.copy(), next), what));
   }
 
   void pause() {
@@ -93,7 +76,7 @@ class Session {
  private:
   Cluster file_;
   SystemEnv env_;
-  CatalogClient catalog_;
+  CatalogSession catalog_;
 };
 
 Assignment::Machine& entry_for(Assignment& assignment, const std::string& host) {
@@ -155,7 +138,7 @@ void add(const Options& options) {
     throw Error("{} is not a loopback address, and this cluster has no credentials; {}",
                 options.host, "`comove plan --secure` makes one that has");
   }
-  session.change([&](Assignment& assignment) {
+  session.change("put machine " + options.host + " in use", [&](Assignment& assignment) {
     require_zone(session.file(), assignment, options);
     Assignment::Machine& machine = entry_for(assignment, options.host);
     machine.set_state(Assignment::Machine::IN_USE);
@@ -192,7 +175,7 @@ void print_what_is_left(const Session& session, const Options& options) {
 
 void drain(const Options& options) {
   Session session(options);
-  session.change([&](Assignment& assignment) {
+  session.change("asked to drain machine " + options.host, [&](Assignment& assignment) {
     if (!machines::has_node_on(session.file(), options.host) &&
         machines::find_machine(assignment, options.host) == nullptr) {
       throw Error("there is no machine \"{}\"; `comove machines list` shows them", options.host);
@@ -229,6 +212,7 @@ void drain(const Options& options) {
 
 void set_patience(const Options& options) {
   Session(options).change(
+      fmt::format("set the patience for silent nodes to {} s", options.patience_s),
       [&](Assignment& assignment) { assignment.set_patience_s(options.patience_s); });
 }
 

@@ -32,6 +32,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_backup(app);
   comove::cli::add_books(app);
   comove::cli::add_calibrate(app);
+  comove::cli::add_describe(app);
   comove::cli::add_destinations(app);
   comove::cli::add_export(app);
   comove::cli::add_feed(app);
@@ -51,6 +52,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_sites(app);
   comove::cli::add_solve(app);
   comove::cli::add_split(app);
+  comove::cli::add_splits(app);
   comove::cli::add_status(app);
   comove::cli::add_tokens(app);
   comove::cli::add_up(app);

@@ -20,7 +20,7 @@
 #include "node/double_watch.hpp"
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
-#include "roles/gateway/quote_lanes.hpp"
+#include "roles/gateway/ingest/quote_lanes.hpp"
 #include "roles/publisher/publisher.hpp"
 #include "supervisor/hangup.hpp"
 #include "supervisor/host_share.hpp"

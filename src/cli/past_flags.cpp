@@ -6,8 +6,10 @@
 #include "base/error.hpp"
 #include "catalog/list_view.hpp"
 #include "cli/read_flags.hpp"
-#include "cli/symbol_list.hpp"
+#include "cli/saved_text.hpp"
+#include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
+#include "files/lists/symbol_list.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -18,6 +20,13 @@ constexpr const char* kSettingsGroup = "Settings (a log has its own)";
 
 /// A list that trades for four hours in a market that never closes still fills its window.
 constexpr std::uint32_t kReachOverNights = 6;
+
+std::vector<std::string> market_of(const Cluster& cluster) {
+  SystemEnv env{cluster.credentials};
+  Archive archive{env, cluster, "replay"};
+  const wire::Summary summary = read_summary(env, archive);
+  return {summary.symbols().begin(), summary.symbols().end()};
+}
 
 }  // namespace
 
@@ -70,15 +79,18 @@ void PastFlags::add_list_to(CLI::App& command) {
   command.add_option("--symbols", symbols_, "Look at these alone, as a list view does")
       ->type_name("A,B,...")
       ->allow_extra_args(false);
-  command.add_option("--symbols-file", symbols_file_, "The same for the list in a file")
-      ->check(CLI::ExistingFile);
+  command.add_option("--symbols-file", symbols_files_, "The same for the list in a file")
+      ->check(CLI::ExistingFile)
+      ->allow_extra_args(false);
+  command.add_option("--column", column_, "That list's column: a heading, or a number from 1");
 }
 
-std::vector<std::string> PastFlags::list() const {
-  if (symbols_.empty() && symbols_file_.empty()) return {};
+std::vector<std::string> PastFlags::list(std::span<const std::string> market) const {
+  std::vector<std::string> texts = symbols_;
+  for (const std::string& file : symbols_files_) texts.push_back(read_saved_text(file));
   std::set<std::string> symbols;
-  if (!symbols_file_.empty()) symbols = read_symbol_list(symbols_file_);
-  for (const std::string& list : symbols_) symbols.merge(parse_symbol_list(list));
+  for (const std::string& text : texts)
+    symbols.merge(parse_symbol_list(text, market, column_).symbols);
   if (symbols.empty() || symbols.size() > lists::kMaxSymbols) {
     throw Error("a list has 1 to {} symbols, and this one has {}", lists::kMaxSymbols,
                 symbols.size());
@@ -94,18 +106,22 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
   selection.from = from;
   selection.to = to;
   selection.on_market = std::move(on_market);
-  selection.symbols = list();
   if (threshold_) selection.threshold_e4 = wire::parse_fraction("--threshold", *threshold_);
-  if (!cluster_.empty()) return read_windows(load_cluster(cluster_), returns, selection, each);
+  if (!cluster_.empty()) {
+    const Cluster cluster = load_cluster(cluster_);
+    if (has_list()) selection.symbols = list(market_of(cluster));
+    return read_windows(cluster, returns, selection, each);
+  }
 
   wire::Settings settings = selection.applied_to(file_settings());
-  if (!selection.symbols.empty() && settings.trading_time()) {
+  if (has_list() && settings.trading_time()) {
     settings.set_list_reach(std::min(kReachOverNights * wire::reach(settings), wire::kMaxReach));
   }
   ReadOptions options = read_options_;
   options.takes_splits = true;
   fit_to(options, settings);
   const auto quotes = open_quote_file(file_, options);
+  if (has_list()) selection.symbols = list(quotes->all_symbols());
   const auto report = [&] { fmt::print(stderr, "{}", to_string(quotes->report())); };
   if (!read_options_.in_order) report();
   read_windows(*quotes, settings, selection, each);

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -42,12 +43,14 @@ class PastFlags {
 
  private:
   wire::Settings file_settings() const;
-  std::vector<std::string> list() const;
+  bool has_list() const { return !symbols_.empty() || !symbols_files_.empty(); }
+  std::vector<std::string> list(std::span<const std::string> market) const;
 
   std::string file_;
   std::string cluster_;
   std::vector<std::string> symbols_;
-  std::string symbols_file_;
+  std::vector<std::string> symbols_files_;
+  std::string column_;
   ReadOptions read_options_;
   Selection selection_;
   std::optional<std::string> threshold_;

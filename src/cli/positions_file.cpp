@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <ranges>
 #include <set>
@@ -16,20 +17,18 @@
 #include "base/error.hpp"
 #include "cli/amount.hpp"
 #include "cli/book_totals.hpp"
-#include "cli/saved_text.hpp"
+#include "cli/positions_table.hpp"
 #include "risk/json.hpp"
 
 namespace comove::cli {
+namespace positions {
 namespace {
 
-constexpr std::size_t kNone = std::string::npos;
-constexpr std::size_t kLongestTicker = 5;
 /// How many rows above and below a row are tried as the parts of its sum.
 constexpr std::ptrdiff_t kLongestSum = 2000;
+/// Each takes a pass over all rows, so only the last so many of a file's totals are checked.
+constexpr std::size_t kTotalsChecked = 100;
 
-// Each of these lists words, with a space on either side.
-constexpr std::string_view kSymbols = " symbol ticker tickersymbol sym ";
-constexpr std::string_view kLooseSymbols = " instrument code security stock ric ";
 constexpr std::string_view kValues =
     " value exposure netexposure marketvalue mktvalue netvalue netmarketvalue currentvalue "
     "positionvalue mktval mv nmv notional ";
@@ -39,66 +38,29 @@ constexpr std::string_view kPrices =
 constexpr std::string_view kFactors =
     " multiplier mult contractsize lotsize fxrate exchangerate fx ";
 constexpr std::string_view kSides = " side longshort ls dir direction buysell bs positionside ";
-constexpr std::string_view kBooks =
-    " book bookname portfolio account accountnumber acct fund strategy desk trader ";
 constexpr std::string_view kCurrencies = " currency ccy crncy curr currencyprimary ";
-constexpr std::string_view kOneCurrency = " usd eur gbp jpy chf cad aud hkd base ";
-constexpr std::string_view kUnits =
-    " 000 000s 1000 1000s k m mm mn mln mio bn tsd thousand thousands million millions billion "
-    "billions lakh lakhs crore crores pence cents gbx kusd musd keur teur meur ";
 constexpr std::string_view kLongs = " long l buy b longs ";
 constexpr std::string_view kShorts = " short s sell ss shorts ";
-constexpr std::string_view kNoPositions = " total totals subtotal sum cash ";
-constexpr std::string_view kTotalBooks =
-    " total totals subtotal sum all overall consolidated combined aggregate firm firmwide ";
+constexpr std::string_view kShortWords = " short shorts sell sold ss ";
+constexpr std::string_view kTotals = " total totals subtotal sum gesamt summe zwischensumme ";
 constexpr std::string_view kDoubtfulTickers = " TOTAL CASH USD EUR GBP ";
 constexpr std::string_view kDerivatives = " put call option options opt warrant ";
 
-bool is_among(std::string_view words, std::string_view word) {
-  return words.find(fmt::format(" {} ", word)) != kNone;
+bool is_chosen(const std::vector<Choice>& choices, const Row& row) {
+  return std::ranges::any_of(choices, [&](const Choice& choice) { return choice.fits(row); });
 }
-
-Cells words_of(std::string text) {
-  for (char& each : text) each = absl::ascii_isalnum(each) ? absl::ascii_tolower(each) : ' ';
-  return absl::StrSplit(text, ' ', absl::SkipEmpty());
-}
-
-bool mentions(const std::string& text, std::string_view words) {
-  return std::ranges::any_of(words_of(text), [&](const auto& it) { return is_among(words, it); });
-}
-
-/// "Market Value (USD)" is among " marketvalue ".
-bool is_headed(const std::string& heading, std::string_view names) {
-  Cells words = words_of(heading.substr(0, heading.find_first_of("([")));
-  std::erase_if(words, [](const std::string& word) {
-    return word == "in" || is_among(kOneCurrency, word) || is_among(kUnits, word);
-  });
-  return heading.find('%') == kNone && is_among(names, absl::StrJoin(words, ""));
-}
-
-/// As XOM, 7203.T and "XOM US Equity" do, and Energy and SUBTOTAL do not.
-bool looks_like_ticker(const std::string& symbol) {
-  const std::string letters(symbol.begin(), std::ranges::find_if_not(symbol, absl::ascii_isalpha));
-  return !symbol.empty() && letters.size() <= kLongestTicker &&
-         std::ranges::none_of(letters, absl::ascii_islower);
-}
-
-struct Row {
-  std::size_t line = 0;
-  Cells cells;
-  double value = 0;
-
-  std::string at(std::size_t column) const { return column < cells.size() ? cells[column] : ""; }
-};
 
 class Reader {
  public:
-  Reader(const std::string& text, const PositionFlags& flags) : flags_(flags) {
-    find_table(rows_of(text));
+  Reader(const std::string& text, const PositionFlags& flags)
+      : flags_(flags), table_(text, flags), rows_(table_.rows) {
     choose_amounts();
-    side_ = column(flags.side_column, kSides, "--side-column");
-    book_ = column(flags.book_column, kBooks, "--book-column");
+    side_ = table_.column(flags.side_column, kSides, "--side-column");
+    for (const std::string& words : flags.skip)
+      skipped_.push_back(table_.choice_of(words, "--skip"));
+    for (const std::string& words : flags.keep) kept_.push_back(table_.choice_of(words, "--keep"));
     for (const std::string& condition : flags.only) keep_only(condition);
+    skip_rows();
     std::erase_if(rows_, [this](const Row& row) { return leaves_out(row); });
     if (rows_.empty()) throw Error("no row holds a position");
     require_known_unit();
@@ -107,13 +69,16 @@ class Reader {
     for (Row& row : rows_) row.value = value_of(row, mark);
     require_known_sides();
     for (std::ptrdiff_t at = 0; at < std::ssize(rows_); ++at) require_position(at);
+    require_no_repeated_sum();
+    require_totals_add_up(mark);
   }
 
   std::map<std::string, PositionValues> books() const {
     std::map<std::string, PositionValues> books;
     for (const Row& row : rows_) {
-      if (book_ != kNone && row.at(book_).empty()) throw Error("line {} names no book", row.line);
-      const auto [held, is_new] = books[row.at(book_)].try_emplace(row.at(symbol_));
+      if (table_.book != kNone && row.at(table_.book).empty())
+        throw Error("line {} names no book", row.line);
+      const auto [held, is_new] = books[row.at(table_.book)].try_emplace(row.at(table_.symbol));
       if (!is_new && !flags_.add_repeats) {
         throw Error("line {} repeats {}; choose rows with --only, or give --add-repeats", row.line,
                     held->first);
@@ -131,115 +96,106 @@ class Reader {
     std::vector<const PositionValues*> values;
     std::set<std::string> seen;
     for (const Row& row : rows_) {
-      if (!seen.insert(row.at(book_)).second) continue;
-      values.push_back(&books.at(names.emplace_back(row.at(book_))));
+      if (!seen.insert(row.at(table_.book)).second) continue;
+      values.push_back(&books.at(names.emplace_back(row.at(table_.book))));
     }
     Cells totals;
-    const std::vector<std::size_t> sums = find_totals(values, flags_.scale.value_or(1));
+    const std::vector<std::size_t> sums = find_totals(values, unit());
     for (std::size_t at = 0; at < names.size(); ++at) {
       const bool is_total =
           std::ranges::binary_search(sums, at) || mentions(names[at], kTotalBooks);
-      if (is_total && std::ranges::count(flags_.keep, names[at]) == 0) totals.push_back(names[at]);
+      const auto is_kept = [&](const Choice& it) {
+        return it.column == table_.book && it.text == names[at];
+      };
+      if (is_total && std::ranges::none_of(kept_, is_kept))
+        totals.push_back(table_.words_for(table_.book, names[at]));
     }
     if (totals.empty()) return;
     throw Error(
-        "some books equal others or their sum, or are named as totals, and would count twice; give "
+        "some books equal or contain others, or are named as totals, and would count twice; give "
         "--skip '{}', or --no-totals if each is a book of its own",
         fmt::join(totals, "' --skip '"));
   }
 
-  void find_table(const Cells& lines) {
-    const auto heads_symbols = [&](const std::string& cell) {
-      if (!flags_.symbol_column.empty()) return absl::EqualsIgnoreCase(cell, flags_.symbol_column);
-      return is_headed(cell, kSymbols) || is_headed(cell, kLooseSymbols);
-    };
-    for (std::size_t at = 0; at < lines.size(); ++at) {
-      for (const char* separator : {"\t", ";", "|", ","}) {
-        headings_ = cells_of(lines[at], separator);
-        if (headings_.size() < 2 || !absl::StrContains(lines[at], separator)) continue;
-        const Amount second{headings_[1]};
-        const bool is_bare = at == 0 && headings_.size() == 2 && looks_like_ticker(headings_[0]) &&
-                             (second.value('.') || second.value(','));
-        if (!is_bare && std::ranges::none_of(headings_, heads_symbols)) continue;
-        if (is_bare) headings_ = {"Symbol", "Value"};
-        separator_ = separator;
-        for (std::size_t below = is_bare ? 0 : at + 1; below < lines.size(); ++below) {
-          rows_.push_back({below + 1, cells_of(lines[below], separator)});
-        }
-        symbol_ = column(flags_.symbol_column, kSymbols, "--symbol-column");
-        if (symbol_ == kNone) symbol_ = column("", kLooseSymbols, "--symbol-column");
-        return;
-      }
-      titles_ += lines[at] + " ";
-    }
-    throw Error("no column is headed Symbol or the like; save it as CSV, or give --symbol-column");
-  }
-
-  /// The one that the user has `named`, or else the only one with one of the `usual` headings.
-  std::size_t column(const std::string& named, std::string_view usual,
-                     std::string_view flag) const {
-    if (named == "none") return kNone;
-    const auto fits = [&](const std::string& heading) {
-      return named.empty() ? is_headed(heading, usual) : absl::EqualsIgnoreCase(heading, named);
-    };
-    const auto fitting = std::ranges::count_if(headings_, fits);
-    if (fitting == 1) return std::ranges::find_if(headings_, fits) - headings_.begin();
-    if (fitting == 0 && named.empty()) return kNone;
-    throw Error("give {} one of these columns: {}", flag, fmt::join(headings_, ", "));
-  }
-
   void choose_amounts() {
-    amounts_ = {column(flags_.value_column, kValues, "--value-column")};
+    amounts_ = {table_.column(flags_.value_column, kValues, "--value-column")};
     const auto is_factor = [](const std::string& it) { return is_headed(it, kFactors); };
     if (amounts_[0] == kNone && flags_.times.empty() &&
-        std::ranges::none_of(headings_, is_factor)) {
-      amounts_ = {column("", kQuantities, "--value-column"), column("", kPrices, "--times")};
+        std::ranges::none_of(table_.headings, is_factor)) {
+      amounts_ = {table_.column("", kQuantities, "--value-column"),
+                  table_.column("", kPrices, "--times")};
     }
-    for (const std::string& name : flags_.times) amounts_.push_back(column(name, "", "--times"));
+    for (const std::string& name : flags_.times)
+      amounts_.push_back(table_.column(name, "", "--times"));
     if (std::ranges::count(amounts_, kNone) == 0) return;
     throw Error(
         "name the values with --value-column, and any price or rate to multiply them by with "
         "--times. The columns are {}",
-        fmt::join(headings_, ", "));
+        fmt::join(table_.headings, ", "));
   }
 
   void keep_only(const std::string& condition) {
     const Cells parts = absl::StrSplit(condition, absl::MaxSplits('=', 1));
     if (parts.size() != 2) throw Error("--only takes COLUMN=TEXT, such as Book=Alpha");
-    const std::size_t chosen = column(parts[0], "", "--only");
+    const std::size_t chosen = table_.column(parts[0], "", "--only");
     std::erase_if(rows_, [&](const Row& row) { return row.at(chosen) != parts[1]; });
   }
 
+  double unit() const { return flags_.scale.value_or(1); }
+
+  void skip_rows() {
+    for (std::size_t at = 0; at < skipped_.size(); ++at) {
+      const auto gone =
+          std::erase_if(rows_, [&](const Row& row) { return skipped_[at].fits(row); });
+      const std::size_t column = skipped_[at].column;
+      spdlog::warn("left out {} row{} whose {} is {}", gone, gone == 1 ? "" : "s",
+                   column == kNone ? "line" : table_.headings[column], skipped_[at].text);
+    }
+  }
+
+  /// To keep a book says nothing of its rows.
+  bool is_kept(const Row& row) const {
+    return std::ranges::any_of(kept_, [&](const Choice& choice) {
+      return (choice.column != table_.book || table_.book == kNone) && choice.fits(row);
+    });
+  }
+
+  bool is_named_total(const Row& row) const {
+    const std::string symbol = row.at(table_.symbol);
+    return !looks_like_ticker(symbol) &&
+           mentions(symbol.empty() ? absl::StrJoin(row.cells, " ") : symbol, kTotals);
+  }
+
   bool leaves_out(const Row& row) {
-    const std::string symbol = row.at(symbol_);
+    const std::string symbol = row.at(table_.symbol);
     if (std::ranges::all_of(row.cells, &std::string::empty)) return true;
-    if (std::ranges::count(row.cells, headings_[symbol_]) > 0 &&
-        std::ranges::count(row.cells, headings_[amounts_[0]]) > 0) {
+    if (std::ranges::count(row.cells, table_.headings[table_.symbol]) > 0 &&
+        std::ranges::count(row.cells, table_.headings[amounts_[0]]) > 0) {
       throw Error("line {} starts another table; save each by itself", row.line);
     }
-    if (std::ranges::count(flags_.skip, symbol) > 0) return true;
-    if (book_ != kNone && std::ranges::count(flags_.skip, row.at(book_)) > 0) return true;
-    if (std::ranges::count(flags_.keep, symbol) > 0 || looks_like_ticker(symbol)) return false;
+    if (looks_like_ticker(symbol) || is_kept(row)) return false;
     const bool is_remark = row.at(amounts_[0]).empty();
     const std::string text = absl::StrJoin(row.cells, " ");
-    if (!is_remark && !mentions(symbol.empty() ? text : symbol, kNoPositions)) return false;
-    has_remarks_ = has_remarks_ || is_remark;
+    if (!is_remark && !is_named_total(row) && !mentions(symbol.empty() ? text : symbol, " cash ")) {
+      return false;
+    }
+    if (is_remark) remarks_ += text + " ";
     spdlog::warn("left out line {}: {}", row.line, trimmed(text));
     return true;
   }
 
   void require_known_unit() const {
-    std::string text = titles_;
-    for (const std::size_t at : amounts_) text += headings_[at] + " ";
+    std::string text = table_.titles;
+    for (const std::size_t at : amounts_) text += table_.headings[at] + " ";
     if (flags_.scale || !mentions(text, kUnits)) return;
     throw Error("\"{}\" may name a unit; give --scale, such as 1 or 1000", trimmed(text));
   }
 
   void require_one_currency() const {
-    if (flags_.one_currency || mentions(headings_[amounts_.back()], kOneCurrency)) return;
-    for (std::size_t at = 0; at < headings_.size(); ++at) {
+    if (flags_.one_currency || mentions(table_.headings[amounts_.back()], kOneCurrency)) return;
+    for (std::size_t at = 0; at < table_.headings.size(); ++at) {
       const bool is_amount = std::ranges::count(amounts_, at) > 0;
-      if (!is_amount && !mentions(headings_[at], kCurrencies)) continue;
+      if (!is_amount && !mentions(table_.headings[at], kCurrencies)) continue;
       std::set<std::string> seen;
       for (const Row& row : rows_) {
         seen.insert(is_amount ? Amount{row.at(at)}.currency() : row.at(at));
@@ -264,21 +220,22 @@ class Reader {
         if (by_point != by_comma) unclear = row.at(at);
       }
     }
-    if (unclear.empty() || separator_ == ",") return '.';
+    if (unclear.empty() || table_.separator == ",") return '.';
     throw Error("{} may hold thousands or decimals; give --decimal-mark", unclear);
   }
 
   double value_of(const Row& row, char mark) const {
-    if (!std::ranges::all_of(row.cells | std::views::drop(headings_.size()), &std::string::empty)) {
+    if (!std::ranges::all_of(row.cells | std::views::drop(table_.headings.size()),
+                             &std::string::empty)) {
       throw Error("line {} has more cells than headings; put quotes round one that holds \"{}\"",
-                  row.line, separator_);
+                  row.line, table_.separator);
     }
-    double value = flags_.scale.value_or(1);
+    double value = unit();
     for (const std::size_t at : amounts_) {
       const std::optional<double> number = Amount{row.at(at)}.value(mark);
       if (!number || (*number < 0 && at != amounts_[0])) {
         throw Error("line {}: {} cannot be \"{}\"; correct it, or give --skip '{}'", row.line,
-                    headings_[at], row.at(at), row.at(symbol_));
+                    table_.headings[at], row.at(at), table_.words_for(row));
       }
       value *= *number;
     }
@@ -286,16 +243,50 @@ class Reader {
     const std::string side = absl::AsciiStrToLower(row.at(side_));
     if (is_among(kShorts, side)) return -std::abs(value);
     if (is_among(kLongs, side) && value > 0) return value;
+    const std::optional<double> quantity = Amount{row.at(side_)}.value(mark);
+    if (is_headed(table_.headings[side_], kQuantities) && quantity &&
+        (*quantity < 0 || value > 0)) {
+      return std::copysign(value, *quantity);
+    }
     throw Error(
         "line {}: \"{}\" is no side for {}; write Long or Short, or give --side-column none",
         row.line, row.at(side_), value);
   }
 
+  /// Whether that cell makes a short of a row whose value is positive.
+  bool marks_short(const Row& row, std::size_t at) const {
+    if (at == table_.symbol || at == table_.book || std::ranges::count(amounts_, at) > 0)
+      return false;
+    const std::string cell = absl::AsciiStrToLower(row.at(at));
+    const double number = Amount{cell}.value('.').value_or(Amount{cell}.value(',').value_or(0));
+    const std::string heading = absl::StrJoin(words_of(table_.headings[at]), "");
+    const bool is_of_shorts =
+        absl::StrContains(heading, "short") && !absl::StrContains(heading, "term");
+    return is_among(kShortWords, cell) ||
+           (number < 0 && is_headed(table_.headings[at], kQuantities)) ||
+           (is_of_shorts && (number != 0 || is_among(" y yes true x ", cell)));
+  }
+
   /// Any unused column or remark could mark the shorts, in words that nobody foresaw.
   void require_known_sides() const {
-    const std::size_t used = amounts_.size() + (book_ == kNone ? 1 : 2);
-    if (side_ != kNone || !flags_.side_column.empty() ||
-        (headings_.size() <= used && !has_remarks_ && !mentions(titles_, " short shorts ")) ||
+    if (side_ != kNone || !flags_.side_column.empty()) return;
+    for (const Row& row : rows_) {
+      for (std::size_t at = 0; row.value > 0 && at < table_.headings.size(); ++at) {
+        if (!marks_short(row, at)) continue;
+        throw Error(
+            "line {}: {} is \"{}\", but the value is positive; name the column that marks shorts "
+            "with --side-column, or give --side-column none if the values have their signs",
+            row.line, table_.headings[at], row.at(at));
+      }
+    }
+    if (mentions(remarks_, kShortWords)) {
+      throw Error(
+          "a line between the rows speaks of shorts; make their values negative, and give "
+          "--side-column none");
+    }
+    const std::size_t used = amounts_.size() + (table_.book == kNone ? 1 : 2);
+    if ((table_.headings.size() <= used && remarks_.empty() &&
+         !mentions(table_.titles, " short shorts ")) ||
         std::ranges::any_of(rows_, [](const Row& row) { return row.value < 0; })) {
       return;
     }
@@ -304,13 +295,24 @@ class Reader {
         "--side-column none if all are long");
   }
 
-  bool is_sum(std::ptrdiff_t at) const {
+  /// Whether the row equals the sum of those next to it. With `of_all`, only a first or last row of
+  /// a book can, and they must be all the others.
+  bool is_sum(std::ptrdiff_t at, bool of_all) const {
+    const auto is_in_book = [&](std::ptrdiff_t other) {
+      return other >= 0 && other < std::ssize(rows_) &&
+             rows_[other].at(table_.book) == rows_[at].at(table_.book);
+    };
     for (const std::ptrdiff_t step : {-1, 1}) {
+      if (of_all && is_in_book(at - step)) continue;
       double sum = 0;
-      const auto most = std::min(kLongestSum, step < 0 ? at : std::ssize(rows_) - at - 1);
-      for (std::ptrdiff_t parts = 1; parts <= most; ++parts) {
-        sum += rows_[at + (step * parts)].value;
-        if (parts > 1 && std::abs(sum - rows_[at].value) < 1e-9 * std::abs(sum)) return true;
+      const auto most = step < 0 ? at : std::ssize(rows_) - at - 1;
+      for (std::ptrdiff_t parts = 1; parts <= (of_all ? most : std::min(most, kLongestSum));
+           ++parts) {
+        const std::ptrdiff_t other = at + (step * parts);
+        if (of_all && !is_in_book(other)) break;
+        sum += rows_[other].value;
+        if (parts < 2 || (of_all && is_in_book(other + step))) continue;
+        if (std::abs(sum - rows_[at].value) < 1e-9 * std::abs(sum)) return true;
       }
     }
     return false;
@@ -318,37 +320,98 @@ class Reader {
 
   void require_position(std::ptrdiff_t at) const {
     const Row& row = rows_[at];
-    const std::string symbol = row.at(symbol_);
+    const std::string symbol = row.at(table_.symbol);
     if (symbol.empty()) throw Error("line {} has no symbol; add it, or give --skip ''", row.line);
-    if (std::ranges::count(flags_.keep, symbol) > 0) return;
-    const auto refuse = [&](std::string_view what) {
-      throw Error("line {0} may be {1}; give --skip '{2}' or --keep '{2}', or use --only", row.line,
-                  what, symbol);
+    if (is_kept(row)) return;
+    const auto refuse = [&](std::string_view what, const std::string& words) {
+      throw Error("line {0} may be {1}; give --skip '{2}' or --keep '{2}'", row.line, what, words);
     };
-    const auto says_derivative = [&](const std::string& cell) {
-      return cell != symbol && is_among(kDerivatives, absl::AsciiStrToLower(cell));
-    };
-    if (std::ranges::any_of(row.cells, says_derivative)) refuse("an option");
-    if (is_among(kDoubtfulTickers, symbol.substr(0, symbol.find(' ')))) refuse("cash or a total");
-    if ((!looks_like_ticker(symbol) || is_among(" NET SUM ", symbol)) && is_sum(at)) {
-      refuse("the sum of the rows beside it");
+    for (std::size_t cell = 0; cell < table_.headings.size(); ++cell) {
+      if (cell != table_.symbol && is_among(kDerivatives, absl::AsciiStrToLower(row.at(cell)))) {
+        refuse("an option", table_.words_for(cell, row.at(cell)));
+      }
+    }
+    if (is_among(kDoubtfulTickers, symbol.substr(0, symbol.find(' ')))) {
+      refuse("cash or a total", table_.words_for(table_.symbol, symbol));
+    }
+    if (is_sum(at, looks_like_ticker(symbol) && !is_among(" NET SUM ", symbol))) {
+      refuse("the sum of the rows beside it", table_.words_for(row));
     }
   }
 
+  /// A symbol's lots may come with a row that sums them.
+  void require_no_repeated_sum() const {
+    if (!flags_.add_repeats || flags_.no_totals) return;
+    std::map<std::pair<std::string, std::string>, std::pair<double, std::size_t>> holdings;
+    for (const Row& row : rows_) {
+      auto& [sum, count] = holdings[{row.at(table_.book), row.at(table_.symbol)}];
+      sum += row.value;
+      ++count;
+    }
+    for (const Row& row : rows_) {
+      const auto [sum, count] = holdings.at({row.at(table_.book), row.at(table_.symbol)});
+      if (count < 2 || row.value == 0 || !is_near(row.value, sum - row.value, count, unit()))
+        continue;
+      throw Error(
+          "line {} equals the sum of the other rows of {}; choose rows with --only or --skip, or "
+          "give --no-totals if each is a lot",
+          row.line, row.at(table_.symbol));
+    }
+  }
+
+  /// A total that no rows come to shows that some are missing, or that they are misread.
+  void require_totals_add_up(char mark) const {
+    std::vector<Row> totals;
+    std::vector<Row> plain;
+    for (Row row : table_.rows) {
+      const bool is_total = is_named_total(row);
+      // A total of quantities has no price.
+      row.value = unit();
+      for (const std::size_t at : amounts_) row.value *= Amount{row.at(at)}.value(mark).value_or(0);
+      if (side_ != kNone && is_among(kShorts, absl::AsciiStrToLower(row.at(side_)))) {
+        row.value = -std::abs(row.value);
+      }
+      if (row.value == 0 || (is_total && (is_chosen(skipped_, row) || is_kept(row)))) continue;
+      (is_total ? totals : plain).push_back(std::move(row));
+    }
+    for (const Row& total : totals | std::views::reverse | std::views::take(kTotalsChecked)) {
+      if (adds_up(total, rows_) || adds_up(total, plain)) continue;
+      throw Error(
+          "no rows add up to the total on line {}, so the file may be cut off, or its shorts "
+          "unmarked; give --skip '{}' to go by the rows",
+          total.line, table_.words_for(total));
+    }
+  }
+
+  /// From the total upwards or downwards, from the top, or in its book.
+  bool adds_up(const Row& total, const std::vector<Row>& rows) const {
+    std::array<std::vector<double>, 4> runs;
+    auto& [above, below, all, own] = runs;
+    for (const Row& row : rows) {
+      (row.line < total.line ? above : below).push_back(row.value);
+      all.push_back(row.value);
+      if (row.at(table_.book) == total.at(table_.book)) own.push_back(row.value);
+    }
+    std::ranges::reverse(above);
+    return std::ranges::any_of(runs,
+                               [&](const auto& run) { return reaches(total.value, run, unit()); });
+  }
+
   const PositionFlags& flags_;
-  std::string titles_;
-  std::string separator_;
-  Cells headings_;
+  const Table table_;
+  /// Those that count.
   std::vector<Row> rows_;
-  bool has_remarks_ = false;
-  std::size_t symbol_ = kNone;
+  std::vector<Choice> skipped_;
+  std::vector<Choice> kept_;
+  /// The lines with no amount.
+  std::string remarks_;
   std::size_t side_ = kNone;
-  std::size_t book_ = kNone;
   /// The columns whose product is the value.
   std::vector<std::size_t> amounts_;
 };
 
 }  // namespace
+}  // namespace positions
 
 void PositionFlags::add_to(CLI::App& command) {
   CLI::App& group = *command.add_option_group("How the file is read");
@@ -365,10 +428,11 @@ void PositionFlags::add_to(CLI::App& command) {
   group.add_option("--decimal-mark", decimal_mark, "A point or a comma")
       ->check(CLI::IsMember({".", ","}));
   add_words("--only", only, "Take only such rows")->type_name("COLUMN=TEXT");
-  add_words("--skip", skip, "Leave out the rows of this symbol or book");
-  add_words("--keep", keep, "Count the rows of this symbol or book, whatever they look like");
+  add_words("--skip", skip, "Leave out the rows of a symbol, a book, COLUMN=TEXT or line=N");
+  add_words("--keep", keep, "Count such rows, whatever they look like");
   group.add_flag("--add-repeats", add_repeats, "Add up a symbol's rows in a book");
-  group.add_flag("--no-totals", no_totals, "No book is a total of others, even if it equals one");
+  group.add_flag("--no-totals", no_totals,
+                 "No book or lot is a total of others, even if it equals one");
   group.add_flag("--one-currency", one_currency, "The values are all in one currency");
 }
 
@@ -377,10 +441,10 @@ std::map<std::string, PositionValues> read_books(const std::string& path,
   const std::string text = absl::StrReplaceAll(
       read_saved_text(path), {{"\ufeff", ""}, {"\u00a0", " "}, {"\r\n", "\n"}, {"\r", "\n"}});
   try {
-    if (!trimmed(text).starts_with('{')) return Reader{text, flags}.books();
-    const auto positions = risk::parse_book(text).positions;
-    if (!positions) throw Error("positions is missing");
-    return {{"", PositionValues(positions->begin(), positions->end())}};
+    if (!trimmed(text).starts_with('{')) return positions::Reader{text, flags}.books();
+    const auto values = risk::parse_book(text).positions;
+    if (!values) throw Error("positions is missing");
+    return {{"", PositionValues(values->begin(), values->end())}};
   } catch (const Error& error) {
     throw Error("{}: {}", path == "-" ? "the positions" : path, error.what());
   }

@@ -71,7 +71,8 @@ std::unique_ptr<QuoteFile> open_for_log(Options& options) {
   if (splits.empty()) return quotes;
   for (const auto& receipt : announce_splits(cluster.for_line(options.line), std::move(splits))) {
     if (receipt.refusal().empty()) continue;
-    throw Error("{}. Give --jumps keep to send the prices without their splits", receipt.refusal());
+    throw Error("{}. To send the prices without it, give it the ratio 1:1 in a table for --splits",
+                receipt.refusal());
   }
   return quotes;
 }

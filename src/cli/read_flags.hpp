@@ -11,6 +11,11 @@ namespace comove::cli {
 /// terminal. `options` must outlive `command`.
 void add_read_flags(CLI::App& command, ReadOptions& options);
 
+/// The text that --schema takes.
+std::string to_toml(Schema schema);
+/// Replaces all of the schema in `options` with that of such a text.
+void use_schema(ReadOptions& options, std::string_view toml);
+
 /// Tells the reader the settings under which its quotes will be used.
 void fit_to(ReadOptions& options, const wire::Settings& settings);
 

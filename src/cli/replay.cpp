@@ -91,6 +91,7 @@ void run(Options options) {
                "cluster recorded; `comove export events` gives those\n");
   }
   options.pipeline.budget = static_cast<Work>(options.effort * Round::kBudgetAlone);
+  options.pipeline.from = to_version(options.from);
   // A few stray rows can raise a notice too, and so can a thin start. So it is repeated only if
   // most versions have one, the last among them.
   std::string notice;

@@ -7,7 +7,7 @@
 #include "cli/collection.hpp"
 #include "cli/commands.hpp"
 #include "cli/saved_text.hpp"
-#include "cli/symbol_list.hpp"
+#include "files/lists/symbol_list.hpp"
 #include "screen/json.hpp"
 
 namespace comove::cli {
@@ -82,8 +82,9 @@ void add_rules(CLI::App& app) {
                   std::identity{});
   put.add_text("--book", "book", "The book to check, or whose names to watch");
   put.add_text("--view", "view", "The view [the first]");
-  put.add<std::string>("--symbols", "symbols", "Only groups with one of these",
-                       [](const auto& list) { return screen::array_of(parse_symbol_list(list)); });
+  put.add<std::string>(
+      "--symbols", "symbols", "Only groups with one of these",
+      [](const auto& list) { return screen::array_of(parse_symbol_list(list).symbols); });
   put.add_words("--events", "events", "Of formed, grew and broke_up [all]");
   put.add_words("--to", "to", "Destinations, beside the inbox");
   add_drop(command, "rule", "Delete a rule. Its alerts stay");
@@ -96,10 +97,13 @@ void add_destinations(CLI::App& app) {
   Put put{command, "destination", "Create or replace a destination, as an operator"};
   put.add_text("--kind", "kind", "webhook or alertmanager")->required();
   put.add_text("--url", "url", "Its address")->required();
+  const auto read_secret = [](const std::string& path) {
+    return std::string{absl::StripAsciiWhitespace(read_saved_text(path))};
+  };
   put.add<std::string>("--secret-file", "secret", "A file with the secret that signs a webhook",
-                       [](const std::string& path) {
-                         return std::string{absl::StripAsciiWhitespace(read_saved_text(path))};
-                       });
+                       read_secret);
+  put.add<std::string>("--second-secret-file", "second_secret",
+                       "Another that signs too, while the secret is being changed", read_secret);
   add_drop(command, "destination", "Delete a destination");
 }
 

@@ -19,7 +19,7 @@ constexpr Duration kLastWait = 3s;
 
 void print_totals(std::span<const Sender> senders, bool json) {
   for (const Sender& sender : senders) {
-    fmt::print("{}\n", json ? screen::compact(sender.ledger.to_json()) : sender.ledger.to_text());
+    fmt::print("{}\n", json ? screen::compact(sender.tally.to_json()) : sender.tally.to_text());
   }
   std::fflush(stdout);
 }
@@ -76,15 +76,15 @@ void run_senders(std::span<const Sender> senders, bool json) {
   print_totals(senders, json);
   if (failure) std::rethrow_exception(failure);
   std::uint64_t refused = 0;
-  for (const Sender& sender : senders) refused += sender.ledger.refused();
+  for (const Sender& sender : senders) refused += sender.tally.refused();
   if (refused != 0) throw Error("the cluster refused {} quotes", refused);
 }
 
 void send_to_cluster(const SendFlags& flags, const Cluster& cluster, QuoteSource& source,
                      const feeding::Schedule& schedule) {
-  feeding::Ledger ledger;
-  feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, ledger};
-  const Sender sender{ledger, [&](const std::stop_token& stop) { pacer.run(stop); }};
+  feeding::Tally tally;
+  feeding::Pacer pacer{cluster, flags.line_name(), source, schedule, tally};
+  const Sender sender{tally, [&](const std::stop_token& stop) { pacer.run(stop); }};
   run_senders({&sender, 1}, flags.json);
 }
 

@@ -27,7 +27,7 @@ struct SendFlags {
 
 /// What sends one line: a call that blocks until the line has ended, and the totals that it keeps.
 struct Sender {
-  const feeding::Ledger& ledger;
+  const feeding::Tally& tally;
   std::function<void(const std::stop_token&)> run;
 };
 

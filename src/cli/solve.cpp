@@ -13,7 +13,7 @@
 
 #include "base/random.hpp"
 #include "cli/commands.hpp"
-#include "files/input.hpp"
+#include "files/bytes/input.hpp"
 #include "graph/dimacs.hpp"
 #include "search/search.hpp"
 

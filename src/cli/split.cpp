@@ -1,15 +1,20 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
 #include <memory>
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "cli/read_flags.hpp"
 #include "cli/version_flag.hpp"
 #include "client/split_sender.hpp"
 #include "cluster/cluster_file.hpp"
-#include "files/time_text.hpp"
+#include "files/checks/split_table.hpp"
+#include "files/quote_file.hpp"
+#include "files/read/time_text.hpp"
 #include "market/splits.hpp"
+#include "wire/settings.hpp"
 
 namespace comove::cli {
 namespace {
@@ -65,7 +70,47 @@ void run(const Options& options) {
   }
 }
 
+struct Proposal {
+  std::string file;
+  std::uint32_t step_s = 1;
+  ReadOptions read;
+};
+
+void propose(Proposal& options) {
+  wire::Settings settings = wire::default_settings();
+  settings.set_step_s(options.step_s);
+  wire::validate(settings);
+  fit_to(options.read, settings);
+  std::map<std::string, std::string> rows;
+  options.read.jumps = JumpRule::kRescale;
+  options.read.takes_splits = true;
+  options.read.on_jump = [&](const PriceJump& jump) {
+    rows[propose_row(jump, options.read)] = fmt::format("{},{}", jump.from.price, jump.to.price);
+  };
+  open_quote_file(options.file, options.read);
+  fmt::print("{},price_before,price_after\n", kSplitHeadings);
+  for (const auto& [row, prices] : rows) fmt::print("{},{}\n", row, prices);
+  fmt::print(stderr,
+             "jumps that no split explains: {}. Their ratios are guesses, so check each, write 1:1 "
+             "for a true move, and add any split of under {}. Then give the table to --splits\n",
+             rows.size(), kLeastJump);
+}
+
 }  // namespace
+
+void add_splits(CLI::App& app) {
+  const auto options = std::make_shared<Proposal>();
+  CLI::App& command =
+      *app.add_subcommand("splits", "Work with tables of splits")
+           ->require_subcommand(1)
+           ->add_subcommand("propose", "Draft a table from a file's jumps, for review");
+  command
+      .add_option("file", options->file, "A file, an archive, a folder, or - for standard input")
+      ->required();
+  command.add_option("--step", options->step_s, "The step that bars are placed for [1]");
+  add_read_flags(command, options->read);
+  command.callback([options] { propose(*options); });
+}
 
 void add_split(CLI::App& app) {
   const auto options = std::make_shared<Options>();

@@ -27,7 +27,11 @@ struct Options {
 bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& reports,
                     std::string_view expect) {
   if (!can_take_quotes(reports)) return false;
+  if ((expect == "results" || expect == "ready") && !alert_trouble(reports).empty()) return false;
   if (expect == "quotes") return true;
+  const Screens screens = screens_in(reports);
+  // `up` is for scripts that wait for a start, whatever the feed does meanwhile.
+  if (screens == Screens::kCutOff || (screens == Screens::kStale && expect != "up")) return false;
   return stalled_views(reports).empty() && lacking_roles(cluster, reports).empty() &&
          std::ranges::all_of(reports, [&](const NodeReport& report) {
            return expect == "results" || (expect == "up" ? report.answered : report.status.ready());

@@ -140,6 +140,11 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
 
 void run(const Options& options, const auto& work) {
   const Cluster cluster = load_cluster(options.cluster);
+  if (!cluster.credentials.secured()) {
+    throw Error(
+        "this cluster is open to everyone on its machine; `comove plan --secure` makes one "
+        "that has users");
+  }
   SystemEnv env(cluster.credentials);
   CatalogSession session(env, cluster, held_prefixes());
   work(options, session, session.now());

@@ -232,8 +232,10 @@ void run(const Options& options) {
       was_added(cluster, options) ? std::vector<NodeSpec>() : share_of(cluster, options, file);
   require_node_credentials(cluster);
   if (!local) require_free_ports(nodes);
-  if (!options.only_site.empty())
+  // Only a machine with other nodes has another `up`.
+  if (!options.only_site.empty() && nodes.size() != nodes_on(cluster, options.host).size()) {
     note_run_apart(file, options.data, options.host, options.only_site);
+  }
 
   std::vector<Supervisor::Program> programs;
   std::function<std::vector<Supervisor::Program>()> assigned;

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "base/error.hpp"
-#include "cli/catalog_session.hpp"
 #include "cli/cluster_survey.hpp"
 #include "cli/commands.hpp"
 #include "client/seat_survey.hpp"
@@ -70,8 +69,7 @@ void finish(const Options& options) {
       throw Error("{}. Start those with the newer release{}", obstacle,
                   state.absent_nodes.empty() ? "" : ", or name any that stay down in --without");
     }
-    audit_and_do(options.cluster, fmt::format("finish the upgrade to format {}", state.goal),
-                 [&] { activate(cluster); });
+    activate(cluster);
   }
   insist([&]() -> std::string {
     const std::vector<std::string> sites = look_at(cluster, options).sites_behind;

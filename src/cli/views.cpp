@@ -11,8 +11,9 @@
 #include "cli/collection.hpp"
 #include "cli/commands.hpp"
 #include "cli/publishers.hpp"
-#include "cli/symbol_list.hpp"
+#include "cli/saved_text.hpp"
 #include "cluster/cluster_file.hpp"
+#include "files/lists/symbol_list.hpp"
 #include "screen/json.hpp"
 
 namespace comove::cli {
@@ -36,6 +37,7 @@ struct Options {
   bool json = false;
   Words symbols;
   std::string symbols_file;
+  std::string column;
   Words add;
   Words remove;
   Words share;
@@ -57,17 +59,34 @@ Names names_in(const json::value& list) {
   return names;
 }
 
-Names symbols_in(const Words& lists) {
-  Names symbols;
-  for (const std::string& list : lists) symbols.merge(parse_symbol_list(list));
-  return symbols;
+/// Empty if the feed has yet to carry any symbol.
+Words market_of(Publishers& publishers) {
+  const Publishers::Answer answer = publishers.ask_once({.path = "/v1/symbols"});
+  if (!answer.is_ok()) return {};
+  const Names names = names_in(answer.body.at("symbols"));
+  return {names.begin(), names.end()};
 }
 
-std::optional<Names> given_list(const Options& options) {
-  if (options.symbols.empty() && options.symbols_file.empty()) return {};
-  Names symbols = symbols_in(options.symbols);
-  if (!options.symbols_file.empty()) symbols.merge(read_symbol_list(options.symbols_file));
-  return symbols;
+/// What the flags say of the list.
+struct Lists {
+  std::optional<Names> whole;
+  Names added;
+  Names removed;
+};
+
+Lists given_lists(const Options& options, Publishers& publishers) {
+  const Words market = market_of(publishers);
+  const auto symbols_in = [&](const Words& texts) {
+    Names symbols;
+    for (const std::string& text : texts) {
+      symbols.merge(parse_symbol_list(text, market, options.column).symbols);
+    }
+    return symbols;
+  };
+  Words whole = options.symbols;
+  if (!options.symbols_file.empty()) whole.push_back(read_saved_text(options.symbols_file));
+  return {whole.empty() ? std::nullopt : std::optional{symbols_in(whole)}, symbols_in(options.add),
+          symbols_in(options.remove)};
 }
 
 std::string kind_of(const json::object& view) {
@@ -99,13 +118,13 @@ std::string_view holder_of(std::string_view share) {
   return share.substr(share.starts_with(kManage) ? kManage.size() : 0);
 }
 
-json::object amended(json::object body, const Options& options, const std::optional<Names>& list) {
+json::object amended(json::object body, const Options& options, const Lists& lists) {
   for (const std::string& field : options.inherit) body.erase(field);
   for (const auto& field : options.fields) body[field.key()] = field.value();
 
-  Names symbols = list ? *list : names_in(body.at("symbols"));
-  symbols.merge(symbols_in(options.add));
-  for (const std::string& symbol : symbols_in(options.remove)) {
+  Names symbols = lists.whole ? *lists.whole : names_in(body.at("symbols"));
+  symbols.insert(lists.added.begin(), lists.added.end());
+  for (const std::string& symbol : lists.removed) {
     if (symbols.erase(symbol) == 0) spdlog::warn("{} is not in the list", symbol);
   }
   body["symbols"] = screen::array_of(symbols);
@@ -123,12 +142,10 @@ json::object amended(json::object body, const Options& options, const std::optio
 
 /// Adds `unknown_symbols`, unless the feed has yet to carry any symbol.
 void add_unknown(json::object& view, Publishers& publishers) {
-  const Publishers::Answer answer = publishers.ask_once({.path = "/v1/symbols"});
-  if (!answer.is_ok() || answer.body.at("symbols").as_array().empty()) return;
+  const Words market = market_of(publishers);
+  if (market.empty()) return;
   Names unknown = names_in(view.at("symbols"));
-  for (const json::value& known : answer.body.at("symbols").as_array()) {
-    unknown.erase(text_of(known));
-  }
+  for (const std::string& known : market) unknown.erase(known);
   view["unknown_symbols"] = screen::array_of(unknown);
 }
 
@@ -138,10 +155,10 @@ void report(std::string_view verb, json::object view, const Options& options,
   if (options.json) return fmt::print("{}\n", screen::compact(view));
   fmt::print("{} {}: {} symbols, from version {}.\n", verb, text_of(view.at("id")),
              view.at("size").as_int64(), view.at("first_version").as_int64());
-  if (const auto* unknown = view.if_contains("unknown_symbols");
-      unknown != nullptr && !unknown->as_array().empty()) {
-    fmt::print("Not seen in the feed: {}\n", fmt::join(names_in(*unknown), ", "));
-  }
+  if (!view.contains("unknown_symbols")) return fmt::print("Unknown symbols: all, so far\n");
+  const Names unknown = names_in(view.at("unknown_symbols"));
+  fmt::print("Unknown symbols: {}\n", unknown.size());
+  if (!unknown.empty()) fmt::print("Not seen in the feed: {}\n", fmt::join(unknown, ", "));
 }
 
 void list(const Options& options, Publishers& publishers) {
@@ -212,24 +229,25 @@ void preview(const Options& options, Publishers& publishers) {
 }
 
 void create(const Options& options, Publishers& publishers) {
-  const std::optional<Names> symbols = given_list(options);
-  if (!symbols) throw Error("give the list with --symbols or --symbols-file");
+  const Lists lists = given_lists(options, publishers);
+  if (!lists.whole) throw Error("give the list with --symbols or --symbols-file");
   const Publishers::Answer answer = send_in_order(
-      publishers,
-      {.method = "PUT",
-       .path = path_of("view", options.name),
-       .headers = {{"If-None-Match", "*"}},
-       .body = screen::compact(amended({{"shares", json::array{}}}, options, symbols))});
+      publishers, {.method = "PUT",
+                   .path = path_of("view", options.name),
+                   .headers = {{"If-None-Match", "*"}},
+                   .body = screen::compact(amended({{"shares", json::array{}}}, options, lists))});
   if (answer.status == kChanged) {
     throw Error("there is a view {} already; alter it with `comove views change`", options.name);
   }
   report("Created", answer.value(), options, publishers);
 }
 
-/// A slip of the pen would leave a reader who is believed to be gone.
+/// A slip of the pen would leave a reader who is believed to be gone. A repeat is none.
 void require_shared(const json::object& view, const Words& unshared) {
   const Names shares = names_in(view.at("shares"));
+  const Names gone = view.contains("unshared") ? names_in(view.at("unshared")) : Names{};
   for (const std::string& share : unshared) {
+    if (std::ranges::count(gone, holder_of(share)) > 0) continue;
     if (std::ranges::count(shares, holder_of(share), holder_of) > 0) continue;
     throw Error(
         "nothing was changed, since the view is not shared with \"{}\"; its shares are [{}]", share,
@@ -249,7 +267,7 @@ bool drop_held_shares(const json::object& view, const Options& options, Publishe
 }
 
 void change(const Options& options, Publishers& publishers) {
-  const std::optional<Names> symbols = given_list(options);
+  const Lists lists = given_lists(options, publishers);
   for (int races = 0;; ++races) {
     const json::object view = publishers.ask({.path = path_of("view", options.name)}).value();
     if (races == 0 && !options.unshare.empty()) {
@@ -260,7 +278,7 @@ void change(const Options& options, Publishers& publishers) {
         publishers, {.method = "PUT",
                      .path = path_of("view", options.name),
                      .headers = if_match(view.at("revision")),
-                     .body = screen::compact(amended(body_of(view), options, symbols))});
+                     .body = screen::compact(amended(body_of(view), options, lists))});
     if (answer.status == kChanged && races < kMaxRaces) continue;
     const bool is_same = answer.value().at("revision") == view.at("revision");
     return report(is_same ? "No change to" : "Changed", answer.body, options, publishers);
@@ -287,6 +305,8 @@ CLI::Option* add_words(CLI::App& command, const char* flag, Words& words, const 
 void add_definition(CLI::App& command, Options& options) {
   add_words(command, "--symbols", options.symbols, "The list")->type_name("A,B,...");
   command.add_option("--symbols-file", options.symbols_file, "A file that has it, or - for stdin");
+  command.add_option("--column", options.column,
+                     "A table's symbols: a heading, or a number from 1");
   const auto set = [&fields = options.fields](const char* field) {
     return [&fields, field](auto value) { fields[field] = value; };
   };

@@ -2,7 +2,6 @@
 
 #include <cstdio>
 #include <functional>
-#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -41,14 +40,8 @@ struct WatchFlags {
   kafka::Place topic;
 };
 
-/// With several views, each message says which it is for.
-std::string text_of(const screen::Message& message, const std::string& view,
-                    const WatchFlags& flags) {
-  const bool is_tagged = flags.views.size() > 1;
-  if (!flags.json) return (is_tagged ? view + ": " : "") + screen::to_text(message);
-  std::string text = screen::encode(message) + "\n";
-  return is_tagged ? text.insert(1, fmt::format(R"("for":{},)", screen::compact(view.c_str())))
-                   : text;
+bool may_have_history(const screen::Message& stale) {
+  return stale.reason != "no quorum" && stale.reason != "no publisher";
 }
 
 std::string text_of(const boost::json::object& alert) {
@@ -69,9 +62,8 @@ class Watcher {
     if (const std::size_t sockets = 2 * flags.views.size(); reserve_sockets(sockets) < sockets) {
       throw Error("these views take {} connections; raise `ulimit -n`, or give fewer", sockets);
     }
-    const std::size_t first = env_.entropy() % cluster_.nodes.size();
     for (const std::string& view : flags.views) {
-      if (results_.try_emplace(view).second) follow(view, first);
+      if (results_.try_emplace(view).second) follow(view);
     }
   }
 
@@ -83,37 +75,87 @@ class Watcher {
   }
 
  private:
-  void follow(const std::string& view, std::size_t first) {
+  /// One view's subscription, from its position on.
+  struct Stream {
+    std::optional<GapFiller> filler;
+    std::optional<screen::Client> client;
+    /// The log may have been restored since its last result.
+    bool is_in_doubt = true;
+    /// It is about to start again, and what it brings meanwhile is dropped.
+    Handle restart;
+  };
+
+  void follow(const std::string& view) {
     screen::Client::Options options{
-        .view = view, .publishers = screen::publisher_addresses(cluster_), .first = first};
+        .view = view, .publishers = screen::publisher_addresses(cluster_), .first = first_};
     // A saved position could not say which graphs are still to come.
     options.groups_first = flags_.groups_first || (!flags_.json && !position_ && !writer_);
     if (position_) options.after = position_->after(view);
     if (flags_.after && !options.after) options.after = to_version(*flags_.after);
-    GapFiller::Show take = std::bind_front(&Watcher::show, this, view);
+    streams_.erase(view);
+    Stream& stream = streams_[view];
     if (publishers_) {
-      take =
-          std::bind_front(&GapFiller::take, &fillers_.emplace_back(env_, *publishers_, view, take));
+      stream.filler.emplace(env_, *publishers_, view, std::bind_front(&Watcher::show, this, view));
     }
-    clients_.emplace_back(
+    stream.client.emplace(
         env_, cluster_, options,
-        screen::Client::Handlers{.on_message = take,
+        screen::Client::Handlers{.on_message = std::bind_front(&Watcher::take, this, view),
                                  .on_close = std::bind_front(&Watcher::note_closed, this, view),
                                  .on_link = std::bind_front(&Watcher::note_link, this, view)});
   }
 
+  /// No restore can happen without a break in the results, so only those lead to a check.
+  void take(const std::string& view, const screen::Message& message) {
+    using Type = screen::Message::Type;
+    Stream& stream = streams_.at(view);
+    if (stream.restart) return;
+    const bool is_stale = message.type == Type::kStale;
+    stream.is_in_doubt |= is_stale || message.type == Type::kSkipped;
+    if (position_ && stream.is_in_doubt && (!is_stale || may_have_history(message))) {
+      const ResultTrail::Verdict verdict = position_->trail(view).check(*publishers_, view);
+      if (verdict.void_after) show_restored(view, *verdict.void_after);
+      if (verdict.void_after || (!verdict.is_known && !is_stale)) {
+        stream.restart = env_.after(0s, [this, view] { follow(std::string{view}); });
+        return;
+      }
+      stream.is_in_doubt = is_stale;
+    }
+    stream.filler ? stream.filler->take(message) : show(view, message);
+  }
+
+  void show_restored(const std::string& view, Version after) {
+    if (writer_) {
+      write_restored(*writer_, view, after);
+    } else if (flags_.json) {
+      print(view, restored_json(after));
+    } else {
+      print(view, fmt::format("RESTORED: the results after version {} are void\n", count(after)));
+    }
+    position_->rewind(view, after);
+  }
+
+  /// With several views, each message says which it is for.
+  void print(const std::string& view, std::string text) const {
+    const bool is_tagged = flags_.views.size() > 1;
+    if (is_tagged && flags_.json) {
+      text.insert(1, fmt::format(R"("for":{},)", screen::compact(view.c_str())));
+    }
+    fmt::print("{}{}{}", is_tagged && !flags_.json ? view + ": " : "", text,
+               flags_.json ? "\n" : "");
+    flush_output();
+  }
+
   void show(const std::string& view, const screen::Message& message) {
     using Type = screen::Message::Type;
-    if (flags_.count > 0 && results_[view] == flags_.count) return;
+    if (streams_.at(view).restart || (flags_.count > 0 && results_[view] == flags_.count)) return;
     if (writer_) {
       write_to_topic(*writer_, view, message);
     } else {
-      fmt::print("{}", text_of(message, view, flags_));
-      flush_output();
+      print(view, flags_.json ? screen::encode(message) : screen::to_text(message));
     }
     if (position_ && (message.type == Type::kResult || message.type == Type::kSkipped)) {
       const bool is_first = !position_->after(view);
-      position_->advance(view, message.to);
+      position_->advance(view, message);
       if (is_first) timer_ = env_.after(0s, [this] { settle(); });
     }
     if (message.type == Type::kResult && ++results_[view] == flags_.count &&
@@ -123,8 +165,12 @@ class Watcher {
   }
 
   void follow_alerts() {
-    alerts_.emplace(*publishers_,
-                    position_ && position_->last_alert() ? position_->last_alert() : flags_.after);
+    // An alert's id is its time in microseconds, and --after may be a second.
+    constexpr std::int64_t kLeastId = 100'000'000'000;
+    std::optional<std::int64_t> after = flags_.after;
+    if (after && *after < kLeastId) *after *= 1'000'000;
+    if (position_ && position_->last_alert()) after = position_->last_alert();
+    alerts_.emplace(*publishers_, after);
     if (position_) position_->pass_alert(alerts_->after());
     asking_ = env_.after(0s, [this] { show_alerts(); });
   }
@@ -175,6 +221,7 @@ class Watcher {
   const WatchFlags& flags_;
   const Cluster cluster_ = load_cluster(flags_.cluster);
   SystemEnv env_{cluster_.credentials};
+  const std::size_t first_ = env_.entropy() % cluster_.nodes.size();
   std::optional<PositionFile> position_;
   std::optional<kafka::Writer> writer_;
   std::optional<Publishers> publishers_;
@@ -183,8 +230,7 @@ class Watcher {
   std::set<std::string> warned_;
   std::set<std::string> served_;
   std::set<std::string> lost_;  ///< The views that were served, and are refused now.
-  std::list<GapFiller> fillers_;
-  std::list<screen::Client> clients_;
+  std::map<std::string, Stream> streams_;
   std::optional<AlertReader> alerts_;
   std::uint64_t alerts_shown_ = 0;
   Handle asking_;
@@ -199,7 +245,9 @@ void add_watch(CLI::App& app) {
   command->add_option("--cluster", flags->cluster, "The cluster file")->required();
   command->add_option("--view", flags->views, "The views to show (default: the first)")
       ->delimiter(',');
-  command->add_option("--after", flags->after, "Resume after this version, or this id of an alert")
+  command
+      ->add_option("--after", flags->after,
+                   "Resume after this version or time, or this id of an alert")
       ->transform(second_or_time())
       ->check(CLI::NonNegativeNumber);
   command->add_option("--count", flags->count, "Stop after this many results of each view")

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <map>
 #include <optional>
 #include <string>
 
+#include "cli/result_trail.hpp"
 #include "kafka/writer.hpp"
 #include "screen/message.hpp"
 
@@ -12,6 +14,10 @@ namespace comove::cli {
 /// Writes a view's message, and each of its events. A repeat has the same key.
 void write_to_topic(kafka::Writer& writer, const std::string& view, const screen::Message& message);
 
+/// Says that a restore has voided the view's results after that version.
+std::string restored_json(Version after);
+void write_restored(kafka::Writer& writer, const std::string& view, Version after);
+
 /// A file that says up to which version each view has been passed on, and up to which id alerts.
 class PositionFile {
  public:
@@ -19,7 +25,9 @@ class PositionFile {
   PositionFile(std::string path, const std::string& cluster);
 
   std::optional<Version> after(const std::string& view) const;
-  void advance(const std::string& view, Version version);
+  void advance(const std::string& view, const screen::Message& message);
+  void rewind(const std::string& view, Version version);
+  const ResultTrail& trail(const std::string& view) { return trails_[view]; }
   std::optional<std::int64_t> last_alert() const { return last_alert_; }
   void pass_alert(std::int64_t id);
   bool has_moved() const { return has_moved_; }
@@ -31,6 +39,7 @@ class PositionFile {
   std::string path_;
   std::string cluster_;
   boost::json::object views_;
+  std::map<std::string, ResultTrail> trails_;
   std::optional<std::int64_t> last_alert_;
   bool has_moved_ = false;
 };

@@ -1,6 +1,7 @@
 """Browsing a cluster that has been fed a file, and one whose past is being deleted."""
 
 import json
+import re
 
 import pandas
 from selenium.webdriver.common.keys import Keys
@@ -47,6 +48,8 @@ def test_a_break_up_and_a_first_version_say_what_is_on_show(page, tmp_path):
         wait_for(lambda: page.texts("#events [data-kind=broke_up]"))
         page.element("#events [data-kind=broke_up] button").click()
         assert "before the event of" in page.text("#toast")
+        page.element("#events [data-kind=formed] button").click()
+        assert page.text("#toast") == ""
         page.visit(cluster, f"?at={browsable(cluster)['first']}")
         page.await_text("#notices", "No price has moved in this window.")
 
@@ -61,10 +64,11 @@ def test_a_click_opens_the_time_when_a_groups_names_were_last_together(page, tmp
         first = wait_for(lambda: browsable(cluster).get("first"))
         wait_for(lambda: browsable(cluster)["last"] >= first + 490)
         page.visit(cluster)
-        page.await_text("#last-together", "Most were last together at")
+        page.await_text("#last-together", "most were last together at")
+        assert re.match(r"Before it appeared at \d", page.text("#last-together"))
         page.element("#last-together button").click()
         wait_for(lambda: first + 150 < page.version() < first + 210)
-        page.await_text("#last-together", "Most were not together before.")
+        page.await_text("#last-together", "no stored result has most together")
 
 
 def test_a_chart_over_midnight_has_dates(page, tmp_path):

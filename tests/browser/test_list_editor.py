@@ -38,14 +38,11 @@ def edit(page):
 
 
 def test_a_pasted_list_is_created_changed_and_dropped(page, market):
-    def unmatched():
-        """Nothing, until the page has read the feed's symbols."""
-        paste(page, "\ufeffTicker\r\n" + ", ".join(BANKS).lower() + f"\r\n{MARKUP}x")
-        return page.text("#list-editor .unmatched")
-
     page.open(market)
     begin(page, "default")
-    assert wait_for(unmatched) == f"1 not seen in the feed: {MARKUP}x"
+    paste(page, "\ufeffTicker\r\n" + ", ".join(BANKS).lower() + f"\r\n{MARKUP}x")
+    assert wait_for(lambda: page.text("#list-editor .unmatched")) == (
+        f"1 not seen in the feed: {MARKUP}x")
     page.element("#list-save").click()
     page.await_text("#list-editor .error", "whole-market view")
     page.element("#list-name").send_keys("-banks")
@@ -72,6 +69,19 @@ def test_a_pasted_list_is_created_changed_and_dropped(page, market):
     assert stored(market, "default-banks")["cause"] == "no such view"
 
 
+def test_a_table_with_two_columns_of_symbols_asks_for_one(page, market, tmp_path):
+    (file := tmp_path / "pairs.csv").write_text("Buy,Sell\nJPM,XOM\nBAC,CVX\nWFC,COP\n")
+    page.open(market)
+    begin(page, "pairs")
+    page.element("#list-file").send_keys(str(file))
+    page.await_text("#list-editor .error", '1 "Buy", 2 "Sell"')
+    page.element("#list-column").send_keys("sell\t")
+    page.await_text("#list-editor .count", "3 symbols")
+    save(page)
+    assert stored(market, "pairs")["symbols"] == ["COP", "CVX", "XOM"]
+    market.run("views", "drop", "pairs")
+
+
 def test_a_list_gets_the_feeds_spelling_on_a_page_that_has_no_result(page, market):
     wait_for(market.latest)
     page.visit(market, "?view=nosuch")
@@ -81,8 +91,8 @@ def test_a_list_gets_the_feeds_spelling_on_a_page_that_has_no_result(page, marke
     page.element("#list-save").click()
     page.await_text("#list-editor .error", "choose another name")
     page.element("#list-name").send_keys("lower")
-    paste(page, "JPM, c\nWFC, gs")
-    assert "may be a row of a table, or several symbols" in page.text("#list-editor .unmatched")
+    paste(page, "JPM, c, 5\nWFC, gs, 7")
+    page.await_text("#list-editor .unmatched", "several columns may hold the symbols")
     paste(page, "jpm, c\nwfc, gs")
     save(page)
     assert stored(market, "..lower")["symbols"] == ["C", "GS", "JPM", "WFC"]

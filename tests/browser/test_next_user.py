@@ -10,7 +10,7 @@ from support import comove, wait_for
 from support.cluster import frozen
 from support.page import Page
 from support.planned import PlannedCluster
-from support.small_market import ENERGY, start_feed
+from support.small_market import BANKS, ENERGY, start_feed
 from support.users import client_file, create_token
 
 
@@ -113,3 +113,94 @@ def test_a_key_after_a_sign_out_brings_back_no_private_name(cluster, page, tmp_p
         page.press(Keys.LEFT)
         address = page.run("return location.href")
     assert "secret" not in address
+
+
+def await_sign_in_form(page):
+    wait_for(lambda: page.texts("body:not(:has(#group-rows tr)) #sign-in[open]"))
+
+
+def kept(page):
+    return page.run("return JSON.stringify(localStorage)")
+
+
+@pytest.mark.parametrize("is_open", [True, False])
+@pytest.mark.parametrize("flags", [[], ["--user"]])
+def test_a_revocation_erases_what_is_remembered(cluster, page, flags, is_open):
+    name = f"hal-{len(flags)}-{is_open}"
+    visit(page, cluster, create_token(cluster, name, "--user", name))
+    remember_positions(page)
+    assert "Secret" in kept(page)
+    address = page.driver.current_url
+    if not is_open:
+        page.driver.get("about:blank")
+    cluster.run("tokens", "revoke", *flags, name)
+    if not is_open:
+        page.driver.get(address)
+    await_sign_in_form(page)
+    wait_for(lambda: "Secret" not in kept(page))
+
+
+def test_whoever_cannot_sign_in_can_erase_what_is_remembered(cluster, page):
+    visit(page, cluster, create_token(cluster, "ida", "--user", "ida"))
+    remember_positions(page)
+    page.driver.delete_all_cookies()
+    page.driver.refresh()
+    await_sign_in_form(page)
+    assert "Secret" in kept(page)
+    page.element("#erase").click()
+    assert "Secret" not in kept(page) and not page.element("#erase").is_displayed()
+
+
+def all_of(page):
+    return page.run("""const values = [...document.querySelectorAll("input, textarea")];
+        return location.href + document.documentElement.outerHTML + values.map((e) => e.value)""")
+
+
+def test_back_shows_the_next_user_no_private_name(cluster, page, tmp_path):
+    jo, kim = (create_token(cluster, it, "--user", it, "--rights", "read,create")
+               for it in ("jo", "kim"))
+    own = client_file(cluster, tmp_path / "jo", jo)
+    comove("views", "create", "merger", "--symbols", ",".join(ENERGY), "--cluster", own)
+    visit(page, cluster, jo, "?view=merger")
+    page.driver.refresh()
+    page.await_text("#views [aria-pressed=true]", "merger")
+    page.press("v")
+    page.await_text("#views [aria-pressed=true]", "default")
+    page.element("#sign-out").click()
+    await_sign_in_form(page)
+    page.driver.back()
+    await_sign_in_form(page)
+    assert "merger" not in all_of(page)
+    page.driver.forward()
+    sign_in(page, kim)
+    page.await_text("#members", "XOM")
+    page.driver.back()
+    page.await_text("#members", "XOM")
+    assert "merger" not in all_of(page)
+
+
+def test_a_view_that_is_not_on_show_goes_from_the_page_when_it_is_unshared(cluster, page, tmp_path):
+    lee, max_ = (create_token(cluster, it, "--user", it, "--rights", "read,create")
+                 for it in ("lee", "max"))
+    as_lee = ["--cluster", client_file(cluster, tmp_path / "lee", lee)]
+    symbols = ",".join([*ENERGY, *BANKS, "TARGET"])
+    comove("views", "create", "bid", "--symbols", symbols, "--share", "user:max", *as_lee)
+    visit(page, cluster, max_, "?view=bid@user:lee")
+    remember_positions(page)
+    page.press("a")
+    page.element("#alert-share").send_keys("10", Keys.TAB, Keys.ESCAPE)
+    page.await_text("#alerts", "bid@user:lee")
+    page.press("v")
+    page.await_text("#views [aria-pressed=true]", "default")
+    page.press("f")
+    page.await_text("#lists .edit", "Details")
+    page.element("#lists .edit").click()
+    wait_for(page.element("#list-editor").is_displayed)
+    assert "TARGET" in all_of(page)
+
+    comove("views", "change", "bid", "--unshare", "user:max", *as_lee)
+    wait_for(lambda: "user:lee" not in all_of(page))
+    assert "TARGET" not in all_of(page) and not page.element("#list-editor").is_displayed()
+    page.driver.back()
+    page.await_text("#toast", "no longer yours")
+    assert "bid" not in page.driver.current_url and "user:lee" not in all_of(page)

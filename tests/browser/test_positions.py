@@ -97,6 +97,29 @@ def test_a_new_layout_is_confirmed_once_and_never_by_enter_alone(page):
     give_answers(page, {"side:Leerverkauf": "Short"})
 
 
+def test_a_layout_that_was_confirmed_without_shorts_asks_about_the_first(page):
+    longs = "Side,Symbol,Market Value\nLong,XOM,110000\n,CVX,230000"
+    page.offer_positions(longs)
+    give_answers(page, {"side:": "Long"})
+    page.use_positions()
+    page.offer_positions(f"{longs}\nShort,COP,50000\n,APA,470000")
+    assert "For the first time, “Side” is “Short”" in page.text("#columns .layout")
+    assert not page.element("#use-positions").is_enabled()
+    page.choose("fill", "As above, but for symbols")
+    page.use_positions()
+    assert page.texts(".books .book-net") == ["−180K"]
+
+    longs = "Symbol,IsShort,Market Value\nXOM,0,110000"
+    page.offer_positions(longs)
+    give_answers(page, {"shorts": "No column of their own", **SIGN})
+    page.use_positions()
+    page.offer_positions(f"{longs}\nCVX,1,50000")
+    give_answers(page, {"shorts": "No column of their own", "side": "IsShort",
+                        "side:0": "Long", "side:1": "Short"})
+    page.use_positions()
+    assert page.texts(".books .book-net") == ["+60.0K"]
+
+
 def test_enter_accepts_a_known_layout_that_was_opened_before_the_feeds_symbols_came(page):
     page.offer_positions("Symbol,Value\nXOM,80\nCVX,-5")
     page.use_positions()

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
@@ -148,3 +149,43 @@ def test_a_book_whose_positions_are_lost_is_named_and_can_be_deleted(page, marke
     for _ in range(2):
         click(page, "#saved-books .drop")
     wait_for(lambda: get(market, "/v1/books")["books"] == [])
+
+
+@pytest.mark.parametrize("is_in_use", [False, True])
+def test_a_saved_book_keeps_the_positions_that_no_instrument_matches(page, market, is_in_use):
+    page.open(market)
+    page.offer_positions("Symbol,Value\nXOM,100\nKO,50\nBP LN,-850\nCash held,7\nTotal,-693")
+    if is_in_use:
+        page.use_positions()
+        page.press("b")
+    click(page, "#add-book" if is_in_use else "#use-and-save")
+    page.await_text("#book-saver .caution", "gross 850 (85%): BP LN")
+    click(page, "#book-send")
+    page.await_text("#saved-books .lacking", "85%")
+    assert get(market, "/v1/books/book")["positions"] == {"XOM": 100, "KO": 50, "BP LN": -850}
+
+
+def test_a_rule_whose_book_is_deleted_says_so(page, market):
+    put_book(market, "gone", {"XOM": 5e6})
+    rule = {"when": "share", "book": "gone", "above": 0.5}
+    assert ask(market, "PUT", "/v1/rules/r", rule)[0] == 201
+    assert ask(market, "DELETE", "/v1/books/gone")[0] == 204
+    wait_for(lambda: get(market, "/v1/rules/r").get("fault") == "no such book")
+    page.open(market)
+    click(page, "#show-inbox")
+    click(page, "#show-rules")
+    page.await_text("#rules .fault", "its book was deleted")
+
+
+def test_a_double_click_deletes_nothing_and_escape_closes_after_a_deletion(page, market):
+    put_book(market, "alpha", {"XOM": 5e6})
+    page.open(market)
+    page.press("b")
+    page.await_text("#saved-books:not([aria-busy]) .entries", "alpha")
+    ActionChains(page.driver).double_click(page.element("#saved-books .drop")).perform()
+    assert page.text("#saved-books:not([aria-busy]) .drop") == "Really delete"
+    assert get(market, "/v1/books/alpha")["size"] == 1
+    click(page, "#saved-books .drop")
+    page.await_text("#saved-books .summary", "0 books")
+    page.press(Keys.ESCAPE)
+    assert not page.element("#saved-books").is_displayed()

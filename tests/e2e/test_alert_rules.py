@@ -1,9 +1,10 @@
 """Rules, the inbox and delivery, on real processes."""
 
-import hmac
+import base64
 import json
 import os
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,7 +13,7 @@ from support import LocalCluster, comove, json_lines, wait_for
 from support.api import ask, get
 from support.made_market import START, link, noise, prices_of, write_quotes
 from support.small_market import BANKS, ENERGY, start_feed
-from support.webhook import Webhook
+from support.webhook import Webhook, signature
 
 SECRET = "sixteen characters or more"
 CROWDED = {"when": "share", "book": "alpha", "above": 0.5}
@@ -89,6 +90,28 @@ def test_a_trade_fires_a_rule_and_the_loss_of_its_book_is_told(cluster):
     assert alert not in get(cluster, f"/v1/alerts?after={alert['id']}")["alerts"]
     ask(cluster, "DELETE", "/v1/books/beta")
     wait_for(lambda: inbox(cluster, "traded", "interrupted"))
+    assert get(cluster, "/v1/rules/traded")["fault"] == "no such book"
+    put(cluster, "books/beta", {"positions": {"JPM": 1}})
+    assert "fault" not in put(cluster, "rules/traded", CROWDED | {"book": "beta"})
+    wait_for(lambda: len(inbox(cluster, "traded")) == 2)
+
+
+def test_watch_takes_a_time_to_show_the_alerts_after(cluster):
+    (early,) = inbox(cluster, "early")
+    second = early["id"] // 10**6 + 1
+    wait_for(lambda: time.time() > second + 1)
+    put(cluster, "rules/later", CROWDED)
+    shown = cluster.run("watch", "--alerts", "--json", "--count", 1, "--after", second).stdout
+    assert json.loads(shown)["id"] > second * 10**6
+
+
+def test_a_move_of_a_market_neutral_view_is_called_one_against_the_market(tmp_path):
+    returns = noise(200, 40)
+    link(returns, slice(0, 8), 0.9)
+    path = write_quotes(tmp_path / "q.csv", prices_of(returns))
+    replay = "replay", path, "--window", 60, "--rule", '{"when":"move","above":1}'
+    assert " against the market by " in comove(*replay, "--market-neutral").stdout
+    assert "market" not in comove(*replay).stdout
 
 
 def test_a_rule_that_cannot_fire_says_so(cluster):
@@ -108,9 +131,8 @@ def test_a_webhook_gets_a_signed_alert_while_others_fail_or_hang(cluster):
         (alert,) = wait_for(lambda: inbox(cluster, "sent"))
         wait_for(lambda: alert in sound.alerts())
         post = sound.posts[0]
-        parts = dict(part.split("=") for part in post.headers["Comove-Signature"].split(","))
-        signed = f"{parts['t']}.".encode() + post.body
-        assert parts["v1"] == hmac.new(SECRET.encode(), signed, "sha256").hexdigest()
+        due = signature(SECRET.encode(), post.headers, post.body)
+        assert post.headers["webhook-signature"] == due
 
         words = "to failing: it answers 500"
         wait_for(lambda: words in cluster.run("status", check=False).stdout)
@@ -120,6 +142,31 @@ def test_a_webhook_gets_a_signed_alert_while_others_fail_or_hang(cluster):
         hanging.answers.set()
         wait_for(lambda: alert in failing.alerts() and alert in hanging.alerts())
         wait_for(lambda: words not in cluster.run("status", check=False).stdout)
+
+
+def test_a_webhook_is_signed_with_both_secrets_and_its_answers_are_heeded(cluster, tmp_path):
+    key = bytes(range(32))
+    (tmp_path / "new").write_text(f"whsec_{base64.b64encode(key).decode()}\n")
+    (tmp_path / "old").write_text(SECRET)
+    with Webhook(429) as hook:
+        hook.retry_after = 3
+        command = ("destinations", "put", "fussy", "--kind", "webhook", "--url", hook.url,
+                   "--secret-file", tmp_path / "new", "--second-secret-file", tmp_path / "old")
+        cluster.run(*command)
+        put(cluster, "rules/fussy", CROWDED | {"to": ["fussy"]})
+        wait_for(lambda: hook.refused_at)
+        hook.status = 410
+        wait_for(lambda: "destination fussy is gone" in cluster.run("status", check=False).stdout)
+        assert hook.refused_at[1] - hook.refused_at[0] >= 3
+        wait_for(lambda: cluster.run("status", check=False).returncode == 1)
+
+        hook.status = 200
+        cluster.run(*command)
+        post = wait_for(lambda: hook.posts)[0]
+        assert post.headers["webhook-signature"].split() == [
+            signature(each, post.headers, post.body) for each in (key, SECRET.encode())]
+        cluster.run("status", "--wait", 30)
+        ask(cluster, "DELETE", "/v1/rules/fussy")
 
 
 def test_alertmanager_gets_the_id_as_a_label(cluster):

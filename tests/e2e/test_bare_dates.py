@@ -55,7 +55,8 @@ def test_a_day_of_ticks_whose_times_are_bare_numbers_is_not_read_at_midnight(tmp
 @pytest.mark.parametrize("midnight", ["2025-03-10 00:00:00", "1741564800", "20250310 000000"])
 def test_ticks_may_all_be_of_a_days_first_second(tmp_path, midnight):
     rows = [f"{midnight},A,10{tick % 2}" for tick in range(9)]
-    comove("read", save(tmp_path, {"q.csv": text("date,symbol,price", rows)}))
+    comove("read", save(tmp_path, {"q.csv": text("date,symbol,price", rows)}),
+           "--row-order", "oldest-first")
 
 
 def test_whole_times_may_precede_their_trading_date(tmp_path):

@@ -129,6 +129,36 @@ def test_past_exposure_uses_the_revision_of_its_time_also_after_a_restart(cluste
     assert all(book["first_version"] > FIRST for book in now["books"])
 
 
+def test_the_past_has_no_book_that_was_made_later(cluster):
+    change(cluster, "PUT", "late", {"S000": 1})
+    change(cluster, "PATCH", "late", {"S000": 2})
+
+    def ranked(version, positions):
+        group = result_at(cluster, version)["groups"][0]["id"]
+        path = f"/v1/results/{version}/groups/{group}/exposure?positions={positions}"
+        return [book["name"] for book in get(cluster, path)["books"]]
+
+    assert "late" not in ranked(FIRST, "then")
+    assert "late" in ranked(FIRST, "now")
+    assert "late" in ranked(LAST, "then")
+    assert "late" not in cluster.run("books", "exposure", "--at", FIRST, "--limit", 99).stdout
+    assert ask(cluster, "GET", f"/v1/books/late?version={FIRST}")[0] == 404
+    assert ask(cluster, "DELETE", "/v1/books/late")[0] == 204
+
+
+@pytest.mark.parametrize(("path", "body"), [
+    ("/v1/books/given-up", {"positions": {"S000": 1}}),
+    ("/v1/rules/given-up", {"when": "move", "above": 4}),
+    ("/v1/destinations/given-up", {"kind": "alertmanager", "url": "http://127.0.0.1:1/"}),
+])
+def test_a_request_that_comes_after_a_later_drop_is_void(cluster, path, body):
+    seen = str(get(cluster, "/v1/views")["revision"])
+    assert ask(cluster, "DELETE", path, publisher=1)[0] == 204
+    status, answer, _ = ask(cluster, "PUT", path, body, Seen_Revision=seen)
+    assert (status, answer["cause"]) == (412, "overtaken")
+    assert ask(cluster, "GET", path)[0] == 404
+
+
 def test_aliases_count_and_unmatched_positions_are_stated(cluster):
     change(cluster, "PUT", "aliased", {"S000 US Equity": 70, "XOMM": -10})
     book = change(cluster, "PATCH", "aliased", {"S000.N": 90})

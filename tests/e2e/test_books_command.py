@@ -64,6 +64,14 @@ def test_a_plain_file_needs_no_flag(tmp_path, text, encoding):
     ("Symbol,Side,Value\nXOM,Long,-1", "no side"),
     ("Symbol,Value,Exposure\nXOM,1,-1", "--value-column"),
     ("Symbol,Shares\nXOM,-1", "--times"),
+    ("Symbol,Value\nXOM,80\nCVX,-65\nGrand Total,1", "--skip 'Grand Total'"),
+    ("Symbol,Value\nXOM,80\nCVX,-65\nALL,15", "--skip 'ALL'"),
+    ("Symbol,Type,Value\nXOM,Margin,80\nCVX,Short,65\nKO,Loan,-1", "line 3: Type"),
+    ("Symbol,Qty,Value\nXOM,8,80\nCVX,-6,65\nKO,-1,-1", "line 3: Qty"),
+    ("Symbol,IsShort,Value\nXOM,0,80\nCVX,1,65\nKO,0,-1", "line 3: IsShort"),
+    ("Symbol,Value\nXOM,80\nKO,-1\nSold short\nCVX,65", "speaks of shorts"),
+    ("Book,Symbol,Value\nA,XOM,#N/A\nB,XOM,1", "--skip 'line=2'"),
+    ("Symbol,Kind,Value\nXOM,Put,-5\nXOM,Share,1", "--skip 'Kind=Put'"),
     ("Symbol,Value\n", "no row holds a position"),
     ("", "no column"),
 ])
@@ -76,6 +84,9 @@ def test_no_misleading_sheet_is_read_without_flags():
     taken = [file.name for file in SAVED.iterdir()
              if comove("books", "read", file, check=False).returncode != 1]
     assert taken == ["ticker-as-heading.csv"]
+    taken = [file.name for file in SAVED.iterdir()
+             if comove("books", "read", "--all", file, check=False).returncode != 1]
+    assert taken == ["total-after-cash.csv"]
     done = comove("books", "read", "--all", SAVED / "combined-book-first.csv", check=False)
     assert "--skip 'Consolidated'" in done.stderr
 
@@ -123,7 +134,7 @@ def test_rounded_totals_of_three_levels_are_found_in_any_order(tmp_path, order, 
 @pytest.mark.parametrize("name, flags, positions", [
     ("summary-and-lots", "--only LevelOfDetail=SUMMARY", {"XOM": 80000, "AAPL": -16900}),
     ("summary-and-lots", "--only LevelOfDetail=LOT --add-repeats", {"XOM": 80000, "AAPL": -16900}),
-    ("cut-off-export", "--side-column none", {"XOM": 72090, "JPM": 18150}),
+    ("cut-off-export", "--side-column none --skip 'Account Total'", {"XOM": 72090, "JPM": 18150}),
     ("put", "--only 'Instrument Type=Equity'", {"XOM": 96000, "CVX": -54000}),
     ("unit-in-title", "--scale 1e6", {"A01": 1250000, "B01": -500000}),
     ("total-after-cash", "--only Book=Alpha", {"XOM": 1e6, "CVX": -4e5}),
@@ -133,6 +144,50 @@ def test_rounded_totals_of_three_levels_are_found_in_any_order(tmp_path, order, 
 ])
 def test_flags_say_how_such_a_sheet_is_meant(name, flags, positions):
     assert read(SAVED / f"{name}.csv", flags) == positions
+
+
+@pytest.mark.parametrize("name, flags, words", [
+    ("cut-off-export", "--side-column none", "no rows add up"),
+    ("total-betrays-the-side", "--side-column none", "no rows add up"),
+    ("pivot-with-sums-above", "--skip Energy --skip Staples", "no rows add up"),
+    ("summary-and-lots", "--add-repeats", "sum of the other rows"),
+    ("subtotal-above", "--book-column none --side-column none --add-repeats", "sum of the other"),
+    ("rounded-lots-then-summary", "--add-repeats --skip Net", "sum of the other rows"),
+    ("total-of-some-absent-books", "--all", "--skip 'London'"),
+])
+def test_one_answer_does_not_let_a_misleading_sheet_through(name, flags, words):
+    done = comove("books", "read", SAVED / f"{name}.csv", *shlex.split(flags), check=False)
+    assert done.returncode == 1 and words in done.stderr
+
+
+def test_a_signed_quantity_gives_the_side(tmp_path):
+    file = write(tmp_path, "Symbol,Qty,Value\nXOM,8,80\nCVX,-6,65\nTotal,,15")
+    assert read(file, "--side-column Qty") == {"XOM": 80, "CVX": -65}
+
+
+def test_a_total_is_found_among_its_scattered_parts(tmp_path):
+    draw = random.Random(1)
+    books = {f"T{n}": {f"S{at}": draw.randint(-10**6, 10**6) for at in draw.sample(range(400), 20)}
+             for n in range(60)}
+    books["Oslo"] = total = Counter()
+    for n in draw.sample(range(60), 30):
+        total.update(books[f"T{n}"])
+    rows = [f"{book},{symbol},{value}" for book in books for symbol, value in books[book].items()]
+    assert totals_in(write(tmp_path, "\n".join(["Book,Symbol,Value", *rows]))) == {"Oslo"}
+
+
+def test_to_skip_a_book_never_skips_the_stock_of_that_name(tmp_path):
+    def books(name, *flags):
+        rows = f"Book,Symbol,Value\na,{name},9\nb,{name},7\nb,KO,-1\n{name},{name},16\n{name},KO,-1"
+        return comove("books", "read", "--all", write(tmp_path, rows), *flags, check=False)
+
+    for name, words in ("ALL", "ALL"), ("GS", "Book=GS"):
+        assert f"--skip '{words}'" in books(name).stderr
+        done = books(name, "--skip", words)
+        assert json.loads(done.stdout) == {"a": {"positions": {name: 9}},
+                                           "b": {"positions": {name: 7, "KO": -1}}}
+        assert f"left out 2 rows whose Book is {name}" in done.stderr
+    assert "both a book and a symbol" in books("GS", "--skip", "GS").stderr
 
 
 def test_a_book_gets_the_nearest_name_that_is_allowed(tmp_path):
@@ -227,6 +282,11 @@ def test_a_rule_alerts_a_destination_and_the_terminal(cluster, tmp_path):
         alert = wait_for(hook.alerts)[0]
         assert hook.url in cluster.run("destinations", "list").stdout
     assert "move above 0.1" in cluster.run("rules", "list").stdout
+    later = cluster.spawn("watch", "--alerts", "--after", alert["id"] // 10**6 + 3600, "--position",
+                          position := cluster.folder / "later.json")
+    saved = wait_for(lambda: position.exists() and json.loads(position.read_text()).get("alert"))
+    later.terminate()
+    assert saved == (alert["id"] // 10**6 + 3600) * 10**6
     printed = cluster.run("watch", "--alerts", "--after", alert["id"] - 1, "--count", 1).stdout
     assert printed == f"{alert['time']}  jump in default: {alert['text']}\n"
     cluster.run("rules", "drop", "jump")

@@ -26,6 +26,6 @@ def test_so_does_one_that_is_corrected_ahead_of_its_price(tmp_path):
     with LocalCluster(tmp_path / "data", "--searchers", 1, *DAILY, "--window", 50) as cluster:
         assert feed(range(15), 2).returncode == feed(range(15, 20), 2).returncode == 0
         done = feed(range(20, 25), 3)
-        assert done.returncode == 1 and "but into 2 in the log" in done.stderr
+        assert done.returncode == 1 and "2 new shares for one, and this input into 3" in done.stderr
         cluster.run("split", "A", "3:1", "--at", re.search(r"--at (\d+)", done.stderr)[1])
         assert feed(range(20, 25), 3).returncode == 0

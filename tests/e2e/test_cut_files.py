@@ -49,7 +49,7 @@ FILES = READ | {name: advised(*case) for name, case in ADVISED.items()} | {
 
 # A piece of these says something else, and rightly so.
 SIDES = {"venues", "one side a row", "one side empty"}
-REWRITTEN = ("rescale", "--repeats")
+REWRITTEN = ("rescale", "--splits", "--repeats")
 
 
 def quotes(path, flags):

@@ -176,19 +176,19 @@ ADVISED = {
     "pounds among pence": (
         wide("Date,AAA,BBB", scaled(0.01, (2, 3))),
         DAILY,
-        "--jumps rescale",
+        "--splits",
         "",
     ),
     "a split of two for one, newest first": (
         wide("Date,AAA,BBB", scaled(2, (0, 1, 2)), BACKWARDS),
         DAILY,
-        "--jumps rescale",
+        "--splits",
         "",
     ),
     "a reverse split within the day": (
         wide("ts,AAA,BBB", lambda i, a, b: f"{START + 60 * i},{a * (20 if i > 3 else 1):.2f},{b}"),
         ["--step", 60],
-        "--jumps rescale",
+        "--splits",
         "",
     ),
     "many foreign fields": (
@@ -267,6 +267,9 @@ def test_the_advice_of_a_refusal_works(tmp_path, case):
     done = comove("replay", path, *flags, check=False)
     assert done.returncode == 1 and not done.stdout
     assert advice in done.stderr and "--skip-bad-rows" not in done.stderr
+    if advice == "--splits":
+        value = tmp_path.with_suffix(".csv")
+        value.write_text(comove("splits", "propose", path, *flags).stdout)
     remedy = shlex.split(
         f"{'' if advice.startswith('--') else '--symbol-pattern'} {advice} {value}"
     )
@@ -352,6 +355,6 @@ def test_prices_that_cannot_be_used_are_counted_and_named(tmp_path, quote, cause
     assert "no usable quote is left of AAA\n" in report
 
 
-def test_a_split_with_no_adjusted_close_is_refused(tmp_path):
+def test_a_split_with_no_adjusted_close_is_taken_out(tmp_path):
     path = save(tmp_path, long("ticker,date,close,split_ratio", split_row))
-    assert 'q.csv:8: "AAA" splits here' in comove("replay", path, *DAILY, check=False).stderr
+    assert correlations(path, *DAILY) == {("AAA", "BBB"): RIGHT}

@@ -35,6 +35,20 @@ def test_names_that_return_from_a_halt_form_nothing(tmp_path: Path) -> None:
         assert "formed" not in [event["kind"] for event in events], seed
 
 
+@pytest.mark.parametrize("seed", range(7000, 7010))
+def test_names_that_return_to_a_correlated_market_raise_nothing(tmp_path: Path, seed: int) -> None:
+    chance = np.random.default_rng(seed)
+    returns = chance.normal(size=(1100, 30))
+    for names, share in (8, 0.5), (30, 0.45):
+        shared = chance.normal(size=(1100, 1))
+        returns[:, :names] = share**0.5 * shared + (1 - share)**0.5 * returns[:, :names]
+    prices = prices_of(returns)
+    prices.iloc[450:650, :4] = np.nan
+    path = write_quotes(tmp_path / "q.csv", prices)
+    flags = "--json", "--events", "--window", 120, "--symbols", ",".join(names_of(30))
+    assert json_lines(comove("replay", path, *flags).stdout) == []
+
+
 @pytest.mark.parametrize("flags", [(), ("--symbols", ",".join(names_of(20)))])
 def test_a_group_breaks_up_only_if_those_that_are_not_halted_part(
         tmp_path: Path, flags: tuple[str, ...]) -> None:

@@ -1,4 +1,4 @@
-"""A split that a row states is announced, is in the log, makes no move there, or fails its run."""
+"""A stated split is announced, is in the log, is out of the prices already, or fails its run."""
 
 import shutil
 import subprocess
@@ -15,6 +15,7 @@ from support.planned import PlannedCluster
 from support.vendor_files import DAILY
 
 RESCALE = ["--jumps", "rescale"]
+TRADED = ["--prices", "traded"]
 
 
 def prices(path, days, more=""):
@@ -35,9 +36,8 @@ def test_a_late_split_that_the_window_holds_fails_the_run(tmp_path, stored, firs
     with LocalCluster(tmp_path / "data", "--searchers", 1, *DAILY, "--window", 50) as cluster:
         cluster.run("feed", prices(tmp_path / "a.csv", range(stored)), *RESCALE)
         late = prices(tmp_path / "b.csv", range(first, 50), f"{date(10)},A,,1.5\n")
-        done = cluster.run("feed", late, "--after", "stored", *RESCALE, check=False)
-        assert done.returncode == 0 or "split" in done.stderr
-        assert done.returncode == 1
+        done = cluster.run("feed", late, "--after", "stored", *TRADED, check=False)
+        assert done.returncode == 1 and "came too late" in done.stderr
 
 
 def test_without_the_view_token_a_halted_symbols_split_is_logged_or_refused(tmp_path):
@@ -64,9 +64,8 @@ def test_a_late_split_in_the_windows_oldest_return_fails_the_run(tmp_path):
     with NodeCluster(tmp_path / "data", settings, gateway=1) as cluster:
         cluster.run("feed", prices(tmp_path / "a.csv", range(35)), *RESCALE)
         late = prices(tmp_path / "b.csv", range(35, 50), f"{date(10)},A,,1.5\n")
-        done = cluster.run("feed", late, *RESCALE, check=False)
-        assert done.returncode == 0 or "split" in done.stderr
-        assert done.returncode == 1
+        done = cluster.run("feed", late, *TRADED, check=False)
+        assert done.returncode == 1 and "came too late" in done.stderr
 
 
 @pytest.fixture
@@ -82,7 +81,7 @@ def cluster(tmp_path):
 def test_so_does_one_that_only_past_results_hold(cluster, tmp_path, days, flags):
     cluster.run("feed", prices(tmp_path / "a.csv", range(60)), *RESCALE)
     late = prices(tmp_path / "a.csv", days, f"{date(10)},A,,1.5\n")
-    done = cluster.run("feed", late, *flags, *RESCALE, check=False)
+    done = cluster.run("feed", late, *flags, *TRADED, check=False)
     assert done.returncode == 1 and f'split of "A" at {date(10)}' in done.stderr
 
 
@@ -91,7 +90,10 @@ def test_adjusted_prices_may_list_their_past_splits(cluster, tmp_path, first):
     cluster.run("feed", closes(tmp_path / "a.csv", range(15)), *RESCALE)
     path = closes(tmp_path / "b.csv", range(first, 20))
     path.write_text(f"{path.read_text()}{date(10)},A,,1.5\n")
-    assert "makes no move" in cluster.run("feed", path, "--after", "stored", *RESCALE).stderr
+    feed = ["feed", path, "--after", "stored"]
+    assert "or --prices adjusted" in cluster.run(*feed, check=False).stderr
+    cluster.run(*feed, "--prices", "adjusted")
+    assert ":" not in cluster.run("export", "quotes").stdout
 
 
 def test_a_ratio_that_a_file_corrects_too_late_fails_one_run(cluster, tmp_path):
@@ -116,7 +118,7 @@ def test_a_folders_list_of_splits_is_not_skipped(tmp_path):
 
 def test_prices_that_follow_another_ratio_than_the_logs_stop_the_run(cluster, tmp_path):
     cluster.run("split", "A", "2:1", "--at", f"{date(10)}T00:00Z")
-    path = closes(tmp_path / "a.csv", range(15), 10, 3)
+    path = closes(tmp_path / "a.csv", range(15), 10, 3, is_stated=False)
     done = cluster.run("feed", path, *RESCALE, check=False)
     assert done.returncode == 1 and "the log has a split" in done.stderr
     cluster.run("split", "A", "3:1", "--at", f"{date(10)}T00:00Z")
@@ -148,12 +150,7 @@ def test_a_late_split_fails_beside_a_withdrawn_one_and_as_old_for_new(cluster, t
     cluster.run("split", "A", "1:1", "--at", f"{date(5)}T00:00Z")
     cluster.run("feed", prices(tmp_path / "a.csv", range(15)), *RESCALE)
     late = prices(tmp_path / "b.csv", range(15, 20), f"{date(10)},A,,{ratio}\n")
-    assert "comes after the price" in cluster.run("feed", late, *RESCALE, check=False).stderr
-
-
-def test_a_fall_on_the_day_after_an_adjusted_split_is_not_that_split(cluster, tmp_path):
-    cluster.run("feed", prices(tmp_path / "a.csv", range(15)), *RESCALE)
-    cluster.run("feed", prices(tmp_path / "b.csv", range(15, 20), f"{date(9)},A,,1.5\n"), *RESCALE)
+    assert "came too late" in cluster.run("feed", late, *TRADED, check=False).stderr
 
 
 @pytest.mark.parametrize("table", ["date,split_ratio\n{},1.5", "symbol,ex_date,ratio\nA,{},1.5",
@@ -176,27 +173,18 @@ def test_a_reissued_files_late_split_fails_one_run_of_a_loop(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("is_stream", [False, True])
-@pytest.mark.parametrize("stored, code", [(prices, 1), (closes, 0)])
-def test_adjusting_stored_closes_hides_no_late_split(cluster, tmp_path, is_stream, stored, code):
-    cluster.run("feed", stored(tmp_path / "a.csv", range(12)), *RESCALE)
-    path = closes(tmp_path / "b.csv", range(14))
-    path.write_text(text := path.read_text().replace(f",1\n{date(10)},B", f",1.5\n{date(10)},B"))
-    source = ["-", "--follow"] if is_stream else [path]
-    command = [BINARY, "feed", *source, "--after", "stored", *RESCALE, "--cluster", cluster.file]
-    done = subprocess.run(command, input=text, capture_output=True, text=True, timeout=120)
-    assert done.returncode == code == ("comes after the price" in done.stderr), done.stderr
-
-
-@pytest.mark.parametrize("is_stream", [False, True])
-@pytest.mark.parametrize("stored, code", [(prices, 1), (closes, 0)])
-def test_nor_does_heading_them_as_adjusted(cluster, tmp_path, is_stream, stored, code):
-    cluster.run("feed", stored(tmp_path / "a.csv", range(12)), *RESCALE)
+@pytest.mark.parametrize("heading", ["close", "adj_close"])
+def test_adjusted_closes_go_on_past_a_split_among_the_stored_ones(
+    cluster, tmp_path, is_stream, heading
+):
+    cluster.run("feed", closes(tmp_path / "a.csv", range(12)))
     path = adjusted(tmp_path / "b.csv", range(14))
+    path.write_text(text := path.read_text().replace("adj_close", heading))
     source = ["-", "--follow"] if is_stream else [path]
-    command = [BINARY, "feed", *source, "--after", "stored", *RESCALE, "--cluster", cluster.file]
-    done = subprocess.run(command, input=path.read_text(), capture_output=True, text=True,
-                          timeout=120)
-    assert done.returncode == code == ("comes after the price" in done.stderr), done.stderr
+    command = [BINARY, "feed", *source, "--after", "stored", "--cluster", cluster.file]
+    done = subprocess.run(command, input=text, capture_output=True, text=True, timeout=120)
+    assert done.returncode == 0, done.stderr
+    assert cluster.run("export", "quotes").stdout.count("\n") == 29
 
 
 @pytest.mark.parametrize("stored, is_split", [(prices, True), (closes, False)])
@@ -213,14 +201,13 @@ def test_so_does_one_that_is_dated_after_the_first_new_bar(
     cluster.run("feed", prices(tmp_path / "a.csv", range(8)), *RESCALE)
     path = adjusted(tmp_path / "b.csv", range(14))
     path.write_text(path.read_text().replace("adj_close", heading))
-    asked = cluster.run("feed", path, "--after", "stored", check=False)
-    assert asked.returncode == 1 and "--jumps rescale" in asked.stderr
     for _ in range(2):
         cluster.run("feed", path, "--after", "stored", *RESCALE)
         assert cluster.run("export", "quotes").stdout.count("3:2") == 1
 
 
-@pytest.mark.parametrize("stated, rest, logged", [(1.5, 0.97, "3:2"), (10, 0.5, "20:1")])
+@pytest.mark.parametrize("stated, rest, logged",
+                         [(1.5, 0.97, "3:2"), (1.25, 0.85, "5:4"), (10, 0.5, "")])
 def test_a_dividend_does_not_hide_it(cluster, tmp_path, stated, rest, logged):
     """Nor does a further split pass for a dividend."""
     for name, days, factor in ("a.csv", 10, 1), ("b.csv", 11, rest / stated):
@@ -228,7 +215,8 @@ def test_a_dividend_does_not_hide_it(cluster, tmp_path, stated, rest, logged):
             f"{date(day)},A,{(100 + day % 2) * factor:.4f},{stated if day == 10 else 1}\n"
             for day in range(days)
         ))
-        cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE)
+        done = cluster.run("feed", tmp_path / name, "--after", "stored", check=False)
+    assert done.returncode == ("as if only one were adjusted" in done.stderr) == (not logged)
     assert logged in cluster.run("export", "quotes").stdout
 
 
@@ -245,23 +233,25 @@ def test_the_overlap_gives_the_whole_ratio(
     assert f",{logged}\n" in cluster.run("export", "quotes").stdout
 
 
-@pytest.mark.parametrize("later, logged", [(1, "3:2"), (2, "3:1")])
+@pytest.mark.parametrize("later, logged", [(1, "3:2"), (2, "")])
 def test_the_first_new_bars_ratio_counts_once_though_the_price_falls_by_as_much(
     cluster: LocalCluster, tmp_path: Path, later: int, logged: str
 ) -> None:
-    """With a later split, the file is adjusted for that one alone."""
+    """With a later split, the file is adjusted for that one alone, and so is of neither kind."""
     old = 300 / (2 if later == 2 else 1.5)
     for name, rows in (("a.csv", ["300,1"] * 2),
                        ("b.csv", [f"{old},1"] * 2 + [f"{old * 0.7},1.5", f"{old * 0.7},{later}"])):
         (tmp_path / name).write_text("date,symbol,close,split_ratio\n" + "".join(
             f"{date(day)},A,{row}\n" for day, row in enumerate(rows)))
-        cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE)
-    assert f",{logged}\n" in cluster.run("export", "quotes").stdout
+        done = cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE, check=False)
+    assert done.returncode == (not logged)
+    assert cluster.run("export", "quotes").stdout.count(":") == bool(logged)
+    assert logged in cluster.run("export", "quotes").stdout
 
 
 @pytest.mark.parametrize("heading", ["adj_close", "close"])
 @pytest.mark.parametrize("last", [7, 9])
-def test_adjusted_closes_that_start_after_the_logs_traded_ones_ask_for_the_split(
+def test_adjusted_closes_that_start_after_the_logs_traded_ones_ask_for_its_last(
     cluster: LocalCluster, tmp_path: Path, heading: str, last: int
 ) -> None:
     cluster.run("feed", prices(tmp_path / "a.csv", range(last + 1)), *RESCALE)
@@ -269,41 +259,32 @@ def test_adjusted_closes_that_start_after_the_logs_traded_ones_ask_for_the_split
     path.write_text(path.read_text().replace("adj_close", heading))
     done = cluster.run("feed", path, *RESCALE, check=False)
     if (heading, last) != ("close", 9):  # Whose first price may be as it traded.
-        assert done.returncode == 1 and "seem not to be" in done.stderr
-        at = done.stderr.partition("--at ")[2].split()[0]
-        cluster.run("split", "A", "3:2", "--at", at)
-        cluster.run("feed", path, *RESCALE)
+        assert done.returncode == 1 and f"start them at {date(last)}" in done.stderr
+        path.write_text(adjusted(path, range(last, 14)).read_text().replace("adj_close", heading))
+        cluster.run("feed", path, "--after", "stored")
     assert cluster.run("export", "quotes").stdout.count("3:2") == 1
 
 
 @pytest.mark.parametrize("first", [7, 8])
-def test_such_a_stream_stops_at_the_row_that_states_it(
+def test_such_a_stream_stops_before_its_first_new_price(
     cluster: LocalCluster, tmp_path: Path, first: int
 ) -> None:
     cluster.run("feed", prices(tmp_path / "a.csv", range(8)), *RESCALE)
     text = adjusted(tmp_path / "b.csv", range(first, 14)).read_text()
     code, said = follow(cluster, text, "", *RESCALE)
-    assert code == 1 and "seem not to be" in said
+    assert code == 1 and ("only one were adjusted" if first == 7 else "start them at") in said
+    assert "\n1704758400" not in cluster.run("export", "quotes").stdout  # Day 8.
 
 
-def test_so_does_a_file_whose_first_bar_states_only_one_of_two(
+def test_two_splits_that_adjusted_closes_lack_are_announced_as_one(
     cluster: LocalCluster, tmp_path: Path
 ) -> None:
     head = "date,symbol,close,split_ratio\n"
     (tmp_path / "a.csv").write_text(f"{head}{date(0)},A,300,1\n{date(1)},A,300,1\n")
     (tmp_path / "b.csv").write_text(f"{head}{date(2)},A,100,2\n{date(3)},A,101,1.5\n")
     cluster.run("feed", tmp_path / "a.csv", *RESCALE)
-    done = cluster.run("feed", tmp_path / "b.csv", *RESCALE, check=False)
-    assert done.returncode == 1 and "seem not to be" in done.stderr
-
-
-def test_a_split_with_a_large_dividend_is_refused(cluster: LocalCluster, tmp_path: Path) -> None:
-    for name, days, factor in ("a.csv", 10, 1), ("b.csv", 11, 0.85 / 1.25):
-        (tmp_path / name).write_text("date,symbol,adj_close,split_ratio\n" + "".join(
-            f"{date(day)},A,{100 * factor:.4f},{1.25 if day == 10 else 1}\n" for day in range(days)
-        ))
-        done = cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE, check=False)
-    assert done.returncode == 1 and "seem not to be" in done.stderr
+    cluster.run("feed", tmp_path / "b.csv")
+    assert ",3:1\n" in cluster.run("export", "quotes").stdout
 
 
 @pytest.mark.parametrize("first", [0, 10])
@@ -315,7 +296,8 @@ def test_a_true_fall_of_adjusted_closes_on_a_splits_day_is_no_split(
     (tmp_path / "a.csv").write_text(head + "".join(rows))
     (tmp_path / "b.csv").write_text(head + "".join(rows[first:]) + f"{date(10)},A,88,1.25\n")
     for name in ("a.csv", "b.csv"):
-        cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE)
+        done = cluster.run("feed", tmp_path / name, "--after", "stored", *RESCALE, check=False)
+    assert done.returncode == ("start them at" in done.stderr) == (first == 10)
     assert "5:4" not in cluster.run("export", "quotes").stdout
 
 

@@ -79,14 +79,15 @@ def test_in_trading_time_a_night_is_in_the_move_and_not_in_the_window(tmp_path, 
 
 
 @pytest.mark.parametrize("factor", [0.5, 2, 0.1])
-def test_jumps_rescale_undoes_a_split_over_a_night(tmp_path, factor):
+def test_a_proposed_table_undoes_a_split_over_a_night(tmp_path, factor):
     prices = overnight()[SECTOR[:3]]
     split = prices.copy()
     split.iloc[1400:, 0] *= factor
     split.dropna().to_csv(path := tmp_path / "q.csv", index_label="time", float_format="%.6f")
     named = comove("read", path).stderr
-    assert f'"{SECTOR[0]}" jumps from' in named and "--jumps rescale" in named
-    read = pd.read_csv(io.StringIO(comove("read", path, "--jumps", "rescale").stdout))
+    assert f'"{SECTOR[0]}" jumps from' in named and "splits propose" in named
+    (table := tmp_path / "splits.csv").write_text(comove("splits", "propose", path).stdout)
+    read = pd.read_csv(io.StringIO(comove("read", path, "--splits", table).stdout))
     assert np.allclose(read[read.symbol == SECTOR[0]].bid, prices[SECTOR[0]].dropna() * factor)
 
 

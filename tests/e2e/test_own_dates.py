@@ -3,6 +3,7 @@
 import datetime
 import re
 import shlex
+from pathlib import Path
 
 import pytest
 
@@ -110,3 +111,17 @@ def test_a_table_may_repeat_its_dates_and_have_prices_that_look_like_days(tmp_pa
 def test_a_remark_may_be_a_date(tmp_path):
     rows = [f"2024-01-0{day},100,{'2024-03-01' * (day == 2)},50" for day in range(1, 5)]
     assert read(tmp_path, {"q.csv": text("Date,AAA,Notes,BBB", rows)}, *DAILY).returncode == 0
+
+
+def test_a_date_beside_words_in_a_folders_name_may_be_an_expiry(tmp_path: Path) -> None:
+    files = {"ES_2024-12-20/q.csv": text(HEADER, CLOCKS)}
+    done = read(tmp_path, files)
+    assert done.returncode == 1 and "may be an expiry" in done.stderr
+    advice = re.findall("--date-pattern '.*?'", done.stderr)[0]
+    assert days_of(read(tmp_path, files, *shlex.split(advice))) == {20}
+    assert days_of(read(tmp_path, files, "--date", "2024-12-02")) == {2}
+
+
+@pytest.mark.parametrize("name", ["2025-02-11/q.csv", "date=2025-02-11/q.csv", "q_20250211.csv"])
+def test_any_other_date_in_the_path_is_the_day(tmp_path: Path, name: str) -> None:
+    assert days_of(read(tmp_path, {name: text(HEADER, CLOCKS)})) == {11}

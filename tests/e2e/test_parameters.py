@@ -1,10 +1,10 @@
 """The publishers take just the parameters that docs/openapi.yaml lists."""
 
-import json
 import re
 from pathlib import Path
 
 from support import LocalCluster
+from support.api import ask
 
 MANUAL = Path(__file__).parents[2] / "docs" / "openapi.yaml"
 HEADERS = {"if_match", "If-None-Match", "seen_revision"}
@@ -19,7 +19,8 @@ def test_every_route_refuses_a_parameter_that_its_schema_does_not_list(tmp_path)
             listed = set(re.findall(r"(?:parameters/|- (?:\{ )?name: )([\w-]+)", text)) - HEADERS
             listed -= set(re.findall(r"\{(\w+)\}", path))
             url = "/v1/" + re.sub(r"\{\w+\}", "1", path)
-            status, body = cluster.get(f"{url}?threshold=0.8")
+            method = "GET" if "\n    get:" in text else "POST"
+            status, body, _ = ask(cluster, method, f"{url}?threshold=0.8")
             assert status == 400, path
-            assert set(json.loads(body)["reason"].split("it takes ")[1].split(", ")) == listed, path
-            assert cluster.get(f"{url}?cluster=&cluster=")[0] == 400, path
+            assert set(body["reason"].split("it takes ")[1].split(", ")) == listed, path
+            assert ask(cluster, method, f"{url}?cluster=&cluster=")[0] == 400, path

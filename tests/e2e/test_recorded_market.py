@@ -96,7 +96,8 @@ def test_a_split_overnight_does_not_set_the_move_of_the_energy_group(closes, tmp
     true = move(closes)
     assert 60 < true < 110
     assert move(split) == pytest.approx(true, abs=10)
-    assert move(split, "--jumps", "rescale") == pytest.approx(true, abs=0.05)
+    (splits := tmp_path / "splits.csv").write_text("symbol,date,ratio\nXOM,2022-02-10,2:1\n")
+    assert move(split, "--splits", splits) == pytest.approx(true, abs=0.05)
 
 
 def test_the_path_of_a_collapse_ends_at_its_true_fall(closes, tmp_path):

@@ -78,11 +78,12 @@ def test_a_split_that_is_announced_twice_counts_once(cluster, tmp_path, first, f
     check_last_window(cluster, tmp_path)
 
 
-def test_a_split_that_two_lines_find_on_different_days_counts_once(tmp_path):
+def test_a_split_that_two_lines_meet_on_different_days_counts_once(tmp_path):
+    (table := tmp_path / "splits.csv").write_text(f"symbol,date,ratio\nA,{date(25)},2:1")
     flags = ["--searchers", 1, "--line", "even", "--line", "odd", *DAILY, *WINDOW]
     with LocalCluster(tmp_path / "data", *flags) as cluster:
         feeds = [cluster.spawn("feed", closes(tmp_path / f"{line}.csv", range(first, 50, 2), 25, 2),
-                               "--line", line, *RESCALE)
+                               "--line", line, "--splits", table)
                  for first, line in enumerate(["even", "odd"])]
         assert [feed.wait(120) for feed in feeds] == [0, 0]
         check_last_window(cluster, tmp_path)
@@ -120,7 +121,10 @@ def test_a_split_follows_the_last_stored_bar_though_that_is_not_sealed(cluster, 
     feed.terminate()
     feed.wait(60)
     adjusted = closes(tmp_path / "adjusted.csv", range(50))
-    cluster.run("feed", adjusted, "--after", "stored", *RESCALE)
+    said = cluster.run("feed", adjusted, "--after", "stored", check=False).stderr
+    assert f"add the row A,{date(stored)},2:1 " in said
+    (table := tmp_path / "splits.csv").write_text(f"symbol,date,ratio\nA,{date(stored)},2:1")
+    cluster.run("feed", adjusted, "--after", "stored", "--splits", table)
     fed = cluster.run("export", "correlations", *on_day(50))
     right = comove("export", "correlations", *on_day(50), adjusted, *DAILY, *WINDOW)
     assert correlation(fed) == pytest.approx(correlation(right), abs=1e-4)
@@ -181,7 +185,7 @@ def test_a_split_that_a_file_gains_too_late_fails_one_run(cluster, tmp_path, end
     assert done.returncode == 1 and "a split came too late" in done.stderr
     for _ in range(2):
         done = cluster.run("feed", with_split_row(path, range(40)), *RESCALE)
-        assert "is not rescaled" in done.stderr
+        assert "counts as a move" in done.stderr
     assert cluster.run("export", "quotes").stdout.count("\n") == 81
 
 
@@ -189,7 +193,9 @@ def test_a_split_that_the_next_file_states_too_late_is_refused(cluster, tmp_path
     cluster.run("feed", without_split_row(tmp_path / "a.csv", range(26)), *RESCALE)
     path = with_split_row(tmp_path / "b.csv", range(26, 30))
     done = cluster.run("feed", path, *RESCALE, check=False)
-    assert done.returncode == 1 and "comes after the price" in done.stderr
+    assert done.returncode == 1 and "give --prices traded" in done.stderr
+    done = cluster.run("feed", path, "--prices", "traded", check=False)
+    assert done.returncode == 1 and "a split came too late" in done.stderr
     cluster.run("feed", path, "--jumps", "keep")
 
 
@@ -217,9 +223,12 @@ def test_a_split_that_was_stated_ahead_is_held_against_its_price(cluster, tmp_pa
     assert correlation(cluster.run("export", "correlations", *on_day(50))) > 0.8
 
 
-def test_a_split_that_the_log_has_a_day_late_counts_once(cluster, tmp_path):
+def test_a_split_that_the_log_has_a_day_late_stops_the_run_until_it_is_withdrawn(cluster, tmp_path):
     split(cluster, 26, "2:1")
-    cluster.run("feed", closes(tmp_path / "a.csv", range(50), 25, 2), *RESCALE)
+    done = cluster.run("feed", path := closes(tmp_path / "a.csv", range(50), 25, 2), check=False)
+    assert done.returncode == 1 and "the log has a split" in done.stderr
+    cluster.run("split", "A", "1:1", "--at", re.search(r"--at (\d+)", done.stderr)[1])
+    cluster.run("feed", path)
     check_last_window(cluster, tmp_path)
 
 
@@ -237,8 +246,9 @@ def test_a_split_that_cannot_be_checked_without_the_view_token_is_refused(tmp_pa
             shutil.copy(cluster.folder / "credentials" / name, held)
         own = ["--cluster", shutil.copy(cluster.file, held.parent), *RESCALE]
         cluster.run("feed", closes(tmp_path / "a.csv", range(24), 25, 1.5))
-        done = comove("feed", closes(tmp_path / "b.csv", range(25, 30), 25, 1.5), *own, check=False)
-        assert done.returncode == 1 and "splits at its first price" in done.stderr
+        path = closes(tmp_path / "b.csv", range(25, 30), 25, 1.5)
+        done = comove("feed", path, *own, "--prices", "adjusted", check=False)
+        assert done.returncode == 1 and "at its first price" in done.stderr
         comove("feed", closes(tmp_path / "b.csv", range(24, 30), 25, 1.5), *own)
 
 

@@ -4,6 +4,7 @@ import datetime
 import random
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -23,10 +24,10 @@ def walks(count, shared=0.01):
         yield (pair := tuple(price * (1 + move + draw.gauss(0, 0.003)) for price in pair))
 
 
-def closes(path, days, split_on=0, ratio=1):
-    """Before that day, A's prices are `ratio` times as high. Its row says so if that is under 2."""
+def closes(path, days, split_on=0, ratio=1, is_stated=True):
+    """Before that day, A's prices are `ratio` times as high."""
     rows = [f"{date(day)},A,{a * (ratio if day < split_on else 1):.4f},"
-            f"{ratio if day == split_on and ratio < 2 else 1}\n{date(day)},B,{b:.4f},1"
+            f"{ratio if day == split_on and is_stated else 1}\n{date(day)},B,{b:.4f},1"
             for day, (a, b) in enumerate(walks(max(days) + 1)) if day in days]
     path.write_text(text("date,symbol,close,split_ratio", rows))
     return path
@@ -48,7 +49,7 @@ def cluster(tmp_path):
 
 def test_rescaled_history_goes_on_in_the_next_file(cluster, tmp_path):
     for _ in range(2):
-        cluster.run("feed", closes(tmp_path / "a.csv", range(40), 20, 2), "--jumps", "rescale")
+        cluster.run("feed", closes(tmp_path / "a.csv", range(40), 20, 2))
     cluster.run("feed", closes(tmp_path / "b.csv", range(40, 50)))
     right = comove("export", "correlations", closes(tmp_path / "c.csv", range(50)), *DAILY,
                    "--window", 50, *on_day(50))
@@ -56,28 +57,27 @@ def test_rescaled_history_goes_on_in_the_next_file(cluster, tmp_path):
     assert correlation(fed) == pytest.approx(correlation(right), abs=1e-4)
 
 
-@pytest.mark.parametrize("ratio", [2, 1.5])
-def test_a_split_between_two_feeds_is_seen(cluster, tmp_path, ratio):
-    cluster.run("feed", closes(tmp_path / "a.csv", range(20), 50, ratio))
+def test_an_unstated_split_between_two_feeds_is_seen(cluster, tmp_path):
+    cluster.run("feed", closes(tmp_path / "a.csv", range(20), 50, 2))
     stored = cluster.run("export", "quotes").stdout
-    done = cluster.run("feed", closes(tmp_path / "b.csv", range(20, 30), 20, ratio), check=False)
+    path = closes(tmp_path / "b.csv", range(20, 30), 20, 2, is_stated=False)
+    done = cluster.run("feed", path, check=False)
     assert done.returncode == 1 and "its last price in the cluster" in done.stderr
     assert cluster.run("export", "quotes").stdout == stored
-    cluster.run("feed", closes(tmp_path / "b.csv", range(20, 30), 20, ratio), "--jumps", "keep")
+    cluster.run("feed", path, "--jumps", "keep")
 
 
-@pytest.mark.parametrize("ratio", [2, 1.5])
 @pytest.mark.parametrize("split_on", [20, 25])
-def test_a_follower_stops_at_a_split(cluster, tmp_path, split_on, ratio):
+def test_a_follower_stops_at_an_unstated_split(cluster, tmp_path, split_on):
     def follow(days, *flags):
         command = [BINARY, "feed", "-", "--follow", "--cluster", cluster.file, *flags]
-        rows = closes(tmp_path / "b.csv", days, split_on, ratio).read_text()
+        rows = closes(tmp_path / "b.csv", days, split_on, 2, is_stated=False).read_text()
         return subprocess.run(command, input=rows, text=True, capture_output=True, timeout=120)
 
     def stored():
         return cluster.run("export", "quotes").stdout.count("\n") - 1
 
-    cluster.run("feed", closes(tmp_path / "a.csv", range(20), 50, ratio))
+    cluster.run("feed", closes(tmp_path / "a.csv", range(20), 50, 2))
     done = follow(range(20, 30))
     assert done.returncode == 1 and "--jumps keep" in done.stderr
     assert f"standard input:{2 * (split_on - 20) + 2}:" in done.stderr
@@ -109,13 +109,15 @@ def test_a_follower_dates_its_rows_as_a_file_does(cluster, tmp_path, gap):
 @pytest.mark.parametrize("splitter", "AB")
 def test_a_folder_that_gains_a_split_is_stored_once(tmp_path, splitter):
     (folder := tmp_path / "bars").mkdir()
+    table = folder / "splits.csv"
+    table.write_text(f"symbol,date,ratio\n{splitter},{START + 129_600},4")
     with LocalCluster(tmp_path / "data", "--searchers", 1, "--step", 60) as cluster:
         for day in range(4):
             rows = [f"{START + 86_400 * day + 60 * minute},{symbol},"
                     f"{(100 + minute % 3) / (4 if symbol == splitter and day > 1 else 1)}"
                     for minute in range(20) for symbol in "AB"]
             (folder / f"{day}.csv").write_text(text("time,symbol,close", rows))
-            cluster.run("feed", folder, "--jumps", "rescale")
+            cluster.run("feed", folder, "--splits", table)
         assert cluster.run("export", "quotes").stdout.count(",\n") == 160
 
 
@@ -172,3 +174,30 @@ def test_two_unicode_forms_of_a_symbol_are_noted(tmp_path, forms):
         return comove("read", save(tmp_path, {"q.csv": text("ts,symbol,price", rows)})).stderr
     assert "Unicode form" in report(*forms)
     assert "Unicode form" not in report(forms[1], "NESTLE", "CAF\u00c9")
+
+
+def closes_a_day_apart(shared: float, weekdays: range, heading: str = "date") -> dict[str, str]:
+    """B dates each close by the following midnight."""
+    days = [(day, pair) for day, pair in enumerate(walks(90, shared), 4) if day % 7 in weekdays]
+    return {f"{name}.csv": text(f"{heading if late else 'date'},close",
+                                [f"{date(day + late)},{pair[late]:.4f}" for day, pair in days])
+            for late, name in enumerate("AB")}
+
+
+@pytest.mark.parametrize("shared, weekdays", [(0.01, range(7)), (0.01, range(5)), (0, range(5))])
+def test_daily_closes_that_are_dated_a_day_apart_are_refused(
+    tmp_path: Path, shared: float, weekdays: range
+) -> None:
+    done = comove("read", save(tmp_path, closes_a_day_apart(shared, weekdays)), *DAILY, check=False)
+    assert done.returncode == 1 and "close_time and give --bar-seconds 86400" in done.stderr
+    path = save(tmp_path, closes_a_day_apart(shared, weekdays, "close_time"))
+    rows = comove("read", path, *DAILY, "--bar-seconds", 86_400).stdout.splitlines()[1:]
+    first, second = ([int(row[:10]) // 86_400 for row in rows if name in row] for name in "AB")
+    assert first == second
+
+
+def test_a_market_that_follows_another_a_day_later_is_read(tmp_path: Path) -> None:
+    days = [day for day in range(120) if day % 7 < 5]
+    comove("read", save(tmp_path, {f"{name}.csv": text("date,close", [
+        f"{date(day)},{pair[late]:.4f}" for day, pair in zip(days[late:], walks(80))])
+        for late, name in enumerate("AB")}), *DAILY)

@@ -64,6 +64,9 @@ def test_a_change_keeps_the_rest_and_pins_no_default(cluster):
     assert "KO" not in views(cluster, "show", "kept")["symbols"]
     view = views(cluster, "change", "kept", "--threshold", 0.57, "--unshare", "team:rates")
     assert (view["threshold"], view["inherited"]) == (0.57, ["window"])
+    assert views(cluster, "change", "kept", "--unshare", "team:rates") == view
+    typo = cluster.run("views", "change", "kept", "--unshare", "team:rate", check=False)
+    assert typo.returncode == 1
     assert view["shares"] == ["user:bob"]
     view = views(cluster, "change", "kept", "--inherit", "threshold", "--no-robust", "--horizon", 1)
     assert views(cluster, "change", "kept", "--emerging")["market_neutral"]
@@ -83,15 +86,20 @@ def test_lists_are_read_as_people_save_them(cluster, tmp_path):
     file = tmp_path / "list.txt"
     create = ["create", "pasted", "--symbols", ",".join(BANKS)]
     views(cluster, *create)
-    for case, encoding in [*((case, "utf-8") for case in CASES), (CASES[0], "utf-16")]:
+    cases = [case for case in CASES if "column" in case or "R's" in case["name"]]
+    for case, encoding in [*((case, "utf-8") for case in cases), (CASES[0], "utf-16")]:
         file.write_bytes(case["text"].encode(encoding))
-        change = ["change", "pasted", "--symbols-file", file, "--add", ",".join(BANKS)]
+        change = ["change", "pasted", "--symbols-file", file, "--add", ",".join(BANKS),
+                  "--column", case.get("column", "")]
         if "refusal" in case:
             done = cluster.run("views", *change, check=False)
             assert done.returncode == 1 and case["refusal"] in done.stderr, case["name"]
             continue
         view = views(cluster, *change)
-        assert view["symbols"] == sorted(case["symbols"] + BANKS), case["name"]
+        assert view["symbols"] == sorted({*case["symbols"], *BANKS}), case["name"]
+    file.write_text("".join(f"{symbol},{7200 + at}\n" for at, symbol in enumerate([*BANKS, "NO"])))
+    said = cluster.run("views", "change", "pasted", "--symbols-file", file).stdout
+    assert f"{len(BANKS) + 1} symbols" in said and "Unknown symbols: 1\n" in said
 
 
 def test_watch_gives_each_of_several_views_its_count(cluster):

@@ -8,6 +8,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -193,11 +194,17 @@ class Rig:
         start(self.units.values())
         self.wait("up")
 
-    def found(self, may_leave_out: bool = False) -> None:
-        """Founds or restores the logs that cannot run as they are."""
-        done = comove("gateways", "found", "--cluster", self.target.file, "--wait", 60,
-                      check=not may_leave_out)
-        assert done.returncode == 0 or "the restored log runs, but" in done.stderr, done.stderr
+    def found(self) -> None:
+        """Founds the logs that cannot run as they are."""
+        comove("gateways", "found", "--cluster", self.target.file, "--wait", 60)
+
+    def restore_folder(self, node: dict) -> None:
+        """Restores the folder of a log's first gateway, which is stopped, from what it has left."""
+        folder = self.data(node)
+        old = folder.rename(folder.with_name("damaged"))
+        comove("restore", "--cluster", self.target.file, "--from", old, "--data", folder.parent,
+               "--host", node["host"], "--take-over", "--accept-loss")
+        shutil.rmtree(old)
 
     def wait(self, expect):
         comove("status", "--cluster", self.target.file, "--wait", 60, "--expect", expect)

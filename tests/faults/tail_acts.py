@@ -17,7 +17,7 @@ LOST_S = 4
 
 
 @contextlib.contextmanager
-def _losing_the_tail(rig, recorder, since, units, backfills, damages=False):
+def _losing_the_tail(rig, recorder, since, units, backfills):
     """Stops `units` for the body, which destroys what the log took after the time `since`.
 
     The probe's lost quotes never come again, so no lost window is sealed a second time as it was.
@@ -35,7 +35,7 @@ def _losing_the_tail(rig, recorder, since, units, backfills, damages=False):
     recorder.note_lost_tail(since)
     start(units)
     with recorder.restoring():
-        rig.found(may_leave_out=damages)
+        rig.found()
     if not backfills:
         recorder.probe = recorder.open_line("probe")
         time.sleep(2)
@@ -54,9 +54,10 @@ def flip_a_lone_gateways_bit(backfills):
         since, checkpoint = time.time(), rig.data(node) / "checkpoint"
         saved, newest = checkpoint.read_bytes(), segments(rig.data(node))[-1]
         offset = newest.stat().st_size
-        with _losing_the_tail(rig, recorder, since, units_of(rig, [node]), backfills, damages=True):
+        with _losing_the_tail(rig, recorder, since, units_of(rig, [node]), backfills):
             flip_bit(newest, offset + 100)
             checkpoint.write_bytes(saved)
+            rig.restore_folder(node)
 
     return act
 

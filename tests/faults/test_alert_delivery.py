@@ -53,6 +53,11 @@ def inbox_of(cluster):
     return insist(cluster, "GET", "/v1/alerts?after=0&limit=5000")[1]["alerts"]
 
 
+def pageable(inbox):
+    """Alertmanager is told the end of an interruption instead of `resumed`."""
+    return [alert for alert in inbox if alert["kind"] != "resumed"]
+
+
 def put_all(cluster, kind, bodies):
     def put(name):
         assert insist(cluster, "PUT", f"/v1/{kind}/{name}", bodies[name])[0] < 300
@@ -135,7 +140,7 @@ def record(tmp_path_factory):
             return [it for it in pager.alerts() if int(it["labels"]["id"]) <= inbox[-1]["id"]]
 
         wait_for(lambda: inbox[-1] in hook.alerts())
-        wait_for(lambda: len({it["labels"]["id"] for it in paged()}) >= len(inbox))
+        wait_for(lambda: len({it["labels"]["id"] for it in paged()}) >= len(pageable(inbox)))
         results = [insist(cluster, "GET", f"/v1/results/{version}")
                    for version in range(first, wait_for(cluster.latest)["version"] + 1)]
         return SimpleNamespace(
@@ -175,7 +180,7 @@ def check(record):
     assert all(alert == inbox.get(alert["id"]) for alert in record.hooked), "sent unrecorded"
     assert [*dict.fromkeys(alert["id"] for alert in record.hooked)] == [*inbox], "unsent"
     paged = {(int(it["labels"]["id"]), it["annotations"]["summary"]) for it in record.paged}
-    assert paged == {(alert["id"], alert["text"]) for alert in record.inbox}, "not paged"
+    assert paged == {(alert["id"], alert["text"]) for alert in pageable(record.inbox)}, "not paged"
 
 
 def test_no_alert_is_lost_invented_or_sent_under_two_ids(record):

@@ -14,6 +14,8 @@ from faults.acts import flip_bit, segments
 from reference import Rules, View, Window
 from reference.returns import read_returns
 from support import LocalCluster, comove, json_lines, wait_for
+from support.cluster import frozen
+from support.restoring import restore_folders
 
 RULES, VIEW = Rules(window=8, min_moves=4), View(threshold=0.9)
 
@@ -40,6 +42,12 @@ def test_results_resume_and_are_true(tmp_path):
         flip_bit(segments(folder)[-1], offset + 100)
         os.kill(gateway["pid"], signal.SIGKILL)
         lost_at = time.time()
+        wait_for(lambda: cluster.nodes("gateway")[0]["state"] == "no log")
+        # The other nodes run on, while `up` is kept from starting the gateway again.
+        with frozen([{"pid": cluster.supervisor.pid}]):
+            os.kill(pid := cluster.nodes("gateway")[0]["pid"], signal.SIGKILL)
+            wait_for(lambda: not list(Path(f"/proc/{pid}").glob("task/*/fd/*")))
+            assert "entries are lost" in restore_folders(cluster, "--accept-loss")
         cluster.found()
         cluster.spawn(*market)
         last = int(lost_at) + 2 * RULES.window

@@ -5,6 +5,7 @@
 
 #include "fuzz/support/input.hpp"
 #include "log/replicated_log.hpp"
+#include "log/restore/join.hpp"
 #include "sim/world/world.hpp"
 #include "wire/roster.hpp"
 
@@ -13,14 +14,15 @@ namespace {
 
 std::string payload_at(log::Index index) { return fmt::format("entry {}", index); }
 
+log::Config config() {
+  return {.replicas = {{"only", {"only", 1}}}, .cluster_id = "fuzz", .segment_bytes = 300};
+}
+
 struct Replica final : log::Listener {
-  explicit Replica(Env& env)
-      : log(log::ReplicatedLog::open(
-            env, {.replicas = {{"only", {"only", 1}}}, .cluster_id = "fuzz", .segment_bytes = 300},
-            *this)) {
-    // It goes on past any damage, so that what is left gets read.
-    if (!log->status().no_log.empty()) {
-      log->found(wire::plan_founding(std::array{log->report()}, env.entropy()));
+  explicit Replica(Env& env) : log(log::ReplicatedLog::open(env, config(), *this)) {
+    const wire::SeatReport report = log->report();
+    if (!log->status().no_log.empty() && report.needs_restore().empty()) {
+      log->found(wire::plan_founding({&report, 1}, env.entropy()));
     }
   }
 
@@ -84,6 +86,23 @@ void damage(Input& input, sim::DiskImage& image) {
   }
 }
 
+/// Goes on past any damage, so that what is left gets read.
+sim::DiskImage restored(const sim::DiskImage& image) {
+  Random random(1);
+  sim::Disk from(random);
+  sim::Disk into(random);
+  from.restore(image);
+  const log::Folder folder(into, "fuzz");
+  try {
+    const log::Joined joined =
+        log::join_folders(std::array{log::NamedDisk{"old", &from}}, folder, config(), {});
+    log::finish_folder(folder, joined, log::plan_restore(joined, config(), 2), config());
+  } catch (const Error&) {
+    return image;
+  }
+  return into.durable_image();
+}
+
 }  // namespace
 
 void run(Input& input) {
@@ -92,7 +111,8 @@ void run(Input& input) {
   for (int i = 0; i < 4 && input.remaining_bytes() > 0; ++i) damage(input, image);
 
   sim::World world(1);
-  const std::weak_ptr<Replica> replica = start(world, image);
+  const std::weak_ptr<Replica> replica =
+      start(world, input.ConsumeBool() ? image : restored(image));
   if (replica.expired()) return;
   const auto check = [&](const log::ReadResult& result) {
     for (const log::Record& record : result.records) {

@@ -1,7 +1,7 @@
 // One cell, or a time and a date with a line break between them, in every style.
 
-#include "files/price_text.hpp"
-#include "files/time_text.hpp"
+#include "files/read/price_text.hpp"
+#include "files/read/time_text.hpp"
 #include "fuzz/support/input.hpp"
 
 namespace comove::fuzz {

@@ -1,6 +1,6 @@
 // Every row of a table has the wanted cells, as UTF-8.
 
-#include "files/table.hpp"
+#include "files/lists/table.hpp"
 
 #include <google/protobuf/stubs/common.h>
 

@@ -3,46 +3,14 @@
 import json
 import random
 import signal
-import subprocess
 import threading
 import time
 
 import pytest
+from relays import START_NS, bids, failure_of, quote, relay, relay_until
 
 from support import comove, wait_for
 from support.kafka import MockKafka
-
-START_NS = 1_700_000_000 * 10**9
-
-
-def quote(bid, second=None, symbol="A"):
-    ts = time.time_ns() if second is None else START_NS + second * 10**9
-    return {"ts": ts, "symbol": symbol, "bid": bid, "ask": bid}
-
-
-def relay(cluster, url, *flags):
-    return cluster._launch("feed", url, "--json", "--cluster", cluster.file, *flags,
-                           stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-
-
-def bids(cluster):
-    return [int(float(row[2])) for row in cluster.stored()]
-
-
-def relay_until(cluster, topic, wanted, *flags):
-    """Returns what it printed as errors."""
-    process = relay(cluster, topic.url, *flags)
-    wait_for(lambda: process.poll() is not None or len(bids(cluster)) >= len(wanted))
-    process.terminate()
-    errors = process.communicate(timeout=60)[1]
-    assert (process.returncode, bids(cluster)) == (0, wanted), errors
-    return errors
-
-
-def failure_of(cluster, topic, *flags):
-    done = cluster.run("feed", topic.url, *flags, check=False, timeout=60)
-    assert done.returncode == 1
-    return done.stderr
 
 
 def test_a_long_backlog_in_one_partition_makes_no_quote_late(cluster, kafka):
@@ -90,6 +58,15 @@ def test_a_csv_message_is_stored_whole_or_not_at_all(cluster, kafka):
     assert bids(cluster) == [1, 2, 3]
 
 
+def test_a_message_may_have_more_quotes_than_a_cursor_covers(cluster, kafka):
+    topic = kafka.topic()
+    rows = "".join(f"1700000000,A,{1 + row % 7}\n" for row in range(66_000))
+    wanted = [1 + row % 7 for row in range(66_000)]
+    for count in 1, 2:
+        topic.write(rows)
+        relay_until(cluster, topic, wanted * count, "--header", "ts,symbol,price")
+
+
 def test_messages_with_no_symbol_are_refused(cluster, kafka):
     topic = kafka.topic()
     topic.write({"ts": START_NS, "papier": "A", "bid": 1, "ask": 1})
@@ -99,13 +76,14 @@ def test_messages_with_no_symbol_are_refused(cluster, kafka):
 
 def test_wrong_flags_skip_nothing_for_good(cluster, kafka):
     topic = kafka.topic()
-    topic.write({"kind": "hello"}, {"kind": "quote", "data": quote(1, 0)})
+    topic.write({"kind": "hello"},
+                {"kind": "quote", "data": {"ts": START_NS, "symbol": "A", "b": 1}})
     wrong = relay(cluster, topic.url, "--skip-bad-rows")
     assert any("offset 1: skipped" in line for line in wrong.stderr)
     wrong.terminate()
     wrong.wait(60)
     relay_until(cluster, topic, [1], "--where", "kind=quote", "--time-column", "data.ts",
-                "--symbol-column", "data.symbol", "--price-column", "data.bid")
+                "--symbol-column", "data.symbol", "--price-column", "data.b")
 
 
 def test_a_second_process_stands_by(cluster, kafka):
@@ -133,7 +111,7 @@ def test_offsets_that_kafka_has_deleted_are_an_error(cluster):
             topic.write(" " * 900_000)
         topic.write(quote(3, 2))
         assert "has deleted offsets 1 to " in failure_of(cluster, topic)
-        relay_until(cluster, topic, [1, 3], "--skip-deleted")
+        relay_until(cluster, topic, [1, 3], "--skip-lost")
 
 
 @pytest.mark.parametrize("count", [1, 3])

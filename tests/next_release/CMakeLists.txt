@@ -1,7 +1,7 @@
 # A made-up next release, to test upgrades with: this one's objects, and two sources with edits.
 # Objects win over the members of a library, so whatever links next_release gets those two.
 add_library(next_release OBJECT)
-foreach(source foundation/wire/format.cpp server/roles/gateway/ledger.cpp)
+foreach(source foundation/wire/format.cpp server/roles/gateway/state/ledger.cpp)
   cmake_path(GET source FILENAME name)
   add_custom_command(OUTPUT ${name} DEPENDS ${PROJECT_SOURCE_DIR}/src/${source} edit.cmake
     COMMAND ${CMAKE_COMMAND} -D source=${PROJECT_SOURCE_DIR}/src/${source} -D name=${name}

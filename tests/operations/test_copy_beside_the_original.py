@@ -30,7 +30,7 @@ def test_quotes_for_a_restored_copy_do_not_reach_the_original(tmp_path, gateways
         copy.founds = False
         try:
             copy.start_nodes(*copy.names())
-            refused = copy.run("gateways", "found", "--restore", "--wait", 60, check=False)
+            refused = copy.run("gateways", "found", "--wait", 60, check=False)
             assert "still keeps the log" in refused.stderr
             assert not any(node["ready"] for node in copy.nodes("gateway"))
             quotes = tmp_path / "drill.csv"
@@ -41,9 +41,10 @@ def test_quotes_for_a_restored_copy_do_not_reach_the_original(tmp_path, gateways
             assert stored(original) == ["REAL"]
 
             feed.kill()
-            original.stop()
-            copy.found("--restore")
+            copy.restore("--drill")
             send(copy, "AFTER")
+            send(original, "LATER")
+            assert stored(original) == ["REAL", "LATER"]
             assert stored(copy) == ["REAL", "AFTER"]
             wait_for(lambda: all(node["state"] != "no gateway" for node in copy.nodes()))
         finally:

@@ -58,8 +58,7 @@ def test_producers_keep_to_forwarded_ports_after_a_restore(tmp_path):
     site = install_python_client(tmp_path / "client")
     quotes = tmp_path / "quotes.csv"
     with NodeCluster(tmp_path / "cluster") as cluster:
-        cluster.found("--restore")
-        cluster.wait_for_gateways()
+        cluster.restore()
         with forwarded(cluster) as (file, sent):
             quotes.write_text(f"ts,symbol,bid,ask\n{time.time_ns()},BYFEED,10,10.01\n")
             comove("feed", quotes, "--cluster", file)

@@ -10,6 +10,7 @@ import pytest
 from operations.test_mixed_files import Gateways
 from operations.test_procedures import stored
 from support import BINARY, LocalCluster, comove, json_lines, wait_for
+from support.restoring import restore_folders, restore_words
 
 THREE = "gateway-1", "gateway-2", "gateway-3"
 
@@ -176,7 +177,16 @@ def test_a_backup_waits_for_the_command_and_a_later_one_is_then_refused(grown):
 def test_a_log_that_can_run_is_restored_only_on_demand(grown):
     start_three(grown)
     [before] = re.findall(r"already founded, as (\w{16})", found(grown.new))
-    [after] = re.findall(r"restored from .*, as (\w{16})", grown.cluster.found("--restore"))
+    old_way = grown.cluster.run("gateways", "found", "--restore", check=False)
+    assert old_way.returncode == 1 and "`comove restore " in old_way.stderr
+    running = restore_words(grown.cluster, [grown.cluster.folder / "gateway-2"])
+    assert "in use by another process" in grown.cluster.run(*running, check=False).stderr
+    assert before in found(grown.new)
+    grown.kill(*THREE)
+    restore_folders(grown.cluster)
+    for number in (1, 2, 3):
+        grown.start(number, grown.new)
+    [after] = re.findall(r"restored from .*, as (\w{16})", found(grown.new))
     assert after != before and after in found(grown.new)
     assert stored(grown.cluster) == ["ALONE", "GROWN"]
 

@@ -181,8 +181,13 @@ def test_a_gateway_of_a_site_is_replaced_and_the_site_grows(tmp_path):
 
 def test_the_restore_of_a_site_is_audited(tmp_path):
     with PlannedCluster(tmp_path, "--site", "east") as cluster:
-        cluster.run("gateways", "found", "--site", "east", "--restore", "--wait", 60)
+        send(cluster, "KEPT", "--line", "east")
+        assert "site east: up to" in cluster.restore(site="east")
+        assert "site east is restored" in cluster.found()
         audited(cluster, event="change", what="restored the log of site east")
+        assert "site east is already founded" in cluster.found()
+        assert cluster.run("audit").stdout.count("restored the log") == 1
+        assert stored(cluster) == ["KEPT"]
 
 
 def test_three_grow_to_five_under_load_and_then_survive_two_losses(cluster, load):
@@ -293,8 +298,10 @@ def test_a_file_from_after_the_backup_leads_to_the_restored_gateways(cluster):
     for host in cluster.founders:
         shutil.rmtree(cluster.folder / host)
         shutil.copytree(cluster.folder / "backup" / host, cluster.folder / host)
-        cluster.start_machine(host)
-    cluster.found("--restore")
+    for host in SPARES[:2]:
+        shutil.rmtree(cluster.folder / host)
+    cluster.restore()
+    cluster.found()
     # This needs most gateways, for the catalog and for the clock.
     wait_for(lambda: comove("tokens", "--cluster", later, check=False).returncode == 0)
 

@@ -16,6 +16,7 @@ from operations.test_upgraded_site import RELEASE
 from support import BINARY, json_lines, wait_for
 from support.nodes import NodeCluster
 from support.python_client import install_python_client
+from support.restoring import move_away, restore_folders, restore_words
 from support.small_market import BANKS, ENERGY, START, write_prices
 
 PRINT_STORED_NUMBER = """
@@ -34,11 +35,17 @@ print(done)
 """
 
 
+def refusal_to_found(cluster: NodeCluster) -> str:
+    refused = cluster.run("gateways", "found", "--wait", 60, check=False)
+    assert refused.returncode == 1
+    return refused.stderr
+
+
 def found_after_the_loss(cluster):
     wait_for(lambda: "damaged or missing" in cluster.node("gateway-1")["detail"])
     assert cluster.node("gateway-1")["state"] == "no log"
-    assert "forgotten how far each line was fed" in cluster.found()
-    cluster.wait_for_gateways()
+    assert "comove restore" in refusal_to_found(cluster)
+    assert "forgotten how far each line was fed" in cluster.restore("--accept-loss")
 
 
 def damage_the_precious_entry(cluster, entries=1):
@@ -138,11 +145,11 @@ def test_a_loss_is_told_again_after_the_gateways_have_restarted(tmp_path):
     with NodeCluster(tmp_path, "window = 2\nmin_moves = 1", gateway=1) as cluster:
         send(cluster, "PRECIOUS")
         damage_the_precious_entry(cluster)
-        for flags in [], ["--restore"]:
-            cluster.stop_nodes("gateway-1")
-            cluster.start_nodes("gateway-1")
-            cluster.wait_for_gateways()
-            assert "entries lost" in cluster.run("gateways", "found", *flags).stdout
+        cluster.stop_nodes("gateway-1")
+        cluster.start_nodes("gateway-1")
+        cluster.wait_for_gateways()
+        assert "entries lost" in cluster.found()
+        assert "entries lost" in cluster.restore()
 
 
 def test_a_restore_says_that_it_stops_at_damage_after_the_checkpoint(tmp_path):
@@ -157,8 +164,9 @@ def test_a_restore_says_that_it_stops_at_damage_after_the_checkpoint(tmp_path):
         for name in ("gateway-2", "gateway-3"):
             shutil.rmtree(tmp_path / name)
         cluster.start_nodes(*cluster.names("gateway"))
-        said = cluster.run("gateways", "found", "--wait", 60, check=False)
-        assert "The later quotes were left out" in said.stdout and said.returncode == 1
+        assert "comove restore" in refusal_to_found(cluster)
+        assert "The later quotes are left out" in cluster.restore("--accept-loss")
+        assert stored(cluster) == ["BEFORE"]
 
 
 def test_so_does_one_of_damaged_copies_that_have_elected_a_leader(tmp_path: Path) -> None:
@@ -176,9 +184,7 @@ def test_so_does_one_of_damaged_copies_that_have_elected_a_leader(tmp_path: Path
             shutil.copytree(backup, tmp_path / name)
         cluster.start_nodes(*names)
         cluster.wait_for_gateways()
-        said = cluster.run("gateways", "found", "--restore", "--wait", 60, check=False)
-        assert "The later quotes were left out" in said.stdout and said.returncode == 1
-        cluster.wait_for_gateways()
+        assert "The later quotes are left out" in cluster.restore("--accept-loss")
         assert "BEFORE" in stored(cluster)
 
 
@@ -229,11 +235,13 @@ def test_nor_does_it_by_a_restore(tmp_path):
         put_in_a_nameless_folder(cluster, "gateway-2")
         shutil.rmtree(tmp_path / "gateway-3")
         cluster.start_nodes(*cluster.names())
-        refused = cluster.run("gateways", "found", "--wait", 60, check=False)
-        assert "the folder of gateway-1 does not say which log it has" in refused.stderr
-        cluster.stop_nodes("gateway-1")
-        shutil.rmtree(tmp_path / "gateway-1")
-        cluster.start_nodes("gateway-1")
+        assert re.search("gateway-1 .* does not say which log it has", refusal_to_found(cluster))
+        cluster.stop_nodes(*cluster.names("gateway"))
+        nameless, named, *_ = move_away(cluster)
+        refused = cluster.run(*restore_words(cluster, [nameless, named]), check=False)
+        assert f"{nameless} does not say which log it has" in refused.stderr
+        named.rename(tmp_path / "gateway-2")
+        cluster.start_nodes(*cluster.names("gateway"))
         assert "restored from gateway-2" in cluster.found()
         cluster.wait_for_gateways()
         assert [row[1] for row in cluster.stored()] == ["PRECIOUS"]
@@ -321,7 +329,7 @@ def test_feed_does_not_vouch_for_the_oldest_segment_of_a_lone_gateway_that_lacks
         assert again.returncode == 1 and "--from-start" in again.stderr
         exported = subprocess.run([BINARY, "export", "quotes", "--cluster", cluster.file],
                                   stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-        assert exported.returncode == 1 and "the log has lost the" in exported.stderr
+        assert exported.returncode == 1 and "the log has lost" in exported.stderr
 
 
 def test_a_restore_that_has_lost_steps_serves_the_rest_and_computes_fed_history(tmp_path):
@@ -341,9 +349,7 @@ def test_a_restore_that_has_lost_steps_serves_the_rest_and_computes_fed_history(
         for name in ("gateway-2", "gateway-3"):
             shutil.rmtree(cluster.folder / name)
         os.truncate(segment, len(segment.read_bytes().rstrip(b"\0")) * 2 // 3)
-        cluster.start_nodes(*cluster.names("gateway"))
-        assert "entries are lost" in cluster.found()
-        cluster.wait_for_gateways()
+        assert "entries are lost" in cluster.restore("--accept-loss")
 
         cluster.start_nodes("publisher-1")
         wait_for(lambda: cluster.node("publisher-1")["version"] == START + 100)
@@ -367,12 +373,13 @@ def test_quotes_after_damage_that_nobody_can_repair_are_exported(tmp_path):
     cluster = restore(RELEASE, tmp_path, "gateway-[23]/*")
     [sealed] = tmp_path.glob("gateway-1/segment-*-*.*")
     flip_bit(sealed, sealed.stat().st_size // 2)
+    assert "entries are lost" in restore_folders(cluster, "--accept-loss")
     with cluster:
         await_gateways(cluster)
         send(cluster, "LATER")
         exported = cluster.run("export", "quotes", check=False)
         assert ",LATER," in exported.stdout
-        assert exported.returncode == 1 and "no gateway has a sound copy" in exported.stderr
+        assert exported.returncode == 1 and "the log has lost some of the quotes" in exported.stderr
 
 
 def test_feed_does_not_vouch_for_a_log_that_0_5_0_had_moved_the_line_from(tmp_path):
@@ -399,6 +406,6 @@ def test_a_later_restore_without_a_checkpoint_says_that_it_cannot_pass_the_loss(
         cluster.stop_nodes("gateway-1")
         for checkpoint in (cluster.folder / "gateway-1").glob("checkpoint*"):
             checkpoint.unlink()
-        cluster.start_nodes("gateway-1")
-        refused = cluster.run("gateways", "found", "--restore", "--wait", 60, check=False)
-        assert refused.returncode == 1 and "use a backup that has its checkpoint" in refused.stderr
+        assert "The later quotes are left out" in cluster.restore("--accept-loss")
+        send(cluster, "AFTER")
+        assert stored(cluster) == ["AFTER"]

@@ -64,22 +64,23 @@ def test_a_private_book_or_rule_is_like_none(cluster):
 
 def test_a_rule_stops_reading_a_book_that_is_no_longer_shared(cluster):
     cat, dan = user(cluster, "cat"), user(cluster, "dan")
-    id = cat("PUT", "/v1/books/lent", {"positions": {"KO": 1}, "shares": ["user:dan"]})[1]["id"]
+    lent = cat("PUT", "/v1/books/lent", {"positions": {"KO": 1}, "shares": ["user:dan"]})[1]
+    id = lent["id"]
     rule = {"when": "share", "book": id, "above": 0.5}
     assert dan("PUT", "/v1/rules/borrowed", rule)[0] == cat("PUT", "/v1/rules/own", rule)[0] == 201
     assert dan("DELETE", f"/v1/books/{id}")[0] == 403
     assert cat("PATCH", "/v1/books/lent", BOOK | {"shares": []})[0] == 200
     wait_for(lambda: alerts(cat, "share") and alerts(dan, "interrupted"))
     assert not alerts(dan, "share")
-    assert dan("GET", f"/v1/books/{id}?version=1")[0] == 404
+    assert dan("GET", f"/v1/books/{id}?version={lent['first_version']}")[0] == 404
 
 
 def test_a_share_does_not_open_a_books_past(cluster):
     fay, gus = user(cluster, "fay"), user(cluster, "gus")
-    assert fay("PUT", "/v1/books/old", BOOK)[0] == 201
+    then = fay("PUT", "/v1/books/old", BOOK)[1]["first_version"] - 1
     id = fay("PUT", "/v1/books/old", {"positions": {"KO": 1}, "shares": ["user:gus"]})[1]["id"]
-    assert fay("GET", f"/v1/books/{id}?version=1")[1]["positions"] == BOOK["positions"]
-    assert gus("GET", f"/v1/books/{id}?version=1")[1]["positions"] == {"KO": 1}
+    assert fay("GET", f"/v1/books/{id}?version={then}")[1]["positions"] == BOOK["positions"]
+    assert gus("GET", f"/v1/books/{id}?version={then}")[1]["positions"] == {"KO": 1}
 
 
 def test_a_leavers_rule_loses_the_right_to_read_all_books(cluster):

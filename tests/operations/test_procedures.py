@@ -18,10 +18,10 @@ def cluster(tmp_path):
         yield running
 
 
-def send(cluster, symbol):
+def send(cluster, symbol, *flags):
     quotes = cluster.folder / "quotes.csv"
     quotes.write_text(f"ts,symbol,bid,ask\n{time.time_ns()},{symbol},10.00,10.01\n")
-    cluster.run("feed", quotes)
+    cluster.run("feed", quotes, *flags)
 
 
 def stored(cluster):

@@ -41,8 +41,7 @@ def test_a_lost_list_views_details_are_not_served_for_the_next(tmp_path: Path) -
         cluster.stop_nodes("gateway-1")
         shutil.rmtree(folder)
         backup.rename(folder)
-        cluster.start_nodes("gateway-1")
-        cluster.found("--restore")
+        cluster.restore()
         wait_for(lambda: cluster.get("/v1/views/mine")[0] == 404)
         assert detail_of_list(BANKS) == BANKS
         assert has_spell(BANKS[0]) and not has_spell(ENERGY[0])

@@ -73,7 +73,7 @@ def restore_lines(cluster):
     return [line for line in trail if "restored the log" in line["what"]]
 
 
-def kill_at_each_call(cluster, *words, until=None):
+def kill_at_each_call(cluster, *words, until=None, fewest_calls=9):
     """Runs `gateways` until it ends or says that, and kills it a call later each time."""
     shim = cluster.folder / "kill.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=KILL_AT_CALL.encode(),
@@ -85,7 +85,7 @@ def kill_at_each_call(cluster, *words, until=None):
         if until and until in done.stdout:
             return done
         if done.returncode != -signal.SIGKILL:
-            assert done.returncode == 0 and call > 9, done.stderr
+            assert done.returncode == 0 and call > fewest_calls, done.stderr
             return done
 
 
@@ -102,21 +102,24 @@ def test_a_founding_that_is_killed_at_each_step_ends_in_one_log(tmp_path):
         assert stored(cluster) == ["FIRST"]
 
 
-@pytest.mark.parametrize(("copies", "flags"), [(1, []), (3, ["--restore"])])
-def test_a_restore_that_is_killed_at_each_step_ends_as_one_that_is_not(copies, flags, tmp_path):
+@pytest.mark.parametrize("copies", [1, 3])
+def test_a_restore_that_is_killed_at_each_step_ends_as_one_that_is_not(copies, tmp_path):
     with PlannedCluster(tmp_path / "cluster") as cluster:
         token = create_token(cluster, "leaver")
         back_up(cluster)
         cluster.run("tokens", "revoke", "leaver")
         put_back(cluster, copies)
+        if copies > 1:
+            cluster.restore()
         wait_for(lambda: all(node["state"] != "down" for node in cluster.nodes("gateway")))
 
-        done = kill_at_each_call(cluster, "found", *flags)
+        # It asks each gateway, and then tells most of them. The rest follows by itself.
+        done = kill_at_each_call(cluster, "found", fewest_calls=5)
 
-        outputs = done.stdout, cluster.found(*flags)
-        said, again = (re.sub("Waiting: .*\n", "", output) for output in outputs)
-        assert said == again
-        assert "is restored from gateway-" in said and "token leaver" in said
+        outputs = done.stdout, cluster.found()
+        said, again = (re.findall(r"as \w{16}|token \w+", output) for output in outputs)
+        assert said == again and "token leaver" in said
+        assert all("restored" in output for output in outputs)
         wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
         await_status(cluster, 401, token)
         assert len(restore_lines(cluster)) == 1

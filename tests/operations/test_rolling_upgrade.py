@@ -81,7 +81,7 @@ def test_machines_go_forwards_and_back_until_the_upgrade_is_finished(tmp_path):
             gateways = [node for node in cluster.nodes("gateway") if node["site"] == site]
             assert len({wait_for(lambda: last_version_in_format_7(it)) for it in gateways}) == 1
         assert ENERGY[0] in comove("watch", "--view", "oil", "--count", 1, *desk).stdout
-        assert "asked to finish the upgrade to format 8" in cluster.run("audit").stdout
+        assert "finished the upgrade to format 8" in cluster.run("audit").stdout
         assert feed.poll() is None
 
         cluster.binary = BINARY

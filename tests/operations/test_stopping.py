@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -37,4 +38,15 @@ def test_status_fails_while_versions_are_sealed_and_get_no_result(tmp_path):
         assert cluster.node(cluster.leader())["stalled_views"] == ["default"]
         cluster.run("status", "--expect", "quotes")
         cluster.start_nodes("judge-1")
+        cluster.run("status", "--wait", 60)
+
+
+def test_status_fails_while_a_feed_is_connected_and_every_screen_is_stale(tmp_path: Path) -> None:
+    with NodeCluster(tmp_path / "cluster") as cluster:
+        (quotes := tmp_path / "quotes.csv").write_text("time,symbol,price\n1700000000,XOM,100\n")
+        feed = cluster.spawn("feed", quotes, "--follow", "--line", "stuck")
+        wait_for(lambda: "screens get NO RESULTS" in cluster.run("status", check=False).stdout)
+        assert cluster.run("status", check=False).returncode == 1
+        cluster.run("status", "--expect", "quotes")
+        feed.kill()
         cluster.run("status", "--wait", 60)

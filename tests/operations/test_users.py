@@ -69,7 +69,8 @@ def test_every_request_with_every_kind_of_credential(cluster):
             assert ask(cluster, method, path, others).status == 403, path
             for secret in (view, reader, tickets[view], tickets[reader]):
                 status = ask(cluster, method, path, secret).status
-                assert status != 401 and (status == 403) == (method not in ("GET", "HEAD")), path
+                only_reads = method in ("GET", "HEAD") or path == "/v1/symbol-list"
+                assert status != 401 and (status == 403) != only_reads, path
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(walk, (path.replace("*", "1") for path in paths)))
@@ -266,8 +267,8 @@ def test_a_revocation_outlasts_failovers_and_a_restore(tmp_path):
         for host in cluster.HOSTS:
             shutil.rmtree(cluster.folder / host)
             shutil.copytree(tmp_path / host, cluster.folder / host)
-        cluster.start()
-        said = cluster.run("gateways", "found", "--restore")
+        cluster.restore()
+        said = cluster.run("gateways", "found")
         assert re.findall(r"token (\w+), which", said.stdout) == ["late", "newer"]
         audited(cluster, what="revoked token early")
         audited(cluster, what="restored the log")

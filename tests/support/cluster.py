@@ -105,7 +105,7 @@ class LocalCluster:
         self.run("status", "--wait", 60, "--expect", "up")
 
     def found(self, *flags):
-        """Founds or restores the logs that cannot run as they are."""
+        """Founds the logs that cannot run as they are."""
         return self.run("gateways", "found", "--wait", 60, *flags).stdout
 
     def stop(self):

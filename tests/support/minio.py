@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -48,9 +49,20 @@ class Minio:
     def overwrite(self, name):
         assert self._put("/" + name, "rubbish") == "200"
 
+    def keep_versions(self) -> None:
+        body = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+        assert self._put("?versioning=", body) == "200"
+
+    def versions(self) -> list[str]:
+        """The name of each version of each object, and of each mark of a deletion."""
+        return re.findall("<Key>(.*?)</Key>", self._call("GET", "?versions=", ""))
+
     def _put(self, path, body=""):
+        return self._call("PUT", path, body, "-o", os.devnull, "-w", "%{http_code}")
+
+    def _call(self, method: str, path: str, body: str, *flags: str) -> str:
         return subprocess.run(
-            ["curl", "-s", "--noproxy", "*", "-o", os.devnull, "-w", "%{http_code}", "-X", "PUT",
+            ["curl", "-s", "--noproxy", "*", *flags, "-X", method,
              "--aws-sigv4", "aws:amz:us-east-1:s3", "-u", "test:testtest", "--data-binary", body,
              "-H", "x-amz-content-sha256: " + hashlib.sha256(body.encode()).hexdigest(),
              "-H", "Content-Type: application/octet-stream", self.url + path],

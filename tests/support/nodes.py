@@ -3,6 +3,7 @@ import signal
 import subprocess
 
 from support.cluster import LocalCluster, wait_for
+from support.restoring import restore_folders
 
 ROLES = {"gateway": 2, "correlator": 10, "judge": 20, "publisher": 30}  # Their first ports.
 METRICS = 50
@@ -57,6 +58,16 @@ class NodeCluster(LocalCluster):
         for process in self._processes:
             process.kill()
         super().stop()
+
+    def restore(self, *flags: str) -> str:
+        """Restores the log from its gateways' folders. Returns what both commands say."""
+        gateways = self.names("gateway")
+        self.stop_nodes(*(name for name in gateways if name in self.running))
+        said = restore_folders(self, *flags)
+        self.start_nodes(*gateways)
+        said += self.found()
+        self.wait_for_gateways()
+        return said
 
     def wait_for_gateways(self):
         def are_ready():

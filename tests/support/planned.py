@@ -3,6 +3,7 @@ import signal
 import socket
 
 from support.cluster import LocalCluster, comove
+from support.restoring import restore_folders
 
 
 class PlannedCluster(LocalCluster):
@@ -26,6 +27,14 @@ class PlannedCluster(LocalCluster):
             self.founds = False
             self.found()
         self.run("status", "--wait", 60, "--expect", "up")
+
+    def restore(self, *flags: str, site: str | None = None) -> str:
+        """Stops all, restores a log from its gateways' folders, and starts all but founds none."""
+        self.stop()
+        said = restore_folders(self, *flags, site=site)
+        for host in self.HOSTS:
+            self.start_machine(host)
+        return said
 
     def start_machine(self, host, file=None):
         flags = ["--host", host, "--data", self.folder / host, "--cluster", file or self.file]

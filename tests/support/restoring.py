@@ -1,9 +1,13 @@
-"""What the tests of the archive do to a cluster."""
+"""What the tests of the archive and of restores do to a cluster."""
 
 import shutil
+import subprocess
+import tempfile
+import tomllib
+from pathlib import Path
 
 from support.api import get
-from support.cluster import wait_for
+from support.cluster import LocalCluster, wait_for
 from support.faithful import SHORT_WINDOW, digests
 
 FLAGS = (*SHORT_WINDOW, "--searchers", 1)
@@ -52,3 +56,45 @@ def restore(cluster, source, use):
     cluster.start()
     wait_for(lambda: all(node["ready"] for node in cluster.nodes("gateway")))
     return int(said.split("up to version ")[1].split(",")[0])
+
+
+def move_away(cluster: LocalCluster, site: str | None = None) -> list[Path]:
+    """Takes the folders of a log's gateways, which are stopped, and returns those with files."""
+    pattern = f"{site}-gateway-?" if site else "gateway-?"
+    kept = Path(tempfile.mkdtemp(dir=cluster.folder, prefix="kept-"))
+    folders = sorted([*cluster.folder.glob(pattern), *cluster.folder.glob(f"127.*/{pattern}")])
+    moved = []
+    for number, folder in enumerate(folders):
+        (kept / str(number)).mkdir()
+        moved.append(folder.rename(kept / str(number) / folder.name))
+    return [folder for folder in moved if any(folder.iterdir())]
+
+
+def restore_words(cluster: LocalCluster, sources: list[Path], *flags: str,
+                  site: str | None = None) -> list:
+    """The arguments that restore those folders for the log's first gateway."""
+    tables = tomllib.loads(cluster.file.read_text())["nodes"]
+    host = next(table["hosts"][0] for table in tables
+                if table["role"] == "gateway" and table.get("site") == site)
+    data = cluster.folder if host == "127.0.0.1" else cluster.folder / host
+    use = [] if {"--drill", "--read-only"} & set(flags) else ["--take-over"]
+    return ["restore", "--from", *sources, "--data", data, "--host", host, *use, *flags]
+
+
+def restore_folders(cluster: LocalCluster, *flags: str, site: str | None = None) -> str:
+    """Restores a log from the folders of its gateways, which are stopped. Returns what it says.
+
+    With `--accept-loss`, it must first be refused without that, and for the same losses."""
+    sources = move_away(cluster, site)
+
+    def run(*given: str) -> subprocess.CompletedProcess:
+        return cluster.run(*restore_words(cluster, sources, *given, site=site), check=False)
+
+    losses = ""
+    if "--accept-loss" in flags:
+        refused = run(*(flag for flag in flags if flag != "--accept-loss"))
+        assert refused.returncode == 1 and "--accept-loss" in refused.stderr, refused
+        losses = refused.stdout
+    done = run(*flags)
+    assert done.returncode == 0 and done.stdout.startswith(losses), done
+    return done.stdout

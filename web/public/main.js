@@ -1,6 +1,7 @@
 // Signs in if need be, starts the screen, and keeps its ticket current. If another cluster takes
 // this one's address, it starts the screen again on that one.
 
+import { clearAddress, guardAddresses, showAddressesTo } from "./data/address.js";
 import { Api, OTHER_CLUSTER, SIGNED_OUT, askSession, reachHome } from "./data/api.js";
 import { originsOf, reasonOf, signIn } from "./data/api.js";
 import { Paced } from "./data/paced.js";
@@ -8,8 +9,9 @@ import { Session } from "./data/session.js";
 import { Directory } from "./model/members.js";
 import { Screen } from "./screen.js";
 import { byId, setText } from "./ui/dom.js";
-import { forget, forgetOnHost, recallAnyones, rememberFor } from "./ui/memory.js";
+import { forget, forgetOnHost, recall, recallAnyones, rememberFor } from "./ui/memory.js";
 import { restoreTheme } from "./ui/theme.js";
+import { toast } from "./ui/toast.js";
 
 /** @import { Cluster } from "./data/types.js" */
 
@@ -25,7 +27,11 @@ let isReplaced = false;
 let ticket = null;
 const session = new Session(
   () => running,
-  () => leave(),
+  (isRevoked) => {
+    // Another user may have signed in since, in another tab.
+    if (isRevoked && recall()) forgetEverywhere();
+    leave();
+  },
 );
 const emptyBody = document.body.cloneNode(true);
 let hasLeft = false;
@@ -43,7 +49,8 @@ async function leave(signedOut) {
   document.body.replaceWith(emptyBody);
   document.title = "comove";
   // The address may name a private view, and the next user may be another.
-  history.replaceState(null, "", location.pathname);
+  showAddressesTo(undefined);
+  clearAddress();
   setText(byId("facts"), "Signed out. Waiting for the publisher at this address.");
   await reachHome(signedOut);
   location.reload();
@@ -91,19 +98,24 @@ async function start() {
   if (running && cluster.user !== running.cluster.user) leave();
   if (hasLeft || cluster.id === running?.cluster.id) return;
   rememberFor(cluster.user);
+  showAddressesTo(cluster.user);
   running?.screen.moveTo(api, cluster, directory);
   running = { api, cluster, screen: running?.screen ?? new Screen(api, cluster, directory) };
+}
+
+function forgetEverywhere() {
+  forget();
+  const others = running ? originsOf(running.cluster).slice(1) : [];
+  if (others.some((other) => new URL(other).hostname === location.hostname)) forgetOnHost();
 }
 
 byId("sign-out").onclick = async () => {
   try {
     await session.signOut();
-    forget();
-    const others = running ? originsOf(running.cluster).slice(1) : [];
-    if (others.some((other) => new URL(other).hostname === location.hostname)) forgetOnHost();
+    forgetEverywhere();
     leave(running?.cluster.ticket);
   } catch {
-    running?.screen.toast("You are still signed in: the cluster does not answer.");
+    toast("You are still signed in: the cluster does not answer.");
   }
 };
 
@@ -115,8 +127,24 @@ function askForToken() {
   signInDialog.showModal();
   running?.screen.setSignedOut(true);
   session.check();
-  askSession().then((answer) => (byId("sign-on").hidden = !answer?.sign_on));
+  offerToErase();
+  askSession().then((answer) => {
+    byId("sign-on").hidden = !answer?.sign_on;
+    if (answer?.revoked) forgetEverywhere();
+    offerToErase();
+  });
 }
+
+/** It may be of a user who can no longer sign in. */
+function offerToErase() {
+  byId("erase-offer").hidden = !recallAnyones();
+}
+
+byId("erase").onclick = () => {
+  forgetEverywhere();
+  offerToErase();
+  byId("token").focus();
+};
 
 byId("sign-on").onclick = () =>
   location.assign(`v1/sign-on?page=${encodeURIComponent(location.href)}`);
@@ -143,6 +171,7 @@ byId("sign-in").onsubmit = async (event) => {
 };
 signInDialog.onclose = () => refreshing.now();
 
+guardAddresses();
 restoreTheme();
 // What a sign-out has ended must not wait for the next sign-in to be erased.
 recallAnyones();

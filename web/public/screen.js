@@ -1,24 +1,26 @@
 // Joins the panels to the data. Any change redraws all of them, and each touches only what differs.
 
-import { reasonOf } from "./data/api.js";
+import { clearAddress } from "./data/address.js";
 import { Inquiries } from "./data/inquiries.js";
 import { Navigation } from "./data/navigation.js";
 import { RiskWatch } from "./data/risk-watch.js";
+import { ShareWatch } from "./data/share-watch.js";
 import { Study } from "./data/study.js";
 import { FeedSymbols } from "./data/symbols.js";
 import { heirOf, recentRises } from "./model/crowds.js";
 import { clock, moment } from "./model/format.js";
-import { labelOf } from "./model/list-views.js";
+import { isAnothers, labelOf } from "./model/list-views.js";
 import { holds, whereIs } from "./model/members.js";
-import { LINKED_ID_LENGTH, formatPlace } from "./model/place.js";
 import { anyCase } from "./model/spelling.js";
 import { AlertsPanel } from "./ui/alerts-panel.js";
 import { showCrowds } from "./ui/crowd-bell.js";
-import { byId, onItem, setAttributes, setText } from "./ui/dom.js";
+import { withdrawNotifications } from "./ui/desktop.js";
+import { byId, onItem, setAttributes } from "./ui/dom.js";
 import { EventList } from "./ui/event-list.js";
 import { showFooter } from "./ui/footer.js";
 import { GroupPanel } from "./ui/group-panel.js";
 import { GroupTable } from "./ui/group-table.js";
+import { copyLink, download } from "./ui/handouts.js";
 import { bindKeys } from "./ui/keys.js";
 import { LastTogether } from "./ui/last-together.js";
 import { ListEditor } from "./ui/list-editor.js";
@@ -32,6 +34,7 @@ import { SearchBox } from "./ui/search-box.js";
 import { showStatus } from "./ui/status-bar.js";
 import { toggleTheme } from "./ui/theme.js";
 import { TimeControls } from "./ui/time-controls.js";
+import { keepToastOf, toast } from "./ui/toast.js";
 import { ViewFinder } from "./ui/view-finder.js";
 import { WatchList } from "./ui/watch-list.js";
 
@@ -44,7 +47,6 @@ import { WatchList } from "./ui/watch-list.js";
 
 const LONG_STEP = 60;
 const YOUNG_STEPS = 15;
-const TOAST_MS = 8000;
 
 export class Screen {
   /** Everything that was read from the cluster, so that all of it can be dropped at once. */
@@ -61,11 +63,16 @@ export class Screen {
   #crowd = null;
   /** @type {Partial<Place> | null} That crowd as it was, until it has been found live. */
   #crowdAsItWas = null;
+  /** @type {Set<string>} The list views that are no longer shared, to which Back may still lead. */
+  #withdrawn = new Set();
+  /** @type {Result | undefined} The last that was drawn. */
+  #drawn;
   #isSignedOut = false;
   #closing = new AbortController();
   #positions;
   #alerts;
-  #inbox;
+  #lists;
+  #desk;
   #memory;
   #watched = new WatchList({
     find: (symbol) => this.#find(symbol),
@@ -90,8 +97,6 @@ export class Screen {
       this.#learn({});
     },
   });
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #toastTimer;
 
   /**
    * @param {Api} api
@@ -115,7 +120,7 @@ export class Screen {
       { share: kept?.share ?? null, desktop: kept?.desktop ?? false },
       (change) => this.#memory.amend(() => change),
       (alert) => this.#visit(alert),
-      (text) => this.toast(text),
+      toast,
     );
     this.#memory = new Memory(
       () => ({
@@ -124,7 +129,7 @@ export class Screen {
         holdings: this.#positions.holdings,
         layouts: this.#positions.layouts,
       }),
-      (text) => this.toast(text),
+      toast,
     );
     const book = this.#positions.books[0] ?? null;
     const watched = kept?.watched ?? [];
@@ -143,7 +148,8 @@ export class Screen {
     // Back leads to a place that the user chose, which no crowd may take over.
     addEventListener("popstate", () => (this.#crowd = null), { capture: true });
     this.#bindButtons();
-    this.#inbox = this.#bindBooks(this.#bindLists());
+    this.#lists = this.#bindLists();
+    this.#desk = this.#bindBooks(this.#lists.editor);
     this.#bindKeys();
     this.draw();
   }
@@ -156,14 +162,14 @@ export class Screen {
    */
   moveTo(api, cluster, directory) {
     this.#disconnect();
-    history.replaceState(null, "", location.pathname);
+    clearAddress();
     this.#source = this.#connect(api, cluster);
     this.#opensLargest = true;
     this.#crowd = null;
     this.#alerts.clear();
     this.#search.clear();
     this.#learn({ directory, symbol: "", asked: "" });
-    this.toast("Another cluster now answers at this address. The screen has started again on it.");
+    toast("Another cluster now answers at this address. The screen has started again on it.");
   }
 
   /** It reads and draws nothing more. */
@@ -177,6 +183,8 @@ export class Screen {
     this.#source.inquiries.close();
     this.#source.study.close();
     this.#source.watch.close();
+    this.#source.shares.close();
+    withdrawNotifications();
   }
 
   /** @param {boolean} isSignedOut */
@@ -188,19 +196,18 @@ export class Screen {
   /** @returns {void} */
   draw() {
     if (this.#closing.signal.aborted) return;
-    if (this.#navigation.live.isWithdrawn) return this.#leaveWithdrawnView();
+    const { isWithdrawn, view: shown, scene: now } = this.#navigation.live;
+    if (isWithdrawn || (now.problem && this.#withdrawn.has(shown))) return this.#forgetView(shown);
     if (this.#source.rewinds !== this.#navigation.rewinds) this.#forgetAnswers();
     const { cluster, study, symbols, inquiries, watch } = this.#source;
     const { place, events, live } = this.#navigation;
     const scene = this.#scene;
     const { result } = scene;
-    if (this.#opensLargest && result && result.groups.length > 0) {
-      this.#open(place.group ?? result.groups[0].id);
-      return;
-    }
+    if (result && !this.#settleGroup(result, scene.history)) return;
     const heir = this.#followCrowd(result, place.group);
     if (heir === null) return this.#goToGroup(this.#crowdAsItWas ?? {});
     if (heir !== place.group) return this.#open(heir);
+    keepToastOf(place);
     if (result) symbols.follow(result);
     if (result && live.range) {
       // Only the API tells the events of a window that is warming up from none.
@@ -229,7 +236,7 @@ export class Screen {
     this.#group.show(study, scene, place.group, context);
     this.#lastTogether.show(inquiries.lastSpell, study.findings);
     showRanking(inquiries.ranking, scene, watch.hasBooks ? place.group : undefined, cluster);
-    this.#inbox.show();
+    this.#desk.inbox.show();
     this.#events.show(events, scene, cluster.step, view);
     this.#search.show(scene, context);
     inquiries.follow(live.scene, scene);
@@ -267,7 +274,42 @@ export class Screen {
     const [study, symbols] = [new Study(api, draw), new FeedSymbols(api, draw)];
     const inquiries = new Inquiries(api, cluster, draw);
     const watch = new RiskWatch(api.risk, draw);
-    return { api, cluster, navigation, study, symbols, inquiries, watch, rewinds: 0 };
+    /** @type {() => string[]} */
+    const held = () =>
+      [
+        ...cluster.views.map(({ name }) => name),
+        ...this.#alerts.views,
+        this.#lists.editor.viewId ?? "",
+      ].filter((id) => isAnothers(id, cluster));
+    const shares = new ShareWatch(api, held, (withdrawn) => this.#obeyShares(withdrawn));
+    return { api, cluster, navigation, study, symbols, inquiries, watch, shares, rewinds: 0 };
+  }
+
+  /**
+   * Chooses the open group, if the result calls for that. An id alone does not name a group: a
+   * restored log, or a list view that is made again, may give it to another.
+   * @param {Result} result
+   * @param {boolean} [isPast]
+   * @returns {boolean} False if it has changed the place, which has then been drawn.
+   */
+  #settleGroup(result, isPast) {
+    const { group: id, since } = this.#navigation.place;
+    const listed = result.groups.find((group) => group.id === id);
+    const before = this.#drawn;
+    this.#drawn = result;
+    const isEdited =
+      !isPast && before?.view === result.view && before.definition !== result.definition;
+    if (listed && since === undefined) this.#open(id, listed.since);
+    else if (listed && listed.since !== since) {
+      this.#open(undefined);
+      toast(`That group is not listed here. The #${id} of this version is another.`);
+    } else if (isEdited && id !== undefined && !listed) {
+      [this.#opensLargest, this.#crowd] = [true, null];
+      this.#navigation.open(undefined);
+    } else if (this.#opensLargest && result.groups.length > 0)
+      this.#open(id ?? result.groups[0].id, since);
+    else return true;
+    return false;
   }
 
   /** What was read before the log lost versions may be of those. */
@@ -277,24 +319,41 @@ export class Screen {
     source.study.close();
     source.inquiries = new Inquiries(source.api, source.cluster, draw);
     source.study = new Study(source.api, draw);
+    source.watch.renew();
     source.rewinds = source.navigation.rewinds;
   }
 
-  #leaveWithdrawnView() {
+  /** @param {string[]} withdrawn List views that are no longer shared with this user. */
+  #obeyShares(withdrawn) {
+    const { cluster, inquiries } = this.#source;
+    if (!cluster.ticket) return;
+    for (const view of withdrawn) this.#forgetView(view);
+    this.#lists.finder.renew();
+    this.#desk.books.renew();
+    const ranked = inquiries.ranking.outcome?.answer?.books ?? [];
+    if (ranked.some(({ id }) => isAnothers(id, cluster))) inquiries.ranking.renew();
+  }
+
+  /** @param {string} view A list view that this user may no longer read. */
+  #forgetView(view) {
     const { cluster } = this.#source;
-    const { view } = this.#navigation.place;
+    const { editor } = this.#lists;
+    this.#withdrawn.add(view);
     cluster.views = cluster.views.filter(({ name, id }) => !id || name !== view);
     this.#alerts.forget(view);
+    withdrawNotifications((other) => other === view);
+    if (editor.viewId === view) editor.clear();
+    if (view !== this.#navigation.place.view) return this.draw();
     [this.#opensLargest, this.#crowd] = [true, null];
     this.#navigation.replace({ view: cluster.views[0].name });
-    this.toast("The list view that was on show is no longer yours to see.");
+    toast("The list view that was on show is no longer yours to see.");
   }
 
   #bindButtons() {
     onItem(byId("views"), "click", (view) => this.#showView(view));
     byId("close-group").onclick = () => this.#choose(undefined);
-    byId("download").onclick = () => this.#download();
-    byId("copy-link").onclick = () => this.#copyLink();
+    byId("download").onclick = () => download(this.#source);
+    byId("copy-link").onclick = () => copyLink(this.#source);
     byId("theme").onclick = toggleTheme;
     byId("show-help").onclick = () => /** @type {HTMLDialogElement} */ (byId("help")).showModal();
   }
@@ -311,18 +370,18 @@ export class Screen {
           this.#showView(cluster.views[0].name);
         }
         cluster.views = cluster.views.filter((view) => view.id !== id);
-        this.toast("Dropped the view. Links to its history go on working.");
+        toast("Dropped the view. Links to its history go on working.");
         this.draw();
       },
-      tell: (text) => this.toast(text),
+      tell: toast,
     });
-    new ViewFinder(
+    const finder = new ViewFinder(
       () => this.#source,
       (id) => this.#showView(id),
       (id) => editor.open(id),
     );
     byId("edit-list").onclick = () => editor.open(this.#navigation.place.view);
-    return editor;
+    return { editor, finder };
   }
 
   /** @param {ListEditor} editor */
@@ -333,7 +392,8 @@ export class Screen {
         const [{ books, holdings }, { desktop }] = [this.#positions, this.#alerts.preferences];
         return { ...this.#source, context: this.#context, books, holdings, desktop };
       },
-      newList: (name, symbols) => editor.propose(name, symbols),
+      newList: (name, symbols) => editor.open(undefined, { name, symbols }),
+      completePositions: () => this.#positions.completeForSaving(),
       visit: (place) => this.#goToGroup(place),
     });
   }
@@ -415,10 +475,12 @@ export class Screen {
    * Opens the alert's group: live if it is still listed, and otherwise as it was.
    * @param {Alert} alert
    */
-  #visit({ view, version, id }) {
+  #visit({ view, version, id, since }) {
     const { result } = this.#navigation.live.scene;
-    const isListed = result?.view === view && result.groups.some((group) => group.id === id);
-    this.#goToGroup({ view, at: isListed ? undefined : version, group: id });
+    const isListed =
+      result?.view === view &&
+      result.groups.some((group) => group.id === id && group.since === since);
+    this.#goToGroup({ view, at: isListed ? undefined : version, group: id, since });
   }
 
   /** @param {GroupEvent} event */
@@ -426,7 +488,10 @@ export class Screen {
     this.#goToGroup({ at: listed_at, group: id });
     if (listed_at === undefined || listed_at >= version) return;
     const [then, now] = [moment(listed_at, version), clock(version)];
-    this.toast(`This is #${id} as it was listed at ${then}, before the event of ${now}.`);
+    toast(
+      `This is #${id} as it was listed at ${then}, before the event of ${now}.`,
+      this.#navigation.place,
+    );
   }
 
   /**
@@ -447,7 +512,7 @@ export class Screen {
   #goToGroup(place) {
     this.#crowd = null;
     this.#learn({ asked: "" });
-    this.#navigation.go(place);
+    this.#navigation.go({ since: undefined, ...place });
   }
 
   /**
@@ -460,10 +525,10 @@ export class Screen {
     this.#open(id);
   }
 
-  /** @param {number | undefined} id */
-  #open(id) {
+  /** @type {(id: number | undefined, since?: number) => void} */
+  #open(id, since) {
     this.#opensLargest = false;
-    this.#navigation.open(id);
+    this.#navigation.open(id, since);
   }
 
   /** @param {number} offset */
@@ -482,44 +547,6 @@ export class Screen {
     if (view === place.view && !scene.problem) return;
     this.#opensLargest ||= place.group !== undefined;
     this.#crowd = null;
-    this.#navigation.go({ view, group: undefined });
-  }
-
-  async #download() {
-    const { result, pending } = this.#navigation.scene;
-    if (!result || pending !== undefined) return this.toast("There is no result to download yet.");
-    try {
-      const link = document.createElement("a");
-      link.href = URL.createObjectURL(await this.#source.api.csv(result.view, result.version));
-      link.download = `comove-${result.view}-${result.version}.csv`;
-      link.click();
-      setTimeout(() => URL.revokeObjectURL(link.href), TOAST_MS);
-    } catch (error) {
-      this.toast(`The download failed: ${reasonOf(error)}.`);
-    }
-  }
-
-  async #copyLink() {
-    const { scene, place } = this.#navigation;
-    const at = scene.pending ?? scene.result?.version;
-    if (at === undefined) return this.toast("There is no version to link to.");
-    const cluster = this.#source.cluster.id.slice(0, LINKED_ID_LENGTH);
-    // To another user, a list view's name would mean their own view.
-    const view = this.#source.cluster.views.find(({ name }) => name === place.view)?.id;
-    const link = formatPlace({ ...place, view: view ?? place.view, at, cluster });
-    const url = new URL(link, location.href).href;
-    try {
-      await navigator.clipboard.writeText(url);
-      this.toast("Copied a link to this version.");
-    } catch {
-      this.toast(`The browser would not copy it: ${url}`);
-    }
-  }
-
-  /** @param {string} text */
-  toast(text) {
-    setText(byId("toast"), text);
-    clearTimeout(this.#toastTimer);
-    this.#toastTimer = setTimeout(() => setText(byId("toast"), ""), TOAST_MS);
+    this.#navigation.go({ view, group: undefined, since: undefined });
   }
 }

@@ -1,31 +1,20 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { Api } from "../public/data/api.js";
-import { BLANK, definitionOf, readList, withChanges } from "../public/model/list-views.js";
-import { sharesIn } from "../public/model/list-views.js";
+import { BLANK, definitionOf, spellList, withChanges } from "../public/model/list-views.js";
+import { formatList, sharesIn } from "../public/model/list-views.js";
 import { nameFor } from "../public/model/rules.js";
 import { anyCase } from "../public/model/spelling.js";
-import { formatList, parseList } from "../public/model/symbol-list.js";
 
-const CASES = new URL("../../tests/traces/lists/cases.json", import.meta.url);
-
-for (const { name, text, symbols, refusal } of JSON.parse(readFileSync(CASES, "utf8"))) {
-  test(`a list: ${name}`, () => {
-    if (refusal) return assert.throws(() => parseList(text), { message: new RegExp(refusal) });
-    assert.deepEqual(parseList(text), symbols);
-    assert.deepEqual(parseList(formatList(symbols)), symbols);
-  });
-}
-
-test("symbols that are spelled as headings survive the editor", () => {
-  assert.deepEqual(parseList(formatList(["Name", "TICKER", "XOM"])), ["Name", "TICKER", "XOM"]);
+test("symbols that are spelled as headings are written under one, in quotes", () => {
+  assert.equal(formatList(["CVX", "XOM"]), "CVX\nXOM");
+  assert.equal(formatList(["Name", 'A"B', "XOM"]), 'Symbol\n"Name"\n"A""B"\nXOM');
 });
 
 test("new symbols get the feed's spelling, and those that were listed keep theirs", () => {
   const feed = { carried: new Map(["XOM", "CVX"].map((one) => [one, one])), keyOf: anyCase };
-  assert.deepEqual(readList("xom, cvx, none", ["cvx"], feed), {
+  assert.deepEqual(spellList(["xom", "cvx", "none"], ["cvx"], feed), {
     symbols: ["XOM", "cvx", "none"],
     unknown: ["cvx", "none"],
   });

@@ -135,6 +135,7 @@ const BOOKS = {
   "total-betrays-the-side": [sides("DR/CR", ["DR"], ["CR"]), 62_640, 117_840],
   "total-for-each-symbol": [OUT, 300_000, 1_700_000],
   "total-of-absent-books": [{ "total-books": "out" }, 600, 1400],
+  "total-of-some-absent-books": [OUT, 40_550, 139_930],
   "two-dates": [{ ...SIGN, repeats: "last" }, 1650, 1650],
   "two-dates-two-books": [{ ...SIGN, only: "Date", kept: "2027-01-05" }, 770, 1430],
   "two-heading-rows": [SIGN, 150_000, 150_000],
@@ -234,12 +235,13 @@ test("a layout keeps its columns and sides, and nothing about one file's rows", 
   assert.notEqual(key(text), key("In thousands\nSymbol,Value\nXOM,1"));
   assert.notEqual(key(text), key("Value,Symbol\n1,XOM"));
   const draft = { encoding: "utf-8", answers: { sums: "in", "side:V": "short" } };
-  assert.deepEqual(withLayout({}, { ...draft, sheets: readSheets(text) }, { side: 2 }), {
+  const picked = propose(readSheets(text)[0], {}).choices;
+  assert.deepEqual(withLayout({}, { ...draft, sheets: readSheets(text) }, picked), {
     [key(text)]: {
       encoding: "utf-8",
-      picked: { side: 2 },
+      picked,
       answers: { "side:V": "short" },
-      seen: {},
+      seen: { side: ["as of"] },
     },
   });
   assert.deepEqual(withLayout({}, { ...draft, sheets: readSheets("XOM,1\nKO,2") }, {}), {});
@@ -252,7 +254,8 @@ function waitsAfter(files, picked) {
     const sheets = readSheets(file.replaceAll("/", "\n"));
     const draft = recall({ sheets, western: sheets }, layouts);
     const sheet = sheets[draft.table ?? 0];
-    waits = [...propose(sheet, draft.picked).open.keys()];
+    const hasNews = draft.news?.length > 0;
+    waits = [...propose(sheet, draft.picked, hasNews).open.keys(), ...(hasNews ? ["confirm"] : [])];
     if (draft.table === undefined && sheets.length > 1) waits = ["table"];
     layouts = withLayout(layouts, draft, propose(sheet, { ...draft.picked, ...picked }).choices);
   }
@@ -262,6 +265,8 @@ function waitsAfter(files, picked) {
 const LONGS = "Symbol,Value/XOM,80000/CVX,65000";
 const TYPED = "As of 4 Jan/Symbol,Name,Type,Qty,Value/XOM,Exxon,Kauf,8,80/CVX,Chevron,Kauf,6,65";
 const PRICED = "Symbol,Ccy,Value/XOM,USD,80/CVX,USD,65";
+const SIDED = "Side,Symbol,Value/Long,XOM,80/,CVX,65";
+const CODED = "Symbol,Art,Long Qty,Value/XOM,1,8,80/CVX,1,6,65";
 for (const [first, picked, next, waits] of [
   [LONGS, {}, `${LONGS}/KO,5`, []],
   [LONGS, {}, `${LONGS}/Ticker,Market Value/KO,5`, ["table"]],
@@ -276,6 +281,21 @@ for (const [first, picked, next, waits] of [
   [TYPED, SIGN, `${TYPED}/KO,Cola,Kauf,-1,5`, ["side"]],
   [TYPED, SIGN, `${TYPED}/PG,Procter,Kauf,pending,halted/KO,Cola,Kauf,1,5`, ["table"]],
   [PRICED, SIGN, `${PRICED}/KO,JPY,700`, ["currency"]],
+  [SIDED, {}, `${SIDED}/Long,KO,5/,PG,7`, []],
+  [SIDED, {}, `${SIDED}/Short,KO,5`, ["confirm"]],
+  [`${SIDED}/Short,KO,5`, {}, `${SIDED}/Short,KO,5/,PG,7`, ["confirm"]],
+  ["Side,Symbol,Value/Long,XOM,80", {}, SIDED, ["confirm"]],
+  ...["Short Qty", "Short MV", "IsShort", "Flag"].flatMap((heading) =>
+    ["", "0", "0.00", "-"].map((none) => {
+      const first = `Symbol,${heading},Value/XOM,${none},80/CVX,${none},65`;
+      return [first, SIGN, `${first}/KO,1,5`, ["side"]];
+    }),
+  ),
+  ["Side,Symbol,Borrow,Value/B,XOM,,80", {}, "Side,Symbol,Borrow,Value/B,XOM,x,80", ["side"]],
+  [CODED, SIGN, `${CODED}/KO,1,5,7`, []],
+  [CODED, SIGN, `${CODED}/KO,200,5,7`, ["side"]],
+  [CODED, SIGN, CODED.replaceAll(",1,", ",2,"), ["side"]],
+  [CODED, SIGN, `${CODED}/KO,1,,7`, ["side"]],
 ]) {
   test(`after ${first}, ${next} waits for ${waits.join() || "nothing"}`, () => {
     for (const key of waits) assert.ok(waitsAfter([first, next], picked).includes(key));
@@ -283,6 +303,40 @@ for (const [first, picked, next, waits] of [
     assert.deepEqual(waitsAfter([first, next, next], picked), []);
   });
 }
+
+test("what was said of an empty side holds only for the gaps that it was said of", () => {
+  const sheetsOf = (file) => readSheets(file.replaceAll("/", "\n"));
+  const confirm = (layouts, file, side) => {
+    const sheets = sheetsOf(file);
+    const draft = { sheets, encoding: "utf-8", answers: { "side:": side } };
+    return withLayout(layouts, draft, propose(sheets[0], {}).choices);
+  };
+  const answersFor = (layouts, file) => {
+    const sheets = sheetsOf(file);
+    return recall({ sheets, western: sheets }, layouts).answers;
+  };
+  const both = `${SIDED}/Short,KO,5/,PG,7`;
+  const longs = confirm({}, SIDED, "long");
+  assert.deepEqual(answersFor(longs, SIDED), { "side:": "long" });
+  assert.deepEqual(answersFor(longs, both), {});
+  const shorts = confirm(longs, SIDED.replace("Long", "Short"), "short");
+  for (const file of [SIDED, both]) assert.deepEqual(answersFor(shorts, file), {});
+});
+
+test("a layout of release 0.7.0 keeps its columns, and asks once about the shorts", () => {
+  const sheets = readSheets("Symbol,Short Qty,MV,Exposure\nXOM,5,80,1");
+  const picked = propose(sheets[0], { ...SIGN, amount: 2 }).choices;
+  const layouts = { [layoutOf(sheets[0])]: { encoding: "utf-8", picked, answers: {}, seen: {} } };
+  const draft = recall({ sheets, western: sheets }, layouts);
+  const { choices, open } = propose(sheets[0], draft.picked, true);
+  assert.deepEqual([choices, [...open.keys()]], [picked, ["shorts", "side"]]);
+  assert.ok(draft.news.includes("“Short Qty” is filled"));
+});
+
+test("totals and cash are told from the positions that the feed lacks", () => {
+  const text = "Symbol,Value\nXOM,25\nBRK B,-50\nCash & Deposits,125\nAccount Total,100";
+  assert.deepEqual(read(text).reading.summaries, ["4", "5"]);
+});
 
 test("currencies that were accepted apart are asked about together", () => {
   const yen = PRICED.replaceAll("USD", "JPY");

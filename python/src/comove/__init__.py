@@ -5,7 +5,9 @@ from comove.cluster import Address, Cluster
 from comove.error import Error, Refused
 from comove.feed import Feed
 from comove.follower import follow
-from comove.messages import Event, Graph, Group, Groups, LineLag, Message, Result, Skipped, Stale
+from comove.messages import (
+    Event, Graph, Group, Groups, LineLag, Message, Restored, Result, Skipped, Stale,
+)
 from comove.outbox import Totals
 from comove.quote_frames import FrameError, feed_frames, replay, send_frame
 from comove.result_frames import fetch_events, fetch_groups, fetch_spells
@@ -34,6 +36,7 @@ __all__ = [
     "Message",
     "Price",
     "Refused",
+    "Restored",
     "Result",
     "Rule",
     "Rules",

@@ -112,6 +112,14 @@ class Stale:
     reason: str
 
 
+@dataclass(frozen=True)
+class Restored:
+    """From `follow`: a restore has voided the results after this version, so forget them. What the
+    cluster has now for those versions follows."""
+
+    after: int
+
+
 Message = Result | Skipped | Stale
 GroupsFirstMessage = Groups | Graph | Skipped | Stale
 

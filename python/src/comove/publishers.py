@@ -44,6 +44,10 @@ class Publishers:
     def get(self, path: str, query: Document) -> Document:
         return self._ask("GET", path, query, None, {})
 
+    def post(self, path: str, body: Document) -> Document:
+        """For a question that is too long for a query."""
+        return self._ask("POST", path, {}, json.dumps(body), {})
+
     def change(
         self, method: str, path: str, body: Document | None, headers: dict[str, str]
     ) -> Document:
@@ -72,9 +76,9 @@ class Publishers:
             except Refused as refusal:
                 if refusal.status != 404 or method == "PATCH":
                     raise
-                if method == "DELETE":
-                    return {}
-            condition = {"If-Match": f'"{revision}"'} if revision else {"If-None-Match": "*"}
+            # A drop of nothing is sent too, since it voids earlier requests that are on their way.
+            creates = not revision and method == "PUT"
+            condition = {"If-None-Match": "*"} if creates else {"If-Match": f'"{revision}"'}
             try:
                 return self.change(method, path, body, condition)
             except Refused as refusal:

@@ -6,7 +6,6 @@ reads it as it does any file. So keyword arguments are that program's flags: `st
 `from_`, and a list or other collection repeats its flag.
 """
 
-import csv
 import json
 import os
 import re
@@ -23,7 +22,7 @@ from comove.frame_text import write_frames
 from comove.outbox import Totals
 from comove.program import Program, as_keywords, run_program
 from comove.result_frames import groups_frame
-from comove.symbol_list import Symbols, symbols_of
+from comove.symbol_list import Symbols, tidied
 from comove.values import Cursor
 
 if TYPE_CHECKING:
@@ -31,7 +30,8 @@ if TYPE_CHECKING:
 
 _ROUTINE = re.compile(
     r"read \d|results have|the newest result|\[.*\] \[info\]|  (time from|a wide table|prices from|"
-    r"daily bars|sorted by|the newest row|skipped \S+ quotes? with no price)"
+    r"daily bars|sorted by|the newest row|the splits that|the prices were taken|"
+    r"skipped \S+ quotes? with no price)"
 )
 """The lines of the program's report that are no cause for a warning."""
 
@@ -59,7 +59,8 @@ def send_frame(
     if frame.empty:
         return feed.send_many([], [], cursor=cursor)
     jumps = flags.get("jumps")
-    if jumps == "rescale" or (jumps is None and _may_state_split(frame)):
+    reads_ratios = jumps is None or flags.get("prices")
+    if jumps == "rescale" or flags.get("splits") or (reads_ratios and _may_state_split(frame)):
         # The log gets the splits, and the frame is compared with what the line has stored.
         flags |= feed.place_flags()
         if not flags["cluster"]:
@@ -117,17 +118,23 @@ def replay(
     `symbols` it looks at those alone, and warns of any that the frame lacks."""
     with tempfile.TemporaryDirectory(prefix="comove-") as folder:
         if symbols is not None:
-            listed = symbols_of(symbols)
-            if more := flags.get("symbols_file"):
-                listed += symbols_of(Path(str(more)))
-            flags["symbols_file"] = file = Path(folder) / "symbols.csv"
-            with file.open("w", encoding="utf-8", newline="") as text:
-                csv.writer(text, quoting=csv.QUOTE_ALL).writerows(zip(["symbol", *listed]))
+            flags["symbols_file"] = [_saved(symbols, Path(folder) / "symbols.csv"),
+                                     flags.get("symbols_file")]
         lines = _run(binary, "replay", [frame], flags | {"json": True}).splitlines()
     if lines and (unknown := json.loads(lines[-1]).get("unknown_symbols")):
         warnings.warn(f"some symbols have no price in the frame: {', '.join(unknown)}",
                       stacklevel=2)
     return groups_frame(map(json.loads, lines))
+
+
+def _saved(symbols: Symbols, file: Path) -> Path:
+    if isinstance(symbols, os.PathLike):
+        return Path(symbols)
+    if not isinstance(symbols, str):
+        quoted = ('"' + symbol.replace('"', '""') + '"' for symbol in tidied(symbols))
+        symbols = "\n".join(["symbol", *quoted])
+    file.write_text(symbols, encoding="utf-8")
+    return file
 
 
 def _run(

@@ -77,7 +77,7 @@ def fetch_spells(
 
     The newest is first. The times are as for fetch_groups(). With none, it searches all history.
     """
-    query: Document = {"symbol": symbols_of(symbols), "limit": 10_000}
+    query: Document = {"limit": 10_000}
     if at_least is not None:
         query["at_least"] = at_least
     if start is not None or end is not None:
@@ -87,6 +87,7 @@ def fetch_spells(
     with contextlib.closing(Publishers(as_cluster(cluster))) as publishers:
         settings = publishers.get("cluster", {})
         query["view"] = view or settings["views"][0]["name"]
+        query["symbol"] = symbols_of(symbols, publishers)
         while query.get("to", 0) is not None:
             page = publishers.get("groups", query)
             query["to"] = page["earlier"]

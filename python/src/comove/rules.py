@@ -78,10 +78,11 @@ class Rules(Client):
     ) -> Rule:
         """Creates or replaces a rule."""
         fields = {"when": when, "above": above, "book": book, "view": view, "to": _words(to),
-                  "symbols": None if symbols is None else symbols_of(symbols),
                   "events": _words(events)}
-        body = {key: value for key, value in fields.items() if value is not None}
+        body: Document = {key: value for key, value in fields.items() if value is not None}
         with self._publishers() as publishers:
+            if symbols is not None:
+                body["symbols"] = symbols_of(symbols, publishers)
             return _rule(publishers.overwrite("PUT", _path(name), body))
 
     def drop(self, name: str) -> None:

@@ -73,13 +73,15 @@ class Views(Client):
         self, name: str, symbols: Symbols, *, threshold: float | None = None,
         window: int | None = None, horizon: int | None = None, market_neutral: bool | None = None,
         robust: bool | None = None, emerging: bool | None = None, share: str | Iterable[str] = (),
+        column: str | int | None = None,
     ) -> ListView:
-        """Refuses a name that you have given to another definition."""
-        body = _named(symbols=symbols_of(symbols), threshold=threshold, window=window,
-                      horizon=horizon, market_neutral=market_neutral, robust=robust,
-                      emerging=emerging, shares=_words(share))
+        """Refuses a name that you have given to another definition. `column` is that of a table's
+        symbols, as its heading or a number from 1."""
+        body = _named(threshold=threshold, window=window, horizon=horizon, robust=robust,
+                      market_neutral=market_neutral, emerging=emerging, shares=_words(share))
         try:
             with self._publishers() as publishers:
+                body["symbols"] = symbols_of(symbols, publishers, column)
                 return _view(publishers.change("PUT", _path(name), body, {"If-None-Match": "*"}))
         except Refused as refusal:
             if refusal.cause != "changed":
@@ -92,17 +94,15 @@ class Views(Client):
         threshold: float | None = None, window: int | None = None, horizon: int | None = None,
         market_neutral: bool | None = None, robust: bool | None = None,
         emerging: bool | None = None, share: str | Iterable[str] = (),
-        unshare: str | Iterable[str] = (),
+        unshare: str | Iterable[str] = (), column: str | int | None = None,
         inherit: Literal["threshold", "window"] | Iterable[Literal["threshold", "window"]] = (),
     ) -> ListView:
         """Alters what is named and keeps the rest, also if another is changing the view.
 
         `inherit` names the fields that are to follow the cluster's settings again.
         """
-        named = _named(symbols=None if symbols is None else symbols_of(symbols),
-                       threshold=threshold, window=window, horizon=horizon,
+        named = _named(threshold=threshold, window=window, horizon=horizon,
                        market_neutral=market_neutral, robust=robust, emerging=emerging)
-        added, removed = set(symbols_of(add)), set(symbols_of(remove))
         shares, inherited = _words(share), _words(inherit)
         if not set(inherited) <= {"threshold", "window"}:
             raise ValueError(f"only threshold and window can be inherited, not {inherited}")
@@ -110,13 +110,16 @@ class Views(Client):
         holders = set(map(_holder, shares + unshared))
         races = 0
         with self._publishers() as publishers:
+            if symbols is not None:
+                named["symbols"] = symbols_of(symbols, publishers, column)
+            added, removed = (set(symbols_of(each, publishers, column)) for each in (add, remove))
             while True:
                 view = publishers.get(_path(name), {})
                 if races == 0 and unshared:
                     if _drop_held_shares(publishers, name, view):
                         races += 1
                         continue
-                    _require_shared(view["shares"], unshared)
+                    _require_shared(view, unshared)
                 body = _body_of(view, inherited) | named
                 body["symbols"] = sorted(added.union(body["symbols"]) - removed)
                 body["shares"] = [old for old in view["shares"] if _holder(old) not in holders]
@@ -171,10 +174,11 @@ def _drop_held_shares(publishers: Publishers, name: str, view: Document) -> bool
     return bool(after["revision"] != view["revision"])
 
 
-def _require_shared(shares: list[str], unshared: list[str]) -> None:
-    """A slip of the pen would leave a reader who is believed to be gone."""
+def _require_shared(view: Document, unshared: list[str]) -> None:
+    """A slip of the pen would leave a reader who is believed to be gone. A repeat is none."""
+    shares = view["shares"]
     for share in unshared:
-        if _holder(share) not in map(_holder, shares):
+        if _holder(share) not in map(_holder, shares + view.get("unshared", [])):
             raise ValueError(f"nothing was changed, since the view is not shared with {share!r}; "
                              f"its shares are {shares}")
 

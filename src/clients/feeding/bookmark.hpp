@@ -13,6 +13,7 @@
 #include "base/quote.hpp"
 #include "comove/feed.pb.h"
 #include "feeding/quote_hasher.hpp"
+#include "files/read_options.hpp"
 
 namespace comove::feeding {
 
@@ -82,6 +83,8 @@ struct Bookmark {
   Unstored unstored;
   /// As SplitAnnouncer::missed().
   std::vector<std::uint32_t> missed_splits;
+  /// The kind of all the line's prices, once an input has shown it.
+  std::optional<PriceKind> prices;
   std::optional<Aside> aside;
 
   bool is_sorted() const { return loose_opening != 0; }

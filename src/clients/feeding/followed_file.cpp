@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "files/csv.hpp"
+#include "files/bytes/csv.hpp"
 
 namespace comove::feeding {
 

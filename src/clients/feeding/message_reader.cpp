@@ -3,12 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
+#include <array>
 #include <utility>
 
 #include "base/error.hpp"
-#include "files/csv.hpp"
-#include "files/json_rows.hpp"
+#include "files/bytes/csv.hpp"
+#include "files/bytes/other_formats.hpp"
+#include "files/json/json_rows.hpp"
 
 namespace comove::feeding {
 namespace {
@@ -23,41 +24,79 @@ std::string_view cause_in(std::string_view text) {
   return text.starts_with(kNameless) ? text.substr(text.find(": ") + 2) : text;
 }
 
+/// A schema registry's serialiser puts a mark and the schema's number in front.
+std::string_view without_registry_prefix(std::string_view message) {
+  using namespace std::string_view_literals;
+  struct Prefix {
+    std::string_view mark;
+    std::size_t size;
+  };
+  // Those of Confluent, Apicurio and AWS Glue.
+  static constexpr std::array kPrefixes{Prefix{"\0"sv, 5}, Prefix{"\0"sv, 9}, Prefix{"\3\0"sv, 18}};
+  if (!message.starts_with('\0') && !message.starts_with('\3')) return message;
+  for (const auto& [mark, size] : kPrefixes) {
+    if (message.starts_with(mark) && message.size() > size && is_json_lines(message.substr(size))) {
+      return message.substr(size);
+    }
+  }
+  throw Error("has a schema registry's prefix and no plain JSON; Avro and Protobuf are not read");
+}
+
 }  // namespace
 
 std::span<const Quote> MessageReader::read(std::int64_t offset, std::string_view message) try {
-  if (message.find_first_not_of(" \t\r\n") == message.npos) return {};
   const std::span<const Quote> quotes = parse(message);
-  has_quotes_ |= !quotes.empty();
-  for (const auto& [why, skipped] : stream_->report().skipped) {
+  if (!stream_) return {};
+  // A file is asked about once it has many. Here the first would be passed for good by then.
+  const ReadReport& report = stream_->report();
+  if (std::exchange(lone_sides_, report.lone_sides) != report.lone_sides &&
+      !options_.skip_bad_rows) {
+    throw Error("messages have a bid or an ask alone; {}", kMissingSideAdvice);
+  }
+  for (const auto& [why, skipped] : report.skipped) {
     if (why == Skip::kUnwanted || why == Skip::kNotData) continue;
     const std::uint64_t before = std::exchange(rows_skipped_[why], skipped.count);
     if (before == skipped.count) continue;
-    const bool has_cause = why == Skip::kBadRow && before == 0;
+    const bool has_cause = before == 0 && skipped.first.find(": ") != std::string::npos;
     note_skipped(offset, has_cause ? std::string{cause_in(skipped.first)}
                                    : fmt::format("a row {}", to_string(why)));
   }
   return quotes;
 } catch (const Error& error) {
-  if (!options_.skip_bad_rows || has_quotes_ || skipped_ >= kMostBadAtFirst) {
+  const bool is_other_kind = trusts_flags_ && dynamic_cast<const NoQuote*>(&error) != nullptr;
+  if (!(options_.skip_bad_rows || is_other_kind) || has_quotes_ ||
+      skipped_.count() >= kMostBadAtFirst) {
     throw Error("{}, offset {}: {}", name_, offset, cause_in(error.what()));
   }
   // The layout is chosen from the first message, so the next must be taken for that.
   note_skipped(offset, cause_in(error.what()));
-  stream_.reset();
-  rows_skipped_.clear();
+  restart();
   return {};
 }
 
+void MessageReader::lead_in(std::string_view message) try {
+  parse(message);
+  if (!stream_) return;
+  lone_sides_ = stream_->report().lone_sides;
+  for (const auto& [why, skipped] : stream_->report().skipped) rows_skipped_[why] = skipped.count;
+} catch (const Error&) {
+  restart();  // That run had other flags.
+}
+
+void MessageReader::restart() {
+  stream_.reset();
+  rows_skipped_.clear();
+  lone_sides_ = 0;
+  has_quotes_ = false;
+}
+
 std::span<const Quote> MessageReader::parse(std::string_view message) {
-  // A schema registry's serialiser puts a zero and the schema's number in front.
-  if (message.starts_with('\0') && message.size() > 5 && message[5] == '{')
-    message.remove_prefix(5);
+  message = without_byte_order_mark(without_registry_prefix(message));
+  if (message.find_first_not_of(" \t\r\n") == message.npos) return {};
   if (!stream_) {
-    if (message.starts_with('['))
-      throw Error("is a JSON array; give each quote a line or a message");
     is_json_ = is_json_lines(message);
     if (!is_json_ && options_.header.empty()) {
+      if (const std::string_view why = other_format(message); !why.empty()) throw Error("{}", why);
       throw Error("{} is no JSON object; for CSV, name the columns with --header", shown(message));
     }
     stream_.emplace(std::string{kNameless}, options_);
@@ -67,7 +106,8 @@ std::span<const Quote> MessageReader::parse(std::string_view message) {
   for (std::size_t end = text_.find('\n'); is_json_ && end != text_.npos;
        end = text_.find('\n', end + 1)) {
     const std::size_t before = text_.find_last_not_of(" \r\n", end);
-    if (before == text_.npos || text_[before] != '}' || text_[end + 1] != '{') text_[end] = ' ';
+    const std::string sides{before == text_.npos ? ' ' : text_[before], text_[end + 1]};
+    if (sides != "}{" && sides != "][") text_[end] = ' ';
   }
   if (!text_.ends_with('\n')) text_ += '\n';
   const std::span<const Quote> quotes = stream_->add_whole(text_);
@@ -75,15 +115,13 @@ std::span<const Quote> MessageReader::parse(std::string_view message) {
   if (!has_quotes_ && !quotes.empty() && symbols().front() == kNameless) {
     throw Error("found no symbol; give --symbol-column, or --symbol");
   }
-  if (!stream_->splits().empty()) throw Error("announce splits with `comove split`");
+  has_quotes_ |= !quotes.empty();
   return quotes;
 }
 
-/// Ever more rarely, so that a flood of them does not fill the log.
 void MessageReader::note_skipped(std::int64_t offset, std::string_view why) {
-  ++skipped_;
-  if (skipped_ > 16 && !std::has_single_bit(skipped_)) return;
-  spdlog::warn("{}, offset {}: skipped ({} so far): {}", name_, offset, skipped_, why);
+  if (!skipped_.add()) return;
+  spdlog::warn("{}, offset {}: skipped ({} so far): {}", name_, offset, skipped_.count(), why);
 }
 
 }  // namespace comove::feeding

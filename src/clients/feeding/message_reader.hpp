@@ -7,13 +7,16 @@
 #include <string>
 #include <string_view>
 
+#include "base/quote_source.hpp"
+#include "base/warning_tally.hpp"
 #include "files/quote_stream.hpp"
 #include "files/read_report.hpp"
 
 namespace comove::feeding {
 
 /// Reads messages that each hold whole rows of JSON or CSV, with the checks of a followed file.
-class MessageReader {
+/// As a QuoteSource it only tells of its symbols and splits.
+class MessageReader : public QuoteSource {
  public:
   MessageReader(std::string name, ReadOptions options)
       : name_(std::move(name)), options_(std::move(options)) {}
@@ -22,13 +25,26 @@ class MessageReader {
   /// are to be skipped.
   std::span<const Quote> read(std::int64_t offset, std::string_view message);
 
-  /// Whether any message has given a quote. The next two need that.
+  /// Takes a message that an earlier run has dealt with, before any that is read().
+  void lead_in(std::string_view message);
+
+  /// An earlier run has had quotes. So a first message that lacks a time or a price is passed over,
+  /// as that run would have done.
+  void trust_flags() { trusts_flags_ = true; }
+
+  /// Whether any message has given a quote. The next three need that.
   bool has_quotes() const { return has_quotes_; }
-  std::span<const std::string> symbols() const { return stream_->symbols(); }
+  std::span<const std::string> symbols() const override { return stream_->symbols(); }
+  std::span<const ShareSplit> splits() const override { return stream_->splits(); }
   bool joins_rows() const { return stream_->joins_rows(); }
+  /// Whether the quotes or splits of a message may depend on earlier ones.
+  bool remembers_rows() const { return stream_->remembers_rows(); }
+  bool holds_rows() const { return stream_ && stream_->holds_rows(); }
 
  private:
+  std::span<const Quote> next() override { return {}; }
   std::span<const Quote> parse(std::string_view message);
+  void restart();
   void note_skipped(std::int64_t offset, std::string_view why);
 
   std::string name_;
@@ -37,8 +53,10 @@ class MessageReader {
   std::string text_;
   bool is_json_ = false;
   bool has_quotes_ = false;
+  bool trusts_flags_ = false;
+  std::uint64_t lone_sides_ = 0;
   std::map<Skip, std::uint64_t> rows_skipped_;
-  std::uint64_t skipped_ = 0;
+  WarningTally skipped_;
 };
 
 }  // namespace comove::feeding

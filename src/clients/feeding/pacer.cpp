@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "files/time_text.hpp"
+#include "files/read/time_text.hpp"
 #include "market/number_ranges.hpp"
 #include "market/prices.hpp"
 
@@ -32,22 +32,22 @@ std::string to_text(UnixNanos time) {
 
 }  // namespace
 
-FeedClient::Handlers handlers_for(Ledger& ledger) {
-  return {.on_acked = [&ledger](std::uint64_t through) { ledger.add_acked(through, now()); },
+FeedClient::Handlers handlers_for(Tally& tally) {
+  return {.on_acked = [&tally](std::uint64_t through) { tally.add_acked(through, now()); },
           .on_refused =
-              [&ledger](const wire::RefusedQuotes& quotes) {
-                if (ledger.refused() == 0) {
+              [&tally](const wire::RefusedQuotes& quotes) {
+                if (tally.refused() == 0) {
                   spdlog::warn("quotes are being refused: {}", quotes.reason());
                 }
-                ledger.add_refused(quotes.last() - quotes.first() + 1 - quotes.stored());
+                tally.add_refused(quotes.last() - quotes.first() + 1 - quotes.stored());
               }};
 }
 
 Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& source,
-             Schedule schedule, Ledger& ledger)
+             Schedule schedule, Tally& tally)
     : source_(source),
       schedule_(std::move(schedule)),
-      ledger_(ledger),
+      tally_(tally),
       splits_(cluster.for_line(line), source),
       keeper_(schedule_.playing),
       has_sites_(!cluster.sites.empty()),
@@ -64,7 +64,7 @@ Pacer::Pacer(const Cluster& cluster, const std::string& line, QuoteSource& sourc
 }
 
 FeedClient::Handlers Pacer::handlers() {
-  FeedClient::Handlers handlers = handlers_for(ledger_);
+  FeedClient::Handlers handlers = handlers_for(tally_);
   handlers.holds_quotes = [this] { return !is_source_dry_; };
   return handlers;
 }
@@ -284,10 +284,10 @@ std::span<const Quote> Pacer::sendable() {
   std::span<const Quote> quotes = peek();
   for (; !quotes.empty() && !is_wanted(quotes.front()); quotes = peek()) {
     quotes = {quotes.begin(), std::ranges::find_if(quotes, is_wanted)};
-    if (schedule_.pace == Pace::kArrival && ledger_.left_out() == 0) {
+    if (schedule_.pace == Pace::kArrival && tally_.left_out() == 0) {
       spdlog::warn("leaving out the quotes up to {}; --from-start sends all", to_text(after_));
     }
-    ledger_.add_left_out(quotes.size());
+    tally_.add_left_out(quotes.size());
     has_left_out_ = true;
     const std::uint64_t whole_through = feed_.first_receipt().whole_through();
     for (std::size_t i = taken_; i < taken_ + quotes.size(); ++i) {
@@ -331,6 +331,13 @@ std::uint64_t Pacer::start() {
     }
     open_keeper(bar_delay());
     inherited_ = parse_bookmark(feed_.stored_cursor());
+  }
+  line_prices_ = parse_bookmark(feed_.stored_cursor()).value_or(Bookmark{}).prices;
+  try {
+    price_kind();
+  } catch (const Error&) {
+    withdraw();
+    throw;
   }
   if (schedule_.after) {
     set_limits(UnixNanos::min(), *schedule_.after);
@@ -425,11 +432,11 @@ std::uint64_t Pacer::resume(const Bookmark& stored, PlacedQuotes unstored) {
       since(stored) == wire::Floor::QUOTES ||
       (since(stored) == wire::Floor::UNKNOWN && line_floor() > newest_ + bar_delay());
   set_limits(has_others ? line_floor() : stored.floor, stored.after);
-  ledger_.add_left_out(stored.left_out);
+  tally_.add_left_out(stored.left_out);
 
   // Another source may have brought what was refused of this one.
   std::erase_if(unstored, [&](const auto& owed) { return owed.second.time <= stored.after; });
-  ledger_.add_left_out(
+  tally_.add_left_out(
       std::erase_if(unstored, [&](const auto& owed) { return owed.second.time <= after_; }));
   std::vector<Quote> past;
   for (const auto& [place, quote] : unstored) {
@@ -446,7 +453,7 @@ std::uint64_t Pacer::resume(const Bookmark& stored, PlacedQuotes unstored) {
 
   const std::uint64_t passed = keeper_.bookmark().quotes;
   const std::uint64_t done =
-      passed - std::min(passed, unstored.size() + unstored_.untraced + ledger_.left_out());
+      passed - std::min(passed, unstored.size() + unstored_.untraced + tally_.left_out());
   spdlog::info("resuming after the {} quotes that an earlier run stored; --from-start sends all",
                fmt::group_digits(done));
   if (keeper_.bookmark().delay != bar_delay()) {
@@ -454,7 +461,7 @@ std::uint64_t Pacer::resume(const Bookmark& stored, PlacedQuotes unstored) {
         "an earlier run took these bars to have another length, and its quotes keep the times that "
         "it gave them; --bar-seconds states the length");
   }
-  ledger_.set_resumed_after(done);
+  tally_.set_resumed_after(done);
   send_again(unstored);
   return unstored_.untraced;
 }
@@ -539,7 +546,7 @@ void Pacer::start_as_another(const Bookmark& stored) {
   }
   if (way_back_) std::tie(taken_, keeper_) = *std::exchange(way_back_, std::nullopt);
   open_rows_ = 0;
-  ledger_.add_left_out(keeper_.bookmark().quotes);
+  tally_.add_left_out(keeper_.bookmark().quotes);
   has_left_out_ = keeper_.bookmark().quotes != 0;
 }
 
@@ -585,14 +592,24 @@ void Pacer::send_again(const PlacedQuotes& quotes) {
   }
 }
 
+std::optional<PriceKind> Pacer::price_kind() const {
+  const std::optional<PriceKind> own = schedule_.prices ? schedule_.prices() : std::nullopt;
+  if (own && line_prices_ && own != line_prices_) {
+    throw Error("the line has {0} prices, and these are {1}; send {0} ones, or give another --line",
+                to_string(*line_prices_), to_string(*own));
+  }
+  return own ? own : line_prices_;
+}
+
 std::string Pacer::cursor() const {
   Bookmark bookmark = keeper_.bookmark();
   bookmark.shift = schedule_.shift;
   bookmark.floor = floor_;
   bookmark.after = after_;
-  bookmark.left_out = ledger_.left_out();
+  bookmark.left_out = tally_.left_out();
   bookmark.unstored = unstored_;
   bookmark.missed_splits = missed_splits();
+  bookmark.prices = price_kind();
   return to_cursor(bookmark);
 }
 
@@ -618,7 +635,7 @@ void Pacer::store_left_out() {
 
 void Pacer::set_shift(std::chrono::seconds shift) {
   schedule_.shift = shift;
-  ledger_.set_shift(shift);
+  tally_.set_shift(shift);
 }
 
 void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
@@ -636,11 +653,12 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
 
 void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                       std::uint64_t place, std::optional<UnixNanos> due) {
+  price_kind();  // A stream may show its kind at any row.
   splits_.announce_before(quotes, schedule_.shift);
   shifted_.assign(quotes.begin(), quotes.end());
   for (Quote& quote : shifted_) quote.time += schedule_.shift;
   if (schedule_.on_send) schedule_.on_send(shifted_);
-  ledger_.add_sent(quotes.size(), due);
+  tally_.add_sent(quotes.size(), due);
   if (schedule_.bookmarks == Bookmarks::kNone) return feed_.send_numbered(shifted_, numbers);
   has_left_out_ = false;
   feed_.send_numbered(shifted_, numbers, cursor(),

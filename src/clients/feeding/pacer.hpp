@@ -11,9 +11,9 @@
 #include "base/quote_source.hpp"
 #include "client/feed.hpp"
 #include "feeding/bookmark.hpp"
-#include "feeding/ledger.hpp"
 #include "feeding/market_start.hpp"
 #include "feeding/split_announcer.hpp"
+#include "feeding/tally.hpp"
 #include "feeding/torn_rows.hpp"
 #include "files/read_report.hpp"
 
@@ -50,6 +50,8 @@ struct Schedule {
   /// As in QuoteFile. Either may be empty.
   std::function<std::span<const OpenRow>()> open_rows;
   std::function<Duration()> bar_delay;
+  /// As ReadReport::prices. May be empty.
+  std::function<std::optional<PriceKind>()> prices;
   /// Whether the source has held back rows for a later run, once it has ended. May be empty.
   std::function<bool()> is_unfinished;
   /// A quote that is no later than those of the line's other sources is an error.
@@ -70,15 +72,15 @@ struct Schedule {
   std::function<std::span<const std::uint64_t>()> numbers;
 };
 
-/// Handlers that enter a feed's acknowledgements and refusals in `ledger`.
-FeedClient::Handlers handlers_for(Ledger& ledger);
+/// Handlers that enter a feed's acknowledgements and refusals in `tally`.
+FeedClient::Handlers handlers_for(Tally& tally);
 
 /// Sends a source down a feed line.
 class Pacer {
  public:
-  /// `cluster` is dialled at once. `source` and `ledger` must outlive this.
+  /// `cluster` is dialled at once. `source` and `tally` must outlive this.
   Pacer(const Cluster& cluster, const std::string& line, QuoteSource& source, Schedule schedule,
-        Ledger& ledger);
+        Tally& tally);
 
   /// Returns when the source has ended or a stop is requested, and all that was sent is settled.
   /// The line has then ended cleanly, unless a later run is to bring the rest of a window.
@@ -147,6 +149,8 @@ class Pacer {
   void withdraw();
   std::uint64_t excused_late_quotes();
   Duration bar_delay() const { return schedule_.bar_delay ? schedule_.bar_delay() : 0s; }
+  /// The line's. Throws Error if the source has shown the other kind.
+  std::optional<PriceKind> price_kind() const;
   std::string cursor() const;
   void store_left_out();
   void set_shift(std::chrono::seconds shift);
@@ -165,7 +169,7 @@ class Pacer {
 
   QuoteSource& source_;
   Schedule schedule_;
-  Ledger& ledger_;
+  Tally& tally_;
   SplitAnnouncer splits_;
   std::stop_token stop_;
   BookmarkKeeper keeper_;
@@ -182,6 +186,7 @@ class Pacer {
   Unstored unstored_;
   /// What the line's cursor held when this run began, whatever its source.
   std::optional<Bookmark> inherited_;
+  std::optional<PriceKind> line_prices_;
   std::size_t open_rows_ = 0;  ///< How many the keeper has been told of.
   /// Quotes or splits have been left out since the last cursor.
   bool has_left_out_ = false;

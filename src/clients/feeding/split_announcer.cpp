@@ -37,11 +37,13 @@ void SplitAnnouncer::announce_until(UnixNanos newest, Duration shift) {
     const wire::Split& split = receipt.split();
     const bool is_past = !first_sent_ || to_time(split.time_ns()) < *first_sent_ + shift;
     if (!receipt.is_late() || !is_past) {
-      throw Error("{}. Give --jumps keep to send the prices without their splits",
-                  receipt.refusal());
+      throw Error(
+          "{}. To send the prices without it, give it the ratio 1:1 in a table for --splits",
+          receipt.refusal());
     }
     if (receipt.stated_ns() != 0) continue;  // A person has withdrawn it.
-    spdlog::warn("{}. So it counts as a move, and is not rescaled", receipt.refusal());
+    spdlog::warn("{}. So it counts as a move, if the log has a price from before it",
+                 receipt.refusal());
     if (missed_.size() == Bookmark::kMaxMissedSplits) missed_.erase(missed_.begin());
     missed_.push_back(static_cast<std::uint32_t>(fold(hash_of(split.symbol()), split.time_ns())));
   }

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "cluster/cluster.hpp"
-#include "feeding/ledger.hpp"
+#include "feeding/tally.hpp"
 #include "files/read_options.hpp"
 #include "kafka/topic.hpp"
 
@@ -18,16 +18,16 @@ struct RelayOptions {
   std::string line;
   /// As FeedOptions::twin.
   std::string twin;
-  /// Where a partition starts if its line has no cursor.
+  /// Quotes up to this time are left out, by later runs too.
   std::optional<UnixNanos> after;
-  bool skips_deleted = false;
+  bool skips_lost = false;
 };
 
 /// Stores each message of a Kafka topic once, until it is stopped. Each partition has a feed line,
 /// whose cursor is its offset. So the gateways close windows for partitions as for any lines.
 ///
 /// The lines are left open, since the topic goes on, and results must say that they lack it.
-void relay_topic(const Cluster& cluster, const RelayOptions& options, Ledger& ledger,
+void relay_topic(const Cluster& cluster, const RelayOptions& options, Tally& tally,
                  const std::stop_token& stop);
 
 }  // namespace comove::feeding

@@ -1,1 +1,1 @@
-comove_library(kafka PUBLIC comove::base PkgConfig::rdkafka PRIVATE comove::files absl::strings)
+comove_library(kafka PUBLIC comove::base rdkafka PRIVATE comove::files absl::strings)

@@ -4,15 +4,21 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <span>
 
 #include "base/error.hpp"
-#include "files/csv.hpp"
-#include "files/input.hpp"
+#include "files/bytes/csv.hpp"
+#include "files/bytes/input.hpp"
 
 namespace comove::kafka {
 namespace {
 
 using Text = std::array<char, 512>;
+
+template <class T>
+auto owned(T* pointer, void (*destroy)(T*)) {
+  return std::unique_ptr<T, decltype(destroy)>{pointer, destroy};
+}
 
 void set(rd_kafka_conf_t* config, const std::string& name, const std::string& value) {
   Text why{};
@@ -52,16 +58,16 @@ Topic::Topic(const Place& place, rd_kafka_type_t type, const Properties& default
     throw Error("write {} as kafka://HOST:PORT,HOST:PORT/TOPIC", shown(place.url));
   }
   name_ = place.url.substr(slash + 1);
+  brokers_ = place.url.substr(kScheme.size(), slash - kScheme.size());
 
-  std::unique_ptr<rd_kafka_conf_t, decltype(&rd_kafka_conf_destroy)> config{rd_kafka_conf_new(),
-                                                                            rd_kafka_conf_destroy};
+  auto config = owned(rd_kafka_conf_new(), rd_kafka_conf_destroy);
   set(config.get(), "client.id", "comove");
   set(config.get(), "socket.nagle.disable", "true");
   set(config.get(), "reconnect.backoff.max.ms", "1000");
   for (const auto& [name, value] : defaults) set(config.get(), name, value);
   if (!place.properties.empty()) read_properties(place.properties, config.get());
   for (const auto& [name, value] : fixed) set(config.get(), name, value);
-  set(config.get(), "bootstrap.servers", place.url.substr(kScheme.size(), slash - kScheme.size()));
+  set(config.get(), "bootstrap.servers", brokers_);
   rd_kafka_conf_set_opaque(config.get(), this);
   rd_kafka_conf_set_log_cb(config.get(), note_log);
   if (type == RD_KAFKA_PRODUCER) rd_kafka_conf_set_dr_msg_cb(config.get(), note_delivery);
@@ -77,14 +83,60 @@ Topic::Topic(const Place& place, rd_kafka_type_t type, const Properties& default
 std::int32_t Topic::count_partitions(Duration patience) const {
   const rd_kafka_metadata_t* found = nullptr;
   if (const auto error = rd_kafka_metadata(client(), 0, handle(), &found, to_ms(patience))) {
+    // They may have moved. librdkafka does not go back to these if one was down at the start.
+    rd_kafka_brokers_add(client(), brokers_.c_str());
     const std::string why = trouble();
     throw Error("no Kafka broker answers: {}", why.empty() ? rd_kafka_err2str(error) : why);
   }
-  const std::unique_ptr<const rd_kafka_metadata_t, decltype(&rd_kafka_metadata_destroy)> owned{
-      found, rd_kafka_metadata_destroy};
+  const auto metadata = owned(found, rd_kafka_metadata_destroy);
   const auto error = found->topic_cnt == 1 ? found->topics->err : RD_KAFKA_RESP_ERR__UNKNOWN_TOPIC;
   if (error != 0) throw Error("topic {}: {}", shown(name_), rd_kafka_err2str(error));
   return found->topics->partition_cnt;
+}
+
+std::optional<bool> Topic::is_compacted() const {
+  std::call_once(has_asked_, [this] {
+    try {
+      is_compacted_ = ask_for_setting("cleanup.policy").find("compact") != std::string::npos;
+    } catch (const Error& error) {
+      spdlog::warn(
+          "topic {} has gaps in its offsets, as from transactions, and Kafka does not say whether "
+          "it is compacted: {}. If it is, quotes may be lost unseen; allow DescribeConfigs on it",
+          name_, error.what());
+    }
+  });
+  return is_compacted_;
+}
+
+std::string Topic::ask_for_setting(const char* name) const {
+  constexpr Duration kPatience = 20s;
+  const auto queue = owned(rd_kafka_queue_new(client()), rd_kafka_queue_destroy);
+  const auto wanted = owned(rd_kafka_ConfigResource_new(RD_KAFKA_RESOURCE_TOPIC, name_.c_str()),
+                            rd_kafka_ConfigResource_destroy);
+  std::array resources{wanted.get()};
+  rd_kafka_DescribeConfigs(client(), resources.data(), resources.size(), nullptr, queue.get());
+  const auto event =
+      owned(rd_kafka_queue_poll(queue.get(), to_ms(kPatience)), rd_kafka_event_destroy);
+  if (!event) throw Error("no answer came");
+  if (rd_kafka_event_error(event.get()) != 0) {
+    throw Error("{}", rd_kafka_event_error_string(event.get()));
+  }
+  std::size_t count = 0;
+  const auto* found = rd_kafka_DescribeConfigs_result_resources(
+      rd_kafka_event_DescribeConfigs_result(event.get()), &count);
+  for (const rd_kafka_ConfigResource_t* resource : std::span{found, count}) {
+    if (const auto error = rd_kafka_ConfigResource_error(resource)) {
+      throw Error("{}", rd_kafka_err2str(error));
+    }
+    const auto* entries = rd_kafka_ConfigResource_configs(resource, &count);
+    for (const rd_kafka_ConfigEntry_t* entry : std::span{entries, count}) {
+      const char* value = rd_kafka_ConfigEntry_value(entry);
+      if (value != nullptr && std::string_view{name} == rd_kafka_ConfigEntry_name(entry)) {
+        return value;
+      }
+    }
+  }
+  throw Error("it has no {}", name);
 }
 
 std::string Topic::trouble() const {

@@ -6,12 +6,15 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/time.hpp"
 
 namespace comove::kafka {
+
+static_assert(RD_KAFKA_VERSION >= 0x020b0000, "before 2.11, librdkafka cannot sign in to Kafka 4");
 
 inline constexpr std::string_view kScheme = "kafka://";
 
@@ -39,16 +42,23 @@ class Topic {
   /// Throws Error if no broker answers within `patience`, or there is no such topic.
   std::int32_t count_partitions(Duration patience) const;
 
+  /// Asks the brokers once. Nothing, with a warning, if they do not say.
+  std::optional<bool> is_compacted() const;
+
   /// What last went wrong with a broker, for a message to the user.
   std::string trouble() const;
   /// Why a message that was written will never be stored, if one will not.
   std::string undelivered() const;
 
  private:
+  std::string ask_for_setting(const char* name) const;
   static void note_log(const rd_kafka_t* client, int level, const char* kind, const char* text);
   static void note_delivery(rd_kafka_t* client, const rd_kafka_message_t* message, void* topic);
 
   std::string name_;
+  std::string brokers_;
+  mutable std::once_flag has_asked_;
+  mutable std::optional<bool> is_compacted_;
   mutable std::mutex mutex_;
   std::string trouble_;
   std::string undelivered_;

@@ -1,9 +1,14 @@
 #include "replay/pipeline.hpp"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 
 namespace comove {
 namespace {
+
+/// Only groups that stand out raise events, and a search that goes on from the last finds those
+/// soon.
+constexpr Work kLeadInBudget = Round::kBudgetAlone / 32;
 
 template <typename Job>
 auto start(boost::asio::thread_pool& thread, Job job) {
@@ -18,6 +23,7 @@ auto start(boost::asio::thread_pool& thread, Job job) {
 Pipeline::Pipeline(const Options& options, std::function<void(const wire::Result&)> on_result)
     : on_result_(std::move(on_result)),
       budget_(options.budget),
+      from_(options.from),
       crew_(std::min<unsigned>(options.threads, Team::kSearches)),
       seed_(options.seed),
       round_(1, options.seed, crew_),
@@ -40,16 +46,18 @@ void Pipeline::push(const WindowPtr& window) {
 
 wire::Result Pipeline::choose(const WindowPtr& window, const wire::GraphUpdate& update) {
   round_.move_to(window, update, *previous_);
-  return keep(round_.decide(Round::work_alone(*window, budget_), previous_, drafter_));
+  const Work budget = window->version() < from_ ? std::min(budget_, kLeadInBudget) : budget_;
+  return keep(round_.decide(Round::work_alone(*window, budget), previous_, drafter_));
 }
 
 wire::Result Pipeline::choose_in_list(const WindowPtr& window) {
-  if (!list_round_) {
-    Effort effort;
-    effort.steps = static_cast<std::int64_t>(effort.steps * budget_ / Round::kBudgetAlone);
-    effort.work = effort.work * budget_ / Round::kBudgetAlone;
-    list_round_.emplace(window->instruments(), crew_, effort, seed_);
-  }
+  if (!list_round_) list_round_.emplace(window->instruments(), crew_, Effort{}, seed_);
+  // With the usual effort, a list has the groups that it had live.
+  const Work budget = window->version() < from_ ? std::min(budget_, Round::kBudgetAlone) : budget_;
+  Effort effort;
+  effort.steps = static_cast<std::int64_t>(effort.steps * budget / Round::kBudgetAlone);
+  effort.work = effort.work * budget / Round::kBudgetAlone;
+  list_round_->set_effort(effort);
   return keep(list_round_->decide(window, previous_));
 }
 

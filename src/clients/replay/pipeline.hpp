@@ -27,6 +27,8 @@ class Pipeline {
     unsigned threads = 1;
     std::uint64_t seed = 1;
     Work budget = Round::kBudgetAlone;
+    /// Earlier versions only lead up to this one, for the sake of its events, and get less.
+    Version from;
   };
 
   /// `on_result` is called in order, from inside push() and finish().
@@ -47,6 +49,7 @@ class Pipeline {
   std::function<void(const wire::Result&)> on_result_;
   std::deque<std::future<wire::Result>> results_;
   Work budget_;
+  Version from_;
   Crew crew_;
   std::uint64_t seed_;
   /// This and the next three are the search thread's.

@@ -7,6 +7,7 @@
 #include <utility>
 #include <variant>
 
+#include "base/scratch_file.hpp"
 #include "client/archive.hpp"
 #include "comove/record.pb.h"
 
@@ -22,30 +23,25 @@ class SureRecords {
   using Start = std::function<void(const Archive::RecordsStart&)>;
   using Take = std::function<void(const wire::Record&)>;
 
-  /// Beyond `held_bytes`, quotes are left out if the log has shown a loss or damage. If it has not,
-  /// they are passed on, or a sound log with long steps could not be exported.
-  SureRecords(Start start, Take take, std::size_t held_bytes = 256 << 20)
-      : start_(std::move(start)), take_(std::move(take)), max_bytes_(held_bytes) {}
+  SureRecords(Start start, Take take) : start_(std::move(start)), take_(std::move(take)) {}
 
   void start(const Archive::RecordsStart& start);
   void take(const wire::Record& record);
   /// At the log's end, where nothing can be hidden any more.
-  void finish() { release(); }
+  void finish() { release(true); }
 
   bool has_left_out() const { return has_left_out_; }
 
  private:
-  void leave_out();
-  void release();
+  void release(bool has_sure_names);
 
   Start start_;
   Take take_;
-  std::size_t max_bytes_;
   std::optional<Version> last_seal_;
   bool is_holding_ = false;
-  std::deque<std::variant<Archive::RecordsStart, wire::Record>> held_;
-  std::size_t bytes_ = 0;
-  bool has_seen_harm_ = false;
+  /// A step may be too long for memory, so the records wait in a file. These are their sizes.
+  std::deque<std::variant<Archive::RecordsStart, std::size_t>> held_;
+  std::optional<ScratchFile> file_;
   bool has_left_out_ = false;
 };
 

@@ -38,7 +38,7 @@ class Selector {
   }
 
   /// Returns whether later steps are wanted. `book` is the one that sealed it, if that is at hand.
-  bool take(wire::Step& step, const PriceBook* book = nullptr) {
+  bool take(wire::Step& step, const PriceTable* book = nullptr) {
     const Version version = to_version(step.version());
     const Version previous = to_version(step.previous());
     const bool is_first = tape_.version() == Version{};
@@ -100,7 +100,7 @@ class Selector {
   }
 
  private:
-  void push(wire::Step& step, const PriceBook* book) {
+  void push(wire::Step& step, const PriceTable* book) {
     const wire::Settings settings = selection_.applied_to(step.settings());
     if (reslotter_) {
       wire::Settings for_slots = settings;
@@ -108,6 +108,7 @@ class Selector {
       step = reslotter_->apply(step, for_slots, book);
     }
     if (is_refitted_) step.clear_reaches_from();
+    step.clear_first_group_id();
     *step.mutable_settings() = settings;
     list_ ? tape_.absorb(step) : tape_.push(step);
   }

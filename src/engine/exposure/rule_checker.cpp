@@ -46,7 +46,11 @@ std::set<std::uint64_t> note_causes(std::set<std::uint64_t> over, const wire::Re
       cause.set_ended(result.version());
     }
   }
-  for (const std::uint64_t group : over) state.add_causes()->set_group(group);
+  for (const std::uint64_t group : over) {
+    wire::RuleState::Cause& cause = *state.add_causes();
+    cause.set_group(group);
+    cause.set_since(result.version());
+  }
   return over;
 }
 
@@ -148,6 +152,7 @@ std::vector<wire::Alert> RuleChecker::check_limit(const wire::Rule& rule,
   }
   alert.set_value(value[ranks.front()]);
   alert.set_above(rule.above());
+  alert.set_market_neutral(result_->market_neutral());
   for (const int rank : std::span(ranks).subspan(1)) {
     alert.add_other_groups(result_->groups(rank).id());
   }

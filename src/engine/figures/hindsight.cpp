@@ -201,9 +201,22 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   return fit.mean_correlation();
 }
 
-bool Hindsight::has_paused(Vertex v, std::size_t places) const {
-  const std::span<const std::int32_t> newest = returns_of(v).last(std::min(places, length()));
-  return !std::ranges::search_n(newest, std::ssize(newest) / 2, 0).empty();
+bool Hindsight::was_halted(Vertex v, std::size_t least_places) const {
+  // A name that moves at random times has one such pause in thousands.
+  constexpr std::size_t kLeastUsualPauses = 8;
+  const std::span<const std::int32_t> returns = returns_of(v);
+  std::size_t places = 0;
+  std::size_t moves = 0;
+  std::size_t pause = 0;
+  std::size_t longest = 0;
+  for (std::size_t t = 0; t < returns.size(); ++t) {
+    if (returns[t] == 0 && loudness_[t] == 0) continue;
+    ++places;
+    moves += returns[t] != 0 ? 1 : 0;
+    pause = returns[t] != 0 ? 0 : pause + 1;
+    longest = std::max(longest, pause);
+  }
+  return longest >= least_places && longest * (moves + 1) >= kLeastUsualPauses * (places - longest);
 }
 
 bool Hindsight::is_clique(std::span<const Vertex> members) const {

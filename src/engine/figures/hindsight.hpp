@@ -48,8 +48,9 @@ class Hindsight {
   std::optional<double> mean_correlation(std::span<const Vertex> members, Stretch stretch,
                                          Steps steps = Steps::kAsTheyAre) const;
 
-  /// Whether a gathered slot stood still for half of the newest `places` in a row, as in a halt.
-  bool has_paused(Vertex v, std::size_t places) const;
+  /// Whether a gathered slot stood still at so many known places in a row at which others moved,
+  /// and for far longer than it usually does.
+  bool was_halted(Vertex v, std::size_t least_places) const;
 
   /// How many places before the window it has.
   std::size_t remembered() const { return places_.size(); }

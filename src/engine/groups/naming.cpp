@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "wire/group_ids.hpp"
 #include "wire/members.hpp"
 
 namespace comove {
@@ -102,7 +103,8 @@ void pass_on_identities(wire::Result& result, const wire::Result& previous, Elde
     is_spent[claim.elder] = true;
   }
 
-  std::uint64_t next_id = std::max<std::uint64_t>(previous.next_group_id(), 1);
+  const std::uint64_t block = result.next_group_id() / wire::kGroupIdBlock * wire::kGroupIdBlock;
+  std::uint64_t next_id = std::max<std::uint64_t>({previous.next_group_id(), block, 1});
   for (wire::Group& group : *result.mutable_groups()) {
     if (group.id() != 0) continue;
     group.set_id(next_id++);

@@ -17,7 +17,8 @@ inline constexpr std::size_t kMaxMembersBytes = 7 << 20;
 
 /// Makes `result` the successor of `previous`, which is empty for a view's first: sets `follows`
 /// and each group's `id` and `since`. A group takes over the identity of the earlier one that it
-/// most resembles, so after a split or a merger the id goes with the larger part.
+/// most resembles, so after a split or a merger the id goes with the larger part. New ids come from
+/// the wire::kGroupIdBlock that the result's `next_group_id` is in, or a later one.
 ///
 /// It needs nothing but `previous`, so any judge can go on from any other's result, and it may be
 /// called again with a later `previous`.

@@ -12,7 +12,7 @@
 namespace comove {
 namespace {
 
-bool is_quiet_in(const PriceBook& book, const std::string& name) {
+bool is_quiet_in(const PriceTable& book, const std::string& name) {
   const std::optional<SymbolId> symbol = book.symbols().find(name);
   const Listings& listings = book.listings();
   return !symbol || !listings.has(*symbol) ||
@@ -23,7 +23,7 @@ bool is_quiet_in(const PriceBook& book, const std::string& name) {
 }  // namespace
 
 wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& settings,
-                            const PriceBook* book) {
+                            const PriceTable* book) {
   const Version previous = to_version(stored.previous());
   if (last_ != previous) {
     *this = {};
@@ -120,7 +120,7 @@ void Reslotter::follow_quiet(const wire::Step& stored, std::span<const Move> mov
   }
 }
 
-void Reslotter::write_quiet(const PriceBook* book, wire::Step& step) {
+void Reslotter::write_quiet(const PriceTable* book, wire::Step& step) {
   const std::span<const SymbolId> slots = universe_.slots();
   step.mutable_quiet()->assign((slots.size() + 7) / 8, '\0');
   for (std::uint32_t slot = 0; slot < slots.size(); ++slot) {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "comove/step.pb.h"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "market/symbol_table.hpp"
 #include "universe/universe.hpp"
 
@@ -23,14 +23,14 @@ class Reslotter {
   /// returned for it. reaches_from is left 0. Throws Error if the step does not fit those before
   /// it. `book` is the one that has just sealed the step, if that is at hand.
   wire::Step apply(const wire::Step& stored, const wire::Settings& settings,
-                   const PriceBook* book = nullptr);
+                   const PriceTable* book = nullptr);
 
  private:
   wire::Step keep_slots(const wire::Step& stored);
   void follow_slots(const wire::Step& stored);
   std::vector<Move> read_moves(const wire::Step& stored);
   void follow_quiet(const wire::Step& stored, std::span<const Move> moves);
-  void write_quiet(const PriceBook* book, wire::Step& step);
+  void write_quiet(const PriceTable* book, wire::Step& step);
   void release_unneeded();
 
   SymbolTable symbols_;

@@ -57,6 +57,7 @@ wire::Split to_wire(const ShareSplit& split) {
   message.set_time_ns(count(split.time));
   message.set_shares(split.shares);
   message.set_per(split.per);
+  message.set_is_definite(split.is_definite);
   return message;
 }
 
@@ -70,7 +71,7 @@ bool is_same_ratio(const wire::Split& a, const wire::Split& b) {
 }
 
 Splits::Splits(const Stored& stored) {
-  for (const wire::Split& split : stored) put(split);
+  for (const wire::Split& split : stored) insert(split);
 }
 
 void Splits::save(Stored& stored) const {
@@ -78,23 +79,43 @@ void Splits::save(Stored& stored) const {
 }
 
 const wire::Split* Splits::find(const wire::Split& like) const {
-  const auto found = by_symbol_.find({like.symbol(), like.time_ns()});
-  return found == by_symbol_.end() ? nullptr : &found->second;
+  // A time that is yet to be validated must not overflow.
+  const std::int64_t time_ns = std::max<std::int64_t>(like.time_ns(), 0);
+  const std::int64_t reach_ns = like.is_definite() ? kSameSplit.count() - 1 : 0;
+  const auto distance = [&](const wire::Split& one) { return std::abs(one.time_ns() - time_ns); };
+  const wire::Split* nearest = nullptr;
+  for (auto next = by_symbol_.lower_bound({like.symbol(), time_ns - reach_ns});
+       next != by_symbol_.end() && next->first.first == like.symbol() &&
+       distance(next->second) <= reach_ns;
+       ++next) {
+    if (nearest == nullptr || distance(next->second) < distance(*nearest)) nearest = &next->second;
+  }
+  return nearest;
 }
 
 bool Splits::has(const wire::Split& split) const {
   const wire::Split* known = find(split);
   return known != nullptr && known->stated_ns() >= split.stated_ns() &&
-         (!split.replaces() || is_same_ratio(*known, split));
+         (!split.replaces() ||
+          (is_same_ratio(*known, split) && known->time_ns() == split.time_ns()));
 }
 
 bool Splits::has_one_like(const wire::Split& split) const {
-  return std::ranges::any_of(between(split.symbol(), split.time_ns() - kRecentNs, split.time_ns()),
+  return !split.is_definite() &&
+         std::ranges::any_of(between(split.symbol(), split.time_ns() - kRecentNs, split.time_ns()),
                              [&](const wire::Split& known) { return go_alike(known, split); });
 }
 
 void Splits::put(wire::Split split) {
-  if (find(split) == nullptr) bytes_ += split.symbol().size() + kBytesPerSplit;
+  if (const wire::Split* known = find(split)) {
+    bytes_ -= split.symbol().size() + kBytesPerSplit;
+    by_symbol_.erase({split.symbol(), known->time_ns()});
+  }
+  insert(std::move(split));
+}
+
+void Splits::insert(wire::Split split) {
+  bytes_ += split.symbol().size() + kBytesPerSplit;
   split.clear_replaces();
   times_.insert(split.time_ns());
   wire::Split& place = by_symbol_[{split.symbol(), split.time_ns()}];
@@ -118,9 +139,9 @@ std::vector<wire::Split> Splits::between(const std::string& symbol, std::int64_t
   return found;
 }
 
-/// A person and several feeds may each announce one split, with times of their own. So one that
-/// goes the same way as the one before it is taken for the same if no price lies between them. If
-/// that one is recent, or has the same large ratio, so it is unless the prices jump again.
+/// A definite split always counts. Others may have been dated by their prices, by several feeds. So
+/// one that goes the same way as the one before it is taken for the same if no price lies between
+/// them. If that one is recent, or has the same large ratio, so it is unless the prices jump again.
 std::int64_t Splits::restate(const std::string& symbol, const Tick& earlier,
                              const Tick& later) const {
   constexpr std::int64_t kMaxPrice = 2 * Price::kOne * Price::kOne;
@@ -133,7 +154,7 @@ std::int64_t Splits::restate(const std::string& symbol, const Tick& earlier,
   for (const wire::Split& split : between(symbol, -1, later.time_ns)) {
     if (split.shares() == split.per()) continue;
     const wire::Split* const last = std::exchange(previous, &split);
-    const bool repeats = last != nullptr && go_alike(*last, split) &&
+    const bool repeats = !split.is_definite() && last != nullptr && go_alike(*last, split) &&
                          (last->time_ns() > recent_ns || is_same_large_ratio(*last, split));
     if (split.time_ns() <= earlier.time_ns || (repeats && last->time_ns() > earlier.time_ns))
       continue;

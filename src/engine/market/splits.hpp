@@ -19,6 +19,10 @@ namespace comove {
 /// As a request's `stated_ns`, it replaces no ratio that a person has given.
 inline constexpr std::int64_t kBeforeAnyStamp = 1;
 
+/// Sources in other zones give one date as other times. So a symbol's splits that are less than
+/// this apart are one, if the later to be announced is definite.
+inline constexpr Duration kSameSplit = std::chrono::days{1};
+
 /// Reads a ratio such as 4:1. Throws Error.
 ShareSplit parse_split(std::string_view symbol, UnixNanos time, std::string_view ratio);
 
@@ -42,11 +46,11 @@ class Splits {
   explicit Splits(const Stored& stored);
   void save(Stored& stored) const;
 
-  /// The one of that symbol and time, or null.
+  /// The one that is the same split, whatever its ratio, or null.
   const wire::Split* find(const wire::Split& like) const;
   /// Whether put() would change nothing.
   bool has(const wire::Split& split) const;
-  /// Whether it may be a recent one that another line has found later.
+  /// Whether it is not definite, and may be a recent one that another line has found.
   bool has_one_like(const wire::Split& split) const;
   bool is_full() const { return bytes_ >= kMaxBytes; }
   void put(wire::Split split);
@@ -63,6 +67,8 @@ class Splits {
   std::int64_t restate(const std::string& symbol, const Tick& earlier, const Tick& later) const;
 
  private:
+  void insert(wire::Split split);
+
   absl::btree_map<std::pair<std::string, std::int64_t>, wire::Split> by_symbol_;
   absl::btree_set<std::int64_t> times_;
   std::size_t bytes_ = 0;

@@ -7,7 +7,7 @@
 
 #include "base/quote_source.hpp"
 #include "comove/record.pb.h"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "wire/format.hpp"
 
 namespace comove {
@@ -28,7 +28,7 @@ class SourceStepper {
   void read_some();
 
   QuoteSource& source_;
-  PriceBook book_;
+  PriceTable book_;
   SymbolMap numbers_;
   std::span<const Quote> unread_;  ///< The rest of the source's last block.
   std::vector<Quote> renumbered_;
@@ -36,7 +36,7 @@ class SourceStepper {
   UnixNanos reached_ = UnixNanos::min();
 };
 
-/// Keeps a PriceBook in step with a log: it computes each step afresh from the quotes, cut where
+/// Keeps a PriceTable in step with a log: it computes each step afresh from the quotes, cut where
 /// the seals cut them. The gateways and replay both use it.
 class LogStepper {
  public:
@@ -56,15 +56,15 @@ class LogStepper {
 
   /// False until the first record, which holds the settings. Until then there is no book.
   bool is_started() const { return book_.has_value(); }
-  PriceBook& book() { return *book_; }
-  const PriceBook& book() const { return *book_; }
+  PriceTable& book() { return *book_; }
+  const PriceTable& book() const { return *book_; }
 
  private:
   void define_symbols(const wire::QuotesRecord& record);
   void add(const wire::QuotesRecord& record, std::span<const Quote> quotes);
   void check_seal(const wire::Record& record);
 
-  std::optional<PriceBook> book_;
+  std::optional<PriceTable> book_;
   std::vector<Quote> quotes_;
 };
 

@@ -22,7 +22,7 @@ class TwinRanks {
   void save(wire::RankColumns& columns) const;
 
   /// Takes the quotes of one record. Returns, in order, the places of those that would set a price
-  /// but for a usable quote with the same symbol and time and a higher number. As in a PriceBook,
+  /// but for a usable quote with the same symbol and time and a higher number. As in a PriceTable,
   /// a quote from before `sealed` counts for the next window.
   std::vector<std::size_t> take(std::span<const Quote> quotes, const wire::TwinNumbers& numbers,
                                 const wire::Settings& settings, const SpreadLimits& spreads,

@@ -238,6 +238,7 @@ std::shared_ptr<const wire::Step> ListTape::narrow_step(const Tape& tape,
   step->set_previous(whole.previous());
   step->set_sealed_at_ns(whole.sealed_at_ns());
   step->set_no_quotes(whole.no_quotes());
+  step->set_first_group_id(whole.first_group_id());
   step->set_after_hours(whole.after_hours());
   *step->mutable_missing_lines() = whole.missing_lines();
   step->set_instruments(market_columns_.size() - unknown_.size());

@@ -42,6 +42,7 @@ std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   head->set_in_turn(step.in_turn());
   head->set_after_hours(step.after_hours());
   head->set_rules(step.rules());
+  head->set_first_group_id(step.first_group_id());
   return head;
 }
 

@@ -13,6 +13,11 @@ struct ShareSplit {
   UnixNanos time;
   std::int64_t shares = 1;
   std::int64_t per = 1;
+  /// False only for one that a log took before format 7.
+  bool is_definite = true;
+
+  /// New shares for one.
+  double ratio() const { return static_cast<double>(shares) / static_cast<double>(per); }
 };
 
 /// Quotes in time order, a block at a time: a file or the generator.

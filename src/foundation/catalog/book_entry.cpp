@@ -15,6 +15,7 @@ void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogCh
   before.ParseFromString(former.value());
   const std::uint64_t last = before.number();
   book.set_number(last + 1);
+  book.set_created_in(created_in(former, before));
   book.clear_earlier();
   for (wire::Book::Earlier& earlier : *before.mutable_earlier()) {
     const std::uint64_t number = earlier.number();
@@ -25,6 +26,7 @@ void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogCh
   wire::Book::Earlier& newest = *book.add_earlier();
   newest.set_number(last);
   newest.set_sealed(former.sealed());
+  book.set_made_at(before.made_at());
 
   wire::CatalogEntry& replaced = *change.add_writes();
   replaced.set_key(replaced_key(former.key()));

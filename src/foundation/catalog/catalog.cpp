@@ -106,6 +106,12 @@ wire::CatalogOutcome::Verdict Catalog::decide(const wire::CatalogChange& change)
   return wire::CatalogOutcome::MADE;
 }
 
+void Catalog::require_unchanged(wire::CatalogChange& change, const std::string& key) const {
+  wire::CatalogChange::Condition& condition = *change.add_conditions();
+  condition.set_key(key);
+  if (const wire::CatalogEntry* entry = find(key)) condition.set_revision(entry->revision());
+}
+
 bool Catalog::holds(const wire::CatalogChange::Condition& condition) const {
   if (condition.is_prefix()) {
     return std::ranges::all_of(starting_with(condition.key()), [&](const auto& each) {

@@ -43,6 +43,9 @@ class Catalog {
   /// The verdict that the change would get if it came next.
   wire::CatalogOutcome::Verdict decide(const wire::CatalogChange& change) const;
 
+  /// Makes the change conditional on that key being as it is here.
+  void require_unchanged(wire::CatalogChange& change, const std::string& key) const;
+
   /// Decides a logged change, and returns its effect. `sealed` is the log's newest version.
   wire::CatalogUpdate apply(const wire::CatalogChange& change, Version sealed);
 

@@ -48,6 +48,7 @@ constexpr std::array kTable{
     // It names the log that owns the archive.
     row(kArchive, "archive/", kKeep, kCluster),
     row(kFormat, "format/", kKeep, kCluster),
+    row(kGroupIds, "group-ids", kKeep, kCluster),
     row(kRestored, "restored", kKeep, kCluster),
 };
 

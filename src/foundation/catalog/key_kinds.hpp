@@ -37,6 +37,7 @@ enum class KeyKind : std::uint8_t {
   kStandIn,
   kArchive,
   kFormat,
+  kGroupIds,
   kRestored,
 };
 

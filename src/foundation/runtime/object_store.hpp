@@ -7,7 +7,15 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.hpp"
+
 namespace comove {
+
+/// The object exists, but is in storage from which it must first be recalled.
+class ColdObject : public Error {
+ public:
+  using Error::Error;
+};
 
 /// Named objects in S3-compatible storage or a folder. Calls block, and throw Error if the store
 /// fails, so in a node they belong on a Lane. Different lanes may make them at once.
@@ -17,6 +25,10 @@ class ObjectStore {
 
   /// Atomically and durably creates or replaces the object. After a failure it may still do so.
   virtual void put(const std::string& name, std::string_view content) = 0;
+  /// The same, but it leaves an object that exists as it is.
+  virtual void create(const std::string& name, std::string_view content) = 0;
+  /// Empty if there is no such object. It reads none of it.
+  virtual std::optional<std::uint64_t> size(const std::string& name) = 0;
   /// Up to `bytes` bytes, and fewer only at the object's end. Empty if there is no such object.
   virtual std::optional<std::string> get(const std::string& name, std::uint64_t offset,
                                          std::uint64_t bytes) = 0;

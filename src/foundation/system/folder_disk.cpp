@@ -120,8 +120,8 @@ void create_durably(const fs::path& folder) {
 
 class FolderDisk final : public Disk {
  public:
-  explicit FolderDisk(fs::path path)
-      : path_(std::move(path)), lock_(path_, O_RDONLY | O_DIRECTORY) {
+  FolderDisk(fs::path path, int access)
+      : path_(std::move(path)), access_(access), lock_(path_, O_RDONLY | O_DIRECTORY) {
     if (::flock(lock_.fd(), LOCK_EX | LOCK_NB) != 0) {
       throw Error("the data folder {} is in use by another process", path_.string());
     }
@@ -140,7 +140,7 @@ class FolderDisk final : public Disk {
   }
 
   std::unique_ptr<File> open(const std::string& name) override {
-    return std::make_unique<PosixFile>(path_ / name, O_RDWR);
+    return std::make_unique<PosixFile>(path_ / name, access_);
   }
 
   std::unique_ptr<File> create(const std::string& name) override {
@@ -177,6 +177,7 @@ class FolderDisk final : public Disk {
 
  private:
   fs::path path_;
+  int access_;
   PosixFile lock_;
 };
 
@@ -185,7 +186,7 @@ class FolderDisk final : public Disk {
 std::unique_ptr<Disk> open_folder(const fs::path& folder) {
   const fs::path path = fs::absolute(folder);
   create_durably(path);
-  auto disk = std::make_unique<FolderDisk>(path);
+  auto disk = std::make_unique<FolderDisk>(path, O_RDWR);
   // A killed process, or a copy from a backup, leaves data that reads back but is not yet durable.
   for (const std::string& name : disk->list()) {
     // Nothing can rest on a file that we may not read.
@@ -193,6 +194,15 @@ std::unique_ptr<Disk> open_folder(const fs::path& folder) {
   }
   disk->sync_names();
   return disk;
+}
+
+std::unique_ptr<Disk> open_folder_to_read(const fs::path& folder) {
+  return std::make_unique<FolderDisk>(fs::absolute(folder), O_RDONLY);
+}
+
+void rename_folder(const fs::path& from, const fs::path& to) {
+  checked("rename", from, [&] { return ::rename(from.c_str(), to.c_str()); });
+  sync_folder(fs::absolute(to).parent_path());
 }
 
 }  // namespace comove

@@ -1,19 +1,6 @@
 #include "wire/entry_set.hpp"
 
-#include <algorithm>
-#include <cstddef>
-#include <ranges>
-#include <vector>
-
-#include "wire/roster.hpp"
-
 namespace comove::wire {
-namespace {
-
-/// A roster has to fit a Hello.
-constexpr std::size_t kMaxHoles = 24;
-
-}  // namespace
 
 EntrySet set_of(const EntryList& list) {
   EntrySet set;
@@ -23,7 +10,11 @@ EntrySet set_of(const EntryList& list) {
 
 EntryList list_of(const EntrySet& set) {
   EntryList list;
-  for (const Stretch& stretch : set) list.Add(make_entries(stretch.lower(), stretch.upper()));
+  for (const Stretch& stretch : set) {
+    SeatReport::Entries& entries = *list.Add();
+    entries.set_after(stretch.lower());
+    entries.set_last(stretch.upper());
+  }
   return list;
 }
 
@@ -32,22 +23,6 @@ EntrySet part_of(const EntrySet& set, const Stretch& stretch) {
   EntrySet common;
   add_intersection(common, set, stretch);
   return common;
-}
-
-Holes make_holes(const EntrySet& lost) {
-  EntrySet joined(hull(lost));
-  const EntrySet between = joined - lost;
-  std::vector<Stretch> sound(between.begin(), between.end());
-  std::ranges::stable_sort(sound, std::greater{}, [](const Stretch& it) { return length(it); });
-  for (const Stretch& stretch : sound | std::views::take(kMaxHoles - 1)) joined -= stretch;
-  Holes holes;
-  for (const Stretch& stretch : joined) {
-    Holes::Hole& hole = *holes.add_stretches();
-    hole.set_after(stretch.lower());
-    hole.set_last(stretch.upper());
-    hole.set_sound(length(part_of(between, stretch)));
-  }
-  return holes;
 }
 
 EntrySet beyond(const Holes& holes, const EntrySet& lost) {

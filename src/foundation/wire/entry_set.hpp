@@ -18,8 +18,6 @@ EntrySet set_of(const EntryList& list);
 EntryList list_of(const EntrySet& set);
 EntrySet part_of(const EntrySet& set, const Stretch& stretch);
 
-/// The record of a restore that accepts the loss of `lost`.
-Holes make_holes(const EntrySet& lost);
 /// What `holes` does not account for of `lost`.
 EntrySet beyond(const Holes& holes, const EntrySet& lost);
 

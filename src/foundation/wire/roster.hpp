@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <tuple>
 
 #include "comove/roster.pb.h"
 
@@ -25,46 +24,20 @@ bool is_same_holder(const Seat& a, const Seat& b);
 /// rosters a single gateway's. Otherwise they are not of one log, whatever their identities.
 bool have_same_founders(const Roster& a, const Roster& b);
 
-/// The first roster of a new log. `folders` are its gateways' reports, by rank. If any has entries,
-/// the log is restored from theirs. Throws Error if those are of several logs. `lot` is random.
-/// If they are in the middle of such a restore, or have just made it, this is that log's roster.
+bool share_a_holder(const Roster& a, const Roster& b);
+
+/// Makes `roster`, which has its seats and its identity, that of a log restored from `parent`.
+void inherit(Roster& roster, const Roster& parent);
+
+/// The first roster of a new log. `folders` are its gateways' reports, by rank, and `lot` is
+/// random. If one has entries, the log goes on from those. If it has just been restored, this is
+/// its roster. Throws Error if it is damaged, or if several have entries: joining them is an
+/// offline job.
 Roster plan_founding(std::span<const SeatReport> folders, std::uint64_t lot);
 
-/// Puts `reports` in the order in which their gateways are to be told of `roster`. The source
-/// leaves the old log last, or the rest of that could go on without what only the source has. The
-/// new log waits for it.
-void order_founders(const Roster& roster, std::span<SeatReport> reports);
-
-/// Whether `roster` is of a restored log that most of its gateways have run since it began. Then no
-/// copy can have taken its place.
-bool is_just_restored(const Roster& roster, std::span<const SeatReport> reports);
-
-/// Whether the gateway has entries, and they are of the log that `roster` was restored from.
-bool keeps_parent(const SeatReport& report, const Roster& roster);
-
-SeatReport::Entries make_entries(std::uint64_t after, std::uint64_t last);
-
-/// Whether `report` lacks entries that none of `reports` has sound, beyond the holes that its log
-/// was founded with.
-bool has_lost(const SeatReport& report, std::span<const SeatReport> reports);
-
-/// Whether the gateway of `log` has gone on in a later era without entries that any of `reports`
-/// has set aside.
-bool has_passed_over(const SeatReport& log, std::span<const SeatReport> reports);
-
-/// Whether all the gateways of one log are stopped for good by an entry that an earlier restore
-/// found lost, since none has a checkpoint beyond it.
-bool lack_a_checkpoint(std::span<const SeatReport> reports);
-
-/// Whether the gateway's log ends before its checkpoint.
-inline bool lacks_end(const SeatReport& report) {
-  return !report.lacking().empty() && !report.has_tail();
-}
-
-/// How far the gateway's folder goes. Of two that go equally far, one may have only a checkpoint.
-inline auto reach_of(const SeatReport& report) {
-  return std::tuple(report.last_term(), report.last_index(), report.has_tail());
-}
+/// Puts `reports` in the order in which their gateways are to be told of the new log. One with
+/// entries comes first, so that a founding that is given again finds the same log there.
+void order_founders(std::span<SeatReport> reports);
 
 /// What two gateways of one log know together. The higher serial decides which seats there are and
 /// which of them vote, and each seat's higher generation decides its address.

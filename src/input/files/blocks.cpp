@@ -1,12 +1,13 @@
 #include "files/blocks.hpp"
 
 #include "base/error.hpp"
-#include "files/batch.hpp"
-#include "files/csv.hpp"
-#include "files/file_name.hpp"
-#include "files/header.hpp"
-#include "files/headings.hpp"
-#include "files/last_row.hpp"
+#include "files/bytes/csv.hpp"
+#include "files/checks/last_row.hpp"
+#include "files/describe/describe.hpp"
+#include "files/read/batch.hpp"
+#include "files/read/file_name.hpp"
+#include "files/read/header.hpp"
+#include "files/read/headings.hpp"
 
 namespace comove {
 namespace {
@@ -17,7 +18,7 @@ bool holds_messages(std::string_view start, const Input& input) {
   if (!is_json_lines(start)) return false;
   const std::size_t end = std::min(start.find('\n', start.find('{')), start.size());
   const std::string_view first = start.substr(0, end);
-  if (first.substr(first.find_last_not_of(" \t\r")).starts_with('{')) return false;
+  if (first.find_last_of("{[,") == first.find_last_not_of(" \t\r")) return false;
   return !input.is_member() || is_json_lines(start.substr(end)) || !input.name().ends_with(".json");
 }
 
@@ -47,8 +48,8 @@ std::optional<Block> BlockReader::next(std::string buffer) {
 void BlockReader::check_split_list() const {
   if (split_list_.empty() || !has_unadjusted_) return;
   throw Error(
-      "{}: lists splits, which are read only under the headings of quotes; give it those, or "
-      "give --jumps keep if the prices are adjusted",
+      "{}: lists splits; give that file to --splits, or --prices adjusted if they have been taken "
+      "out of the prices",
       split_list_);
 }
 
@@ -60,7 +61,9 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
     }
     return std::nullopt;
   }
-  if (input_.is_member() && std::filesystem::path{name}.filename() == Symbology::kFileName) {
+  if (std::error_code unused;
+      input_.is_member() && (std::filesystem::path{name}.filename() == Symbology::kFileName ||
+                             std::filesystem::equivalent(name, options_.splits, unused))) {
     return std::nullopt;
   }
   book_.reset();
@@ -86,21 +89,22 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
     // A folder or an archive often holds a README, checksums or a list of names beside its data.
     const std::string why = fmt::format("{}: {}", name, why_no_header(start, options));
     if (!input_.is_member() || has_rows_of_prices(start, options)) throw Error("{}", why);
-    if (options.jumps != JumpRule::kKeep && lists_splits(name, start, options)) split_list_ = name;
+    if (options.jumps != JumpRule::kKeep && options.prices != PriceKind::kAdjusted &&
+        options.splits.empty() && lists_splits(name, start, options)) {
+      split_list_ = name;
+    }
     check_split_list();
     file_ended_ = true;
     report_.skip(Skip::kFile, 1, why);
     return std::nullopt;
   }
-  Layout layout = choose_layout(name, input_.is_member(), *header, options);
-  has_unadjusted_ |= std::ranges::any_of(layout.series, [&](const auto& series) {
-    return series.bid >= header->keys.size() ||
-           !is_among(header->keys[series.bid], {headings::kAdjusted});
-  });
+  Layout layout = describe_table(name, input_.is_member(), *header, options);
+  has_unadjusted_ |= !layout.is_adjusted();
   check_split_list();
-  if (layout.has_daily_ids && input_.is_member() && std::filesystem::exists(path_)) {
+  if (layout.schema.has_daily_ids && input_.is_member() && std::filesystem::exists(path_)) {
     layout.symbology = symbology_beside(name);
   }
+  if (json_) layout.row_lines = json_->lines();
   layout_ = std::make_shared<Layout>(std::move(layout));
   buffer.erase(0, buffer.size() - start.size() + header->bytes);
   std::uint64_t lines = header->lines;
@@ -152,12 +156,13 @@ ReadOptions BlockReader::open_lobster(const std::string& book) {
     book_.emplace(path_, book);
   }
   report_.note("LOBSTER files: times from the messages, prices from the top of the book");
-  return {.header = "time,ask,size,bid",
-          .symbol = options_.symbol,
-          .date_pattern = R"(_(\d{4}-\d\d-\d\d)_[^/]*$)",
-          .zone = options_.zone.empty() ? "America/New_York" : options_.zone,
-          .time_unit_ns = Duration{1s}.count(),
-          .price_decimals = 4};
+  return {{.header = "time,ask,size,bid",
+           .symbol = options_.symbol,
+           .date_pattern = R"(_(\d{4}-\d\d-\d\d)_[^/]*$)",
+           .zone = options_.zone.empty() ? "America/New_York" : options_.zone,
+           .time_unit_ns = Duration{1s}.count(),
+           .row_order = RowOrder::kOldestFirst,
+           .price_decimals = 4}};
 }
 
 void BlockReader::read_rows(std::string& text, bool is_start) {
@@ -167,6 +172,11 @@ void BlockReader::read_rows(std::string& text, bool is_start) {
   text = carried_;
   std::size_t whole = 0;
   for (std::size_t wanted = kBlockBytes; whole == 0 && !file_ended_; wanted += kBlockBytes) {
+    if (wanted > LineReader::kMaxLineBytes && json_) {
+      throw Error(
+          "{}: has a line of JSON of over {} bytes; give each quote one, as `jq -c '.[]'` does",
+          input_.name(), LineReader::kMaxLineBytes);
+    }
     if (wanted > LineReader::kMaxLineBytes) {
       throw Error("{}: the row that starts {} has no end within {} bytes; is a quote left open?",
                   input_.name(), shown(text), LineReader::kMaxLineBytes);
@@ -242,8 +252,8 @@ void BlockReader::judge_last_row(std::string& text) {
     text.resize(whole);
   } else if (!last.quotes.empty()) {
     const Quote& quote = last.quotes.back();
-    report_.open_rows.push_back(
-        {std::string{last.listings[index(quote.symbol)].symbol()}, quote.time});
+    report_.open_rows.push_back({std::string{last.listings[index(quote.symbol)].symbol()},
+                                 quote.time, last_ratio(*layout_, row)});
   }
 }
 

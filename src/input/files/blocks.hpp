@@ -6,10 +6,10 @@
 #include <optional>
 #include <string>
 
-#include "files/copies.hpp"
-#include "files/input.hpp"
-#include "files/json_rows.hpp"
-#include "files/layout.hpp"
+#include "files/bytes/input.hpp"
+#include "files/checks/copies.hpp"
+#include "files/json/json_rows.hpp"
+#include "files/read/layout.hpp"
 #include "files/read_options.hpp"
 #include "files/read_report.hpp"
 

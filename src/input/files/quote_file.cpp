@@ -4,9 +4,9 @@
 #include <fstream>
 #include <optional>
 
-#include "files/market_stages.hpp"
+#include "files/read/market_stages.hpp"
+#include "files/read/sorter.hpp"
 #include "files/scan.hpp"
-#include "files/sorter.hpp"
 
 namespace comove {
 namespace {
@@ -31,8 +31,7 @@ class OrderedFile : public QuoteFile {
   OrderedFile(const fs::path& path, ReadOptions options)
       : path_(path), start_(start_of(path)), options_(std::move(options)) {
     scan_.emplace(path, options_);
-    // A split changes the prices before it, so none can be handed out until all are known.
-    if (options_.in_order && options_.jumps != JumpRule::kRescale) return;
+    if (options_.starts_at_once()) return;
     if (!load(can_reread(path))) {
       // Too large to hold, and in order so far. If it stays so, it needs no sorting and no disk.
       sorter_.reset();
@@ -40,6 +39,7 @@ class OrderedFile : public QuoteFile {
       }
       if (needs_no_sorter()) {
         checked_ = scan_->report();
+        checked_symbols_.assign(scan_->census().symbols().begin(), scan_->census().symbols().end());
         stages_.measure_bars(scan_->census());
         options_.in_order = options_.is_checked = true;
         options_.on_progress = nullptr;
@@ -62,6 +62,9 @@ class OrderedFile : public QuoteFile {
 
   std::span<const ShareSplit> splits() const override { return scan_->census().splits(); }
   std::span<const std::string> symbols() const override { return stages_.symbols(); }
+  std::span<const std::string> all_symbols() const override {
+    return checked_ ? checked_symbols_ : scan_->census().symbols();
+  }
   const ReadReport& report() const override { return checked_ ? *checked_ : scan_->report(); }
   std::span<const OpenRow> open_rows() const override { return scan_->report().open_rows; }
   Duration bar_delay() const override { return stages_.bar_delay(); }
@@ -73,8 +76,7 @@ class OrderedFile : public QuoteFile {
       if (block_.empty()) break;
       hold_back_later_rows();
       if (!sorter_ && scan_->census().has_bars()) bar_check_.apply(block_, scan_->census());
-      if (options_.jumps == JumpRule::kRescale && !options_.takes_splits)
-        bar_check_.rescale(block_);
+      if (!options_.takes_splits) bar_check_.rescale(block_);
       stages_.apply(block_, scan_->census());
     } while (block_.empty());
     if (block_.empty() && checked_) end_second_pass();
@@ -151,6 +153,7 @@ class OrderedFile : public QuoteFile {
   std::unique_ptr<Sorter> sorter_;
   /// The report of the first pass, if there are two.
   std::optional<ReadReport> checked_;
+  std::vector<std::string> checked_symbols_;
   MarketStages stages_;
   std::vector<Quote> block_;
   /// The quotes of the last block's last time, which start the next.

@@ -13,21 +13,23 @@ namespace comove {
 /// A file's quotes in time order. Those with equal times keep the file's order, or its reverse if
 /// the newest row comes first. The same input and options always give the same sequence.
 ///
-/// The bytes pass through these stages:
+/// The rows pass through these stages:
 ///
-///     Input          unpacks archives and compression
-///     BlockReader    cuts each file into blocks of rows, and chooses its Layout
-///     parse_batch    reads a block's times and prices, and puts daily bars on their dates
-///     series_check   finds a column that splits a symbol's rows into steadier series
-///     Census         numbers the symbols, writes the report, and refuses what is unclear
-///     Sorter         orders the rows by time
-///     BarCheck       refuses bars that repeat or are stamped unlike the rest
-///     JumpCheck      finds splits
-///     MarketStages   moves bars to their end, and joins sides and venues into one quote
+///     bytes/Input             unpacks archives and compression
+///     json/JsonRows           turns messages into a table's rows, as any other source would
+///     describe/               finds the headings, and completes the Schema with what they prove
+///     read/apply_schema       finds the schema's columns, which gives the file's Layout
+///     read/parse_batch        reads a block's times and prices, and puts daily bars on their dates
+///     checks/Census           numbers the symbols, writes the report, and refuses what is unclear
+///     read/Sorter             orders the rows by time
+///     checks/BarCheck         refuses bars that repeat, jump or are stamped unlike the rest
+///     read/MarketStages       moves bars to their end, and joins sides and venues into one quote
 class QuoteFile : public QuoteSource {
  public:
   /// Complete from the start, or with ReadOptions::in_order once next() has reached the end.
   virtual const ReadReport& report() const = 0;
+  /// In no particular order, and complete when the report is.
+  virtual std::span<const std::string> all_symbols() const = 0;
   /// These two are known by the time that next() has given the quotes which they concern.
   virtual std::span<const OpenRow> open_rows() const = 0;
   /// How far each time has been moved, so that no bar counts before it ends.

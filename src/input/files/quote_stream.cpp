@@ -3,14 +3,14 @@
 #include <exception>
 #include <optional>
 
-#include "files/csv.hpp"
-#include "files/guesses.hpp"
-#include "files/input.hpp"
-#include "files/json_rows.hpp"
-#include "files/jump_check.hpp"
-#include "files/market_stages.hpp"
-#include "files/opening.hpp"
-#include "files/repeated_hour.hpp"
+#include "files/bytes/csv.hpp"
+#include "files/bytes/input.hpp"
+#include "files/checks/split_check.hpp"
+#include "files/describe/describe.hpp"
+#include "files/describe/opening.hpp"
+#include "files/json/json_rows.hpp"
+#include "files/read/market_stages.hpp"
+#include "files/read/repeated_hour.hpp"
 
 namespace comove {
 namespace {
@@ -33,7 +33,8 @@ class QuoteStream::Reader {
     options_.in_order = false;
     options_.is_followed = options_.takes_splits = true;
     given_ = options_;
-    if (options_.step != 24h) options_.bar_seconds = options_.bar_seconds.value_or(0);
+    if (options_.step != 24h && options_.rows != RowContent::kDailyBars)
+      options_.bar_seconds = options_.bar_seconds.value_or(0);
   }
 
   std::span<const Quote> add(std::string_view bytes, bool is_end, bool is_whole) {
@@ -63,6 +64,7 @@ class QuoteStream::Reader {
   std::string_view unfinished() const { return json_ ? messages_ : text_; }
   bool holds_rows() const { return held_bytes_ != 0; }
   bool joins_rows() const { return census_.has_parts(); }
+  bool remembers_rows() const { return joins_rows() || jumps_; }
   Duration bar_delay() const { return stages_.bar_delay(); }
 
   std::span<const std::string> symbols() const { return stages_.symbols(); }
@@ -111,9 +113,9 @@ class QuoteStream::Reader {
 
   [[noreturn]] void refuse_held_rows() const {
     throw Error(
-        "{}:{}: the rows from here on were left out, since they start in an hour that comes twice, "
+        "{}: the rows from here on were left out, since they start in an hour that comes twice, "
         "{}",
-        name_, lines_ + 1, kUnclearHour);
+        layout_->place(lines_ + 1), kUnclearHour);
   }
 
   /// Returns their length.
@@ -172,16 +174,16 @@ class QuoteStream::Reader {
     for (std::size_t end = text.find('\n'); end != text.npos; end = text.find('\n', end + 1)) {
       const auto header = find_header(name_, text.substr(0, end + 1), options_);
       if (header && !header->sample.empty()) {
-        layout_ = choose_layout(name_, false, *header, options_);
-        guesses_.emplace(*layout_, *header, given_);
+        layout_ = describe_table(name_, false, *header, options_);
+        if (json_) layout_->row_lines = json_->lines();
         if (RepeatedHour::concerns(*layout_)) hour_.emplace(*layout_, options_);
         lines_ += header->lines;
         census_.start_file(*layout_, lines_);
-        if (census_.has_bars() &&
-            (JumpCheck::follows_jumps(options_) || layout_->states_splits())) {
+        if (census_.has_bars() && (SplitCheck::follows_jumps(options_) || census_.has_ratios() ||
+                                   !options_.splits.empty())) {
           jumps_.emplace(options_);
         }
-        opening_.emplace(*layout_, text.substr(0, header->bytes), options_);
+        opening_.emplace(*layout_, text.substr(0, header->bytes), given_);
         text_.erase(0, text_.size() - text.size() + header->bytes);
         return true;
       }
@@ -204,16 +206,16 @@ class QuoteStream::Reader {
     std::uint64_t first = 0;
     for (const std::uint64_t line :
          {options_.skip_bad_rows ? 0 : bad.first_line, batch.unclear_date_line,
-          batch.misread ? batch.misread->first : 0, census_.first_joined_line(*layout_, batch)}) {
+          batch.misread ? batch.misread->first : 0, census_.first_joined_line(batch)}) {
       if (line != 0 && (first == 0 || line < first)) first = line;
     }
     return first;
   }
 
   void parse(std::string_view rows) {
-    const std::optional<Guesses::Doubt> doubt = guesses_->check(rows);
-    parse_up_to_fault(doubt ? before_line(rows, doubt->line) : rows);
-    if (doubt) throw Error("{}:{}: {}", name_, lines_ + 1, doubt->text);
+    const std::optional<Misreading> doubt = opening_->find_unclear_price(rows);
+    parse_up_to_fault(doubt ? before_line(rows, doubt->first) : rows);
+    if (doubt) throw Error("{}: {}", layout_->place(lines_ + 1), doubt->second);
   }
 
   void parse_up_to_fault(std::string_view rows) {
@@ -251,9 +253,10 @@ class QuoteStream::Reader {
   }
 
   void check_jumps(const Batch& row, std::uint64_t line) try {
-    jumps_->take_next(row, census_);
+    for (const Quote& quote : row.quotes) jumps_->take(quote, census_);
+    jumps_->settle(census_);
   } catch (const Error& error) {
-    throw Error("{}:{}: {}", name_, line, error.what());
+    throw Error("{}: {}", layout_->place(line), error.what());
   }
 
   std::string name_;
@@ -262,9 +265,8 @@ class QuoteStream::Reader {
   RowCheck check_row_;
   Census census_;
   std::optional<Layout> layout_;
-  std::optional<Guesses> guesses_;
   std::optional<Opening> opening_;
-  std::optional<JumpCheck> jumps_;
+  std::optional<SplitCheck> jumps_;
   std::optional<RepeatedHour> hour_;
   MarketStages stages_;
   std::optional<JsonRows> json_;
@@ -299,6 +301,7 @@ bool QuoteStream::holds_rows() const { return reader_->holds_rows(); }
 void QuoteStream::check() const { reader_->check(); }
 std::string_view QuoteStream::unfinished() const { return reader_->unfinished(); }
 Duration QuoteStream::bar_delay() const { return reader_->bar_delay(); }
+bool QuoteStream::remembers_rows() const { return reader_->remembers_rows(); }
 bool QuoteStream::joins_rows() const { return reader_->joins_rows(); }
 std::span<const std::string> QuoteStream::symbols() const { return reader_->symbols(); }
 std::span<const ShareSplit> QuoteStream::splits() const { return reader_->splits(); }

@@ -57,6 +57,8 @@ class QuoteStream {
 
   /// Whether a quote is made of several rows, as the best of venues or with a side carried forward.
   bool joins_rows() const;
+  /// Whether it does that, or needs earlier rows to judge splits.
+  bool remembers_rows() const;
   /// As QuoteFile::bar_delay().
   Duration bar_delay() const;
 

@@ -11,7 +11,7 @@
 
 #include "base/csv.hpp"
 #include "base/error.hpp"
-#include "files/price_text.hpp"
+#include "files/read/price_text.hpp"
 
 namespace comove {
 namespace {

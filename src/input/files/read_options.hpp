@@ -8,25 +8,23 @@
 #include <string>
 #include <vector>
 
+#include "base/quote_source.hpp"
 #include "base/time.hpp"
+#include "files/read/schema.hpp"
 
 namespace comove {
 
-/// Long: a quote a row. Wide: a time a row and a symbol a column.
-enum class Shape { kDetect, kLong, kWide };
-enum class DateOrder { kUnknown, kDayFirst, kMonthFirst };
-/// What a row means by a bid or an ask that is empty or 0.
-enum class MissingSide { kDetect, kUnchanged, kWithdrawn };
-enum class RowOrder { kDetect, kOldestFirst, kNewestFirst };
 /// Which of two different bars of one symbol and time counts.
 enum class RepeatRule { kAsk, kFirst, kLast };
-/// What to do where a bar is kLeastJump times the one before it, or as many times less.
+/// What to do where a bar is kLeastJump times the one before it, or as many times less, and no
+/// split explains that: stop if it can spoil a graph, count it as a move, or stop in any case.
 enum class JumpRule { kAsk, kKeep, kRescale };
 inline constexpr double kLeastJump = 1.8;
-
-/// As a time's unit, this stands for a spreadsheet's day numbers, in which 45699.5 is noon on
-/// 11 February 2025.
-inline constexpr std::int64_t kSpreadsheetDayNs = 86'400'000'000'000;
+/// Adjusted prices have had their splits taken out.
+enum class PriceKind { kTraded, kAdjusted };
+inline std::string_view to_string(PriceKind kind) {
+  return kind == PriceKind::kTraded ? "traded" : "adjusted";
+}
 
 struct EarlierPrice {
   UnixNanos time;
@@ -37,78 +35,40 @@ struct EarlierPrice {
 struct StoredSymbol {
   /// Its price is 0 if there is none.
   EarlierPrice last;
-  /// The ratios of its splits. That of one which has been withdrawn is 1.
-  std::map<UnixNanos, double> splits;
+  /// One that has been withdrawn is 1:1.
+  std::map<UnixNanos, ShareSplit> splits;
 };
 
-/// How a symbol's price has moved in a log from some time on.
-struct StoredMoves {
-  /// Its first few prices, each over the one before it, with the log's splits taken out. It is
-  /// absent if the log cannot be read, or has sealed none of the symbol's prices.
-  std::optional<std::vector<double>> changes;
-  /// Why the log cannot be read.
-  std::string failure;
+struct StoredPrices {
+  std::map<std::string, StoredSymbol> symbols;
+  /// No price that the log keeps is older. It is absent if there is none.
+  std::optional<UnixNanos> start;
 };
 
-/// How to read a quote file. Whatever is left empty is worked out from the file.
-struct ReadOptions {
-  Shape shape = Shape::kDetect;
-  /// Headings, or column numbers from 1.
-  std::string time_column;
-  std::string date_column;
-  std::string symbol_column;
-  std::string bid_column;
-  std::string ask_column;
-  std::string price_column;
-  /// "none" reads each row as the whole market's quote.
-  std::string venue_column;
-  /// Columns that hold no prices, and do not tell series apart.
-  std::vector<std::string> ignored_columns;
-  /// COLUMN=VALUE: only the rows that have all of these are read.
-  std::vector<std::string> where;
-  /// The headings of a file that has none, separated by commas.
-  std::string header;
-
-  /// For a file with no symbol column, or with times of day alone, in place of what its name says.
+struct PriceJump {
   std::string symbol;
-  std::string date;
-  /// A regular expression whose first group, in a file's path, is that file's symbol.
-  std::string symbol_pattern;
-  /// The same for the date of its times of day.
-  std::string date_pattern;
+  EarlierPrice from;
+  EarlierPrice to;
+};
 
-  /// An IANA name or an offset, for written times that have neither.
-  std::string zone;
-  DateOrder date_order = DateOrder::kUnknown;
-  /// As for strptime.
-  std::string time_format;
-  /// The nanoseconds in one unit of a time that is a number, or 0 to tell from its size.
-  std::int64_t time_unit_ns = 0;
-  /// If not 0, a time that is a number is HHMM, HHMMSS or HHMMSS and a fraction, of this many
-  /// digits once its leading zeros are put back.
-  int clock_digits = 0;
-  /// The length of a bar, so that it counts when it ends. With 0, times are taken as written.
-  std::optional<std::int64_t> bar_seconds;
-  /// Daily bars stamped at this hour or later belong to the next date.
-  std::optional<int> next_day_from;
-  RowOrder row_order = RowOrder::kDetect;
-
-  std::optional<char> separator;
-  std::optional<char> decimal_mark;
-  /// Prices are written in units of 10^-price_decimals.
-  std::optional<int> price_decimals;
-  MissingSide missing_side = MissingSide::kDetect;
+/// How to read a quote file: its schema as far as it is stated, and what this run does with it.
+struct ReadOptions : Schema {
+  /// The schema is a saved one, so the file adds nothing to it.
+  bool is_saved = false;
   RepeatRule repeats = RepeatRule::kAsk;
   JumpRule jumps = JumpRule::kAsk;
-  /// The caller applies QuoteSource::splits(), so kRescale leaves the prices as they are written.
+  std::optional<PriceKind> prices;
+  /// A file that holds a table of splits.
+  std::string splits;
+  /// Takes each jump that no split explains, which then stops nothing. May be empty.
+  std::function<void(const PriceJump&)> on_jump;
+  /// The caller applies QuoteSource::splits(), so the prices stay as they are written.
   bool takes_splits = false;
   /// The quotes go to a log, where those of another input may follow them.
   bool has_sequel = false;
-  /// Gives what is already stored of each symbol where these quotes are going. It is
-  /// called once, if there are bars to check. May be empty.
-  std::function<std::map<std::string, StoredSymbol>()> earlier_prices;
-  /// Called after that, for a split among the prices that may be stored. May be empty.
-  std::function<StoredMoves(const std::string& symbol, UnixNanos from)> stored_moves;
+  /// Gives what is already stored where these quotes are going, or nothing if that cannot be read.
+  /// It is called once, if there are bars to check. May be empty.
+  std::function<std::optional<StoredPrices>()> earlier_prices;
   /// Whether the quotes of a stream's row were sent earlier, or are to be left out. `place` counts
   /// the stream's quotes up to the row's first. May be empty.
   std::function<bool(UnixNanos time, std::string_view row, std::uint64_t place)> is_passed;
@@ -142,6 +102,11 @@ struct ReadOptions {
     bool done = false;
   };
   std::function<void(const Progress&)> on_progress;
+
+  /// kKeep alone takes every price as it is written.
+  bool reads_splits() const { return jumps != JumpRule::kKeep || prices || !splits.empty(); }
+  /// A split changes the prices before it, so none is handed out early where splits are expected.
+  bool starts_at_once() const { return in_order && jumps != JumpRule::kRescale && splits.empty(); }
 };
 
 }  // namespace comove

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "files/read_options.hpp"
 
 namespace comove {
 
@@ -28,6 +29,10 @@ inline constexpr std::size_t kSkipKinds = static_cast<std::size_t>(Skip::kFile) 
 /// Such as "with no price".
 std::string_view to_string(Skip why);
 
+inline constexpr std::string_view kMissingSideAdvice =
+    "give --missing-side unchanged to carry the other side forward, or --missing-side withdrawn to "
+    "take no price from them";
+
 /// Why a quote moves no price.
 enum class PriceFault { kNotPositive, kHuge, kTiny, kWide };
 inline constexpr std::size_t kPriceFaults = static_cast<std::size_t>(PriceFault::kWide) + 1;
@@ -36,6 +41,8 @@ inline constexpr std::size_t kPriceFaults = static_cast<std::size_t>(PriceFault:
 struct OpenRow {
   std::string symbol;
   UnixNanos time;
+  /// Its last cell, if that is for a split's ratio.
+  std::optional<std::string> ratio;
 };
 
 /// What was read and what was left out.
@@ -71,14 +78,20 @@ struct ReadReport {
   Symbols unpriced;
   /// Quotes stamped earlier than the one before them in the input.
   std::uint64_t steps_back = 0;
+  /// Rows with a bid or an ask alone, where nothing says what that means.
+  std::uint64_t lone_sides = 0;
   /// With ReadOptions::may_be_unfinished: the last rows that were read although they have no line
   /// end, in the order of their files.
   std::vector<OpenRow> open_rows;
   /// The earliest time, as written, of the last rows that were skipped as unfinished.
   std::optional<UnixNanos> unfinished_at;
+  /// If a flag, the headings or a split has shown it.
+  std::optional<PriceKind> prices;
   UnixNanos first = UnixNanos::max();
   UnixNanos last = UnixNanos::min();
   std::map<Skip, Skipped> skipped;
+  /// That of the first file, with what only the whole input proves.
+  Schema schema;
   /// How the files were understood: their columns, and anything that was assumed.
   std::vector<std::string> notes;
 

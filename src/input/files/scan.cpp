@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/cores.hpp"
-#include "files/columns.hpp"
-#include "files/csv.hpp"
-#include "files/series_check.hpp"
+#include "files/bytes/csv.hpp"
+#include "files/checks/series_check.hpp"
+#include "files/read/columns.hpp"
 
 namespace comove {
 namespace {
@@ -45,7 +45,7 @@ std::vector<Quote> Scan::next() {
   for (start_parsers(); !parsing_.empty(); start_parsers()) {
     auto [block, batch] = parsing_.front().get();
     parsing_.pop_front();
-    if (batch.times.passes.any() && !block.header_lines) {
+    if ((batch.times.passes.any() || census_.ends_in_first_pass()) && !block.header_lines) {
       batch = parse_batch(*block.layout, block.text, options_, BatchOrder::kByTime,
                           census_.last_time());
     }
@@ -145,7 +145,7 @@ std::string explain(const UnclearBar& bar, const std::filesystem::path& path,
       if (row == first ||
           !holds_bar(parse_batch(layout, text.substr(from, rows.bytes_read() - from), options)))
         continue;
-      const std::string place = fmt::format("{}:{}", layout.file, lines + rows.line());
+      const std::string place = layout.place(lines + rows.line());
       if (!bar.other) return fmt::format("{}: {}", place, bar.what());
       if (!first.empty()) {
         std::string cause = bar.what();

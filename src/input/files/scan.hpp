@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "files/bar_check.hpp"
-#include "files/batch.hpp"
 #include "files/blocks.hpp"
-#include "files/census.hpp"
+#include "files/checks/bar_check.hpp"
+#include "files/checks/census.hpp"
+#include "files/read/batch.hpp"
 
 namespace comove {
 

@@ -7,7 +7,7 @@
 namespace comove::history {
 
 struct Answer {
-  enum class Status { kOk, kNotFound, kUnavailable };
+  enum class Status { kOk, kNotFound, kUnavailable, kRefused };
 
   Status status = Status::kOk;
   /// The document, or the reason why there is none.

@@ -21,6 +21,8 @@ bool reaches_far_back(const Event& event, std::chrono::seconds step) {
 /// The last version whose events lack results to be found from, or steps to be shown with.
 Version spoiled_until(const Range& range, std::span<const events::OutlinePtr> outlines,
                       std::span<const Event> found, const Extent& extent) {
+  // These results could be read, so they are later than what cannot, and than all that is deleted.
+  if (extent.is_start_unknown) return {};
   if (!extent.first || !extent.whole_from) return range.last;
   Version until = *extent.whole_from > *extent.first ? *extent.whole_from - range.step : Version{};
   if (extent.deleted_before && !range.is_list) {

@@ -8,37 +8,42 @@
 namespace comove::history {
 namespace {
 
-constexpr std::size_t kMaxBeginnings = 20'000;
+constexpr std::size_t kMaxStarts = 20'000;
 
 }  // namespace
 
 /// One extent's queries, made one after the other.
 class Extents::Reading {
  public:
-  /// `beginning` is the view's very first result, or 0 if that is not known.
-  Reading(Archive& archive, std::string view, Version beginning, Archive::Each<Extent> each,
-          Archive::Done done)
+  /// `before` is the view's extent as it was last read. Without `reads_start`, or if the start
+  /// cannot be read, the extent says that it is unknown.
+  Reading(Archive& archive, std::string view, const Extent& before, bool reads_start,
+          Archive::Each<Extent> each, Archive::Done done)
       : archive_(archive),
         view_(std::move(view)),
-        beginning_(beginning),
+        beginning_(before.deleted_before ? Version{} : before.first.value_or(Version{})),
         each_(std::move(each)),
         done_(std::move(done)) {
     const auto take = [this](wire::Result& last) {
       extent_.last = to_version(last.version());
       extent_.is_list = last.definition() != 0;
     };
-    query_ = archive_.newest_result(view_, Version::max(), take, then([this] { find_first(); }));
+    const auto go_on = [this, reads_start](const std::optional<Error>& error) {
+      if (error) return std::exchange(done_, {})(error);
+      if (extent_.last == Version{}) return finish();
+      reads_start ? find_first() : finish_without_start();
+    };
+    query_ = archive_.newest_result(view_, Version::max(), take, go_on);
   }
 
  private:
   Archive::Done then(std::function<void()> next) {
-    return [done = done_, next = std::move(next)](const std::optional<Error>& error) {
-      error ? done(error) : next();
+    return [this, next = std::move(next)](const std::optional<Error>& error) {
+      error ? finish_without_start() : next();
     };
   }
 
   void find_first() {
-    if (extent_.last == Version{}) return finish();
     if (beginning_ == Version{}) return read_first_result();
     read_step({}, [this] {
       // A result is deleted no sooner than its step.
@@ -94,6 +99,11 @@ class Extents::Reading {
     query_ = archive_.first_step(from, take, then(std::move(next)));
   }
 
+  void finish_without_start() {
+    extent_ = {.last = extent_.last, .is_list = extent_.is_list, .is_start_unknown = true};
+    finish();
+  }
+
   void finish() {
     each_(extent_);
     // It may destroy us.
@@ -102,6 +112,7 @@ class Extents::Reading {
 
   Archive& archive_;
   std::string view_;
+  /// The view's very first result, or 0 if that is not known.
   Version beginning_;
   Archive::Each<Extent> each_;
   Archive::Done done_;
@@ -121,24 +132,42 @@ Handle Extents::read(const std::string& view, Archive::Each<Extent> each, Archiv
   const auto asker = std::make_shared<Asker>(Asker{std::move(each), std::move(done)});
   Pending& pending = pending_[view];
   pending.askers.push_back(asker);
-  if (!pending.reading) {
-    const auto beginning = beginnings_.find(view);
-    pending.reading = std::make_shared<Reading>(
-        archive_, view, beginning != beginnings_.end() ? beginning->second : Version{},
-        [&pending](Extent& extent) { pending.extent = extent; },
-        [this, view](const std::optional<Error>& error) { settle(view, error); });
+  if (pending.reading) return asker;
+  const auto known = starts_.find(view);
+  const Start start = known != starts_.end() ? known->second : Start{};
+  pending.reading = std::make_shared<Reading>(
+      archive_, view, start.extent, !start.is_out_of_reach,
+      [&pending](Extent& extent) { pending.extent = extent; },
+      [this, view](const std::optional<Error>& error) { settle(view, error); });
+  if (start.is_out_of_reach && !start.retry) {
+    known->second.retry = std::make_shared<Reading>(
+        archive_, view, start.extent, true,
+        [this, view](Extent& extent) { note_start(view, extent); },
+        [this, view](const std::optional<Error>&) { starts_.at(view).retry.reset(); });
   }
+  pending.reads_start = !start.is_out_of_reach;
   return asker;
+}
+
+void Extents::note_start(const std::string& view, const Extent& extent) {
+  if (starts_.size() == kMaxStarts && !starts_.contains(view)) starts_.clear();
+  Start& start = starts_[view];
+  start.is_out_of_reach = extent.is_start_unknown;
+  if (!extent.is_start_unknown) start.extent = extent;
 }
 
 void Extents::settle(const std::string& view, const std::optional<Error>& error) {
   auto node = pending_.extract(view);
   Pending& pending = node.mapped();
   std::erase_if(known_, [this](const auto& entry) { return !remembered(entry.first); });
-  if (!error && pending.extent.last != Version{}) known_[view] = {pending.extent, env_.now()};
-  if (!error && pending.extent.first && !pending.extent.deleted_before) {
-    if (beginnings_.size() == kMaxBeginnings) beginnings_.clear();
-    beginnings_[view] = *pending.extent.first;
+  if (Extent& extent = pending.extent; !error && extent.last != Version{}) {
+    if (pending.reads_start) note_start(view, extent);
+    if (const auto start = starts_.find(view); start != starts_.end()) {
+      const Extent now = std::exchange(extent, start->second.extent);
+      extent.last = now.last;
+      extent.is_list = now.is_list;
+    }
+    known_[view] = {extent, env_.now()};
   }
   for (const auto& each : pending.askers) {
     if (const auto asker = each.lock()) {

@@ -25,6 +25,8 @@ struct Extent {
   std::optional<Version> whole_from;
   /// Whether the newest result is that of a list view.
   bool is_list = false;
+  /// The oldest part of the log cannot be read, and never was. Only `last` and `is_list` are known.
+  bool is_start_unknown = false;
 
   bool has_deleted(Version version) const {
     return deleted_before && version < first.value_or(last + 1s);
@@ -33,6 +35,9 @@ struct Extent {
 
 /// Finds extents. Every screen asks, and retention moves slowly, so each is remembered for a
 /// moment.
+///
+/// The start of history may be only in the archive's store, which can be down. Nothing is then
+/// deleted from it, so the start that was last read stands until it can be read again.
 class Extents {
  public:
   static constexpr Duration kLifetime = 1s;
@@ -47,7 +52,7 @@ class Extents {
 
   void forget() {
     known_.clear();
-    beginnings_.clear();
+    starts_.clear();
   }
   void forget(const std::string& view) { known_.erase(view); }
 
@@ -58,6 +63,14 @@ class Extents {
     Instant read_at;
   };
 
+  struct Start {
+    /// As it was when its start was last read.
+    Extent extent{.is_start_unknown = true};
+    bool is_out_of_reach = false;
+    /// Meanwhile, a reading for which nobody waits.
+    Handle retry;
+  };
+
   struct Asker {
     Archive::Each<Extent> each;
     Archive::Done done;
@@ -65,17 +78,20 @@ class Extents {
   /// All who ask about a view while it is being read wait for that one reading.
   struct Pending {
     Handle reading;
+    bool reads_start = true;
     Extent extent;
     std::vector<std::weak_ptr<Asker>> askers;
   };
 
   void settle(const std::string& view, const std::optional<Error>& error);
 
+  /// `extent` has its start, unless that was out of reach.
+  void note_start(const std::string& view, const Extent& extent);
+
   Env& env_;
   Archive& archive_;
   std::map<std::string, Known> known_;
-  /// Each view's very first result. It may be only in the archive, which can be down.
-  std::map<std::string, Version> beginnings_;
+  std::map<std::string, Start> starts_;
   std::map<std::string, Pending> pending_;
 };
 

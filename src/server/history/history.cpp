@@ -123,7 +123,10 @@ void History::range(const Subject& subject, const Reply& reply) {
     }
     std::optional<Version> last;
     std::optional<Version> first_detail;
-    if (extent.first) {
+    if (extent.is_start_unknown) {
+      last = subject.newest != Version{} ? subject.newest : extent.last;
+      if (subject.hides(*last)) last.reset();
+    } else if (extent.first) {
       // The log's last result may be newer than ours, but may still be waiting for its graph.
       const bool takes_logs =
           subject.groups_first || !(subject.ending || publisher_.is_current(subject.view));
@@ -140,6 +143,7 @@ void History::range(const Subject& subject, const Reply& reply) {
                         {"deleted_before", extent.deleted_before},
                         {"in_force", subject.in_force},
                         {"live", live}};
+    if (extent.is_start_unknown) fields["start_unknown"] = true;
     if (live || !subject.in_force) return reply({.text = screen::compact(fields)});
     tell_if_computing(last.value_or(Version{}), std::move(fields), reply);
   };

@@ -80,6 +80,8 @@ class History {
 
   void range(const Subject& subject, const Reply& reply);
   void symbols(const Subject& subject, Version version, Reply reply);
+  /// As parse_symbol_list(), with the log's symbols for the market.
+  void read_list(std::string text, std::string column, Reply reply);
   void result(const Subject& subject, Version version, Fallback fallback, Format format,
               Reply reply);
   void results(const Range& range, Format format, Reply reply);

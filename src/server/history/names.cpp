@@ -4,7 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/error.hpp"
-#include "files/table.hpp"
+#include "files/lists/table.hpp"
 #include "screen/json.hpp"
 
 namespace comove::history {

@@ -7,13 +7,14 @@
 #include <set>
 
 #include "documents/documents.hpp"
+#include "documents/request_body.hpp"
 #include "history/detail.hpp"
 #include "history/related.hpp"
 #include "http/assets.hpp"
 #include "http/routes.hpp"
-#include "http/view_rights.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
+#include "users/view_rights.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::http {
@@ -82,6 +83,9 @@ history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson
   auto send = [respond = caller.respond, takes_gzip = caller.takes_gzip, format,
                name](history::Answer answer) {
     using Outcome = history::Answer::Status;
+    if (answer.status == Outcome::kRefused) {
+      return respond(error_response(Status::bad_request, answer.text, answer.cause));
+    }
     if (answer.status != Outcome::kOk) {
       const bool missing = answer.status == Outcome::kNotFound;
       return respond(error_response(missing ? Status::not_found : Status::service_unavailable,
@@ -172,7 +176,10 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
       spec_(spec),
       publisher_(publisher),
       access_(env, cluster, spec.name),
-      sessions_(env, cluster, access_),
+      sessions_(env, cluster, access_,
+                [this](const users::Caller& user, std::function<void(bool)> done) {
+                  risk_.service().take_sign_on(user, std::move(done));
+                }),
       history_(env, cluster, spec.name, publisher),
       index_files_(env, cluster, spec.name, publisher, history_, disk),
       spells_(env, history_, index_files_),
@@ -180,7 +187,7 @@ Api::Api(Env& env, const Cluster& cluster, const NodeSpec& spec,
       names_(history::compressed({.text = history::names_json(history_.names())})),
       views_(env, cluster, spec.name, publisher, access_.registry()),
       finder_(env, views_, history_, publisher),
-      risk_(env, cluster, spec, access_.registry(), history_) {}
+      risk_(env, cluster, spec, publisher, access_.registry(), history_) {}
 
 void Api::handle(const Request& request, Caller caller) {
   if (publisher_.awaits_time() || (publisher_.has_quorum() && access_.awaits_pass(request))) {
@@ -317,12 +324,15 @@ void Api::route(const Request& request, const Target& target, const Caller& call
   if (route == Route::kInstruments) {
     return reply_to(caller)(names_);
   }
-  if (route == Route::kViews) return views_.list(target, caller.who, caller.respond);
-  if (route == Route::kView) {
-    if (!only_reads(request)) require(caller.who, users::Action::kCreate);
-    return views_.handle(request, name_in(target), caller.who, caller.respond, caller.is_waiting);
+  if (route == Route::kSymbolList) {
+    const documents::RequestBody body(request.body(), "a list", {"text", "column"},
+                                      R"({"text":"XOM, CVX"})");
+    return history_.read_list(body.text("text"), body.text("column"), reply_to(caller));
   }
-  if (risk_.handle(route, request, target, {caller.who, caller.respond})) return;
+  if (route == Route::kViews) return views_.list(target, caller.who, caller.respond);
+  const Asker asker{caller.who, caller.respond, caller.is_waiting};
+  if (route == Route::kView) return views_.handle(request, name_in(target), asker);
+  if (risk_.handle(route, request, target, asker)) return;
   if (route == Route::kStream && !boost::beast::websocket::is_upgrade(request)) {
     throw Refusal(Status::upgrade_required, "/v1/stream is a WebSocket; for GET see /v1/latest");
   }
@@ -511,8 +521,8 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
   }
   const auto id = parse_number("the group", parts[4], 0, kMaxGroupId);
   if (route == Route::kExposure) {
-    return risk_.exposure(target, subject, version, id, {caller.who, caller.respond},
-                          reply_to(caller));
+    return risk_.exposure(target, subject, version, id,
+                          {caller.who, caller.respond, caller.is_waiting}, reply_to(caller));
   }
   const auto limit = target.number("limit", 1, history::kMaxShownMembers);
   history_.group(subject, version, id, limit.value_or(history::kDefaultShownMembers),

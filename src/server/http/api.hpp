@@ -46,7 +46,7 @@ class Api {
   void handle(const Request& request, Caller caller);
 
   users::Registry& registry() { return access_.registry(); }
-  risk::Service::Status alerting() { return risk_.status(); }
+  risk::Service::Status alerting() { return risk_.service().status(); }
 
  private:
   /// Whether a credential in the request is to be checked, or a session begun, by a newer catalog.

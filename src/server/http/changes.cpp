@@ -3,13 +3,43 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "documents/documents.hpp"
+#include "http/access.hpp"
+#include "risk/book.hpp"
 #include "screen/json.hpp"
 #include "users/keyring.hpp"
+#include "users/view_rights.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::http {
+namespace {
+
+void require_name(std::string_view kind, std::string_view name) {
+  if (!wire::is_name(documents::name_of(name))) {
+    throw Error("the name of a {} is 1 to 64 letters, digits, dots, dashes and underscores", kind);
+  }
+  if (const std::string_view own = documents::name_of(name); own == "." || own == "..") {
+    throw Error("no URL can name a {} {}; choose another name", kind, own);
+  }
+}
+
+Response only_readable(std::string_view kind, std::string_view name) {
+  return error_response(Status::forbidden,
+                        fmt::format("you may read {} {}, but not change it", kind, name));
+}
+
+users::Thing thing_in(const Call& call, const wire::CatalogEntry& entry) {
+  if (call.kind == KeyKind::kBook) return risk::BookHead(entry).thing();
+  if (call.kind == KeyKind::kView) {
+    if (const lists::Definition list = lists::definition_in(&entry)) return users::thing_of(*list);
+  }
+  // Whoever may clear away a leaver's books may do so with the rules too.
+  return {users::Thing::Kind::kBook, std::string{owner_in(call.id)}};
+}
+
+}  // namespace
 
 std::string own_id(const users::Caller& who, std::string_view name) {
   if (who.name == users::kAnyone) return std::string{name};
@@ -20,13 +50,13 @@ std::string id_meant(const users::Caller& who, std::string_view name) {
   return documents::name_of(name) == name ? own_id(who, name) : std::string{name};
 }
 
-void require_name(std::string_view kind, std::string_view name) {
-  if (!wire::is_name(documents::name_of(name))) {
-    throw Error("the name of a {} is 1 to 64 letters, digits, dots, dashes and underscores", kind);
-  }
-  if (const std::string_view own = documents::name_of(name); own == "." || own == "..") {
-    throw Error("no URL can name a {} {}; choose another name", kind, own);
-  }
+std::string_view owner_in(std::string_view id) {
+  const std::size_t mark = id.find(documents::kOwnerMark);
+  return mark != std::string_view::npos ? id.substr(mark + 1) : users::kAnyone;
+}
+
+bool still_holds(const users::Registry& registry, users::Caller who) {
+  return registry.confirm(who) && !who.is_in_doubt;
 }
 
 Preconditions::Preconditions(const Request& request)
@@ -49,6 +79,37 @@ bool Preconditions::hold(std::uint64_t revision) const {
   if (revision == 0) return if_match_.empty();
   const auto fits = [&](const auto& tag) { return tag == "*" || tag == std::to_string(revision); };
   return !only_creates_ && (if_match_.empty() || std::ranges::any_of(if_match_, fits));
+}
+
+Call::Call(const Request& request, users::Caller caller, KeyKind of, std::string_view asked)
+    : who(std::move(caller)),
+      kind(of),
+      name(asked),
+      id(kind == KeyKind::kDestination ? name : id_meant(who, name)),
+      key(prefix_of(kind) + id),
+      is_delete(request.method() == Verb::delete_),
+      body_bytes(request.body().size()) {
+  if (only_reads(request)) return;
+  const bool is_owned = kind != KeyKind::kDestination;
+  require(who, is_owned ? users::Action::kCreate : users::Action::kOperate);
+  require_name(noun(), is_owned || documents::name_of(name) == name ? name : "");
+  preconditions = Preconditions{request};
+}
+
+std::string_view Call::noun() const { return std::string_view{key}.substr(0, key.find('/')); }
+
+bool Call::is_own() const { return id == own_id(who, documents::name_of(name)); }
+
+std::optional<Response> Call::refusal_by(const Catalog& catalog) const {
+  const wire::CatalogEntry* entry = catalog.find(key);
+  if (entry == nullptr || kind == KeyKind::kDestination) return std::nullopt;
+  const users::Thing thing = thing_in(*this, *entry);
+  if (users::may(who, users::Action::kManage, thing)) return std::nullopt;
+  if (kind != KeyKind::kRule && users::may(who, users::Action::kRead, thing)) {
+    return only_readable(noun(), name);
+  }
+  if (is_delete) return no_content();
+  return kind == KeyKind::kView ? no_such_view(name) : no_such(noun(), name);
 }
 
 Response tagged(const boost::json::object& fields, std::uint64_t revision, Status status) {
@@ -76,9 +137,17 @@ Response overtaken() {
       "overtaken");
 }
 
-Response only_readable(std::string_view kind, std::string_view name) {
-  return error_response(Status::forbidden,
-                        fmt::format("you may read {} {}, but not change it", kind, name));
+Response no_such(std::string_view kind, std::string_view name) {
+  return error_response(Status::not_found,
+                        fmt::format("there is no {0} {1}; /v1/{0}s lists them", kind, name),
+                        fmt::format("no such {}", kind));
+}
+
+Response no_such_view(std::string_view view) {
+  return error_response(
+      Status::not_found,
+      fmt::format("there is no view {}; /v1/cluster and /v1/views list the views", view),
+      "no such view");
 }
 
 Response too_often(std::string_view limit, std::string_view reason) {
@@ -98,9 +167,9 @@ Response cut_off() {
                         "this publisher cannot reach most gateways; try another");
 }
 
-Response catalog_full() {
+Response catalog_full(std::string_view kind) {
   return limit_response(Status::too_many_requests, "catalog",
-                        "the cluster holds all the lists that it can; drop some views");
+                        fmt::format("the cluster holds all the {}s that it can; drop some", kind));
 }
 
 }  // namespace comove::http

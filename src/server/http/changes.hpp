@@ -8,8 +8,9 @@
 #include <string_view>
 #include <vector>
 
+#include "catalog/catalog.hpp"
 #include "http/message.hpp"
-#include "users/rights.hpp"
+#include "users/registry.hpp"
 
 namespace comove::http {
 
@@ -22,8 +23,11 @@ std::string own_id(const users::Caller& who, std::string_view name);
 /// The id that the caller means by a name or an id.
 std::string id_meant(const users::Caller& who, std::string_view name);
 
-/// Throws Error unless that is a name or an id. `kind` is such as "view".
-void require_name(std::string_view kind, std::string_view name);
+/// The owner of the thing with that id.
+std::string_view owner_in(std::string_view id);
+
+/// Whether the credential holds now, beyond doubt.
+bool still_holds(const users::Registry& registry, users::Caller who);
 
 /// A request's If-Match, If-None-Match and Seen-Revision.
 class Preconditions {
@@ -45,16 +49,40 @@ class Preconditions {
   std::optional<std::uint64_t> seen_;
 };
 
+/// A request about one view, book, rule or destination.
+struct Call {
+  /// Throws Refusal or Error if it is a change that this caller could make to no such thing.
+  Call(const Request& request, users::Caller caller, KeyKind of, std::string_view asked);
+
+  /// Such as "book".
+  std::string_view noun() const;
+  bool is_own() const;
+  /// The answer, if the thing is there and the caller may not manage it.
+  std::optional<Response> refusal_by(const Catalog& catalog) const;
+
+  users::Caller who;
+  KeyKind kind;
+  /// As the request has it, and then the thing's id and key.
+  std::string name;
+  std::string id;
+  std::string key;
+  Preconditions preconditions;
+  bool is_delete;
+  std::size_t body_bytes;
+};
+
 /// JSON whose ETag is that revision.
 Response tagged(const boost::json::object& fields, std::uint64_t revision,
                 Status status = Status::ok);
 Response no_content();
 Response changed(std::string_view kind, std::string_view name);
 Response overtaken();
-Response only_readable(std::string_view kind, std::string_view name);
+/// `kind` is such as "book".
+Response no_such(std::string_view kind, std::string_view name);
+Response no_such_view(std::string_view view);
 Response too_often(std::string_view limit, std::string_view reason);
 Response undecided();
 Response cut_off();
-Response catalog_full();
+Response catalog_full(std::string_view kind);
 
 }  // namespace comove::http

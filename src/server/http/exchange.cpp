@@ -74,9 +74,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void read_body() {
     if (parser_->is_done()) return ask();
     const Request& request = parser_->get();
-    if (request.method() != Verb::put && request.method() != Verb::patch) {
-      return refuse_body(
-          error_response(Status::bad_request, "only a PUT or a PATCH may have a body"));
+    if (request.method() != Verb::put && request.method() != Verb::patch &&
+        !(request.method() == Verb::post && request.target().starts_with("/v1/symbol-list"))) {
+      return refuse_body(error_response(Status::bad_request,
+                                        "only a PUT, a PATCH or a POST of a list may have a body"));
     }
     const std::size_t bytes = parser_->content_length().value_or(kMaxBodyBytes);
     if (bytes > kMaxHeaderBytes) {

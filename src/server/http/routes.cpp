@@ -28,6 +28,7 @@ constexpr auto kRoutes = std::to_array<RouteEntry>({
     {Route::kPreview, kRead, "/v1/preview", "view groups_first"},
     {Route::kRange, kRead, "/v1/range", "view groups_first"},
     {Route::kSymbols, kRead, "/v1/symbols", "view groups_first version"},
+    {Route::kSymbolList, kRead, "/v1/symbol-list", ""},
     {Route::kSizes, kRead, "/v1/sizes", "view groups_first from to"},
     {Route::kEvents, kRead, "/v1/events", "view groups_first from to symbol"},
     {Route::kSpells, kRead, "/v1/groups", "view groups_first from to symbol at_least limit"},
@@ -84,6 +85,7 @@ const RouteEntry* entry_of(const Target& target) {
 
 std::string_view methods_of(const Target& target) {
   if (target.path() == "/v1/session") return "GET, HEAD, POST, DELETE";
+  if (target.path() == "/v1/symbol-list") return "POST";
   if (name_in(target).empty()) return "GET, HEAD";
   return target.path().starts_with("/v1/books/") ? "GET, HEAD, PUT, PATCH, DELETE"
                                                  : "GET, HEAD, PUT, DELETE";

@@ -25,6 +25,7 @@ enum class Route {
   kPreview,
   kRange,
   kSymbols,
+  kSymbolList,
   kSizes,
   kEvents,
   kSpells,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/json/value_from.hpp>
+#include <utility>
 
 #include "screen/json.hpp"
 
@@ -32,8 +33,8 @@ Response in_words(Status status, const std::string& reason) {
 
 }  // namespace
 
-Sessions::Sessions(Env& env, const Cluster& cluster, Access& access)
-    : cluster_(cluster), access_(access) {
+Sessions::Sessions(Env& env, const Cluster& cluster, Access& access, OnSignOn on_sign_on)
+    : cluster_(cluster), access_(access), on_sign_on_(std::move(on_sign_on)) {
   if (const std::string& file = cluster.credentials.sign_on_file; !file.empty()) {
     sign_on_.emplace(env, access.registry(), file);
   }
@@ -57,6 +58,7 @@ Response Sessions::describe_caller(const Request& request) const {
   boost::json::object fields{
       {"sign_on", sign_on_.has_value()},
       {"ended", !findings.empty() && findings.front().verdict == Verdict::kEnded},
+      {"revoked", !findings.empty() && findings.front().is_revoked},
       {"name", nullptr}};
   if (valid != findings.end()) {
     fields["name"] = valid->caller.name;
@@ -127,29 +129,35 @@ void Sessions::finish(const Request& request, const Target& target, const Respon
   try {
     provider.finish(attempts.empty() ? "" : attempts.front(), target.text("state"),
                     std::string(target.text("code")),
-                    [this, respond](const auto& arrival) { respond(admit(arrival)); });
+                    [this, respond](const auto& arrival) { admit(arrival, respond); });
   } catch (const Error& error) {
     respond(turn_away({}, error.what()));
   }
 }
 
-Response Sessions::admit(const users::SignOn::Arrival& arrival) {
-  if (!arrival.error.empty()) return turn_away({}, arrival.error);
+void Sessions::admit(const users::SignOn::Arrival& arrival, const Respond& respond) {
+  if (!arrival.error.empty()) return respond(turn_away({}, arrival.error));
   if (!may(arrival.user, users::Action::kRead)) {
-    return turn_away(arrival.user,
-                     arrival.user.name + " lacks the right read, which the operator can give");
+    return respond(turn_away(
+        arrival.user, arrival.user.name + " lacks the right read, which the operator can give"));
   }
   users::Caller user;
   try {
     user = access_.begin_session(arrival.user, "by single sign-on", sign_on_->session_length());
   } catch (const Refusal& refusal) {
-    return refusal.status() == Status::forbidden ? turn_away(arrival.user, refusal.what())
-                                                 : in_words(refusal.status(), refusal.what());
+    return respond(refusal.status() == Status::forbidden
+                       ? turn_away(arrival.user, refusal.what())
+                       : in_words(refusal.status(), refusal.what()));
   }
-  Response response = empty(Status::see_other, cookie_for(user));
-  response.insert(Field::set_cookie, cookie(attempt_cookie(), "", 0s, "Lax"));
-  response.set(Field::location, "../" + arrival.back);
-  return response;
+  on_sign_on_(user, [this, user, back = arrival.back, respond](bool may_begin) {
+    if (!may_begin) {
+      return respond(in_words(Status::service_unavailable, "the log cannot be reached; try again"));
+    }
+    Response response = empty(Status::see_other, cookie_for(user));
+    response.insert(Field::set_cookie, cookie(attempt_cookie(), "", 0s, "Lax"));
+    response.set(Field::location, "../" + back);
+    respond(std::move(response));
+  });
 }
 
 Response Sessions::turn_away(const users::Caller& caller, const std::string& reason) {

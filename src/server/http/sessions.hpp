@@ -13,9 +13,11 @@ namespace comove::http {
 class Sessions {
  public:
   using Respond = std::function<void(Response)>;
+  /// Is given each sign-on before its user is, and says whether it may begin.
+  using OnSignOn = std::function<void(const users::Caller&, std::function<void(bool)>)>;
 
   /// Throws Error if the cluster's sign-on file is wrong. The references outlive this.
-  Sessions(Env& env, const Cluster& cluster, Access& access);
+  Sessions(Env& env, const Cluster& cluster, Access& access, OnSignOn on_sign_on);
 
   /// /v1/session
   void handle(const Request& request, const Respond& respond);
@@ -28,7 +30,7 @@ class Sessions {
   Response describe_caller(const Request& request) const;
   Response sign_in(const Request& request);
   void sign_out(const Request& request, const Respond& respond);
-  Response admit(const users::SignOn::Arrival& arrival);
+  void admit(const users::SignOn::Arrival& arrival, const Respond& respond);
   Response turn_away(const users::Caller& caller, const std::string& reason);
   /// The Set-Cookie value that keeps a browser signed in.
   std::string cookie_for(const users::Caller& session) const;
@@ -37,6 +39,7 @@ class Sessions {
 
   const Cluster& cluster_;
   Access& access_;
+  OnSignOn on_sign_on_;
   std::optional<users::SignOn> sign_on_;
 };
 

@@ -53,9 +53,8 @@ void Applier::apply(const Entries& entries) {
     if (entry->index() != applied_ + 1) {
       continue;  // A checkpoint, or retention, came while it was being read.
     }
-    if (entry->barrier() && entry->key() != 0) {
+    if (is_loss(*entry)) {
       failed_ = resting_ = true;  // It replaces a lost entry, which only a checkpoint covers.
-      lost_ = entry->index();
       return;
     }
     ++applied_;

@@ -2,8 +2,8 @@
 
 #include <functional>
 
+#include "log/storage/known_entries.hpp"
 #include "log/storage/reader.hpp"
-#include "log/storage/salvage.hpp"
 
 namespace comove::log {
 
@@ -28,8 +28,6 @@ class Applier {
 
   /// The next entry is damaged, lost, or no longer retained.
   bool is_blocked() const { return failed_ || applied_ < store_.base().index; }
-  /// The next entry stands for a lost one, so only a checkpoint can take this replica further.
-  bool needs_checkpoint() const { return lost_ == applied_ + 1; }
 
  private:
   void apply(const Entries& entries);
@@ -41,7 +39,6 @@ class Applier {
   Index applied_ = kOrigin.index;
   KnownEntries known_;
   Index previewed_ = 0;
-  Index lost_ = 0;
   Handle read_;
   /// Read from the archive, and not yet applied.
   Entries loaded_;

@@ -43,7 +43,7 @@ void Crosscheck::ask() {
 void Crosscheck::receive(std::size_t peer, const wire::LogFetched& fetched) {
   if (!own_ || fetched.entries().empty() || fetched.entries(0).index() != own_->index()) return;
   const wire::LogEntry& theirs = fetched.entries(0);
-  const bool is_lost = theirs.barrier() && theirs.key() != 0;
+  const bool is_lost = is_loss(theirs);
   heard_.set(peer);
   opponents_[peer] = !is_lost && theirs.payload() != own_->payload();
 }

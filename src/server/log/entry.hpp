@@ -50,6 +50,8 @@ inline Entry make_loss(Position at, Index checkpoint) {
   return share(std::move(barrier));
 }
 
+inline bool is_loss(const wire::LogEntry& entry) { return entry.barrier() && entry.key() != 0; }
+
 /// What an entry counts for against a byte bound: roughly its size in memory.
 inline std::size_t weight(const wire::LogEntry& entry) { return entry.payload().size() + 160; }
 
@@ -91,7 +93,7 @@ struct Selection {
     if (!stream.empty()) return entry.stream() == stream && has_key(entry.key());
     if (kind == Kind::kMarked) return !entry.stream().empty();
     return kind == Kind::kAll || !entry.barrier() ||
-           (kind == Kind::kPayloadsAndLosses && entry.key() != 0);
+           (kind == Kind::kPayloadsAndLosses && is_loss(entry));
   }
 };
 

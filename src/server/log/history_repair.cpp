@@ -42,7 +42,7 @@ void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fet
     fetched.set_sealed_ns(count(reader_.sealed_at(fetch.first())));
     for (const Entry& entry : read.entries) *fetched.add_entries() = *entry;
     if (read.next == fetch.first()) fetched.set_offer(reader_.next_marked(fetch.first()));
-    fetched.set_is_whole(is_whole && store_.archive().damaged().empty());
+    fetched.set_is_whole(is_whole && store_.sealed_segments().damaged().empty());
     fetched.set_is_expired(is_expired(fetch.last()));
     fetched.set_is_gap(std::ranges::any_of(store_.history().gaps(), [&](Range gap) {
       return gap.first <= fetch.first() && fetch.last() <= gap.last;
@@ -51,7 +51,7 @@ void HistoryRepairer::receive(std::size_t peer, const wire::LogHistoryFetch& fet
   };
   // Nobody can copy a segment whole whose damage lasts.
   if (fetch.only_thinned() && fetch.first() > store_.base().index &&
-      store_.archive().unrepaired().empty()) {
+      store_.sealed_segments().unrepaired().empty()) {
     return reply({.next = fetch.first()});
   }
   reader_.read_marked_part(fetch.first(), fetch.last(), reply);
@@ -83,7 +83,7 @@ void HistoryRepairer::receive(std::size_t peer, wire::LogHistoryFetched& fetched
 /// In order. No peer may have what is on the shelf, so a range begins there too.
 std::vector<Range> HistoryRepairer::missing() const {
   if (store_.joins_archive()) return {};
-  const History& history = store_.history();
+  const HistoryFiles& history = store_.history();
   const Shelf::Stock& shelved = store_.shelf().segments();
   const Index first = history.dropped() + 1;
   const Index end = store_.first_marked();
@@ -123,7 +123,7 @@ std::size_t HistoryRepairer::count_damage() const {
 }
 
 bool HistoryRepairer::is_expired(Index last) const {
-  const History& history = store_.history();
+  const HistoryFiles& history = store_.history();
   if (last > history.dropped() && last >= history.denied_before()) return false;
   const wire::LogHoldings own = describe_holdings(store_, config_);
   return std::ranges::all_of(peers_.ranks(), [&](std::size_t peer) {
@@ -149,7 +149,7 @@ void HistoryRepairer::check() {
 /// A hole that nobody can fill was deleted during an outage if a peer starts after it, or has it
 /// as a gap. Damage that every replica shares leaves them all with the entries on both sides.
 void HistoryRepairer::find_gaps() {
-  History& history = store_.history();
+  HistoryFiles& history = store_.history();
   std::set<Range> gaps;
   for (const Range range : missing()) {
     const SealedSegment* shelved = store_.shelf().seek(range.first);
@@ -182,7 +182,7 @@ void HistoryRepairer::start_next() {
   }
   const bool repairs = damaged.contains(*next);
   cursor_ = repairs ? next->first : std::max(cursor_, next->first);
-  job_ = Job{*next, repairs, std::make_shared<History::Draft>(cursor_), store_.is_resetting()};
+  job_ = Job{*next, repairs, std::make_shared<HistoryFiles::Draft>(cursor_), store_.is_resetting()};
   read_own();
 }
 
@@ -245,9 +245,9 @@ void HistoryRepairer::add(SegmentRead read, UnixNanos sealed) {
   if (is_before_oldest(job_->wanted)) store_.history().note_denied_before(0);
   store_.history().forget_gap(job_->wanted);
   store_.history().add(job_->draft, std::move(read), sealed, [this] {
-    const History::Draft& draft = *job_->draft;
+    const HistoryFiles::Draft& draft = *job_->draft;
     const bool is_full = draft.bytes >= config_.history_file_bytes ||
-                         draft.newest - *draft.oldest >= History::kFilePeriod;
+                         draft.newest - *draft.oldest >= HistoryFiles::kFilePeriod;
     draft.range.last == job_->wanted.last || (is_full && !job_->repairs) ? store_draft()
                                                                          : read_own();
   });

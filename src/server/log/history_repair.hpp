@@ -42,7 +42,7 @@ class HistoryRepairer {
     Range wanted;
     /// It replaces a damaged file, and is of no use until it is complete.
     bool repairs = false;
-    std::shared_ptr<History::Draft> draft;
+    std::shared_ptr<HistoryFiles::Draft> draft;
     /// It began during a reset, so the shelf may have gained what it did not find.
     bool is_early = false;
     /// The peers that have yet to decline the draft's next entry. The first has been asked.

@@ -22,10 +22,6 @@ bool has_moved(const wire::Roster& stored, const wire::Roster& listed) {
          std::ranges::equal(stored.seats(), listed.seats(), std::not_fn(wire::is_same_holder));
 }
 
-bool share_a_holder(const wire::Roster& a, const wire::Roster& b) {
-  return std::ranges::find_first_of(a.seats(), b.seats(), wire::is_same_holder) != a.seats().end();
-}
-
 /// That of a log which was stored without one. Every replica works it out alone, and a backup gets
 /// the same. A single replica's may be a second log that an earlier release founded beside that of
 /// several.
@@ -59,7 +55,6 @@ Voters voters_of(const wire::Roster& roster) {
 Membership::Membership(const Config& config, MembersRecord record)
     : config_(config), roster_(share(first_roster(config, 0))), record_(std::move(record)) {
   if (!record_.roster) return;
-  runs_since_founding_ = awaits_leader();
   const wire::Roster& stored = *record_.roster;
   wire::validate(stored);
   wire::Roster placed = stored;
@@ -150,38 +145,36 @@ void Membership::found(const wire::Roster& roster, bool is_blank) {
     throw Error("{} at {} has no seat in that log", self.name, to_string(self.address));
   }
   if (is_ending()) return;
-  const bool is_restore = roster.lineage().has_restore();
   if (is_ours(roster) && !is_nameless_) {
-    // A peer has been quicker to tell it of the log.
-    if (is_refilling() && is_restore) runs_since_founding_ = true;
-    if (is_refilling() && is_restore && is_blank) record_.awaits_leader = true;
+    // A restore has prepared the folder, or a peer has been quicker to tell it of the log.
+    if (awaits_leader()) record_.halt.clear();
     return note_refilled();
   }
   // Of two commands at once, the one that reaches the first replica first decides for both.
   const bool is_rival = config_.rank == 0 && roster.lineage().ancestors().empty() &&
                         std::ranges::equal(roster.seats(), roster_->seats(), wire::is_same_holder);
   if (is_rival && obstacle().empty() && !is_refilling()) return;
-  if (!is_blank && !is_nameless_ && holds_log() &&
-      !wire::descends_from(roster.lineage(), lineage().identity())) {
-    throw Error("{}{}", wire::kAnotherLog, objection(roster, "the command"));
+  if (!is_blank && (is_nameless_ || !wire::descends_from(roster.lineage(), lineage().identity()))) {
+    throw Error("{}{}", wire::kAnotherLog,
+                is_nameless_ ? self.name + " has entries" : objection(roster, "the command"));
   }
   spdlog::info("log: {} is founded", wire::format_identity(roster.lineage().identity()));
-  if (holds_log() || !is_blank) {
-    next_ = MembersRecord{.roster = share(roster), .awaits_leader = is_restore};
+  if (holds_log()) {
+    next_ = MembersRecord{.roster = share(roster), .awaits_leader = !is_blank};
   } else {
     roster_ = share(roster);
-    runs_since_founding_ = record_.awaits_leader = is_restore;
     confirm();
   }
 }
 
-void Membership::halt(std::string why, Index damaged_through) {
-  const bool is_news = record_.halt.empty() || damaged_through > lineage().damaged_through();
-  if (seats() > 1 || !holds_log() || is_ending() || !is_news) return;
-  wire::Roster halted = roster();
-  halted.mutable_lineage()->set_damaged_through(
-      std::max(damaged_through, lineage().damaged_through()));
-  next_ = MembersRecord{.roster = share(std::move(halted)), .halt = std::move(why)};
+bool Membership::is_away_from_home() const {
+  return record_.roster && !wire::share_a_holder(*record_.roster, first_roster(config_, 0));
+}
+
+void Membership::halt(std::string why) {
+  if (seats() > 1 || !holds_log() || is_ending() || !record_.halt.empty()) return;
+  next_ =
+      MembersRecord{.roster = roster_, .halt = std::move(why), .awaits_leader = awaits_leader()};
 }
 
 void Membership::learn(const wire::Roster& roster) {

@@ -29,7 +29,7 @@ struct MembersRecord {
   std::string halt;
   /// It is from before logs had identities.
   bool predates_lineage = false;
-  /// It was made a founder of a restored log, and has had no entry since.
+  /// A restored log starts from this disk, which has had no entry since.
   bool awaits_leader = false;
   /// The address at which it last ran with the roster's gateways. Empty before release 0.7.0.
   std::string home;
@@ -104,6 +104,9 @@ class Membership {
   /// its first roster, as with a backup on other machines. Its callers do not mean those gateways.
   bool is_elsewhere() const { return started_elsewhere_ && !is_seated(); }
 
+  /// No replica that the disk has run with is where the Config has it, as with a copy for a drill.
+  bool is_away_from_home() const;
+
   /// This process has lost a seat in which it took part. Its successor may make promises in its
   /// name, so it can have the seat again only after a restart, and through the gate.
   void retire() { retired_ = true; }
@@ -132,19 +135,13 @@ class Membership {
     note_roster();
   }
   bool awaits_leader() const { return record_.awaits_leader; }
-  /// The log was restored from that replica's disk.
-  bool is_source(std::size_t rank) const {
-    return rank < seats() && seat(rank).name() == lineage().restore().source();
-  }
   /// An entry has come, and goes to the disk after this news.
   void note_led() { record_.awaits_leader = false; }
-  /// This process has seen the restored log begin, so nobody has put a copy of it on the disk.
-  bool runs_since_founding() const { return runs_since_founding_; }
   /// The disk has all that this replica may once have promised.
   void note_refilled() { record_.is_refilling = false; }
 
-  /// Stops a single replica until found(). It has lost entries up to `damaged_through`, if not 0.
-  void halt(std::string why, Index damaged_through = 0);
+  /// Stops a single replica until found().
+  void halt(std::string why);
 
   /// Takes in an agreed roster, which may be an old one. Throws Error if it is malformed, or of
   /// another log.
@@ -184,7 +181,6 @@ class Membership {
   bool is_nameless_ = false;
   bool retired_ = false;
   bool started_elsewhere_ = false;
-  bool runs_since_founding_ = false;
 };
 
 }  // namespace comove::log

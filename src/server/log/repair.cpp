@@ -85,7 +85,7 @@ Repairer::Repairer(Env& env, const Config& config, Store& store, Reader& reader,
       timer_(env.every(kRepairPeriod, [this] { check(); })) {}
 
 void Repairer::send_start(std::size_t peer, Index index) {
-  if (const SealedSegment* segment = store_.archive().find(index)) {
+  if (const SealedSegment* segment = store_.sealed_segments().find(index)) {
     wire::LogMessage message;
     to_wire(segment->name.after, message.mutable_start());
     peers_.send(peer, std::move(message));
@@ -190,7 +190,8 @@ EntrySet Repairer::uncopied() const {
   if (offered.empty() || (store_.archived() && store_.archived()->last() == 0)) return {};
   Index dropped = store_.archived() ? store_.archived()->released() : 0;
   if (!config_.retention.keeps_all()) {
-    dropped = std::max({dropped, store_.archive().first_owed() - 1, store_.history().dropped()});
+    dropped =
+        std::max({dropped, store_.sealed_segments().first_owed() - 1, store_.history().dropped()});
   }
   return wire::part_of(offered, Stretch(dropped, store_.base().index)) - store_.shelf().entries();
 }
@@ -207,7 +208,7 @@ void Repairer::start_copy() {
 }
 
 void Repairer::follow_drops() {
-  if (!store_.archive().lacks_start() || peers_.ranks().empty()) return;
+  if (!store_.sealed_segments().lacks_start() || peers_.ranks().empty()) return;
   const wire::LogHoldings own = describe_holdings(store_, config_);
   Index first = own.first();
   for (const std::size_t peer : peers_.ranks()) {
@@ -215,15 +216,15 @@ void Repairer::follow_drops() {
     if (held == nullptr || !keeps_as_much(*held, own)) return;
     first = std::min(first, held->first_owed());
   }
-  store_.archive().set_first_owed(std::max(first, own.first_owed()));
+  store_.sealed_segments().set_first_owed(std::max(first, own.first_owed()));
 }
 
 void Repairer::note_if_lost(const SegmentName& name, Index index) {
   store_.survey(name, [this, name, index] {
-    const SealedSegment* segment = store_.archive().find(index);
+    const SealedSegment* segment = store_.sealed_segments().find(index);
     if (segment != nullptr && segment->lost && contains(*segment->lost, index) &&
         !peers_.ranks().empty()) {
-      store_.archive().note_unrepaired(name.last->index);
+      store_.sealed_segments().note_unrepaired(name.last->index);
     }
   });
 }
@@ -241,7 +242,7 @@ void Repairer::give_up() {
 }
 
 void Repairer::start_next() {
-  const std::set<Index>& archived = store_.archive().damaged();
+  const std::set<Index>& archived = store_.sealed_segments().damaged();
   std::set<Index> ends = archived;
   ends.insert(store_.shelf().damaged().begin(), store_.shelf().damaged().end());
   const auto next = std::find_if(ends.upper_bound(last_tried_), ends.end(),
@@ -252,7 +253,7 @@ void Repairer::start_next() {
   }
   last_tried_ = *next;
   const SealedSegment* damaged =
-      archived.contains(*next) ? store_.archive().find(*next) : store_.shelf().find(*next);
+      archived.contains(*next) ? store_.sealed_segments().find(*next) : store_.shelf().find(*next);
   draft_ = std::make_shared<Draft>(Draft{damaged->name, damaged->first(), Draft::Kind::kRepair, 0,
                                          TableBuilder(store_.folder())});
   read_own();
@@ -283,8 +284,9 @@ bool Repairer::has_place() const {
            !intersects(store_.shelf().entries(), draft_->name.entries());
   }
   if (draft_->name.is_shelved) return store_.shelf().has(draft_->name);
-  return draft_->kind == Draft::Kind::kExtension ? draft_->name.last == store_.base()
-                                                 : store_.archive().find(draft_->next) != nullptr;
+  return draft_->kind == Draft::Kind::kExtension
+             ? draft_->name.last == store_.base()
+             : store_.sealed_segments().find(draft_->next) != nullptr;
 }
 
 void Repairer::write(Entries entries) {
@@ -293,16 +295,17 @@ void Repairer::write(Entries entries) {
   auto work = [draft = draft_, &folder = store_.folder(), entries = std::move(entries),
                now = store_.clock().stamp(),
                reserve = store_.reserve_bytes()] { draft->add(folder, entries, now, reserve); };
-  attempt(store_.archive().upkeep_lane(), std::move(work), [this](const std::string& error) {
-    if (error.empty() && draft_->next <= draft_->name.last->index) {
-      return read_own();
-    }
-    if (!error.empty() || !draft_->sealed) {
-      spdlog::warn("log: cannot repair {} yet: {}", draft_->name.text(), error);
-      return give_up();
-    }
-    finish(*std::exchange(draft_, nullptr));
-  });
+  attempt(store_.sealed_segments().upkeep_lane(), std::move(work),
+          [this](const std::string& error) {
+            if (error.empty() && draft_->next <= draft_->name.last->index) {
+              return read_own();
+            }
+            if (!error.empty() || !draft_->sealed) {
+              spdlog::warn("log: cannot repair {} yet: {}", draft_->name.text(), error);
+              return give_up();
+            }
+            finish(*std::exchange(draft_, nullptr));
+          });
 }
 
 void Repairer::finish(const Draft& draft) {
@@ -316,8 +319,8 @@ void Repairer::finish(const Draft& draft) {
   spdlog::info("log: repaired {}", draft.name.text());
   env_.metrics().add("log_repairs", 1);
   if (draft.name.is_shelved) return store_.shelf().repaired(*draft.sealed);
-  if (draft.kind == Draft::Kind::kRepair) return store_.archive().repaired(*draft.sealed);
-  store_.archive().prepend(*draft.sealed);
+  if (draft.kind == Draft::Kind::kRepair) return store_.sealed_segments().repaired(*draft.sealed);
+  store_.sealed_segments().prepend(*draft.sealed);
   next_start_ask_ = {};
 }
 

@@ -13,7 +13,6 @@
 #include "log/history_repair.hpp"
 #include "log/raft/holdings.hpp"
 #include "log/raft/member.hpp"
-#include "log/rebuilder.hpp"
 #include "log/repair.hpp"
 #include "log/retainer.hpp"
 #include "log/scrubber.hpp"
@@ -44,7 +43,6 @@ class Log final : public ReplicatedLog {
         applier_(store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
         crosscheck_(env, store_, reader_, peers_),
-        rebuilder_(env, config_, store_, reader_, peers_),
         repairer_(env, config_, store_, reader_, peers_, std::bind_front(&Log::last_word, this)),
         history_repairer_(env, config_, store_, reader_, peers_,
                           std::bind_front(&Log::last_word, this)),
@@ -55,7 +53,7 @@ class Log final : public ReplicatedLog {
   }
 
   ~Log() override {
-    if (blobs_) blobs_->store().interrupt();
+    if (blobs_) blobs_->interrupt();
   }
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override {
@@ -107,12 +105,13 @@ class Log final : public ReplicatedLog {
               "a logged state of the archive parses");
     const std::optional<wire::ArchiveState>& former = store_.archived();
     if (!state || !former || state->plan().url() != former->plan().url() ||
+        state->plan().second_url() != former->plan().second_url() ||
         state->plan().region() != former->plan().region()) {
-      if (blobs_) std::exchange(blobs_, nullptr)->store().interrupt();
+      if (blobs_) std::exchange(blobs_, nullptr)->interrupt();
     }
     if (state && !blobs_) {
-      blobs_ = std::make_shared<archive::Blobs>(
-          config_.open_store(state->plan().url(), state->plan().region()));
+      blobs_ =
+          std::make_shared<archive::Blobs>(archive::open_stores(state->plan(), config_.open_store));
     }
     store_.note_archived(std::move(state));
     joined_.note_change(blobs_);
@@ -217,7 +216,6 @@ class Log final : public ReplicatedLog {
     *report.mutable_sender() = make_seat(self.name, self.address);
     *report.mutable_roster() = roster();
     report.set_leads(told_reign_.has_value());
-    report.set_is_nameless(members.is_nameless());
     report.set_durable(members.holds_log() && !members.is_nameless() && !members.is_ending() &&
                        store_.has_stored_members());
     report.set_has_rejoined(member_.has_rejoined());
@@ -228,8 +226,10 @@ class Log final : public ReplicatedLog {
     report.set_is_checked(scrubber_.has_checked() && store_.is_sure_of_damage() &&
                           !members.is_ending());
     report.set_awaits_leader(members.awaits_leader());
-    report.set_runs_since_founding(members.runs_since_founding());
-    describe_entries(report);
+    report.set_needs_restore(members.is_nameless() ? "it does not say which log it has"
+                                                   : store_.damage());
+    report.set_is_away(members.is_away_from_home());
+    report.set_lacks_end(store_.lacks_end());
     report.set_last_term(store_.end().term);
     report.set_last_index(store_.end().index);
     return report;
@@ -284,7 +284,7 @@ class Log final : public ReplicatedLog {
             .is_blocked = applier_.is_blocked(),
             .damaged_segments = count_damage(),
             .disk_error = member_.disk_error(),
-            .archive_error = archiver_ ? archiver_->error() : "",
+            .archive_error = archiver_ ? archiver_->trouble() : "",
             .dispute = peers_.dispute()};
   }
 
@@ -302,42 +302,6 @@ class Log final : public ReplicatedLog {
     std::function<void(bool)> callback;
   };
 
-  void describe_entries(wire::SeatReport& report) const {
-    *report.mutable_sound() = wire::list_of(store_.sound());
-    // This tells how far the log is committed, even if nothing there is sound.
-    *report.add_sound() = wire::make_entries(store_.committed(), store_.committed());
-    *report.mutable_lacking() = wire::list_of(store_.lost());
-    if (applier_.needs_checkpoint()) {
-      *report.add_lacking() = wire::make_entries(applier_.applied(), applier_.applied() + 1);
-    }
-    auto& runs = *report.mutable_stranded();
-    for (const Entry& entry : store_.stranded()) {
-      const Index after = entry->index() - 1;
-      if (runs.empty() || runs.rbegin()->last() != after ||
-          runs.rbegin()->term() != entry->term()) {
-        runs.Add()->set_after(after);
-      }
-      runs.rbegin()->set_last(entry->index());
-      runs.rbegin()->set_term(entry->term());
-    }
-    for (const Position last : store_.aside_ends()) {
-      if (last.term <= roster().lineage().restore().last_term()) continue;
-      (*report.add_aside() = wire::make_entries(last.index - 1, last.index)).set_term(last.term);
-    }
-    *report.mutable_eras() = store_.eras();
-    const Index saved = store_.checkpoints().latest()->index();
-    report.set_has_no_checkpoint(saved <= kOrigin.index || saved < store_.base().index);
-    report.set_applied(std::max(
-        {applier_.applied(), store_.checkpoints().latest()->index(), store_.base().index}));
-    if (!store_.lacks_end()) {
-      *report.mutable_tail() = wire::make_entries(store_.committed(), store_.last().index);
-    } else if (!store_.members().awaits_leader() ||
-               store_.end().index > roster().lineage().damaged_through()) {
-      // Otherwise the log was founded without that end, and has yet to fill it in.
-      *report.add_lacking() = wire::make_entries(store_.last().index, store_.end().index);
-    }
-  }
-
   bool awaits_shelf() const {
     const Shelf::Stock& shelved = store_.shelf().segments();
     return store_.is_resetting() ||
@@ -346,7 +310,7 @@ class Log final : public ReplicatedLog {
   }
 
   std::size_t count_damage() const {
-    return store_.archive().damaged().size() + store_.shelf().damaged().size() +
+    return store_.sealed_segments().damaged().size() + store_.shelf().damaged().size() +
            history_repairer_.count_damage() + (start_record_.has_lost_start() ? 1 : 0);
   }
 
@@ -364,7 +328,8 @@ class Log final : public ReplicatedLog {
       held.set_first_marked(reach.first_marked);
     }
     held.set_is_copying(history_repairer_.is_copying());
-    held.set_is_damaged(!store_.archive().damaged().empty() || !store_.history().damaged().empty());
+    held.set_is_damaged(!store_.sealed_segments().damaged().empty() ||
+                        !store_.history().damaged().empty());
     held.set_is_checked(scrubber_.has_checked());
     return held;
   }
@@ -417,8 +382,6 @@ class Log final : public ReplicatedLog {
     wake();
     if (member_.is_abandoned() || store_.members().is_ending()) return;
     if (message.poll().check_files()) scrubber_.hurry();
-    if (message.has_fetch_remains()) return rebuilder_.receive(peer, message.fetch_remains());
-    if (message.has_remains()) return rebuilder_.receive(peer, *message.mutable_remains());
     // Until then it takes no part in repairs, which could mix two histories. But no leader vets a
     // replica that is losing its vote, and that change may need what only this one has.
     const bool is_served = (message.has_fetch() || message.has_fetch_checkpoint()) &&
@@ -456,7 +419,7 @@ class Log final : public ReplicatedLog {
   void tick() {
     // A leader refills a follower only from beyond a damaged entry. If the other replicas have
     // thinned that entry away, it stays damaged, so one of them had better lead.
-    const bool can_ship = store_.keeps_all() || store_.archive().unrepaired().empty();
+    const bool can_ship = store_.keeps_all() || store_.sealed_segments().unrepaired().empty();
     if (member_.wants_check()) scrubber_.hurry();
     member_.tick(can_ship && !applier_.is_blocked() && lag() <= kMaxLagEntries);
     applier_.retry();
@@ -481,7 +444,6 @@ class Log final : public ReplicatedLog {
       const std::string& halt = store_.members().record().halt;
       throw StartAgain("log: {}", halt.empty() ? "this gateway goes over to a new log" : halt);
     }
-    rebuilder_.pump();
     store_.flush();
     // Until then it may not know that the log has an archive.
     if (applier_.applied() >= store_.checkpoints().latest()->index()) retainer_.poll();
@@ -612,7 +574,6 @@ class Log final : public ReplicatedLog {
   Applier applier_;
   Scrubber scrubber_;
   Crosscheck crosscheck_;
-  Rebuilder rebuilder_;
   Repairer repairer_;
   HistoryRepairer history_repairer_;
   Retainer retainer_;

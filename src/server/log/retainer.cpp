@@ -27,8 +27,8 @@ bool Retainer::is_past(const Retention::Bound& bound, std::uint64_t bytes, Oldes
 }
 
 void Retainer::poll() {
-  const Archive& archive = store_.archive();
-  if (draft_ || store_.is_shelving() || store_.is_retention_paused() || archive.is_removing() ||
+  const SealedSegments& sealed = store_.sealed_segments();
+  if (draft_ || store_.is_shelving() || store_.is_retention_paused() || sealed.is_removing() ||
       store_.history().is_busy() || store_.shelf().is_removing()) {
     return;
   }
@@ -36,7 +36,7 @@ void Retainer::poll() {
   if (clear_shelf() || store_.is_resetting()) return;
   // Thinning comes first, as it may make room without deleting any history.
   if (is_past(retention_.unmarked, store_.disk_bytes() - store_.history().bytes(),
-              [&](UnixNanos now) { return archive.oldest_sealed_at(now); }) &&
+              [&](UnixNanos now) { return sealed.oldest_sealed_at(now); }) &&
       env_.now() >= retry_at_ && can_spare_oldest_segment()) {
     return thin_oldest();
   }
@@ -51,30 +51,30 @@ void Retainer::delete_released() {
     return store_.shelf().drop(shelved.front().last());
   }
   if (store_.is_resetting()) return;
-  History& history = store_.history();
+  HistoryFiles& history = store_.history();
   if (!history.empty() && history.extent().last <= released) return history.drop_oldest();
-  const SealedSegment* oldest = store_.archive().find(store_.base().index + 1);
+  const SealedSegment* oldest = store_.sealed_segments().find(store_.base().index + 1);
   if (oldest != nullptr && oldest->last() <= released && can_spare_oldest_segment()) {
-    store_.archive().drop_oldest();
+    store_.sealed_segments().drop_oldest();
   }
 }
 
 bool Retainer::clear_shelf() {
   Shelf& shelf = store_.shelf();
   if (shelf.segments().empty()) return false;
-  const Archive& archive = store_.archive();
-  if (const SealedSegment& newest = shelf.segments().back();
-      archive.base().index < newest.first() && newest.last() <= archive.last().index &&
-      archive.damaged().empty()) {
+  const SealedSegments& sealed = store_.sealed_segments();
+  if (const SealedSegment& newest = shelf.segments().back(); sealed.base().index < newest.first() &&
+                                                             newest.last() <= sealed.last().index &&
+                                                             sealed.damaged().empty()) {
     shelf.drop(newest.last());
     return true;
   }
   // The HistoryRepairer takes its marked entries, so that thinning it is only dropping it.
   const SealedSegment& oldest = shelf.segments().front();
-  const History& history = store_.history();
+  const HistoryFiles& history = store_.history();
   const auto age = [&](UnixNanos now) {
     return oldest.sealed_at().value_or(now) < now ? oldest.sealed_at()
-                                                  : archive.oldest_sealed_at(now);
+                                                  : sealed.oldest_sealed_at(now);
   };
   const bool comes_first = history.empty() || oldest.first() <= history.oldest().last;
   const bool is_deleted = comes_first && is_past(retention_.all, store_.disk_bytes(), age);
@@ -84,13 +84,13 @@ bool Retainer::clear_shelf() {
     return false;
   }
   if (is_deleted && history.empty()) store_.history().note_dropped(oldest.last());
-  store_.archive().note_dropped(oldest.last());
+  store_.sealed_segments().note_dropped(oldest.last());
   shelf.drop(oldest.last());
   return true;
 }
 
 bool Retainer::can_spare_oldest_segment() {
-  const SealedSegment* oldest = store_.archive().find(store_.base().index + 1);
+  const SealedSegment* oldest = store_.sealed_segments().find(store_.base().index + 1);
   if (oldest == nullptr || oldest->last() > store_.twice_covered() || env_.now() < next_look_) {
     return false;
   }
@@ -107,14 +107,14 @@ bool Retainer::keeps(const Mark& mark, const SealedSegment& segment) const {
     return key != 0 && key >= mark.key;
   }
   // What leads up to a marked entry goes with it, so only a later one can show that all is older.
-  const Archive& archive = store_.archive();
-  if (archive.keys().seek({.first = segment.last() + 1,
-                           .stream = mark.stream,
-                           .first_key = std::numeric_limits<std::int64_t>::min(),
-                           .last_key = mark.key})) {
+  const SealedSegments& sealed = store_.sealed_segments();
+  if (sealed.keys().seek({.first = segment.last() + 1,
+                          .stream = mark.stream,
+                          .first_key = std::numeric_limits<std::int64_t>::min(),
+                          .last_key = mark.key})) {
     return false;
   }
-  for (Index index = archive.last().index + 1; index <= store_.committed(); ++index) {
+  for (Index index = sealed.last().index + 1; index <= store_.committed(); ++index) {
     const Entry& entry = store_.entry(index);
     if (entry->stream() == mark.stream) return entry->key() > mark.key;
   }
@@ -122,29 +122,29 @@ bool Retainer::keeps(const Mark& mark, const SealedSegment& segment) const {
 }
 
 void Retainer::delete_oldest() {
-  History& history = store_.history();
-  Archive& archive = store_.archive();
+  HistoryFiles& history = store_.history();
+  SealedSegments& sealed = store_.sealed_segments();
   const auto oldest = [&](UnixNanos now) {
     const std::optional<UnixNanos> thinned = history.oldest_sealed_at(now);
-    return thinned ? thinned : archive.oldest_sealed_at(now);
+    return thinned ? thinned : sealed.oldest_sealed_at(now);
   };
   if (!is_past(retention_.all, store_.disk_bytes(), oldest)) return;
   if (!history.empty()) return history.drop_oldest();
   if (!can_spare_oldest_segment()) return;
-  archive.drop_oldest();
-  history.note_dropped(archive.base().index);
+  sealed.drop_oldest();
+  history.note_dropped(sealed.base().index);
 }
 
 void Retainer::thin_oldest() {
-  const History& history = store_.history();
-  segment_ = *store_.archive().find(store_.base().index + 1);
+  const HistoryFiles& history = store_.history();
+  segment_ = *store_.sealed_segments().find(store_.base().index + 1);
   const Index done = std::max({segment_.name.after.index, skipped_, history.dropped(),
                                history.empty() ? 0 : history.extent().last});
   if (done < segment_.last()) {
-    draft_ = std::make_shared<History::Draft>(done + 1);
+    draft_ = std::make_shared<HistoryFiles::Draft>(done + 1);
     return read_more();
   }
-  store_.archive().drop_oldest();
+  store_.sealed_segments().drop_oldest();
   env_.metrics().add("log_segments_thinned", 1);
 }
 
@@ -153,8 +153,8 @@ void Retainer::read_more() {
     draft_.reset();  // The log has been reset.
     return;
   }
-  store_.archive().read(Selection::marked(draft_->range.last + 1, segment_.last()),
-                        [this](SegmentRead read) { take(std::move(read)); });
+  store_.sealed_segments().read(Selection::marked(draft_->range.last + 1, segment_.last()),
+                                [this](SegmentRead read) { take(std::move(read)); });
 }
 
 void Retainer::take(SegmentRead read) {
@@ -164,7 +164,7 @@ void Retainer::take(SegmentRead read) {
   skips_ = 0;
   unreadable_since_.reset();
   const UnixNanos sealed =
-      store_.archive().sealed_at(segment_.last()).value_or(store_.clock().stamp());
+      store_.sealed_segments().sealed_at(segment_.last()).value_or(store_.clock().stamp());
   store_.history().add(draft_, std::move(read), sealed, [this] {
     draft_->range.last < segment_.last() ? read_more() : store_draft();
   });

@@ -43,7 +43,7 @@ class Retainer {
   Store& store_;
   /// While a segment is being thinned: that segment, and what has been read of it.
   SealedSegment segment_;
-  std::shared_ptr<History::Draft> draft_;
+  std::shared_ptr<HistoryFiles::Draft> draft_;
   /// The last entry that was given up as damaged, and how many in a row have been.
   Index skipped_ = 0;
   int skips_ = 0;

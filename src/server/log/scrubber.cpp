@@ -19,13 +19,13 @@ Scrubber::Scrubber(Env& env, const Config& config, Store& store)
     : env_(env),
       config_(config),
       store_(store),
-      bytes_matched_(store.archive().bytes_taken()),
+      bytes_matched_(store.sealed_segments().bytes_taken()),
       small_files_timer_(env.every(kRest, [this] { store_.scrub_small_files(); })) {
   const auto draw = [&](Index first, Index last) {
     return first < last ? first + env.entropy() % (last - first + 1) : first;
   };
-  segments_.next = draw(store.base().index + 1, store.archive().last().index);
-  if (const History& history = store.history(); !history.empty()) {
+  segments_.next = draw(store.base().index + 1, store.sealed_segments().last().index);
+  if (const HistoryFiles& history = store.history(); !history.empty()) {
     history_.next = draw(history.extent().first, history.extent().last);
   }
   if (const Shelf::Stock& shelved = store.shelf().segments(); !shelved.empty()) {
@@ -46,7 +46,7 @@ void Scrubber::hurry() {
 
 bool Scrubber::has_checked() const {
   if (store_.history().empty() && store_.shelf().segments().empty() &&
-      store_.archive().last() == store_.base()) {
+      store_.sealed_segments().last() == store_.base()) {
     return true;
   }
   return env_.now() < hurry_lapses_ && !is_hurried(segments_) && !is_hurried(history_) &&
@@ -54,24 +54,24 @@ bool Scrubber::has_checked() const {
 }
 
 void Scrubber::read_segments() {
-  Archive& archive = store_.archive();
-  const Index first = std::max(segments_.next, archive.base().index + 1);
-  if (first > archive.last().index) {
-    bytes_matched_ = archive.bytes_taken();
+  SealedSegments& sealed = store_.sealed_segments();
+  const Index first = std::max(segments_.next, sealed.base().index + 1);
+  if (first > sealed.last().index) {
+    bytes_matched_ = sealed.bytes_taken();
     return end(segments_);
   }
-  const SegmentName name = archive.find(first)->name;
+  const SegmentName name = sealed.find(first)->name;
   const Selection selection = Selection::scrub(first, name.last->index, bytes_per_read(segments_));
-  archive.read(selection, [this, name](const SegmentRead& read) {
+  sealed.read(selection, [this, name](const SegmentRead& read) {
     const bool is_behind =
-        bytes_matched_ + config_.scrub_bytes_per_s < store_.archive().bytes_taken();
+        bytes_matched_ + config_.scrub_bytes_per_s < store_.sealed_segments().bytes_taken();
     for (const Entry& entry : read.entries) bytes_matched_ += is_behind ? block_bytes(*entry) : 0;
     read.damaged ? survey(segments_, name) : go_on(segments_, read.next, is_behind);
   });
 }
 
 void Scrubber::read_history() {
-  History& history = store_.history();
+  HistoryFiles& history = store_.history();
   const std::optional<Index> first = history.next_sound(history_.next);
   if (!first) return end(history_);
   history.read(Selection::scrub(*first, history.extent().last, bytes_per_read(history_)),

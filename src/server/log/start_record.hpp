@@ -1,10 +1,28 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "log/storage/store.hpp"
 
 namespace comove::log {
+
+/// The file `retained`. It is empty if that is missing or damaged. These block.
+wire::LogHoldings load_start_record(const Folder& folder);
+void save_start_record(const Folder& folder, const wire::LogHoldings& record);
+
+/// What the names of a folder's files show.
+struct FileExtents {
+  /// The segments start after this entry.
+  Index base = 0;
+  std::optional<Range> history;
+  std::optional<Index> first_shelved;
+};
+
+/// As Archive::first_owed(), by the record `then`. It is inferred for a folder of 0.6.0 or before,
+/// or one that has lost its record.
+Index first_owed(const wire::LogHoldings& then, const FileExtents& files, const Membership& members,
+                 const Retention& retention);
 
 /// Remembers across restarts why this replica's log and history start where they do. Its files
 /// alone cannot tell what its own limits deleted, or what no voter had, from what it has lost.
@@ -31,7 +49,7 @@ class StartRecord {
     Index marked = 0;
     /// Every voter has denied having marked entries before it.
     Index denied = 0;
-    /// As History::gaps().
+    /// As HistoryFiles::gaps().
     std::set<Range> gaps;
 
     bool operator==(const Starts&) const = default;
@@ -39,7 +57,6 @@ class StartRecord {
 
   Starts present() const;
   void save();
-  Index infer_first_owed(const wire::LogHoldings& then) const;
 
   Env& env_;
   const Config& config_;

@@ -105,6 +105,7 @@ Findings Dispatcher::weigh(const std::vector<NodeReport>& reports, const Assignm
       streak = {.answered = report.answered, .ready = report.status.ready(), .since = env_.now()};
     }
     const bool has_lasted = env_.now() - *streak.since >= patience_of(assignment);
+    if (report.answered && !report.status.is_cut_off()) findings.working.insert(name);
     if (streak.ready) findings.ready.insert(name);
     if (streak.ready && has_lasted) findings.steady.insert(name);
     if (!streak.answered && has_lasted) findings.away.insert(name);

@@ -190,8 +190,11 @@ class Reassigner {
       if (leaver.role == kGateway || leaver.role == kRelay || leaver.role == kSearcher) continue;
       const Team team = staying(leaver);
       if (team.empty()) return fmt::format("a machine to do the work of {}", leaver.name);
-      // Without a feed, no publisher is ready.
-      if (leaver.role == kPublisher && !findings_.ready.contains(leaver.name)) continue;
+      // Without a feed no publisher is ready, so then it is enough that another one works.
+      if (leaver.role == kPublisher && !findings_.ready.contains(leaver.name)) {
+        const auto works = [&](const auto& node) { return findings_.working.contains(node.name); };
+        if (std::ranges::any_of(team, works)) continue;
+      }
       for (const NodeSpec& node : team) {
         if (findings_.ready.contains(node.name)) continue;
         return fmt::format("{} on {} to be ready", node.name, node.address.host);

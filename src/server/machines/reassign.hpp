@@ -12,6 +12,8 @@ namespace comove::machines {
 
 /// Nodes are given by name.
 struct Findings {
+  /// These answer, and have not lost the log. Each that is ready is among them.
+  std::set<std::string> working;
   std::set<std::string> ready;
   /// These have been ready, or silent, for the whole of the patience.
   std::set<std::string> steady;

@@ -172,6 +172,14 @@ std::vector<std::string> lacking_roles(const Cluster& cluster,
   return survival_of(cluster, reports, false).lacking;
 }
 
+std::string alert_trouble(const std::vector<NodeReport>& reports) {
+  // A publisher that is cut off does not hear the one that checks the rules.
+  const auto found = std::ranges::find_if(reports, [](const NodeReport& report) {
+    return report.status.ready() && !report.status.alert_trouble().empty();
+  });
+  return found != reports.end() ? found->status.alert_trouble() : "";
+}
+
 std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& reports,
                          std::string_view file) {
   const std::set<std::string> leaderless = leaderless_logs(reports);
@@ -183,6 +191,9 @@ std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& 
     } else if (log.waits) {
       text += remedy(log, site, file);
     }
+  }
+  if (const std::string trouble = alert_trouble(reports); !trouble.empty()) {
+    text += fmt::format("ALERTS are missed: {}.\n", trouble);
   }
   if (const std::vector<std::string> roles = lacking_roles(cluster, reports); !roles.empty()) {
     return text + fmt::format("It gives NO RESULTS: it lacks {}.\n", fmt::join(roles, ", "));

@@ -13,6 +13,9 @@ namespace comove {
 std::vector<std::string> lacking_roles(const Cluster& cluster,
                                        const std::vector<NodeReport>& reports);
 
+/// What keeps alerts from their owners, or else empty text.
+std::string alert_trouble(const std::vector<NodeReport>& reports);
+
 /// Whether it is a gateway that runs, and whose certificate the asker does not accept.
 bool is_unverified_gateway(const NodeReport& report);
 

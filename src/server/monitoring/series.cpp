@@ -72,7 +72,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"log_history_bytes", "The part of that size which holds steps and results without quotes"},
     {"log_damaged_files", "Files of the log that are damaged or missing, and not yet repaired"},
     {"archive_age_seconds", "How long ago the archive got its newest restore point"},
-    {"archive_failing", "1 if this gateway's last turn at the archive failed, wholly or in part"},
+    {"archive_failing", "1 if this gateway's last turn at the archive failed, or that is damaged"},
     {"instruments", "Instruments that have quoted or moved lately"},
     {"instruments_left_out", "Instruments that have no edges because the correlators are full"},
     {"log_patience_seconds", "After how long a silence this gateway was to be replaced as leader"},

@@ -98,6 +98,13 @@ std::string verdict(const Reports& reports) {
         "their way to the gateways",
         fmt::join(views, ", "));
   }
+  if (logs.empty() && screens_in(reports) == Screens::kCutOff) {
+    return "takes quotes, but screens get NO RESULTS: no publisher reaches most gateways";
+  }
+  if (logs.empty() && screens_in(reports) == Screens::kStale) {
+    return "takes quotes, but screens get NO RESULTS though a feed is connected: look at the "
+           "publishers' details, and at what the feed prints";
+  }
   if (logs.empty()) return "can take quotes";
   if (std::ranges::any_of(reports, is_unverified_gateway)) {
     return "CANNOT be seen to take quotes, since a gateway's certificate is not accepted here";

@@ -94,6 +94,21 @@ std::set<std::string> stalled_views(const std::vector<NodeReport>& reports) {
   return views;
 }
 
+Screens screens_in(const std::vector<NodeReport>& reports) {
+  bool has_publisher = false;
+  bool has_log = false;
+  bool is_fed = false;
+  for (const NodeReport& report : reports) {
+    is_fed = is_fed || report.status.is_fed();
+    if (report.spec->role != RoleKind::kPublisher || !report.answered) continue;
+    if (report.status.ready() || report.status.state() == "groups only") return Screens::kResults;
+    has_publisher = true;
+    has_log = has_log || !report.status.is_cut_off();
+  }
+  if (has_publisher && !has_log) return Screens::kCutOff;
+  return has_publisher && is_fed ? Screens::kStale : Screens::kIdle;
+}
+
 bool can_take_quotes(const std::vector<NodeReport>& reports) {
   return leaderless_logs(reports).empty();
 }

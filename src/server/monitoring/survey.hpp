@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
@@ -61,5 +62,17 @@ bool can_take_quotes(const std::vector<NodeReport>& reports);
 
 /// The views whose sealed versions get no result. A cluster with no judge expects none.
 std::set<std::string> stalled_views(const std::vector<NodeReport>& reports);
+
+/// What screens get from the best of the publishers that answer.
+enum class Screens : std::uint8_t {
+  kResults,
+  /// Nothing, though producers are connected.
+  kStale,
+  /// Nothing, since no publisher reaches the log.
+  kCutOff,
+  /// Nothing, and nothing is due: no feed runs, or the cluster has no publisher.
+  kIdle
+};
+Screens screens_in(const std::vector<NodeReport>& reports);
 
 }  // namespace comove

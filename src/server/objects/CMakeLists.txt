@@ -1,2 +1,2 @@
-comove_library(objects PUBLIC comove::runtime PRIVATE comove::cluster Boost::url CURL::libcurl
-  OpenSSL::Crypto)
+comove_library(objects PUBLIC comove::runtime PRIVATE comove::cluster absl::strings Boost::url
+  CURL::libcurl OpenSSL::Crypto)

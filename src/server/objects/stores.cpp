@@ -3,61 +3,17 @@
 #include <algorithm>
 #include <boost/url/parse.hpp>
 #include <filesystem>
-#include <fstream>
-#include <system_error>
-#include <utility>
 
 #include "base/error.hpp"
 #include "cluster/cluster.hpp"
-#include "cluster/small_file.hpp"
 #include "objects/bucket.hpp"
+#include "objects/folder_store.hpp"
+#include "objects/keys.hpp"
 
 namespace comove::objects {
 namespace {
 
 namespace fs = std::filesystem;
-
-class FolderStore final : public ObjectStore {
- public:
-  explicit FolderStore(fs::path folder) : folder_(std::move(folder)) {}
-
-  void put(const std::string& name, std::string_view content) override {
-    write_small_file(path_of(name), content, Readers::kOwner);
-  }
-
-  std::optional<std::string> get(const std::string& name, std::uint64_t offset,
-                                 std::uint64_t bytes) override {
-    const fs::path path = path_of(name);
-    std::error_code error;
-    const std::uint64_t size = fs::file_size(path, error);
-    if (error == std::errc::no_such_file_or_directory) return {};
-    if (error) throw Error("cannot read {}: {}", path.string(), error.message());
-    std::string content(std::min(bytes, size - std::min(size, offset)), '\0');
-    std::ifstream file(path, std::ios::binary);
-    if (!file.seekg(static_cast<std::streamoff>(offset))
-             .read(content.data(), std::ssize(content))) {
-      throw Error("cannot read {}: {}", path.string(), std::generic_category().message(errno));
-    }
-    return content;
-  }
-
-  void remove(const std::string& name) override {
-    std::error_code error;
-    fs::remove(path_of(name), error);
-    if (error) throw Error("cannot remove {}: {}", (folder_ / name).string(), error.message());
-  }
-
- private:
-  /// The folder is never made here, as it may be missing only because it is not mounted.
-  fs::path path_of(const std::string& name) const {
-    if (std::error_code ignored; !fs::is_directory(folder_, ignored)) {
-      throw Error("there is no folder {}: make it, or mount it", folder_.string());
-    }
-    return folder_ / name;
-  }
-
-  fs::path folder_;
-};
 
 bool is_url(const std::string& place) { return place.find("://") != std::string::npos; }
 
@@ -83,8 +39,20 @@ std::string normal_place(const std::string& place) {
   return trimmed(place);
 }
 
+std::string default_region() {
+  for (const char* name : {"AWS_REGION", "AWS_DEFAULT_REGION"}) {
+    if (std::string region = variable(name); !region.empty()) return region;
+  }
+  return "us-east-1";
+}
+
 std::shared_ptr<ObjectStore> open_store(const std::string& place, const std::string& region) {
-  return is_url(place) ? open_bucket(place, region) : std::make_shared<FolderStore>(place);
+  return is_url(place) ? open_bucket(place, region, 2s) : open_folder_store(place);
+}
+
+std::shared_ptr<ObjectStore> open_store_for_command(const std::string& place,
+                                                    const std::string& region) {
+  return is_url(place) ? open_bucket(place, region, 1min) : open_folder_store(place);
 }
 
 }  // namespace comove::objects

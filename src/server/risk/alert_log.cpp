@@ -1,5 +1,6 @@
 #include "risk/alert_log.hpp"
 
+#include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -10,11 +11,16 @@
 namespace comove::risk {
 namespace {
 
-/// Ends the key of a page that is kept only for the destinations.
+/// Ends the key of a page that is kept only for those alerts that are still needed.
 constexpr const char* kOwedMark = "/owed";
 constexpr std::size_t kMostMovedBytes = 512 << 10;
 
 std::string key_of(std::uint64_t id) { return fmt::format("{}{:020}", kAlertPrefix, id); }
+
+/// No owner's alerts up to this id are kept for its sake.
+std::uint64_t too_old(std::uint64_t last_id) {
+  return last_id - std::min<std::uint64_t>(last_id, AlertLog::kOwnersTime.count());
+}
 
 /// Writes the alerts behind those of `open`. `mark` ends the pages' keys.
 void write_pages(wire::AlertPage open, std::vector<wire::Alert> alerts, const std::string& mark,
@@ -89,18 +95,40 @@ std::optional<AlertLog::Alerts> AlertLog::newest(std::size_t limit, const Filter
   return found;
 }
 
+std::optional<std::uint64_t> AlertLog::dropped_through(const std::string& owner,
+                                                       const wire::Alerting& alerting) {
+  if (alerting.dropped_through() == 0) return 0;
+  const auto own = newest(kKeptOfOwner, [&](const auto& alert) { return alert.owner() == owner; });
+  if (!own) return std::nullopt;
+  const std::uint64_t surplus = own->size() == kKeptOfOwner ? own->front()->id() - 1 : 0;
+  return std::min(alerting.dropped_through(), std::max(surplus, too_old(alerting.last_id())));
+}
+
+std::optional<AlertLog::Filter> AlertLog::owners_newest(std::uint64_t last_id) {
+  absl::flat_hash_map<std::string_view, std::size_t> counts;
+  const auto oldest =
+      newest(SIZE_MAX, [&](const auto& alert) { return ++counts[alert.owner()] == kKeptOfOwner; });
+  if (!oldest) return std::nullopt;
+  absl::flat_hash_map<std::string, std::uint64_t> first;
+  for (const wire::Alert* alert : *oldest) first[alert->owner()] = alert->id();
+  return [first = std::move(first), after = too_old(last_id)](const wire::Alert& alert) {
+    const auto own = first.find(alert.owner());
+    return alert.id() > after && (own == first.end() || alert.id() >= own->second);
+  };
+}
+
 void AlertLog::append(std::vector<wire::Alert> alerts, wire::CatalogChange& change) const {
   const bool has_open = !pages_.empty() && pages_.rbegin()->second.attached_in == 0;
   write_pages(has_open ? *pages_.rbegin()->second.content : wire::AlertPage{}, std::move(alerts),
               "", change);
 }
 
-std::uint64_t AlertLog::make_room(const Filter& is_owed, wire::CatalogChange& change) {
+std::uint64_t AlertLog::make_room(const Filter& is_needed, wire::CatalogChange& change) {
   wire::AlertPage open;
   auto page = pages_.begin();
   std::size_t left = pages_.size();
   for (; left > 0 && page->first.ends_with(kOwedMark); ++page, --left) {
-    if (has_content(*page) && std::ranges::none_of(page->second.content->alerts(), is_owed)) {
+    if (has_content(*page) && std::ranges::none_of(page->second.content->alerts(), is_needed)) {
       add_write(change, page->first, nullptr);
     } else if (page->second.attached_in == 0) {
       open = *page->second.content;
@@ -112,7 +140,7 @@ std::uint64_t AlertLog::make_room(const Filter& is_owed, wire::CatalogChange& ch
   for (; left > kMostPages + 1 && bytes < kMostMovedBytes && has_content(*page); ++page, --left) {
     add_write(change, page->first, nullptr);
     for (const wire::Alert& alert : page->second.content->alerts()) {
-      if (is_owed(alert)) bytes += owed.emplace_back(alert).ByteSizeLong();
+      if (is_needed(alert)) bytes += owed.emplace_back(alert).ByteSizeLong();
       last = alert.id();
     }
   }

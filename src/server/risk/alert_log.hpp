@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -8,21 +9,25 @@
 #include <string>
 #include <vector>
 
+#include "catalog/key_kinds.hpp"
 #include "comove/catalog.pb.h"
 #include "comove/risk.pb.h"
 #include "risk/attachments.hpp"
 
 namespace comove::risk {
 
-inline const std::string kAlertPrefix = "alerts/";
+inline const std::string kAlertPrefix = prefix_of(KeyKind::kAlerts);
 
 /// A publisher's copy of the recorded alerts. They are entries of the catalog, a page at a time.
-/// The newest kMostPages are whole. Of older ones, what a destination has yet to take is packed
-/// into pages of its own.
+/// The newest kMostPages are whole. Of older ones, what is still needed is packed into pages of its
+/// own. That includes each owner's newest, so that nobody's flood empties another's inbox.
 class AlertLog {
  public:
   static constexpr int kPageAlerts = 64;
   static constexpr std::size_t kMostPages = 1024;
+  /// So many of an owner's newest are kept, for so long.
+  static constexpr std::size_t kKeptOfOwner = 256;
+  static constexpr std::chrono::microseconds kOwnersTime = std::chrono::days{30};
 
   using Filter = std::function<bool(const wire::Alert&)>;
   /// Oldest first. They are valid until the catalog next changes.
@@ -40,12 +45,20 @@ class AlertLog {
   std::optional<Alerts> after(std::uint64_t id, std::size_t limit, const Filter& filter);
   std::optional<Alerts> newest(std::size_t limit, const Filter& filter);
 
+  /// The owner has all alerts after this id. Empty while pages are being read.
+  std::optional<std::uint64_t> dropped_through(const std::string& owner,
+                                               const wire::Alerting& alerting);
+
+  /// Passes the alerts that are kept for their owners. It errs on that side as new ones come.
+  /// Empty while pages are being read.
+  std::optional<Filter> owners_newest(std::uint64_t last_id);
+
   /// Adds to the change what records these alerts, whose ids rise.
   void append(std::vector<wire::Alert> alerts, wire::CatalogChange& change) const;
 
-  /// Adds to the change what drops the alerts beyond kMostPages, except those that are owed.
+  /// Adds to the change what drops the alerts beyond kMostPages, except those that are needed.
   /// Returns the last id of the pages that it has thinned, or 0.
-  std::uint64_t make_room(const Filter& is_owed, wire::CatalogChange& change);
+  std::uint64_t make_room(const Filter& is_needed, wire::CatalogChange& change);
 
  private:
   struct Page {

@@ -24,7 +24,7 @@ Alerter::Alerter(Env& env, const Cluster& cluster, const NodeSpec& self, Catalog
                  const Evaluation::Sources& sources, AlertLog& log, Transport transport)
     : env_(env),
       name_(self.name),
-      patience_(kPatience + static_cast<int>(cluster.rank(self)) * kStagger),
+      patience_(kPatience + static_cast<int>(cluster.rank(self) % kTurns) * kStagger),
       catalog_(catalog),
       sources_(sources),
       log_(log),
@@ -32,8 +32,9 @@ Alerter::Alerter(Env& env, const Cluster& cluster, const NodeSpec& self, Catalog
              cluster.hello(self.name, wire::Hello::CLOCK)),
       sender_(env, cluster.id, log, std::move(transport), [this] { wake(); }),
       changed_at_(env.now()),
+      alive_at_(env.now()),
       timer_(env.every(kTickPeriod, [this] { tick(); })),
-      backlog_timer_(env.every(kBacklogPeriod, [this] { hold_noisy_rules(); })) {}
+      backlog_timer_(env.every(kBacklogPeriod, [this] { review_backlog(); })) {}
 
 void Alerter::wake() {
   if (!waking_) waking_ = env_.after(kGatherTime, [this] { work(); });
@@ -42,14 +43,19 @@ void Alerter::wake() {
 void Alerter::start_again() {
   evaluation_.reset();
   committing_.reset();
+  is_owners_newest_.reset();
   changed_at_ = env_.now();
 }
 
 void Alerter::tick() {
   work();
   if (evaluation_ && !waking_) evaluation_->notice_silence();
-  const Version through =
-      to_version(value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey)).through());
+  const wire::CatalogEntry* entry = sources_.catalog.find(kAlertingKey);
+  const std::uint64_t revision = entry != nullptr ? entry->revision() : 0;
+  if (std::exchange(alive_revision_, revision) != revision || sources_.rules.by_view().empty()) {
+    alive_at_ = env_.now();
+  }
+  const Version through = to_version(value_in<wire::Alerting>(entry).through());
   sources_.market.trim([&](const std::string& view) {
     if (sources_.rules.by_view().contains(view)) {
       return evaluation_ ? std::min(through, evaluation_->last_of(view)) : through;
@@ -60,10 +66,14 @@ void Alerter::tick() {
   });
 }
 
-void Alerter::hold_noisy_rules() {
+void Alerter::review_backlog() {
   if (!evaluation_) return;
   const auto recorded = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
-  if (auto rules = rules_to_hold(log_, recorded)) evaluation_->hold(std::move(*rules));
+  if (auto rules = rules_to_hold(log_, recorded, sources_.rules))
+    evaluation_->hold(std::move(*rules));
+  if (std::exchange(reviewed_id_, recorded.last_id()) != recorded.last_id()) {
+    is_owners_newest_ = log_.owners_newest(recorded.last_id());
+  }
 }
 
 void Alerter::work() {
@@ -74,7 +84,7 @@ void Alerter::work() {
   auto recorded = value_in<wire::Alerting>(entry);
   const std::uint64_t revision = entry != nullptr ? entry->revision() : 0;
   if (!committing_ && std::exchange(revision_, revision) != revision) start_again();
-  if (recorded.holder() == name_) sender_.send(sources_.catalog, recorded, *now);
+  recorded.holder() == name_ ? sender_.send(sources_.catalog, recorded, *now) : sender_.pause();
 
   const Duration silence = env_.now() - changed_at_;
   if (!evaluation_) {
@@ -86,7 +96,7 @@ void Alerter::work() {
     }
     return;
   }
-  if (!evaluation_->advance(sealed_, kSlice)) {
+  if (!evaluation_->advance(sealed_, *now, kSlice)) {
     waking_ = env_.after(0s, [this] { work(); });
   }
   if (!committing_ &&
@@ -143,9 +153,14 @@ void Alerter::record(wire::Alerting next, UnixNanos now) {
   }
   log_.append(std::move(alerts), change);
   sender_.report(sources_.catalog, next);
-  const std::uint64_t dropped =
-      log_.make_room([&](const wire::Alert& alert) { return is_owed(alert, next); }, change);
-  next.set_dropped_through(std::max(next.dropped_through(), dropped));
+  if (!is_owners_newest_) is_owners_newest_ = log_.owners_newest(next.last_id());
+  if (is_owners_newest_) {
+    const auto is_needed = [&](const wire::Alert& alert) {
+      return (*is_owners_newest_)(alert) || is_owed(alert, next) ||
+             (!alert.to().empty() && lasts(alert, sources_.catalog));
+    };
+    next.set_dropped_through(std::max(next.dropped_through(), log_.make_room(is_needed, change)));
+  }
   commit(std::move(change), next);
 }
 
@@ -155,9 +170,6 @@ void Alerter::commit(wire::CatalogChange change, const wire::Alerting& next) {
   unchanged.set_revision(revision_);
   add_write(change, kAlertingKey, &next);
   committing_ = catalog_.change(std::move(change), [this](const wire::CatalogOutcome& outcome) {
-    if (outcome.verdict() == wire::CatalogOutcome::FULL) {
-      spdlog::error("cannot record alerts: the catalog is full; drop some list views");
-    }
     if (outcome.verdict() != wire::CatalogOutcome::MADE) return start_again();
     committing_.reset();
     revision_ = outcome.revision();

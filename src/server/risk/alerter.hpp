@@ -11,7 +11,7 @@
 
 namespace comove::risk {
 
-inline const std::string kAlertingKey = "alerting";
+inline const std::string kAlertingKey = prefix_of(KeyKind::kAlerting);
 
 /// Records alerts and sends them while its publisher holds the entry kAlertingKey, and takes that
 /// over when its holder falls silent.
@@ -20,13 +20,14 @@ inline const std::string kAlertingKey = "alerting";
 /// think they hold it, only one records. After any doubt it starts again from what is recorded.
 class Alerter {
  public:
-  /// The first so many publishers run one.
-  static constexpr std::size_t kCandidates = 3;
   /// The holder writes at least this often. It is no whole second, so as to miss the next close.
   static constexpr Duration kBeatPeriod = 600ms;
-  /// How long a silent holder is waited for, and how much longer by each further candidate.
+  /// How long a silent holder is waited for. Publishers try in kTurns turns, kStagger apart.
   static constexpr Duration kPatience = 1800ms;
   static constexpr Duration kStagger = 400ms;
+  static constexpr std::size_t kTurns = 3;
+  /// After so long a silence no takeover is under way.
+  static constexpr Duration kAbandoned = 10s;
 
   Alerter(Env& env, const Cluster& cluster, const NodeSpec& self, CatalogClient& catalog,
           const Evaluation::Sources& sources, AlertLog& log, Transport transport);
@@ -37,10 +38,14 @@ class Alerter {
   void start_again();
 
   bool is_holder() const { return evaluation_.has_value(); }
+  /// Whether there are rules, and no publisher has recorded anything for kAbandoned.
+  bool is_abandoned() const { return env_.now() - alive_at_ > kAbandoned; }
+  /// How many rules are not checked for their undelivered alerts.
+  std::size_t held_rules() const { return evaluation_ ? evaluation_->held() : 0; }
 
  private:
   void tick();
-  void hold_noisy_rules();
+  void review_backlog();
   void work();
   bool is_needed(const wire::Alerting& recorded);
   void claim(wire::Alerting next);
@@ -59,6 +64,11 @@ class Alerter {
   /// The entry's revision, and when we first saw it. The holder knows only its own.
   std::uint64_t revision_ = 0;
   Instant changed_at_;
+  /// When the entry was last written, or there were no rules.
+  Instant alive_at_;
+  std::uint64_t alive_revision_ = 0;
+  std::optional<AlertLog::Filter> is_owners_newest_;
+  std::uint64_t reviewed_id_ = 0;
   /// We have all the changes to the catalog that came before the seal of this version.
   Version sealed_;
   std::optional<Evaluation> evaluation_;

@@ -93,6 +93,11 @@ users::Thing BookHead::thing() const {
   return {users::Thing::Kind::kBook, book.owner(), {book.shares().begin(), book.shares().end()}};
 }
 
+bool BookHead::existed_at(Version version) const {
+  if (book.made_at() != 0) return book.made_at() <= count(version);
+  return (book.earlier().empty() ? entry.sealed() : book.earlier(0).sealed()) <= count(version);
+}
+
 BasePtr base_of(const BookHead& head, const std::string& attachment) {
   const auto base = std::make_shared<wire::Positions>();
   const bool fits = hash_of(head.id(), attachment) == head.book.base();
@@ -109,7 +114,8 @@ Revision::Revision(HeadPtr of, BasePtr attachment, const Aliases& aliases)
 }
 
 Draft draft_revision(std::string_view id, const users::Thing& thing, const BookHead* former,
-                     const Revision* kept, const Values& given, const Aliases& aliases) {
+                     const Revision* kept, const Values& given, const Aliases& aliases,
+                     Version shown) {
   Values values = by_symbol(given, aliases);
   Draft draft;
   wire::CatalogEntry entry;
@@ -118,6 +124,7 @@ Draft draft_revision(std::string_view id, const users::Thing& thing, const BookH
   unchanged.set_key(entry.key());
   wire::Book book;
   book.set_owner(thing.owner);
+  book.set_made_at(count(shown));
   book.mutable_shares()->Add(thing.shares.begin(), thing.shares.end());
   if (former != nullptr) {
     unchanged.set_revision(former->entry.revision());

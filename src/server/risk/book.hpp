@@ -38,6 +38,8 @@ struct BookHead {
 
   std::string_view id() const { return std::string_view(entry.key()).substr(kBookPrefix.size()); }
   users::Thing thing() const;
+  /// Whether the book was made before any later version was shown.
+  bool existed_at(Version version) const;
 
   wire::CatalogEntry entry;
   wire::Book book;
@@ -68,9 +70,11 @@ struct Draft {
 
 /// The revision of the book `id` that follows `former`, which is null for a new book. It has the
 /// positions of `kept`, which is null or else `former`'s, with those `given` in their place.
-/// Throws Error if two of those name one instrument.
+/// `shown` is the newest version that screens have. Throws Error if two of those name one
+/// instrument.
 Draft draft_revision(std::string_view id, const users::Thing& thing, const BookHead* former,
-                     const Revision* kept, const Values& given, const Aliases& aliases);
+                     const Revision* kept, const Values& given, const Aliases& aliases,
+                     Version shown = {});
 
 /// The revision to look at next for the one that applied at `version`. Null if it is `head` itself.
 const wire::Book::Earlier* step_back(const BookHead& head, Version version);

@@ -1,8 +1,10 @@
 #include "risk/evaluation.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
+#include "users/view_rights.hpp"
 #include "wire/settings.hpp"
 #include "wire/versions.hpp"
 
@@ -11,6 +13,15 @@ namespace {
 
 /// A result takes far longer only while its books' series are being built.
 constexpr int kSlicesOfAResult = 3;
+/// How often the rules of a silent view are looked over.
+constexpr Duration kSilencePeriod = 1s;
+
+constexpr std::string_view kNoSuchView = "no such view";
+constexpr std::string_view kNoSuchBook = "no such book";
+constexpr std::string_view kSignInEnded = "sign-in ended";
+constexpr std::string_view kTokenEnded = "token ended";
+/// With these the rule has lost what it watched, so nothing that it has raised lasts.
+constexpr std::array kLosses{kNoSuchView, kNoSuchBook, kSignInEnded, kTokenEnded};
 
 /// The newest version before the result's that had quotes, as far as it is after `last`.
 Version newest_missed(const wire::Result& result, Version last, std::chrono::seconds step) {
@@ -39,14 +50,13 @@ Evaluation::Subject Evaluation::subject_of(View& view,
                                            const Rules::OfView::value_type& rule) const {
   Memory& memory = view.memories[rule.first];
   if (memory.state.rule() != rule.second.revision) {
-    memory = {value_in<wire::RuleState>(sources_.catalog.find(kRuleStatePrefix + rule.first))};
-    if (memory.state.rule() != rule.second.revision) memory.state.Clear();
-    memory.state.set_rule(rule.second.revision);
+    memory = {state_of(sources_.catalog, rule.first, rule.second.revision)};
   }
   return {rule.first, rule.second, view, memory};
 }
 
-bool Evaluation::advance(Version sealed, Duration slice) {
+bool Evaluation::advance(Version sealed, UnixNanos now, Duration slice) {
+  now_ = now;
   const Instant pause_at = env_.now() + slice;
   for (const auto& [id, rules] : sources_.rules.by_view()) {
     View& view = view_of(id);
@@ -54,6 +64,8 @@ bool Evaluation::advance(Version sealed, Duration slice) {
       const Version version = to_version(arrival.result.version());
       if (version <= view.last) continue;
       const bool can_wait = env_.now() < std::max(arrival.at, began_at_) + kPatience;
+      // A new definition may answer a version that was sealed before it.
+      if (arrival.result.definition() > sources_.catalog.revision()) break;
       if (version > sealed || (can_wait && lacks_inputs(rules, version))) break;
       if (!check_all(view, rules, arrival, env_.now() + kSlicesOfAResult * slice)) return false;
       if (env_.now() >= pause_at) return false;
@@ -78,8 +90,9 @@ bool Evaluation::lacks_inputs(const Rules::OfView& rules, Version version) {
       return true;
     }
     // Every book is asked for, so that all are read together.
-    if (const HeadPtr head = sources_.books.find(rule.maker, rule.terms.book())) {
-      lacks |= sources_.books.at(head, version).is_coming;
+    const auto head = sources_.books.heads().find(rule.terms.book());
+    if (head != sources_.books.heads().end()) {
+      lacks |= sources_.books.at(head->second, version).is_coming;
     }
   }
   return lacks;
@@ -90,11 +103,7 @@ bool Evaluation::check_all(View& view, const Rules::OfView& rules,
   const wire::Result& result = arrival.result;
   const Version version = to_version(result.version());
   const Version missed = newest_missed(result, view.last, step_);
-  const wire::CatalogEntry* list = sources_.catalog.find(lists::kViewPrefix + result.view());
-  if (const std::uint64_t revision = list != nullptr ? list->revision() : 0;
-      std::exchange(view.revision, revision) != revision) {
-    view.thing = list_view_in(sources_.catalog, result.view());
-  }
+  read_definition(result.view(), view);
   const HistoryPtr history = sources_.market.history_at(version);
   if (const std::tuple own{version, arrival.at, history}; std::exchange(view.begun, own) != own) {
     view.checker.move_to(
@@ -109,9 +118,15 @@ bool Evaluation::check_all(View& view, const Rules::OfView& rules,
     }
     const Subject subject = subject_of(view, *rule);
     if (version <= subject.covered()) continue;
-    if (missed > subject.covered()) interrupt(subject, "skipped");
-    if (const std::string_view obstacle = check(subject, arrival); !obstacle.empty()) {
-      interrupt(subject, obstacle);
+    const Rights rights = rights_of(subject);
+    if (!rights.obstacle.empty()) {
+      stop(subject, rights.obstacle);
+    } else if (is_window_too_short(subject.rule.terms, result)) {
+      stop(subject, "window too short");
+    } else {
+      if (missed > subject.covered()) interrupt(subject, "skipped");
+      const std::string_view obstacle = check(subject, rights, arrival);
+      if (!obstacle.empty()) interrupt(subject, obstacle);
     }
   }
   view.last = version;
@@ -119,21 +134,56 @@ bool Evaluation::check_all(View& view, const Rules::OfView& rules,
   return true;
 }
 
-std::string_view Evaluation::check(const Subject& subject, const LiveMarket::Arrival& arrival) {
+void Evaluation::read_definition(const std::string& id, View& view) const {
+  const wire::CatalogEntry* entry = sources_.catalog.find(lists::kViewPrefix + id);
+  const std::uint64_t revision = entry != nullptr ? entry->revision() : 0;
+  if (std::exchange(view.revision, revision) != revision) view.list = lists::definition_in(entry);
+}
+
+Evaluation::Rights Evaluation::rights_of(const Subject& subject) const {
+  const auto& [id, rule, view, memory] = subject;
+  const wire::Rule& terms = rule.terms;
+  const users::Caller* credential = sources_.rules.credential_of(rule, sources_.catalog, now_);
+  Rights rights{credential != nullptr ? *credential : rule.bare_maker};
+  // The reason must not tell whether somebody else's thing is still there.
+  const auto lacking = [&](std::string_view thing, std::string_view reason) -> Rights {
+    if (credential != nullptr || thing.ends_with(lists::kOwnerMark + subject.rule.maker.name)) {
+      return {rights.reader, reason};
+    }
+    return {rights.reader, subject.rule.maker.token.empty() ? kSignInEnded : kTokenEnded};
+  };
+  if (terms.is_of_list() || view.list) {
+    const std::optional<Version> after =
+        view.list ? users::readable_after(rights.reader, terms.view(), view.list.get())
+                  : std::nullopt;
+    if (!after) return lacking(terms.view(), kNoSuchView);
+    rights.hidden_until = *after;
+  }
+  if (!terms.book().empty()) {
+    rights.book = sources_.books.find(rights.reader, terms.book());
+    if (!rights.book) return lacking(terms.book(), kNoSuchBook);
+    if (created_in(rights.book->entry, rights.book->book) != terms.book_created_in()) {
+      return {rights.reader, kNoSuchBook};
+    }
+  }
+  const auto held = held_.find(id);
+  if (held != held_.end() && held->second == rule.revision) {
+    rights.obstacle = "too many undelivered";
+  }
+  return rights;
+}
+
+std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
+                                   const LiveMarket::Arrival& arrival) {
   const auto& [id, rule, view, memory] = subject;
   const wire::Rule& terms = rule.terms;
   const Version version = to_version(arrival.result.version());
-  if (!memory.state.is_revoked() && rule.is_revoked(sources_.catalog, version)) {
-    memory.state.set_is_revoked(true);
-    outcomes_.push_back({id, memory.state});
+  if (version <= rights.hidden_until || (arrival.result.definition() != 0 && !view.list)) {
+    return kNoSuchView;
   }
-  const users::Caller& maker = memory.state.is_revoked() ? rule.bare_maker : rule.maker;
-  if (arrival.result.definition() != 0 &&
-      !(view.thing && users::may(maker, users::Action::kRead, *view.thing))) {
-    return "no such view";
-  }
-  if (held_.contains(id)) return "too many undelivered";
-  if (is_window_too_short(terms, arrival.result)) return "window too short";
+  // The log that was lost may have raised this version's alerts, under other ids.
+  const wire::CatalogEntry* restore = sources_.catalog.find(Catalog::kRestoredKey);
+  if (restore != nullptr && version <= to_time(restore->written_ns())) return "restored";
   if (arrival.result.no_quotes()) return "no quotes";
   if (to_time(arrival.result.sealed_at_ns()) > version + kBackfillAge) return "backfill";
   if ((terms.when() == wire::Rule::LOSS && !sources_.market.history_at(version)) ||
@@ -141,11 +191,13 @@ std::string_view Evaluation::check(const Subject& subject, const LiveMarket::Arr
     return "skipped";
   }
   PositionsPtr book;
-  if (!terms.book().empty()) {
-    const HeadPtr head = sources_.books.find(maker, terms.book());
-    if (!head) return "no such book";
-    const RevisionPtr revision = sources_.books.at(head, version).revision;
+  if (rights.book) {
+    const RevisionPtr revision = sources_.books.at(rights.book, version).revision;
     if (!revision) return "book unreadable";
+    if (revision->head != rights.book &&
+        !users::may(rights.reader, users::Action::kRead, revision->head->thing())) {
+      return kNoSuchBook;
+    }
     book = {revision, &revision->positions};
   }
 
@@ -157,6 +209,7 @@ std::string_view Evaluation::check(const Subject& subject, const LiveMarket::Arr
     alerts.push_back(alert_of(terms, wire::Alert::RESUMED, version));
     alerts.back().set_since(state.interrupted_from());
     state.clear_interrupted_from();
+    state.clear_reason();
   }
   if (!alerts.empty() || state.SerializeAsString() != before) {
     state.set_version(count(version));
@@ -166,13 +219,22 @@ std::string_view Evaluation::check(const Subject& subject, const LiveMarket::Arr
 }
 
 void Evaluation::interrupt(const Subject& subject, std::string_view reason) {
+  subject.memory.steady_results = 0;
+  if (subject.memory.state.interrupted_from() == 0) stop(subject, reason);
+}
+
+void Evaluation::stop(const Subject& subject, std::string_view reason) {
   wire::RuleState& state = subject.memory.state;
   subject.memory.steady_results = 0;
-  if (state.interrupted_from() != 0) return;
-  const Version from = wire::floor_version(subject.covered(), step_) + step_;
-  state.set_interrupted_from(count(from));
-  wire::Alert alert = alert_of(subject.rule.terms, wire::Alert::INTERRUPTED, from);
-  alert.set_reason(std::string{reason});
+  if (state.reason() == reason) return;
+  state.set_reason(std::string{reason});
+  if (std::ranges::count(kLosses, reason) > 0) state.clear_causes();
+  if (state.interrupted_from() == 0) {
+    state.set_interrupted_from(count(wire::floor_version(subject.covered(), step_) + step_));
+  }
+  wire::Alert alert =
+      alert_of(subject.rule.terms, wire::Alert::INTERRUPTED, to_version(state.interrupted_from()));
+  alert.set_reason(state.reason());
   outcomes_.push_back({subject.id, state, {alert}});
 }
 
@@ -185,11 +247,19 @@ void Evaluation::notice_silence() {
       std::erase_if(view.memories, [&](const auto& each) { return !rules.contains(each.first); });
     }
     if (env_.now() - view.moved_at < step_ + kStaleMargin) continue;
-    const bool is_gone = sources_.market.is_ready() &&
-                         wire::find_view(sources_.market.settings(), id) == nullptr &&
-                         sources_.catalog.find(lists::kViewPrefix + id) == nullptr;
+    if (env_.now() < view.noticed_at + kSilencePeriod) continue;
+    view.noticed_at = env_.now();
+    read_definition(id, view);
+    const bool is_gone = sources_.market.is_ready() && !view.list &&
+                         wire::find_view(sources_.market.settings(), id) == nullptr;
     for (const auto& rule : rules) {
-      interrupt(subject_of(view, rule), is_gone ? "no such view" : "stale");
+      const Subject subject = subject_of(view, rule);
+      const std::string_view obstacle = rights_of(subject).obstacle;
+      if (obstacle.empty() && !is_gone) {
+        interrupt(subject, "stale");
+      } else {
+        stop(subject, obstacle.empty() ? kNoSuchView : obstacle);
+      }
     }
   }
 }

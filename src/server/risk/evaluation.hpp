@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -49,8 +48,8 @@ class Evaluation {
 
   /// Checks the results up to `sealed`, before whose seal the catalog is known to lack nothing.
   /// Returns false if it has paused with more to do: between results after `slice`, or between the
-  /// rules of one that takes several times as long.
-  bool advance(Version sealed, Duration slice);
+  /// rules of one that takes several times as long. `now` is the cluster's time.
+  bool advance(Version sealed, UnixNanos now, Duration slice);
 
   /// Whether a result after `sealed` is waiting.
   bool has_results_after(Version sealed) const;
@@ -59,7 +58,8 @@ class Evaluation {
   void notice_silence();
 
   /// From now on these rules are interrupted, and no longer those of the last call.
-  void hold(std::set<std::string> rules) { held_ = std::move(rules); }
+  void hold(Revisions rules) { held_ = std::move(rules); }
+  std::size_t held() const { return held_.size(); }
 
   /// As in wire::Alerting, once all outcomes so far are recorded. Empty if any version would do.
   std::optional<Version> through();
@@ -79,8 +79,10 @@ class Evaluation {
     Instant moved_at;
     RuleChecker checker;
     std::map<std::string, Memory> memories;
-    /// Of a list view: who may read it, as of that revision of its entry.
-    std::optional<users::Thing> thing;
+    /// When its rules were last told of a silence.
+    Instant noticed_at;
+    /// Of a list view: its present definition, as of that revision of its entry.
+    lists::Definition list;
     std::uint64_t revision = 0;
     /// What the checker is at: a result's version, when it arrived, and its history.
     std::tuple<Version, Instant, HistoryPtr> begun;
@@ -97,6 +99,15 @@ class Evaluation {
     /// It needs no result up to this version.
     Version covered() const;
   };
+  /// What a rule may read today.
+  struct Rights {
+    const users::Caller& reader;
+    /// Why it cannot be checked until somebody acts, or else empty text.
+    std::string_view obstacle;
+    /// The results up to this version were not shared.
+    Version hidden_until;
+    HeadPtr book;
+  };
 
   View& view_of(const std::string& id);
   Subject subject_of(View& view, const Rules::OfView::value_type& rule) const;
@@ -104,17 +115,24 @@ class Evaluation {
   /// Returns false if it has paused. Each call checks at least one rule.
   bool check_all(View& view, const Rules::OfView& rules, const LiveMarket::Arrival& arrival,
                  Instant pause_at);
-  /// Returns why the rule could not be checked, or else empty text.
-  std::string_view check(const Subject& subject, const LiveMarket::Arrival& arrival);
+  void read_definition(const std::string& id, View& view) const;
+  Rights rights_of(const Subject& subject) const;
+  /// Returns why the rule could not be checked this time, or else empty text.
+  std::string_view check(const Subject& subject, const Rights& rights,
+                         const LiveMarket::Arrival& arrival);
+  /// Tells the owner, unless the rule is interrupted already.
   void interrupt(const Subject& subject, std::string_view reason);
+  /// For a reason that will not pass by itself. The owner is told of each new one.
+  void stop(const Subject& subject, std::string_view reason);
 
   Env& env_;
   Sources sources_;
   std::chrono::seconds step_;
   Version start_;
   Instant began_at_;
+  UnixNanos now_;
   std::map<std::string, View> views_;
-  std::set<std::string> held_;
+  Revisions held_;
   std::deque<Outcome> outcomes_;
 };
 

@@ -14,6 +14,7 @@
 #include "base/text.hpp"
 #include "documents/documents.hpp"
 #include "documents/request_body.hpp"
+#include "risk/post.hpp"
 #include "screen/json.hpp"
 
 namespace comove::risk {
@@ -45,6 +46,13 @@ int place_among(std::span<const std::string_view> words, std::string_view word,
 void require_symbol(std::string_view symbol) {
   if (symbol.empty() || symbol.size() > kMaxSymbolBytes || !is_printable(symbol)) {
     throw Error("a symbol is text of 1 to {} bytes, with no control character", kMaxSymbolBytes);
+  }
+}
+
+void require_secret(std::string_view secret) {
+  if (signing_key(secret).size() < kShortestSecret || secret.size() > kLongestText) {
+    throw Error("a webhook needs a secret of {} to {} bytes to sign with", kShortestSecret,
+                kLongestText);
   }
 }
 
@@ -90,15 +98,16 @@ std::string text_of(const wire::Alert& alert) {
                   more > 0 ? fmt::format(" and {} more", more) : "");
   const std::string_view book = documents::name_of(alert.book());
   const double value = alert.value();
+  const char* const against = alert.market_neutral() ? " against the market" : "";
   switch (alert.kind()) {
     case wire::Alert::SHARE:
       return fmt::format("{} holds {:.1f}% of {}", group, 100 * value, book);
     case wire::Alert::LOSS:
-      return fmt::format("{} loses {:.2f} if {} {} by one standard deviation", book,
-                         std::abs(value), group, value > 0 ? "falls" : "rises");
+      return fmt::format("{} loses {:.2f} if {} {}{} by one standard deviation", book,
+                         std::abs(value), group, value > 0 ? "falls" : "rises", against);
     case wire::Alert::MOVE:
-      return fmt::format("{} {} by {:.1f} standard deviations", group, value > 0 ? "rose" : "fell",
-                         std::abs(value));
+      return fmt::format("{} {}{} by {:.1f} standard deviations", group,
+                         value > 0 ? "rose" : "fell", against, std::abs(value));
     case wire::Alert::INTERRUPTED:
       return fmt::format("the rule may miss alerts from {} on: {}",
                          time_of(absl::FromUnixSeconds(alert.version())), alert.reason());
@@ -173,24 +182,24 @@ json::object describe_rule(const wire::Rule& rule) {
 }
 
 wire::Destination parse_destination(std::string_view text) {
-  const RequestBody body(text, "a destination", {"kind", "url", "secret"},
+  const RequestBody body(text, "a destination", {"kind", "url", "secret", "second_secret"},
                          R"({"kind":"alertmanager","url":"http://alerts.example.com:9093"})");
   wire::Destination destination;
   destination.set_kind(static_cast<wire::Destination::Kind>(
       place_among(kDestinationKinds, body.text("kind"), "kind")));
   destination.set_url(body.text("url"));
   destination.set_secret(body.text("secret"));
+  destination.set_second_secret(body.text("second_secret"));
   const auto url = boost::urls::parse_uri(destination.url());
   if (!url || (url->scheme() != "http" && url->scheme() != "https") ||
       url->encoded_host().empty() || url->size() > kLongestText) {
     throw Error("url must be an http or https address of up to {} bytes", kLongestText);
   }
-  const std::size_t bytes = destination.secret().size();
-  if (destination.kind() == wire::Destination::ALERTMANAGER) {
-    if (bytes > 0) throw Error("Alertmanager takes no secret; put a user and password in the url");
-  } else if (bytes < kShortestSecret || bytes > kLongestText) {
-    throw Error("a webhook needs a secret of {} to {} bytes to sign with", kShortestSecret,
-                kLongestText);
+  if (destination.kind() == wire::Destination::WEBHOOK) {
+    require_secret(destination.secret());
+    if (!destination.second_secret().empty()) require_secret(destination.second_secret());
+  } else if (!destination.secret().empty() || !destination.second_secret().empty()) {
+    throw Error("Alertmanager takes no secret; put a user and password in the url");
   }
   return destination;
 }

@@ -13,27 +13,17 @@ constexpr std::uint32_t kRecentListResults = 16;
 
 }  // namespace
 
-LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name,
-                       bool takes_results, Handlers handlers)
+LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name, Handlers handlers)
     : env_(env),
       handlers_(std::move(handlers)),
-      log_(env, cluster, name, log_handlers(takes_results),
-           kMostKept + events::kEventLookbackSteps) {
-  if (!takes_results) return;
-  const auto rewind_lists = [this] {
-    for (auto& [id, view] : views_) {
-      if (view.is_list) view = {.is_list = true};
-    }
-    handlers_.on_rewind();
-  };
-  lists_.emplace(env, cluster, name,
-                 ListFollower::Handlers{.on_result = [this](const auto& result) { take(result); },
-                                        .on_rewind = rewind_lists,
-                                        .judges_age = false},
-                 kRecentListResults);
-}
+      log_(env, cluster, name, log_handlers(), kMostKept + events::kEventLookbackSteps),
+      lists_(env, cluster, name,
+             {.on_result = [this](const wire::Result& result) { take(result); },
+              .on_rewind = [this] { rewind_lists(); },
+              .judges_age = false},
+             kRecentListResults) {}
 
-LogFollower::Handlers LiveMarket::log_handlers(bool takes_results) {
+LogFollower::Handlers LiveMarket::log_handlers() {
   LogFollower::Handlers handlers{
       .on_restart = [this] { tape_ = {}; },
       .on_step = [this](const wire::Step& step, bool more) { take(step, more); },
@@ -44,12 +34,17 @@ LogFollower::Handlers LiveMarket::log_handlers(bool takes_results) {
           },
       .on_rewind = [this] { rewind(); },
       .judges_age = false};
-  if (takes_results) {
-    handlers.on_result = [this](const wire::Result& result) { take(result); };
-    // With this, groups do not wait for their graph.
-    handlers.on_graph = [](const wire::GraphReport&) {};
-  }
+  handlers.on_result = [this](const wire::Result& result) { take(result); };
+  // With this, groups do not wait for their graph.
+  handlers.on_graph = [](const wire::GraphReport&) {};
   return handlers;
+}
+
+void LiveMarket::rewind_lists() {
+  for (auto& [id, view] : views_) {
+    if (view.is_list) view = {.is_list = true};
+  }
+  handlers_.on_rewind();
 }
 
 HistoryPtr LiveMarket::history_at(Version version) const {
@@ -59,14 +54,14 @@ HistoryPtr LiveMarket::history_at(Version version) const {
 
 void LiveMarket::follow(const Rules& rules) {
   for (const auto& [id, view] : views_) {
-    if (view.is_list && !rules.by_view().contains(id)) lists_->unfollow(id);
+    if (view.is_list && !rules.by_view().contains(id)) lists_.unfollow(id);
   }
   std::erase_if(views_, [&](const auto& each) {
     return each.second.is_list && !rules.by_view().contains(each.first);
   });
   for (const auto& [id, own] : rules.by_view()) {
     if (own.begin()->second.terms.is_of_list() && !std::exchange(views_[id].is_list, true)) {
-      lists_->follow(id);
+      lists_.follow(id);
     }
   }
 }
@@ -90,7 +85,7 @@ void LiveMarket::take(const wire::Step& step, bool more) {
   tape_.absorb(step);
   if (more && !tape_.is_whole()) return;
   histories_.push_back(std::make_shared<ReturnHistory>(tape_, newest().get()));
-  if (histories_.size() > (lists_ ? kMostKept : 1)) histories_.pop_front();
+  if (histories_.size() > kMostKept) histories_.pop_front();
   handlers_.on_news();
 }
 
@@ -108,7 +103,7 @@ void LiveMarket::rewind() {
   tape_ = {};
   histories_.clear();
   for (auto& [id, view] : views_) view = {.is_list = view.is_list};
-  if (lists_) lists_->start_afresh();
+  lists_.start_afresh();
   handlers_.on_rewind();
 }
 

@@ -35,9 +35,7 @@ class LiveMarket {
     std::function<void()> on_rewind;
   };
 
-  /// Without `takes_results` it follows only the returns.
-  LiveMarket(Env& env, const Cluster& cluster, const std::string& name, bool takes_results,
-             Handlers handlers);
+  LiveMarket(Env& env, const Cluster& cluster, const std::string& name, Handlers handlers);
 
   bool is_ready() const { return log_.settings() && step_ > 0s; }
   /// Whether the log has returns that it has yet to read.
@@ -64,7 +62,8 @@ class LiveMarket {
     std::deque<Arrival> results;
   };
 
-  LogFollower::Handlers log_handlers(bool takes_results);
+  LogFollower::Handlers log_handlers();
+  void rewind_lists();
   void take(const wire::Step& step, bool more);
   void take(const wire::Result& result);
   void rewind();
@@ -76,7 +75,7 @@ class LiveMarket {
   std::deque<HistoryPtr> histories_;
   std::map<std::string, View> views_;
   LogFollower log_;
-  std::optional<ListFollower> lists_;
+  ListFollower lists_;
 };
 
 }  // namespace comove::risk

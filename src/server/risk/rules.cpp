@@ -1,8 +1,8 @@
 #include "risk/rules.hpp"
 
 #include <algorithm>
+#include <ranges>
 
-#include "catalog/list_view.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
 
@@ -19,14 +19,12 @@ Rule::Rule(const wire::CatalogEntry& entry, const Aliases& aliases)
   for (const std::string& symbol : terms.symbols()) watched.push_back(aliases.key_of(symbol));
 }
 
-bool Rule::is_revoked(const Catalog& catalog, UnixNanos now) const {
-  return maker.is_revocable() && users::verdict_on(maker, &catalog, now) != users::Verdict::kValid;
-}
-
-std::string lasting_grant(users::Caller who) {
-  if (!who.session.empty()) {
-    who.session = "of a rule";
+std::string grant_for_rules(users::Caller who) {
+  if (!who.token.empty()) {
+    who.session.clear();
     who.until = UnixNanos::max();
+  } else if (!who.session.empty()) {
+    who.session = "of a rule";
   }
   return users::grant_of(who);
 }
@@ -44,11 +42,49 @@ void Rules::take(std::string_view key, const wire::CatalogEntry* entry, const Al
   by_view_[view].emplace(id, std::move(rule));
 }
 
-std::optional<users::Thing> list_view_in(const Catalog& catalog, std::string_view id) {
-  const lists::Definition list = lists::find_view(catalog, id);
-  if (!list) return std::nullopt;
-  return users::Thing{
-      users::Thing::Kind::kView, list->owner(), {list->shares().begin(), list->shares().end()}};
+void Rules::take_sign_in(std::string_view key, const wire::CatalogEntry* entry) {
+  const std::string owner{key.substr(kSignInPrefix.size())};
+  sign_ins_.erase(owner);
+  if (entry != nullptr)
+    sign_ins_[owner] = users::caller_in(entry->value()).value_or(users::Caller{});
+}
+
+const Rule* Rules::find(const std::string& id) const {
+  const auto view = view_of_.find(id);
+  return view != view_of_.end() ? &by_view_.at(view->second).at(id) : nullptr;
+}
+
+const users::Caller* Rules::credential_of(const Rule& rule, const Catalog& catalog,
+                                          UnixNanos now) const {
+  const auto newest = rule.maker.token.empty() ? sign_ins_.find(rule.maker.name) : sign_ins_.end();
+  const users::Caller& owner = newest != sign_ins_.end() ? newest->second : rule.maker;
+  return users::verdict_on(owner, &catalog, now) == users::Verdict::kValid ? &owner : nullptr;
+}
+
+bool Rules::follows(const std::string& owner) const {
+  const auto is_owners = [&](const Rule& rule) { return rule.maker.name == owner; };
+  return sign_ins_.contains(owner) ||
+         std::ranges::any_of(std::views::values(by_view_), [&](const OfView& rules) {
+           return std::ranges::any_of(std::views::values(rules), is_owners);
+         });
+}
+
+wire::RuleState state_of(const Catalog& catalog, const std::string& id, std::uint64_t revision) {
+  auto state = value_in<wire::RuleState>(catalog.find(kRuleStatePrefix + id));
+  if (state.rule() != revision) state.Clear();
+  state.set_rule(revision);
+  return state;
+}
+
+bool lasts(const wire::Alert& alert, const Catalog& catalog) {
+  const wire::CatalogEntry* rule = catalog.find(kRulePrefix + alert.rule());
+  if (rule == nullptr) return false;
+  const wire::RuleState state = state_of(catalog, alert.rule(), rule->revision());
+  if (alert.kind() == wire::Alert::INTERRUPTED) {
+    return state.interrupted_from() == alert.version() && state.reason() == alert.reason();
+  }
+  return alert.kind() < wire::Alert::FORMED &&
+         std::ranges::count(state.causes(), alert.version(), &wire::RuleState::Cause::since) > 0;
 }
 
 wire::CatalogEntry& add_write(wire::CatalogChange& change, const std::string& key,

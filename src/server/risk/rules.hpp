@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,48 +11,65 @@
 
 namespace comove::risk {
 
-inline const std::string kRulePrefix = "rule/";
-inline const std::string kRuleStatePrefix = "fired/";
+inline const std::string kRulePrefix = prefix_of(KeyKind::kRule);
+inline const std::string kRuleStatePrefix = prefix_of(KeyKind::kRuleState);
+/// With an owner's name: the Grant of their newest sign-on.
+inline const std::string kSignInPrefix = prefix_of(KeyKind::kSignIn);
 
 struct Rule {
   Rule(const wire::CatalogEntry& entry, const Aliases& aliases);
-
-  /// Whether its maker's token has ended, or an operator has ended its session. A sign-out is none.
-  bool is_revoked(const Catalog& catalog, UnixNanos now) const;
 
   wire::Rule terms;
   std::uint64_t revision;
   /// It applies to later versions.
   Version after;
-  /// As it was then, and as it is without its credential's teams and rights.
+  /// As it was then, and as it is without a credential's teams and rights.
   users::Caller maker;
   users::Caller bare_maker;
   /// The keys of its symbols.
   std::vector<std::uint64_t> watched;
 };
 
-/// For a rule that the caller makes, which outlasts a session.
-std::string lasting_grant(users::Caller who);
+/// The caller's credential for their rules, which a sign-out does not end. It lasts as long as
+/// their token, or else as their session would.
+std::string grant_for_rules(users::Caller who);
 
-/// The catalog's rules.
+/// Some rules' revisions, by their ids.
+using Revisions = std::map<std::string, std::uint64_t>;
+
+/// The catalog's rules, and their owners' rights.
 class Rules {
  public:
   /// By id.
   using OfView = std::map<std::string, Rule>;
 
-  /// Takes the catalog's present entry under a key that starts with kRulePrefix, or null for none.
+  /// These take the catalog's present entry under a key with their prefix, or null for none.
   void take(std::string_view key, const wire::CatalogEntry* entry, const Aliases& aliases);
+  void take_sign_in(std::string_view key, const wire::CatalogEntry* entry);
 
   /// By the id of their view. None is empty.
   const std::map<std::string, OfView>& by_view() const { return by_view_; }
+  /// Null if there is none.
+  const Rule* find(const std::string& id) const;
+
+  /// The rule's owner as of now: with the token that made it, or else with their newest sign-on.
+  /// Null if that has ended, or a restore holds it.
+  const users::Caller* credential_of(const Rule& rule, const Catalog& catalog, UnixNanos now) const;
+
+  /// Whether the rules need to hear of a sign-on by that name.
+  bool follows(const std::string& owner) const;
 
  private:
   std::map<std::string, OfView> by_view_;
   std::map<std::string, std::string> view_of_;
+  std::map<std::string, users::Caller, std::less<>> sign_ins_;
 };
 
-/// Whose the list view of that id is, if there is one.
-std::optional<users::Thing> list_view_in(const Catalog& catalog, std::string_view id);
+/// What the catalog says that the rule remembers.
+wire::RuleState state_of(const Catalog& catalog, const std::string& id, std::uint64_t revision);
+
+/// Whether what the alert tells of still holds, as far as the catalog says. An event does not last.
+bool lasts(const wire::Alert& alert, const Catalog& catalog);
 
 /// The message in an entry, or an empty one for no entry.
 template <typename Value>

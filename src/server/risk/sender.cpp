@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "risk/rules.hpp"
-
 namespace comove::risk {
 namespace {
 
@@ -40,20 +38,34 @@ bool is_owed(const wire::Alert& alert, const wire::Alerting& alerting) {
                              [&](const auto& delivery) { return is_owed_to(alert, delivery); });
 }
 
-std::optional<std::set<std::string>> rules_to_hold(AlertLog& log, const wire::Alerting& alerting) {
+std::optional<Revisions> rules_to_hold(AlertLog& log, const wire::Alerting& alerting,
+                                       const Rules& rules) {
   std::uint64_t through = alerting.last_id();
   for (const auto& delivery : alerting.deliveries())
     through = std::min(through, delivery.through());
   const std::optional<AlertLog::Alerts> waiting =
       log.after(through, SIZE_MAX, [&](const auto& alert) { return is_owed(alert, alerting); });
   if (!waiting) return std::nullopt;
-  std::set<std::string> rules;
-  if (waiting->size() <= kMostUndelivered) return rules;
-  absl::flat_hash_map<std::string_view, std::size_t> counts;
+  Revisions held;
+  if (waiting->size() <= kMostUndelivered) return held;
+  absl::flat_hash_map<std::string_view, std::size_t> of_owner;
+  for (const wire::Alert* alert : *waiting) ++of_owner[alert->owner()];
+  absl::flat_hash_map<std::string, std::vector<const wire::Alert*>> of_rule;
   for (const wire::Alert* alert : *waiting) {
-    if (counts[alert->rule()]++ == kMostUndeliveredOfOne) rules.insert(alert->rule());
+    const bool has_too_many = of_owner[alert->owner()] > kMostUndelivered / of_owner.size();
+    if (has_too_many) of_rule[alert->rule()].push_back(alert);
   }
-  return rules;
+  for (const auto& [id, alerts] : of_rule) {
+    const Rule* rule = rules.find(id);
+    if (rule == nullptr) continue;
+    const auto is_blocked = [&, &own = alerts](const wire::Alerting::Delivery& delivery) {
+      const auto waits = [&](const wire::Alert* alert) { return is_owed_to(*alert, delivery); };
+      return std::ranges::count(rule->terms.to(), delivery.destination()) > 0 &&
+             std::cmp_greater(std::ranges::count_if(own, waits), kMostUndeliveredOfOne);
+    };
+    if (std::ranges::any_of(alerting.deliveries(), is_blocked)) held.emplace(id, rule->revision);
+  }
+  return held;
 }
 
 Sender::Sender(Env& env, std::string cluster, AlertLog& log, Transport transport,
@@ -71,39 +83,108 @@ void Sender::send(const Catalog& catalog, const wire::Alerting& recorded, UnixNa
   for (const auto& [key, entry] : catalog.starting_with(kDestinationPrefix)) {
     Route& route = routes_[key];
     if (std::exchange(route.revision, entry.revision()) != entry.revision()) route.due = env_.now();
-    if (route.is_busy || env_.now() < route.due) continue;
-    wire::Alerting::Delivery delivery = delivery_in(recorded, entry);
-    delivery.set_through(std::max(delivery.through(), route.through));
-    const std::optional<AlertLog::Alerts> alerts = undelivered(log_, delivery, route.batch);
-    if (alerts && alerts->empty()) {
-      route.through = recorded.last_id();
-      route.error = "";
-    } else if (alerts) {
-      post(route, value_in<wire::Destination>(&entry), *alerts, now);
-    }
+    if (!route.is_busy && env_.now() >= route.due) send_to(route, entry, catalog, recorded, now);
   }
 }
 
-void Sender::post(Route& route, const wire::Destination& destination,
-                  const AlertLog::Alerts& alerts, UnixNanos now) {
+void Sender::pause() {
+  for (auto& [key, route] : routes_) {
+    if (!route.is_busy) route.firing.reset();
+  }
+}
+
+void Sender::send_to(Route& route, const wire::CatalogEntry& entry, const Catalog& catalog,
+                     const wire::Alerting& recorded, UnixNanos now) {
+  wire::Alerting::Delivery delivery = delivery_in(recorded, entry);
+  if (route.gone_in == entry.revision() || delivery.gone_in() == entry.revision()) return;
+  const auto destination = value_in<wire::Destination>(&entry);
+  if (destination.url().empty()) {
+    route.error = "it is held after a restore; put it again, or run `comove tokens reinstate`";
+    return;
+  }
+  delivery.set_through(std::max(delivery.through(), route.through));
+  const bool is_alertmanager = destination.kind() == wire::Destination::ALERTMANAGER;
+  if (!is_alertmanager) route.firing.reset();
+  if (is_alertmanager && !route.firing) route.firing = recall(delivery, catalog, now);
+  const std::optional<AlertLog::Alerts> alerts = undelivered(log_, delivery, route.batch);
+  if (!alerts || (is_alertmanager && !route.firing)) return;
+  if (alerts->empty()) route.through = recorded.last_id();
+  Firing::Round repeats;
+  if (is_alertmanager) repeats = route.firing->due(catalog, now, route.batch);
+  if (alerts->empty() && repeats.notices.empty()) {
+    route.error = "";
+  } else if (is_alertmanager) {
+    page(route, destination, *alerts, std::move(repeats), now);
+  } else {
+    post(route, webhook_post(destination, *alerts, cluster_, now), alerts->size(),
+         [&route, last = alerts->back()->id()] { route.through = last; });
+  }
+}
+
+/// What the destination has taken already, and may not know the end of. Empty while pages are being
+/// read.
+std::optional<Firing> Sender::recall(const wire::Alerting::Delivery& delivery,
+                                     const Catalog& catalog, UnixNanos now) {
+  const auto least_end = [](const wire::Alert& alert) {
+    return UnixNanos{1us * static_cast<std::int64_t>(alert.id())} + Firing::kLeastLife;
+  };
+  const auto alerts = log_.after(0, SIZE_MAX, [&](const wire::Alert& alert) {
+    return alert.id() <= delivery.through() && alert.kind() != wire::Alert::RESUMED &&
+           std::ranges::count(alert.to(), delivery.destination()) > 0 &&
+           (now < least_end(alert) + Firing::kLeastLife || lasts(alert, catalog));
+  });
+  if (!alerts) return std::nullopt;
+  Firing firing;
+  for (const wire::Alert* alert : *alerts) firing.add(*alert, least_end(*alert));
+  return firing;
+}
+
+/// Alertmanager is not sent `resumed`: the interruption ends instead.
+void Sender::page(Route& route, const wire::Destination& destination,
+                  const AlertLog::Alerts& alerts, Firing::Round repeats, UnixNanos now) {
+  std::vector<Notice> notices = std::exchange(repeats.notices, {});
+  std::vector<wire::Alert> fresh;
+  for (const wire::Alert* alert : alerts) {
+    if (alert->kind() == wire::Alert::RESUMED) continue;
+    notices.push_back({alert, now + Firing::kLease});
+    fresh.push_back(*alert);
+  }
+  const auto on_taken = [&route, now, fresh = std::move(fresh), repeats = std::move(repeats),
+                         last = alerts.empty() ? route.through : alerts.back()->id()] {
+    route.through = last;
+    for (const wire::Alert& alert : fresh) route.firing->add(alert, now + Firing::kLeastLife);
+    route.firing->pass(repeats, now);
+  };
+  if (notices.empty()) return on_taken();
+  post(route, alertmanager_post(destination, notices, cluster_), route.batch, on_taken);
+}
+
+void Sender::post(Route& route, Post post, std::size_t size, std::function<void()> on_taken) {
   if (!route.lane) route.lane = env_.make_lane("delivery");
   route.is_busy = true;
-  const auto error = std::make_shared<std::string>();
+  const auto reply = std::make_shared<Reply>();
+  const auto done = [this, reply, &route, size, revision = route.revision,
+                     on_taken = std::move(on_taken)] {
+    if (reply->error.empty()) {
+      on_taken();
+      route.batch = std::min(2 * route.batch, kMostInOnePost);
+      route.pause = 0s;
+    } else {
+      route.batch = reply->is_too_large ? (size + 1) / 2 : size;
+      route.pause = std::clamp(2 * route.pause, kShortestPause,
+                               reply->is_overloaded ? kLongestPauseForOverload : kLongestPause);
+    }
+    if (reply->is_gone) route.gone_in = revision;
+    route.error = reply->error;
+    // What its former address asks for does not bind a destination that has just been put again.
+    if (revision == route.revision)
+      route.due = env_.now() + std::max(route.pause, reply->retry_after);
+    route.is_busy = false;
+    on_sent_();
+  };
   route.lane->post(
-      [this, error, post = post_of(destination, alerts, cluster_, now)] {
-        *error = transport_(post, stop_.get_token());
-      },
-      [this, error, &route, last = alerts.back()->id()] {
-        const bool is_taken = error->empty();
-        if (is_taken) route.through = last;
-        route.error = *error;
-        route.batch = std::clamp<std::size_t>(is_taken ? 2 * route.batch : route.batch / 2, 1,
-                                              kMostInOnePost);
-        route.pause = is_taken ? 0s : std::clamp(2 * route.pause, kShortestPause, kLongestPause);
-        route.due = env_.now() + route.pause;
-        route.is_busy = false;
-        on_sent_();
-      });
+      [this, reply, post = std::move(post)] { *reply = transport_(post, stop_.get_token()); },
+      done);
 }
 
 void Sender::report(const Catalog& catalog, wire::Alerting& next) const {
@@ -113,6 +194,7 @@ void Sender::report(const Catalog& catalog, wire::Alerting& next) const {
     wire::Alerting::Delivery& delivery = *next.add_deliveries() = delivery_in(before, entry);
     if (const auto route = routes_.find(key); route != routes_.end()) {
       delivery.set_through(std::max(delivery.through(), route->second.through));
+      delivery.set_gone_in(std::max(delivery.gone_in(), route->second.gone_in));
       if (route->second.error) delivery.set_error(*route->second.error);
     }
   }

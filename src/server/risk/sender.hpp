@@ -4,17 +4,17 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <set>
 #include <stop_token>
 #include <string>
 
 #include "catalog/catalog.hpp"
 #include "risk/alert_log.hpp"
-#include "risk/post.hpp"
+#include "risk/firing.hpp"
+#include "risk/rules.hpp"
 
 namespace comove::risk {
 
-inline const std::string kDestinationPrefix = "destination/";
+inline const std::string kDestinationPrefix = prefix_of(KeyKind::kDestination);
 
 /// How far the destination has come by that record. Earlier alerts are not its own.
 wire::Alerting::Delivery delivery_in(const wire::Alerting& alerting,
@@ -28,12 +28,14 @@ std::optional<AlertLog::Alerts> undelivered(AlertLog& log, const wire::Alerting:
 bool is_owed(const wire::Alert& alert, const wire::Alerting& alerting);
 
 /// No undelivered alert is dropped. Their number is bounded thus: while more than kMostUndelivered
-/// wait, a rule with more than kMostUndeliveredOfOne of them is not checked.
+/// wait, an owner may have an equal share of that. Of one who has more, a rule is not checked if
+/// its present destinations have yet to take more than kMostUndeliveredOfOne of its alerts.
 inline constexpr std::size_t kMostUndelivered = 65'536;
 inline constexpr std::size_t kMostUndeliveredOfOne = 64;
 
-/// The ids of such rules. Empty while pages are being read.
-std::optional<std::set<std::string>> rules_to_hold(AlertLog& log, const wire::Alerting& alerting);
+/// Such rules. Empty while pages are being read.
+std::optional<Revisions> rules_to_hold(AlertLog& log, const wire::Alerting& alerting,
+                                       const Rules& rules);
 
 /// Sends each destination its recorded alerts, in order, until it has taken them. Each has a lane
 /// of its own.
@@ -42,6 +44,7 @@ class Sender {
   static constexpr std::size_t kMostInOnePost = 256;
   static constexpr Duration kShortestPause = 100ms;
   static constexpr Duration kLongestPause = 2s;
+  static constexpr Duration kLongestPauseForOverload = 30s;
 
   /// `on_sent` is called after each try.
   Sender(Env& env, std::string cluster, AlertLog& log, Transport transport,
@@ -51,6 +54,9 @@ class Sender {
 
   /// Starts the posts that are due.
   void send(const Catalog& catalog, const wire::Alerting& recorded, UnixNanos now);
+
+  /// Another publisher sends for now.
+  void pause();
 
   /// Brings the record's deliveries up to date.
   void report(const Catalog& catalog, wire::Alerting& next) const;
@@ -62,7 +68,12 @@ class Sender {
     std::uint64_t through = 0;
     /// Of the last try, if there has been one.
     std::optional<std::string> error;
-    /// A failure halves it, in case the post was too large or took too long.
+    /// The revision that has answered that it is gone.
+    std::uint64_t gone_in = 0;
+    /// Of an Alertmanager, once it is known what other publishers have sent it.
+    std::optional<Firing> firing;
+    /// The most alerts in the next post. One that has failed goes again as it was, or else its
+    /// half.
     std::size_t batch = kMostInOnePost;
     Duration pause{};
     Instant due;
@@ -70,8 +81,14 @@ class Sender {
     std::unique_ptr<Lane> lane;
   };
 
-  void post(Route& route, const wire::Destination& destination, const AlertLog::Alerts& alerts,
-            UnixNanos now);
+  void send_to(Route& route, const wire::CatalogEntry& entry, const Catalog& catalog,
+               const wire::Alerting& recorded, UnixNanos now);
+  std::optional<Firing> recall(const wire::Alerting::Delivery& delivery, const Catalog& catalog,
+                               UnixNanos now);
+  void page(Route& route, const wire::Destination& destination, const AlertLog::Alerts& alerts,
+            Firing::Round repeats, UnixNanos now);
+  /// `size` is how many alerts it has. `on_taken` is called if it is taken.
+  void post(Route& route, Post post, std::size_t size, std::function<void()> on_taken);
 
   Env& env_;
   std::string cluster_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "users/entries.hpp"
+#include "users/keyring.hpp"
 
 namespace comove::risk {
 
@@ -16,28 +17,23 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
       transport_(std::move(transport)),
       catalog_(env, cluster, self.name,
                {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
-                kDestinationPrefix, lists::kViewPrefix, kHeldPrefix, users::kTokenPrefix,
-                users::kEndedPrefix},
+                kDestinationPrefix, lists::kViewPrefix, kHeldPrefix, prefix_of(KeyKind::kFence),
+                users::kTokenPrefix, users::kEndedPrefix, kSignInPrefix,
+                std::string{Catalog::kRestoredKey}},
                std::bind_front(&Service::take, this)) {}
 
-Service::Parts::Parts(Service& service, bool is_candidate)
+Service::Parts::Parts(Service& service)
     : attachments(service.env_, service.cluster_, service.self_.name),
       books(service.env_, attachments, service.aliases_, [&service] { service.tell_news(); }),
       alerts(attachments, [&service] { service.tell_news(); }),
-      market(service.env_, service.cluster_, service.self_.name, is_candidate,
+      market(service.env_, service.cluster_, service.self_.name,
              {.on_news = [&service] { service.tell_news(); },
-              .on_rewind =
-                  [this] {
-                    if (alerter) alerter->start_again();
-                  }}) {
-  if (!is_candidate) return;
-  alerter.emplace(service.env_, service.cluster_, service.self_, service.catalog_,
-                  Evaluation::Sources{service.catalog_.copy(), rules, books, market}, alerts,
-                  service.transport_);
-}
+              .on_rewind = [this] { alerter.start_again(); }}),
+      alerter(service.env_, service.cluster_, service.self_, service.catalog_,
+              {service.catalog_.copy(), rules, books, market}, alerts, service.transport_) {}
 
 Service::Parts& Service::parts() {
-  if (!parts_) parts_.emplace(*this, cluster_.rank(self_) < Alerter::kCandidates);
+  if (!parts_) parts_.emplace(*this);
   return *parts_;
 }
 
@@ -47,25 +43,51 @@ void Service::take(const std::vector<std::string>& keys) {
     const wire::CatalogEntry* entry = catalog_.copy().find(key);
     if (key.starts_with(kBookPrefix)) parts().books.take(key, entry);
     if (key.starts_with(kAlertPrefix)) parts().alerts.take(key, entry);
+    if (key.starts_with(kSignInPrefix)) parts().rules.take_sign_in(key, entry);
     if (key.starts_with(kRulePrefix)) {
       parts().rules.take(key, entry, aliases_);
       has_new_rules = true;
     }
   }
-  if (has_new_rules && parts_->alerter) parts_->market.follow(parts_->rules);
+  if (has_new_rules) parts_->market.follow(parts_->rules);
 }
 
 void Service::tell_news() {
-  if (parts_->alerter) parts_->alerter->wake();
+  parts_->alerter.wake();
   on_news_();
 }
 
+void Service::take_sign_on(const users::Caller& user, std::function<void(bool)> done) {
+  const auto slot = sign_ons_.emplace(sign_ons_.end());
+  const auto finish = [this, slot, done = std::move(done)](bool is_taken) {
+    sign_ons_.erase(slot);
+    done(is_taken);
+  };
+  *slot = catalog_.confirm([this, slot, user, finish](bool is_current) {
+    if (!is_current || !parts_ || !parts_->rules.follows(user.name)) return finish(is_current);
+    wire::CatalogChange change;
+    wire::CatalogEntry& entry = *change.add_writes();
+    entry.set_key(kSignInPrefix + user.name);
+    entry.set_value(grant_for_rules(user));
+    // It outlasts any earlier sign-on that a rule has.
+    entry.set_expires_ns(count(user.until + users::kMaxSessionLength));
+    *slot = catalog_.change(std::move(change), [finish](const wire::CatalogOutcome& outcome) {
+      finish(outcome.verdict() == wire::CatalogOutcome::MADE);
+    });
+  });
+}
+
 Service::Status Service::status() {
-  if (!parts_ || !parts_->alerter || !parts_->alerter->is_holder()) return {};
+  if (!parts_) return {};
+  if (parts_->alerter.is_abandoned()) return {.trouble = "no publisher is checking the rules"};
+  if (!parts_->alerter.is_holder()) return {};
   const Catalog& catalog = catalog_.copy();
   const wire::Alerting recorded = alerting();
   Status status{
       fmt::format("checks {} rules", std::ranges::distance(catalog.starting_with(kRulePrefix)))};
+  if (const std::size_t held = parts_->alerter.held_rules(); held > 0) {
+    status.trouble = fmt::format("{} rules are stopped until their destinations take alerts", held);
+  }
   for (const auto& [key, entry] : catalog.starting_with(kDestinationPrefix)) {
     const wire::Alerting::Delivery delivery = delivery_in(recorded, entry);
     const std::size_t waiting =
@@ -73,6 +95,12 @@ Service::Status Service::status() {
     status.undelivered_alerts += waiting;
     if (delivery.error().empty()) continue;
     ++status.failing_destinations;
+    if (delivery.gone_in() == entry.revision()) {
+      status.trouble = fmt::format("destination {} is gone; put it again", delivery.destination());
+    } else if (waiting > 0 && value_in<wire::Destination>(&entry).url().empty()) {
+      status.trouble = fmt::format("a restore holds destination {}; run `comove tokens reinstate`",
+                                   delivery.destination());
+    }
     status.text += fmt::format("; CANNOT deliver {} alerts to {}: {}", waiting,
                                delivery.destination(), delivery.error());
   }

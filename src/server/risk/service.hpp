@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <list>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,11 +15,13 @@ namespace comove::risk {
 /// watches the catalog.
 class Service {
  public:
-  /// All 0 and empty unless this publisher checks the rules.
   struct Status {
+    /// These three are empty and 0 unless this publisher checks the rules.
     std::string text;
     std::size_t failing_destinations = 0;
     std::size_t undelivered_alerts = 0;
+    /// What keeps alerts from their owners until an operator acts, or else empty text.
+    std::string trouble;
   };
 
   /// `on_news` is called when something that was being read may have come.
@@ -35,16 +38,20 @@ class Service {
 
   Status status();
 
+  /// Gives the user's rules the teams and rights of this sign-on. `done` is told, later, whether
+  /// they have them.
+  void take_sign_on(const users::Caller& user, std::function<void(bool)> done);
+
  private:
   struct Parts {
-    Parts(Service& service, bool is_candidate);
+    explicit Parts(Service& service);
 
     Attachments attachments;
     Books books;
     AlertLog alerts;
     Rules rules;
     LiveMarket market;
-    std::optional<Alerter> alerter;
+    Alerter alerter;
   };
 
   Parts& parts();
@@ -59,6 +66,7 @@ class Service {
   Transport transport_;
   CatalogClient catalog_;
   std::optional<Parts> parts_;
+  std::list<Handle> sign_ons_;
 };
 
 }  // namespace comove::risk

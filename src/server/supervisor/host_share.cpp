@@ -1,7 +1,6 @@
 #include "supervisor/host_share.hpp"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -70,7 +69,11 @@ void note_run_apart(const fs::path& cluster_file, const fs::path& data, const st
   write_small_file(note_path(cluster_file, host, site), fs::canonical(data).string(),
                    Readers::kEveryone);
 } catch (const std::runtime_error& error) {
-  spdlog::warn("{}; give this the same --data as any other `up` of {}", error.what(), host);
+  if (fs::exists(lock_path(data, host))) return;
+  throw Error(
+      "{}; without that note, the other `up` of {} would start site {} on empty folders. Give "
+      "both the same --data and start that one first, or make the folder writable",
+      error.what(), host, site);
 }
 
 bool is_run_apart(const fs::path& cluster_file, const fs::path& data, const std::string& host,

@@ -19,7 +19,8 @@ void lock_share(const std::filesystem::path& data, const std::string& host);
 /// Whether an `up` is running `host` in that folder.
 bool is_share_locked(const std::filesystem::path& data, const std::string& host);
 
-/// Records, beside the cluster file, where `up --only` keeps a site's gateways on `host`.
+/// Records, beside the cluster file, where `up --only` keeps a site's gateways on `host`. Throws
+/// Error if it cannot, unless an `up` of the whole host has the same `data`.
 void note_run_apart(const std::filesystem::path& cluster_file, const std::filesystem::path& data,
                     const std::string& host, const std::string& site);
 

@@ -30,6 +30,12 @@ std::array<const wire::CatalogEntry*, 2> endings_of(const Caller& caller, const 
           catalog.find(ended_key("", kAllSessions))};
 }
 
+/// Clocks may be set back, and a restore sets revisions back, so either order is enough.
+bool began_before(const Caller& caller, const wire::CatalogEntry* entry) {
+  return entry != nullptr &&
+         (caller.revision < entry->revision() || count(caller.since) <= entry->written_ns());
+}
+
 /// The bytes are signed, so a node has packed them.
 std::string unpack(const std::string& packed) {
   std::string bytes(ZSTD_getFrameContentSize(packed.data(), packed.size()), '\0');
@@ -172,13 +178,20 @@ void date_session(Caller& caller, const Catalog& catalog) {
 bool has_ended(const Caller& caller, const Catalog& catalog) {
   if (!caller.token.empty() && catalog.find(caller.token_key) == nullptr) return true;
   if (caller.session.empty()) return false;
-  // Clocks may be set back, and a restore sets revisions back, so either order is enough.
-  const auto began_before = [&](const wire::CatalogEntry* ending) {
-    return ending != nullptr &&
-           (caller.revision < ending->revision() || count(caller.since) <= ending->written_ns());
-  };
+  const auto ends = [&](const wire::CatalogEntry* ending) { return began_before(caller, ending); };
   return catalog.find(ended_key(caller.name, caller.session)) != nullptr ||
-         std::ranges::any_of(endings_of(caller, catalog), began_before);
+         std::ranges::any_of(endings_of(caller, catalog), ends);
+}
+
+bool was_revoked(const Caller& caller, const Catalog& catalog) {
+  if (began_before(caller, catalog.find(ended_key(caller.name, kAllSessions)))) return true;
+  if (caller.token.empty() || catalog.find(caller.token_key) != nullptr ||
+      catalog.find(held_key(caller)) != nullptr || caller.revision > catalog.revision()) {
+    return false;
+  }
+  // The token of a session that began after the backup may simply have been lost.
+  const wire::CatalogEntry* restore = catalog.find(Catalog::kRestoredKey);
+  return !began_before(caller, restore) || caller.revision < restore->revision();
 }
 
 }  // namespace comove::users

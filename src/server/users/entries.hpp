@@ -56,5 +56,8 @@ void end_sessions(wire::CatalogChange& change, std::string_view name, UnixNanos 
 /// Puts the caller's session after every ending that the catalog has, and before any other.
 void date_session(Caller& caller, const Catalog& catalog);
 bool has_ended(const Caller& caller, const Catalog& catalog);
+/// Whether a session's token or user has surely been revoked. A restore ends sessions too, and may
+/// lose a token, as does a sign-out of everyone.
+bool was_revoked(const Caller& caller, const Catalog& catalog);
 
 }  // namespace comove::users

@@ -75,12 +75,6 @@ void remove(wire::CatalogChange& change, const std::string& key) {
   entry.set_removed(true);
 }
 
-void require_unchanged(wire::CatalogChange& change, const wire::CatalogEntry& entry) {
-  wire::CatalogChange::Condition& condition = *change.add_conditions();
-  condition.set_key(entry.key());
-  condition.set_revision(entry.revision());
-}
-
 /// Leaves room for the largest view.
 bool is_full(const wire::CatalogChange& change) {
   constexpr int kMaxWrites = 256;
@@ -124,7 +118,11 @@ bool awaits_hold(const Catalog& catalog, const wire::Lineage& log) {
 
 bool add_hold(wire::CatalogChange& change, const Catalog& catalog, const wire::Lineage& log,
               UnixNanos now, Spared spared) {
-  const bool is_last = std::ranges::all_of(key_rules(), [&](const KeyRules& rules) {
+  const bool is_last = std::ranges::all_of(key_rules(), [&](KeyRules rules) {
+    // Reinstating all in a drill must not page anybody.
+    const bool pages =
+        rules.kind == KeyKind::kDestination || rules.kind == KeyKind::kHeldDestination;
+    if (pages && log.restore().is_drill()) rules.on_restore = OnRestore::kDrop;
     return leaves_alone(rules, spared) || add_kind(change, catalog, rules);
   });
   if (is_last && !spared.access) end_sessions(change, "", now);
@@ -155,14 +153,14 @@ bool has_part(const Catalog& catalog, KeyKind kind, std::string_view id) {
 
 void reinstate(wire::CatalogChange& change, const Caller& holder, const Catalog& catalog) {
   const wire::CatalogEntry& held = *catalog.find(held_key(holder));
-  require_unchanged(change, held);
+  catalog.require_unchanged(change, held.key());
   remove(change, held.key());
   write(change, holder.token_key, held.value(), held.expires_ns());
 }
 
 void reinstate(wire::CatalogChange& change, const HeldPart& held, const Catalog& catalog) {
   const wire::CatalogEntry& entry = *catalog.find(prefix_of(held.kind) + held.id);
-  require_unchanged(change, entry);
+  catalog.require_unchanged(change, entry.key());
   remove(change, kHeldPrefix + entry.key());
   rewrite(change, entry, entry.value() + catalog.held_of(entry.key())->value());
 }

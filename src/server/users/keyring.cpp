@@ -61,7 +61,8 @@ Finding Keyring::identify(std::string_view secret, const Catalog* catalog, UnixN
   if (verdict == Verdict::kValid) return {verdict, std::move(*caller)};
   // A session of a token may have begun at a node that knows more.
   return {.verdict = verdict,
-          .may_be_new = verdict == Verdict::kEnded && caller->revision > catalog->revision()};
+          .may_be_new = verdict == Verdict::kEnded && caller->revision > catalog->revision(),
+          .is_revoked = verdict == Verdict::kEnded && was_revoked(*caller, *catalog)};
 }
 
 std::string Keyring::ticket(const Caller& caller) const {

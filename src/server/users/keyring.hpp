@@ -41,6 +41,8 @@ struct Finding {
   bool may_be_new = false;
   /// It is a named token that a restore holds.
   bool is_held = false;
+  /// It is a session that has ended because its token or its user was revoked.
+  bool is_revoked = false;
 };
 
 /// Tells whom a secret stands for. A secret is a token file's, a named token or a ticket.

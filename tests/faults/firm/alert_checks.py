@@ -2,6 +2,7 @@
 
 from collections import Counter
 from datetime import datetime
+from itertools import groupby
 
 from faults.firm.market import WINDOW, Window
 
@@ -36,17 +37,19 @@ def check(checks):
              note["alert"])
     paged = {each for note in notes["paged"] for each in note["ids"]}
     for alert in final:
-        hold("alerted: passes through Alertmanager", alert["id"] in paged, alert)
+        hold("alerted: passes through Alertmanager",
+             (alert["id"] in paged) == (alert["kind"] != "resumed"), alert)
         checks.seen[f"alerts: {alert['kind']} {alert.get('reason', '')}".strip()] += 1
 
     def repeats(alerts):
-        return Counter((a["rule"], a["kind"], a["version"], a.get("group")) for a in alerts)
+        return Counter((a["rule"], a["kind"], a["version"], a.get("group", a.get("reason")))
+                       for a in alerts)
 
     for key, count in repeats(final).items():
         hold("alerted: recorded once", count == 1, key)
     for key, count in repeats({alert["id"]: alert for alert in hooked}.values()).items():
-        if checks.may_be_dropped(key[2]):
-            checks.seen["alerts raised again after a restore"] += count - 1
+        if checks.may_be_dropped(key[2]) and key[1] in ("interrupted", "resumed"):
+            checks.seen["interruptions told again after a restore"] += count - 1
         else:
             hold("alerted: under one id", count == 1, key)
     for key, writes in list(checks.writes.items()):
@@ -74,7 +77,9 @@ def _values(checks, rule, version, group):
 
 def _check_rule(checks, name, rule, alerts):
     hold = checks.hold
-    pauses = "".join(a["kind"][0] for a in alerts if a["kind"] in ("interrupted", "resumed"))
+    told = [(a["kind"][0], a["version"]) for a in alerts if a["kind"] in ("interrupted", "resumed")]
+    # A further reason is told with the same version.
+    pauses = "".join(kind for (kind, _), _ in groupby(told))
     hold("alerted: each interruption ends", pauses == "ir" * (len(pauses) // 2), name, pauses)
     excused = {version for alert in alerts if alert["kind"] == "resumed"
                for version in range(alert["since"], alert["version"])}

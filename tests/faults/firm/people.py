@@ -1,8 +1,6 @@
 """The firm's producers, screens, traders and strangers. They note all that they send and get."""
 
 import asyncio
-import hashlib
-import hmac
 import http.server
 import itertools
 import json
@@ -17,6 +15,7 @@ import websockets
 from faults.firm.market import LINES, SECTORS, SYMBOLS, WINDOW
 from faults.rig import CLIENT
 from support import alertmanager, wait_for
+from support.webhook import signature
 
 SECRET = "a secret for the webhook"
 LISTS = [f"list{number}" for number in range(8)]
@@ -276,14 +275,14 @@ class People:
                 body, status = self.rfile.read(int(self.headers["Content-Length"])), 200
                 alerts = json.loads(body)["alerts"]
                 if self.path == "/pager":
-                    people.note("paged", ids=[int(alert["labels"]["id"]) for alert in alerts])
+                    ids = [int(it["labels"]["id"]) for it in alerts if it["status"] == "firing"]
+                    if ids:
+                        people.note("paged", ids=ids)
                 else:
-                    time, mark = (p.split("=")[1] for p in self.headers["Comove-Signature"]
-                                  .split(","))
-                    due = hmac.new(SECRET.encode(), f"{time}.".encode() + body, hashlib.sha256)
+                    due = signature(SECRET.encode(), self.headers, body)
                     status = 200 if people.ending else people.draw.choice([200, 200, 500])
                     people.note("hook", alerts=alerts, status=status,
-                                signed=mark == due.hexdigest())
+                                signed=self.headers["webhook-signature"] == due)
                 self.send_response(status)
                 self.send_header("Content-Length", "0")
                 self.end_headers()

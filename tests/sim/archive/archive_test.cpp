@@ -1,7 +1,6 @@
-#include "catalog/archive_key.hpp"
-#include "client/catalog_client.hpp"
+#include "log/archive/backup.hpp"
 #include "roles/gateway/restore.hpp"
-#include "sim/gateway/rig.hpp"
+#include "sim/archive/archived.hpp"
 #include "sim/world/seeds.hpp"
 #include "users/trail_reader.hpp"
 
@@ -10,137 +9,6 @@ namespace {
 
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-constexpr std::array kGateways{"g1", "g2", "g3"};
-/// Long enough for a segment to be closed by its age, and sealed.
-constexpr Duration kSegmentTime = 11min;
-
-/// A step a minute and a quote every five seconds, with an operator who follows the archive.
-struct Archived {
-  explicit Archived(std::uint64_t seed, std::uint64_t quote_bytes = 0)
-      : rig(seed,
-            [&](Cluster& cluster) {
-              cluster.settings.set_step_s(60);
-              cluster.settings.set_window(3);
-              cluster.settings.set_min_moves(1);
-              cluster.settings.set_list_reach(0);
-              cluster.tuning.election_timeout = 1500ms;
-              cluster.tuning.retention_quote_bytes = quote_bytes;
-            }),
-        producer(rig.produce("a", {})),
-        watcher(rig.watch("watcher")),
-        catalog(rig.start<CatalogClient>(
-            "operator", rig.world.machine("operator"), rig.cluster, "operator",
-            std::vector<std::string>{std::string(kArchiveKey), "book/"},
-            CatalogClient::OnChange{})) {
-    rig.world.run_for(1s);
-    producer.ticker = producer.env.every(5s, [this] {
-      if (producer.quoting) producer.send(producer.env.wall_clock());
-    });
-  }
-
-  void start(Duration quotes = {}, Duration history = {}) {
-    wire::ArchiveState first;
-    wire::ArchivePlan& plan = *first.mutable_plan();
-    plan.set_folder("main");
-    plan.set_period_s(30);
-    plan.set_local_s(120);
-    plan.set_quotes_s(quotes / 1s);
-    plan.set_history_s(history / 1s);
-    write(first.SerializeAsString());
-  }
-
-  /// An empty state switches the archive off.
-  void write(const std::string& encoded) {
-    wire::CatalogChange change = change_of_archive(catalog.copy(), encoded);
-    change.clear_conditions();
-    change.mutable_writes(0)->set_removed(encoded.empty());
-    bool is_made = false;
-    const Handle changing = catalog.change(change, [&](const wire::CatalogOutcome& outcome) {
-      is_made = outcome.verdict() == wire::CatalogOutcome::MADE;
-    });
-    EXPECT_TRUE(rig.world.run_until([&] { return is_made; }, 10s));
-  }
-
-  wire::ArchiveState state() const {
-    wire::ArchiveState found;
-    if (const auto* entry = catalog.copy().find(kArchiveKey)) found.ParseFromString(entry->value());
-    return found;
-  }
-
-  sim::Machine& machine(const std::string& name) { return rig.world.machine(name); }
-  wire::NodeStatus status(const std::string& name) {
-    return rig.gateways.at(name).lock()->reception.status();
-  }
-  bool await_ready() {
-    const auto is_ready = [&](const char* name) { return status(name).ready(); };
-    return rig.world.run_until([&] { return std::ranges::all_of(kGateways, is_ready); }, 1min);
-  }
-  log::Index base_of(const std::string& name) {
-    const auto segments = log::list_segments(machine(name).sim_disk());
-    return segments.empty() ? log::kOrigin.index : segments.front().after.index;
-  }
-  void wipe(const std::string& name) {
-    machine(name).kill();
-    machine(name).sim_disk().restore({});
-  }
-  /// Those of one kind, the oldest first.
-  std::vector<std::string> objects(std::string_view kind) const {
-    std::vector<std::string> names;
-    for (const auto& [name, content] : rig.store->objects) {
-      if (name.ends_with(kind)) names.push_back(name);
-    }
-    return names;
-  }
-
-  /// The checker: whatever a gateway has deleted is sound in the store, unless it has expired.
-  std::vector<std::string> breaches() {
-    const sim::ObjectStore::Faults faults = std::exchange(rig.store->faults, {});
-    const wire::ArchiveState logged = state();
-    const log::Index deleted = std::max({base_of("g1"), base_of("g2"), base_of("g3")});
-    std::vector<std::string> found;
-    if (deleted > std::max(logged.last(), log::kOrigin.index)) found.emplace_back("not archived");
-    archive::Blobs blobs(rig.store);
-    const auto check = [&](const wire::ArchiveRun& leaf) {
-      for (const archive::Listed& object : archive::list_objects(leaf, logged)) {
-        if (leaf.first() <= deleted && !object.read(*rig.store)) found.push_back(object.name);
-      }
-      return leaf.last() < deleted;
-    };
-    if (logged.has_root()) {
-      archive::walk(blobs, logged.root(), archive::reaching(logged.first_marked()), check);
-    }
-    rig.store->faults = faults;
-    return found;
-  }
-
-  std::optional<std::vector<wire::Step>> steps() {
-    return rig.query<wire::Step>([](Archive& log, auto each, auto done) {
-      return log.steps({}, Version::max(), each, done);
-    });
-  }
-
-  /// The log gives at least the first `at_least` steps and results that were sent live.
-  void expect_history(const std::vector<wire::Step>& live_steps,
-                      const std::vector<wire::Result>& live_results, std::size_t at_least) {
-    const auto expect_start = [&](const auto& stored, const auto& live) {
-      ASSERT_GE(std::min(stored.size(), live.size()), at_least);
-      for (std::size_t i = 0; i < at_least; ++i) {
-        EXPECT_EQ(stored[i].SerializeAsString(), live[i].SerializeAsString()) << i;
-      }
-    };
-    expect_start(steps().value(), live_steps);
-    const auto results = rig.query<wire::Result>([](Archive& log, auto each, auto done) {
-      return log.results("default", {}, Version::max(), each, done);
-    });
-    expect_start(results.value(), live_results);
-  }
-
-  Rig rig;
-  Producer& producer;
-  Watcher& watcher;
-  CatalogClient& catalog;
-};
 
 void strike(Archived& it) {
   Random& random = it.rig.world.random();
@@ -165,6 +33,7 @@ class StoreFaults : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(StoreFaults, LoseNothingAndChangeNoAnswer) {
   Archived it(GetParam());
+  if (GetParam() % 2 == 0) it.second_url = "second";
   it.start();
   while (it.rig.world.elapsed() < 4 * kSegmentTime) {
     strike(it);
@@ -176,10 +45,11 @@ TEST_P(StoreFaults, LoseNothingAndChangeNoAnswer) {
   it.rig.world.run_for(3 * kSegmentTime);
   for (const char* name : kGateways) EXPECT_GT(it.base_of(name), log::kOrigin.index);
   EXPECT_THAT(it.breaches(), IsEmpty());
+  EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
   it.rig.finish({&it.producer});
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StoreFaults, sim::seeds(2));
+INSTANTIATE_TEST_SUITE_P(Seeds, StoreFaults, sim::seeds(4));
 
 TEST(Archive, TheCheckerNoticesAStoreThatLosesWhatItHadConfirmed) {
   Archived it(1);
@@ -188,7 +58,7 @@ TEST(Archive, TheCheckerNoticesAStoreThatLosesWhatItHadConfirmed) {
   ASSERT_THAT(it.breaches(), IsEmpty());
   it.expect_history(it.watcher.steps, it.watcher.results, 30);
   std::string lost;
-  archive::Blobs blobs(it.rig.store);
+  archive::Blobs blobs({it.rig.store});
   const auto has_steps = [](const auto& run) { return archive::find_span(run, kStepStream); };
   archive::walk(blobs, it.state().root(), has_steps, [&](const wire::ArchiveRun& leaf) {
     lost = leaf.stem() + archive::kHistory;
@@ -197,11 +67,7 @@ TEST(Archive, TheCheckerNoticesAStoreThatLosesWhatItHadConfirmed) {
   it.rig.store->objects.erase(lost);
   EXPECT_THAT(it.breaches(), testing::ElementsAre(lost));
 
-  for (const char* name : kGateways) {
-    it.machine(name).kill();  // For the sake of its cache.
-    it.machine(name).reboot();
-    ASSERT_TRUE(it.await_ready());
-  }
+  it.restart();
   EXPECT_FALSE(it.steps()) << "an answer with a hole";
 }
 
@@ -288,9 +154,9 @@ TEST(Archive, PassesOverAnEntryThatNoGatewayHasOnlyOnceTheLogIsFoundedWithoutIt)
   it.start();
   it.rig.world.run_for(2min);
   EXPECT_EQ(it.state().last(), 0U);
-  EXPECT_THAT(it.status("g1").detail(), HasSubstr("gateways found --restore"));
+  EXPECT_THAT(it.status("g1").detail(), HasSubstr("comove restore"));
 
-  it.rig.found();
+  it.rig.restore();
   it.rig.world.run_for(2min);
   EXPECT_TRUE(archive::find_newest(*it.rig.store, "main"));
 }
@@ -437,15 +303,16 @@ TEST(Archive, ABackupOutlivesEveryMachineAndTheArchive) {
   const auto live_results = it.watcher.results;
   it.rig.world.run_for(1min);
 
-  sim::ObjectStore backup(it.rig.world.random());
-  archive::Blobs blobs(it.rig.store);
+  const auto backup = std::make_shared<sim::ObjectStore>(it.rig.world.random());
   const archive::Restorable newest = archive::load_newest(*it.rig.store, "main");
-  EXPECT_GT(archive::back_up(blobs, newest, backup).objects, 40U);
-  EXPECT_EQ(archive::back_up(blobs, newest, backup).objects, 0U);
+  EXPECT_GT(archive::back_up({it.rig.store}, newest, 7, backup).objects, 40U);
+  EXPECT_EQ(archive::back_up({it.rig.store}, newest, 7, backup).objects, 0U);
   for (const char* name : kGateways) it.wipe(name);
-  it.rig.store->objects = backup.objects;
-  restore_gateway(it.machine("g1").sim_disk(), it.rig.cluster,
-                  archive::load_newest(backup, "main"));
+  it.rig.store->objects = backup->objects;
+  const wire::ArchivePlan& plan = newest.point.state().plan();
+  restore_from_archive(it.machine("g1").sim_disk(), it.rig.cluster,
+                       archive::load_newest(*backup, "main"), plan.url(), plan.region(),
+                       RestoreUse::kTakeOver, 2);
   for (const char* name : kGateways) it.machine(name).reboot();
   it.rig.world.run_for(10s);
   EXPECT_EQ(it.status("g1").state(), "no log");

@@ -23,7 +23,7 @@ class Runs : public testing::Test {
       Leaf leaf = pack(part, std::to_string(key));
       Draft& index = leaf.objects.emplace_back(Draft{leaf.run.stem() + kIndex});
       append(runs, leaf.run, index);
-      root = index.add(runs);
+      root = index.add_root(runs);
       for (const Draft& object : leaf.objects) object.upload(*store);
     }
   }
@@ -58,7 +58,7 @@ TEST_F(Runs, GiveWhatAScanGivesAlsoOnceStreamsAreTooManyToList) {
   grow_to(1100);
   EXPECT_EQ(runs.runs(0).level(), 2U);
   EXPECT_LE(runs.runs(0).spans_size(), 2048);
-  Blobs blobs(store);
+  Blobs blobs({store});
   for (int i = 0; i < 300; ++i) {
     const Index first = 2 + random.below(all.size() / 2);
     const std::array<std::string, 3> streams{"", "step",
@@ -71,7 +71,7 @@ TEST_F(Runs, GiveWhatAScanGivesAlsoOnceStreamsAreTooManyToList) {
 TEST_F(Runs, ALookupTakesOneMoreCallIn32TimesAsMuch) {
   for (const auto& [leaves, calls] : {std::pair{33, 3U}, {33 * 32, 4U}}) {
     grow_to(leaves);
-    Blobs cold(store);
+    Blobs cold({store});
     EXPECT_EQ(read(cold, {2, all.size(), 1 << 20, "step", 7, 7}), calls);
   }
 }
@@ -79,10 +79,10 @@ TEST_F(Runs, ALookupTakesOneMoreCallIn32TimesAsMuch) {
 TEST_F(Runs, TheCacheKeepsOnlyWhatFits) {
   grow_to(100);
   const log::Selection everything{2, all.size() + 1, 1 << 20};
-  Blobs large(store);
+  Blobs large({store});
   read(large, everything);
   EXPECT_EQ(read(large, everything), 0U);
-  Blobs small(store, 16 << 10);
+  Blobs small({store}, 16 << 10);
   read(small, everything);
   EXPECT_GE(read(small, everything), 100U);
 }

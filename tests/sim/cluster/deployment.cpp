@@ -6,7 +6,7 @@
 #include "roles/gateway/gateway.hpp"
 #include "roles/judge/judge.hpp"
 #include "sim/cluster/screens.hpp"
-#include "sim/world/founding.hpp"
+#include "sim/world/restoring.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::sim {
@@ -112,6 +112,11 @@ void Deployment::found() {
   found_log(world_, gateways.size(), [&](std::size_t rank) -> log::ReplicatedLog& {
     return dynamic_cast<Gateway&>(*nodes_.at(gateways[rank]->name).lock()->role).replica();
   });
+}
+
+void Deployment::restore() {
+  restore_gateways(world_, has_lone_file() ? lone_cluster_ : cluster_);
+  found();
 }
 
 Deployment::~Deployment() {

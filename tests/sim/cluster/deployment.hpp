@@ -41,8 +41,10 @@ class Deployment {
   /// The same with only the first gateway.
   const Cluster& lone_cluster() const { return lone_cluster_; }
 
-  /// As `comove gateways found --restore`. The gateways must be running.
+  /// As `comove gateways found`. The gateways must be running.
   void found();
+  /// The same, after `comove restore` has joined their folders.
+  void restore();
 
   using Companion = std::function<Handle(Env&, const NodeSpec&, Role&)>;
   /// What `companion` makes runs beside each node, from now on and after every start.

@@ -8,7 +8,7 @@
 
 #include "cluster/cluster.hpp"
 #include "log/storage/segment.hpp"
-#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/state/ledger.hpp"
 #include "sim/cluster/breaches.hpp"
 #include "sim/world/world.hpp"
 

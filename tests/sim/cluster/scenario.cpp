@@ -178,7 +178,7 @@ bool Scenario::lose_tail(const std::function<void(Machine&)>& damage, Duration d
   if (gateways.size() > 1) return true;
   world.run_for(downtime + 100ms);
   if (deployment.status(gateways[0]->name).state() != "no log") return true;
-  deployment.found();
+  deployment.restore();
   // If the cursors have been cleared, the operator reads in the log how far each line had come.
   History now = history;
   if (!copy_log(now)) return false;

@@ -1,6 +1,6 @@
 // Gateways whose budget for unsealed prices is so small that a few windows fill it.
 
-#include "roles/gateway/budget.hpp"
+#include "roles/gateway/state/budget.hpp"
 
 #include "sim/cluster/harness.hpp"
 

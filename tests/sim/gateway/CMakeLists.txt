@@ -1,1 +1,2 @@
-comove_test(sim_gateway comove::sim comove::node comove::gateway comove::client comove::replay comove::risk)
+comove_test(sim_gateway comove::sim comove::node comove::gateway comove::client comove::replay comove::risk
+            comove::http)

@@ -34,7 +34,7 @@ TEST_P(AbandonedRoster, LeadsNoCallerAstray) {
   const sim::DiskImage backup = g2.sim_disk().durable_image();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
-  rig.found();
+  rig.restore();
   Producer& producer = rig.produce("a", {});
   const Watcher& running = rig.watch("running");
   rig.world.run_for(3s);
@@ -85,7 +85,7 @@ TEST_P(AbandonedRoster, AClockThatItHasMisledFindsTheGatewaysAgain) {
   const sim::DiskImage backup = g2.sim_disk().durable_image();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
-  rig.found();
+  rig.restore();
   rig.world.run_for(3s);
   g2.kill();
   g2.sim_disk().restore(backup);
@@ -117,7 +117,7 @@ TEST_P(AbandonedRoster, IsLeftOutOfTheOperatorsSurvey) {
   const sim::DiskImage backup = g2.sim_disk().durable_image();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
   for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
-  rig.found();
+  rig.restore();
   rig.world.run_for(3s);
   g2.kill();
   g2.sim_disk().restore(backup);

@@ -31,8 +31,8 @@ struct Shop {
     rig.world.run_for(3s);
   }
 
-  std::string take(const risk::Post& post) {
-    if (is_pager_down) return "down";
+  risk::Reply take(const risk::Post& post) {
+    if (is_pager_down) return {"down"};
     const boost::json::value body = boost::json::parse(post.body);
     for (const auto& alert : body.at("alerts").as_array()) paged.insert(alert.at("id").as_int64());
     return {};
@@ -111,7 +111,8 @@ TEST(Attachments, HoldNothingBackOnceTheirEntriesAreGone) {
 TEST(AlertPages, TheOldestGoButForThoseThatADestinationHasYetToTake) {
   Shop shop;
   wire::Alerting alerting;
-  const wire::Destination destination;
+  wire::Destination destination;
+  destination.set_url("pager");
   for (int batch = 0; batch < 20; ++batch) {
     std::vector<wire::Alert> alerts(3500);
     for (wire::Alert& each : alerts) {

@@ -1,12 +1,14 @@
 #include "log/storage/segment.hpp"
 #include "replay/stored_quotes.hpp"
+#include "replay/sure_records.hpp"
 #include "sim/gateway/rig.hpp"
 
 namespace comove {
 namespace {
 
 /// A step a minute, in which one of eight symbols is replaced, for four segments.
-class DamagedExport : public testing::Test {
+/// The parameter says whether the log is restored as by 0.7.0, which left the damage in place.
+class DamagedExport : public testing::TestWithParam<bool> {
  protected:
   struct Exported {
     std::map<std::int64_t, std::string> symbol_of_bid;
@@ -65,9 +67,22 @@ class DamagedExport : public testing::Test {
     for (const char* name : {"g2", "g3"}) {
       rig.world.machine(name).sim_disk().restore(copies ? backup : decltype(backup){});
     }
-    for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
-    rig.found();
+    GetParam() ? found_with_holes() : rig.restore();
     rig.world.run_for(1min);
+  }
+
+  void found_with_holes() {
+    sim::Disk& first = rig.world.machine("g1").sim_disk();
+    sim::Disk whole(rig.world.random());
+    const Restored restored = restore_from_folders(
+        whole, rig.cluster, std::array{log::NamedDisk{"g1", &first}}, RestoreUse::kTakeOver, 2, {});
+    for (const auto& [name, node] : rig.gateways) {
+      sim::Disk& disk = rig.world.machine(name).sim_disk();
+      if (!disk.list().empty())
+        sim::accept_holes(disk, whole, restored.joined, rig.cluster.log_id());
+      rig.world.machine(name).reboot();
+    }
+    rig.found();
   }
 
   /// The number of those records in that segment.
@@ -107,20 +122,26 @@ class DamagedExport : public testing::Test {
     Exported exported;
     StoredQuotes stored;
     const auto start = [&](const Archive::RecordsStart& at) {
-      exported.skips += at.is_after_damage ? 1 : 0;
-      exported.is_start_lost |= at.is_start_lost;
-      EXPECT_TRUE(stored.start(at));
+      exported.skips += (GetParam() ? at.is_after_damage : at.is_after_loss) ? 1 : 0;
+      const bool is_first = exported.symbol_of_bid.empty();
+      exported.is_start_lost |= GetParam() ? at.is_start_lost : is_first && at.is_after_loss;
+      EXPECT_TRUE(at.is_whole || at.is_start_lost || at.is_after_damage || !is_first);
+      stored.start(at);
     };
     const auto take = [&](const wire::Record& record) {
       for (const Quote& quote : stored.take(record)) {
         EXPECT_TRUE(exported.symbol_of_bid.emplace(quote.bid.nanos, stored.cell(quote)).second);
       }
     };
+    SureRecords sure{start, take};
     if (!rig.query<wire::Record>([&](Archive& from, auto /*each*/, auto done) {
-          return from.records(summary, take, done, start, true);
+          return from.records(summary, std::bind_front(&SureRecords::take, &sure), done,
+                              std::bind_front(&SureRecords::start, &sure), true);
         })) {
       return std::nullopt;
     }
+    sure.finish();
+    EXPECT_FALSE(GetParam() && sure.has_left_out());
     EXPECT_TRUE(std::ranges::includes(sent, exported.symbol_of_bid));
     EXPECT_EQ(exported.symbol_of_bid.contains(sent.begin()->first), has_start);
     EXPECT_TRUE(exported.symbol_of_bid.contains(sent.rbegin()->first));
@@ -143,19 +164,19 @@ class DamagedExport : public testing::Test {
 bool has_quotes(const wire::Record& record) { return !record.quotes().packed().empty(); }
 bool adds_symbol(const wire::Record& record) { return record.quotes().new_symbols_size() > 0; }
 
-TEST_F(DamagedExport, LeavesOutOnlyTheEntryThatABackupHadDamaged) {
+TEST_P(DamagedExport, LeavesOutOnlyTheEntryThatABackupHadDamaged) {
   restore(false, [&] { damage(adds_symbol, 3); });
   EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(1U), testing::Le(8U)));
 }
 
-TEST_F(DamagedExport, PassesSeveralEntriesOfOneStepThatEveryGatewayHasDamaged) {
+TEST_P(DamagedExport, PassesSeveralEntriesOfOneStepThatEveryGatewayHasDamaged) {
   restore(true, [&] {
     for (const int n : {12, 10, 8, 6}) damage(has_quotes, n);
   });
   EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(4U), testing::Le(32U)));
 }
 
-TEST_F(DamagedExport, LeavesOutTheQuotesThatOnlyADamagedSealCouldName) {
+TEST_P(DamagedExport, LeavesOutTheQuotesThatOnlyADamagedSealCouldName) {
   restore(true, [&] {
     damage(adds_symbol, 3);
     damage(&wire::Record::has_seal, 5);
@@ -163,12 +184,12 @@ TEST_F(DamagedExport, LeavesOutTheQuotesThatOnlyADamagedSealCouldName) {
   EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(24U), testing::Le(4U * 24)));
 }
 
-TEST_F(DamagedExport, PassesASegmentThatIsCutShort) {
+TEST_P(DamagedExport, PassesASegmentThatIsCutShort) {
   restore(true, [&] { second_segment("g1")->truncate(second_segment("g1")->size() / 2); });
   EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(24U), testing::Le(8U * 24)));
 }
 
-TEST_F(DamagedExport, GivesTheSameOnceEveryGatewayHasBeenRefilled) {
+TEST_P(DamagedExport, GivesTheSameOnceEveryGatewayHasBeenRefilled) {
   restore(false, [&] {
     for (const int n : {12, 10, 8, 6}) damage(has_quotes, n);
   });
@@ -177,7 +198,7 @@ TEST_F(DamagedExport, GivesTheSameOnceEveryGatewayHasBeenRefilled) {
   EXPECT_EQ(count_left_out(), left_out);
 }
 
-TEST_F(DamagedExport, NamesNoQuoteByASealBeyondAMissingSegment) {
+TEST_P(DamagedExport, NamesNoQuoteByASealBeyondAMissingSegment) {
   restore(false, [&] {
     damage(has_quotes, count_of(has_quotes) - 2);
     remove_segment(2);
@@ -187,17 +208,20 @@ TEST_F(DamagedExport, NamesNoQuoteByASealBeyondAMissingSegment) {
   EXPECT_EQ(count_left_out(), left_out);
 }
 
-TEST_F(DamagedExport, DoesNotBlameRetentionForALostStart) {
+TEST_P(DamagedExport, DoesNotBlameRetentionForALostStart) {
   restore(false, [&] { remove_segment(0); });
   EXPECT_TRUE(export_quotes(false).value().is_start_lost);
 }
 
-TEST_F(DamagedExport, PassesNothingWhileAGatewayThatMayHaveItIsAway) {
+TEST_P(DamagedExport, PassesNothingWhileAGatewayThatMayHaveItIsAway) {
   restore(true, [&] { damage(adds_symbol, 3); });
   rig.world.machine("g3").kill();
   rig.world.run_for(10s);
-  EXPECT_FALSE(export_quotes().has_value());
+  // A restore has taken all that it had.
+  EXPECT_EQ(export_quotes().has_value(), !GetParam());
 }
+
+INSTANTIATE_TEST_SUITE_P(WithHoles, DamagedExport, testing::Bool());
 
 }  // namespace
 }  // namespace comove

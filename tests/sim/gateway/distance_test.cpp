@@ -1,5 +1,5 @@
 // A judge that is cut off from the leader, and reaches only a follower that is far away.
-#include "roles/gateway/stall_watch.hpp"
+#include "roles/gateway/sealing/stall_watch.hpp"
 #include "sim/gateway/rig.hpp"
 
 namespace comove {

@@ -1,6 +1,6 @@
 // The budgets for results, removed views and cursors are filled while gateways die and come back.
 
-#include "roles/gateway/budget.hpp"
+#include "roles/gateway/state/budget.hpp"
 #include "sim/cluster/replica_audit.hpp"
 #include "sim/gateway/rig.hpp"
 #include "sim/world/seeds.hpp"

@@ -147,7 +147,7 @@ class LostEntries : public testing::Test {
     for (const auto& [name, node] : rig.gateways) rig.world.machine(name).kill();
     for (const auto& [name, node] : rig.gateways) open_segment(name)->truncate(kept);
     for (const auto& [name, node] : rig.gateways) rig.world.machine(name).reboot();
-    rig.found();
+    rig.restore();
     producer = &rig.produce(host, {});
     producer->quoting = false;
     rig.world.run_for(2s);

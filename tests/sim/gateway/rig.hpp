@@ -10,8 +10,8 @@
 #include "market/stepper.hpp"
 #include "node/reception.hpp"
 #include "roles/gateway/gateway.hpp"
-#include "sim/world/founding.hpp"
 #include "sim/world/object_store.hpp"
+#include "sim/world/restoring.hpp"
 #include "sim/world/world.hpp"
 #include "wire/settings.hpp"
 
@@ -121,7 +121,9 @@ class Rig {
     for (const NodeSpec& spec : cluster.nodes) {
       world.machine(spec.name).boot([&, weight](Env& env) {
         auto node = std::make_shared<GatewayNode>(env, cluster, spec, weight,
-                                                  [this](auto&&...) { return store; });
+                                                  [this](const std::string& url, auto&&) {
+                                                    return url == "second" ? second_store : store;
+                                                  });
         gateways[spec.name] = node;
         return node;
       });
@@ -134,11 +136,17 @@ class Rig {
     for (const std::string& host : hosts_) world.machine(host).kill();
   }
 
-  /// As `comove gateways found --restore`. The gateways must be running.
+  /// As `comove gateways found`. The gateways must be running.
   void found() {
     sim::found_log(world, 3, [&](std::size_t rank) -> log::ReplicatedLog& {
       return gateways.at(cluster.nodes[rank].name).lock()->gateway.replica();
     });
+  }
+
+  /// The same, after `comove restore` has joined their folders.
+  void restore(RestoreUse use = RestoreUse::kTakeOver) {
+    sim::restore_gateways(world, cluster, use);
+    found();
   }
 
   std::string leader() const {
@@ -229,6 +237,9 @@ class Rig {
   sim::World world;
   /// Where any archive is.
   std::shared_ptr<sim::ObjectStore> store = std::make_shared<sim::ObjectStore>(world.random());
+  /// The place "second".
+  std::shared_ptr<sim::ObjectStore> second_store =
+      std::make_shared<sim::ObjectStore>(world.random());
 
   /// Boots a program on a machine of its own, which is killed with this.
   template <typename Program>

@@ -122,7 +122,7 @@ TEST_F(BackupStarts, WhatOneFolderLacksIsLostOnlyIfNoOtherHasIt) {
       return true;
     };
     for (std::size_t rank = 0; rank < 3; ++rank) cluster->machine(rank).reboot();
-    cluster->found();
+    cluster->join();
     cluster->tamper = nullptr;
     return cluster->roster().lineage().restore().has_lost_entries();
   };
@@ -297,10 +297,18 @@ class SecondRestore : public Keeping {
     return has_voided(before);
   }
 
+  /// The same as release 0.7.0 did it, which left the others only what followed the hole.
+  bool voids_with_hole(const std::string& lost) {
+    LogCluster::Backup backup = cluster->back_up(0);
+    backup.image.erase(lost);
+    cluster->restore_with_holes(backup);
+    return has_voided(0);
+  }
+
   bool all_folders_void() {
     const wire::Lineage before = cluster->roster().lineage();
     cluster->roll_back(std::vector{cluster->back_up(0), cluster->back_up(1), cluster->back_up(2)});
-    cluster->found();
+    cluster->join();
     EXPECT_NE(cluster->roster().lineage().identity(), before.identity());
     return has_voided(before.damaged_through());
   }
@@ -346,18 +354,18 @@ TEST_F(SecondRestore, ReportsMoreDamageInADamagedSegment) {
 }
 
 TEST_F(SecondRestore, FromAFolderThatWasFilledPastTheLossReportsNone) {
-  EXPECT_TRUE(voids(0, sealed.at(4)));
+  EXPECT_TRUE(voids_with_hole(sealed.at(4)));
   EXPECT_FALSE(voids(1));
 }
 
 TEST_F(SecondRestore, FromSuchAFolderReportsDamageBeforeTheLoss) {
-  EXPECT_TRUE(voids(0, sealed.at(8)));
+  EXPECT_TRUE(voids_with_hole(sealed.at(8)));
   cluster->disk(1).flip_bit(files(1, "earlier-").at(6), 8000);
   EXPECT_TRUE(voids(1));
 }
 
 TEST_F(SecondRestore, ButNotWhatALimitHasDroppedThere) {
-  EXPECT_TRUE(voids(0, sealed.at(4)));
+  EXPECT_TRUE(voids_with_hole(sealed.at(4)));
   retention.unmarked.max_bytes = 3000;
   for (const std::string& name : files(1, "segment-")) {
     retention.unmarked.max_bytes += content(1, name).size();

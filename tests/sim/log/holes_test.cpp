@@ -54,10 +54,17 @@ class Holes : public Keeping {
 
   /// Returns whether the restore reports a loss.
   bool restore() {
-    cluster->restore(backup, 0);
+    joined = cluster->restore(backup, 0);
     commit(50);
     await_all();
     return cluster->roster().lineage().restore().has_lost_entries();
+  }
+
+  /// Only such a log has holes in its sealed segments.
+  void restore_as_070() {
+    cluster->restore_with_holes(backup);
+    commit(50);
+    await_all();
   }
 
   void await_all() {
@@ -97,6 +104,7 @@ class Holes : public Keeping {
 
   Retention retention;
   LogCluster::Backup backup;
+  Joined joined;
   std::vector<std::string> sealed;
   std::map<Index, std::string> owed;
 };
@@ -104,7 +112,7 @@ class Holes : public Keeping {
 TEST_F(Holes, SabotageThatHidesWhatAPeerHasBeforeOneIsCaught) {
   begin();
   remove(sealed.at(4));
-  restore();
+  restore_as_070();
   cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
     if (message.has_answer()) message.mutable_answer()->mutable_holdings()->clear_earlier();
     return true;
@@ -118,7 +126,7 @@ TEST_F(Holes, WhatAnArchiveHasReleasedOrWaitsToBeRidOfIsNotCopied) {
   for (const bool has_started : {true, false}) {
     begin();
     remove(sealed.at(4));
-    restore();
+    restore_as_070();
     ASSERT_THAT(files(1, "earlier-"), testing::Not(testing::IsEmpty()));
     cluster->machine(1).kill();
     for (const std::string& name : files(1, "earlier-")) cluster->disk(1).remove(name);
@@ -137,7 +145,7 @@ TEST_F(Holes, WhatAnArchiveHasReleasedOrWaitsToBeRidOfIsNotCopied) {
 TEST_F(Holes, EachReplicaCanBeReplaced) {
   begin();
   remove(sealed.at(4));
-  restore();
+  restore_as_070();
   for (const std::size_t seat : {0, 1, 2}) {
     const std::size_t newcomer = cluster->add_machine(seat);
     ASSERT_TRUE(cluster->seat(newcomer, 30s)) << cluster->ask_to_seat(newcomer);
@@ -185,7 +193,7 @@ TEST_F(Holes, WhatEveryLimitDropsBeforeItIsCopiedIsNoLoss) {
   retention.all.max_age = 60s;
   begin();
   remove(sealed.at(4));
-  restore();
+  restore_as_070();
   run_for(30s);
   withhold_copies();
   wipe(0);
@@ -199,7 +207,7 @@ TEST_F(Holes, WhatEveryLimitDropsBeforeItIsCopiedIsNoLoss) {
 TEST_F(Holes, NorIsADropFromTheShelfThatAPowerCutInterrupts) {
   begin();
   remove(sealed.at(8));
-  restore();
+  restore_as_070();
   const sim::DiskImage full = cluster->disk(1).durable_image();
   retention.unmarked.max_bytes = 50'000;
   for (int calls = 1; calls < 60; ++calls) {
@@ -210,8 +218,8 @@ TEST_F(Holes, NorIsADropFromTheShelfThatAPowerCutInterrupts) {
     cluster->machine(1).lose_power();
     cluster->disk(1).faults = {};
     cluster->machine(1).reboot();
-    const wire::SeatReport report = cluster->log(1).report();
-    ASSERT_FALSE(wire::has_lost(report, {&report, 1})) << calls;
+    ASSERT_THAT(cluster->log(1).report().needs_restore(), testing::Not(HasSubstr("segment")))
+        << calls;
   }
   EXPECT_FALSE(cluster->status(1).keeps_oldest);
 }
@@ -220,7 +228,7 @@ TEST_F(Holes, ALeaderWithNoRecordOfItsDropsStillOwesItsShelf) {
   retention.all.max_age = 24h;
   begin();
   remove(sealed.at(4));
-  restore();
+  restore_as_070();
   for (const std::size_t rank : {1, 2}) {
     cluster->machine(rank).kill();
     cluster->disk(rank).remove("retained");
@@ -233,7 +241,7 @@ TEST_F(Holes, ALeaderWithNoRecordOfItsDropsStillOwesItsShelf) {
 TEST_F(Holes, ASizeLimitDropsTheShelfBeforeTheHistoryThatItNeeds) {
   begin();
   remove(sealed.at(8));
-  restore();
+  restore_as_070();
   run_for(6s);
   retention.all.max_bytes = cluster->status(1).disk_bytes - 8000;
   restart(1);
@@ -257,19 +265,15 @@ class LateHoles : public Holes {
     return earlier.truth.rbegin()->first + 1;
   }
 
-  /// The log must go on from just before `lost`, and the sound entries after it be set aside.
-  void expect_end_before(Index lost, std::size_t holder = 0) {
-    const wire::Restore restored = cluster->roster().lineage().restore();
-    EXPECT_EQ(restored.stranded(), wire::Restore::LEFT_OUT);
+  /// The log must go on from just before `lost`, and say that it leaves out the rest.
+  void expect_end_before(Index lost) {
+    EXPECT_NE(joined.left_out, "");
     commit(50);
     await_all();
-    std::string aside;
-    for (const std::string& name : files(holder, "aside-")) aside += content(holder, name);
     for (const std::size_t rank : cluster->members()) {
       const std::set<Index> lacked = lacked_by(rank);
       for (const auto& [index, payload] : owed) {
         ASSERT_EQ(lacked.contains(index), index >= lost) << index;
-        ASSERT_TRUE(index < lost || aside.find(payload) != std::string::npos) << index;
       }
     }
   }
@@ -283,7 +287,7 @@ TEST_F(LateHoles, OneAfterTheCheckpointDoesNotStopARestore) {
     expect_end_before(lost);
     backup = cluster->back_up(0);
     EXPECT_FALSE(restore());
-    EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
+    EXPECT_TRUE(joined.is_whole());
     EXPECT_EQ(cluster->violation(), "");
   }
 }
@@ -312,8 +316,7 @@ TEST_F(LateHoles, TheLogIsNotCutIfAnotherFolderHasTheEntryOrACheckpointBeyondIt)
       other.truth = truth;
     }
     cluster->roll_back({backup, other, {}});
-    cluster->found();
-    EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
+    EXPECT_EQ(cluster->join().left_out, "");
     commit(50);
     await_all();
     EXPECT_THAT(lacked_by(2), testing::IsEmpty());
@@ -344,7 +347,7 @@ TEST_F(LateHoles, OrIfTheCheckpointLiesInMissingSegmentsAtTheStart) {
   EXPECT_THROW(cluster->restore(backup, 0), Error);
 }
 
-TEST_F(LateHoles, AnOlderFolderThatHasTheEntryOnlyInItsOpenSegmentGoesOn) {
+TEST_F(LateHoles, AnOlderFolderThatHasTheEntryOnlyInItsOpenSegmentLeadsPastIt) {
   for (const std::size_t replicas : {3, 5}) {
     begin(1, replicas);
     const LogCluster::Backup earlier = backup;
@@ -362,13 +365,12 @@ TEST_F(LateHoles, AnOlderFolderThatHasTheEntryOnlyInItsOpenSegmentGoesOn) {
     ASSERT_THAT(content(0, open_segment(0)), HasSubstr(owed.at(last)));
     commit(100);
     hold_the_checkpoint();
-    const auto had = owed;
+    const auto had = owed = exported(0);
     spoil(last);
     owed = had;
     folders[0] = backup;
     cluster->roll_back(folders);
-    cluster->found();
-    EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::LEFT_OUT);
+    EXPECT_TRUE(cluster->join().is_whole());
     commit(50);
     await_all();
     EXPECT_THAT(lacked_by(2), testing::IsEmpty());
@@ -405,28 +407,27 @@ TEST_P(RandomCutRestores, KeepAllBeforeTheLostEntryThroughAnyFault) {
       cluster->machine(rank).reboot();
     }
   };
-  cluster->found({}, disturb);
+  joined = cluster->join({}, disturb);
   disturb();
   EXPECT_EQ(cluster->roster().lineage().restore().has_lost_entries(), has_earlier_hole);
-  expect_end_before(lost, holder);
+  expect_end_before(lost);
 }
 
-TEST_F(LateHoles, ThePowerMayFailAtAnyWriteOfTheCut) {
+TEST_F(LateHoles, ThePowerMayFailAtAnyWriteOfTheFirstStart) {
   for (int calls = 1; calls < 40; ++calls) {
     const Index lost = outrun_the_checkpoint(calls) + 50;
     spoil(lost);
     cluster->roll_back({backup, {}, {}});
     std::size_t told = 0;
-    const auto before_the_source = [&] {
+    const auto before_the_last = [&] {
       if (++told < cluster->size()) return;
-      cluster->log(0).found(cluster->log(1).roster());
       cluster->disk(0).faults.calls_until_power_cut = calls;
       run_for(1s);
       cluster->machine(0).lose_power();
       cluster->disk(0).faults = {};
       cluster->machine(0).reboot();
     };
-    cluster->found({}, before_the_source);
+    joined = cluster->join({}, before_the_last);
     expect_end_before(lost);
     ASSERT_EQ(cluster->violation(), "") << calls;
   }
@@ -444,7 +445,7 @@ TEST_P(RandomHoles, EverySoundEntryOutlastsRefillsAndFaults) {
   for (auto holes = 1 + random.below(4); holes > 0; --holes) {
     random.chance(0.6) ? spoil(random.below(300)) : remove(sealed.at(random.below(8)));
   }
-  EXPECT_TRUE(restore());
+  restore_as_070();
   for (const std::size_t emptied : cluster->members()) {
     wipe(emptied);
     for (auto faults = random.below(4); faults > 0; --faults) {
@@ -472,8 +473,11 @@ TEST_P(RandomHoles, EverySoundEntryOutlastsRefillsAndFaults) {
   backup = cluster->back_up(1);
   EXPECT_FALSE(restore());
   backup = cluster->back_up(random.below(2));
-  spoil(random.below(300));
-  EXPECT_TRUE(restore());
+  const auto [index, payload] = *owed.lower_bound(random.below(300));
+  spoil(index);
+  // A history file may have it too.
+  const bool has_lost = restore();
+  EXPECT_EQ(exported(0).at(index), has_lost ? "lost" : payload);
   refill_each();
 }
 

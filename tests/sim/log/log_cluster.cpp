@@ -12,6 +12,7 @@
 #include "base/error.hpp"
 #include "comove/log_files.pb.h"
 #include "log/storage/history_file.hpp"
+#include "log/storage/vote_file.hpp"
 #include "node/reception.hpp"
 #include "sim/world/founding.hpp"
 
@@ -24,7 +25,7 @@ constexpr Index kEnd = std::numeric_limits<Index>::max();
 
 std::size_t rank_at(const std::string& host) { return std::stoul(host.substr(1)); }
 
-wire::StoredVote load_vote(sim::Disk& disk) {
+wire::StoredVote stored_vote(sim::Disk& disk) {
   wire::StoredVote vote;
   if (!Folder(disk, "test").load("vote", vote)) vote.set_term(kOrigin.term);
   return vote;
@@ -180,15 +181,47 @@ void LogCluster::found(std::vector<std::size_t> founders, const std::function<vo
       [&](std::size_t seat) -> ReplicatedLog& { return log(founders[seat]); }, meanwhile);
 }
 
+Joined LogCluster::write_restored(Disk& into, std::span<const NamedDisk> from, std::size_t rank) {
+  const Config config = config_of(rank);
+  const Folder folder(into, config.cluster_id);
+  Joined joined = join_folders(from, folder, config, machine(rank).wall_clock());
+  finish_folder(folder, joined, plan_restore(joined, config, world_.random()()), config);
+  return joined;
+}
+
+Joined LogCluster::join(std::vector<std::size_t> founders, const std::function<void()>& meanwhile) {
+  if (founders.empty()) founders = members();
+  std::vector<std::string> hosts;
+  std::vector<Replica> listed;
+  for (const std::size_t rank : founders) {
+    hosts.push_back(host(rank));
+    listed.push_back(replica(rank));
+  }
+  for (const std::size_t rank : founders) file(rank) = listed;
+  Joined joined;
+  sim::restore_disks(world_, hosts, [&](Disk& into, std::span<const NamedDisk> from) {
+    joined = write_restored(into, from, founders[0]);
+    roster_ = *load_vote(Folder(into, config_.cluster_id)).members.roster;
+    for (const std::size_t rank : founders) nodes_[rank].damaged = true;
+  });
+  found(founders, meanwhile);
+  return joined;
+}
+
+Config LogCluster::config_of(std::size_t rank) {
+  Config own = config_;
+  own.replicas = file(rank);
+  own.rank = seat_of(rank);
+  own.hello = cluster_.hello(replica(rank).name, wire::Hello::REPLICA);
+  if (adjust_) adjust_(own);
+  return own;
+}
+
 void LogCluster::boot(std::size_t rank) {
   machine(rank).boot([this, rank](Env& env) {
-    Config own = config_;
-    own.replicas = file(rank);
-    own.rank = seat_of(rank);
-    own.hello = cluster_.hello(replica(rank).name, wire::Hello::REPLICA);
-    if (adjust_) adjust_(own);
+    const Config own = config_of(rank);
     nodes_[rank].deletes = nodes_[rank].deletes || own.retention.all.max_bytes > 0;
-    if (obeys_files && !wire::was_changed(load_vote(disk(rank)).roster())) {
+    if (obeys_files && !wire::was_changed(stored_vote(disk(rank)).roster())) {
       const wire::Roster listed = first_roster(own, roster().lineage().identity());
       store_roster(rank, &listed);
     }
@@ -419,16 +452,41 @@ LogCluster::Backup LogCluster::back_up(std::size_t rank) {
   return backup;
 }
 
-void LogCluster::restore(const Backup& backup, std::size_t rank) {
+void LogCluster::start_on(const Backup& backup, std::size_t rank) {
   for (std::size_t each = 0; each < size(); ++each) {
     replace_disk(each, each == rank ? backup.image : sim::DiskImage{});
     nodes_[each].latest_start = 0;
   }
   truth_ = backup.truth;
   roster_ = backup.roster;
-  const std::vector<std::size_t> founders = members();
   for (std::size_t each = 0; each < size(); ++each) machine(each).reboot();
-  found(founders);
+}
+
+Joined LogCluster::restore(const Backup& backup, std::size_t rank) {
+  sim::Disk copy(world_.random());
+  sim::Disk into(world_.random());
+  copy.restore(backup.image);
+  Joined joined = write_restored(into, std::array{NamedDisk{"backup", &copy}}, rank);
+  start_on(backup, rank);
+  const std::vector<std::size_t> founders = members();
+  const auto only = [&](std::size_t) -> ReplicatedLog& { return log(rank); };
+  const bool is_accepted = sim::check_folders(world_, 1, only)[0].needs_restore().empty();
+  if (is_accepted && !joined.is_whole()) fail("a founding accepts a folder with a loss");
+  if (is_accepted && world_.random().chance(0.5)) {
+    found(founders);
+    return joined;
+  }
+  return join(founders);
+}
+
+void LogCluster::restore_with_holes(const Backup& backup) {
+  sim::Disk copy(world_.random());
+  sim::Disk into(world_.random());
+  copy.restore(backup.image);
+  const Joined joined = write_restored(into, std::array{NamedDisk{"backup", &copy}});
+  sim::accept_holes(copy, into, joined, config_.cluster_id);
+  start_on({copy.durable_image(), backup.truth, backup.roster}, 0);
+  found();
 }
 
 void LogCluster::roll_back(const Backup& backup) { roll_back(std::vector(size(), backup)); }
@@ -451,7 +509,7 @@ void LogCluster::put_back(const Backup& backup, std::size_t rank) {
 }
 
 void LogCluster::store_roster(std::size_t rank, const wire::Roster* roster) {
-  wire::StoredVote vote = load_vote(disk(rank));
+  wire::StoredVote vote = stored_vote(disk(rank));
   vote.clear_roster();
   vote.clear_tells_lineage();
   if (roster != nullptr) *vote.mutable_roster() = *roster;

@@ -3,11 +3,13 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "cluster/cluster.hpp"
 #include "log/membership.hpp"
+#include "log/restore/join.hpp"
 #include "sim/world/world.hpp"
 
 namespace comove::log {
@@ -18,6 +20,7 @@ namespace comove::log {
 /// - an entry that is applied, or a gate that opens, without a majority of disks holding the entry;
 /// - a gate that opens on a history that a restore has abandoned;
 /// - a read that gives a wrong or incomplete answer;
+/// - a folder that a founding accepts, though a restore finds a loss in it;
 /// - a change of membership that moves more than one vote, or follows one that is not committed.
 ///
 /// A `rank` here numbers a machine. The founders' are their ranks in the log too.
@@ -38,9 +41,13 @@ class LogCluster {
   sim::Machine& machine(std::size_t rank) { return world_.machine(host(rank)); }
   sim::Disk& disk(std::size_t rank) { return machine(rank).sim_disk(); }
 
-  /// As `comove gateways found --restore`, with the machines for each seat, or else the members.
+  /// As `comove gateways found`, with the machines for each seat, or else the members.
   /// `meanwhile` is as sim::found_log's.
   void found(std::vector<std::size_t> founders = {}, const std::function<void()>& meanwhile = {});
+  /// The same, after `comove restore --accept-loss` has joined their folders into the first's.
+  Joined join(std::vector<std::size_t> founders = {}, const std::function<void()>& meanwhile = {});
+  /// What `comove restore` would write into the folder of `rank`.
+  Joined write_restored(Disk& into, std::span<const NamedDisk> from, std::size_t rank = 0);
 
   /// Starts another machine, for `seat`. Its cluster file lists the present holders and itself.
   std::size_t add_machine(std::size_t seat);
@@ -93,8 +100,11 @@ class LogCluster {
   /// A copy of the disk as it is now.
   Backup back_up(std::size_t rank);
   /// Stops all, empties their disks but for the backup on that of `rank`, starts them, and founds
-  /// the log anew on the machines that kept it at the time of the backup.
-  void restore(const Backup& backup, std::size_t rank);
+  /// the log anew on the machines that kept it at the time of the backup. If found() would refuse
+  /// that, and at random, it uses join(). Returns what that makes of the folder, in either case.
+  Joined restore(const Backup& backup, std::size_t rank);
+  /// The same onto the first, as release 0.7.0 did: it left the damage in sealed segments.
+  void restore_with_holes(const Backup& backup);
   /// Puts the backup on every disk, and starts all with no command.
   void roll_back(const Backup& backup);
   /// The same with one for each disk. They are of one history, and may be empty.
@@ -146,7 +156,9 @@ class LogCluster {
     std::int64_t number = 0;
   };
 
+  Config config_of(std::size_t rank);
   void boot(std::size_t rank);
+  void start_on(const Backup& backup, std::size_t rank);
   void fail(const std::string& what);
   bool inspect(std::size_t from, std::size_t to, wire::LogMessage& message);
   void check_change(const wire::Roster& next);

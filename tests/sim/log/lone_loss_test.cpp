@@ -1,5 +1,6 @@
 // A single replica stops at any loss until it is founded anew. What a limit drops is no loss.
 #include "sim/log/keeping.hpp"
+#include "sim/world/founding.hpp"
 
 namespace comove::log {
 namespace {
@@ -39,7 +40,12 @@ class LoneLoss : public Keeping {
   /// Founds the log anew, and returns whether it is known to have lost more than before.
   bool found_anew() {
     const Index before = cluster->roster().lineage().damaged_through();
-    cluster->found();
+    const bool is_sound =
+        sim::check_folders(
+            cluster->world(), 1, [&](auto) -> auto& { return cluster->log(0); })[0]
+            .needs_restore()
+            .empty();
+    is_sound ? cluster->found() : void(cluster->join());
     for (int starts = 0; starts < 2; ++starts) restart_with(retention);
     return cluster->roster().lineage().damaged_through() > before;
   }

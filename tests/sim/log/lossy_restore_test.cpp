@@ -1,6 +1,4 @@
 // A restore from damaged, older and empty folders keeps all that is sound, and says if any is lost.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "base/error.hpp"
@@ -126,6 +124,9 @@ class LossyRestore : public Keeping {
       await([&] { return cluster->status(rank).committed >= cluster->status(rank).applied; });
     }
     const std::map<Index, std::string> kept = exported(0);
+    for (const std::size_t rank : cluster->members()) {
+      if (cluster->status(rank).damaged_segments != 0) return "a replica has damage";
+    }
     for (const auto& [index, payload] : had) {
       const auto found = kept.find(index);
       if (found != kept.end() && found->second == payload) continue;
@@ -148,7 +149,7 @@ class LossyRestore : public Keeping {
 
 TEST_F(LossyRestore, AnOlderFolderGivesWhatTheNewestHasLost) {
   mix_folders(1, 5);
-  cluster->found();
+  cluster->join();
   EXPECT_EQ(check(), "");
   EXPECT_EQ(owed.size(), had.size() - 1);
 }
@@ -163,11 +164,9 @@ TEST_F(LossyRestore, NoLossIsReportedIfTheFoldersHaveEveryEntryBetweenThem) {
   owe(1);
   ASSERT_EQ(owed.size(), had.size());
   cluster->roll_back(folders);
-  cluster->found();
+  cluster->join();
   EXPECT_EQ(check(), "");
-  // Expected to fail, as the README's known issues say: that is decided before they are joined.
-  const bool has_lost = cluster->roster().lineage().restore().has_lost_entries();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_lost), "has_lost");
+  EXPECT_FALSE(cluster->roster().lineage().restore().has_lost_entries());
 }
 
 TEST_F(LossyRestore, AnOlderFolderDoesNotGoOnBesideADamagedOneBeforeTheCommandComes) {
@@ -176,11 +175,12 @@ TEST_F(LossyRestore, AnOlderFolderDoesNotGoOnBesideADamagedOneBeforeTheCommandCo
   for (const std::size_t rank : {0, 1, 2}) {
     EXPECT_THAT(cluster->status(rank).no_log, HasSubstr("damaged or missing"));
   }
-  cluster->found();
+  EXPECT_THROW(cluster->found(), Error);
+  cluster->join();
   EXPECT_EQ(check(), "");
 }
 
-TEST_F(LossyRestore, OlderFoldersDoNotGoOnWithoutTheSourceWhileASlowCommandTellsThem) {
+TEST_F(LossyRestore, EmptyFoldersDoNotGoOnWithoutTheSourceWhileASlowCommandTellsThem) {
   for (const bool is_damaged : {true, false}) {
     begin(1, 3);
     back_up(0, 30);
@@ -191,16 +191,16 @@ TEST_F(LossyRestore, OlderFoldersDoNotGoOnWithoutTheSourceWhileASlowCommandTells
     cluster->roll_back(folders);
     // A long copy would not have ended either.
     cluster->tamper = [](std::size_t from, std::size_t, wire::LogMessage& message) {
-      if (from == 1 && message.has_append()) message.mutable_append()->clear_entries();
+      if (from == 0 && message.has_append()) message.mutable_append()->clear_entries();
       return true;
     };
-    cluster->found({}, [this] { run_for(3s); });
+    cluster->join({}, [this] { run_for(3s); });
     cluster->tamper = {};
     ASSERT_EQ(check() + cluster->violation(), "") << is_damaged;
   }
 }
 
-TEST_F(LossyRestore, AnOlderFolderWaitsForWhatTheSourceHasOnlyInMemory) {
+TEST_F(LossyRestore, AFolderThatHasHadNoRoomToSetItsDamageAsideLosesNoMore) {
   begin(1, 3);
   back_up(0, 30);
   const Index older_end = had.rbegin()->first;
@@ -209,12 +209,9 @@ TEST_F(LossyRestore, AnOlderFolderWaitsForWhatTheSourceHasOnlyInMemory) {
   bytes.at(bytes.find(had.at(older_end + 1))) ^= 1;
   owe(1);
   cluster->roll_back(folders);
+  cluster->disk(1).faults.capacity_bytes -= cluster->disk(1).free_bytes();
   run_for(1s);
-  sim::Disk& disk = cluster->disk(1);
-  disk.faults.capacity_bytes -= disk.free_bytes() - LogCluster::small_config().reserve_bytes / 2;
-  cluster->found();
-  run_for(3s);
-  disk.faults = {};
+  cluster->join({}, [this] { cluster->disk(1).faults = {}; });
   EXPECT_EQ(check(), "");
 }
 
@@ -230,7 +227,7 @@ TEST_F(LossyRestore, TheSourceMayLosePowerAtAnyOfItsWrites) {
       if (!is_founded) message.clear_kind();
       return true;
     };
-    cluster->found();
+    cluster->join();
     is_founded = true;
     cluster->disk(0).faults.calls_until_power_cut = calls;
     run_for(3s);  // The others may elect one of themselves.
@@ -250,7 +247,7 @@ TEST_F(LossyRestore, SoundEntriesAfterTheCheckpointAreKeptToo) {
   spoil(0, 0.2);
   owe(0);
   cluster->roll_back(folders);
-  cluster->found();
+  cluster->join();
   EXPECT_EQ(check(), "");
 }
 
@@ -262,13 +259,11 @@ TEST_F(LossyRestore, DamageAfterTheCheckpointIsReportedWhereverItLies) {
       for (std::size_t rank = replicas; rank < 3; ++rank) cluster->scrap(rank);
       run_for(1s);
       restart(0);
-      cluster->found(replicas == 1 ? std::vector<std::size_t>{0} : cluster->members());
-      EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::LEFT_OUT) << which;
+      const auto founders = replicas == 1 ? std::vector<std::size_t>{0} : cluster->members();
+      EXPECT_THROW(cluster->found(founders), Error) << which;
+      EXPECT_EQ(cluster->join(founders).left_out, "r0") << which;
       back_up(0, 5);
-      restart(0);
-      for (std::size_t rank = 1; rank < replicas; ++rank) restart(rank);
-      cluster->found();
-      EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE) << which;
+      EXPECT_TRUE(cluster->join().is_whole()) << which;
       EXPECT_EQ(cluster->violation(), "");
     }
   }
@@ -283,14 +278,13 @@ TEST_F(LossyRestore, AlsoIfMostFoldersHaveGoneOnBeforeTheCommandComes) {
       cluster->roll_back(folders);
       run_for(wait);
       if (wait > 1s) std::ranges::for_each(cluster->members(), [&](auto rank) { restart(rank); });
-      cluster->found();
-      const wire::Restore::Stranded fate = cluster->roster().lineage().restore().stranded();
-      EXPECT_TRUE(fate == wire::Restore::LEFT_OUT ||
-                  (are_older && wait < 1s && fate == wire::Restore::JOINED));
+      if (cluster->join().is_whole()) {
+        EXPECT_TRUE(are_older && wait < 1s);
+        owe(1);
+        EXPECT_EQ(check(), "");
+      }
       back_up(0, 5);
-      for (const std::size_t rank : cluster->members()) restart(rank);
-      cluster->found();
-      EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
+      EXPECT_TRUE(cluster->join().is_whole());
       EXPECT_EQ(cluster->violation(), "");
     }
   }
@@ -304,6 +298,7 @@ TEST_F(LossyRestore, WithNoCheckpointAndABadFirstEntryNoEmptyLogIsFounded) {
   bytes.at(stated_block_bytes(bytes)) ^= 1;
   cluster->roll_back(folders);
   EXPECT_THROW(cluster->found(), Error);
+  EXPECT_THROW(cluster->join(), Error);
 }
 
 TEST_F(LossyRestore, NothingIsLeftOutIfEachCopyLeadsPastTheDamageInTheOther) {
@@ -316,29 +311,26 @@ TEST_F(LossyRestore, NothingIsLeftOutIfEachCopyLeadsPastTheDamageInTheOther) {
     owe(0);
     owe(1);
     cluster->roll_back(folders);
-    cluster->found();
-    EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::JOINED);
+    EXPECT_TRUE(cluster->join().is_whole());
     EXPECT_EQ(check() + cluster->violation(), "");
   }
 }
 
-TEST_F(LossyRestore, ALaterBackupOfItsLogIsShownToBeOfNoUseWithoutACheckpoint) {
+TEST_F(LossyRestore, ALaterBackupOfItsLogEndsAtTheLossWithoutACheckpoint) {
   for (const bool has_checkpoint : {true, false}) {
     mix_folders(1, 3);
-    cluster->found();
+    const Index lost = lower(cluster->join().lost) + 1;
     ASSERT_EQ(check(), "");
     LogCluster::Backup backup = cluster->back_up(0);
     if (!has_checkpoint) {
       for (const char* name : {"checkpoint", "checkpoint-spare"}) backup.image.erase(name);
+      backup.truth.clear();
     }
-    cluster->restore(backup, 0);
-    const auto is_hopeless = [&] {
-      std::vector<wire::SeatReport> reports;
-      for (const std::size_t rank : {0, 1, 2}) reports.push_back(cluster->log(rank).report());
-      return wire::lack_a_checkpoint(reports);
-    };
-    EXPECT_EQ(await(is_hopeless, 5s), !has_checkpoint);
-    EXPECT_EQ(cluster->leader().has_value(), has_checkpoint);
+    const Joined joined = cluster->restore(backup, 0);
+    EXPECT_EQ(joined.is_whole(), has_checkpoint);
+    EXPECT_EQ(joined.last.index + 1 == lost, !has_checkpoint);
+    cluster->load_period = 5ms;
+    EXPECT_TRUE(cluster->commits(100, 10s));
   }
 }
 
@@ -352,8 +344,7 @@ TEST_F(LossyRestore, ButNotDamageThatTheLeaderHasMadeGood) {
   ASSERT_THAT(files(0, "aside-"), testing::SizeIs(1));
   for (const std::size_t rank : cluster->members()) restart(rank);
   cluster->settle();
-  cluster->found();
-  EXPECT_EQ(cluster->roster().lineage().restore().stranded(), wire::Restore::NONE);
+  EXPECT_TRUE(cluster->join().is_whole());
 }
 
 TEST_F(LossyRestore, UnlessAnOlderFolderLeadsPastItToTheRest) {
@@ -363,25 +354,12 @@ TEST_F(LossyRestore, UnlessAnOlderFolderLeadsPastItToTheRest) {
     owe(0);
     owe(1);
     cluster->roll_back(folders);
-    // Two sound copies would run as they are.
-    cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
-      message.clear_kind();
-      return true;
-    };
-    cluster->found();
-    cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
-      if (message.has_remains()) message.clear_kind();
-      return true;
-    };
-    run_for(2s);
-    cluster->tamper = {};
-    const wire::Restore::Stranded fate = cluster->roster().lineage().restore().stranded();
-    if (bad == folders[0].truth.rbegin()->first) {
-      // A later term follows, so nothing shows that the older folder's entry is the damaged one.
-      EXPECT_EQ(fate, wire::Restore::LEFT_OUT);
+    const bool is_whole = cluster->join().is_whole();
+    if (bad > folders[0].truth.rbegin()->first) {
+      EXPECT_FALSE(is_whole);
       break;
     }
-    EXPECT_EQ(fate, wire::Restore::JOINED) << which;
+    EXPECT_TRUE(is_whole) << which;
     EXPECT_EQ(check() + cluster->violation(), "") << which;
   }
 }
@@ -396,7 +374,7 @@ TEST_F(LossyRestore, ASourceWithOnlyItsCheckpointTakesALongLogFromAnOlderFolder)
   sealed.at(sealed.find(had.at(100))) ^= 1;
   owe(0);
   cluster->roll_back(folders);
-  cluster->found();
+  cluster->join();
   EXPECT_EQ(check(), "");
 }
 
@@ -407,7 +385,7 @@ TEST_F(LossyRestore, ASourceThatHasAlsoLostItsIdentityIsRebuilt) {
   for (const char* name : {"vote", "roster"}) folders[1].image.erase(name);
   owe(1);
   cluster->roll_back(folders);
-  cluster->found({}, [this] { run_for(1s); });
+  cluster->join({}, [this] { run_for(1s); });
   EXPECT_EQ(check(), "");
 }
 
@@ -421,7 +399,7 @@ TEST_F(LossyRestore, OneOfNamelessFoldersGoesOnAfterAnInterruption) {
   const auto interrupt = [&] {
     if (told++ == 1) throw std::logic_error("killed");
   };
-  EXPECT_THROW(cluster->found({}, interrupt), std::logic_error);
+  EXPECT_THROW(cluster->join({}, interrupt), std::logic_error);
   run_for(1s);
   cluster->found();
   EXPECT_EQ(check(), "");
@@ -431,7 +409,7 @@ TEST_F(LossyRestore, TheCheckpointShowsThatEntriesOfAnEndedTermWereCommitted) {
   cut_across_terms();
   owe(0);
   cluster->roll_back(folders);
-  cluster->found();
+  cluster->join();
   EXPECT_EQ(check(), "");
 }
 
@@ -460,13 +438,13 @@ TEST_F(LossyRestore, EntriesThatALaterLeaderUndidAreNotTaken) {
     folders[1].image.erase(open_file(1));
     owe(0);
     cluster->roll_back(folders);
-    cluster->found();
+    cluster->join();
     EXPECT_EQ(check() + cluster->violation(), "") << has_hole;
   }
 }
 
-TEST_F(LossyRestore, EntriesThatNothingShowsToBeCommittedAreSetAside) {
-  const std::string newest = cut_across_terms();
+TEST_F(LossyRestore, EntriesThatNothingShowsToBeCommittedAreCalledLost) {
+  cut_across_terms();
   // The checkpoint is as 0.6.0 wrote it.
   std::string& file = folders[1].image.at("checkpoint");
   const std::size_t header_bytes = stated_block_bytes(file);
@@ -477,14 +455,9 @@ TEST_F(LossyRestore, EntriesThatNothingShowsToBeCommittedAreSetAside) {
   file.resize(header_bytes);
   put_block(file, checkpoint, "checkpoint");
   cluster->roll_back(folders);
-  cluster->found();
+  // A later leader might have undone them.
+  EXPECT_FALSE(cluster->join().is_whole());
   EXPECT_EQ(check(), "");
-  ASSERT_THAT(files(0, "aside-"), testing::SizeIs(1));
-  EXPECT_THAT(content(0, files(0, "aside-")[0]), HasSubstr(newest));
-  // Expected to fail, as the README's known issues say: a later leader might have undone it.
-  const std::map<Index, std::string> kept = exported(0);
-  const bool is_kept = std::ranges::any_of(kept, [&](auto& it) { return it.second == newest; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 TEST_F(LossyRestore, ACopyWithOnlyItsCheckpointTakesAllThatIsSoundInADamagedCopy) {
@@ -508,7 +481,7 @@ TEST_F(LossyRestore, ACopyWithOnlyItsCheckpointTakesAllThatIsSoundInADamagedCopy
       if (is_cut) open_file(other)->second.resize(find_payload(other, 0.2).value());
       owe(other);
       cluster->roll_back(folders);
-      cluster->found();
+      cluster->join();
       EXPECT_EQ(check() + cluster->violation(), "") << bare << is_cut << has_hole;
     }
   }
@@ -522,18 +495,52 @@ TEST_F(LossyRestore, ASourceThatGoesOnAloneIsRebuilt) {
   cluster->file(0).resize(1);
   cluster->roll_back(folders);
   for (const std::size_t rank : {1, 2}) cluster->scrap(rank);
-  cluster->found({0});
+  cluster->join({0});
   EXPECT_EQ(check(), "");
 }
 
 TEST_F(LossyRestore, SabotageThatWithholdsAnotherFoldersEntriesIsCaught) {
   mix_folders(1, 5);
-  cluster->tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
-    if (message.has_remains()) message.mutable_remains()->clear_entries();
-    return true;
-  };
-  cluster->found();
-  EXPECT_THAT(check(), testing::ContainsRegex("is dropped|differ"));
+  cluster->replace_disk(0, {});
+  cluster->join();
+  EXPECT_THAT(check(), HasSubstr("is dropped"));
+}
+
+TEST_F(LossyRestore, FoldersOfTwoHistoriesAreRefused) {
+  for (const std::size_t further : {20, 90}) {
+    begin(1, 3);
+    back_up(0, 30);
+    const Backup common = folders[0];
+    back_up(1, 40);
+    cluster->roll_back(common);
+    cluster->settle();
+    back_up(0, further);
+    cluster->roll_back(folders);
+    EXPECT_THAT([&] { cluster->join(); },
+                testing::ThrowsMessage<Error>(HasSubstr("two histories")));
+    begin(1, 3);  // The cluster's own checkers know only one history.
+  }
+}
+
+TEST_F(LossyRestore, SoAreThoseOfTwoLogs) {
+  begin(1, 3);
+  back_up(0, 30);
+  cluster->join();
+  back_up(1, 30);
+  cluster->roll_back(folders);
+  EXPECT_THAT([&] { cluster->join(); }, testing::ThrowsMessage<Error>(HasSubstr("two logs")));
+}
+
+TEST_F(LossyRestore, ItWritesNothingToTheOldFolders) {
+  begin(1, 3, 6 << 10);
+  back_up(0, 200);
+  spoil(0, 0.5);
+  sim::Disk old(cluster->world().random());
+  sim::Disk into(cluster->world().random());
+  old.restore(folders[0].image);
+  old.faults.calls_until_power_cut = 1;
+  EXPECT_FALSE(cluster->write_restored(into, std::array{NamedDisk{"old", &old}}).is_whole());
+  EXPECT_EQ(old.faults.calls_until_power_cut, 1);
 }
 
 TEST_F(LossyRestore, SabotageThatHidesHowFarTheDamagedFolderWentIsCaught) {
@@ -542,8 +549,9 @@ TEST_F(LossyRestore, SabotageThatHidesHowFarTheDamagedFolderWentIsCaught) {
     if (message.has_answer()) message.mutable_answer()->clear_checkpoint();
     return true;
   };
+  cluster->load_period = 5ms;
   run_for(3s);
-  cluster->found();
+  cluster->tamper = {};
   EXPECT_NE(check(), "");
   begin(1, 3);  // The cluster's own checkers have had cause to complain too.
 }
@@ -597,7 +605,7 @@ TEST_P(RandomLossyRestores, KeepWhatIsSoundThroughAnyFault) {
   }
   cluster->roll_back(folders);
   disturb();
-  cluster->found({}, [this] { disturb(); });
+  cluster->join({}, [this] { disturb(); });
   disturb();
   EXPECT_EQ(check(), "");
 }
@@ -608,7 +616,7 @@ TEST_P(RandomLossyRestores, JoinWhatLiesBeyondLateDamageThroughAnyFault) {
   owe(1);
   cluster->roll_back(folders);
   disturb();
-  cluster->found({}, [this] { disturb(); });
+  cluster->join({}, [this] { disturb(); });
   disturb();
   EXPECT_EQ(check(), "");
 }

@@ -1,6 +1,5 @@
 // A replica drops committed entries only under its own limits, or once they are held elsewhere.
-#include <gtest/gtest-spi.h>
-
+#include "base/error.hpp"
 #include "log/storage/age_clock.hpp"
 #include "log/storage/segment.hpp"
 #include "sim/log/keeping.hpp"
@@ -226,19 +225,20 @@ TEST_F(OnlyCopy, ASegmentThatItHadLostIsNotTakenForPartOfTheGap) {
   }
 }
 
-TEST_F(OnlyCopy, ButItsFirstSegmentIsYetToBeToldFromWhatRetentionDropped) {
+TEST_F(OnlyCopy, NorIsItsFirstSegmentTakenForWhatRetentionDropped) {
   start(3, [](Config& config) {
     if (config.rank > 0) config.retention.all.max_bytes = 10'000;
   });
   rest();
   fall_behind(0);
   cluster->disk(0).remove(cluster->sealed_segments(0).front());
-  cluster->machine(0).reboot();
-  ASSERT_TRUE(await([&] { return is_ready(0); }));
-  const Status status = cluster->status(0);
-  const bool shows_loss = status.keeps_oldest || status.first_kept > status.first_owed;
-  // Expected to fail, as the README's known issues say: it takes over the others' record.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(shows_loss), "shows_loss");
+  for (int starts = 0; starts < 2; ++starts) {
+    starts == 0 ? cluster->machine(0).reboot() : restart(0);
+    ASSERT_TRUE(await([&] { return is_ready(0); }));
+    const Status status = cluster->status(0);
+    EXPECT_TRUE(status.keeps_oldest || status.first_kept > status.first_owed);
+    EXPECT_NE(status.damaged_segments, 0U);
+  }
 }
 
 TEST_F(OnlyCopy, ItKeepsItsLastEntriesThoughTheirTermHasEnded) {
@@ -348,14 +348,12 @@ TEST_F(OnlyCopy, AMissingSegmentTakesNoOtherWithIt) {
   cluster->machine(0).kill();
   cluster->disk(0).rename(newest, "elsewhere");
   cluster->machine(0).reboot();
-  cluster->found();
-  cluster->load_period = 5ms;
-  ASSERT_TRUE(cluster->commits(100, 5s));
-  EXPECT_EQ(cluster->status(0).damaged_segments, 1U);
-  rest();
+  EXPECT_THROW(cluster->found(), Error);
+  run_for(5s);
   cluster->machine(0).kill();
   cluster->disk(0).rename("elsewhere", newest);
   cluster->machine(0).reboot();
+  cluster->found();
   cluster->settle();
   EXPECT_THAT(exported(0), IsSupersetOf(had));
   EXPECT_TRUE(cluster->reads_everything(0));
@@ -377,13 +375,13 @@ TEST_F(OnlyCopy, ABadBitInALoneOpenSegmentCostsOneEntryAtMost) {
     cluster->machine(0).lose_power();
     cluster->machine(0).reboot();
     run_for(100ms);
-    cluster->found();
+    ASSERT_THAT(files(0, "aside-"), Not(IsEmpty()));
+    cluster->join();
     cluster->settle();
     const std::map<Index, std::string> kept = exported(0);
     ASSERT_LE(
         std::ranges::count_if(had, [&](const auto& it) { return kept.at(it.first) != it.second; }),
         1);
-    ASSERT_THAT(files(0, "aside-"), Not(IsEmpty()));
   }
 }
 
@@ -409,7 +407,7 @@ TEST_F(OnlyCopy, ABadBitInTheOpenSegmentOfABackupCostsOneEntry) {
   for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).lose_power();
   for (const std::size_t rank : {1, 2}) cluster->disk(rank).restore({});
   for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
-  cluster->found();
+  cluster->join();
   run_for(3s);
   for (const std::size_t rank : {0, 1, 2}) {
     const std::map<Index, std::string> kept = exported(rank);
@@ -431,7 +429,7 @@ TEST_F(OnlyCopy, ABadBitInEveryOpenSegmentStopsTheLogUntilARestoreRecordsTheLoss
     EXPECT_FALSE(cluster->status(rank).leading);
     EXPECT_THAT(cluster->status(rank).no_log, testing::HasSubstr("damaged or missing"));
   }
-  cluster->found();
+  cluster->join();
   EXPECT_TRUE(cluster->log(0).roster().lineage().restore().has_lost_entries());
   EXPECT_TRUE(await([&] { return cluster->leader().has_value(); }));
 }
@@ -454,7 +452,7 @@ TEST_F(OnlyCopy, ARestoreOutlastsTheLossOfTheLeaderThatFillsItsGap) {
     return true;
   };
   for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
-  cluster->found();
+  cluster->join();
   run_for(2s);
   cluster->machine(0).kill();
   run_for(10s);
@@ -478,7 +476,7 @@ TEST_F(OnlyCopy, TheSoundEndOfADamagedBackupOutlastsRestartsBeforeTheFirstElecti
     cluster->machine(0).lose_power();
   }
   for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
-  cluster->found();
+  cluster->join();
   run_for(3s);
   const std::map<Index, std::string> kept = exported(1);
   EXPECT_EQ(std::ranges::count_if(had, [&](auto& it) { return kept.at(it.first) != it.second; }),

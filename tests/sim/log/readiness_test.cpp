@@ -80,13 +80,16 @@ TEST_F(Readiness, ABackupWithABadBitStillRestoresACluster) {
   cluster->replace_disk(0, cluster->disk(0).durable_image());
   for (const std::size_t rank : {1, 2}) cluster->replace_disk(rank, {});
   for (const std::size_t rank : {0, 1, 2}) cluster->machine(rank).reboot();
-  cluster->found();
+  cluster->join();
   EXPECT_NE(cluster->roster().lineage().damaged_through(), 0U);
   cluster->load_period = 5ms;
   EXPECT_TRUE(cluster->commits(10, 10s));
   EXPECT_TRUE(await([&] { return is_ready(1) && is_ready(2); }, 30s));
-  EXPECT_EQ(cluster->status(0).damaged_segments, 1U);
-  EXPECT_TRUE(cluster->reads_everything(1));
+  EXPECT_EQ(cluster->status(0).damaged_segments, 0U);
+  for (const std::size_t rank : {0, 1, 2}) {
+    const auto is_lost = [](const auto& entry) { return entry.second == "lost"; };
+    EXPECT_EQ(std::ranges::count_if(exported(rank), is_lost), 1);
+  }
 }
 
 TEST_F(Readiness, AReplicaStartsOnAFullDiskAndSaysSo) {

@@ -253,7 +253,7 @@ TEST(Backups, ThatHaveLostTheirFirstEntryStillRestoreTheLog) {
     const std::size_t leader = cluster.settle();
     EXPECT_GE(cluster.status(leader).applied, backup.truth.rbegin()->first) << "seed " << seed;
     // All three disks have lost data, so the checkers' count of copies does not apply.
-    EXPECT_EQ(leader, seed % 3) << "seed " << seed;
+    EXPECT_EQ(leader, 0U) << "seed " << seed;
   }
 }
 
@@ -286,7 +286,7 @@ TEST_P(RandomRestores, NeverJoinTwoHistories) {
     const std::size_t rank = random.below(cluster.size());
     const Backup& backup = backups[random.below(backups.size())];
     if (random.chance(0.4)) {
-      random.chance(0.7) ? cluster.restore(backup, rank) : cluster.roll_back(backup);
+      random.chance(0.7) ? void(cluster.restore(backup, rank)) : cluster.roll_back(backup);
       continue;
     }
     cluster.put_back(backup, rank);

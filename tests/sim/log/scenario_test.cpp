@@ -277,7 +277,7 @@ TEST_F(Scenario, AnOldSegmentThatIsGoneDoesNotFailLookupsOfLaterKeys) {
   cluster->machine(0).kill();
   cluster->disk(0).remove(cluster->sealed_segments(0)[1]);
   cluster->machine(0).reboot();
-  cluster->found();
+  cluster->join();
   cluster->settle();
   ReadResult result;
   const Handle read = cluster->log(0).read_marked("even", 250, 253, 1 << 20,
@@ -292,6 +292,7 @@ TEST_F(Scenario, ALogThatEndsBeforeItsCheckpointGoesOnFromTheCheckpoint) {
   for (const std::size_t replicas : {1, 3}) {
     start(replicas, Config{});
     cluster->audit_share = 0;
+    cluster->accepts_losses = true;
     sim::DiskImage backup = cluster->disk(leader).durable_image();
     cluster->load_period = 200us;
     ASSERT_TRUE(cluster->commits(5000, 10s));
@@ -303,7 +304,7 @@ TEST_F(Scenario, ALogThatEndsBeforeItsCheckpointGoesOnFromTheCheckpoint) {
       cluster->disk(rank).restore(rank == leader ? backup : sim::DiskImage{});
     }
     for (std::size_t rank = 0; rank < replicas; ++rank) cluster->machine(rank).reboot();
-    cluster->found();
+    cluster->join();
     EXPECT_NE(cluster->roster().lineage().damaged_through(), 0U);
     leader = cluster->settle();
     cluster->append(leader);

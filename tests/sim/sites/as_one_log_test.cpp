@@ -114,7 +114,7 @@ class Trial {
   /// Each return is that of the file, unless its line is named. No step can name a run that had yet
   /// to be acknowledged when its window closed.
   void expect_faithful() const {
-    PriceBook file(sites_.cluster.settings);
+    PriceTable file(sites_.cluster.settings);
     for (const Stint& stint : day_.stints) {
       for (const Stint::Row& row : stint.rows) {
         const Quote quote{kBegin + row.time, file.symbols().intern(row.symbol), row.bid, row.ask};

@@ -1,5 +1,5 @@
 // Sites that are ahead of the main log, or behind it, give the windows and marks of one log.
-#include "roles/gateway/sealer.hpp"
+#include "roles/gateway/sealing/sealer.hpp"
 #include "sim/sites/expectations.hpp"
 
 namespace comove::sim {

@@ -2,7 +2,7 @@
 #include <set>
 
 #include "market/quote_codec.hpp"
-#include "roles/gateway/sealer.hpp"
+#include "roles/gateway/sealing/sealer.hpp"
 #include "sim/sites/expectations.hpp"
 #include "sim/world/seeds.hpp"
 

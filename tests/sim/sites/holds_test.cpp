@@ -1,5 +1,5 @@
 // While a site waits for one of its lines, it holds the prices of all the others.
-#include "roles/gateway/line_limits.hpp"
+#include "roles/gateway/state/line_limits.hpp"
 #include "sim/sites/expectations.hpp"
 #include "sim/world/seeds.hpp"
 #include "wire/settings.hpp"

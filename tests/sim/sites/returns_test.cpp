@@ -101,6 +101,23 @@ TEST_P(AfterABacklog, AnIdleLineIsNotMissingBesideATimelyOne) {
   expect_timely(sites, from, from + 8s, 400ms);
 }
 
+TEST_P(AfterABacklog, NorDoesOneThatIsOnlyALittleOldHoldResultsBack) {
+  for (const Duration age : {600ms, 1300ms}) {
+    SiteWorld patient{1, [](wire::Settings& settings) { settings.set_max_gap(20); }};
+    SiteProducer& thin =
+        patient.run({.options = {.line = GetParam().first, .history = true}, .stays_past = true});
+    patient.world.run_for(2s);
+    thin.send(patient.world.true_time() - age, "THIN");
+    thin.client().go_live();
+    patient.produce(GetParam().second);
+    patient.world.run_for(8s);
+    const Version from = patient.now();
+    patient.world.run_for(6s);
+    expect_timely(patient, from, from + 4s, 400ms);
+    EXPECT_TRUE(report_of(patient.steps().rbegin()->second, GetParam().first).overdue());
+  }
+}
+
 TEST_P(AfterABacklog, ItIsOverdueUntilItHasShownThatItIsTimely) {
   SiteWorld patient{1, [](wire::Settings& settings) { settings.set_max_gap(20); }};
   SiteProducer& thin =

@@ -89,7 +89,7 @@ class Audit {
         require(false, "replayable: {}", error.what());
         break;
       }
-      const PriceBook& book = stepper.book();
+      const PriceTable& book = stepper.book();
       if (record.has_prices()) passed_up = record.prices().part().number();
       if (record.has_seal() && site.empty() && is_final) {
         steps_[book.sealed()] = {record.seal(), returns_of(record.seal(), book), retired};
@@ -144,7 +144,7 @@ class Audit {
     std::multimap<Version, const Quotes::value_type*> by_version;
     for (const auto& each : quotes_)
       by_version.emplace(each.second.version.value_or(Version{}), &each);
-    PriceBook book(first_settings);
+    PriceTable book(first_settings);
     for (const auto& [version, sealed] : steps_) {
       wire::Settings settings = sealed.step.settings();
       for (auto [each, end] = by_version.equal_range(version); each != end; ++each) {
@@ -239,7 +239,7 @@ class Audit {
 
 }  // namespace
 
-Returns returns_of(const wire::Step& step, const PriceBook& book) {
+Returns returns_of(const wire::Step& step, const PriceTable& book) {
   Returns returns;
   const std::vector<std::string> names = book.slot_names();
   for (int slot = 0; slot < step.returns_size(); ++slot) {

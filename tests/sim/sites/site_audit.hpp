@@ -8,7 +8,7 @@
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 
 namespace comove::sim {
 
@@ -46,7 +46,7 @@ struct SiteVerdict {
 
 /// What a step says, whichever slots its instruments hold. `book` has just sealed it.
 using Returns = std::map<std::string, std::int32_t>;
-Returns returns_of(const wire::Step& step, const PriceBook& book);
+Returns returns_of(const wire::Step& step, const PriceTable& book);
 
 /// Checks that acknowledged quotes are stored once; that each stored quote counts for some version;
 /// that one log which took all quotes for those versions would have sealed the same steps; that

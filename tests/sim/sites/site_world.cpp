@@ -7,7 +7,7 @@
 #include "client/archive.hpp"
 #include "node/reception.hpp"
 #include "roles/gateway/gateway.hpp"
-#include "sim/world/founding.hpp"
+#include "sim/world/restoring.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::sim {
@@ -250,8 +250,11 @@ void SiteWorld::restore(const std::string& site, const Backup& backup) {
   for (const std::string& host : hosts(site)) world.machine(host).kill();
   for (const auto& [host, image] : backup) {
     world.machine(host).sim_disk().restore(image);
-    world.machine(host).reboot();
   }
+  if (std::ranges::any_of(backup, [](const auto& disk) { return !disk.second.empty(); })) {
+    restore_gateways(world, cluster.at_site(site));
+  }
+  for (const auto& [host, image] : backup) world.machine(host).reboot();
   found(site);
 }
 

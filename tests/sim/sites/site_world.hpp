@@ -106,7 +106,7 @@ class SiteWorld {
   /// Stops the log's producers and gateways, and starts the gateways from the backup. What they had
   /// stored since is kept for the audit.
   void restore(const std::string& site, const Backup& backup);
-  /// As `comove gateways found --restore`.
+  /// As `comove gateways found`.
   void found(const std::string& site);
   /// As restore() with empty disks, on which a new log is founded.
   void wipe(const std::string& site);

@@ -1,5 +1,5 @@
 // A site that must seal before it has heard from the main log loses no price by its numbers.
-#include "roles/gateway/sealer.hpp"
+#include "roles/gateway/sealing/sealer.hpp"
 #include "sim/sites/expectations.hpp"
 
 namespace comove::sim {

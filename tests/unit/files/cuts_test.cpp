@@ -1,5 +1,6 @@
 /// How rows are cut into files and blocks changes nothing: not the splits that are seen, the
 /// prices that result, or when a bar counts.
+#include <absl/strings/str_cat.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -63,7 +64,6 @@ class Cuts : public FileTest {
 TEST_F(Cuts, TheSameSplitsAreSeenAndTheSamePricesResult) {
   for (int market = 0; market < 15; ++market) {
     const Lines rows = splitting_market();
-    options.jumps = JumpRule::kRescale;
     const Lines whole = read(cut(kSplitHeadings, rows, 1'000'000));
     std::map<std::string, double> last;
     for (const std::string& quote : whole) {
@@ -73,11 +73,7 @@ TEST_F(Cuts, TheSameSplitsAreSeenAndTheSamePricesResult) {
     }
     EXPECT_DOUBLE_EQ(last["S2"], std::stod(rows.back().substr(14)));
     for (const std::uint64_t every : {1, 3, 10}) {
-      const auto path = cut(kSplitHeadings, rows, every);
-      options.jumps = JumpRule::kRescale;
-      EXPECT_EQ(read(path), whole);
-      options.jumps = JumpRule::kAsk;
-      EXPECT_THAT(error_of(path), HasSubstr("splits here"));
+      EXPECT_EQ(read(cut(kSplitHeadings, rows, every)), whole);
     }
   }
 }
@@ -85,7 +81,6 @@ TEST_F(Cuts, TheSameSplitsAreSeenAndTheSamePricesResult) {
 TEST_F(Cuts, TheSamePricesResultWhereverABlockEnds) {
   // A comment fills a block, so that the row after it is in another.
   const std::string filler = std::string(BlockReader::kBlockBytes, '#') + '\n';
-  options.jumps = JumpRule::kRescale;
   for (int market = 0; market < 8; ++market) {
     Lines rows = splitting_market();
     const Lines whole = read(cut(kSplitHeadings, rows, 1'000'000));
@@ -99,24 +94,22 @@ TEST_F(Cuts, AStatedSplitIsSeenAcrossBlocksInAnyOrderOfRows) {
   while (filler.size() < 2 * BlockReader::kBlockBytes) filler += date(0) + ",B,5,1\n";
   const std::string before = date(0) + ",A,150,1\n";
   const std::string after = date(1) + ",A,100,3:2\n";
-  EXPECT_THAT(error_in(kSplitHeadings + before + filler + after), HasSubstr("\"A\" splits here"));
-  EXPECT_THAT(error_in(kSplitHeadings + after + filler + before), HasSubstr("\"A\" splits here"));
+  for (const std::string& rows :
+       {absl::StrCat(before, filler, after), absl::StrCat(after, filler, before)}) {
+    EXPECT_THAT(read_text(kSplitHeadings + rows),
+                testing::Contains(EndsWith("A 100 100")).Times(2));
+  }
 }
 
 TEST_F(Cuts, AStreamSeesAStatedSplitInARowThatComesAlone) {
-  QuoteStream stream{"pipe", options};
-  EXPECT_EQ(stream.add(kSplitHeadings + date(0) + ",A,200,1\n").size(), 1);
-  EXPECT_THAT([&] { stream.add(date(1) + ",A,100,2\n"); },
-              testing::ThrowsMessage<Error>(HasSubstr("pipe:3: \"A\" splits here")));
-  options.jumps = JumpRule::kRescale;
   QuoteStream told{"pipe", options};
   told.add(kSplitHeadings + date(0) + ",A,150,1\n");
   const Quote after = told.add(date(1) + ",A,100,1.5\n").front();
-  EXPECT_THAT(told.splits(), ElementsAre(testing::FieldsAre("A", after.time, 3, 2)));
+  EXPECT_THAT(told.splits(), ElementsAre(testing::FieldsAre("A", after.time, 3, 2, true)));
 }
 
 TEST_F(Cuts, RescalingLeavesTheNewestPricesAsTheyTrade) {
-  options.jumps = JumpRule::kRescale;
+  options.splits = write("table.csv", "symbol,date,ratio\nA,2025-03-04,2\nA,2025-03-05,0.1\n");
   const std::string text = "date,A\n2025-03-03,100\n2025-03-04,51\n2025-03-05,520\n";
   for (const bool in_order : {false, true}) {
     options.in_order = in_order;
@@ -126,7 +119,11 @@ TEST_F(Cuts, RescalingLeavesTheNewestPricesAsTheyTrade) {
 }
 
 TEST_F(Cuts, PricesThatRescalingWouldSpoilAreRefusedAndTheRemedyWorks) {
-  options.jumps = JumpRule::kRescale;
+  const auto state = [&](const char* ratio) {
+    options.splits =
+        write("table.csv", fmt::format("symbol,date,ratio\nA,{1},{0}\nA,{2},{0}\nA,{3},{0}", ratio,
+                                       date(31), date(62), date(93)));
+  };
   // The price drifts from 2 to 0.002, and is back at 2 after each of three reverse splits.
   std::string reverse_splits = "date,A\n";
   std::string splits = reverse_splits;
@@ -135,10 +132,13 @@ TEST_F(Cuts, PricesThatRescalingWouldSpoilAreRefusedAndTheRemedyWorks) {
     reverse_splits += fmt::format("{},{:.6f}\n", date(day), price);
     splits += fmt::format("{},{:.6f}\n", date(day), 4 / price);
   }
+  state("1:1000");
   EXPECT_THAT(error_in(reverse_splits), HasSubstr("--price-decimals 1 "));
+  state("1000:1");
   EXPECT_THAT(error_in(splits), HasSubstr("--price-decimals -4 "));
   options.price_decimals = -4;
   EXPECT_THAT(read_text(splits).front(), EndsWith(" 0.00002"));
+  state("1:1000");
   options.price_decimals = 1;
   EXPECT_THAT(read_text(reverse_splits).front(), EndsWith(" 200000000"));
 }

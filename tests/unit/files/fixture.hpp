@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "base/error.hpp"
-#include "files/price_text.hpp"
 #include "files/quote_file.hpp"
+#include "files/read/price_text.hpp"
 
 namespace comove {
 

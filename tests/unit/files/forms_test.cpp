@@ -1,4 +1,4 @@
-#include "files/table.hpp"
+#include "files/lists/table.hpp"
 #include "unit/files/fixture.hpp"
 
 namespace comove {
@@ -72,7 +72,7 @@ TEST_F(Forms, WhatHasTwoReadingsAsksForAFlag) {
            {"1739284200,A,1,2\n1739284201,A,1,2\n", "--header"},
            {kHeader + "2025-02-11 10:00Z,A,1,2\n2025-02-11 10:01,A,1,2\n", "--zone"},
            {std::string{"\xff\xfet\0s\0", 6}, "not UTF-8 text"},
-           {"[{\"t\": 1}]\n", "jq -c"},
+           {"[{\"t\": 1},\n{\"t\": 2}]\n", "jq -c"},
            {kHeader, "holds no quotes"},
            {"", "holds no quotes"},
        }) {
@@ -81,12 +81,13 @@ TEST_F(Forms, WhatHasTwoReadingsAsksForAFlag) {
 }
 
 TEST_F(Forms, ColumnsCanBeGivenByNameOrNumber) {
-  options = {.time_column = "Zeit", .symbol_column = "2", .bid_column = "geld", .ask_column = "4"};
+  options = {
+      {.time_column = "Zeit", .symbol_column = "2", .bid_column = "geld", .ask_column = "4"}};
   options.date_order = DateOrder::kDayFirst;
   options.max_spread_e4 = 3'000;
   EXPECT_THAT(read_text("Zeit;Papier;Geld;Brief\n11/02/25 14:30;A;1,5;2\n"),
               ElementsAre("1739284200 A 1.5 2"));
-  options = {.header = "time,symbol,price", .time_format = "%H%M %d %m %Y", .price_decimals = 2};
+  options = {{.header = "time,symbol,price", .time_format = "%H%M %d %m %Y", .price_decimals = 2}};
   EXPECT_THAT(read_text("1430 11 02 2025,A,150\n"), ElementsAre("1739284200 A 1.5 1.5"));
 }
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/random.hpp"
-#include "files/input.hpp"
+#include "files/bytes/input.hpp"
 #include "files/quote_writer.hpp"
 #include "unit/files/fixture.hpp"
 

@@ -94,27 +94,16 @@ TEST_F(LaterHeader, TheSameHeadingsArePassedOverWithTheirTitlesAndUnits) {
 
 TEST_F(LaterHeader, RowsThatChangeNoColumnAreStillSkipped) {
   options.skip_bad_rows = true;
-  const Members rows = {{"Date,AAA,BBB", "Datetime,AAA,BBB"},
-                        {"Date,AAA,BBB", ",AAA,BBB"},
-                        {"Date,AAA,BBB", ",ND,ND"},
-                        {"Date,AAA,BBB", ",Source: a vendor,"},
-                        {"Date,AAA,BBB", "# time, in UTC"},
-                        {"Date,AAA,BBB", "Date:,2025-03-10"},
-                        {",AAA,BBB", ",100,110"},
-                        {",AAA,BBB", ",1.2%,-0.4%"},
-                        {",AAA,BBB", ",(1.2),(3.4)"},
-                        {",AAA,BBB", ",#VALUE!,#REF!"},
-                        {",AAA,BBB", ",Source:,Bloomberg"},
-                        {",AAA,BBB", ",NA,2500"},
-                        {",AAA,BBB", ",Total,100"},
-                        {",AAA,BBB", ",1.2M,3.4K"},
-                        {",AAA,BBB", "Date:,14 March 2025"},
-                        {"Date,AAA,BBB", ",Closed,Good Friday"},
-                        {",AAA,BBB", ",Closed,Holiday"},
-                        {"Date,AAA,BBB", ",MARKET CLOSED,GOOD FRIDAY"},
-                        {"Date,7203,6758", ",2500,3100"},
-                        {"ts,price,size", "Time,Last,Volume"},
-                        {"ts,price,size", "oops,T,halted"}};
+  const Members rows = {
+      {"Date,AAA,BBB", "Datetime,AAA,BBB"}, {"Date,AAA,BBB", ",AAA,BBB"},
+      {"Date,AAA,BBB", ",ND,ND"},           {"Date,AAA,BBB", ",Source: a vendor,"},
+      {"Date,AAA,BBB", "# time, in UTC"},   {"Date,AAA,BBB", "Date:,2025-03-10"},
+      {",AAA,BBB", ",1.2%,-0.4%"},          {",AAA,BBB", ",(1.2),(3.4)"},
+      {",AAA,BBB", ",#VALUE!,#REF!"},       {",AAA,BBB", ",Source:,Bloomberg"},
+      {",AAA,BBB", ",Total,100"},           {",AAA,BBB", ",1.2M,3.4K"},
+      {",AAA,BBB", "Date:,14 March 2025"},  {"Date,AAA,BBB", ",Closed,Good Friday"},
+      {",AAA,BBB", ",Closed,Holiday"},      {"Date,AAA,BBB", ",MARKET CLOSED,GOOD FRIDAY"},
+      {"ts,price,size", "oops,T,halted"}};
   for (const auto& [first, later] : rows) {
     EXPECT_EQ(read_text(joined(first, later)), read_text(joined(first, ""))) << later;
   }
@@ -149,10 +138,22 @@ TEST_F(LaterHeader, IsRefusedThoughItsRowsArriveLater) {
               testing::ThrowsMessage<Error>(HasSubstr("quotes.csv:3: the row \",CCC,DDD\" has")));
 }
 
-TEST_F(LaterHeader, WholePricesWithNoTimeAreNoCodes) {
-  EXPECT_EQ(count_trickled(",AAA,BBB\n2025-03-10 10:00:01,2500,3100\n,2501,3101\n"
-                           "2025-03-10 10:00:02,2502,3102\n"),
-            4);
+TEST_F(LaterHeader, ARowThatMayBeHeadingsIsPassedOverOnlyOnTheUsersWord) {
+  const Members rows = {{",AAA,BBB", ",100,110"},         {",AAA,BBB", ",2502,3086"},
+                        {",AAA,BBB", ",NA,2500"},         {",AAA,BBB", ",Apple Inc,Boeing Co"},
+                        {"Date,7203,6758", ",2500,3100"}, {"ts,price,size", "Time,Last,Volume"}};
+  for (const auto& [first, later] : rows) {
+    options.is_one_table = false;
+    EXPECT_THAT(error_in(joined(first, later)), HasSubstr("--one-table")) << later;
+    options.is_one_table = true;
+    EXPECT_EQ(read_text(joined(first, later)), read_text(joined(first, ""))) << later;
+    EXPECT_EQ(count_trickled(joined(first, later)), count_trickled(joined(first, ""))) << later;
+  }
+}
+
+TEST_F(LaterHeader, ASingleColumnsOtherSymbolIsSeen) {
+  EXPECT_THAT(error_in(",AAA\n2025-03-10,1.5\n,BBB\n2025-03-11,1.6\n"),
+              HasSubstr("has other headings"));
 }
 
 TEST_F(LaterHeader, CodesAreFarFromWholePrices) {
@@ -171,35 +172,18 @@ TEST_F(LaterHeader, SomeSymbolsMayLookLikeFiguresInAJoinOfEqualWidth) {
   }
 }
 
-TEST_F(LaterHeader, SeveralRowsUnderTheSymbolsDoNotTakeTheirPlace) {
-  const std::string rows = kFirstRow + kLaterRow;
-  for (const char* top : {"Date,AAA,BBB\n,Apple Inc,Boeing Co\n,USD,EUR\n",
-                          "Date,AAA,BBB\n,USD,EUR\n,Apple,Boeing\n,Nasdaq,NYSE\n",
-                          "Date,AAA,BBB\n,APPLE INC,BOEING CO\n,USD,USD\n",
-                          "Date,AAA,BBB\n,Apple,Boeing\n,Volume,Volume\n",
-                          "Date,AAPL US,KO US\n,Apple Inc,Coca Cola Co\n,USD,USD\n",
-                          "Date,EURUSD Curncy,CLA Comdty\n,Euro,Crude Oil\n,USD,USD\n"}) {
-    EXPECT_THAT(error_in(top + rows), HasSubstr("quotes.csv:1: this row or the next may hold"))
-        << top;
-  }
-  EXPECT_EQ(read_text("Date,TOYOTA,SONY\n,TM US,SONY US\n,USD,USD\n" + rows),
-            read_text("Date,TM US,SONY US\n" + rows));
-  for (const std::string above : {"Apple Inc,Boeing Co", "APPLE INC,BOEING CO", "PX_LAST,PX_LAST",
-                                  "US0378331005,US0970231058", "NASDAQ,NYSE"}) {
-    const std::string text = fmt::format("Date,{}\n,AAA,BBB\n,USD,EUR\n{}", above, rows);
-    EXPECT_EQ(read_text(text), read_text("Date,AAA,BBB\n" + rows)) << above;
-    EXPECT_EQ(count_trickled(text), 4) << above;
-  }
-}
-
-TEST_F(LaterHeader, UnderGivenNamesTheFilesOwnHeadingsMayChangeButNotMove) {
+TEST_F(LaterHeader, UnderGivenNamesTheFilesOwnHeadingsMayNotChange) {
   options.skip_bad_rows = true;
   options.header = "ts,open,price";
   EXPECT_THAT(error_in(joined("Zeit,Erster,Kurs", "Zeit,Kurs,Erster")),
               HasSubstr("has other headings"));
   EXPECT_THAT(error_in(joined("", "ts,price,open")), HasSubstr("has other headings"));
-  EXPECT_EQ(read_text(joined("Zeit,Erster,Kurs", "Zeit,Anfang,Letzter")).size(), 2);
+  EXPECT_THAT(error_in(joined("Zeit,Erster,Kurs", "Zeit,Anfang,Letzter")),
+              HasSubstr("has other headings"));
   EXPECT_EQ(read_text(joined("ts,price,open", "ts,price,open")).size(), 2);
+  options.header = "Date,AAA,BBB";
+  EXPECT_THAT(error_in(joined("Date,AAA,BBB", "Date,CCC,DDD")), HasSubstr("has other headings"));
+  EXPECT_THAT(error_in(joined("", "Date,CCC,DDD")), HasSubstr("has other headings"));
 }
 
 }  // namespace

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "files/lists/table.hpp"
 #include "files/quote_stream.hpp"
-#include "files/table.hpp"
 #include "unit/files/fixture.hpp"
 
 namespace comove {
@@ -130,7 +130,7 @@ TEST_F(Market, NumbersThatTellInstrumentsApartAreAskedAbout) {
   for (const std::string header : {"date,code,close", "date,code,kurs"}) {
     options = {};
     EXPECT_THAT(error_in(header + rows), HasSubstr("--symbol-column \"code\"")) << header;
-    options = {.symbol_column = "code", .price_column = "3"};
+    options = {{.symbol_column = "code", .price_column = "3"}};
     EXPECT_EQ(read_text(header + rows).back(), "1739318400 8 4 4");
   }
 }
@@ -220,7 +220,7 @@ TEST_F(Market, ZstdMayHaveALongWindow) {
 
 TEST_F(Market, ABinaryFileIsNotTextWhateverItHolds) {
   using namespace std::string_literals;
-  EXPECT_THAT(error_in("PAR1\x15\0\nt;price\n1739284200;1,234\n"s), HasSubstr("is not UTF-8 text"));
+  EXPECT_THAT(error_in("BIN1\x15\0\nt;price\n1739284200;1,234\n"s), HasSubstr("is not UTF-8 text"));
 }
 
 TEST_F(Market, ATableMayEndItsLinesWithCr) {

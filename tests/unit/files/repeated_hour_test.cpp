@@ -1,11 +1,13 @@
-/// A stream hands out no row of an hour that comes twice until its pass is known.
+/// No row of an hour that comes twice is handed out unless its pass is known.
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "base/error.hpp"
+#include "files/blocks.hpp"
 #include "files/quote_stream.hpp"
+#include "fixture.hpp"
 
 namespace comove {
 namespace {
@@ -31,7 +33,7 @@ class Night {
     return minutes;
   }
 
-  QuoteStream stream{"q.csv", {.zone = "America/New_York"}};
+  QuoteStream stream{"q.csv", {{.zone = "America/New_York"}}};
 
  private:
   std::string date_;
@@ -79,6 +81,37 @@ TEST(RepeatedHour, ARowWhoseSecondReadingIsYetToComeDoesNotWait) {
   Night night{"2098-11-02"};
   EXPECT_THAT(night.add("01:50"), ElementsAre(50));
   EXPECT_THAT(night.add("01:05"), ElementsAre(65));
+}
+
+class RepeatedHourInAFile : public FileTest {
+ protected:
+  /// Reads the rows in one block, and again with a block for each.
+  std::vector<std::string> outcomes(const Lines& clocks) {
+    options.zone = "America/New_York";
+    std::vector<std::string> said;
+    for (const std::size_t filler : {std::size_t{1}, 2 * BlockReader::kBlockBytes}) {
+      std::string text = "time,symbol,price\n";
+      for (const std::string& clock : clocks) {
+        text += fmt::format("2023-11-05 {},A,100\n", clock);
+        if (&clock != clocks.data()) text += std::string(filler, '#') + '\n';
+      }
+      said.push_back(error_in(text));
+    }
+    return said;
+  }
+};
+
+TEST_F(RepeatedHourInAFile, ARowThatMayBeLateOrFollowASilenceIsRefused) {
+  const auto is_refused = testing::Each(testing::HasSubstr("comes twice"));
+  EXPECT_THAT(outcomes({"00:59", "01:30", "01:02", "01:55", "02:01"}), is_refused);
+  EXPECT_THAT(outcomes({"00:59", "01:30", "01:02", "01:55"}), is_refused);
+  EXPECT_THAT(outcomes({"00:59", "01:30", "01:02", "02:01", "00:59", "01:30", "02:01"}),
+              is_refused);
+}
+
+TEST_F(RepeatedHourInAFile, TheNextRowShowsThatOneWasLate) {
+  EXPECT_THAT(outcomes({"00:59", "01:59:58", "01:00:00", "01:59:59", "01:00:01", "02:01"}),
+              testing::Each("no error"));
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "files/csv.hpp"
+#include "files/bytes/csv.hpp"
 
 namespace comove {
 namespace {

@@ -1,4 +1,4 @@
-#include "files/file_name.hpp"
+#include "files/read/file_name.hpp"
 #include "unit/files/fixture.hpp"
 
 namespace comove {

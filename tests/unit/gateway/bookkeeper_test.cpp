@@ -1,4 +1,4 @@
-#include "roles/gateway/bookkeeper.hpp"
+#include "roles/gateway/state/price_keeper.hpp"
 
 #include <gmock/gmock.h>
 
@@ -30,15 +30,15 @@ class BookkeeperTest : public testing::Test {
   }
 
   SystemEnv env;
-  Bookkeeper keeper;
+  PriceKeeper keeper;
   std::size_t queued = 0;
 };
 
 TEST_F(BookkeeperTest, WhoeverLooksSeesAllWorkInOrderAndACopySeesNoLaterWork) {
   for (int round = 0; round < 200; ++round) {
-    for (int i = 0; i < 20; ++i) add_symbol(Bookkeeper::kQuotesWorthWaking / 4);
-    const Bookkeeper copy = keeper;
-    add_symbol(Bookkeeper::kQuotesWorthWaking);
+    for (int i = 0; i < 20; ++i) add_symbol(PriceKeeper::kQuotesWorthWaking / 4);
+    const PriceKeeper copy = keeper;
+    add_symbol(PriceKeeper::kQuotesWorthWaking);
     ASSERT_EQ(copy.stepper().book().symbols().size(), queued - 1);
     env.post([&] { env.stop(); });
     env.run();
@@ -51,7 +51,7 @@ TEST_F(BookkeeperTest, WhoeverLooksSeesAllWorkInOrderAndACopySeesNoLaterWork) {
 TEST_F(BookkeeperTest, TheQueueIsBounded) {
   std::atomic<std::size_t> done = 0;
   for (std::size_t i = 1; i <= 40; ++i) {
-    keeper.queue(Bookkeeper::kMaxQueuedQuotes / 4, [&](LogStepper&) {
+    keeper.queue(PriceKeeper::kMaxQueuedQuotes / 4, [&](LogStepper&) {
       std::this_thread::sleep_for(1ms);
       ++done;
     });
@@ -61,7 +61,7 @@ TEST_F(BookkeeperTest, TheQueueIsBounded) {
 }
 
 TEST_F(BookkeeperTest, AnErrorOnTheLaneStopsTheLoopAndAllLaterWork) {
-  keeper.queue(Bookkeeper::kQuotesWorthWaking, [](LogStepper&) { throw Error("a wrong seal"); });
+  keeper.queue(PriceKeeper::kQuotesWorthWaking, [](LogStepper&) { throw Error("a wrong seal"); });
   const auto throws = testing::ThrowsMessage<Error>(testing::StrEq("a wrong seal"));
   EXPECT_THAT([&] { env.run(); }, throws);
   EXPECT_THAT([&] { keeper.queue(1, [](LogStepper&) { ADD_FAILURE(); }); }, throws);

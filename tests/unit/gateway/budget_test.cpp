@@ -1,5 +1,5 @@
 // Whatever a leader has logged applies, and fits a record and a checkpoint.
-#include "roles/gateway/budget.hpp"
+#include "roles/gateway/state/budget.hpp"
 
 #include "base/error.hpp"
 #include "unit/gateway/seal_bench.hpp"
@@ -128,7 +128,7 @@ TEST(SealBudget, HoldsWhenAllLoseTheirSlotsAsOthersResume) {
   wire::Settings settings = wire::default_settings();
   settings.set_window(100);
   settings.set_min_moves(2);
-  PriceBook book(settings);
+  PriceTable book(settings);
   Version version = kT;
   const auto seal = [&](std::string_view kinds) {
     const Price price{1 + (version - kT).count() % 3 * Price::kOne};
@@ -166,7 +166,7 @@ class ResultBudget : public testing::Test {
     }
   }
 
-  ResultBook book;
+  ResultTable book;
   std::vector<std::int64_t> finals;
 };
 

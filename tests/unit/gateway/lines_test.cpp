@@ -1,5 +1,5 @@
-#include "roles/gateway/budget.hpp"
-#include "roles/gateway/stamps.hpp"
+#include "roles/gateway/ingest/stamps.hpp"
+#include "roles/gateway/state/budget.hpp"
 #include "unit/gateway/seal_bench.hpp"
 
 namespace comove {

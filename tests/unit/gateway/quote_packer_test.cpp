@@ -1,4 +1,4 @@
-#include "roles/gateway/quote_packer.hpp"
+#include "roles/gateway/ingest/quote_packer.hpp"
 
 #include <gmock/gmock.h>
 

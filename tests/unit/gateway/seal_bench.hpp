@@ -8,7 +8,7 @@
 #include <random>
 #include <utility>
 
-#include "roles/gateway/sealer.hpp"
+#include "roles/gateway/sealing/sealer.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {

@@ -120,16 +120,17 @@ TEST(Access, EveryRouteButThoseOfSigningInHasARuleThatHolds) {
                             header("Authorization", "Bearer " + secret)))
           .result();
     };
+    const char* const reading = entry.route == Route::kSymbolList ? "POST" : "GET";
     for (const auto& [secret, refusal] : refused) {
-      EXPECT_EQ(status("GET", secret), refusal) << path;
-      for (const char* method : {"PUT", "DELETE"}) {
+      EXPECT_EQ(status(reading, secret), refusal) << path;
+      for (const char* method : {"GET", "POST", "PUT", "DELETE"}) {
         EXPECT_THAT(status(method, secret), testing::AnyOf(refusal, Status::method_not_allowed))
             << path;
       }
     }
     for (const auto& secret : {credentials.view_token, ticket_for(site.cluster, site.now() + 1h)}) {
-      EXPECT_NE(status("GET", secret), Status::unauthorized) << path;
-      EXPECT_NE(status("GET", secret), Status::forbidden) << path;
+      EXPECT_NE(status(reading, secret), Status::unauthorized) << path;
+      EXPECT_NE(status(reading, secret), Status::forbidden) << path;
     }
   }
   EXPECT_THAT(open, testing::ElementsAre("/v1/session", "/v1/sign-on", "/v1/signed-on"));

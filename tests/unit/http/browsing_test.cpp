@@ -147,6 +147,34 @@ TEST_F(BrowsingTest, TheFirstResultIsReadAgainOnlyOnceItsStepIsDeleted) {
   EXPECT_EQ(next_first(), 1001);
 }
 
+TEST_F(BrowsingTest, TheRangeAndRecentEventsOutlastTheArchivesStore) {
+  fill_log();
+  const auto range_once = [&](const auto& is_wanted) {
+    boost::json::value range;
+    for (int tries = 0; tries < 60 && !is_wanted(range = get("/v1/range")); ++tries) {
+      const auto later = std::chrono::steady_clock::now() + 250ms;
+      site.run_until([&] { return std::chrono::steady_clock::now() > later; });
+    }
+    return range;
+  };
+  site.log.unreadable_before = 1010;
+  EXPECT_EQ(get("/v1/range"), parse(R"({"view":"default","first":null,"first_detail":null,
+      "last":1699,"deleted_before":false,"in_force":true,"live":false,"start_unknown":true})"));
+  const boost::json::value events = get("/v1/events?from=1200");
+  EXPECT_EQ(gaps("/v1/events?from=1200"), "");
+
+  site.log.unreadable_before = 0;
+  const auto whole = range_once([](const auto& range) { return !range.at("first").is_null(); });
+  EXPECT_EQ(whole.at("first"), 1000);
+  EXPECT_FALSE(whole.as_object().contains("start_unknown"));
+  EXPECT_FALSE(events.at("events").as_array().empty());
+  EXPECT_EQ(get("/v1/events?from=1200&to=1698").at("events"), events.at("events"));
+
+  site.log.unreadable_before = 1010;
+  const int before = site.log.queries;
+  EXPECT_EQ(range_once([&](const auto&) { return site.log.queries > before + 3; }), whole);
+}
+
 TEST_F(BrowsingTest, TheRangeSaysWhenSealedVersionsAwaitTheirResults) {
   fill_log();
   EXPECT_FALSE(get("/v1/range").as_object().contains("computing"));

@@ -64,7 +64,6 @@ TEST(Roster, FitsAHelloAfterAnyNumberOfRestores) {
   wire::SeatReport report;
   *report.mutable_sender() = make_seat("a", {"a", 1});
   *report.mutable_roster() = first_roster(three(), 1);
-  report.add_sound();
   for (std::uint64_t lot = 2; lot < 2000; lot += 2) {
     *report.mutable_roster() = wire::plan_founding({&report, 1}, lot);
     ASSERT_TRUE(wire::descends_from(report.roster().lineage(), lot - 1));
@@ -73,12 +72,22 @@ TEST(Roster, FitsAHelloAfterAnyNumberOfRestores) {
   EXPECT_LT(report.roster().ByteSizeLong(), wire::kMaxHelloBytes / 3);
 }
 
-TEST(Roster, NoRestoreIsPlannedFromAReportThatCannotTellOfLosses) {
-  wire::SeatReport report;
-  *report.mutable_sender() = make_seat("a", {"a", 1});
-  *report.mutable_roster() = first_roster(three(), 1);
-  report.set_last_index(10);
-  EXPECT_THROW(wire::plan_founding({&report, 1}, 2), Error);
+TEST(Roster, NoLogIsFoundedOnAFolderThatNeedsARestoreOrOnSeveral) {
+  std::vector<wire::SeatReport> reports(3);
+  const wire::Roster old = first_roster(three(), 1);
+  for (int rank = 0; rank < 3; ++rank) {
+    *reports[rank].mutable_sender() = old.seats(rank);
+    *reports[rank].mutable_roster() = old;
+    reports[rank].set_is_blank(rank != 1);
+  }
+  const auto plan = [&] { return wire::plan_founding(reports, 2); };
+  EXPECT_EQ(plan().lineage().restore().source(), "b");
+  const auto is_refused = testing::ThrowsMessage<Error>(testing::HasSubstr("comove restore"));
+  reports[2].set_is_blank(false);
+  EXPECT_THAT(plan, is_refused);
+  reports[2].set_is_blank(true);
+  reports[1].set_needs_restore("it is damaged");
+  EXPECT_THAT(plan, is_refused);
 }
 
 TEST(Roster, AChangeOfTheLogThatWasRestoredIsVoid) {

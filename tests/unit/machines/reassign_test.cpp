@@ -50,6 +50,9 @@ struct Reassign : testing::Test {
     for (const auto& machine : assignment.machines()) findings.willing[machine.host()];
     for (const NodeSpec& node : with_assigned_nodes(file, assignment).nodes) {
       findings.willing[node.address.host];
+      if (!lost.contains(node.address.host) && node.name != silent) {
+        findings.working.insert(node.name);
+      }
       if (unready.contains(node.name)) continue;
       (lost.contains(node.address.host) ? findings.away : findings.ready).insert(node.name);
     }
@@ -65,6 +68,8 @@ struct Reassign : testing::Test {
     return nodes;
   }
 
+  /// It is not to be ready either.
+  std::string silent;
   Cluster file{.settings = wire::default_settings()};
   Assignment assignment;
   std::uint32_t instruments = 4000;
@@ -104,6 +109,13 @@ TEST_F(Reassign, AStalePublisherDoesNotWaitForAnother) {
   set("b2", Assignment::Machine::DRAINING);
   for (int i = 0; i < 2; ++i) round({}, {"publisher-1", "publisher-2"});
   EXPECT_EQ(state_of(assignment, "b2"), Assignment::Machine::DRAINED);
+}
+
+TEST_F(Reassign, WithoutAFeedAPublisherWaitsForOneThatHasJustDied) {
+  set("b2", Assignment::Machine::DRAINING);
+  silent = "publisher-1";
+  for (int i = 0; i < 3; ++i) round({}, {"publisher-1", "publisher-2"});
+  EXPECT_EQ(assignment.machines(0).waits_for(), "publisher-1 on a2 to be ready");
 }
 
 TEST_F(Reassign, TheLastPublisherThatAnswersIsNotDrained) {

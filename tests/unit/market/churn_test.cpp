@@ -9,7 +9,7 @@
 
 #include "base/random.hpp"
 #include "log/replicated_log.hpp"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "market/reslotter.hpp"
 #include "market/trail.hpp"
 #include "wire/frame.hpp"
@@ -32,12 +32,12 @@ wire::Settings settings_of(std::uint32_t window, std::uint32_t min_moves) {
   return settings;
 }
 
-void add(PriceBook& book, const std::string& symbol, UnixNanos time, std::int64_t price) {
+void add(PriceTable& book, const std::string& symbol, UnixNanos time, std::int64_t price) {
   const Quote quote{time, book.symbols().intern(symbol), {price}, {price}};
   book.add({&quote, 1});
 }
 
-wire::BookState saved(const PriceBook& book) {
+wire::BookState saved(const PriceTable& book) {
   wire::BookState state;
   book.save(state);
   return state;
@@ -117,7 +117,7 @@ struct Memory {
 };
 
 /// Late, early and unusable quotes of a few symbols, which are replaced as time passes.
-void add_disorderly_quotes(Random& random, int turn, PriceBook& book, Definition& definition) {
+void add_disorderly_quotes(Random& random, int turn, PriceTable& book, Definition& definition) {
   for (auto left = random.chance(0.2) ? 0 : random.below(14); left > 0; --left) {
     const auto bid = static_cast<std::int64_t>(1000 + random.below(50));
     const auto ask = static_cast<std::int64_t>(bid - 10 + random.below(140));
@@ -134,7 +134,7 @@ TEST(Churn, ChangesNoReturnAndLeavesNoEdgeWithoutASlot) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
-    PriceBook book(settings_of(8, 3));
+    PriceTable book(settings_of(8, 3));
     Definition definition;
     Follower follower;
     Memory memory{book.settings()};
@@ -150,7 +150,7 @@ TEST(Churn, ChangesNoReturnAndLeavesNoEdgeWithoutASlot) {
         changed.set_trading_time(random.chance(0.3));
         book.set_settings(changed);
       }
-      PriceBook restored(saved(book));
+      PriceTable restored(saved(book));
       const Version latest = std::max(book.sealed(), kT) + (1 + random.below(20)) * 1s;
       const Version version = std::min(latest, book.first_open().value_or(latest));
       const wire::Step step = book.seal(version);
@@ -176,7 +176,7 @@ TEST(Churn, ChangesNoReturnAndLeavesNoEdgeWithoutASlot) {
 }
 
 /// Seals one more version, in which the symbols from `first` to before `end` move.
-wire::Step move_all(PriceBook& book, int first, int end, std::uint32_t slot_limit = 0,
+wire::Step move_all(PriceTable& book, int first, int end, std::uint32_t slot_limit = 0,
                     wire::Trail* trail = nullptr) {
   const Version from = std::max(book.sealed(), kT);
   for (int i = first; i < end; ++i)
@@ -185,7 +185,7 @@ wire::Step move_all(PriceBook& book, int first, int end, std::uint32_t slot_limi
 }
 
 TEST(Churn, CostsWhatTheLiveSymbolsDo) {
-  PriceBook book(settings_of(10, 4));
+  PriceTable book(settings_of(10, 4));
   for (int day = 0; day < 1000; ++day) {
     const wire::Step step = move_all(book, day, day + 100);
     ASSERT_LE(step.returns_size(), 110);
@@ -194,7 +194,7 @@ TEST(Churn, CostsWhatTheLiveSymbolsDo) {
 }
 
 TEST(Churn, ShrinksTheSlotsOnceMostAreVacant) {
-  PriceBook book(settings_of(10, 4));
+  PriceTable book(settings_of(10, 4));
   Follower follower;
   for (int i = 0; i < 10; ++i) follower.take(move_all(book, 0, 300));
   for (int i = 0; i < 12; ++i) follower.take(move_all(book, 50, 300));
@@ -206,7 +206,7 @@ TEST(Churn, ShrinksTheSlotsOnceMostAreVacant) {
 
 TEST(Junk, GetsNoSlotAndIsForgotten) {
   for (const std::int64_t price : {0, 1000}) {
-    PriceBook book(settings_of(10, 4));
+    PriceTable book(settings_of(10, 4));
     for (int turn = 0; turn < 3; ++turn) {
       for (int i = 0; i < 100'000; ++i) {
         add(book, "J" + std::to_string(i), kT + turn * 1s, price + price / 1000 * turn);
@@ -220,7 +220,7 @@ TEST(Junk, GetsNoSlotAndIsForgotten) {
 }
 
 TEST(Junk, InAFloodPushesOutOlderJunkAndNotANewListing) {
-  PriceBook book(settings_of(300, 4));
+  PriceTable book(settings_of(300, 4));
   for (int turn = 0; turn < 9; ++turn) {
     for (int i = 0; i < 70'000; ++i) add(book, fmt::format("{}.{}", turn, i), kT + turn * 1s, 1000);
     EXPECT_LE(move_all(book, 0, turn < 4 ? 1 : 2).instruments(), Listings::kMaxListed);
@@ -230,7 +230,7 @@ TEST(Junk, InAFloodPushesOutOlderJunkAndNotANewListing) {
 
 // Stored logs are checked against the steps that their quotes give, so this order must not change.
 TEST(Slots, AreGivenOutInTheOrderOfTheQuotesAndNotOfTheSymbols) {
-  PriceBook book(settings_of(10, 2));
+  PriceTable book(settings_of(10, 2));
   for (const char* symbol : {"A", "B", "C"}) book.symbols().intern(symbol);
   for (const char* symbol : {"C", "B", "A"}) add(book, symbol, kT, 1000);
   book.seal(kT + 1s);
@@ -248,7 +248,7 @@ TEST(Slots, AreGivenOutInTheOrderOfTheQuotesAndNotOfTheSymbols) {
 
 TEST(Slots, OfTheLargestMarketFitARecordAlsoWithLongNamesAndTheWidestReturns) {
   constexpr std::size_t kNameBytes = Listings::kMaxListedBytes / kMaxInstruments;
-  PriceBook book(settings_of(10, 2));
+  PriceTable book(settings_of(10, 2));
   std::vector<Quote> quotes(kMaxInstruments);
   for (std::uint32_t i = 0; i < kMaxInstruments; ++i) {
     quotes[i].symbol = book.symbols().intern(fmt::format("{:0{}}", i, kNameBytes));
@@ -269,7 +269,7 @@ TEST(Slots, OfTheLargestMarketFitARecordAlsoWithLongNamesAndTheWidestReturns) {
 }
 
 TEST(Slots, BeyondTheLimitAreLeftOutAndSaidToBe) {
-  PriceBook book(settings_of(10, 4));
+  PriceTable book(settings_of(10, 4));
   wire::Step step;
   for (int i = 0; i < 10; ++i) step = move_all(book, 0, 30);
   EXPECT_THAT(wire::crowding_notice(step), IsEmpty());
@@ -286,7 +286,7 @@ TEST(Slots, ThatAReplayGivesAreQuietByTheSealsAsByTheBook) {
   int quiet = 0;
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     Random random(seed);
-    PriceBook book(settings_of(6, 5));
+    PriceTable book(settings_of(6, 5));
     Definition definition;
     Reslotter by_seals;
     Reslotter by_book;
@@ -303,7 +303,7 @@ TEST(Slots, ThatAReplayGivesAreQuietByTheSealsAsByTheBook) {
 }
 
 TEST(Slots, ThatWereTooFewStayAsTheyWereInAReplayWithTheSameSettings) {
-  PriceBook book(settings_of(10, 4));
+  PriceTable book(settings_of(10, 4));
   Reslotter same;
   Reslotter other;
   Follower follower;
@@ -322,7 +322,7 @@ TEST(Slots, ThatWereTooFewStayAsTheyWereInAReplayWithTheSameSettings) {
 }
 
 TEST(Format1, GivesEveryInstrumentASlotAndThenLetsTheJunkGo) {
-  PriceBook book(settings_of(10, 4));
+  PriceTable book(settings_of(10, 4));
   add(book, "junk", kT, 0);
   add(book, "A", kT, 1000);
   Follower follower;
@@ -334,7 +334,7 @@ TEST(Format1, GivesEveryInstrumentASlotAndThenLetsTheJunkGo) {
   wire::BookState old_checkpoint = saved(book);
   old_checkpoint.clear_idle_s();
   old_checkpoint.clear_universe();
-  PriceBook restored(old_checkpoint);
+  PriceTable restored(old_checkpoint);
   follower.take(book.seal(kT + 3s));
   restored.seal(kT + 3s);
   EXPECT_THAT(follower.names, testing::ElementsAre("", "A"));
@@ -342,7 +342,7 @@ TEST(Format1, GivesEveryInstrumentASlotAndThenLetsTheJunkGo) {
 }
 
 TEST(Trail, TellsTheNamesAtAnyVersionWithoutThePresentOnes) {
-  PriceBook book(settings_of(10, 4));
+  PriceTable book(settings_of(10, 4));
   std::vector<wire::Trail> trails(200);
   std::vector<std::vector<std::string>> slots;
   std::vector<std::vector<std::string>> tables;
@@ -368,7 +368,7 @@ TEST(Trail, TellsTheNamesAtAnyVersionWithoutThePresentOnes) {
 
 TEST(Slots, ASealNamesAllWithoutOneThatFallQuietOrComeBackTogether) {
   constexpr int kNames = 100'000;
-  PriceBook book(settings_of(20, 10));
+  PriceTable book(settings_of(20, 10));
   int woke = 0;
   int fell = 0;
   for (int i = 0; i < kNames; ++i) add(book, fmt::format("{:060}", i), kT, 100);

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -23,7 +23,7 @@ struct Market {
     wire::Step step = is_format_2 ? book.seal_format_2(version += 1s, 0) : book.seal(version += 1s);
     wire::BookState state;
     book.save(state);
-    book = PriceBook(state);
+    book = PriceTable(state);
     return step;
   }
 
@@ -33,7 +33,7 @@ struct Market {
     return seal().after_hours();
   }
 
-  PriceBook book{wire::default_settings()};
+  PriceTable book{wire::default_settings()};
   Version version = to_version(1'700'000'000);
   bool is_format_2 = false;
   std::int64_t last_price = 1'000'000;

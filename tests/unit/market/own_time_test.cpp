@@ -1,7 +1,7 @@
 // A quote is judged by its own time and version, whenever it arrives.
 #include <gmock/gmock.h>
 
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -26,7 +26,7 @@ class OwnTime : public testing::Test {
   void restart() {
     wire::BookState state;
     book.save(state);
-    book = PriceBook(state);
+    book = PriceTable(state);
   }
 
   /// Returns the gap with which a forgotten instrument comes back, after an old quote has come.
@@ -46,7 +46,7 @@ class OwnTime : public testing::Test {
   }
 
   wire::Settings settings = wire::default_settings();
-  PriceBook book{settings};
+  PriceTable book{settings};
 };
 
 TEST_F(OwnTime, AnOldQuoteDoesNotReplaceAForgottenPrice) {

@@ -1,31 +1,31 @@
 #include <gtest/gtest.h>
 
 #include "market/number_ranges.hpp"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 namespace {
 
-wire::BookState saved(const PriceBook& book) {
+wire::BookState saved(const PriceTable& book) {
   wire::BookState state;
   book.save(state);
   return state;
 }
 
-void add(PriceBook& book, Duration offset, std::int64_t price) {
+void add(PriceTable& book, Duration offset, std::int64_t price) {
   const Quote quote{
       to_version(1'700'000'000) + offset, book.symbols().intern("A"), {price}, {price}};
   book.add({&quote, 1});
 }
 
 TEST(SavedBook, IsTheSameWhetherOrNotItWasLoadedWhileQuotesWentBackAndForth) {
-  PriceBook running(wire::default_settings());
+  PriceTable running(wire::default_settings());
   add(running, 100ms, 10);
   add(running, 1100ms, 11);
   add(running, 300ms, 12);
-  PriceBook restarted(saved(running));
-  for (PriceBook* book : {&running, &restarted}) {
+  PriceTable restarted(saved(running));
+  for (PriceTable* book : {&running, &restarted}) {
     add(*book, 300ms, 13);
     add(*book, 200ms, 14);
   }
@@ -35,7 +35,7 @@ TEST(SavedBook, IsTheSameWhetherOrNotItWasLoadedWhileQuotesWentBackAndForth) {
 
 TEST(SavedBook, HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded) {
   const Version start = to_version(1'700'000'000);
-  PriceBook running(wire::default_settings());
+  PriceTable running(wire::default_settings());
   for (std::uint64_t number = 1; number <= 8; ++number) {
     const Quote quote{start + number * 1s, running.symbols().intern("A"), {10}, {10}};
     const NumberRange range{number, number};
@@ -45,7 +45,7 @@ TEST(SavedBook, HasTheSameRanksOfTwinsWhetherOrNotItWasLoaded) {
     running.add({&quote, 1}, numbers);
   }
   for (const Duration offset : {20s, 21s, 20s, 21s}) add(running, offset, 10);
-  PriceBook restarted(saved(running));
+  PriceTable restarted(saved(running));
   while (const std::optional<Version> version = running.first_open()) {
     running.seal(*version);
     restarted.seal(*version);

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -24,6 +24,7 @@ class SplitsTest : public testing::Test {
   void announce(UnixNanos time, std::string_view ratio, bool replaces = false) {
     wire::Split split = to_wire(parse_split("A", time, ratio));
     split.set_replaces(replaces);
+    split.set_is_definite(are_definite);
     book.add(split);
   }
 
@@ -31,15 +32,50 @@ class SplitsTest : public testing::Test {
   wire::Step step_to(UnixNanos time, std::int64_t price, std::string_view symbol = "A") {
     wire::BookState state;
     book.save(state);
-    book = PriceBook(state);
+    book = PriceTable(state);
     const Price both{price * Price::kOne};
     const Quote quote{time, book.symbols().intern(symbol), both, both};
     book.add({&quote, 1});
     return book.seal(*book.first_open());
   }
 
-  PriceBook book{settings()};
+  PriceTable book{settings()};
+  /// False as before format 7.
+  bool are_definite = false;
 };
+
+class DefiniteSplits : public SplitsTest {
+ protected:
+  DefiniteSplits() { are_definite = true; }
+};
+
+TEST_F(DefiniteSplits, TwoDatesAreTwoWhateverThePricesDo) {
+  step_to(kT - 2s, 396);
+  step_to(kT - 1s, 400);
+  for (const int days : {0, 1, 2, 3}) announce(kT + days * 24h, "2:1");
+  EXPECT_THAT(step_to(kT, 200).returns(), ElementsAre(step_return(200, 200)));
+  EXPECT_THAT(step_to(kT + 24h, 150).gap_returns(), ElementsAre(step_return(100, 150)));
+  EXPECT_THAT(step_to(kT + 72h, 40).gap_returns(), ElementsAre(step_return(150, 160)));
+}
+
+TEST_F(DefiniteSplits, TimesWithinADayAreOneSplit) {
+  step_to(kT, 400);
+  announce(kT + 1s, "2:1");
+  announce(kT + 2s, "2:1");
+  EXPECT_THAT(step_to(kT + 1s, 202).returns(), ElementsAre(step_return(200, 202)));
+  announce(kT + 23h, "2:1");
+  announce(kT + 3s, "2:1", true);
+  EXPECT_THAT(step_to(kT + 3s, 101).returns(), ElementsAre(step_return(202, 101)));
+  EXPECT_EQ(book.splits().between("A", 0, count(UnixNanos{kT + 48h})).size(), 1);
+}
+
+TEST_F(DefiniteSplits, ACorrectionMovesOneThatHasNotCounted) {
+  step_to(kT, 400);
+  announce(kT + 1s, "2:1");
+  announce(kT + 2s, "2:1", true);
+  EXPECT_THAT(step_to(kT + 1s, 402).returns(), ElementsAre(step_return(400, 402)));
+  EXPECT_THAT(step_to(kT + 2s, 200).returns(), ElementsAre(step_return(201, 200)));
+}
 
 TEST_F(SplitsTest, OnlyTheReturnAcrossASplitIsRestated) {
   announce(kT + 2s, "4:1");

@@ -236,5 +236,22 @@ TEST(PrometheusMetrics, ExportsCountersGaugesAndStages) {
   EXPECT_THAT(text, HasSubstr("stage=\"choose\",le=\"0.005\"} 1\n"));
 }
 
+TEST(Screens, GetWhatTheBestPublisherGives) {
+  const NodeSpec gateway{.role = RoleKind::kGateway};
+  const NodeSpec publisher{.role = RoleKind::kPublisher};
+  std::vector<NodeReport> reports{{&gateway, true}, {&publisher, true}, {&publisher, true}};
+  EXPECT_EQ(screens_in(reports), Screens::kIdle);
+  reports[0].status.set_is_fed(true);
+  EXPECT_EQ(screens_in(reports), Screens::kStale);
+  reports[0].status.set_is_fed(false);
+  reports[1].status.set_is_cut_off(true);
+  EXPECT_EQ(screens_in(reports), Screens::kIdle);
+  reports[2].answered = false;
+  EXPECT_EQ(screens_in(reports), Screens::kCutOff);
+  reports[2].answered = true;
+  reports[2].status.set_ready(true);
+  EXPECT_EQ(screens_in(reports), Screens::kResults);
+}
+
 }  // namespace
 }  // namespace comove

@@ -141,6 +141,8 @@ class FakeLog final : public Role {
   std::map<std::string, std::set<Link*>> followed_lists;
   /// Called before a query is answered.
   std::function<void(const wire::Query&)> on_query;
+  /// Earlier versions are only in a store that is down.
+  std::int64_t unreadable_before = 0;
   int queries = 0;
   /// The ids of those, which a repeated query shares.
   std::set<std::uint64_t> asked;
@@ -245,6 +247,9 @@ class FakeLog final : public Role {
     }
     results_sent += page.results_size();
     if (query.kind() == wire::Query::SUMMARY) page.mutable_summary()->add_symbols("IDLE");
+    const bool is_range =
+        query.kind() == wire::Query::STEPS || query.kind() == wire::Query::RESULTS;
+    if (is_range && query.from() < unreadable_before) page.set_error("the store is down");
     caller.send(message);
   }
 

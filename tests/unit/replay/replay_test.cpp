@@ -9,6 +9,7 @@
 #include "replay/pipeline.hpp"
 #include "replay/windows.hpp"
 #include "unit/view/steps.hpp"
+#include "view/tape.hpp"
 
 namespace comove::test {
 namespace {
@@ -85,6 +86,23 @@ TEST(Replay, RangeHasTheDigestsOfTheWholeAndReadsNoFurther) {
     EXPECT_EQ(result.digest(), whole[result.version() - 1001].digest());
   }
   EXPECT_LT(source.second, 1045);
+}
+
+TEST(Replay, AGreatEffortIsNotSpentOnTheVersionsThatLeadUpToTheFirst) {
+  Random random(1);
+  Steps steps{settings_for({}, 10, 1)};
+  Tape tape;
+  std::vector<wire::Result> results;
+  // With that budget, the search of so dense a graph would never end.
+  Pipeline pipeline({.budget = 1'000'000 * Round::kBudgetAlone, .from = Version::max()},
+                    [&](const wire::Result& result) { results.push_back(result); });
+  for (int t = 0; t < 12; ++t) {
+    tape.push(steps.next(random_returns(random, 1000, 500)));
+    pipeline.push(tape.windows().front());
+  }
+  pipeline.finish();
+  ASSERT_EQ(results.size(), 12);
+  EXPECT_GT(results.back().groups_size(), 0);
 }
 
 TEST(Replay, NightMakesNoGroup) {

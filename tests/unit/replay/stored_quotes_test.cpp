@@ -42,29 +42,7 @@ TEST(StoredQuotes, AQuoteHasTheNameThatItsNumberHadThen) {
   EXPECT_EQ(stored.cell(stored.take(quote_record())[0]), "LATER");
 }
 
-TEST(StoredQuotes, ALossBeforeTheSealThatConfirmsTheNamesLeavesThemInDoubt) {
-  for (const auto& start : {after_loss(), {.is_whole = false, .symbols = {"OLD"}}}) {
-    StoredQuotes stored;
-    stored.start(start);
-    stored.take(quote_record());
-    stored.take({});
-    EXPECT_FALSE(stored.start(after_loss()));
-    EXPECT_EQ(stored.cell(stored.take(quote_record())[0]), "LATER");
-  }
-}
-
-TEST(StoredQuotes, UnlessNoSealIsLost) {
-  for (const std::int64_t last_seal : {199, 200}) {
-    StoredQuotes stored;
-    stored.start({});
-    stored.take(seal_record(last_seal));
-    stored.start(after_loss());
-    stored.take(quote_record());
-    EXPECT_EQ(stored.start(after_loss()), last_seal == 200);
-  }
-}
-
-TEST(StoredQuotes, ALossLastsUntilARecordComesAndDoesNoHarmWithoutQuotes) {
+TEST(StoredQuotes, ALossLastsUntilARecordComes) {
   StoredQuotes stored;
   stored.start({});
   stored.take(quote_record("A"));
@@ -74,7 +52,6 @@ TEST(StoredQuotes, ALossLastsUntilARecordComesAndDoesNoHarmWithoutQuotes) {
   EXPECT_TRUE(stored.is_in_loss());
   stored.take({});
   EXPECT_FALSE(stored.is_in_loss());
-  EXPECT_TRUE(stored.start(after_loss()));
 }
 
 }  // namespace

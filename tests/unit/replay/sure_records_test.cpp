@@ -1,6 +1,5 @@
 #include "replay/sure_records.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -13,12 +12,11 @@ namespace {
 
 /// Names the quotes that are passed on, as `export quotes` does.
 struct Export {
-  explicit Export(std::size_t held_bytes = 1 << 20)
-      : records([this](const auto& start) { is_sure = stored.start(start) && is_sure; },
+  Export()
+      : records([this](const auto& start) { stored.start(start); },
                 [this](const wire::Record& record) {
                   for (const Quote& quote : stored.take(record)) printed += stored.cell(quote);
-                },
-                held_bytes) {}
+                }) {}
 
   /// One quote of symbol 0, which the record first names `name` unless that is empty.
   void quote(const std::string& name = "") {
@@ -50,7 +48,6 @@ struct Export {
   StoredQuotes stored;
   SureRecords records;
   std::string printed;
-  bool is_sure = true;
 };
 
 TEST(SureRecords, QuotesBetweenTwoLossesAreLeftOutOnlyIfASealIsLost) {
@@ -66,7 +63,6 @@ TEST(SureRecords, QuotesBetweenTwoLossesAreLeftOutOnlyIfASealIsLost) {
     out.seal(201);
     EXPECT_EQ(out.printed, last_seal == 200 ? "ABC" : "AC");
     EXPECT_EQ(out.records.has_left_out(), last_seal != 200);
-    EXPECT_TRUE(out.is_sure);
   }
 }
 
@@ -81,7 +77,6 @@ TEST(SureRecords, SoAreThoseBetweenALateStartAndALossWhateverDamageLiesBetween) 
     out.quote("D");
     out.records.finish();
     EXPECT_EQ(out.printed, is_lost ? "D" : "ABD");
-    EXPECT_TRUE(out.is_sure);
   }
 }
 
@@ -93,28 +88,36 @@ TEST(SureRecords, AndThoseBetweenAStartThatWasAskedForAndALoss) {
   out.quote();
   out.seal(201);
   EXPECT_EQ(out.printed, "B");
-  EXPECT_TRUE(out.is_sure);
 }
 
-TEST(SureRecords, AfterALossWhatCannotBeHeldIsLeftOutButStillNamesLaterQuotes) {
-  Export out(1000);
+TEST(SureRecords, ALossDoesNoHarmToRecordsWithoutQuotes) {
+  Export out;
   out.lose("A");
-  out.quote(std::string(1000, 'B'));
+  out.records.take({});
+  out.lose("A");
+  EXPECT_FALSE(out.records.has_left_out());
+  out.quote("B");
+  out.lose("C");
   out.quote();
   out.seal(201);
-  EXPECT_EQ(out.printed, std::string(1000, 'B'));
+  EXPECT_EQ(out.printed, "C");
   EXPECT_TRUE(out.records.has_left_out());
 }
 
-TEST(SureRecords, InALogThatSeemsSoundItIsPassedOnBeforeItsNamesAreSure) {
-  Export out(0);
-  out.start_late();
-  out.quote();
-  EXPECT_EQ(out.printed, "A");
-  EXPECT_FALSE(out.records.has_left_out());
-  out.lose("B");
-  // Expected to fail, as the README's known issues say: the loss is not known in time.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(out.is_sure), "is_sure");
+TEST(SureRecords, AStepOfAnyLengthWaitsForItsSeal) {
+  for (const bool is_lost : {false, true}) {
+    Export out;
+    out.start_late();
+    wire::Record bulk;
+    bulk.mutable_quotes()->set_cursor(std::string(1 << 20, 'x'));
+    for (int mib = 0; mib < 260; ++mib) {
+      out.quote();
+      out.records.take(bulk);
+    }
+    EXPECT_EQ(out.printed, "");
+    is_lost ? out.lose("B") : out.seal(201);
+    EXPECT_EQ(out.printed, std::string(is_lost ? 0 : 260, 'A'));
+  }
 }
 
 }  // namespace

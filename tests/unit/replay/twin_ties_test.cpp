@@ -95,7 +95,7 @@ class TwinTies : public testing::Test {
   }
 
   static LogStepper started(const wire::Settings& settings) {
-    PriceBook book(settings);
+    PriceTable book(settings);
     for (const char* name : {"A", "B", "C"}) book.symbols().intern(name);
     wire::BookState state;
     book.save(state);

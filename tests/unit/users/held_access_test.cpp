@@ -61,6 +61,21 @@ TEST_F(HeldToken, IsNotBroughtBackByAReinstatementThatItsRevocationOvertakes) {
   EXPECT_TRUE(held_tokens(catalog, {}).empty());
 }
 
+TEST_F(HeldToken, HasSessionsThatAreRevokedOnlyOnceItIs) {
+  Caller session = holder;
+  session.session = "before the backup";
+  session.revision = 1;
+  Caller lost = session;
+  lost.token_key = token_key("made after the backup");
+  lost.revision = catalog.revision();
+  EXPECT_TRUE(has_ended(session, catalog) && has_ended(lost, catalog));
+  EXPECT_FALSE(was_revoked(session, catalog));
+
+  ASSERT_TRUE(make(revocation()));
+  EXPECT_TRUE(was_revoked(session, catalog));
+  EXPECT_FALSE(was_revoked(lost, catalog));
+}
+
 TEST_F(HeldToken, NorOnceANewTokenHasItsName) {
   const wire::CatalogChange slow = reinstatement();
   ASSERT_TRUE(make(revocation()));

@@ -80,7 +80,7 @@ export async function signIn(token) {
   return (await response.json()).ticket ?? "";
 }
 
-/** @returns {Promise<{sign_on: boolean} | null>} Null if the page's own publisher does not answer. */
+/** @returns {Promise<{sign_on: boolean, revoked: boolean} | null>} Null if there is no answer. */
 export function askSession() {
   return fetch("v1/session", { signal: AbortSignal.timeout(PATIENCE_MS) })
     .then((response) => response.json())
@@ -141,8 +141,8 @@ export class Api {
   }
 
   /**
-   * @returns {Promise<{ended: boolean, name: string | null}>} Whether the session has been signed
-   *   out or revoked, and who is signed in now.
+   * @returns {Promise<{ended: boolean, revoked?: boolean, name: string | null}>} Whether the session
+   *   has been ended, whether by a revocation, and who is signed in now.
    */
   session() {
     return this.json("/v1/session").catch((error) => {
@@ -159,6 +159,18 @@ export class Api {
   /** @returns {Promise<Instrument[]>} */
   async instruments() {
     return (await this.json("/v1/instruments")).instruments;
+  }
+
+  /**
+   * @param {string} text A list as people paste or save it.
+   * @param {string} column A table's heading or a number from 1, or "".
+   * @returns {Promise<string[]>}
+   */
+  async readList(text, column = "") {
+    if (!text.trim()) return [];
+    const question = { method: "POST", body: JSON.stringify({ text, ...(column && { column }) }) };
+    const answer = await this.#request("/v1/symbol-list", {}, question, true);
+    return JSON.parse(await answer.text()).symbols;
   }
 
   /** @returns {Promise<string[]>} */

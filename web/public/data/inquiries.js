@@ -9,7 +9,7 @@ import { Inquiry } from "./inquiry.js";
 /** @import { Picture } from "../model/circles.js" */
 /** @import { Scene } from "../model/status.js" */
 /** @import { Api } from "./api.js" */
-/** @import { Ranking } from "./risk-api.js" */
+/** @import { Ranking, RankingAsked } from "./risk-api.js" */
 /** @import { Company, Spells } from "./types.js" */
 /** @import { Cluster, Followers, GroupEvent, Related, Result, Subject } from "./types.js" */
 
@@ -23,7 +23,7 @@ const RANKED_BOOKS = 50;
 export class Inquiries {
   /** @type {Inquiry<Subject, Related>} */
   related;
-  /** @type {Inquiry<{group: number, by: string}, Ranking>} Of the books that the cluster keeps. */
+  /** @type {Inquiry<RankingAsked, Ranking>} Of the books that the cluster keeps. */
   ranking;
   /** @type {Inquiry<Company, Spells>} */
   lastSpell;
@@ -68,8 +68,7 @@ export class Inquiries {
       changed,
     );
     this.ranking = new Inquiry(
-      ({ view, version }, { group, by }) =>
-        api.risk.ranking(view, version, group, by, RANKED_BOOKS),
+      ({ view, version }, asked) => api.risk.ranking(view, version, asked, RANKED_BOOKS),
       PAUSE_MS,
       changed,
     );

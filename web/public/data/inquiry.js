@@ -58,6 +58,11 @@ export class Inquiry {
     else this.#loading.soon();
   }
 
+  /** Asks again, as the answer may have changed with no new result. */
+  renew() {
+    this.#loading.soon();
+  }
+
   close() {
     this.#loading.stop();
   }

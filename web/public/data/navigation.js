@@ -1,6 +1,7 @@
 import { formatPlace, parsePlace } from "../model/place.js";
 import { Sizes } from "../model/sizes.js";
 import { isOffLive } from "../model/status.js";
+import { writeAddress } from "./address.js";
 import { EventLog } from "./event-log.js";
 import { Live } from "./live.js";
 import { Past } from "./past.js";
@@ -38,6 +39,8 @@ export class Navigation {
   #linkProblem = "";
   /** @type {number | undefined} */
   #group;
+  /** @type {number | undefined} That group's first version, once it is known. */
+  #since;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #addressTimer;
   #isClosed = false;
@@ -82,7 +85,7 @@ export class Navigation {
   /** @returns {Place} */
   get place() {
     const at = this.#mode === "past" ? this.#past?.version : undefined;
-    return { view: this.live.view, at, group: this.#group };
+    return { view: this.live.view, at, group: this.#group, since: this.#since };
   }
 
   /**
@@ -96,10 +99,10 @@ export class Navigation {
     if (this.#isClosed) return;
     const [from, to] = [this.place, { ...this.place, ...change }];
     if (this.#mode !== "bad link") {
-      if (formatPlace(from) === formatPlace(to)) return;
-      history.replaceState(null, "", formatPlace(from));
+      if (formatPlace(from) === formatPlace({ ...to, since: to.since ?? from.since })) return;
+      writeAddress("replaceState", from, this.#cluster);
     }
-    history.pushState(null, "", formatPlace(to));
+    writeAddress("pushState", to, this.#cluster);
     this.#enter(to, side, meanwhile);
   }
 
@@ -108,13 +111,16 @@ export class Navigation {
    * @param {Place} place
    */
   replace(place) {
-    history.replaceState(null, "", formatPlace(place));
+    writeAddress("replaceState", place, this.#cluster);
     this.#enter(place);
   }
 
-  /** @param {number | undefined} group */
-  open(group) {
-    this.#group = group;
+  /**
+   * @param {number | undefined} group
+   * @param {number} [since] Without it, the group is whichever is first seen with that id.
+   */
+  open(group, since) {
+    [this.#group, this.#since] = [group, since];
     this.#moved();
   }
 
@@ -147,7 +153,7 @@ export class Navigation {
    * @param {Side} [side]
    * @param {Scene} [meanwhile]
    */
-  #enter({ view, at, group }, side, meanwhile) {
+  #enter({ view, at, group, since }, side, meanwhile) {
     if (at === undefined || view !== this.live.view) this.#leavePast("live");
     if (view !== this.live.view) {
       this.live.close();
@@ -159,7 +165,7 @@ export class Navigation {
       if (at !== this.#past?.version) this.#seek(at, side, meanwhile);
     }
     this.#followLive();
-    this.open(group);
+    this.open(group, since);
   }
 
   /** Moves between the modes "live" and "newest", and keeps the second at the newest version. */
@@ -217,7 +223,7 @@ export class Navigation {
   #moved() {
     clearTimeout(this.#addressTimer);
     if (this.#mode !== "bad link") {
-      const rewrite = () => history.replaceState(null, "", formatPlace(this.place));
+      const rewrite = () => writeAddress("replaceState", this.place, this.#cluster);
       this.#addressTimer = setTimeout(rewrite, ADDRESS_DELAY_MS);
     }
     this.#changed();

@@ -18,6 +18,8 @@
  *   unmatched: Unmatched}} Risk
  */
 
+/** @typedef {{group: number, by: string, positions: "then" | "now"}} RankingAsked */
+
 /**
  * @typedef {{period: number, window: number, sd_bp: number, count: number, total: Risk,
  *   books: (Entry & Risk)[], lost: LostBook[]}} Ranking
@@ -28,7 +30,7 @@
  *   symbols?: string[], events?: string[]}} Terms
  */
 
-/** @typedef {Entry & Terms & {unmatched?: string[]}} Rule */
+/** @typedef {Entry & Terms & {unmatched?: string[], fault?: string}} Rule */
 
 /**
  * @typedef {{id: number, kind: string, rule: string, view: string, version: number, text: string,
@@ -59,9 +61,13 @@ export class RiskApi {
     return this.#api.put(pathOf("books", name), body, revision);
   }
 
-  /** @type {(view: string, version: number, group: number, by: string, limit: number) => Promise<Ranking>} */
-  ranking(view, version, group, by, limit) {
-    return this.#api.json(`/v1/results/${version}/groups/${group}/exposure`, { view, by, limit });
+  /** @type {(view: string, version: number, asked: RankingAsked, limit: number) => Promise<Ranking>} */
+  ranking(view, version, { group, ...rest }, limit) {
+    return this.#api.json(`/v1/results/${version}/groups/${group}/exposure`, {
+      view,
+      ...rest,
+      limit,
+    });
   }
 
   /** @returns {Promise<Rule[]>} */

@@ -31,7 +31,7 @@ export class RiskWatch {
     this.renew();
   }
 
-  /** For when books or rules may have been made. */
+  /** For when books or rules may have been made, or alerts lost. */
   renew() {
     this.#askedAt = -Infinity;
     this.#loading.now();

@@ -16,12 +16,12 @@ export class Session {
 
   /**
    * @param {() => {api: Api, cluster: Cluster} | undefined} running
-   * @param {() => void} ended
+   * @param {(isRevoked: boolean) => void} ended
    */
   constructor(running, ended) {
     this.#running = running;
     this.#ended = ended;
-    if (this.#tabs) this.#tabs.onmessage = ended;
+    if (this.#tabs) this.#tabs.onmessage = () => ended(false);
     setInterval(() => this.check(), CHECK_MS);
   }
 
@@ -36,7 +36,7 @@ export class Session {
     if (!running?.cluster.ticket) return;
     const { user } = running.cluster;
     const now = await running.api.session().catch(() => null);
-    if (now && (now.ended || (now.name ?? VIEW_TOKEN) !== user)) this.#ended();
+    if (now && (now.ended || (now.name ?? VIEW_TOKEN) !== user)) this.#ended(!!now.revoked);
   }
 }
 

@@ -107,6 +107,7 @@
  * @typedef {object} Range What can be browsed of a view.
  * @property {number | null} first
  * @property {number | null} first_detail
+ * @property {boolean} [start_unknown] Both are null, as the oldest history cannot be read now.
  * @property {number | null} last
  * @property {boolean} deleted_before
  * @property {boolean} [live]

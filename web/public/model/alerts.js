@@ -16,6 +16,7 @@ import { holds } from "./members.js";
  * @property {string} view
  * @property {number} version
  * @property {number} id
+ * @property {number} since With the id, this tells its group from any other.
  * @property {number} [share] How much of a book is in the group and its followers.
  * @property {boolean} [lacksFollowers] They had not been read, and alerts do not wait for them.
  * @property {boolean} [completes] It only adds the followers to an alert that lacked them.
@@ -99,7 +100,12 @@ export class Alerts {
   #joinings(symbol, circles, keyOf) {
     const joined = circles
       .filter(({ members }) => holds(members, symbol, keyOf))
-      .map(({ id }) => ({ key: `symbol ${id} ${symbol}`, id, text: `${symbol} joined #${id}` }))
+      .map(({ id, since }) => ({
+        key: `symbol ${id} ${since} ${symbol}`,
+        id,
+        since,
+        text: `${symbol} joined #${id}`,
+      }))
       .filter(({ key }) => this.#begins(key));
     // One that is in a group when it is first watched was not seen to join.
     return this.#watched.includes(symbol) ? joined : [];
@@ -112,7 +118,7 @@ export class Alerts {
    * @param {number} limit
    */
   #breach(view, book, circle, limit) {
-    const { id, isKnown } = circle;
+    const { id, since, isKnown } = circle;
     const stake = stakeIn(book, [circle]);
     const [inner, share] = [stake.members.gross, stake.gross].map(
       (some) => some / book.total.gross,
@@ -120,14 +126,17 @@ export class Alerts {
     if (!(share > limit)) return [];
     const wider = share > inner ? `, or ${percentOver(share, limit)} with its followers` : "";
     const text = `#${id} holds ${percentOver(inner, limit)} of ${book.name || "the book"}${wider}`;
-    const [key, figures] = [`book ${id} ${book.name}`, { text, share, lacksFollowers: !isKnown }];
+    const [key, figures] = [
+      `book ${id} ${since} ${book.name}`,
+      { text, share, lacksFollowers: !isKnown },
+    ];
     this.breaches.set(`${view} ${key}`, figures);
     // The members alone are the graver cause, and alert even if the wider one already has.
     const causes = inner > limit ? [key, `book members ${key}`] : [key];
     const isNews = causes.filter((cause) => this.#begins(cause)).length > 0;
     const isCompleted = isKnown && this.#incomplete.delete(key);
     if (isNews && !isKnown) this.#incomplete.add(key);
-    return isNews || isCompleted ? [{ ...figures, key, id, completes: !isNews }] : [];
+    return isNews || isCompleted ? [{ ...figures, key, id, since, completes: !isNews }] : [];
   }
 }
 

@@ -8,6 +8,7 @@ import { groupBy } from "./group-by.js";
 /**
  * @typedef {object} Circle
  * @property {number} id
+ * @property {number} since
  * @property {string[]} members
  * @property {string[]} following
  * @property {string[]} opposing
@@ -41,12 +42,12 @@ import { groupBy } from "./group-by.js";
 export function circlesOf(groups, followers) {
   const grouped = new Set(followers && groups.flatMap((group) => group.members));
   const outside = (/** @type {string[]} */ names = []) => names.filter((n) => !grouped.has(n));
-  return groups.map(({ id, members, rests_on, warming_up }) => {
+  return groups.map(({ id, since, members, rests_on, warming_up }) => {
     const isDoubtful = Boolean(rests_on ?? warming_up);
     const own = followers?.find((other) => other.id === id);
     const led = isDoubtful ? undefined : own;
     const [following, opposing] = [outside(led?.with), outside(led?.against)];
-    return { id, members, following, opposing, isKnown: own !== undefined, isDoubtful };
+    return { id, since, members, following, opposing, isKnown: own !== undefined, isDoubtful };
   });
 }
 

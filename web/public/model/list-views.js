@@ -1,7 +1,5 @@
 // List views: what the editor's form holds, and what a change of it sends.
 
-import { parseList } from "./symbol-list.js";
-
 /** @import { ListView } from "../data/types.js" */
 
 /**
@@ -65,14 +63,25 @@ export function withChanges(opened, wanted, current) {
 }
 
 /**
- * The symbols in the editor's text. Those that are new to the list get the feed's spelling.
- * @param {string} text
+ * Text that a publisher reads as just these symbols.
+ * @param {string[]} symbols
+ */
+export function formatList(symbols) {
+  const isPlain = (/** @type {string} */ one) => /^[A-Z]{1,5}$/.test(one);
+  if (symbols.every(isPlain)) return symbols.join("\n");
+  const lines = symbols.map((one) => (isPlain(one) ? one : `"${one.replaceAll('"', '""')}"`));
+  return ["Symbol", ...lines].join("\n");
+}
+
+/**
+ * Those of the typed symbols that are new to the list get the feed's spelling.
+ * @param {string[]} typed
  * @param {string[]} listed
  * @param {{carried: Map<string, string> | null, keyOf: (symbol: string) => string}} feed
  */
-export function readList(text, listed, { carried, keyOf }) {
+export function spellList(typed, listed, { carried, keyOf }) {
   const old = new Set(listed);
-  const spelled = parseList(text).map((one) => (!old.has(one) && carried?.get(keyOf(one))) || one);
+  const spelled = typed.map((one) => (!old.has(one) && carried?.get(keyOf(one))) || one);
   const symbols = [...new Set(spelled)].sort();
   return { symbols, unknown: carried ? symbols.filter((s) => carried.get(keyOf(s)) !== s) : [] };
 }
@@ -85,6 +94,9 @@ export function sharesIn(text) {
   const between = /\n|[,; ](?=(?:manage:)?(?:user|token|team):)|[,;](?= *(?:manage:)?everyone\b)/;
   return text.split(between).flatMap((share) => share.replace(/[\s,;]+$/, "").trim() || []);
 }
+
+/** @type {(id: string, cluster: {user?: string}) => boolean} Of a list view or a book. */
+export const isAnothers = (id, cluster) => labelOf(id, cluster).includes("@");
 
 /**
  * What a view is called to this user: only another's needs its owner.

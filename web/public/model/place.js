@@ -5,6 +5,7 @@
  * @property {string} view
  * @property {number} [at] The version, in history.
  * @property {number} [group] The id of the open group.
+ * @property {number} [since] That group's first version. Another that gets its id has another.
  * @property {string} [cluster] The start of the cluster's id, in a link that was copied.
  */
 
@@ -21,7 +22,7 @@ export const LINKED_ID_LENGTH = 6;
  * @returns {Place & {problem?: string}} With a problem if the address cannot be followed.
  */
 export function parsePlace(query, { id, views }) {
-  const { view, at, group, cluster = id } = Object.fromEntries(new URLSearchParams(query));
+  const { view, at, group, since, cluster = id } = Object.fromEntries(new URLSearchParams(query));
   const place = { view: view || views[0].name };
   const isNumber = (/** @type {string} */ text) => /^\d{1,15}$/.test(text);
   let problem;
@@ -31,13 +32,18 @@ export function parsePlace(query, { id, views }) {
     problem = `This link's time, “${at}”, is not a version: a Unix time in whole seconds.`;
   } else if (group !== undefined && !isNumber(group)) {
     problem = `This link's group, “${group}”, is not a number.`;
+  } else if (since !== undefined && !isNumber(since)) {
+    problem = `This link's “since”, “${since}”, is not a version.`;
   }
   if (problem) return { ...place, problem };
-  return { ...place, ...(at && { at: Number(at) }), ...(group && { group: Number(group) }) };
+  const numbers = Object.entries({ at, group, since }).filter(([, text]) => text);
+  return { ...place, ...Object.fromEntries(numbers.map(([name, text]) => [name, Number(text)])) };
 }
 
 /** @param {Place} place */
-export function formatPlace({ view, at, group, cluster }) {
-  const given = Object.entries({ view, at, group, cluster }).filter(([, v]) => v !== undefined);
+export function formatPlace({ view, at, group, since, cluster }) {
+  const given = Object.entries({ view, at, group, since, cluster }).filter(
+    ([, v]) => v !== undefined,
+  );
   return `?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}`;
 }

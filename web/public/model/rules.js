@@ -26,6 +26,14 @@ export function describeRule(rule, cluster) {
   return `${cause}, in the view ${labelOf(view, cluster)}${sent}${lacking}`;
 }
 
+/** @param {Rule} rule Gives why it is not being checked, or "". */
+export function describeFault({ fault }) {
+  const lost = /^no such (book|view)$/.exec(fault ?? "")?.[1];
+  if (lost)
+    return `Not checked: its ${lost} was deleted, or is no longer shared. Edit the rule, or delete it.`;
+  return fault ? `Not checked now: ${fault}.` : "";
+}
+
 /** @type {(unmatched: Unmatched, gross: number) => number} */
 export const unmatchedShare = (unmatched, gross) => unmatched.gross / (gross || 1);
 

@@ -34,18 +34,16 @@ export const [LABELS, SYMBOLS_TOO] = [0, 1];
 /** Each is offered once the one before it is taken. */
 export const FACTORS = /** @type {const} */ (["factor", "factor2", "factor3"]);
 
-const SHORT = /\bshorts?\b(?![ -]term)|\bsold\b|\bsell\b/i;
-const ONE = /^1([.,]0*)?$/;
-const DATE_WORD =
-  /^(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?|oct|nov|dec|(?:septem|octo|novem|decem)ber|(?:mon|tues|wednes|thurs|fri|satur|sun)day|[ap]m)$/;
+export const SHORT = /\bshorts?\b(?![ -]term)|\bsold\b|\bsell\b/i;
 
 /**
  * @param {Sheet} sheet
  * @param {Partial<Choices>} picked What the user has chosen, which is never overruled.
+ * @param {boolean} hasNews The file has something that no confirmed one of its layout had.
  * @returns {{choices: Choices, open: Map<Role, string>}} The open roles wait for the user, each with
  *   its question. Their choices only stand in, so that there are totals to choose by.
  */
-export function propose({ headings, rows, titles, separator }, picked) {
+export function propose({ headings, rows, titles, separator }, picked, hasNews = false) {
   const choices = /** @type {Choices} */ ({ ...picked });
   /** @type {Map<Role, string>} */
   const open = new Map();
@@ -107,7 +105,7 @@ export function propose({ headings, rows, titles, separator }, picked) {
     choices.shorts === NONE &&
     (hasMore || namesShorts || (hasRemarks && !isSigned(choices.amount)));
   const [side = NONE, another] = of("side");
-  const asksSide = (side === NONE && isOpen) || another !== undefined;
+  const asksSide = hasNews || (side === NONE && isOpen) || another !== undefined;
   offer("side", side, asksSide && "What marks a short? Check the totals.");
 
   const { mark, unclear } = decimalsOf({ rows, separator }, choices);
@@ -116,56 +114,8 @@ export function propose({ headings, rows, titles, separator }, picked) {
   return { choices, open };
 }
 
-/**
- * What the rows hold that bears on a choice. One that was confirmed for a layout holds for a later
- * file only if that has no grounds which the user has not seen.
- * @param {Sheet} sheet
- * @param {Choices} choices
- * @returns {Partial<Record<Role, string[]>>}
- */
-export function groundsOf(sheet, choices) {
-  const { headings, rows } = sheet;
-  const cellsOf = (/** @type {number} */ at) => rows.flatMap(({ cells }) => cells[at] || []);
-  const { mark, unclear } = decimalsOf(sheet, choices);
-  const paid = choices.price === NONE ? choices.amount : choices.price;
-  // Currencies that were seen apart are news together, so a column's whole set is one ground.
-  const currencies = [...headings.keys()].map((at) => {
-    const cells = at === paid || headings[at].kind === "currency" ? cellsOf(at) : [];
-    const named = at === paid ? cells.map(currencyOf).filter(Boolean) : cells;
-    return [...new Set(named)].sort().join();
-  });
-  const used = [choices.symbol, choices.book, choices.amount, choices.price];
-  const labels = [...headings.keys()].flatMap((at) => {
-    if (used.includes(at)) return [];
-    const isLoneMinus = (/** @type {Row} */ { cells }) =>
-      signOf(cells[at] ?? "") === -1 && signOf(cells[choices.amount] ?? "") === 1;
-    const minus = rows.some(isLoneMinus) ? ["−"] : [];
-    // A column of names has a new word with each new holding, and one of kinds has not.
-    const words = cellsOf(at).flatMap((cell) => (!isNumber(cell) && wordsIn(cell)) || []);
-    const areKinds = new Set(words).size <= Math.max(2, words.length / 2);
-    const marks = words.filter((word) => areKinds || SHORT.test(word));
-    return [...minus, ...marks].map((mark) => `${at} ${mark}`);
-  });
-  const remarks = remarksOf(sheet, choices).flatMap((text) => wordsIn(text) || []);
-  const scaling = [...headings.keys()].filter(
-    (at) => headings[at].kind === "factor" && cellsOf(at).some((cell) => !ONE.test(cell)),
-  );
-  const unused = FACTORS.filter((role) => choices.price !== NONE && choices[role] === NONE);
-  const leftOut = scaling.filter((at) => FACTORS.every((role) => choices[role] !== at));
-  return {
-    ...Object.fromEntries(unused.map((role) => [role, leftOut.map(String)])),
-    decimals: [mark ?? (unclear ? "unclear" : "")].filter(Boolean),
-    currency: choices.currency === NONE ? currencies.filter(Boolean) : [],
-    side: choices.side === NONE && choices.shorts === NONE ? [...remarks, ...labels] : [],
-  };
-}
-
-/** @type {(text: string) => string} Without the figures and dates that each day's file has anew. */
-const wordsIn = (text) =>
-  (text.toLowerCase().match(/\p{L}+/gu) ?? []).filter((word) => !DATE_WORD.test(word)).join(" ");
-
 /** @type {(sheet: Pick<Sheet, "titles" | "rows">, choices: Choices) => string[]} */
-const remarksOf = ({ titles, rows }, { amount }) =>
+export const remarksOf = ({ titles, rows }, { amount }) =>
   [...titles, ...rows.filter(({ cells }) => !cells[amount])].map(({ cells }) => cells.join(" "));
 
 /**
@@ -173,7 +123,7 @@ const remarksOf = ({ titles, rows }, { amount }) =>
  * @param {Pick<Sheet, "rows" | "separator">} sheet
  * @param {Choices} choices
  */
-function decimalsOf({ rows, separator }, choices) {
+export function decimalsOf({ rows, separator }, choices) {
   const columns = [choices.amount, choices.price, ...FACTORS.map((role) => choices[role])];
   const numbers = columns.flatMap((at) => rows.flatMap(({ cells }) => cells[at] || []));
   const telling = numbers.find(markOf);

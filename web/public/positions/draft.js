@@ -1,6 +1,7 @@
 // A file on its way to being used: its tables, and what the user has said of them.
 
-import { groundsOf } from "./columns.js";
+import { NONE, propose } from "./columns.js";
+import { groundsOf, usesOf } from "./grounds.js";
 import { unitsIn } from "./headings.js";
 import { UNREADABLE, currencyOf, signOf } from "./numbers.js";
 import { readSheets } from "./sheet.js";
@@ -20,20 +21,22 @@ import { readSheets } from "./sheet.js";
  */
 
 /**
- * It is replaced, and never changed. `western` is the same file decoded as Windows-1252.
- * @typedef {Source & {file: File, loaded: number, sheets: Sheet[], western: Sheet[]}} Draft
+ * It is replaced, and never changed. `western` is the same file decoded as Windows-1252. `news`
+ * is what it has that no confirmed file of its layout had.
+ * @typedef {Source & {file: File, loaded: number, sheets: Sheet[], western: Sheet[],
+ *   news?: string[]}} Draft
  */
 
 /**
- * `seen` is what stood in the files that were confirmed so: the grounds of each choice, and their
- * other tables. Release 0.6.0 stored none.
+ * `seen` is what stood in the files that were confirmed so: the grounds of each choice, their
+ * other tables, and their uses of the columns. Release 0.6.0 stored none, and 0.7.0 no uses.
  * @typedef {Pick<Source, "encoding" | "picked" | "answers"> & {seen?: Seen}} Layout
  */
-/** @typedef {Partial<Record<Role | "table", string[]>>} Seen */
+/** @typedef {Partial<Record<Role | "table" | "uses" | "sides", string[]>>} Seen */
 /** @typedef {Record<string, Layout>} Layouts By their keys. */
 
 const MAX_LAYOUTS = 100;
-const MAX_SEEN = 100;
+const MAX_SEEN = 500;
 
 /**
  * Tables have one layout if they have the same separator, headings and titles that speak of a unit.
@@ -55,16 +58,18 @@ export function withLayout(layouts, { sheets, table = 0, encoding, answers }, pi
   const before = layouts[key];
   const isAlike =
     JSON.stringify(Object.entries(before?.picked ?? {}).sort()) ===
-    JSON.stringify(Object.entries(picked).sort());
-  const seen = seenIn(sheets, table, picked).flatMap(([role, now]) => {
-    const all = new Set([...now, ...((isAlike && before.seen?.[role]) || [])]);
-    return all.size > 0 ? [[role, [...all].slice(0, MAX_SEEN)]] : [];
-  });
+      JSON.stringify(Object.entries(picked).sort()) &&
+    sides.every(([word, side]) => (before.answers[word] ?? side) === side);
+  const seen = { ...(isAlike && before.seen) };
+  for (const [role, now] of seenIn(sheets, table, picked)) {
+    if (now.length > 0)
+      seen[role] = [...new Set([...now, ...(seen[role] ?? [])])].slice(0, MAX_SEEN);
+  }
   const layout = {
     encoding,
     picked,
-    answers: Object.fromEntries(sides),
-    seen: Object.fromEntries(seen),
+    answers: { ...(isAlike && before.answers), ...Object.fromEntries(sides) },
+    seen,
   };
   const others = Object.entries(layouts).filter(([other]) => other !== key);
   return Object.fromEntries([...others, [key, layout]].slice(-MAX_LAYOUTS));
@@ -73,7 +78,8 @@ export function withLayout(layouts, { sheets, table = 0, encoding, answers }, pi
 /** @type {(sheets: Sheet[], table: number, choices: Choices) => [keyof Seen, string[]][]} */
 function seenIn(sheets, table, choices) {
   const others = sheets.filter((_, at) => at !== table).map(layoutOf);
-  const seen = { ...groundsOf(sheets[table], choices), table: others };
+  const sheet = sheets[table];
+  const seen = { ...groundsOf(sheet, choices), ...usesOf(sheet, choices), table: others };
   return /** @type {[keyof Seen, string[]][]} */ (Object.entries(seen));
 }
 
@@ -92,7 +98,7 @@ export async function begin(file, layouts) {
  * The choices that were confirmed for the file's layout, but for those on which it has news.
  * @param {Pick<Draft, "sheets" | "western">} decoded
  * @param {Layouts} layouts
- * @returns {Pick<Draft, "encoding" | "sheets" | "table" | "picked" | "answers">}
+ * @returns {Pick<Draft, "encoding" | "sheets" | "table" | "picked" | "answers" | "news">}
  */
 export function recall({ sheets, western }, layouts) {
   const fresh = { encoding: "utf-8", sheets, picked: {}, answers: {} };
@@ -105,12 +111,27 @@ export function recall({ sheets, western }, layouts) {
   if (known.length !== 1) return fresh;
   const [{ table, encoding, picked, answers, seen }] = known;
   const read = sheets === western || encoding === "utf-8" ? fresh : { encoding, sheets: western };
-  const news = seenIn(read.sheets, table, /** @type {Choices} */ (picked))
-    .filter(([role, now]) => now.some((ground) => !seen?.[role]?.includes(ground)))
-    .map(([role]) => /** @type {string} */ (role));
-  if (news.includes("table")) return fresh;
-  const held = Object.entries(picked).filter(([role]) => !news.includes(role));
-  return { ...read, table, picked: Object.fromEntries(held), answers };
+  const { choices } = propose(read.sheets[table], picked);
+  const unseen = new Map(
+    seenIn(read.sheets, table, choices).flatMap(([role, now]) => {
+      const grounds = now.filter((ground) => !seen?.[role]?.includes(ground));
+      return grounds.length > 0 ? [[/** @type {string} */ (role), grounds]] : [];
+    }),
+  );
+  if (unseen.has("table")) return fresh;
+  const news = [...(unseen.get("sides") ?? []), ...(unseen.get("uses") ?? [])];
+  const reopened = [...unseen.keys()];
+  if (unseen.has("uses")) reopened.push("side", ...(picked.shorts === NONE ? ["shorts"] : []));
+  const held = Object.entries(picked).filter(([role]) => !reopened.includes(role));
+  // A word keeps its meaning, but what a gap means depends on the words around it.
+  const said = Object.entries(answers).filter(([key]) => key !== "side:" || news.length === 0);
+  return {
+    ...read,
+    table,
+    picked: Object.fromEntries(held),
+    answers: Object.fromEntries(said),
+    news,
+  };
 }
 
 /**

@@ -7,6 +7,7 @@ import { NONE } from "./columns.js";
 import { entriesOf } from "./entries.js";
 import { isNumber } from "./numbers.js";
 import { addsUp, findSums, findTotals } from "./sums.js";
+import { findContainingBooks } from "./total-books.js";
 
 /** @import { KeyOf } from "../model/spelling.js" */
 /** @import { Choices } from "./columns.js" */
@@ -58,6 +59,7 @@ const TOTAL_BOOK =
 const SUMMARY_WORD = /^(?:cash|usd|net|total|sum)$/i;
 const TOTAL_LABEL =
   /^(?:(?:grand|sub)[ -]?)?totals?\b|\btotals?:?$|^(?:gesamt|(?:zwischen)?summe)/i;
+const CASH_LABEL = /\bcash\b/i;
 const DERIVATIVE = /^(?:(?:equity |stock )?(?:put|call|option|warrant)s?|opt)$/i;
 
 export class Reading {
@@ -69,6 +71,8 @@ export class Reading {
   entries;
   /** @type {string[]} The symbols with money that were left out for matching no instrument. */
   unmatched = [];
+  /** @type {string[]} The ids of the rows that match none, and are named as totals or cash. */
+  summaries;
   /** How much they are, as a sentence, or "". */
   unmatchedSize = "";
   /** Whether a symbol's longs and shorts in one book offset each other. */
@@ -96,9 +100,14 @@ export class Reading {
     const isKnown = (/** @type {Entry} */ { key }) => carried?.has(key);
     this.#drop((one) => !one.symbol && !one.amount && !one.fault, "no position");
     this.#drop((one) => one.isRemark && !isKnown(one), "no position");
+    const isTotal = (/** @type {Entry} */ one) =>
+      !isKnown(one) && (one.symbol ? [one.symbol] : one.cells).some((c) => TOTAL_LABEL.test(c));
     const before = this.entries;
     this.#askAbout("unnamed", "No symbol", "No symbol", (one) => !one.symbol, "out");
     const isStranger = (/** @type {Entry} */ one) => one.symbol && !isKnown(one);
+    this.summaries = this.entries
+      .filter((one) => isStranger(one) && (isTotal(one) || CASH_LABEL.test(one.symbol)))
+      .map(({ id }) => id);
     const remark = carried ? "No instrument matches" : "The feed's symbols are not known yet";
     this.#askAbout("unmatched", "No instrument", remark, isStranger, "out");
     const kept = new Set(this.entries);
@@ -110,17 +119,8 @@ export class Reading {
       return SUMMARY_WORD.test(one.symbol) || words.some((cell) => DERIVATIVE.test(cell));
     });
     this.#applySides();
-    const sums = findSums(this.entries.filter(({ amount }) => amount));
-    this.#askAbout("sums", "Sums", "Equal to a sum of its symbol's rows", (one) => sums.has(one));
-    const totals = findTotals(this.entries.filter(({ amount }) => amount));
-    this.#askAbout("totals", "Totals", "Equal to a sum of other rows", (one) => totals.has(one));
-    const hasBooks = new Set(this.entries.map(({ book }) => book)).size > 1;
-    this.#askAbout("total-books", "Total books", "Its book is named as a total", (one) => {
-      return hasBooks && !sums.has(one) && !totals.has(one) && TOTAL_BOOK.test(one.book);
-    });
+    this.#askAboutSums();
     this.#askAboutRepeats();
-    const isTotal = (/** @type {Entry} */ one) =>
-      !isKnown(one) && (one.symbol ? [one.symbol] : one.cells).some((c) => TOTAL_LABEL.test(c));
     this.#askAboutFootings(all, isTotal);
     this.#sizeUp(gone.filter((one) => !isTotal(one)));
   }
@@ -162,6 +162,22 @@ export class Reading {
     this.#drop((one) => rows.has(one), label.toLowerCase());
   }
 
+  #askAboutSums() {
+    const held = () => this.entries.filter(({ amount }) => amount);
+    const wholes = findContainingBooks(held());
+    const sums = findSums(held(), wholes);
+    const other = wholes.size > 0 ? ", or in a book that contains others" : "";
+    this.#askAbout("sums", "Sums", `Equal to a sum of its symbol's rows${other}`, (one) =>
+      sums.has(one),
+    );
+    const totals = findTotals(held());
+    this.#askAbout("totals", "Totals", "Equal to a sum of other rows", (one) => totals.has(one));
+    const hasBooks = new Set(this.entries.map(({ book }) => book)).size > 1;
+    this.#askAbout("total-books", "Total books", "Its book is named as a total", (one) => {
+      return hasBooks && !sums.has(one) && !totals.has(one) && TOTAL_BOOK.test(one.book);
+    });
+  }
+
   #keepOnly() {
     const texts = new Set(this.entries.flatMap(({ only, amount }) => (amount && only) || []));
     if (texts.size === 0) return;
@@ -190,7 +206,8 @@ export class Reading {
     }
     for (const [word, rows] of byWord) {
       const label = word ? `“${word}”` : "No side";
-      const question = `The side of ${nameRows(rows)}.`;
+      const hint = word ? "" : " If it is that of the row above, say so under Empty cells.";
+      const question = `The side of ${nameRows(rows)}.${hint}`;
       const side =
         KNOWN_SIDES.find(([, form]) => form.test(word))?.[0] ??
         this.#ask({ key: `side:${word}`, label, options: SIDES, question });

@@ -9,10 +9,11 @@ import { findTotalBooks } from "./total-books.js";
  * Those that sum other rows of their own symbol: its lots, or its books.
  * @template {Part} Row
  * @param {Row[]} rows In the file's order.
+ * @param {Set<string>} wholes Books that are taken for totals already.
  * @returns {Set<Row>}
  */
-export function findSums(rows) {
-  const totals = findTotalBooks(rows);
+export function findSums(rows, wholes) {
+  const totals = new Set([...wholes, ...findTotalBooks(rows)]);
   const sums = new Set(rows.filter(({ book }) => totals.has(book)));
   const groups = [
     ...groupBy(rows, ({ key, book }) => `${book}\n${key}`).values(),

@@ -13,6 +13,8 @@ import { groupBy } from "../model/group-by.js";
 const NEAREST = 12;
 /** So many of a book's symbols show whether it can be a part of another. */
 const SAMPLE = 24;
+/** One value that two books share may be chance. */
+const TELLING_VALUES = 2;
 
 /**
  * The parts of a book are sought among those that hold its symbols: in each run of them, and in
@@ -45,6 +47,17 @@ export function findTotalBooks(rows) {
   return totals;
 }
 
+/**
+ * A total whose parts are scattered, or not all there, shows by holding all of smaller books' symbols,
+ * some of them with the very same values.
+ * @param {Part[]} rows
+ * @returns {Set<string>} The names of such books.
+ */
+export function findContainingBooks(rows) {
+  const books = booksOf(rows);
+  return new Set(books.filter((whole) => containsSome(whole, books)).map(({ name }) => name));
+}
+
 /** @type {(rows: Part[]) => Book[]} */
 function booksOf(rows) {
   const keys = [...new Set(rows.map(({ key }) => key))];
@@ -59,6 +72,14 @@ function booksOf(rows) {
     }
     return { ...book, sample: [...book.held.keys()].slice(0, SAMPLE) };
   });
+}
+
+/** @type {(whole: Book, parts: Book[]) => boolean} */
+function containsSome({ held }, parts) {
+  const alike = parts
+    .filter((part) => part.held.size < held.size && part.sample.every((key) => held.has(key)))
+    .flatMap((part) => part.sample.filter((key) => part.held.get(key) === held.get(key)));
+  return new Set(alike).size >= TELLING_VALUES;
 }
 
 /** @type {(whole: Book, parts: Book[], slack: number) => boolean} Checksums differ by `slack`. */

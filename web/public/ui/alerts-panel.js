@@ -1,5 +1,6 @@
 import { Alerts, byGravity, updated } from "../model/alerts.js";
 import { clock, counted } from "../model/format.js";
+import { mayNotify, notify } from "./desktop.js";
 import { byId, part, reconcile, setText, setTexts } from "./dom.js";
 
 /** @import { Result } from "../data/types.js" */
@@ -71,6 +72,11 @@ export class AlertsPanel {
   clear() {
     this.#alerts.clear();
     this.#show([]);
+  }
+
+  /** Those that alerts on show are of. */
+  get views() {
+    return this.#shown.map(({ view }) => view);
   }
 
   /** @param {string} view */
@@ -155,18 +161,11 @@ export class AlertsPanel {
   /** @param {Alert} alert */
   #notify(alert) {
     const body = `${clock(alert.version)}, ${whereOf(alert)}`;
-    new Notification(alert.text, { body, tag: alert.key }).onclick = () => {
-      window.focus();
-      this.#visit(alert);
-    };
+    notify(alert, { body, tag: alert.key }, () => this.#visit(alert));
   }
 }
 
 /** @param {Alert} alert */
 function whereOf({ view, lacksFollowers }) {
   return `in the view ${view}${lacksFollowers ? ", followers not counted" : ""}`;
-}
-
-async function mayNotify() {
-  return "Notification" in window && (await Notification.requestPermission()) === "granted";
 }

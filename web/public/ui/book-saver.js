@@ -3,11 +3,14 @@ import { labelOf, sharesIn } from "../model/list-views.js";
 import { nameFor, positionsOf } from "../model/rules.js";
 import { byId, part, reconcile, setText, setTexts } from "./dom.js";
 import { attempt } from "./forms.js";
+import { unmatchedText } from "./unmatched.js";
 
 /** @import { LostBook, SavedBook } from "../data/risk-api.js" */
 /** @import { Book } from "../positions/book.js" */
 /** @import { Holdings } from "./positions-dialog.js" */
 /** @import { Host } from "./risk-desk.js" */
+
+const MAX_NAMED = 12;
 
 /** The only way by which positions leave the tab: the user ticks a book here, and presses Send. */
 export class BookSaver {
@@ -31,7 +34,7 @@ export class BookSaver {
   }
 
   open() {
-    const { cluster, books, holdings } = this.#host.source();
+    const { cluster, books, holdings, context } = this.#host.source();
     if (!holdings) return;
     const hasOneCurrency = books.filter(({ isWhole }) => isWhole).length === 1;
     this.#offers = books.map((book) => ({
@@ -40,12 +43,16 @@ export class BookSaver {
       // The whole beside its parts would count twice in the firm's total.
       isTicked: hasOneCurrency && (books.length === 1 || !book.isWhole),
     }));
-    const left = holdings.unmatched?.length ?? 0;
+    const left = holdings.unmatched ?? [];
     const cautions = [
       !hasOneCurrency && "Tick only the currency that all the cluster's books are in.",
       !holdings.nets && "A symbol's longs and shorts will be netted.",
-      left > 0 &&
-        `Left out: ${counted(left, "symbol")} that the feed lacks. If any is an alias, count it under Columns.`,
+      unmatchedText(
+        books.filter(({ isWhole }) => isWhole),
+        context.carried,
+      ),
+      left.length > 0 &&
+        `Left out of the gross, and so of every share: ${left.slice(0, MAX_NAMED).join(", ")}${left.length > MAX_NAMED ? " and more" : ""}.`,
     ];
     setText(part(this.#dialog, "caution"), cautions.filter(Boolean).join(" "));
     byId("book-shares-label").hidden = !cluster.ticket;

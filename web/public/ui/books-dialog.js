@@ -37,6 +37,17 @@ export class BooksDialog {
     attempt(this.#dialog, () => this.#load());
   }
 
+  /** Takes out the books that are no longer shared. The other rows stay as they are. */
+  async renew() {
+    const shown = this.#books;
+    const { api } = this.#host.source();
+    const kept = this.#dialog.open ? await api.risk.books().catch(() => shown) : [];
+    const ids = new Set(kept.map(({ id }) => id));
+    if (shown !== this.#books || shown.every(({ id }) => ids.has(id))) return;
+    this.#books = shown.filter(({ id }) => ids.has(id));
+    this.#show();
+  }
+
   async #load() {
     const { api, watch } = this.#host.source();
     this.#books = await api.risk.books();

@@ -57,7 +57,8 @@ function linesOf({ lines, late_quotes, silent_lines, overdue_lines, missing_line
 }
 
 /** @param {Range} range */
-function rangeText({ first, last, deleted_before }) {
+function rangeText({ first, last, deleted_before, start_unknown }) {
+  if (start_unknown) return "The oldest history cannot be read now";
   if (first === null || last === null) return "No history yet";
   const deleted = deleted_before ? "; older versions are deleted" : "";
   return `History from ${fullTime(first)} to ${moment(last, first)}${deleted}`;

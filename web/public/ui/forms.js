@@ -19,11 +19,21 @@ export async function attempt(dialog, work) {
   dialog.ariaBusy = null;
 }
 
-/** @type {(button: HTMLElement, drop: () => void) => void} It takes two clicks. */
-export function offerDelete(button, drop) {
-  setText(button, "Delete");
-  button.onclick = () => {
-    setText(button, "Really delete");
-    button.onclick = drop;
+/**
+ * It takes two presses. A double click or a key that is held counts as one.
+ * @param {HTMLElement} button
+ * @param {[string, string]} labels Before the first press, and after it.
+ * @param {() => void} act
+ */
+export function confirmBy(button, [label, question], act) {
+  setText(button, label);
+  button.onkeydown = ({ repeat }) => !repeat;
+  button.onclick = ({ detail }) => {
+    if (detail > 1) return;
+    if (button.textContent === question) act();
+    else setText(button, question);
   };
 }
+
+/** @type {(button: HTMLElement, drop: () => void) => void} */
+export const offerDelete = (button, drop) => confirmBy(button, ["Delete", "Really delete"], drop);

@@ -68,6 +68,7 @@ export class GroupTable {
     const digits = String(Math.max(0, ...this.order)).length;
     this.#rows.closest("main")?.style.setProperty("--id-digits", String(digits));
     byId("no-groups").hidden = !result || groups.size > 0;
+    showMoveHeading(!!result?.market_neutral);
     if (result) setText(byId("size-span"), `Last ${period(SIZE_STEPS * result.step)}`);
   }
 
@@ -121,6 +122,15 @@ export class GroupTable {
       segment.style.width = `${100 * share(sector)}%`;
     });
   }
+}
+
+/** @param {boolean} isNeutral A group may then gain on the market while all its members fall. */
+function showMoveHeading(isNeutral) {
+  const move = isNeutral ? "move against the market" : "move";
+  setText(byId("jump-heading"), isNeutral ? "Vs mkt" : "Now, sd");
+  setAttributes(byId("jump-heading"), {
+    title: `Its ${move} over the last one to three periods, in its own standard deviations`,
+  });
 }
 
 /**

@@ -1,6 +1,7 @@
 import { MAX_ALERTS } from "../data/risk-watch.js";
 import { counted, moment } from "../model/format.js";
 import { labelOf } from "../model/list-views.js";
+import { notify } from "./desktop.js";
 import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 import { store, stored } from "./storage.js";
 
@@ -88,16 +89,15 @@ export class Inbox {
     if (!this.#host.source().desktop) return;
     for (const alert of this.#unread.filter(({ id }) => id > after).slice(0, MAX_ON_DESKTOP)) {
       const options = { body: this.#origin(alert), tag: String(alert.id) };
-      new Notification(alert.text, options).onclick = () => {
-        window.focus();
-        this.#visit(alert);
-      };
+      notify(alert, options, () => this.#visit(alert));
     }
   }
 
   /** @param {RuleAlert} alert */
-  #visit({ view, version, group }) {
+  #visit({ id, view, version, group }) {
     this.#dialog.close();
-    if (group !== undefined) this.#host.visit({ view, at: version, group });
+    // A notification may outlast a restore that has lost its alert.
+    const isKept = this.#alerts?.some((alert) => alert.id === id);
+    if (group !== undefined && isKept) this.#host.visit({ view, at: version, group });
   }
 }

@@ -8,7 +8,9 @@ export function bindKeys(closed, commands) {
     const target = /** @type {Element} */ (event.target);
     const scrolls = /^Arrow(Up|Down)$/.test(event.key) && target.closest(".scrolls");
     const modified = event.ctrlKey || event.metaKey || event.altKey;
-    if (scrolls || modified || target.closest("input, select, dialog")) return;
+    if (scrolls || modified || target.closest("input, select")) return;
+    // A dialog loses the focus when the row that had it is removed.
+    if (document.querySelector("dialog[open]")) return;
     if (closed.aborted || !Object.hasOwn(commands, event.key)) return;
     event.preventDefault();
     commands[event.key](event);

@@ -38,13 +38,14 @@ export class LastTogether {
     inquiry.follow(this.#asked.result, true, this.#asked.company);
     const answer = inquiry.outcome?.answer;
     this.#spell = answer?.spells[0];
-    let remark = answer ? "Most were not together before." : "";
-    if (this.#spell) remark = "Most were last together at";
+    const time = (/** @type {number} */ version) => moment(version, result.version);
+    let found = "no stored result has most together.";
+    if (this.#spell) found = "most were last together at";
     else if (answer?.earlier)
-      remark = `Not together back to ${moment(answer.earlier, result.version)}.`;
+      found = `no result back to ${time(answer.earlier)} has most together.`;
     setTexts(this.#root, {
-      remark,
-      when: this.#spell ? moment(this.#spell.to, result.version) : "",
+      remark: answer ? `Before it appeared at ${time(group.since)}, ${found}` : "",
+      when: this.#spell ? time(this.#spell.to) : "",
     });
     part(this.#root, "when").hidden = !this.#spell;
   }

@@ -1,9 +1,9 @@
-import { CHANGED, isRefusal, reasonOf } from "../data/api.js";
+import { CHANGED, Refusal, isRefusal, reasonOf } from "../data/api.js";
 import { counted, whole } from "../model/format.js";
 import { BLANK, FLAGS, NUMBERS, definitionOf } from "../model/list-views.js";
-import { labelOf, readList, sharesIn, withChanges } from "../model/list-views.js";
-import { ListError, formatList, parseList } from "../model/symbol-list.js";
+import { formatList, labelOf, sharesIn, spellList, withChanges } from "../model/list-views.js";
 import { byId, part, reconcile, setText } from "./dom.js";
+import { confirmBy } from "./forms.js";
 
 /** @import { Api } from "../data/api.js" */
 /** @import { Cluster, ListView } from "../data/types.js" */
@@ -22,7 +22,9 @@ import { byId, part, reconcile, setText } from "./dom.js";
 
 /** How often a change starts again because another came between its reading and its writing. */
 const MAX_RACES = 5;
-const MAX_FILE_BYTES = 16 << 20;
+/** A publisher takes a body of 3 MiB. */
+const MAX_FILE_BYTES = 2 << 20;
+const TYPING_PAUSE_MS = 150;
 
 /** The dialog that creates, changes, shares and drops a list view. It sends only what it shows. */
 export class ListEditor {
@@ -31,26 +33,25 @@ export class ListEditor {
   #text = field("symbols");
   /** @type {ListView | undefined} As it was when the dialog opened. Undefined for a new one. */
   #view;
-  /** Whether the user is being asked to confirm a drop. */
-  #dropping = false;
+  /** @type {{text: string, symbols: string[]}} What the editor last wrote, which needs no reading. */
+  #written = { text: "", symbols: [] };
+  /** @type {File | undefined} The one that awaits the name of its column. */
+  #unclearFile;
+  #adding = Promise.resolve();
+  /** Numbers the previews, of which only the newest is shown. */
+  #previews = 0;
   #host;
 
   /** @param {Host} host */
   constructor(host) {
     this.#host = host;
     const picker = field("file");
-    this.#text.oninput = () => this.#preview();
+    this.#text.oninput = field("column").oninput = () => this.#preview(TYPING_PAUSE_MS);
+    field("column").onchange = () => this.#addFile(this.#unclearFile);
     this.#dialog.onsubmit = (event) => {
       event.preventDefault();
       this.#send(() => this.#save());
     };
-    byId("list-drop").onclick = ({ detail }) => {
-      if (detail > 1) return; // The rest of a double click confirms nothing.
-      if (this.#dropping) return this.#send(() => this.#drop());
-      this.#dropping = true;
-      setText(byId("list-drop"), "Really drop it");
-    };
-    byId("list-drop").onkeydown = ({ repeat }) => !repeat;
     byId("list-cancel").onclick = () => this.#dialog.close();
     byId("list-pick").onclick = () => picker.click();
     picker.onchange = async () => {
@@ -69,8 +70,11 @@ export class ListEditor {
     };
   }
 
-  /** @param {string} [id] Without one, for a new view. */
-  async open(id) {
+  /**
+   * @param {string} [id] Without one, for a new view.
+   * @param {{name: string, symbols: string[]}} [proposal] What a new one starts with.
+   */
+  async open(id, proposal) {
     const { api, cluster } = this.#host.source();
     try {
       this.#view = id === undefined ? undefined : await api.view(id);
@@ -80,8 +84,11 @@ export class ListEditor {
     const view = this.#view;
     const definition = this.#opened;
     setText(part(this.#dialog, "title"), view ? labelOf(view.id, cluster) : "New list view");
-    field("name").value = view?.name ?? "";
-    this.#text.value = formatList(definition.symbols);
+    field("name").value = (view ?? proposal)?.name ?? "";
+    this.#write((proposal ?? definition).symbols);
+    field("column").value = "";
+    byId("list-column-label").hidden = true;
+    this.#unclearFile = undefined;
     field("shares").value = definition.shares.join("\n");
     for (const name of NUMBERS) field(name).value = String(definition[name] ?? "");
     for (const name of FLAGS) field(name).checked = definition[name];
@@ -94,8 +101,7 @@ export class ListEditor {
     byId("list-shares-label").hidden = !cluster.ticket;
     this.#fields.disabled = byId("list-save").hidden = view?.may_manage === false;
     byId("list-drop").hidden = !view?.may_manage;
-    this.#dropping = false;
-    setText(byId("list-drop"), "Drop");
+    confirmBy(byId("list-drop"), ["Drop", "Really drop it"], () => this.#send(() => this.#drop()));
     this.#complain("");
     this.#offerSources();
     this.#preview();
@@ -104,19 +110,47 @@ export class ListEditor {
     this.#preview();
   }
 
-  /** @type {(name: string, symbols: string[]) => Promise<void>} Opens it for a new view of these. */
-  async propose(name, symbols) {
-    await this.open();
-    field("name").value = name;
-    this.#add(() => symbols);
+  /** The id of the view that it holds, which stays when it closes. */
+  get viewId() {
+    return this.#view?.id;
+  }
+
+  /** Closes it, and keeps nothing of its view. */
+  clear() {
+    [this.#view, this.#written] = [undefined, { text: "", symbols: [] }];
+    this.#previews += 1;
+    this.#dialog.close();
+    this.#dialog.querySelector("form")?.reset();
+    for (const name of ["title", "count", "unmatched", "error"])
+      setText(part(this.#dialog, name), "");
   }
 
   get #opened() {
     return this.#view ? definitionOf(this.#view) : BLANK;
   }
 
-  #list() {
-    return readList(this.#text.value, this.#opened.symbols, this.#host.source().context);
+  /** @param {string[]} symbols */
+  #write(symbols) {
+    this.#written = { text: (this.#text.value = formatList(symbols)), symbols };
+  }
+
+  /** @param {string} text */
+  async #read(text) {
+    try {
+      return await this.#host.source().api.readList(text, field("column").value.trim());
+    } catch (error) {
+      if (error instanceof Refusal && error.code === "unclear column") {
+        byId("list-column-label").hidden = false;
+      }
+      throw error;
+    }
+  }
+
+  /** @param {string[]} more */
+  async #list(more = []) {
+    const text = this.#text.value;
+    const typed = text === this.#written.text ? this.#written.symbols : await this.#read(text);
+    return spellList([...typed, ...more], this.#opened.symbols, this.#host.source().context);
   }
 
   #offerSources() {
@@ -139,7 +173,8 @@ export class ListEditor {
     );
     select.hidden = sources.length === 1;
     select.onchange = () => {
-      this.#add(() => sources[select.selectedIndex].symbols);
+      const { symbols } = sources[select.selectedIndex];
+      this.#add(async () => symbols);
       select.selectedIndex = 0;
     };
   }
@@ -147,7 +182,7 @@ export class ListEditor {
   /** @param {File | undefined} file */
   async #addFile(file) {
     if (!file || this.#fields.disabled) return;
-    if (file.size > MAX_FILE_BYTES) return this.#complain(`${file.name} is over 16 MiB.`);
+    if (file.size > MAX_FILE_BYTES) return this.#complain(`${file.name} is over 2 MiB.`);
     // Unlike file.text(), this goes by a byte-order mark.
     const reader = new FileReader();
     await new Promise((resolve) => {
@@ -155,48 +190,54 @@ export class ListEditor {
       reader.readAsText(file);
     });
     const text = String(reader.result ?? "");
-    this.#add(() => {
-      const symbols = parseList(text);
+    await this.#add(async () => {
+      this.#unclearFile = file;
+      const symbols = await this.#read(text);
+      this.#unclearFile = undefined;
       if (symbols.length > 0 && !symbols.some((one) => /[\ufffd\p{Cc}]/u.test(one))) return symbols;
-      throw new ListError(`${file.name} is no list of symbols. Save it as CSV in UTF-8`);
+      throw new Error(`${file.name} is no list of symbols. Save it as CSV in UTF-8`);
     });
   }
 
-  /** @param {() => string[]} read It may throw ListError. */
+  /** @param {() => Promise<string[]>} read Each waits for those before it. */
   #add(read) {
-    try {
-      this.#text.value = formatList([...this.#list().symbols, ...read()]);
-      this.#text.value = formatList(this.#list().symbols);
-      this.#complain("");
-    } catch (error) {
-      if (!(error instanceof ListError)) throw error;
-      this.#complain(`Nothing was added: ${error.message}.`);
-    }
-    this.#preview();
+    this.#adding = this.#adding.then(async () => {
+      try {
+        this.#write((await this.#list(await read())).symbols);
+        this.#complain("");
+      } catch (error) {
+        this.#complain(`Nothing was added: ${reasonOf(error)}.`);
+      }
+      await this.#preview();
+    });
+    return this.#adding;
   }
 
-  #preview() {
+  async #preview(pauseMs = 0) {
+    const turn = ++this.#previews;
+    if (pauseMs > 0) await new Promise((resolve) => setTimeout(resolve, pauseMs));
+    if (turn !== this.#previews) return;
     let [count, remark] = ["", ""];
     try {
-      const { symbols, unknown } = this.#list();
+      const { symbols, unknown } = await this.#list();
       count = counted(symbols.length, "symbol");
       if (unknown.length > 0) {
         remark = `${whole(unknown.length)} not seen in the feed: ${unknown.join(", ")}`;
       }
     } catch (error) {
-      if (!(error instanceof ListError)) throw error;
-      remark = `This cannot be read as a list: ${error.message}.`;
+      remark = `This cannot be read as a list: ${reasonOf(error)}.`;
     }
+    if (turn !== this.#previews) return;
     setText(part(this.#dialog, "count"), count);
     setText(part(this.#dialog, "unmatched"), remark);
   }
 
-  /** @returns {Definition} */
-  #wanted() {
+  /** @returns {Promise<Definition>} */
+  async #wanted() {
     const number = (/** @type {string} */ name) =>
       field(name).value ? field(name).valueAsNumber : undefined;
     return {
-      symbols: this.#list().symbols,
+      symbols: (await this.#list()).symbols,
       shares: sharesIn(field("shares").value),
       threshold: number("threshold"),
       window: number("window"),
@@ -208,9 +249,9 @@ export class ListEditor {
   }
 
   async #save() {
-    await this.#host.learnSymbols();
+    await Promise.all([this.#host.learnSymbols(), this.#adding]);
     const { api } = this.#host.source();
-    const [opened, wanted] = [this.#opened, this.#wanted()];
+    const [opened, wanted] = [this.#opened, await this.#wanted()];
     let view = this.#view;
     const name = view?.id ?? field("name").value;
     if (/^\.\.?$/.test(name))

@@ -31,6 +31,7 @@ const MAX_FILE_BYTES = 20_000_000;
 /** A browser stores about five million characters for an address. */
 const MAX_REMEMBERED_BYTES = 2_000_000;
 const PREVIEW_ROWS = 100;
+const NEWS_NAMED = 3;
 
 /**
  * @typedef {object} Field A list to choose from. It waits for the user if it has no value.
@@ -101,6 +102,8 @@ export class PositionsDialog {
   #restored;
   /** @type {{holdings: Holdings, layouts: Layouts} | undefined} What accepting would give. */
   #outcome;
+  /** @type {string[]} The ids of its rows that are named as totals or cash. */
+  #summaries = [];
   /** @type {Map<string, string> | null} */
   #carried = null;
   #keyOf = anyCase;
@@ -113,9 +116,13 @@ export class PositionsDialog {
     this.#accept.onclick = () => {
       if (!this.#outcome) return;
       this.layouts = this.#outcome.layouts;
-      [this.#accepted, this.#restored] = [this.#draft, undefined];
+      [this.#accepted, this.#restored] = [this.#draft && { ...this.#draft, news: [] }, undefined];
       accepted(this.#outcome.holdings);
     };
+  }
+
+  get isOpen() {
+    return this.#root.open;
   }
 
   /** Whether there is a file to go back to. */
@@ -153,6 +160,22 @@ export class PositionsDialog {
     const { name, loaded, source } = this.#restored;
     const file = new File([Uint8Array.from(source.bytes, (byte) => byte.charCodeAt(0))], name);
     this.#open({ ...source, ...(await decode(file, source.encoding)), loaded });
+  }
+
+  /**
+   * Accepts the file with the positions that match no instrument, unless the user has left those
+   * out. The cluster's books need them, or every share of a book would be too high.
+   * @returns {boolean} False if they raise a question, which then waits.
+   */
+  acceptWhole() {
+    const { answers, ticks } = this.#draft ?? {};
+    if (!answers?.unmatched) {
+      const unticked = Object.fromEntries(this.#summaries.map((id) => [id, false]));
+      this.#revise({ answers: { ...answers, unmatched: "in" }, ticks: { ...unticked, ...ticks } });
+    }
+    if (this.#outcome) this.#accept.click();
+    else this.#focus();
+    return this.#outcome !== undefined;
   }
 
   forget() {
@@ -244,7 +267,8 @@ export class PositionsDialog {
       options: sheets.map(({ name }, at) => [at, name]),
       value: table,
       question: table === undefined ? "The file has several. Which holds the positions?" : "",
-      choose: (at) => this.#revise({ table: Number(at), picked: {}, answers: {}, ticks: {} }),
+      choose: (at) =>
+        this.#revise({ table: Number(at), picked: {}, answers: {}, ticks: {}, news: [] }),
     };
     return table === undefined ? [tables] : [tables, ...fields];
   }
@@ -252,9 +276,20 @@ export class PositionsDialog {
   #draw() {
     const draft = this.#draft;
     if (!draft) return;
-    const { file, loaded, bytes, encoding, sheets, table, picked, answers, ticks } = draft;
+    const {
+      file,
+      loaded,
+      bytes,
+      encoding,
+      sheets,
+      table,
+      picked,
+      answers,
+      ticks,
+      news = [],
+    } = draft;
     const sheet = sheets[table ?? 0];
-    const proposal = propose(sheet, picked);
+    const proposal = propose(sheet, picked, news.length > 0);
     const { choices } = proposal;
     const fields = this.#columnFields(draft, proposal);
     const hasTable = table !== undefined || sheets.length === 1;
@@ -271,7 +306,7 @@ export class PositionsDialog {
     this.#showPreview(draft, choices, reading);
     this.#showTotals(reading);
 
-    this.#outcome = undefined;
+    [this.#outcome, this.#summaries] = [undefined, reading?.summaries ?? []];
     if (reading?.isSettled && fields.every(({ value }) => value !== undefined)) {
       const { positions, nets, unmatched, unmatchedSize } = reading;
       const meaning = meaningOf(sheet, choices, reading);
@@ -291,7 +326,7 @@ export class PositionsDialog {
       };
     }
     const confirmed = this.layouts[layoutOf(sheet)]?.picked;
-    const isNew = !ROLES.every((role) => confirmed?.[role] === choices[role]);
+    const isNew = news.length > 0 || !ROLES.every((role) => confirmed?.[role] === choices[role]);
     this.#accept.disabled = !this.#outcome;
     byId("use-and-save").toggleAttribute("disabled", !this.#outcome);
     setText(this.#accept, isNew ? "Confirm columns and use" : "Use these positions");
@@ -299,9 +334,7 @@ export class PositionsDialog {
     setTexts(this.#root, {
       file: file.name,
       error: reading?.error || (reading?.entries.length === 0 ? "No row counts." : ""),
-      layout: isNew
-        ? "These columns are not confirmed yet. Check them, and that the totals are your book's."
-        : "You have confirmed these columns before.",
+      layout: layoutText(isNew, news),
       titles: sheet.titles.map(({ cells }) => cells.filter(Boolean).join(" ")).join("  ·  "),
     });
   }
@@ -338,6 +371,16 @@ export class PositionsDialog {
     if (table.length > 0) table.unshift(["", "Symbols", "Long", "Short", "Net", "Gross"]);
     reconcile(part(this.#root, "totals"), table, byPlace, (row, cells) => showCells(row, cells));
   }
+}
+
+/** @type {(isNew: boolean, news: string[]) => string} */
+function layoutText(isNew, news) {
+  if (!isNew) return "You have confirmed these columns before.";
+  const cause =
+    news.length > 0
+      ? `For the first time, ${news.slice(0, NEWS_NAMED).join(", ")}. Check the columns`
+      : "These columns are not confirmed yet. Check them";
+  return `${cause}, and that the totals are your book's.`;
 }
 
 /** @type {(role: Role) => boolean} */

@@ -77,6 +77,24 @@ export class PositionsPanel {
   }
 
   /**
+   * Makes the positions fit to be saved: those of the open dialog, or else those in use.
+   * @returns {Promise<boolean>} False if the user must first answer a question, or load a file.
+   */
+  async completeForSaving() {
+    if (!this.#dialog.isOpen) {
+      if (this.holdings && !this.holdings.unmatched?.length) return true;
+      if (!this.#dialog.hasFile) {
+        if (this.holdings)
+          setText(part(this.#root, "error"), "To save a book, load its file again.");
+        this.#picker.click();
+        return false;
+      }
+      await this.#dialog.reopen();
+    }
+    return this.#dialog.acceptWhole();
+  }
+
+  /**
    * Matches the positions anew, as other symbols now differ only in case.
    * @param {KeyOf} keyOf
    * @param {Book | null} book

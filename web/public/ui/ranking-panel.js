@@ -6,13 +6,13 @@ import { unmatchedShare } from "../model/rules.js";
 import { byId, part, reconcile, setAttributes, setTexts } from "./dom.js";
 
 /** @import { Inquiry } from "../data/inquiry.js" */
-/** @import { Ranking, Risk } from "../data/risk-api.js" */
+/** @import { Ranking, RankingAsked, Risk } from "../data/risk-api.js" */
 /** @import { Cluster } from "../data/types.js" */
 /** @import { Scene } from "../model/status.js" */
 
 /**
  * Ranks the cluster's books by their exposure to the open group.
- * @param {Inquiry<{group: number, by: string}, Ranking>} inquiry
+ * @param {Inquiry<RankingAsked, Ranking>} inquiry
  * @param {Scene} scene
  * @param {number | undefined} group Undefined also if the user may read no book.
  * @param {Cluster} cluster
@@ -22,7 +22,11 @@ export function showRanking(inquiry, { result, history = false, pending }, group
   const by = /** @type {HTMLSelectElement} */ (byId("rank-by")).value;
   const isAsked = pending === undefined && result?.groups.some(({ id }) => id === group);
   if (!document.hidden) {
-    inquiry.follow(isAsked ? result : undefined, history, { group: group ?? 0, by });
+    inquiry.follow(isAsked ? result : undefined, history, {
+      group: group ?? 0,
+      by,
+      positions: history ? "then" : "now",
+    });
   }
   const outcome = isAsked ? inquiry.outcome : null;
   const ranking = outcome?.answer;
@@ -31,7 +35,7 @@ export function showRanking(inquiry, { result, history = false, pending }, group
   let remark = result || pending !== undefined ? "Reading…" : "No result to show.";
   if (result && pending === undefined && !isAsked) remark = "Not listed in this version.";
   else if (inquiry.problem) remark = `Not read: ${inquiry.problem}.`;
-  else if (ranking) remark = explain(ranking);
+  else if (ranking) remark = explain(ranking, history);
   else if (outcome) remark = `Not known for this version: ${causeText(outcome.cause ?? "")}.`;
   setTexts(root, {
     title: `Books in #${group}`,
@@ -45,12 +49,14 @@ export function showRanking(inquiry, { result, history = false, pending }, group
   reconcile(part(root, "ranks"), rows, ({ id }) => id, showRow);
 }
 
-/** @param {Ranking} ranking */
-function explain({ sd_bp, period: seconds, count, books, lost }) {
+/** @type {(ranking: Ranking, isPast: boolean) => string} */
+function explain({ sd_bp, period: seconds, count, books, lost }, isPast) {
+  if (count + lost.length === 0) return isPast ? "No book existed then." : "You may read no book.";
+  const then = isPast ? "The books are as they were then. " : "";
   const cut = count > books.length ? ` These are the first ${books.length} books.` : "";
   const ids = lost.map(({ id }) => id).join(", ");
   const lack = ids && `Left out, as their positions are lost: ${ids}. `;
-  return `${lack}One deviation is ${sd_bp.toFixed(1)} bp over ${period(seconds)}.${cut}`;
+  return `${lack}${then}One deviation is ${sd_bp.toFixed(1)} bp over ${period(seconds)}.${cut}`;
 }
 
 /** @type {(row: HTMLElement, risk: Risk & {name: string}) => void} */

@@ -19,6 +19,7 @@ import { RulesDialog } from "./rules-dialog.js";
  * @property {() => {api: Api, cluster: Cluster, watch: RiskWatch, navigation: {place: Place},
  *   context: Context, books: Book[], holdings: Holdings | null, desktop: boolean}} source
  * @property {(name: string, symbols: string[]) => void} newList
+ * @property {() => Promise<boolean>} completePositions Whether they are now fit to be saved.
  * @property {(place: Partial<Place>) => void} visit
  */
 
@@ -37,12 +38,8 @@ export function bindRiskDesk(host) {
   leadsOn("show-books", () => books.open());
   leadsOn("show-rules", () => rules.open());
   leadsOn("go-to-rules", () => rules.open());
-  leadsOn("add-book", () =>
-    host.source().holdings ? saver.open() : byId("load-positions").click(),
-  );
-  leadsOn("use-and-save", () => {
-    byId("use-positions").click();
-    saver.open();
-  });
-  return new Inbox(host);
+  const save = async () => (await host.completePositions()) && saver.open();
+  leadsOn("add-book", save);
+  byId("use-and-save").onclick = save;
+  return { inbox: new Inbox(host), books };
 }

@@ -1,8 +1,7 @@
 import { CHANGED, isRefusal } from "../data/api.js";
 import { counted } from "../model/format.js";
-import { labelOf, readList } from "../model/list-views.js";
-import { describeRule, tidy } from "../model/rules.js";
-import { formatList } from "../model/symbol-list.js";
+import { formatList, labelOf, spellList } from "../model/list-views.js";
+import { describeFault, describeRule, tidy } from "../model/rules.js";
 import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 import { attempt, offerDelete } from "./forms.js";
 
@@ -42,7 +41,11 @@ export class RulesDialog {
       rules,
       ({ id }) => id,
       (row, rule) => {
-        setTexts(row, { name: labelOf(rule.id, cluster), text: describeRule(rule, cluster) });
+        setTexts(row, {
+          name: labelOf(rule.id, cluster),
+          terms: describeRule(rule, cluster),
+          fault: describeFault(rule),
+        });
         part(row, "edit").onclick = () => this.edit(rule);
         offerDelete(part(row, "drop"), () =>
           attempt(this.#list, () => api.risk.drop("rules", rule).finally(() => this.#load())),
@@ -95,8 +98,9 @@ export class RulesDialog {
     if (field("book").value) terms.book = field("book").value;
     if (when === "event") terms.events = ticked("events");
     else terms.above = when === "share" ? tidy(above / 100) : above;
-    const { symbols } = readList(field("symbols").value, listed, context);
-    if (!needsBook() && symbols.length > 0) terms.symbols = symbols;
+    const typed = needsBook() ? [] : await api.readList(field("symbols").value);
+    const { symbols } = spellList(typed, listed, context);
+    if (symbols.length > 0) terms.symbols = symbols;
     try {
       await api.risk.putRule(id ?? field("name").value, terms, revision);
     } catch (error) {

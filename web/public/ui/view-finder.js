@@ -53,6 +53,11 @@ export class ViewFinder {
     byId("new-list").onclick = () => this.#leave(() => edit());
   }
 
+  renew() {
+    if (this.#dialog.open) this.#loading.soon();
+    else this.#show([], "");
+  }
+
   /** @param {() => void} next */
   #leave(next) {
     this.#dialog.close();

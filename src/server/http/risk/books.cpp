@@ -81,17 +81,15 @@ void RiskApi::handle_book(const Request& request, const Target& target, const Ca
   const auto given = target.number("version", 0, screen::kMaxVersion);
   if (target.choice("brief", "false", "true")) {
     if (given || !only_reads(request)) throw Error("brief goes with a GET, and with no version");
-    return start(asker, [=, this] { return get_revision(call); });
+    return read(asker, [=, this] { return get_revision(call); });
   }
   if (only_reads(request)) {
     const Version version = given ? to_version(*given) : Version::max();
-    return start(asker, [=, this] { return get_book(call, version); });
+    return read(asker, [=, this] { return get_book(call, version); });
   }
   if (given) throw Error("a change applies from the next version; leave out version");
-  require_name("book", call.name);
-  if (request.method() == Verb::delete_) {
-    return start(
-        asker, [=, this] { return delete_book(call); }, &call);
+  if (call.is_delete) {
+    return change(asker, call, [=, this] { return remove(call, kHeldPrefix + call.key); });
   }
   const bool is_patch = request.method() == Verb::patch;
   risk::BookBody body = risk::parse_book(request.body());
@@ -101,9 +99,8 @@ void RiskApi::handle_book(const Request& request, const Target& target, const Ca
         Status::payload_too_large, "shares",
         fmt::format("a book has at most {} shares; share it with a team", kMostShares)));
   }
-  start(
-      asker, [=, this, body = std::move(body)] { return change_book(call, body, is_patch); }, &call,
-      request.body().size());
+  change(asker, call,
+         [=, this, body = std::move(body)] { return change_book(call, body, is_patch); });
 }
 
 json::object RiskApi::describe(const users::Caller& who, const risk::BookHead& head,
@@ -118,6 +115,12 @@ json::object RiskApi::describe(const users::Caller& who, const risk::BookHead& h
 Jobs::Step RiskApi::get_book(const Call& call, Version version) {
   const risk::HeadPtr head = service_.books().find(call.who, call.id);
   if (!head) return no_such("book", call.name);
+  if (!head->existed_at(version)) {
+    return error_response(
+        Status::not_found,
+        fmt::format("book {} was made after version {}", call.name, count(version)),
+        "no such book");
+  }
   const auto [revision, is_coming] = service_.books().shown_to(call.who, head, version);
   if (is_coming || service_.market().is_filling()) return Jobs::Wait{};
   if (!revision) return lost(call.id, version);
@@ -138,7 +141,6 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   if (!former && (is_patch || !call.is_own())) return no_such("book", call.name);
   users::Thing thing =
       former ? former->thing() : users::Thing{users::Thing::Kind::kBook, call.who.name};
-  if (!users::may(call.who, Action::kManage, thing)) return only_readable("book", call.name);
   const auto [present, is_coming] = former ? books.at(former) : risk::Books::Found{};
   const bool is_as_expected = call.preconditions.hold(former ? former->entry.revision() : 0);
   // Positions that are to be replaced may never come.
@@ -149,13 +151,15 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   if (body.shares) thing.shares = *body.shares;
   risk::Draft draft =
       risk::draft_revision(call.id, thing, former.get(), is_patch ? present.get() : nullptr,
-                           body.positions.value_or(risk::Values{}), books.aliases());
+                           body.positions.value_or(risk::Values{}), books.aliases(),
+                           publisher_.newest_whole(service_.market().settings().views(0).name()));
   const RevisionPtr wanted = draft.revision;
   // It may be a repeat, whose first try has itself spoiled the condition.
   const wire::CatalogEntry* held = catalog().held_of(call.key);
   if (present && present->positions == wanted->positions &&
       thing.shares == former->thing().shares && (held == nullptr || !body.shares)) {
-    return tagged(describe(call.who, *former, present->positions, thing), former->entry.revision());
+    return Jobs::as_it_is(
+        tagged(describe(call.who, *former, present->positions, thing), former->entry.revision()));
   }
   if (!is_as_expected) return changed("book", call.name);
   if (auto refusal = refuse_growth(books.heads(), wanted->head->book, former.get()))
@@ -174,42 +178,41 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   return Jobs::Commit{std::move(draft.change), std::move(what), answer};
 }
 
-Jobs::Step RiskApi::delete_book(const Call& call) {
-  const risk::HeadPtr head = service_.books().find(call.who, call.id);
-  if (!head) return no_content();
-  if (!users::may(call.who, Action::kManage, head->thing()))
-    return only_readable("book", call.name);
-  return remove("book", call, kHeldPrefix + call.key);
-}
-
 void RiskApi::gather(const Asker& asker, Version version,
                      const std::function<bool(const risk::BookHead&)>& filter,
                      const std::function<Step(std::vector<RevisionPtr>, json::array)>& then) {
-  start(asker,
-        [=, this, who = asker.who, heads = std::vector<risk::HeadPtr>{},
-         found = std::vector<RevisionPtr>{}]() mutable -> Step {
-          risk::Books& books = service_.books();
-          if (heads.empty()) {
-            for (const auto& [id, head] : books.heads()) {
-              if (users::may(who, Action::kRead, head->thing()) && filter(*head))
-                heads.push_back(head);
-            }
-            found.resize(heads.size());
-          }
-          if (heads.empty()) return then({}, {});
-          json::array unread;
-          std::size_t coming = 0;
-          for (std::size_t at = 0; at < heads.size() && coming < kReadAhead; ++at) {
-            if (found[at]) continue;
-            const auto [revision, is_coming] = books.shown_to(who, heads[at], version);
-            if (!revision && !is_coming) unread.push_back(describe_lost(who, *heads[at]));
-            found[at] = revision;
-            coming += is_coming ? 1 : 0;
-          }
-          if (coming > 0 || service_.market().is_filling()) return Jobs::Wait{};
-          std::erase(found, nullptr);
-          return then(std::move(found), std::move(unread));
-        });
+  read(asker,
+       [=, this, who = asker.who, heads = std::vector<risk::HeadPtr>{},
+        found = std::vector<RevisionPtr>{}]() mutable -> Step {
+         risk::Books& books = service_.books();
+         if (heads.empty()) {
+           for (const auto& [id, head] : books.heads()) {
+             if (users::may(who, Action::kRead, head->thing()) && head->existed_at(version) &&
+                 filter(*head)) {
+               heads.push_back(head);
+             }
+           }
+           found.resize(heads.size());
+         }
+         if (heads.empty()) return then({}, {});
+         json::array unread;
+         std::size_t coming = 0;
+         for (std::size_t at = 0; at < heads.size() && coming < kReadAhead; ++at) {
+           // It may have been unshared while others were being read.
+           if (!books.find(who, heads[at]->id())) {
+             found[at] = nullptr;
+             continue;
+           }
+           if (found[at]) continue;
+           const auto [revision, is_coming] = books.shown_to(who, heads[at], version);
+           if (!revision && !is_coming) unread.push_back(describe_lost(who, *heads[at]));
+           found[at] = revision;
+           coming += is_coming ? 1 : 0;
+         }
+         if (coming > 0 || service_.market().is_filling()) return Jobs::Wait{};
+         std::erase(found, nullptr);
+         return then(std::move(found), std::move(unread));
+       });
 }
 
 void RiskApi::list_books(const Target& target, const Asker& asker) {
@@ -233,6 +236,17 @@ void RiskApi::exposure(const Target& target, const history::Subject& subject, Ve
   const risk::Ranking ranking = risk::parse_ranking(target.text("by"));
   const std::size_t limit = target.number("limit", 0, kMostBooks).value_or(kMostBooks);
   const auto ask = [=, this](std::vector<RevisionPtr> books, const json::array& unread) {
+    history::Reply guarded = reply;
+    guarded.send = [=, this, who = asker.who](history::Answer answer) {
+      const auto is_readable = [&](const RevisionPtr& book) {
+        return service_.books().find(who, book->head->id()) != nullptr;
+      };
+      if (!still_holds(registry_, who) || !std::ranges::all_of(books, is_readable)) {
+        answer = {history::Answer::Status::kUnavailable,
+                  "the books that you may read have changed meanwhile; try again"};
+      }
+      reply(std::move(answer));
+    };
     const auto make = [=, books = std::move(books)](const history::Scene& scene) {
       // A result of release 0.5.0 or earlier does not state all of these.
       wire::Result result = scene.result();
@@ -245,7 +259,7 @@ void RiskApi::exposure(const Target& target, const history::Subject& subject, Ve
       fields["lost"] = unread;
       return history::Answer{.text = screen::compact(fields)};
     };
-    history_.study(subject, version, group, make, reply);
+    history_.study(subject, version, group, make, guarded);
     return Jobs::HandedOn{};
   };
   gather(

@@ -32,10 +32,9 @@ std::ptrdiff_t count_rules_to(const Catalog& catalog, const std::string& destina
 
 void RiskApi::handle_destination(const Request& request, const Call& call, const Asker& asker) {
   if (only_reads(request)) {
-    return start(asker, [=, this] { return get_destinations(call.who, call.key); });
+    return read(asker, [=, this] { return get_destinations(call.who, call.key); });
   }
-  require_name("destination", documents::name_of(call.name) == call.name ? call.name : "");
-  if (request.method() == Verb::delete_) {
+  if (call.is_delete) {
     const auto attempt = [=, this]() -> Step {
       if (const auto rules = count_rules_to(catalog(), call.name); rules > 0) {
         return error_response(
@@ -44,8 +43,7 @@ void RiskApi::handle_destination(const Request& request, const Call& call, const
                         call.name),
             "in use");
       }
-      if (catalog().find(call.key) == nullptr) return no_content();
-      Step step = remove("destination", call);
+      Step step = remove(call, kHeldPrefix + call.key);
       if (auto* commit = std::get_if<Jobs::Commit>(&step)) {
         wire::CatalogChange::Condition& no_new_rule = *commit->change.add_conditions();
         no_new_rule.set_key(risk::kRulePrefix);
@@ -54,11 +52,10 @@ void RiskApi::handle_destination(const Request& request, const Call& call, const
       }
       return step;
     };
-    return start(asker, attempt, &call);
+    return change(asker, call, attempt);
   }
   const wire::Destination destination = risk::parse_destination(request.body());
-  start(
-      asker, [=, this] { return put_destination(call, destination); }, &call);
+  change(asker, call, [=, this] { return put_destination(call, destination); });
 }
 
 Jobs::Step RiskApi::get_destinations(const users::Caller& who, const std::string& key) {
@@ -88,15 +85,15 @@ Jobs::Step RiskApi::put_destination(const Call& call, wire::Destination destinat
   destination.set_after(is_new ? service_.alerting().last_id()
                                : risk::value_in<wire::Destination>(former).after());
   wire::CatalogChange change;
-  risk::require_unchanged(change, catalog(), call.key);
   const wire::CatalogEntry wanted = risk::add_write(change, call.key, &destination);
   const auto answer = [=](wire::CatalogEntry entry) {
     entry.MergeFrom(wanted);
     return tagged(describe_entry(entry, true), entry.revision(),
                   is_new ? Status::created : Status::ok);
   };
-  if (!is_new && former->value() == wanted.value()) return answer(*former);
+  // One that is as it was is written too, which has a destination that was given up tried again.
   if (!call.preconditions.hold(is_new ? 0 : former->revision())) {
+    if (!is_new && former->value() == wanted.value()) return Jobs::as_it_is(answer(*former));
     return changed("destination", call.name);
   }
   if (is_new &&

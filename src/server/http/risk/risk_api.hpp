@@ -3,9 +3,10 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "history/history.hpp"
-#include "http/risk/jobs.hpp"
+#include "http/jobs.hpp"
 #include "http/routes.hpp"
 #include "risk/json.hpp"
 #include "risk/service.hpp"
@@ -16,7 +17,8 @@ namespace comove::http {
 /// docs/books-and-alerts.md.
 class RiskApi {
  public:
-  RiskApi(Env& env, const Cluster& cluster, const NodeSpec& spec, users::Registry& registry,
+  RiskApi(Env& env, const Cluster& cluster, const NodeSpec& spec,
+          const publisher::Outlook& publisher, users::Registry& registry,
           history::History& history);
 
   /// Returns false if the route is none of ours. Both throw Error for a bad request.
@@ -24,29 +26,22 @@ class RiskApi {
   void exposure(const Target& target, const history::Subject& subject, Version version,
                 std::uint64_t group, const Asker& asker, const history::Reply& reply);
 
-  risk::Service::Status status() { return service_.status(); }
+  risk::Service& service() { return service_; }
 
  private:
   using Step = Jobs::Step;
 
-  /// A request about one book, rule or destination.
-  struct Call {
-    users::Caller who;
-    /// As the request has it, and then the thing's id and key.
-    std::string name;
-    std::string id;
-    std::string key;
-    Preconditions preconditions;
-
-    bool is_own() const { return id == own_id(who, documents::name_of(name)); }
-  };
-
-  /// Runs `attempt` once the settings are known.
-  void start(const Asker& asker, std::function<Step()> attempt, const Call* change = nullptr,
-             std::size_t body_bytes = 0);
+  /// It waits until the settings are known.
+  Jobs::Attempt when_ready(Jobs::Attempt attempt);
+  void read(const Asker& asker, Jobs::Attempt attempt) {
+    jobs_.read(asker, when_ready(std::move(attempt)));
+  }
+  void change(const Asker& asker, const Call& call, Jobs::Attempt attempt) {
+    jobs_.change(asker, call, when_ready(std::move(attempt)));
+  }
   const Catalog& catalog() { return service_.catalog().copy(); }
-  /// Removes the call's entry, which is there, and the other key if one is given.
-  Step remove(std::string_view kind, const Call& call, const std::string& other = {});
+  /// Removes the call's entry, and another that goes with it.
+  Step remove(const Call& call, const std::string& other);
 
   void handle_book(const Request& request, const Target& target, const Call& call,
                    const Asker& asker);
@@ -55,11 +50,10 @@ class RiskApi {
   /// It needs no positions, so a book that has lost them can still be replaced or dropped.
   Step get_revision(const Call& call);
   Step change_book(const Call& call, const risk::BookBody& body, bool is_patch);
-  Step delete_book(const Call& call);
   boost::json::object describe(const users::Caller& who, const risk::BookHead& head,
                                const risk::Positions& positions, const users::Thing& thing);
-  /// Calls `then` with the revisions that applied at `version`, of the books that pass `filter`,
-  /// and with a list of those whose positions the log no longer has.
+  /// Calls `then` with the revisions that applied at `version`, of the books that existed then and
+  /// pass `filter`, and with a list of those whose positions the log no longer has.
   void gather(const Asker& asker, Version version,
               const std::function<bool(const risk::BookHead&)>& filter,
               const std::function<Step(std::vector<risk::RevisionPtr>, boost::json::array)>& then);
@@ -76,12 +70,11 @@ class RiskApi {
   Step get_destinations(const users::Caller& who, const std::string& key);
   Step put_destination(const Call& call, wire::Destination destination);
 
+  const publisher::Outlook& publisher_;
+  users::Registry& registry_;
   history::History& history_;
   risk::Service service_;
   Jobs jobs_;
 };
-
-/// `kind` is such as "book".
-Response no_such(std::string_view kind, std::string_view name);
 
 }  // namespace comove::http

@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "http/risk/risk_api.hpp"
-#include "http/views.hpp"
 #include "screen/json.hpp"
+#include "users/view_rights.hpp"
 #include "wire/settings.hpp"
 #include "wire/versions.hpp"
 
@@ -16,11 +16,6 @@ namespace json = boost::json;
 /// One owner may have half. A rule counts once for each kRuleBytes.
 constexpr std::size_t kMostRules = 8192;
 constexpr std::size_t kRuleBytes = 512;
-
-std::string_view owner_in(std::string_view key) {
-  const std::size_t mark = key.find(documents::kOwnerMark);
-  return mark != std::string_view::npos ? key.substr(mark + 1) : users::kAnyone;
-}
 
 /// Whoever may clear away a leaver's books may do so with the rules too.
 bool may_see(const users::Caller& who, std::string_view owner) {
@@ -39,6 +34,8 @@ json::object describe_entry(const wire::CatalogEntry& entry, risk::Service& serv
                       {"revision", rule.revision},
                       {"first_version", count(wire::floor_version(rule.after, step) + step)}};
   for (const auto& field : risk::describe_rule(rule.terms)) fields[field.key()] = field.value();
+  const wire::RuleState state = risk::state_of(service.catalog().copy(), id, rule.revision);
+  if (!state.reason().empty()) fields["fault"] = state.reason();
   const risk::HistoryPtr history = service.market().newest();
   json::array& unmatched = fields["unmatched"].emplace_array();
   for (const std::string& symbol : rule.terms.symbols()) {
@@ -68,27 +65,20 @@ std::optional<Response> refuse_growth(const Catalog& catalog, const wire::Catalo
 }  // namespace
 
 void RiskApi::handle_rule(const Request& request, const Call& call, const Asker& asker) {
-  const auto find = [=, this] {
-    return may_see(call.who, owner_in(call.key)) ? catalog().find(call.key) : nullptr;
-  };
   if (only_reads(request)) {
-    return start(asker, [=, this] {
-      const wire::CatalogEntry* entry = find();
+    return read(asker, [=, this] {
+      const wire::CatalogEntry* entry =
+          may_see(call.who, owner_in(call.id)) ? catalog().find(call.key) : nullptr;
       if (entry == nullptr) return no_such("rule", call.name);
       return tagged(describe_entry(*entry, service_), entry->revision());
     });
   }
-  require_name("rule", call.name);
-  if (request.method() == Verb::delete_) {
-    const auto attempt = [=, this] {
-      return find() != nullptr ? remove("rule", call, risk::kRuleStatePrefix + call.id)
-                               : no_content();
-    };
-    return start(asker, attempt, &call);
+  if (call.is_delete) {
+    return change(asker, call,
+                  [=, this] { return remove(call, risk::kRuleStatePrefix + call.id); });
   }
   const wire::Rule rule = risk::parse_rule(request.body());
-  start(
-      asker, [=, this] { return put_rule(call, rule); }, &call, request.body().size());
+  change(asker, call, [=, this] { return put_rule(call, rule); });
 }
 
 Jobs::Step RiskApi::list_rules(const users::Caller& who) {
@@ -105,15 +95,17 @@ std::optional<Response> RiskApi::resolve(const users::Caller& who, wire::Rule& r
   if (rule.view().empty()) rule.set_view(settings.views(0).name());
   if (wire::find_view(settings, rule.view()) == nullptr) {
     const std::string id = id_meant(who, rule.view());
-    const std::optional<users::Thing> list = risk::list_view_in(catalog(), id);
-    if (!list || !users::may(who, users::Action::kRead, *list)) return no_such_view(rule.view());
+    const lists::Definition list = lists::find_view(catalog(), id);
+    if (!list || !users::readable_after(who, id, list.get())) return no_such_view(rule.view());
     rule.set_view(id);
     rule.set_is_of_list(true);
   }
   if (!rule.book().empty()) {
     const std::string id = id_meant(who, rule.book());
-    if (!service_.books().find(who, id)) return no_such("book", rule.book());
+    const risk::HeadPtr head = service_.books().find(who, id);
+    if (!head) return no_such("book", rule.book());
     rule.set_book(id);
+    rule.set_book_created_in(risk::created_in(head->entry, head->book));
   }
   for (const std::string& name : rule.to()) {
     if (catalog().find(risk::kDestinationPrefix + name) == nullptr)
@@ -127,10 +119,9 @@ Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
   if (!call.is_own()) return no_such("rule", call.name);
   if (std::optional<Response> refusal = resolve(who, rule)) return *refusal;
   rule.set_owner(who.name);
-  rule.set_grant(risk::lasting_grant(who));
+  rule.set_grant(risk::grant_for_rules(who));
 
   wire::CatalogChange change;
-  risk::require_unchanged(change, catalog(), call.key);
   for (const std::string& name : rule.to()) {
     risk::require_unchanged(change, catalog(), risk::kDestinationPrefix + name);
   }
@@ -142,7 +133,7 @@ Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
     return tagged(describe_entry(entry, service_), entry.revision(),
                   is_new ? Status::created : Status::ok);
   };
-  if (!is_new && former->value() == wanted.value()) return answer(*former);
+  if (!is_new && former->value() == wanted.value()) return Jobs::as_it_is(answer(*former));
   if (!call.preconditions.hold(is_new ? 0 : former->revision())) return changed("rule", call.name);
   if (std::optional<Response> refusal = refuse_growth(catalog(), wanted)) return *refusal;
   return Jobs::Commit{std::move(change),
@@ -151,11 +142,12 @@ Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
 
 Jobs::Step RiskApi::list_alerts(const users::Caller& who, std::optional<std::int64_t> after,
                                 std::size_t limit) {
-  const wire::Alerting alerting = service_.alerting();
-  const auto is_callers = [&](const wire::Alert& alert) {
-    return alert.owner() == who.name && alert.id() > alerting.dropped_through();
-  };
   risk::AlertLog& log = service_.alerts();
+  const std::optional<std::uint64_t> dropped = log.dropped_through(who.name, service_.alerting());
+  if (!dropped) return Jobs::Wait{};
+  const auto is_callers = [&](const wire::Alert& alert) {
+    return alert.owner() == who.name && alert.id() > *dropped;
+  };
   const auto alerts = after ? log.after(*after, limit, is_callers) : log.newest(limit, is_callers);
   if (!alerts) return Jobs::Wait{};
   json::object fields;
@@ -163,7 +155,7 @@ Jobs::Step RiskApi::list_alerts(const users::Caller& who, std::optional<std::int
       screen::array_of(*alerts, [](const auto* it) { return risk::describe_alert(*it); });
   // The newest id of all would tell when others have had an alert.
   fields["last"] = alerts->empty() ? after.value_or(0) : alerts->back()->id();
-  fields["dropped_through"] = alerting.dropped_through();
+  fields["dropped_through"] = *dropped;
   return json_response(screen::compact(fields));
 }
 

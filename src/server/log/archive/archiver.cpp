@@ -39,6 +39,15 @@ void Archiver::note_change(std::shared_ptr<Blobs> blobs) {
   if (upload_) upload_->is_overtaken = true;
 }
 
+std::string Archiver::trouble() const {
+  if (!blobs_ || store_.archived()->damaged().empty()) return error_;
+  const auto& damaged = store_.archived()->damaged();
+  return fmt::format(
+      "{}{}{} is missing or damaged{}; run `comove archive verify` with --mend-from a backup",
+      error_, error_.empty() ? "" : "; ", damaged[0].object(),
+      damaged.size() > 1 ? ", as are others" : "");
+}
+
 void Archiver::poll() {
   if (!blobs_) return;
   if (!proposal_.empty()) return handlers_.propose(proposal_);
@@ -122,15 +131,17 @@ void Archiver::finish(const std::shared_ptr<Upload>& upload, const std::string& 
   if (!error.empty()) return end_turn(error);
   proposal_ = upload->state.SerializeAsString();
   handlers_.propose(proposal_);
-  upload->damaged ? begin_mending(*upload->damaged) : end_turn(upload->trouble);
+  upload->unsound ? begin_mending(*upload->unsound) : end_turn(upload->trouble);
 }
 
 void Archiver::begin_mending(const wire::ArchiveRun& leaf) {
   spdlog::warn("archive: {}.* are missing or damaged, and are uploaded again", leaf.stem());
-  const auto send = [this, leaf](Part part) {
+  const auto send = [this, leaf, state = upload_->state](Part part) {
     log::attempt(
         *lane_,
-        [leaf, part = std::move(part), blobs = blobs_] { mend(blobs->store(), leaf, part); },
+        [leaf, state, part = std::move(part), blobs = blobs_] {
+          mend(blobs->stores(), state, leaf, part);
+        },
         std::bind_front(&Archiver::end_turn, this));
   };
   gather(
@@ -150,10 +161,10 @@ void Archiver::gather(const std::shared_ptr<Gathering>& gathering) {
   }
   const auto take = [this, gathering, first](const log::Entries& entries, Index next) {
     if (next <= first) {
-      return end_turn(
-          fmt::format("entry {} is damaged or missing here. If no gateway has it, {}", first,
-                      gathering->part.is_thinned ? "move its history-* file away"
-                                                 : "run `comove gateways found --restore`"));
+      return end_turn(fmt::format(
+          "entry {} is damaged or missing here. If no gateway has it, {}", first,
+          gathering->part.is_thinned ? "move its history-* file away"
+                                     : "stop them, and give their folders to `comove restore`"));
     }
     for (const log::Entry& entry : entries) {
       gathering->room_bytes -= std::min(gathering->room_bytes, log::weight(*entry));
@@ -181,9 +192,10 @@ void Archiver::gather(const std::shared_ptr<Gathering>& gathering) {
 
 log::Entries Archiver::mark_lost(log::Range range) const {
   const Index founded_at = store_.members().lineage().damaged_through();
-  const log::SealedSegment* segment = store_.archive().find(range.first);
+  const log::SealedSegment* segment = store_.sealed_segments().find(range.first);
   if (segment == nullptr || range.last > founded_at ||
-      (store_.members().seats() > 1 && !store_.archive().unrepaired().contains(segment->last()))) {
+      (store_.members().seats() > 1 &&
+       !store_.sealed_segments().unrepaired().contains(segment->last()))) {
     return {};
   }
   log::Entries losses;

@@ -32,8 +32,8 @@ class Archiver {
   /// The store's state of the archive has changed. If it has none now, `blobs` is null.
   void note_change(std::shared_ptr<Blobs> blobs);
 
-  /// Why its last turn failed, wholly or in part, or empty.
-  const std::string& error() const { return error_; }
+  /// Why its last turn failed, wholly or in part, and any damage that the log knows of.
+  std::string trouble() const;
 
  private:
   /// A part that is being read from this replica.

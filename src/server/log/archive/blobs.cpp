@@ -2,6 +2,9 @@
 
 #include <xxhash.h>
 
+#include <cstring>
+#include <exception>
+
 #include "log/storage/compression.hpp"
 
 namespace comove::archive {
@@ -10,6 +13,16 @@ namespace {
 /// Parsed, a message takes up to about this many times its size, and this much more.
 constexpr std::size_t kParsedFactor = 2;
 constexpr std::size_t kCachedBytes = 512;
+
+/// The end of an index.
+struct Trailer {
+  std::uint64_t root_offset = 0;
+  std::uint64_t hash = 0;
+};
+
+std::uint64_t hash_index(std::string_view blobs, std::uint64_t root_offset) {
+  return XXH3_64bits_withSeed(blobs.data(), blobs.size(), root_offset);
+}
 
 bool matches(std::string_view bytes, const wire::ArchiveBlob& blob) {
   return bytes.size() == blob.bytes() && XXH3_64bits(bytes.data(), bytes.size()) == blob.hash();
@@ -28,6 +41,13 @@ wire::ArchiveBlob Draft::add(const Message& message) {
   return blob;
 }
 
+wire::ArchiveBlob Draft::add_root(const wire::ArchiveRuns& root) {
+  wire::ArchiveBlob blob = add(root);
+  const Trailer trailer{blob.offset(), hash_index(content, blob.offset())};
+  content.append(reinterpret_cast<const char*>(&trailer), sizeof trailer);
+  return blob;
+}
+
 void Draft::upload(ObjectStore& store) const {
   store.put(name, content);
   if (store.get(name, 0, content.size() + 1) != content) {
@@ -37,6 +57,24 @@ void Draft::upload(ObjectStore& store) const {
 
 std::string copy_of(const std::string& index) {
   return index.substr(0, index.rfind(kIndex)) + kIndexCopy;
+}
+
+std::optional<wire::ArchiveBlob> root_in(const std::string& name, std::string_view content) {
+  Trailer trailer;
+  if (content.size() < sizeof trailer) return {};
+  content.remove_suffix(sizeof trailer);
+  std::memcpy(&trailer, content.end(), sizeof trailer);
+  if (trailer.root_offset > content.size() ||
+      trailer.hash != hash_index(content, trailer.root_offset)) {
+    return {};
+  }
+  content.remove_prefix(trailer.root_offset);
+  wire::ArchiveBlob root;
+  root.set_object(name);
+  root.set_offset(trailer.root_offset);
+  root.set_bytes(content.size());
+  root.set_hash(XXH3_64bits(content.data(), content.size()));
+  return root;
 }
 
 bool holds(std::string_view content, const wire::ArchiveBlob& blob) {
@@ -56,6 +94,26 @@ std::size_t fetch(ObjectStore& store, const wire::ArchiveBlob& blob, Message& me
   return message.ByteSizeLong();
 }
 
+Stores open_stores(const wire::ArchivePlan& plan, const OpenObjectStore& open) {
+  Stores stores{open(plan.url(), plan.region())};
+  if (!plan.second_url().empty()) stores.push_back(open(plan.second_url(), plan.region()));
+  return stores;
+}
+
+std::size_t Blobs::fetch(const wire::ArchiveBlob& blob, Message& message) const {
+  std::exception_ptr failure;
+  for (const auto& store : stores_) {
+    try {
+      return archive::fetch(*store, blob, message);
+    } catch (const Damage&) {
+      if (!failure) failure = std::current_exception();
+    } catch (const Error&) {
+      failure = std::current_exception();
+    }
+  }
+  std::rethrow_exception(failure);
+}
+
 std::shared_ptr<const Message> Blobs::get(const wire::ArchiveBlob& blob,
                                           const std::shared_ptr<Message>& blank) {
   const Key key{blob.object(), blob.offset()};
@@ -65,7 +123,7 @@ std::shared_ptr<const Message> Blobs::get(const wire::ArchiveBlob& blob,
     return found->second->message;
   }
   lock.unlock();
-  const std::size_t bytes = fetch(*store_, blob, *blank);
+  const std::size_t bytes = fetch(blob, *blank);
   lock.lock();
   if (by_key_.contains(key)) return blank;
   const auto cost = static_cast<std::ptrdiff_t>(bytes * kParsedFactor + kCachedBytes);

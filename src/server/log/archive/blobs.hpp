@@ -5,9 +5,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/error.hpp"
 #include "comove/archive_files.pb.h"
@@ -16,12 +18,17 @@
 namespace comove::archive {
 
 using Message = google::protobuf::MessageLite;
+/// Places that have the same objects.
+using Stores = std::vector<std::shared_ptr<ObjectStore>>;
+
+/// For ObjectStore::get(): more than any object has.
+inline constexpr std::uint64_t kWholeObject = std::uint64_t{1} << 40;
 
 /// The objects of one upload are named by its stem and these.
 inline constexpr const char* kEntries = ".entries";
 inline constexpr const char* kHistory = ".history";
 inline constexpr const char* kIndex = ".index";
-/// Everything is found through the indexes, and no gateway could make one again.
+/// Everything is found through the indexes, so each has a copy.
 inline constexpr const char* kIndexCopy = ".index-copy";
 
 /// The store answers, but lacks an object or has other bytes in it.
@@ -36,12 +43,17 @@ struct Draft {
   std::string content;
 
   wire::ArchiveBlob add(const Message& message);
+  /// Ends an index with its root, and with a checksum of all of it.
+  wire::ArchiveBlob add_root(const wire::ArchiveRuns& root);
   /// Stores it, and reads it back. Blocks.
   void upload(ObjectStore& store) const;
 };
 
 /// The name of the second copy of an index.
 std::string copy_of(const std::string& index);
+
+/// The root in the index `name` or in its copy, whose bytes are `content`. Empty if any is damaged.
+std::optional<wire::ArchiveBlob> root_in(const std::string& name, std::string_view content);
 
 /// Whether the whole object `content` has the blob.
 bool holds(std::string_view content, const wire::ArchiveBlob& blob);
@@ -50,17 +62,26 @@ bool holds(std::string_view content, const wire::ArchiveBlob& blob);
 /// Damage or the store's Error.
 std::size_t fetch(ObjectStore& store, const wire::ArchiveBlob& blob, Message& message);
 
-/// A store's blobs, of which it keeps those that were used last. Lanes may share it.
+/// The plan's one or two places.
+Stores open_stores(const wire::ArchivePlan& plan, const OpenObjectStore& open);
+
+/// An archive's blobs, of which it keeps those that were used last. Lanes may share it.
 class Blobs {
  public:
   static constexpr std::size_t kCacheBytes = 64 << 20;
 
-  explicit Blobs(std::shared_ptr<ObjectStore> store, std::size_t cache_bytes = kCacheBytes)
-      : store_(std::move(store)), room_bytes_(static_cast<std::ptrdiff_t>(cache_bytes)) {}
+  explicit Blobs(Stores stores, std::size_t cache_bytes = kCacheBytes)
+      : stores_(std::move(stores)), room_bytes_(static_cast<std::ptrdiff_t>(cache_bytes)) {}
 
-  ObjectStore& store() const { return *store_; }
+  const Stores& stores() const { return stores_; }
+  void interrupt() const {
+    for (const auto& store : stores_) store->interrupt();
+  }
 
-  /// As fetch().
+  /// As archive::fetch(), from the first place that has it. Only if none has is that Damage.
+  std::size_t fetch(const wire::ArchiveBlob& blob, Message& message) const;
+
+  /// The same, through the cache.
   template <typename Kind>
   std::shared_ptr<const Kind> get(const wire::ArchiveBlob& blob) {
     return std::static_pointer_cast<const Kind>(get(blob, std::make_shared<Kind>()));
@@ -77,7 +98,7 @@ class Blobs {
   std::shared_ptr<const Message> get(const wire::ArchiveBlob& blob,
                                      const std::shared_ptr<Message>& blank);
 
-  std::shared_ptr<ObjectStore> store_;
+  Stores stores_;
   std::mutex mutex_;
   std::ptrdiff_t room_bytes_;
   std::list<Cached> by_use_;

@@ -130,7 +130,7 @@ Index JoinedReader::seek_replica(const log::Mark& mark) const {
     return stream.name() == mark.stream && stream.last_key() >= mark.key;
   };
   for (Index first = store_.base().index + 1;;) {
-    const log::SealedSegment* segment = store_.archive().find(first);
+    const log::SealedSegment* segment = store_.sealed_segments().find(first);
     if (segment == nullptr || !segment->summary || segment->summary->loose_key() >= mark.key ||
         std::ranges::any_of(segment->summary->streams(), reaches)) {
       return first;

@@ -6,7 +6,9 @@
 #include <tuple>
 #include <utility>
 
+#include "log/archive/ownership.hpp"
 #include "log/storage/store.hpp"
+#include "wire/format.hpp"
 #include "wire/roster.hpp"
 
 namespace comove::archive {
@@ -15,32 +17,98 @@ namespace {
 constexpr std::uint32_t kFormat = 1;
 constexpr std::size_t kMaxHeadBytes = 128 << 10;
 
-std::string point_name(const std::string& folder, std::size_t place) {
-  return fmt::format("{}/restore-{}", folder, place);
+std::string point_name(const std::string& folder, std::size_t number) {
+  return fmt::format("{}/restore-{}", folder, number);
 }
 
-/// Calls `each` with every object that the state refers to, and the name of any twin of it.
-void for_each_object(Blobs& blobs, const wire::ArchiveState& state,
-                     const std::function<void(const Listed&, const std::string& twin)>& each) {
-  std::map<std::string, Listed> indexes;
-  const auto note = [&](const wire::ArchiveBlob& blob) {
-    indexes[blob.object()].blobs.push_back(blob);
-  };
-  note(state.root());
-  const auto wants = [&](const wire::ArchiveRun& run) {
-    const bool is_kept = run.last() >= state.first_marked();
-    if (is_kept && run.level() > 0) note(run.children());
-    return is_kept;
-  };
-  walk(blobs, state.root(), wants, [&](const wire::ArchiveRun& leaf) {
-    for (const Listed& object : list_objects(leaf, state)) each(object, {});
-    return true;
-  });
-  for (auto& [name, index] : indexes) {
-    std::ranges::sort(index.blobs, {}, &wire::ArchiveBlob::offset);
-    each({name, index.blobs}, copy_of(name));
-    each({copy_of(name), index.blobs}, name);
+std::string format_name(const std::string& folder, std::uint32_t log_format) {
+  return fmt::format("{}/restore-format-{}", folder, log_format);
+}
+
+std::string newest_name(const std::string& folder) { return folder + "/newest"; }
+
+/// Points are saved before `newest`, so reading that first finds none of them behind it.
+std::vector<std::string> all_names(const std::string& folder) {
+  std::vector<std::string> names{newest_name(folder)};
+  for (std::size_t i = 0; i < 2 * wire::kMaxSeats; ++i) names.push_back(point_name(folder, i));
+  const wire::Formats own = wire::own_formats();
+  for (auto format = own.oldest; format <= own.newest; ++format) {
+    names.push_back(format_name(folder, format));
   }
+  return names;
+}
+
+/// The larger is the newer.
+auto recency(const wire::RestorePoint& point) {
+  const wire::ArchiveState& state = point.state();
+  return std::tuple(point.lineage().ancestors_size(), point.term(), state.last(),
+                    state.first_whole(), state.first_marked());
+}
+
+/// An object of a fixed name. One in cold storage is too old to matter, and counts as missing.
+struct Slot {
+  std::optional<std::string> content;
+  /// Its first block, if that is sound.
+  std::optional<wire::RestorePoint> point;
+
+  Slot(ObjectStore& store, const std::string& name, std::uint64_t bytes = kMaxHeadBytes) {
+    try {
+      content = store.get(name, 0, bytes);
+    } catch (const ColdObject&) {
+      return;
+    }
+    if (!content) return;
+    std::string_view rest = *content;
+    if (!log::take_block(rest, point.emplace())) {
+      point.reset();
+      return;
+    }
+    if (point->format() != kFormat) {
+      throw Error("{} has format {}, but this comove reads format {}: run a newer comove", name,
+                  point->format(), kFormat);
+    }
+    point->mutable_checkpoint()->set_offset(content->size() - rest.size());
+  }
+};
+
+/// Returns the first block.
+std::string write_point(ObjectStore& store, const std::string& name, wire::RestorePoint point,
+                        const wire::LogCheckpoint& checkpoint) {
+  Draft object{name};
+  point.set_format(kFormat);
+  *point.mutable_checkpoint() = object.add(checkpoint);
+  std::string head;
+  log::put_block(head, point);
+  invariant(head.size() <= kMaxHeadBytes, "the head of a restore point is within its bound");
+  object.content.insert(0, head);
+  object.upload(store);
+  return head;
+}
+
+std::optional<Restorable> first_sound(ObjectStore& store,
+                                      const std::vector<wire::RestorePoint>& points) {
+  const wire::Formats own = wire::own_formats();
+  const wire::RestorePoint* lost = nullptr;
+  std::string loss;
+  for (const wire::RestorePoint& point : points) {
+    if (point.log_format() > own.newest) continue;
+    try {
+      Restorable found{point};
+      fetch(store, point.checkpoint(), found.checkpoint);
+      wire::ArchiveRuns root;
+      fetch(store, point.state().root(), root);
+      if (lost != nullptr && lost->state().last() != point.state().last()) found.passed_over = loss;
+      return found;
+    } catch (const Damage& damage) {
+      if (lost != nullptr) continue;
+      lost = &point;
+      loss = damage.what();
+    }
+  }
+  if (!points.empty() && points.front().log_format() > own.newest) {
+    throw Error("{}", wire::why_unspoken(own, points.front().log_format()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -49,72 +117,41 @@ std::string folder_of(std::string_view site) {
   return site.empty() ? "main" : fmt::format("site-{}", site);
 }
 
-void save_point(ObjectStore& store, wire::RestorePoint point, const wire::LogCheckpoint& checkpoint,
-                const std::vector<wire::RestorePoint>& present) {
-  const auto age = [&](const std::string& name) {
-    return std::ranges::find(present, name, [](auto& it) { return it.checkpoint().object(); });
-  };
-  const std::string& folder = point.state().plan().folder();
-  const std::size_t place = std::size_t{2} * point.state().uploader();
-  Draft object{
-      std::ranges::max({point_name(folder, place), point_name(folder, place + 1)}, {}, age)};
-  point.set_format(kFormat);
-  *point.mutable_checkpoint() = object.add(checkpoint);
-  std::string head;
-  log::put_block(head, point);
-  invariant(head.size() <= kMaxHeadBytes, "the head of a restore point is within its bound");
-  object.content.insert(0, head);
-  object.upload(store);
+void save_point(ObjectStore& store, std::size_t rank, wire::RestorePoint point,
+                const wire::LogCheckpoint& checkpoint) {
+  const std::string folder = point.state().plan().folder();
+  std::string name = point_name(folder, 2 * rank);
+  if (point.log_format() != 0) {
+    write_point(store, format_name(folder, point.log_format()), point, checkpoint);
+  } else if (const auto first = Slot(store, name).point) {
+    const std::string other = point_name(folder, 2 * rank + 1);
+    const auto second = Slot(store, other).point;
+    if (!second || recency(*second) < recency(*first)) name = other;
+  }
+  Draft{newest_name(folder), write_point(store, name, std::move(point), checkpoint)}.upload(store);
 }
 
 std::vector<wire::RestorePoint> list_points(ObjectStore& store, const std::string& folder) {
+  const std::optional<wire::Lineage> owner = read_owner(store, folder);
   std::vector<wire::RestorePoint> points;
-  for (std::size_t place = 0; place < 2 * wire::kMaxSeats; ++place) {
-    const std::string name = point_name(folder, place);
-    const std::optional<std::string> head = store.get(name, 0, kMaxHeadBytes);
-    if (!head) continue;
-    std::string_view rest = *head;
-    wire::RestorePoint point;
-    if (!log::take_block(rest, point)) {
-      spdlog::warn("{} is damaged in the archive", name);
-      continue;
+  for (const std::string& name : all_names(folder)) {
+    std::optional<wire::RestorePoint> point = Slot(store, name).point;
+    if (point && (!owner || is_or_succeeds(*owner, point->lineage()))) {
+      points.push_back(std::move(*point));
     }
-    if (point.format() != kFormat) {
-      throw Error("{} has format {}, but this comove reads format {}: run a newer comove", name,
-                  point.format(), kFormat);
-    }
-    point.mutable_checkpoint()->set_offset(head->size() - rest.size());
-    points.push_back(std::move(point));
   }
-  std::ranges::stable_sort(points, std::greater{}, [](const wire::RestorePoint& point) {
-    return std::tuple(point.lineage().ancestors_size(), point.term(), point.state().last());
-  });
+  std::ranges::stable_sort(points, std::greater{}, recency);
   return points;
 }
 
-void require_own(const std::vector<wire::RestorePoint>& points, const wire::Lineage& lineage) {
-  for (const wire::RestorePoint& point : points) {
-    const wire::LogIdentity owner = point.lineage().identity();
-    if (owner == lineage.identity() || wire::descends_from(lineage, owner)) continue;
-    throw Error(
-        "{} belongs to log {}, and this is log {}. If that one has ended for good, move its "
-        "restore-* objects away",
-        point.checkpoint().object(), wire::format_identity(owner),
-        wire::format_identity(lineage.identity()));
-  }
-}
-
 std::optional<Restorable> find_newest(ObjectStore& store, const std::string& folder) {
-  for (wire::RestorePoint& point : list_points(store, folder)) {
-    try {
-      Restorable found{std::move(point)};
-      fetch(store, found.point.checkpoint(), found.checkpoint);
-      wire::ArchiveRuns root;
-      fetch(store, found.point.state().root(), root);
-      return found;
-    } catch (const Damage& damage) {
-      spdlog::warn("{}", damage.what());
-    }
+  // A running log may replace a point while it is being read.
+  for (std::vector<wire::RestorePoint> points = list_points(store, folder); !points.empty();) {
+    std::optional<Restorable> found = first_sound(store, points);
+    if (found && found->passed_over.empty()) return found;
+    const auto tried = recency(points.front());
+    points = list_points(store, folder);
+    if (!points.empty() && recency(points.front()) == tried) return found;
   }
   return {};
 }
@@ -124,47 +161,66 @@ Restorable load_newest(ObjectStore& store, const std::string& folder) {
   throw Error("there is no archive or backup there: it has no sound {}/restore-N", folder);
 }
 
-Tally verify(Blobs& blobs, const wire::ArchiveState& state) {
-  Tally tally;
-  for_each_object(blobs, state, [&](const Listed& object, const std::string&) {
-    ++tally.objects;
-    tally.bytes += object.bytes();
-    if (!object.read(blobs.store())) tally.damaged.push_back(object.name);
-  });
-  return tally;
+std::vector<std::string> find_damaged_points(ObjectStore& store, const std::string& folder) {
+  std::vector<std::string> damaged;
+  const auto require = [&](const std::string& name) {
+    if (!store.size(name)) damaged.push_back(name);
+  };
+  std::size_t sound = 0;
+  for (const std::string& name : all_names(folder)) {
+    const Slot slot(store, name, kWholeObject);
+    if (!slot.content) continue;
+    const wire::ArchiveBlob blob = slot.point.value_or(wire::RestorePoint{}).checkpoint();
+    const bool is_head = name == newest_name(folder);
+    if (!slot.point || slot.content->size() != blob.offset() + (is_head ? 0 : blob.bytes()) ||
+        (!is_head && !holds(*slot.content, blob))) {
+      damaged.push_back(name);
+      continue;
+    }
+    ++sound;
+    if (!is_head) continue;
+    require(blob.object());
+    if (slot.point->log_format() != 0) require(format_name(folder, slot.point->log_format()));
+  }
+  if (sound > 1) require(newest_name(folder));
+  try {
+    store.get(owner_name(folder), 0, 1);
+    if (!read_owner(store, folder)) damaged.push_back(owner_name(folder));
+  } catch (const ColdObject&) {
+    require(owner_name(folder));
+  }
+  return damaged;
 }
 
-Tally copy(Blobs& from, const wire::ArchiveState& state, ObjectStore& to) {
-  Tally tally;
-  for_each_object(from, state, [&](const Listed& object, const std::string& twin) {
-    if (object.read(to)) return;
-    std::optional<std::string> content = object.read(from.store());
-    if (!content && !twin.empty()) content = Listed{twin, object.blobs}.read(from.store());
-    if (!content) return tally.damaged.push_back(object.name);
-    Draft{object.name, std::move(*content)}.upload(to);
-    ++tally.objects;
-    tally.bytes += object.bytes();
-  });
-  return tally;
+void mend_points(ObjectStore& store, const Restorable& newest) {
+  const std::string& folder = newest.point.state().plan().folder();
+  if (!read_owner(store, folder)) write_owner(store, folder, newest.point.lineage());
+  save_point(store, 0, newest.point, newest.checkpoint);
+  for (const std::string& name : find_damaged_points(store, folder)) store.remove(name);
 }
 
-Tally back_up(Blobs& from, const Restorable& newest, ObjectStore& to) {
-  const wire::ArchiveState& state = newest.point.state();
-  const std::vector<wire::RestorePoint> present = list_points(to, state.plan().folder());
-  require_own(present, newest.point.lineage());
-  Tally tally = copy(from, state, to);
-  save_point(to, newest.point, newest.checkpoint, present);
-  return tally;
+wire::ArchiveState inherit(const Restorable& from, const std::string& url,
+                           const std::string& region, bool is_read_only) {
+  wire::ArchiveState state = from.point.state();
+  wire::ArchivePlan& plan = *state.mutable_plan();
+  plan.set_url(url);
+  plan.clear_second_url();
+  plan.set_region(region);
+  plan.set_is_read_only(is_read_only);
+  state.set_released(state.last());
+  state.set_released_index(state.root().object());
+  state.clear_damaged();
+  return state;
 }
 
-void write_folder(const log::Folder& folder, const Restorable& from, const wire::Seat& seat) {
-  wire::Roster roster;
-  roster.set_format(wire::kRosterFormat);
-  *roster.mutable_lineage() = from.point.lineage();
-  (*roster.add_seats() = seat).set_votes(true);
-  log::Store::create(folder, from.checkpoint,
-                     {.roster = std::make_shared<const wire::Roster>(std::move(roster)),
-                      .halt = "its folder has been restored"});
+/// A log checks the owner between saving a point and deleting what that no longer has.
+void take_over(ObjectStore& store, const Restorable& from, const wire::Lineage& heir) {
+  const std::string& folder = from.point.state().plan().folder();
+  write_owner(store, folder, heir);
+  if (recency(load_newest(store, folder).point) != recency(from.point)) {
+    throw Error(
+        "the old cluster was still adding to the archive, and no longer can: run this again");
+  }
 }
 
 }  // namespace comove::archive

@@ -8,50 +8,44 @@
 
 // A restore point is all that it takes to go on with a log whose gateways are gone: its state of
 // the archive, and the checkpoint of the last entry in that. They have a few fixed names, so that
-// they can be found without a listing. All of these functions block, and throw Error.
+// they can be found without a listing. The object `newest` repeats the first block of the last one
+// that was written, so that its loss is noticed. All of these functions block, and throw Error.
 namespace comove::archive {
 
 /// The folder of the main log if `site` is empty, and otherwise that of the site's.
 std::string folder_of(std::string_view site);
 
-/// Each gateway has two places, so neither a late write nor one damaged object loses much.
-void save_point(ObjectStore& store, wire::RestorePoint point, const wire::LogCheckpoint& checkpoint,
-                const std::vector<wire::RestorePoint>& present);
-
-/// Those whose first block is sound, the newest first.
-std::vector<wire::RestorePoint> list_points(ObjectStore& store, const std::string& folder);
-
-/// Throws unless every point is of this log or of one that it was restored from.
-void require_own(const std::vector<wire::RestorePoint>& points, const wire::Lineage& lineage);
-
 struct Restorable {
   wire::RestorePoint point;
   wire::LogCheckpoint checkpoint;
+  /// If not empty, what is wrong with a newer one.
+  std::string passed_over;
 };
 
-/// The newest point whose checkpoint and root are sound too.
+/// Each gateway has two names, so neither a late write nor one damaged object loses much. A point
+/// with a `log_format` is also kept under a name for that, which no later format's replaces.
+void save_point(ObjectStore& store, std::size_t rank, wire::RestorePoint point,
+                const wire::LogCheckpoint& checkpoint);
+
+/// The first blocks that are sound, and of the owner or its ancestors. The newest is first.
+std::vector<wire::RestorePoint> list_points(ObjectStore& store, const std::string& folder);
+
+/// The newest point whose checkpoint and root are sound too, of a format that this program reads.
 std::optional<Restorable> find_newest(ObjectStore& store, const std::string& folder);
 /// The same, but it must be there.
 Restorable load_newest(ObjectStore& store, const std::string& folder);
 
-struct Tally {
-  std::uint64_t objects = 0;
-  std::uint64_t bytes = 0;
-  /// The objects that are missing or damaged.
-  std::vector<std::string> damaged;
-};
+/// The objects of fixed names that are damaged, or should be there and are not.
+std::vector<std::string> find_damaged_points(ObjectStore& store, const std::string& folder);
+/// Replaces or removes those. `newest` must have passed over nothing.
+void mend_points(ObjectStore& store, const Restorable& newest);
 
-/// Reads all that the state refers to.
-Tally verify(Blobs& blobs, const wire::ArchiveState& state);
+/// The state of a log that is restored from that place, and so has no entry of its own.
+wire::ArchiveState inherit(const Restorable& from, const std::string& url,
+                           const std::string& region, bool is_read_only);
 
-/// Copies what `to` lacks of that, and counts it. What is damaged in both stores is left out, since
-/// the rest is worth having all the same.
-Tally copy(Blobs& from, const wire::ArchiveState& state, ObjectStore& to);
-
-/// The same, and then the point.
-Tally back_up(Blobs& from, const Restorable& newest, ObjectStore& to);
-
-/// Fills an empty folder with a log that starts after the checkpoint, and waits to be founded.
-void write_folder(const log::Folder& folder, const Restorable& from, const wire::Seat& seat);
+/// From now on only `heir` adds to the place, or deletes from it. It can be repeated with another.
+/// Throws if the place has got a newer point than `from`, whose objects may be gone by now.
+void take_over(ObjectStore& store, const Restorable& from, const wire::Lineage& heir);
 
 }  // namespace comove::archive

@@ -16,6 +16,8 @@ constexpr std::size_t kMaxSpans = 2048;
 /// A read gives its lane up after this many blobs, and is not continued if its caller has left.
 constexpr int kBlobsInARead = 8;
 
+std::uint64_t end_of(const wire::ArchiveBlob& blob) { return blob.offset() + blob.bytes(); }
+
 void widen(Span& span, const Span& other) {
   if (span.last_stream() < other.last_stream()) span.set_last_stream(other.last_stream());
   span.set_first_key(std::min(span.first_key(), other.first_key()));
@@ -141,6 +143,37 @@ bool walk(Blobs& blobs, const wire::ArchiveBlob& root, const RunTest& wants, con
   return walk(blobs, *blobs.get<wire::ArchiveRuns>(root), wants, visit);
 }
 
+std::string Located::index_name() const {
+  return is_lost() ? run->children().object() : run->stem() + kIndex;
+}
+
+Located locate(Blobs& blobs, const wire::ArchiveBlob& root, Index entry) {
+  Located found{.indexed = {root}};
+  for (auto runs = blobs.get<wire::ArchiveRuns>(root);;) {
+    const auto run = std::ranges::find_if(runs->runs(), reaching(entry));
+    invariant(run != runs->runs().end(), "an entry that is looked for is archived");
+    found.run = {runs, &*run};
+    if (run->level() == 0) break;
+    try {
+      runs = blobs.get<wire::ArchiveRuns>(run->children());
+    } catch (const Damage&) {
+      break;
+    }
+    found.indexed.push_back(found.run->children());
+  }
+  std::erase_if(found.indexed,
+                [&](const auto& blob) { return blob.object() != found.index_name(); });
+  return found;
+}
+
+bool is_kept(const wire::ArchiveRun& run, const std::vector<log::Mark>& marks) {
+  return std::ranges::any_of(marks, [&](const log::Mark& mark) {
+    if (mark.stream.empty()) return run.loose_key() != 0 && run.loose_key() >= mark.key;
+    const Span* span = find_span(run, mark.stream);
+    return span != nullptr && span->last_key() >= mark.key;
+  });
+}
+
 wire::ArchiveRuns runs_through(Blobs& blobs, const wire::ArchiveBlob& root, Index last) {
   wire::ArchiveRuns found;
   const auto runs = blobs.get<wire::ArchiveRuns>(root);
@@ -170,10 +203,16 @@ RunTest reaching(Index first) {
 }
 
 std::optional<std::string> Listed::read(ObjectStore& store) const {
-  std::optional<std::string> content = store.get(name, 0, bytes());
+  std::optional<std::string> content = store.get(name, 0, kWholeObject);
   const auto is_there = [&](const wire::ArchiveBlob& blob) { return holds(*content, blob); };
-  if (content && !std::ranges::all_of(blobs, is_there)) content.reset();
+  if (!content || !std::ranges::all_of(blobs, is_there)) return {};
+  if (is_index() ? !root_in(name, *content) : content->size() != end_of(blobs.back())) return {};
   return content;
+}
+
+bool Listed::exists(ObjectStore& store) const {
+  const std::optional<std::uint64_t> bytes = store.size(name);
+  return bytes && (is_index() || bytes == end_of(blobs.back()));
 }
 
 std::vector<Listed> list_objects(const wire::ArchiveRun& leaf, const wire::ArchiveState& state) {

@@ -44,6 +44,22 @@ using RunTest = std::function<bool(const wire::ArchiveRun&)>;
 bool walk(Blobs& blobs, const wire::ArchiveRuns& runs, const RunTest& wants, const RunTest& visit);
 bool walk(Blobs& blobs, const wire::ArchiveBlob& root, const RunTest& wants, const RunTest& visit);
 
+/// The leaf that has an entry or, if an index is lost, the run that it was under.
+struct Located {
+  std::shared_ptr<const wire::ArchiveRun> run;
+  /// The blobs of the tree that are in the leaf's index, from the top down.
+  std::vector<wire::ArchiveBlob> indexed;
+
+  bool is_lost() const { return run->level() > 0; }
+  std::string index_name() const;
+};
+
+/// The first that reaches `entry`, which must be in the tree or before it.
+Located locate(Blobs& blobs, const wire::ArchiveBlob& root, Index entry);
+
+/// Whether a checkpoint that keeps those marks may rest on entries of the run.
+bool is_kept(const wire::ArchiveRun& run, const std::vector<log::Mark>& marks);
+
 /// The fewest runs that have the entries up to `last`, and no leaf after that one's.
 wire::ArchiveRuns runs_through(Blobs& blobs, const wire::ArchiveBlob& root, Index last);
 
@@ -53,17 +69,19 @@ RunTest holding(const log::Selection& selection);
 /// For walk(): the runs that reach `first`.
 RunTest reaching(Index first);
 
-/// An object of a leaf, apart from its indexes, and the blobs that fill it.
+/// An object of a leaf, and the blobs that fill it. An index has others too.
 struct Listed {
   std::string name;
   std::vector<wire::ArchiveBlob> blobs;
 
-  std::uint64_t bytes() const { return blobs.back().offset() + blobs.back().bytes(); }
+  bool is_index() const { return name.ends_with(kIndex) || name.ends_with(kIndexCopy); }
   /// Empty if it is missing or damaged.
   std::optional<std::string> read(ObjectStore& store) const;
+  /// Whether it is there, and not cut short. This reads none of it.
+  bool exists(ObjectStore& store) const;
 };
 
-/// Those that have not expired.
+/// Those that have not expired, apart from the indexes.
 std::vector<Listed> list_objects(const wire::ArchiveRun& leaf, const wire::ArchiveState& state);
 
 struct Read {

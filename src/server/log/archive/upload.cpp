@@ -1,8 +1,11 @@
 #include "log/archive/upload.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "log/archive/ownership.hpp"
 #include "log/archive/restore_point.hpp"
 #include "log/storage/checkpoints.hpp"
 #include "log/storage/eras.hpp"
@@ -12,122 +15,131 @@ namespace comove::archive {
 namespace {
 
 /// An upload adds one leaf, so these gain on any backlog.
-constexpr int kMaxReleases = 4;
+constexpr std::uint64_t kMaxReleases = 4;
 constexpr int kMaxDoomed = 64;
+/// A turn scrubs two leaves, and more while they are small.
+constexpr int kMinScrubs = 2;
+constexpr int kMaxScrubs = 8;
+constexpr std::uint64_t kScrubBytes = 32 << 20;
+constexpr int kMaxDamaged = 16;
 
-/// Whether the state at the checkpoint may still rest on entries of the leaf.
-bool is_kept(const wire::ArchiveRun& leaf, const wire::LogCheckpoint& checkpoint) {
-  return std::ranges::any_of(log::kept_marks(checkpoint), [&](const log::Mark& mark) {
-    if (mark.stream.empty()) return leaf.loose_key() != 0 && leaf.loose_key() >= mark.key;
-    const auto* span = find_span(leaf, mark.stream);
-    return span != nullptr && span->last_key() >= mark.key;
-  });
+constexpr std::array kKinds{kHistory, kEntries, kIndex, kIndexCopy};
+
+bool has_blob(ObjectStore& store, const wire::ArchiveBlob& blob) try {
+  wire::ArchiveRuns runs;
+  fetch(store, blob, runs);
+  return true;
+} catch (const Damage&) {
+  return false;
 }
+
+/// Has the newest restore point do without what has expired in `state`.
+void note_expiry(ObjectStore& store, std::size_t rank, const wire::ArchiveState& state) {
+  std::optional<Restorable> newest = find_newest(store, state.plan().folder());
+  if (!newest) return;
+  wire::ArchiveState& saved = *newest->point.mutable_state();
+  if (saved.first_whole() >= state.first_whole() && saved.first_marked() >= state.first_marked()) {
+    return;
+  }
+  if (saved.last() < state.first_whole()) return;
+  saved.set_first_whole(std::max(saved.first_whole(), state.first_whole()));
+  saved.set_first_marked(std::max(saved.first_marked(), state.first_marked()));
+  newest->point.clear_log_format();
+  save_point(store, rank, newest->point, newest->checkpoint);
+}
+
+/// A note names a gateway's upload for as long as nothing can refer to it. So one that is found
+/// later is of an upload that was cut short.
+class UploadNote {
+ public:
+  UploadNote(const wire::ArchiveState& state, std::size_t rank)
+      : name_(fmt::format("{}/upload-{}", state.plan().folder(), rank)) {}
+
+  void write(ObjectStore& store, Index first, const std::string& stem) const {
+    wire::ArchiveRun run;
+    run.set_first(first);
+    run.set_stem(stem);
+    std::string content;
+    log::put_block(content, run);
+    store.put(name_, content);
+  }
+
+  void remove(ObjectStore& store) const { store.remove(name_); }
+
+  /// Deletes that upload's objects, and the note.
+  void clean_up(ObjectStore& store, Blobs& blobs, const wire::ArchiveState& state) const {
+    const std::optional<std::string> content = store.get(name_, 0, kWholeObject);
+    if (!content) return;
+    std::string_view rest = *content;
+    if (wire::ArchiveRun run; log::take_block(rest, run) && !may_be_in_use(run, blobs, state)) {
+      for (const char* kind : kKinds) store.remove(run.stem() + kind);
+    }
+    remove(store);
+  }
+
+ private:
+  /// A store may bring back a note that was removed.
+  static bool may_be_in_use(const wire::ArchiveRun& run, Blobs& blobs,
+                            const wire::ArchiveState& state) {
+    if (run.first() > state.last() || run.first() < state.first_marked()) return false;
+    const Located leaf = locate(blobs, state.root(), run.first());
+    return leaf.is_lost() || leaf.run->stem() == run.stem();
+  }
+
+  std::string name_;
+};
 
 }  // namespace
 
+bool is_durable(const wire::ArchivePlan& plan) {
+  return plan.url().find("://") != std::string::npos || !plan.second_url().empty();
+}
+
 void Upload::run(Blobs& blobs) {
-  ObjectStore& store = blobs.store();
-  const std::vector<wire::RestorePoint> points = list_points(store, state.plan().folder());
-  require_own(points, lineage);
+  claim_places(blobs);
   wire::ArchiveRuns root;
+  bool sees_all = false;
   if (state.has_root()) {
     try {
-      fetch(store, state.root(), root);  // The cache would hide its loss.
+      blobs.fetch(state.root(), root);  // The cache would hide its loss.
     } catch (const Damage& loss) {
-      return go_back(store, loss);
+      return replace_root(blobs, loss);
     }
-    // A folder that only one machine has would be the only copy.
-    if (is_alone || state.uploader() != rank) state.set_shared(state.last());
-    try {
-      release(blobs);
-      delete_doomed(store);
-      expire(blobs);
-    } catch (const Error& failure) {
-      trouble = failure.what();
-    }
+    // A folder that only one machine has would be no copy for the others.
+    sees_all =
+        blobs.stores().size() == 1 || std::ranges::all_of(blobs.stores(), [&](const auto& store) {
+          return has_blob(*store, state.root());
+        });
+    if (sees_all && (is_alone || state.uploader() != rank)) state.set_shared(state.last());
   }
   state.set_uploader(rank);
-  add_part(blobs, std::move(root));
-  if (state.last() != checkpoint->index()) return;
-  state.set_point(state.last());
-  state.set_point_ns(count(stamp));
-  wire::RestorePoint point;
-  *point.mutable_lineage() = lineage;
-  *point.mutable_state() = state;
-  point.set_term(checkpoint->term());
-  save_point(store, std::move(point), *checkpoint, points);
-}
-
-/// The gateways still have all that is not released, and the next uploads add it again.
-void Upload::go_back(ObjectStore& store, const Damage& loss) {
-  const std::optional<Restorable> newest = find_newest(store, state.plan().folder());
-  if (!newest)
-    throw Error("{}, and has no restore point: every gateway must see the same place", loss.what());
-  const wire::ArchiveState& sound = newest->point.state();
-  if (sound.last() < state.released() || sound.last() > checkpoint->index() ||
-      wire::era_of(newest->point.term()) != log::era_at(checkpoint->eras(), sound.last())) {
-    throw Error("{}: put it back, or start anew with `comove archive off`", loss.what());
+  try {
+    add_part(blobs, std::move(root));
+  } catch (const Error& failure) {
+    if (!sees_all || is_overtaken) throw;
+    // The store may be full, so what expires cannot wait for an upload.
+    const auto doomed = state.doomed();
+    tend(blobs);
+    if (std::ranges::equal(doomed, state.doomed())) throw;
+    trouble = failure.what();
+    return;
   }
-  *state.mutable_root() = sound.root();
-  state.set_last(sound.last());
-  state.set_point(sound.point());
-  state.set_point_ns(sound.point_ns());
-  state.set_shared(state.released());
-  state.set_uploader(rank);
-  trouble =
-      fmt::format("{}, so the entries after {} are uploaded again", loss.what(), state.last());
+  tend(blobs);
 }
 
-bool Upload::is_older(const wire::ArchiveRun& run, std::uint64_t seconds) const {
-  return earliest && to_time(run.sealed_ns()) + std::chrono::seconds(seconds) < *earliest;
-}
-
-/// The gateways' copies are the last from which damage can be mended, so it is looked for again.
-void Upload::release(Blobs& blobs) {
-  int left = kMaxReleases;
-  walk(blobs, state.root(), reaching(state.released() + 1), [&](const wire::ArchiveRun& leaf) {
-    if (leaf.last() > state.shared() || !is_older(leaf, state.plan().local_s())) return false;
-    for (const Listed& object : list_objects(leaf, state)) {
-      if (object.read(blobs.store())) continue;
-      damaged = leaf;
-      throw Damage("{} is missing or damaged in the archive", object.name);
+void Upload::claim_places(const Blobs& blobs) const {
+  const std::string& folder = state.plan().folder();
+  for (std::size_t i = 0; i < blobs.stores().size(); ++i) {
+    ObjectStore& store = *blobs.stores()[i];
+    if (state.point() != 0 && !read_owner(store, folder) && list_points(store, folder).empty()) {
+      throw Error(
+          "{} has no restore point: every gateway must see the same place. If it is lost, {}",
+          i == 0 ? state.plan().url() : state.plan().second_url(),
+          blobs.stores().size() > 1 ? "`comove archive set` with both places fills it again"
+                                    : "start anew with `comove archive off`");
     }
-    state.set_released(leaf.last());
-    return --left > 0;
-  });
-}
-
-void Upload::delete_doomed(ObjectStore& store) {
-  // Otherwise the newest restore point may still refer to them.
-  if (state.point() != state.last()) return;
-  for (const std::string& name : state.doomed()) store.remove(name);
-  state.clear_doomed();
-}
-
-void Upload::expire(Blobs& blobs) {
-  const auto has_expired = [&](const wire::ArchiveRun& leaf, std::uint64_t limit_s) {
-    return limit_s != 0 && is_older(leaf, limit_s) && leaf.last() <= state.released() &&
-           state.doomed_size() < kMaxDoomed && !is_kept(leaf, *checkpoint);
-  };
-  const wire::ArchivePlan& plan = state.plan();
-  walk(blobs, state.root(), reaching(state.first_whole()), [&](const wire::ArchiveRun& leaf) {
-    if (!has_expired(leaf, plan.quotes_s()) && !has_expired(leaf, plan.history_s())) return false;
-    state.add_doomed(leaf.stem() + kEntries);
-    state.set_first_whole(leaf.last() + 1);
-    return true;
-  });
-  // A run is in the index of its last leaf, so it lasts as long as anything below it. The newest
-  // leaf's index has the root, which readers may still be using.
-  walk(blobs, state.root(), reaching(state.first_marked()), [&](const wire::ArchiveRun& leaf) {
-    if (!has_expired(leaf, plan.history_s()) ||
-        leaf.last() >= std::min(state.first_whole(), state.last())) {
-      return false;
-    }
-    for (const char* kind : {kHistory, kIndex, kIndexCopy}) state.add_doomed(leaf.stem() + kind);
-    state.set_first_marked(leaf.last() + 1);
-    return true;
-  });
+    claim(store, folder, lineage);
+  }
 }
 
 void Upload::add_part(Blobs& blobs, wire::ArchiveRuns root) {
@@ -136,28 +148,232 @@ void Upload::add_part(Blobs& blobs, wire::ArchiveRuns root) {
   Leaf leaf = pack(part, stem);
   Draft index{stem + kIndex};
   append(root, std::move(leaf.run), index);
-  *state.mutable_root() = index.add(root);
-  state.set_last(part.range.last);
+  const wire::ArchiveBlob new_root = index.add_root(root);
   leaf.objects.push_back({stem + kIndexCopy, index.content});
   leaf.objects.push_back(std::move(index));
+  const UploadNote note(state, rank);
   try {
-    for (const Draft& object : leaf.objects) {
-      object.upload(blobs.store());
-      if (is_overtaken) throw Error("another gateway was quicker");
+    for (const auto& store : blobs.stores()) {
+      note.clean_up(*store, blobs, state);
+      note.write(*store, part.range.first, stem);
+      for (const Draft& object : leaf.objects) {
+        object.upload(*store);
+        if (is_overtaken) throw Error("another gateway was quicker");
+      }
     }
+    for (const auto& store : blobs.stores()) note.remove(*store);
   } catch (const Error&) {
-    for (const Draft& object : leaf.objects) blobs.store().remove(object.name);
+    for (const auto& store : blobs.stores()) {
+      for (const Draft& object : leaf.objects) store->remove(object.name);
+    }
     throw;
+  }
+  *state.mutable_root() = new_root;
+  state.set_last(part.range.last);
+}
+
+void Upload::add_point(const Blobs& blobs) {
+  wire::RestorePoint point;
+  wire::ArchiveState& saved = *point.mutable_state() = state;
+  saved.set_point(state.last());
+  saved.set_point_ns(count(stamp));
+  *saved.mutable_kept() = checkpoint->kept();
+  *point.mutable_lineage() = lineage;
+  point.set_term(checkpoint->term());
+  claim_places(blobs);
+  for (const auto& store : blobs.stores()) save_point(*store, rank, point, *checkpoint);
+  state = saved;
+  has_new_point_ = true;
+}
+
+void Upload::tend(Blobs& blobs) {
+  const auto attempt = [this](const auto& job) {
+    try {
+      if (state.has_root() && !is_overtaken) job();
+    } catch (const Error& failure) {
+      if (trouble.empty()) trouble = failure.what();
+    }
+  };
+  if (state.last() == checkpoint->index()) attempt([&] { add_point(blobs); });
+  attempt([&] { delete_doomed(blobs); });
+  attempt([&] { release(blobs); });
+  attempt([&] { expire(blobs); });
+  if (has_new_point_) attempt([&] { scrub(blobs); });
+}
+
+void Upload::delete_doomed(const Blobs& blobs) {
+  if (state.doomed().empty()) return;
+  // There may be no room for that before the deletions, or even after the first of them.
+  const auto try_to_note = [this](ObjectStore& store) {
+    try {
+      if (!has_new_point_) note_expiry(store, rank, state);
+      return true;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  for (const auto& store : blobs.stores()) {
+    const bool is_noted = try_to_note(*store);
+    claim(*store, state.plan().folder(), lineage);
+    for (const std::string& name : state.doomed()) store->remove(name);
+    if (!is_noted) try_to_note(*store);
+  }
+  state.clear_doomed();
+}
+
+bool Upload::is_older(const wire::ArchiveRun& run, std::uint64_t seconds) const {
+  return earliest && to_time(run.sealed_ns()) + std::chrono::seconds(seconds) < *earliest;
+}
+
+/// The log may not rest on it. A restore from the newest point needs history, but no quotes.
+bool Upload::has_expired(const wire::ArchiveRun& run, std::string_view kind) const {
+  const wire::ArchivePlan& plan = state.plan();
+  const auto is_past = [&](std::uint64_t limit_s) {
+    return limit_s != 0 && is_older(run, std::max(limit_s, plan.local_s()));
+  };
+  const bool is_old = is_past(plan.history_s()) || (kind == kEntries && is_past(plan.quotes_s()));
+  if (!is_old || run.last() >= state.point()) return false;
+  std::vector<log::Mark> marks = log::kept_marks(*checkpoint);
+  if (kind == kHistory) {
+    for (const auto& kept : state.kept()) marks.push_back({kept.stream(), kept.key()});
+  }
+  return !is_kept(run, marks);
+}
+
+/// The gateways' copies are the last from which damage can be mended, so it is looked for again.
+void Upload::release(Blobs& blobs) {
+  Inspection inspection(blobs, blobs.stores(), Inspection::Mode::kMend);
+  for (std::uint64_t left = kMaxReleases; left > 0 && state.released() < state.last(); --left) {
+    const Located leaf = locate(blobs, state.root(), state.released() + 1);
+    const wire::ArchiveRun& run = *leaf.run;
+    if (leaf.is_lost() || !has_expired(run, kHistory)) {
+      const bool is_due = is_durable(state.plan()) && run.last() <= state.shared() &&
+                          is_older(run, state.plan().local_s());
+      if ((!is_due && !leaf.is_lost()) || !inspect(blobs, inspection, leaf)) return;
+    }
+    state.set_released(run.last());
+    state.set_released_index(leaf.index_name());
   }
 }
 
-void mend(ObjectStore& store, const wire::ArchiveRun& leaf, const Part& part) {
+void Upload::expire(Blobs& blobs) {
+  const auto has_room = [this] { return state.doomed_size() < kMaxDoomed; };
+  while (has_room() && state.first_whole() < state.last()) {
+    const Located leaf = locate(blobs, state.root(), state.first_whole());
+    if (!has_expired(*leaf.run, kEntries)) break;
+    if (!leaf.is_lost()) state.add_doomed(leaf.run->stem() + kEntries);
+    state.set_first_whole(leaf.run->last() + 1);
+  }
+  // A run is in the index of its last leaf, so it lasts as long as anything below it. The index of
+  // the last leaf that is released has the root to go back to.
+  while (has_room() && state.first_marked() < state.released()) {
+    const Located leaf = locate(blobs, state.root(), state.first_marked());
+    if (!has_expired(*leaf.run, kHistory) ||
+        leaf.run->last() >= std::min(state.first_whole(), state.released())) {
+      break;
+    }
+    if (!leaf.is_lost()) state.add_doomed(leaf.run->stem() + kHistory);
+    state.add_doomed(leaf.index_name());
+    state.add_doomed(copy_of(leaf.index_name()));
+    state.set_first_marked(leaf.run->last() + 1);
+  }
+}
+
+void Upload::scrub(Blobs& blobs) {
+  Inspection inspection(blobs, blobs.stores(), Inspection::Mode::kMend);
+  // One record of damage is looked at again, and goes to the end if it still holds.
+  if (!state.damaged().empty()) {
+    const Index last = state.damaged(0).last();
+    if (last >= state.first_marked()) inspect(blobs, inspection, locate(blobs, state.root(), last));
+    if (last < state.first_marked()) state.mutable_damaged()->DeleteSubrange(0, 1);
+  }
+  for (int done = 0; done < kMaxScrubs && !unsound && state.has_root() && !is_overtaken; ++done) {
+    if (done >= kMinScrubs && inspection.tally.bytes >= kScrubBytes) return;
+    const Index next = std::clamp(state.scrubbed() + 1, state.first_marked(), state.last());
+    const Located leaf = locate(blobs, state.root(), next);
+    inspect(blobs, inspection, leaf);
+    if (leaf.run->last() >= state.last()) return state.set_scrubbed(0);
+    state.set_scrubbed(leaf.run->last());
+  }
+}
+
+bool Upload::inspect(Blobs& blobs, Inspection& inspection, const Located& leaf) {
+  const wire::ArchiveRun& run = *leaf.run;
+  const bool is_sound = inspection.check(state, leaf);
+  for (const std::string& name : std::exchange(inspection.tally.mended, {})) {
+    spdlog::warn("archive: {} was missing or damaged, and is mended", name);
+  }
+  auto& known = *state.mutable_damaged();
+  const auto is_of_run = [&](const wire::ArchiveDamage& damage) {
+    return damage.first() <= run.last() && run.first() <= damage.last();
+  };
+  known.erase(std::remove_if(known.begin(), known.end(), is_of_run), known.end());
+  const std::vector<wire::ArchiveDamage> found = std::exchange(inspection.tally.damaged, {});
+  if (is_sound) return true;
+  if (run.last() <= state.released()) {
+    if (known.size() < kMaxDamaged) *known.Add() = found.front();
+  } else if (!leaf.is_lost()) {
+    unsound = run;
+  } else if (run.first() > std::max(state.released() + 1, state.first_marked())) {
+    go_back(blobs, run.first() - 1, locate(blobs, state.root(), run.first() - 1).index_name(),
+            found.front().object());
+  } else {
+    go_back(blobs, state.released(), state.released_index(), found.front().object());
+  }
+  return false;
+}
+
+void Upload::replace_root(Blobs& blobs, const Damage& loss) {
+  ObjectStore& store = *blobs.stores().front();
+  if (list_points(store, state.plan().folder()).empty()) {
+    throw Error("{}, and has no restore point: every gateway must see the same place", loss.what());
+  }
+  const std::string lost = state.root().object();
+  state.set_uploader(rank);
+  if (const std::optional<Restorable> newest = find_newest(store, state.plan().folder())) {
+    const wire::ArchiveState& sound = newest->point.state();
+    if (sound.last() >= state.released() && sound.last() <= checkpoint->index() &&
+        wire::era_of(newest->point.term()) == log::era_at(checkpoint->eras(), sound.last())) {
+      return go_back(blobs, sound.last(), sound.root().object(), lost);
+    }
+  }
+  go_back(blobs, state.released(), state.released_index(), lost);
+}
+
+void Upload::go_back(const Blobs& blobs, Index last, const std::string& index,
+                     std::string_view cause) {
+  std::optional<wire::ArchiveBlob> root;
+  for (const auto& store : blobs.stores()) {
+    for (const std::string& name : {index, copy_of(index)}) {
+      if (last != 0 && !root) root = root_in(index, store->get(name, 0, kWholeObject).value_or(""));
+    }
+  }
+  if (last != 0 && !root && last > state.released()) {
+    return go_back(blobs, state.released(), state.released_index(), cause);
+  }
+  if (last != 0 && !root) {
+    throw Error("the archive has lost {}: put it back, or start anew with `comove archive off`",
+                cause);
+  }
+  state.clear_root();
+  if (root) *state.mutable_root() = *root;
+  state.set_last(last);
+  state.set_point(0);
+  state.set_shared(state.released());
+  trouble = fmt::format("it has lost {}, so the entries after {} are uploaded again", cause, last);
+}
+
+void mend(const Stores& stores, const wire::ArchiveState& state, const wire::ArchiveRun& leaf,
+          const Part& part) {
   const Leaf again = pack(part, leaf.stem());
   if (again.run.SerializeAsString() != leaf.SerializeAsString()) {
     throw Error("the objects {}.* are damaged, and this program packs their entries otherwise",
                 leaf.stem());
   }
-  for (const Draft& object : again.objects) object.upload(store);
+  for (const Listed& listed : list_objects(leaf, state)) {
+    const Draft& object = *std::ranges::find(again.objects, listed.name, &Draft::name);
+    for (const auto& store : stores) object.upload(*store);
+  }
 }
 
 }  // namespace comove::archive

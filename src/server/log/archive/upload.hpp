@@ -6,12 +6,15 @@
 #include <string>
 #include <vector>
 
-#include "log/archive/runs.hpp"
+#include "log/archive/inspection.hpp"
 
 namespace comove::archive {
 
-/// One gateway's turn at the archive. It adds a part, checks what is old enough to be released, and
-/// picks what has expired. None of that counts until the log has `state`.
+/// Whether the plan's places may be the only copy: a bucket, or any two.
+bool is_durable(const wire::ArchivePlan& plan);
+
+/// One gateway's turn at the archive. It adds a part, checks what is old enough to be released,
+/// picks what has expired, and scrubs a little. None of that counts until the log has `state`.
 struct Upload {
   /// As the log has it at first, and afterwards as it should be.
   wire::ArchiveState state;
@@ -29,25 +32,37 @@ struct Upload {
   /// Another thread sets it, once the log has gone on from `state` without this upload.
   std::atomic<bool> is_overtaken = false;
 
-  /// A leaf that holds up the release, until its objects have been made again.
-  std::optional<wire::ArchiveRun> damaged;
-  /// What went wrong beside the part itself.
+  /// A leaf that is not released, and whose objects only the gateways can make again.
+  std::optional<wire::ArchiveRun> unsound;
+  /// What went wrong, if `state` is worth logging all the same.
   std::string trouble;
 
-  /// Blocks. Throws Error if the part could not be added.
+  /// Blocks. Throws Error if it has achieved nothing.
   void run(Blobs& blobs);
 
  private:
-  /// For a store that has lost the root: returns to its newest restore point.
-  void go_back(ObjectStore& store, const Damage& loss);
-  bool is_older(const wire::ArchiveRun& run, std::uint64_t seconds) const;
-  void delete_doomed(ObjectStore& store);
+  void claim_places(const Blobs& blobs) const;
+  void add_part(Blobs& blobs, wire::ArchiveRuns root);
+  void add_point(const Blobs& blobs);
+  /// All but the part. It leaves any failure in `trouble`.
+  void tend(Blobs& blobs);
+  void delete_doomed(const Blobs& blobs);
   void release(Blobs& blobs);
   void expire(Blobs& blobs);
-  void add_part(Blobs& blobs, wire::ArchiveRuns root);
+  void scrub(Blobs& blobs);
+  /// Whether the leaf is sound by now. If not, it sees to the remedy or records the damage.
+  bool inspect(Blobs& blobs, Inspection& inspection, const Located& leaf);
+  void replace_root(Blobs& blobs, const Damage& loss);
+  /// Forgets the entries after `last`, whose leaf has that index. The next uploads add them again.
+  void go_back(const Blobs& blobs, Index last, const std::string& index, std::string_view cause);
+  bool is_older(const wire::ArchiveRun& run, std::uint64_t seconds) const;
+  bool has_expired(const wire::ArchiveRun& run, std::string_view kind) const;
+
+  bool has_new_point_ = false;
 };
 
 /// Uploads the objects of `leaf` again, from the entries that it was made of. Blocks.
-void mend(ObjectStore& store, const wire::ArchiveRun& leaf, const Part& part);
+void mend(const Stores& stores, const wire::ArchiveState& state, const wire::ArchiveRun& leaf,
+          const Part& part);
 
 }  // namespace comove::archive

@@ -22,8 +22,12 @@ bool is_no_tighter(const Limit& a, const Limit& b) {
 Reach reach_of(const Store& store) {
   const Index first = store.base().index + 1;
   if (!store.joins_archive()) {
+    // No limit has dropped what is still on the shelf, even if it is lost there.
+    const SealedSegment* shelved = store.shelf().seek(0);
+    const bool has_lost_start = shelved != nullptr && shelved->bytes == 0;
+    const Index owed = has_lost_start ? shelved->first() : store.sealed_segments().first_owed();
     return {first, store.first_kept(), store.first_marked(),
-            std::max(store.archive().first_owed(), store.history().dropped() + 1)};
+            std::max(owed, store.history().dropped() + 1)};
   }
   const Index whole = std::min(first, store.archived()->first_whole());
   return {whole, whole, std::min(first, store.archived()->first_marked()), whole};
@@ -37,7 +41,7 @@ wire::LogHoldings describe_holdings(const Store& store, const Config& config) {
   holdings.set_first_kept(shelved.empty() ? holdings.first()
                                           : std::min(shelved.front().first(), holdings.first()));
   holdings.set_first_marked(store.first_marked());
-  holdings.set_first_owed(store.archive().first_owed());
+  holdings.set_first_owed(store.sealed_segments().first_owed());
   holdings.set_first_unbroken(store.first_unbroken());
   *holdings.mutable_earlier() =
       wire::list_of(wire::part_of(store.sound(), Stretch(0, store.first_unbroken() - 1)));
@@ -48,7 +52,7 @@ wire::LogHoldings describe_holdings(const Store& store, const Config& config) {
     return bound.max_bytes != 0 && bytes + config.segment_bytes * 5 / 4 > bound.max_bytes;
   };
   holdings.set_is_at_limit(
-      store.archive().starts_by_retention() || is_full(retention.all, store.disk_bytes()) ||
+      store.sealed_segments().starts_by_retention() || is_full(retention.all, store.disk_bytes()) ||
       is_full(retention.unmarked, store.disk_bytes() - store.history().bytes()));
   return holdings;
 }

@@ -97,8 +97,8 @@ void Shipper::read_archive(const Selection& selection) {
 /// The follower would never get past it, and may be needed for a majority. So it starts afresh
 /// after the segment, as it does where retention has dropped what it needs.
 void Shipper::skip_lasting_damage() {
-  const SealedSegment* segment = store_.archive().find(sent_.index + 1);
-  if (segment != nullptr && store_.archive().unrepaired().contains(segment->last()) &&
+  const SealedSegment* segment = store_.sealed_segments().find(sent_.index + 1);
+  if (segment != nullptr && store_.sealed_segments().unrepaired().contains(segment->last()) &&
       store_.can_start_after(*segment->name.last)) {
     skipped_ = *segment->name.last;
   }
@@ -113,7 +113,7 @@ void Shipper::send(const Entries& entries) {
   append.set_attempt(attempt_);
   append.set_patience_ns(cadence_.patience().count());
   append.set_from_base(sent_ == base());
-  if (append.from_base()) append.set_first_owed(store_.archive().first_owed());
+  if (append.from_base()) append.set_first_owed(store_.sealed_segments().first_owed());
   if (acknowledged_ == 0 && peers_.is_open(peer_)) {
     *append.mutable_eras() = store_.eras();
     note_era(*append.mutable_eras(), std::max(store_.last().index, store_.settled()) + 1,

@@ -13,13 +13,13 @@ namespace {
 
 constexpr const char* kMarkFile = "abandoned";
 
+}  // namespace
+
 bool is_of_the_log(std::string_view name) {
   constexpr std::array kStarts{"vote",     "roster",   "checkpoint", "segment-",
                                "earlier-", "history-", "retained"};
   return std::ranges::any_of(kStarts, [&](const char* start) { return name.starts_with(start); });
 }
-
-}  // namespace
 
 void mark_abandoned(Disk& disk) {
   disk.create(kMarkFile)->sync();

@@ -10,6 +10,9 @@
 
 namespace comove::log {
 
+inline constexpr const char* kCheckpointFile = "checkpoint";
+inline constexpr const char* kSpareCheckpointFile = "checkpoint-spare";
+
 /// For each of some streams, the key from which retention keeps its entries.
 std::vector<Mark> kept_marks(const wire::LogCheckpoint& checkpoint);
 

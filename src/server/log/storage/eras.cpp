@@ -26,8 +26,7 @@ void note_era(Eras& eras, Index first, wire::Era era) {
 }
 
 void note_era(Eras& eras, const wire::LogEntry& entry) {
-  const bool replaces_lost = entry.barrier() && entry.key() != 0;
-  note_era(eras, entry.index(), replaces_lost ? 0 : wire::era_of(entry.term()));
+  note_era(eras, entry.index(), is_loss(entry) ? 0 : wire::era_of(entry.term()));
 }
 
 bool differ_at(const Eras& ours, const Eras& theirs, Index index) {
@@ -52,11 +51,11 @@ Eras join(Eras earlier, Index last, const Eras& later) {
   return earlier;
 }
 
-Eras read_eras(const Folder& folder, const Archive& archive, Index first) {
+Eras read_eras(const Folder& folder, const SealedSegments& sealed_segments, Index first) {
   Eras eras;
-  note_era(eras, archive.base().index, wire::era_of(archive.base().term));
-  for (const SealedSegment* segment = archive.find(archive.base().index + 1); segment != nullptr;
-       segment = archive.find(segment->last() + 1)) {
+  note_era(eras, sealed_segments.base().index, wire::era_of(sealed_segments.base().term));
+  for (const SealedSegment* segment = sealed_segments.find(sealed_segments.base().index + 1);
+       segment != nullptr; segment = sealed_segments.find(segment->last() + 1)) {
     const wire::Era era = wire::era_of(segment->name.last->term);
     if (era == wire::era_of(segment->name.after.term)) continue;
     SegmentRead read{.next = segment->first()};

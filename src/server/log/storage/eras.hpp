@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/storage/archive.hpp"
+#include "log/storage/sealed_segments.hpp"
 #include "wire/era.hpp"
 
 namespace comove::log {
@@ -28,6 +28,6 @@ Eras join(Eras earlier, Index last, const Eras& later);
 
 /// Those of the sealed entries from `first` on. It blocks, to read a segment in which an era
 /// starts.
-Eras read_eras(const Folder& folder, const Archive& archive, Index first);
+Eras read_eras(const Folder& folder, const SealedSegments& sealed_segments, Index first);
 
 }  // namespace comove::log

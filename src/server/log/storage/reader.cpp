@@ -68,14 +68,15 @@ Found Reader::select_cached(Selection selection) const {
 std::optional<std::int64_t> Reader::first_key(std::string_view stream) const {
   const auto thinned = store_.history().keys().first_key(stream);
   if (!thinned) return first_key_after_base(stream);
-  return std::min(*thinned, store_.archive().keys().first_key(stream).value_or(*thinned));
+  return std::min(*thinned, store_.sealed_segments().keys().first_key(stream).value_or(*thinned));
 }
 
 std::optional<std::int64_t> Reader::first_key_after_base(std::string_view stream) const {
-  if (const auto key = store_.archive().keys().first_key(stream)) {
+  if (const auto key = store_.sealed_segments().keys().first_key(stream)) {
     return key;
   }
-  for (Index index = store_.archive().last().index + 1; index <= store_.committed(); ++index) {
+  for (Index index = store_.sealed_segments().last().index + 1; index <= store_.committed();
+       ++index) {
     if (store_.entry(index)->stream() == stream) {
       return store_.entry(index)->key();
     }
@@ -93,8 +94,8 @@ void Reader::read_marked_part(Index first, Index last, std::function<void(Segmen
     return store_.history().read(Selection::marked(first, std::max(first, last)), std::move(done));
   }
   if (first > selection.last) return done({.next = first});
-  if (first <= store_.archive().last().index) {
-    return store_.archive().read(selection, std::move(done));
+  if (first <= store_.sealed_segments().last().index) {
+    return store_.sealed_segments().read(selection, std::move(done));
   }
   Found found = select_cached(selection);
   const Index next = (found.more ? found.entries.back()->index() : selection.last) + 1;
@@ -107,8 +108,8 @@ Index Reader::next_marked(Index index) const {
     return std::min({store_.history().next_sound(index + 1).value_or(base + 1),
                      next_shelved(index).value_or(base + 1), base + 1});
   }
-  const SealedSegment* segment = store_.archive().find(index);
-  return segment != nullptr && store_.archive().damaged().contains(segment->last())
+  const SealedSegment* segment = store_.sealed_segments().find(index);
+  return segment != nullptr && store_.sealed_segments().damaged().contains(segment->last())
              ? segment->last() + 1
              : 0;
 }
@@ -120,8 +121,9 @@ std::optional<Index> Reader::next_shelved(Index index) const {
 }
 
 UnixNanos Reader::sealed_at(Index index) const {
-  std::optional<UnixNanos> time = index <= store_.base().index ? store_.history().sealed_at(index)
-                                                               : store_.archive().sealed_at(index);
+  std::optional<UnixNanos> time = index <= store_.base().index
+                                      ? store_.history().sealed_at(index)
+                                      : store_.sealed_segments().sealed_at(index);
   if (is_only_shelved(index)) time = store_.shelf().find(index)->sealed_at();
   return time ? *time : store_.clock().stamp();
 }
@@ -132,7 +134,7 @@ bool Reader::is_only_shelved(Index index) const {
 }
 
 std::optional<Index> Reader::seek_history(const Selection& selection) const {
-  const History& history = store_.history();
+  const HistoryFiles& history = store_.history();
   const Index base = store_.base().index;
   if (selection.stream.empty() || selection.first > base || history.empty()) return {};
   std::optional<Index> next = history.keys().seek(selection);
@@ -174,7 +176,8 @@ void Reader::advance(const std::shared_ptr<Query>& query) {
   }
   rest.first = std::max(rest.first, store_.base().index + 1);
   if (!rest.stream.empty() && rest.first <= store_.cache_base()) {
-    rest.first = store_.archive().keys().seek(rest).value_or(store_.archive().last().index + 1);
+    rest.first = store_.sealed_segments().keys().seek(rest).value_or(
+        store_.sealed_segments().last().index + 1);
   }
   if (rest.first <= std::min(rest.last, store_.cache_base())) {
     return rest.max_bytes == 0 ? query->finish(true) : read_file(query);
@@ -219,11 +222,12 @@ void Reader::read_file(const std::shared_ptr<Query>& query) {
     advance(waiter);
   };
   if (is_thinned) return store_.history().read(query->rest, take);
-  is_early ? store_.shelf().read(query->rest, take) : store_.archive().read(query->rest, take);
+  is_early ? store_.shelf().read(query->rest, take)
+           : store_.sealed_segments().read(query->rest, take);
 }
 
 Index Reader::end_of_damage(const SegmentRead& read) const {
-  const SealedSegment* segment = store_.archive().find(read.next);
+  const SealedSegment* segment = store_.sealed_segments().find(read.next);
   if (segment == nullptr) segment = store_.shelf().find(read.next);
   if (segment == nullptr || !read.damaged) return 0;
   return (read.has_table ? read.next : segment->last()) + 1;

@@ -19,7 +19,7 @@ struct Found {
   Index damage_ends = 0;
 };
 
-/// Answers selections of committed entries, from the archive and from memory alike. Only a
+/// Answers selections of committed entries, from the segments and from memory alike. Only a
 /// selection of one stream also draws on the history, and only one that reports losses on the
 /// shelf, so nothing that is shipped or applied comes from either.
 class Reader {

@@ -4,12 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 #include <vector>
 
 #include "base/error.hpp"
-#include "log/storage/segment.hpp"
 #include "wire/era.hpp"
 
 namespace comove::log {
@@ -18,8 +16,6 @@ namespace {
 constexpr std::size_t kSectorBytes = 512;
 /// A failing read is slow, so most of a file is taken in long ones.
 constexpr std::size_t kStretchBytes = 256 << 10;
-/// Each change of leader adds one, and older ones are forgotten.
-constexpr int kMaxTermEnds = 1024;
 
 /// False if the system would not read that part.
 bool read_into(std::string& content, File& file, std::uint64_t offset, std::size_t bytes) {
@@ -71,23 +67,11 @@ std::set<Position> find_ends(const std::vector<Entries>& files) {
   return ends;
 }
 
-void cut_segments(const Folder& folder, Index end) {
-  Disk& disk = folder.disk();
-  const std::vector<SegmentName> names = list_segments(disk);
-  // In this order, a crash at any point leaves a log without new holes.
-  for (const SegmentName& name : names | std::views::reverse) {
-    if (name.after.index > end) {
-      set_aside(disk, name.text());
-    } else if (name.last && name.last->index > end) {
-      const SegmentName open{name.after};
-      const std::string content = read_around_bad_sectors(*disk.open(name.text()));
-      Entries kept = scan_segment(folder, content, name).entries;
-      std::erase_if(kept, [&](const Entry& entry) { return entry->index() > end; });
-      write_open_segment(folder, open, kept, "tail.new");
-      // Under that name, what is sound beyond any earlier damage is found again.
-      move_aside(disk, name.text(), open.text());
-    }
-  }
+bool is_any_left_out(const std::set<Position>& ends, Term settled, Position last,
+                     const Eras& eras) {
+  return std::ranges::any_of(ends, [&](Position end) {
+    return end.term > settled && (end > last || era_at(eras, end.index) > wire::era_of(end.term));
+  });
 }
 
 std::string read_around_bad_sectors(File& file) {
@@ -118,79 +102,6 @@ Entries find_entries(std::string_view bytes, std::optional<Position> after) {
     }
   }
   return found;
-}
-
-void KnownEntries::add(Position position) {
-  Index& last = last_by_term[position.term];
-  last = std::max(last, position.index);
-}
-
-bool KnownEntries::has(const wire::LogEntry& entry) const {
-  const auto last = last_by_term.find(entry.term());
-  return last != last_by_term.end() && entry.index() <= last->second;
-}
-
-KnownEntries known_by(const wire::LogCheckpoint& checkpoint) {
-  KnownEntries known;
-  for (const wire::LogPosition& end : checkpoint.term_ends()) known.add(from_wire(end));
-  known.add({checkpoint.term(), checkpoint.index()});
-  return known;
-}
-
-void record_term_ends(wire::LogCheckpoint& checkpoint, const KnownEntries& committed) {
-  for (const auto& [term, last] : committed.last_by_term | std::views::reverse) {
-    if (term == 0 || checkpoint.term_ends_size() == kMaxTermEnds) return;
-    if (last <= checkpoint.index()) to_wire({term, last}, checkpoint.add_term_ends());
-  }
-}
-
-Entries find_stranded(std::vector<Entries> files, Position after, Position end, Term term,
-                      KnownEntries known) {
-  known.add(end);
-  std::map<Index, Entry> kept;
-  const auto keep_from = [&](const Entries& file) {
-    Position previous;
-    for (const Entry& entry : file) {
-      const bool goes_on = entry->term() == end.term || previous == end;
-      previous = position_of(*entry);
-      if (goes_on && previous > end) known.add(end = previous);
-    }
-    const auto is_known = [&](const Entry& entry) { return known.has(*entry); };
-    for (auto it = std::find_if(file.rbegin(), file.rend(), is_known); it != file.rend(); ++it) {
-      known.add(position_of(**it));
-      kept.emplace((*it)->index(), *it);
-    }
-  };
-  // What one file shows may vouch for another.
-  for (std::size_t before = ~std::size_t{0}; std::exchange(before, kept.size()) != kept.size();) {
-    std::ranges::for_each(files, keep_from);
-  }
-  Entries entries;
-  for (auto it = kept.upper_bound(after.index); it != kept.end(); ++it) {
-    entries.push_back(it->second);
-  }
-  const wire::Era era = wire::era_of(std::max(term, end.term));
-  Entries further;
-  for (Entries& file : files) {
-    // One that directly followed `end` would pass for going on from it.
-    std::erase_if(file, [&](const Entry& entry) {
-      return entry->index() <= end.index + 1 || entry->term() < end.term ||
-             wire::era_of(entry->term()) > era;
-    });
-    if (file.empty()) continue;
-    if (further.empty() || position_of(*file.back()) > position_of(*further.back())) further = file;
-  }
-  entries.insert(entries.end(), further.begin(), further.end());
-  return entries;
-}
-
-void add_losses(Entries& entries, Position after, Position last, Index checkpoint) {
-  if (last.index <= after.index) return;
-  spdlog::error("log: entries {} to {} are lost; those that follow are kept", after.index + 1,
-                last.index);
-  for (Index index = after.index + 1; index <= last.index; ++index) {
-    entries.push_back(make_loss({index == last.index ? last.term : after.term, index}, checkpoint));
-  }
 }
 
 }  // namespace comove::log

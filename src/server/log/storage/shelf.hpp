@@ -37,7 +37,7 @@ class Shelf {
     void store(const Folder& folder);
   };
 
-  /// Its files are written and removed on the Archive's `upkeep_lane`.
+  /// Its files are written and removed on SealedSegments' `upkeep_lane`.
   Shelf(Env& env, const Folder& folder, Lane& upkeep_lane);
 
   /// Moves every sealed segment here, the oldest first, so that a crash leaves no hole. Blocks.
@@ -63,7 +63,7 @@ class Shelf {
   /// Reads the part of `selection` that is in the segment where it starts. Notes any damage.
   void read(Selection selection, std::function<void(SegmentRead)> done);
 
-  /// As the Archive's.
+  /// As SealedSegments'.
   void note_lost(const SegmentName& name, std::optional<EntrySet> lost);
   /// Takes in a stored segment that overlaps no other.
   void add(SealedSegment segment);

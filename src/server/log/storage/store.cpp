@@ -7,15 +7,12 @@
 
 #include "base/error.hpp"
 #include "log/storage/abandoned.hpp"
+#include "log/storage/known_entries.hpp"
 #include "log/storage/salvage.hpp"
 
 namespace comove::log {
 namespace {
 
-constexpr const char* kVoteFile = "vote";
-/// Without a second copy, one damaged block would leave entries whose log is not known.
-constexpr const char* kRosterFile = "roster";
-constexpr const char* kCheckpointFile = "checkpoint";
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kRetentionPause = 2s;
 /// Freeing a whole segment's entries at once would hold up the node's thread.
@@ -27,10 +24,11 @@ constexpr Duration kArrivalGrain = 20ms;
 
 /// The newest stamp on the disk, leaving out any that follow a leap and have yet to span the
 /// probation: the clock that made them may be the wrong one that is read now.
-std::optional<UnixNanos> newest_stamp(const Archive& archive, const History& history) {
+std::optional<UnixNanos> newest_stamp(const SealedSegments& sealed_segments,
+                                      const HistoryFiles& history) {
   std::vector<UnixNanos> stamps = history.stamps();
-  for (const SealedSegment* segment = archive.find(archive.base().index + 1); segment != nullptr;
-       segment = archive.find(segment->last() + 1)) {
+  for (const SealedSegment* segment = sealed_segments.find(sealed_segments.base().index + 1);
+       segment != nullptr; segment = sealed_segments.find(segment->last() + 1)) {
     if (const auto sealed = segment->sealed_at()) stamps.push_back(*sealed);
   }
   if (stamps.empty()) return {};
@@ -40,60 +38,12 @@ std::optional<UnixNanos> newest_stamp(const Archive& archive, const History& his
   const auto older = std::find_if(stamps.rbegin(), stamps.rend(), is_older);
   // History files are up to a period apart with no leap.
   const bool has_leapt =
-      older != stamps.rend() && *older + 2 * History::kFilePeriod < *std::prev(older);
+      older != stamps.rend() && *older + 2 * HistoryFiles::kFilePeriod < *std::prev(older);
   return has_leapt ? *older : stamps.back();
 }
 
-Vote load_vote(const Folder& folder) {
-  wire::StoredVote stored;
-  if (!folder.load(kVoteFile, stored) && !folder.load(kRosterFile, stored)) return {};
-  Vote vote{std::max(stored.term(), kOrigin.term),
-            stored.voted_for(),
-            {.is_refilling = stored.is_refilling(),
-             .halt = stored.halt(),
-             .predates_lineage = !stored.tells_lineage(),
-             .awaits_leader = stored.awaits_leader(),
-             .home = stored.home()}};
-  if (stored.has_roster() || stored.promised().has_lineage()) {
-    vote.members.roster = std::make_shared<const wire::Roster>(
-        stored.has_roster() ? stored.roster() : stored.promised());
-  }
-  return vote;
-}
-
-void save_vote(const Folder& folder, const Vote& vote, bool with_copy) {
-  wire::StoredVote stored;
-  const MembersRecord& members = vote.members;
-  if (members.roster) *stored.mutable_roster() = *members.roster;
-  stored.set_is_refilling(members.is_refilling);
-  stored.set_halt(members.halt);
-  stored.set_tells_lineage(!members.predates_lineage);
-  stored.set_awaits_leader(members.awaits_leader);
-  stored.set_home(members.home);
-  if (with_copy) folder.save(kRosterFile, stored);
-  stored.set_term(vote.term);
-  stored.set_voted_for(vote.voted_for);
-  folder.save(kVoteFile, stored);
-}
-
-/// Whether both files are sound, and say the same of the membership.
-bool is_vote_whole(const Folder& folder) {
-  wire::StoredVote vote;
-  wire::StoredVote copy;
-  if (!folder.load(kVoteFile, vote) || !folder.load(kRosterFile, copy)) return false;
-  vote.clear_term();
-  vote.clear_voted_for();
-  return vote.SerializeAsString() == copy.SerializeAsString();
-}
-
-/// Does to the files what an earlier run or a restore has left to be done before they are used.
-std::vector<SegmentName> prepare_segments(Disk& disk, const Config& config) {
-  const Folder folder(clear_if_abandoned(disk), config.cluster_id);
-  const MembersRecord members = load_vote(folder).members;
-  if (members.awaits_leader && members.roster) {
-    if (const Index end = members.roster->lineage().restore().ends_at()) cut_segments(folder, end);
-  }
-  return list_segments(disk);
+std::string describe_loss(const EntrySet& lost) {
+  return fmt::format("the segment that holds entry {} is damaged or missing", upper(lost));
 }
 
 }  // namespace
@@ -112,11 +62,10 @@ struct Store::Batch {
   Entries entries;
   /// For TailFiles::cut().
   Entries held;
-  Entries displaced;
 };
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed)
-    : Store(env, config, std::move(on_flushed), prepare_segments(env.disk(), config)) {}
+    : Store(env, config, std::move(on_flushed), list_segments(clear_if_abandoned(env.disk()))) {}
 
 Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
              const std::vector<SegmentName>& names)
@@ -124,12 +73,12 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
       config_(config),
       on_flushed_(std::move(on_flushed)),
       folder_(env.disk(), config.cluster_id),
-      archive_(env, folder_, names),
+      sealed_segments_(env, folder_, names),
       history_(env, folder_, config.history_file_bytes),
-      shelf_(env, folder_, archive_.upkeep_lane()),
-      clock_(env, config, newest_stamp(archive_, history_)),
+      shelf_(env, folder_, sealed_segments_.upkeep_lane()),
+      clock_(env, config, newest_stamp(sealed_segments_, history_)),
       checkpoints_(env, folder_, kCheckpointFile),
-      spare_(env, folder_, "checkpoint-spare"),
+      spare_(env, folder_, kSpareCheckpointFile),
       tail_(folder_, config.segment_bytes),
       stored_vote_(load_vote(folder_)),
       members_(config, stored_vote_.members),
@@ -144,24 +93,13 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   if (!is_blank()) members_.upgrade(checkpoints_.latest()->losses().empty() ? 0 : end().index);
   // The first segment is there before a replica first stands for election.
   const bool has_stood = term_ > std::max(kOrigin.term, wire::first_term_of(wire::era_of(term_)));
-  const Index saved = checkpoints_.latest()->index();
-  const wire::Lineage& lineage = members_.lineage();
-  is_rebuilding_ = members_.awaits_leader() && members_.is_source(config.rank) &&
-                   ((saved != 0 && saved <= lineage.damaged_through()) ||
-                    lineage.restore().stranded() != wire::Restore::NONE);
-  if (is_rebuilding_ && lacks_end()) {
-    spdlog::error("log: some of entries {} to {} are lost here; keeping those that any folder has",
-                  last().index + 1, end().index);
+  if (tail_.was_damaged() || lacks_end() || (names.empty() && has_stood && is_blank())) {
+    members_.halt("entries at the end of its log are damaged or missing");
   }
-  const bool has_lost_end = lacks_end() && !is_rebuilding_;
-  if (tail_.was_damaged() || has_lost_end || (names.empty() && has_stood && is_blank())) {
-    members_.halt("entries at the end of its log are damaged or missing",
-                  tail_.has_gaps() || has_lost_end ? end().index : 0);
-  }
-  for (const Index damaged : archive_.damaged()) {
-    const SealedSegment& segment = *archive_.find(damaged);
+  for (const Index damaged : sealed_segments_.damaged()) {
+    const SealedSegment& segment = *sealed_segments_.find(damaged);
     if (members_.seats() == 1 && segment.bytes == 0) {
-      archive_.note_lost(segment.name, find_lost(folder_, segment.name));
+      sealed_segments_.note_lost(segment.name, find_lost(folder_, segment.name));
     }
   }
   vote_damaged_ = stored_vote_.members.roster && !is_vote_whole(folder_);
@@ -179,35 +117,27 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   }
 }
 
-void Store::create(const Folder& folder, const wire::LogCheckpoint& checkpoint,
-                   MembersRecord members) {
-  save_vote(folder, {.term = checkpoint.term(), .members = std::move(members)}, true);
-  folder.save(kCheckpointFile, checkpoint);
-  write_open_segment(folder, {.after = {checkpoint.term(), checkpoint.index()}}, {}, "start.new");
-}
-
 void Store::recover_tail(std::vector<SegmentName> names) {
   std::erase_if(names, [](const SegmentName& name) { return name.last.has_value(); });
   const wire::LogCheckpoint& checkpoint = *checkpoints_.latest();
   const bool is_alone = members_.seats() == 1;
   // If what comes before the open segments was committed, the newest sealed one is missing.
-  const auto next = std::ranges::find_if(
-      names, [this](const SegmentName& name) { return name.after.index >= archive_.last().index; });
+  const auto next = std::ranges::find_if(names, [this](const SegmentName& name) {
+    return name.after.index >= sealed_segments_.last().index;
+  });
   if (next != names.end() && (is_alone || (checkpoint.term() == next->after.term &&
                                            checkpoint.index() >= next->after.index))) {
-    archive_.note_missing(next->after);
+    sealed_segments_.note_missing(next->after);
   }
-  entry_eras_ = read_eras(folder_, archive_, checkpoint.index());
-  cache_base_ = archive_.last();
+  entry_eras_ = read_eras(folder_, sealed_segments_, checkpoint.index());
+  cache_base_ = sealed_segments_.last();
   committed_ = cache_base_.index;
-  const auto lone_checkpoint = is_alone ? std::optional(checkpoint.index()) : std::nullopt;
-  for (Entry& entry : tail_.recover(cache_base_, names, lone_checkpoint)) {
+  for (Entry& entry : tail_.recover(cache_base_, names, is_alone)) {
     place(std::move(entry));
   }
   std::vector<Entries> unused = read_set_aside(folder_.disk());
-  unused.insert(unused.begin(), tail_.take_stranded());
+  unused.push_back(tail_.take_stranded());
   aside_ends_ = find_ends(unused);
-  stranded_ = find_stranded(std::move(unused), last(), end(), term_, known_by(checkpoint));
   tail_bytes_ = tail_.bytes();
   stored_ = last().index;
   checkpoints_.cover(stored_);
@@ -224,7 +154,7 @@ Index Store::first_kept() const {
 
 const std::string& Store::trouble() const {
   for (const std::string* reason :
-       {&error_, &read_error_, &archive_.seal_error(), &checkpoints_.error()}) {
+       {&error_, &read_error_, &sealed_segments_.seal_error(), &checkpoints_.error()}) {
     if (!reason->empty()) return *reason;
   }
   return spare_.error();
@@ -247,7 +177,8 @@ std::uint64_t Store::reserve_bytes() const {
 std::vector<const SealedSegment*> Store::damaged_segments() const {
   std::vector<const SealedSegment*> segments;
   for (const Index last : shelf_.damaged()) segments.push_back(shelf_.find(last));
-  for (const Index last : archive_.damaged()) segments.push_back(archive_.find(last));
+  for (const Index last : sealed_segments_.damaged())
+    segments.push_back(sealed_segments_.find(last));
   return segments;
 }
 
@@ -261,12 +192,12 @@ EntrySet Store::sound() const {
 }
 
 Index Store::first_unbroken() const {
-  const std::set<Index>& unrepaired = archive_.unrepaired();
+  const std::set<Index>& unrepaired = sealed_segments_.unrepaired();
   return (unrepaired.empty() ? base().index : *unrepaired.rbegin()) + 1;
 }
 
 EntrySet Store::lost() const {
-  EntrySet owed(Stretch(archive_.first_owed() - 1, committed_));
+  EntrySet owed(Stretch(sealed_segments_.first_owed() - 1, committed_));
   // Nobody else has what a single replica has shelved.
   if (members_.seats() == 1) owed += shelf_.entries();
   return owed - sound();
@@ -275,9 +206,9 @@ EntrySet Store::lost() const {
 void Store::survey(const SegmentName& name, std::function<void()> done) {
   const auto lost = std::make_shared<std::optional<EntrySet>>();
   attempt(
-      archive_.upkeep_lane(), [this, lost, name] { *lost = find_lost(folder_, name); },
+      sealed_segments_.upkeep_lane(), [this, lost, name] { *lost = find_lost(folder_, name); },
       [this, lost, name, done = std::move(done)](const std::string&) {
-        name.is_shelved ? shelf_.note_lost(name, *lost) : archive_.note_lost(name, *lost);
+        name.is_shelved ? shelf_.note_lost(name, *lost) : sealed_segments_.note_lost(name, *lost);
         halt_if_lost();
         done();
       });
@@ -288,13 +219,31 @@ bool Store::is_sure_of_damage() const {
                              [](const SealedSegment* it) { return it->lost.has_value(); });
 }
 
+std::string Store::damage() const {
+  const wire::Lineage& lineage = members_.lineage();
+  const Index saved = checkpoints_.latest()->index();
+  if (lacks_end() || is_any_left_out(aside_ends_, lineage.restore().last_term(), last(), eras())) {
+    return "entries at the end of its log are damaged, missing or set aside";
+  }
+  if (const EntrySet news = beyond(lineage.holes(), lost() + (shelf_.entries() - sound()));
+      !news.empty()) {
+    return describe_loss(news);
+  }
+  if (!history_.damaged().empty()) return "a history file is damaged";
+  // Only a checkpoint leads past the barrier for an entry that an earlier restore found lost.
+  const bool may_be_barred =
+      saved < lineage.damaged_through() && !is_blank() && !members_.awaits_leader();
+  return can_start_after(base()) && !may_be_barred ? "" : "its checkpoint is damaged or too old";
+}
+
 void Store::halt_if_lost() {
+  // Under a file of several it does not run, and a founding that is refused changes nothing.
+  if (config_.replicas.size() > 1) return;
   const wire::Lineage& lineage = members_.lineage();
   // Releases up to 0.6.0 did not record which losses they had accepted.
   const EntrySet news = lineage.has_holes() ? wire::beyond(lineage.holes(), lost())
                                             : lost() - Stretch(0, lineage.damaged_through());
-  if (news.empty()) return;
-  members_.halt(fmt::format("the segment that holds entry {} is damaged or missing", upper(news)));
+  if (!news.empty()) members_.halt(describe_loss(news));
 }
 
 Position Store::end() const {
@@ -319,14 +268,8 @@ Position Store::position(Index index) const {
   if (index >= cache_base_.index) {
     return index == cache_base_.index ? cache_base_ : position_of(*entry(index));
   }
-  const SealedSegment* segment = archive_.find(index + 1);
+  const SealedSegment* segment = sealed_segments_.find(index + 1);
   return segment != nullptr ? segment->name.after : base();
-}
-
-void Store::rebuild_with(Entry entry) {
-  if (term_ < entry->term()) set_vote(entry->term(), 0);
-  place(std::move(entry));
-  commit(std::min(last().index, checkpoints_.latest()->index()));
 }
 
 void Store::put(Entry entry) {
@@ -337,10 +280,6 @@ void Store::put(Entry entry) {
 void Store::place(Entry entry) {
   const Index keep = entry->index() - 1;
   invariant(keep >= committed_ && keep <= last().index, "an entry goes into the uncommitted tail");
-  if (keep < members_.lineage().damaged_through() && keep < last().index) {
-    const Entries more = slice(keep, last().index);
-    displaced_.insert(displaced_.begin(), more.begin(), more.end());
-  }
   while (last().index > keep) {
     cached_bytes_ -= weight(*cache_.back());
     cache_.pop_back();
@@ -368,11 +307,19 @@ void Store::reset(Position base, Index first_owed) {
   known.add(base);
   const Index end = std::max(committed_, std::min(last().index, base.index));
   Index sure = end;
-  while (sure > committed_ && !known.has(*entry(sure))) --sure;
-  leftover_ = std::make_shared<Shelf::Leftover>(Shelf::Leftover{
-      archive_.last(), slice(archive_.last().index, sure), slice(sure, end), clock_.stamp()});
-  for (const Index last : archive_.damaged()) {
-    if (last < first_owed) leftover_->beyond_repair.push_back(archive_.find(last)->name);
+  while (sure > committed_ && !known.has(position(sure))) --sure;
+  leftover_ = std::make_shared<Shelf::Leftover>(
+      Shelf::Leftover{sealed_segments_.last(), slice(sealed_segments_.last().index, sure),
+                      slice(sure, end), clock_.stamp()});
+  for (const Index last : sealed_segments_.damaged()) {
+    if (last < first_owed) leftover_->beyond_repair.push_back(sealed_segments_.find(last)->name);
+  }
+  // So it is with a lost start, which no file names.
+  const SealedSegment* shelved = shelf_.seek(0);
+  const Position start = shelved != nullptr ? shelved->name.after : sealed_segments_.base();
+  if (sealed_segments_.first_owed() <= start.index && start.index < first_owed) {
+    leftover_->beyond_repair.push_back(
+        {{kOrigin.term, sealed_segments_.first_owed() - 1}, start, true});
   }
   arrivals_.clear();
   members_.note_led();
@@ -384,7 +331,7 @@ void Store::reset(Position base, Index first_owed) {
   cache_base_ = base;
   stored_ = writing_to_ = committed_ = base.index;
   resetting_ = awaiting_archive_ = true;
-  archive_.forget(base, first_owed, [this] {
+  sealed_segments_.forget(base, first_owed, [this] {
     awaiting_archive_ = false;
     flush();
   });
@@ -413,7 +360,6 @@ void Store::flush() {
                                     .reserve_bytes = reserve_bytes(),
                                     .after = position(stored_)});
   if (mends_after) batch->held = slice(mends_after->index, stored_);
-  batch->displaced = std::exchange(displaced_, {});
   checks_tail_ = false;
   std::size_t bytes = 0;
   for (writing_to_ = stored_; writing_to_ < last().index && bytes < TailFiles::kMaxBatchBytes;) {
@@ -432,21 +378,20 @@ void Store::pause_retention() {
 }
 
 void Store::tidy() {
-  if (!stranded_.empty() && stranded_.back()->index() <= committed_) stranded_.clear();
   // A restart does not look for changes of membership in sealed segments.
-  if (!archive_.is_sealing() && has_stored_members()) {
+  if (!sealed_segments_.is_sealing() && has_stored_members()) {
     if (const auto name = tail_.release(std::min(stored_, committed_))) {
-      archive_.seal(*name, slice(name->after.index, name->last->index), clock_.stamp());
+      sealed_segments_.seal(*name, slice(name->after.index, name->last->index), clock_.stamp());
       roll_at_ = env_.now() + config_.segment_age;
     }
   }
-  if ((!keeps_all() || base() != kOrigin) && archive_.last() != kOrigin &&
-      spare_.latest()->index() < archive_.last().index) {
+  if ((!keeps_all() || base() != kOrigin) && sealed_segments_.last() != kOrigin &&
+      spare_.latest()->index() < sealed_segments_.last().index) {
     spare_.save(checkpoints_.due());
   }
   tail_bytes_ = tail_.bytes();
   for (int i = 0; i < kMaxEvictions && cached_bytes_ > config_.cache_bytes &&
-                  cache_base_.index < archive_.last().index;
+                  cache_base_.index < sealed_segments_.last().index;
        ++i) {
     cache_base_ = position_of(*cache_.front());
     cached_bytes_ -= weight(*cache_.front());
@@ -458,11 +403,6 @@ void Store::write(Batch& batch) {
   if (batch.vote) {
     save_vote(folder_, *batch.vote, batch.copies_members);
     batch.vote_stored = true;
-  }
-  if (!batch.displaced.empty()) {
-    set_aside(folder_.disk(), SegmentName{batch.after}.text(),
-              encode_segment(folder_, batch.displaced));
-    batch.displaced.clear();
   }
   if (batch.reset) {
     batch.reset->mark_losses(folder_);
@@ -487,7 +427,6 @@ void Store::finish(const Batch& batch, const std::string& error) {
     stored_vote_ = *batch.vote;
     vote_damaged_ = vote_damaged_ && !batch.copies_members;
   }
-  displaced_.insert(displaced_.end(), batch.displaced.begin(), batch.displaced.end());
   if (batch.shelved) shelf_.restock(*batch.shelved);
   if (error.empty()) {
     stored_ = writing_to_;

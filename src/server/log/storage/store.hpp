@@ -11,25 +11,15 @@
 #include "comove/archive_files.pb.h"
 #include "log/membership.hpp"
 #include "log/storage/age_clock.hpp"
-#include "log/storage/archive.hpp"
 #include "log/storage/checkpoints.hpp"
 #include "log/storage/eras.hpp"
-#include "log/storage/history.hpp"
+#include "log/storage/history_files.hpp"
+#include "log/storage/sealed_segments.hpp"
 #include "log/storage/shelf.hpp"
 #include "log/storage/tail_files.hpp"
+#include "log/storage/vote_file.hpp"
 
 namespace comove::log {
-
-struct Vote {
-  Term term = kOrigin.term;
-  /// A rank plus one, or 0.
-  std::uint64_t voted_for = 0;
-  /// Like the vote, a roster must reach the disk before the messages and entries that follow it.
-  MembersRecord members;
-
-  std::uint64_t roster_serial() const { return members.roster ? members.roster->serial() : 0; }
-  bool operator==(const Vote&) const = default;
-};
 
 /// One replica's copy of the log, and its vote. Changes take effect in memory at once, and flush()
 /// makes the disk follow, one synced batch at a time. Every entry that is not yet in the archive
@@ -38,10 +28,6 @@ class Store {
  public:
   /// Reads the disk. `on_flushed` is called after each batch, whether or not it was stored.
   Store(Env& env, const Config& config, std::function<void()> on_flushed);
-
-  /// Fills an empty folder with a log that starts after `checkpoint`. Blocks.
-  static void create(const Folder& folder, const wire::LogCheckpoint& checkpoint,
-                     MembersRecord members);
 
   /// What the log says of its archive in an object store, if it has one.
   const std::optional<wire::ArchiveState>& archived() const { return archived_; }
@@ -55,7 +41,7 @@ class Store {
            (!archived_ || base().index > archived_->released());
   }
 
-  Position base() const { return archive_.base(); }
+  Position base() const { return sealed_segments_.base(); }
   /// The oldest entry that is retained if it is marked. The history may reach back before base().
   Index first_marked() const {
     return std::min(base().index + 1, history_.empty() ? ~Index{0} : history_.extent().first);
@@ -87,23 +73,10 @@ class Store {
   /// needs no read, or base() if there is none.
   Position position(Index index) const;
 
-  /// The sound entries that start-up found beyond damage, in order. Only a restore has a use for
-  /// them.
-  const Entries& stranded() const { return stranded_; }
-  /// The last entry with a payload among those, and in each open segment that start-up found set
-  /// aside.
-  const std::set<Position>& aside_ends() const { return aside_ends_; }
-
   /// As last(), or the checkpoint's entry if that comes later.
   Position end() const;
   /// Whether it does.
   bool lacks_end() const { return end() != last(); }
-
-  /// This is the source of a restore that has found damage, and the Rebuilder has yet to finish.
-  bool is_rebuilding() const { return is_rebuilding_; }
-  /// Only then: adds the entry after last().
-  void rebuild_with(Entry entry);
-  void note_rebuilt() { is_rebuilding_ = false; }
 
   /// The committed entries that it has, as far as it knows of damage.
   EntrySet sound() const;
@@ -114,6 +87,8 @@ class Store {
   void survey(const SegmentName& name, std::function<void()> done);
   /// Whether that has worked for each damaged segment, and met no failure that may pass.
   bool is_sure_of_damage() const;
+  /// Why no log can go on from this folder alone without a loss, or nothing. Fit for a user.
+  std::string damage() const;
   /// Halts a single replica that has lost entries, unless its log was founded without them.
   void halt_if_lost();
 
@@ -176,14 +151,14 @@ class Store {
   /// and to save the two checkpoints that retention waits for.
   std::uint64_t reserve_bytes() const;
   std::uint64_t disk_bytes() const {
-    return history_.bytes() + shelf_.bytes() + archive_.bytes() + tail_bytes_;
+    return history_.bytes() + shelf_.bytes() + sealed_segments_.bytes() + tail_bytes_;
   }
 
   const Folder& folder() const { return folder_; }
-  Archive& archive() { return archive_; }
-  const Archive& archive() const { return archive_; }
-  History& history() { return history_; }
-  const History& history() const { return history_; }
+  SealedSegments& sealed_segments() { return sealed_segments_; }
+  const SealedSegments& sealed_segments() const { return sealed_segments_; }
+  HistoryFiles& history() { return history_; }
+  const HistoryFiles& history() const { return history_; }
   Shelf& shelf() { return shelf_; }
   const Shelf& shelf() const { return shelf_; }
   AgeClock& clock() { return clock_; }
@@ -214,8 +189,8 @@ class Store {
   const Config& config_;
   std::function<void()> on_flushed_;
   Folder folder_;
-  Archive archive_;
-  History history_;
+  SealedSegments sealed_segments_;
+  HistoryFiles history_;
   Shelf shelf_;
   AgeClock clock_;
   Checkpoints checkpoints_;
@@ -230,12 +205,8 @@ class Store {
   std::optional<wire::ArchiveState> archived_;
   Position cache_base_;
   std::deque<Entry> cache_;
-  Entries stranded_;
+  /// The last entry with a payload in each open segment that has been set aside, as of start-up.
   std::set<Position> aside_ends_;
-  /// A restore has not kept them, though they may have been committed. They are yet to be set
-  /// aside.
-  Entries displaced_;
-  bool is_rebuilding_ = false;
   std::uint64_t cached_bytes_ = 0;
   Index stored_ = 0;
   Index committed_ = 0;

@@ -21,73 +21,48 @@ void rewrite_last_batch(File& file, std::string_view content,
   file.write(begin, content.substr(begin, offsets.back() - begin));
 }
 
-/// Goes on from `entries`, which follow `after`, with those that were `found` beyond damage, and
-/// then up to the `next` file. It crosses only the gaps that the checkpoint covers.
-void bridge(Entries& entries, Position after, const Entries& found, std::optional<Position> next,
-            Index checkpoint) {
-  // A name is all that tells of the entries before it, so a wrong one must not fill the memory.
-  constexpr Index kMaxLosses = 1 << 22;
-  const auto end = [&] { return entries.empty() ? after : position_of(*entries.back()); };
-  const auto reaches = [&](Position last) {
-    if (last.index <= checkpoint && last.index <= end().index + kMaxLosses) {
-      add_losses(entries, end(), last, checkpoint);
-    }
-    return end().index == last.index;
-  };
-  for (const Entry& entry : found) {
-    if (!reaches({end().term, entry->index() - 1})) return;
-    entries.push_back(entry);
-  }
-  if (next) reaches(*next);
-}
-
 }  // namespace
 
 TailFiles::TailFiles(const Folder& folder, std::uint64_t segment_bytes)
     : folder_(folder), segment_bytes_(segment_bytes) {}
 
 Entries TailFiles::recover(Position after, const std::vector<SegmentName>& names,
-                           std::optional<Index> lone_checkpoint) {
+                           bool is_only_copy) {
   Entries entries;
-  for (auto name = names.begin(); name != names.end(); ++name) {
-    if (name->after != after) {
-      inspect_file(folder_, name->text());  // Refuses another cluster's.
-      spdlog::warn("log: {} does not continue the log", name->text());
-      set_aside(folder_.disk(), name->text());
+  for (const SegmentName& name : names) {
+    if (name.after != after) {
+      inspect_file(folder_, name.text());  // Refuses another cluster's.
+      spdlog::warn("log: {} does not continue the log", name.text());
+      set_aside(folder_.disk(), name.text());
       was_damaged_ = true;
       continue;
     }
-    const auto next = name + 1 == names.end() ? std::nullopt : std::optional(name[1].after);
-    const Entries more = recover_file(after, next, lone_checkpoint);
+    const Entries more = recover_file(after, is_only_copy);
     if (!more.empty()) after = position_of(*more.back());
     entries.insert(entries.end(), more.begin(), more.end());
   }
   return entries;
 }
 
-Entries TailFiles::recover_file(Position after, std::optional<Position> next,
-                                std::optional<Index> lone_checkpoint) {
+Entries TailFiles::recover_file(Position after, bool is_only_copy) {
   const SegmentName name{after};
   auto file = folder_.disk().open(name.text());
   std::string content;
   const auto read = [&] { content = file->read(0, file->size()); };
   // Even a bad sector may read again, so the only copy is not given up for one.
-  if (lone_checkpoint) read();
-  const bool has_bad_sector = !lone_checkpoint && !try_read(folder_.disk(), read);
+  if (is_only_copy) read();
+  const bool has_bad_sector = !is_only_copy && !try_read(folder_.disk(), read);
   if (has_bad_sector) content = read_around_bad_sectors(*file);
   Scan scan = scan_segment(folder_, content, name);
-  const std::size_t sound_entries = scan.entries.size();
   const std::string_view rest =
       std::string_view(content).substr(scan.offsets.empty() ? 0 : scan.offsets.back());
   if (!rest.empty())
     spdlog::warn("log: the last {} bytes of {} are torn or damaged", rest.size(), name.text());
   const Entries found =
       find_entries(rest, scan.entries.empty() ? after : position_of(*scan.entries.back()));
-  if (lone_checkpoint) bridge(scan.entries, after, found, next, *lone_checkpoint);
-  if (!lone_checkpoint && !found.empty()) stranded_ = found;
-  const bool is_damaged = has_bad_sector || !found.empty() || scan.entries.size() > sound_entries;
+  if (!found.empty()) stranded_ = found;
+  const bool is_damaged = has_bad_sector || !found.empty();
   was_damaged_ = was_damaged_ || is_damaged;
-  has_gaps_ = has_gaps_ || scan.entries.size() > sound_entries;
   if (has_bad_sector) {
     remains_.emplace_back(name.text(), std::nullopt);
   } else if (is_damaged && !rest.empty()) {
@@ -109,7 +84,7 @@ Entries TailFiles::recover_file(Position after, std::optional<Position> next,
       open.unsound = true;
     }
   }
-  if (sound_entries > 0) {
+  if (!scan.entries.empty()) {
     rewrite_last_batch(*open.file, content, open.offsets);
     is_damaged ? open.file->sync() : trim(open);
   }

@@ -23,19 +23,13 @@ class TailFiles {
 
   /// Reads the entries that follow `after`, and makes them durable. The log ends at the first torn
   /// or damaged one, and any sound ones beyond it are set aside.
-  ///
-  /// A replica that has no peer to send them again gives the index of its `lone_checkpoint`. Up to
-  /// there, barriers take the place of damaged entries and the log goes on.
-  Entries recover(Position after, const std::vector<SegmentName>& names,
-                  std::optional<Index> lone_checkpoint = {});
+  Entries recover(Position after, const std::vector<SegmentName>& names, bool is_only_copy = false);
 
   /// The sound entries that recover() found beyond the end of the log, in the same file.
   Entries take_stranded() { return std::exchange(stranded_, {}); }
 
   /// Whether recover() found more amiss than a torn end.
   bool was_damaged() const { return was_damaged_; }
-  /// Whether it went on past lost entries. A log that merely ends early agrees with its own state.
-  bool has_gaps() const { return has_gaps_; }
 
   /// If a file is damaged or gone, and has to be written anew: where the oldest file starts.
   std::optional<Position> mends_after() const;
@@ -71,9 +65,7 @@ class TailFiles {
     bool unsound = false;
   };
 
-  /// `next` is where the following file starts, if there is one.
-  Entries recover_file(Position after, std::optional<Position> next,
-                       std::optional<Index> lone_checkpoint);
+  Entries recover_file(Position after, bool is_only_copy);
   void set_remains_aside();
   void mend(Open& open, const Entries& entries);
   void check();
@@ -86,7 +78,6 @@ class TailFiles {
   std::deque<Open> open_;
   Entries stranded_;
   bool was_damaged_ = false;
-  bool has_gaps_ = false;
   /// By the file's name, its damaged part, which is set aside before anything replaces it. A file
   /// that could not be read has none, and is set aside whole.
   std::vector<std::pair<std::string, std::optional<std::string>>> remains_;

@@ -11,11 +11,44 @@ namespace {
 /// However soon segments are released, attachments are logged again as if it took this long.
 constexpr Duration kShortestStay = 1h;
 
+/// Has the identity of the last restored log that has left the archive to its old cluster.
+constexpr std::string_view kLeftKey = "archive/left";
+
+std::string as_read_only(const std::string& encoded) {
+  wire::ArchiveState state;
+  if (!state.ParseFromString(encoded)) return encoded;
+  state.mutable_plan()->set_is_read_only(true);
+  return state.SerializeAsString();
+}
+
 }  // namespace
+
+bool ArchiveEntry::must_leave(const Catalog& catalog) const {
+  const wire::Lineage& lineage = log_.roster().lineage();
+  if (!lineage.restore().leaves_archive()) return false;
+  const wire::CatalogEntry* left = catalog.find(kLeftKey);
+  return left == nullptr || left->value() != wire::format_identity(lineage.identity());
+}
+
+void ArchiveEntry::leave_to_old_cluster(Leader& leader) {
+  const Catalog& catalog = leader.ledger().catalog();
+  if (!must_leave(catalog)) return;
+  wire::CatalogChange change;
+  if (const wire::CatalogEntry* entry = catalog.find(kArchiveKey)) {
+    change = change_of_archive(catalog, as_read_only(entry->value()));
+  }
+  wire::CatalogEntry& left = *change.add_writes();
+  left.set_key(std::string(kLeftKey));
+  left.set_value(wire::format_identity(log_.roster().lineage().identity()));
+  change.set_id(env_.entropy());
+  change.set_seen(catalog.revision());
+  leader.propose(std::move(change));
+}
 
 void ArchiveEntry::take_change() {
   const wire::CatalogEntry* entry = committed_.catalog().find(kArchiveKey);
-  const std::string encoded = entry != nullptr ? entry->value() : "";
+  std::string encoded = entry != nullptr ? entry->value() : "";
+  if (entry != nullptr && must_leave(committed_.catalog())) encoded = as_read_only(encoded);
   wire::ArchiveState state;
   if (encoded == state_ || !state.ParseFromString(encoded)) return;
   state_ = encoded;

@@ -5,8 +5,9 @@
 #include <vector>
 
 #include "roles/gateway/attachment_keeper.hpp"
-#include "roles/gateway/catalog_service.hpp"
-#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/leader.hpp"
+#include "roles/gateway/serving/catalog_service.hpp"
+#include "roles/gateway/state/ledger.hpp"
 
 namespace comove {
 
@@ -22,9 +23,13 @@ class ArchiveEntry {
   void take_change();
   /// As log::Listener::on_archived().
   void propose(const std::string& state);
+  /// Logs that the archive is only read, once, if the log's restore has not taken it over.
+  void leave_to_old_cluster(Leader& leader);
   void report(const log::Status& log);
 
  private:
+  /// Whether `catalog` has yet to say so.
+  bool must_leave(const Catalog& catalog) const;
   /// Every screen asks where its view starts. This keeps that cached, in case the store fails.
   void read_oldest();
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/state/ledger.hpp"
 
 namespace comove {
 namespace {

@@ -10,21 +10,22 @@
 #include "log/replicated_log.hpp"
 #include "roles/gateway/archive_entry.hpp"
 #include "roles/gateway/attachment_keeper.hpp"
-#include "roles/gateway/catalog_service.hpp"
-#include "roles/gateway/checkpointer.hpp"
-#include "roles/gateway/feed_service.hpp"
-#include "roles/gateway/format_guard.hpp"
+#include "roles/gateway/ingest/feed_service.hpp"
 #include "roles/gateway/leader.hpp"
-#include "roles/gateway/ledger.hpp"
 #include "roles/gateway/lists/list_service.hpp"
-#include "roles/gateway/proposal_box.hpp"
-#include "roles/gateway/read_service.hpp"
 #include "roles/gateway/restored_access.hpp"
-#include "roles/gateway/seat_service.hpp"
+#include "roles/gateway/sealing/stall_watch.hpp"
+#include "roles/gateway/serving/catalog_service.hpp"
+#include "roles/gateway/serving/format_guard.hpp"
+#include "roles/gateway/serving/proposal_box.hpp"
+#include "roles/gateway/serving/read_service.hpp"
+#include "roles/gateway/serving/seat_service.hpp"
+#include "roles/gateway/sites/audit_relay.hpp"
 #include "roles/gateway/sites/site_service.hpp"
 #include "roles/gateway/sites/uplink.hpp"
-#include "roles/gateway/stall_watch.hpp"
-#include "roles/gateway/unpacker.hpp"
+#include "roles/gateway/state/checkpointer.hpp"
+#include "roles/gateway/state/ledger.hpp"
+#include "roles/gateway/state/unpacker.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -92,6 +93,7 @@ class Gateway : public Role, private log::Listener {
   ProposalBox proposals_;
   StallWatch stalls_;
   RestoredAccess restored_access_;
+  AuditRelay audit_relay_;
   CatalogService catalog_;
   AttachmentKeeper attachments_;
   ArchiveEntry archive_{env_, *log_, committed_, catalog_, attachments_};

@@ -21,7 +21,7 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
     receipt.set_refusal(error.what());
     return receipt;
   }
-  const PriceBook& book = ledger_.book();
+  const PriceTable& book = ledger_.book();
   const wire::Split* known = book.splits().find(split);
   if (known != nullptr) receipt.set_stated_ns(known->stated_ns());
   if (known != nullptr && known->shares() == known->per() && !is_same_ratio(*known, split) &&
@@ -74,8 +74,9 @@ bool Leader::has_committed(const wire::Split& split, const Ledger& committed) co
   const wire::Split* stored =
       committed.is_started() ? committed.book().splits().find(split) : nullptr;
   const wire::Split* taken = ledger_.book().splits().find(split);
+  if (taken == nullptr) return stored == nullptr;  // Later commands have moved it.
   return stored != nullptr && is_same_ratio(*stored, *taken) &&
-         stored->stated_ns() == taken->stated_ns();
+         stored->time_ns() == taken->time_ns() && stored->stated_ns() == taken->stated_ns();
 }
 
 }  // namespace comove

@@ -1,36 +1,92 @@
 #include "roles/gateway/restore.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "catalog/archive_key.hpp"
 #include "comove/record.pb.h"
+#include "market/stepper.hpp"
+#include "roles/gateway/log_config.hpp"
+#include "roles/gateway/state/ledger.hpp"
 
 namespace comove {
+namespace {
 
-void restore_gateway(Disk& disk, const Cluster& cluster, archive::Restorable from,
-                     std::span<const std::string> forgotten) {
+/// What a checkpoint holds.
+struct Saved {
+  explicit Saved(const wire::LogCheckpoint& checkpoint) {
+    if (!ledger.ParseFromString(checkpoint.state()) || !catalog.ParseFromString(ledger.catalog())) {
+      throw Error("the checkpoint is malformed");
+    }
+    if (checkpoint.index() != 0) require_record_format("checkpoint", ledger.format());
+  }
+
+  /// It is added if there is none.
+  wire::CatalogEntry& archive_entry() {
+    auto& entries = *catalog.mutable_entries();
+    const auto found = std::find_if(entries.begin(), entries.end(),
+                                    [](const auto& entry) { return entry.key() == kArchiveKey; });
+    wire::CatalogEntry& entry = found != entries.end() ? *found : *entries.Add();
+    entry.set_key(std::string(kArchiveKey));
+    return entry;
+  }
+
   wire::LedgerState ledger;
   wire::CatalogUpdate catalog;
-  if (!ledger.ParseFromString(from.checkpoint.state()) ||
-      !catalog.ParseFromString(ledger.catalog())) {
-    throw Error("the archive's checkpoint is malformed");
+};
+
+log::Config first_gateway_of(const Cluster& cluster) {
+  return log_config(cluster, *cluster.with_role(RoleKind::kGateway).front());
+}
+
+Restored finish(const log::Folder& into, const log::Config& config, log::Joined joined,
+                RestoreUse use, std::uint64_t lot) {
+  wire::Roster roster = log::plan_restore(joined, config, lot);
+  wire::Restore& restore = *roster.mutable_lineage()->mutable_restore();
+  restore.set_leaves_archive(use != RestoreUse::kTakeOver);
+  restore.set_is_no_drill(use != RestoreUse::kDrill);
+  restore.set_is_drill(use == RestoreUse::kDrill);
+
+  Saved saved(joined.checkpoint);
+  Restored restored{.lineage = roster.lineage(),
+                    .sealed = PriceTable(saved.ledger.book()).sealed()};
+  if (const auto step = joined.last_keys.find(kStepStream); step != joined.last_keys.end()) {
+    restored.sealed = std::max(restored.sealed, to_version(step->second));
   }
-  auto& entries = *catalog.mutable_entries();
-  const auto is_forgotten = [&](const auto& entry) {
-    return starts_with_any(entry.key(), forgotten);
-  };
-  entries.erase(std::remove_if(entries.begin(), entries.end(), is_forgotten), entries.end());
-  const auto found = std::find_if(entries.begin(), entries.end(),
-                                  [](const auto& entry) { return entry.key() == kArchiveKey; });
+  if (wire::ArchiveState state; use == RestoreUse::kTakeOver &&
+                                state.ParseFromString(saved.archive_entry().value()) &&
+                                state.has_plan() && !state.plan().is_read_only()) {
+    restored.archive = state.plan();
+  }
+  log::finish_folder(into, joined, roster, config);
+  restored.joined = std::move(joined);
+  return restored;
+}
+
+}  // namespace
+
+Restored restore_from_folders(Disk& into, const Cluster& cluster,
+                              std::span<const log::NamedDisk> from, RestoreUse use,
+                              std::uint64_t lot, UnixNanos now) {
+  const log::Config config = first_gateway_of(cluster);
+  const log::Folder folder(into, config.cluster_id);
+  return finish(folder, config, log::join_folders(from, folder, config, now), use, lot);
+}
+
+Restored restore_from_archive(Disk& into, const Cluster& cluster, archive::Restorable from,
+                              const std::string& url, const std::string& region, RestoreUse use,
+                              std::uint64_t lot) {
+  const wire::ArchiveState state =
+      archive::inherit(from, url, region, use != RestoreUse::kTakeOver);
+  Saved saved(from.checkpoint);
   // The first checkpoint may be older than the archive.
-  wire::CatalogEntry& entry = found != entries.end() ? *found : *entries.Add();
-  entry.set_key(std::string(kArchiveKey));
-  from.point.mutable_state()->set_released(from.checkpoint.index());
-  entry.set_value(from.point.state().SerializeAsString());
-  ledger.set_catalog(catalog.SerializeAsString());
-  from.checkpoint.set_state(ledger.SerializeAsString());
-  const NodeSpec& first = *cluster.with_role(RoleKind::kGateway).front();
-  archive::write_folder({disk, cluster.log_id()}, from, make_seat(first.name, first.address));
+  saved.archive_entry().set_value(state.SerializeAsString());
+  saved.ledger.set_catalog(saved.catalog.SerializeAsString());
+  from.checkpoint.set_state(saved.ledger.SerializeAsString());
+  const log::Config config = first_gateway_of(cluster);
+  return finish({into, config.cluster_id}, config,
+                log::start_after(std::move(from.checkpoint), from.point.lineage(), "an archive"),
+                use, lot);
 }
 
 }  // namespace comove

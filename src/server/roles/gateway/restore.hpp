@@ -1,17 +1,43 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
 #include "cluster/cluster.hpp"
 #include "log/archive/restore_point.hpp"
+#include "log/restore/join.hpp"
 
+// Makes the folder of a log's first gateway. `cluster` is the new one, as seen from that log, and
+// `into` is empty. These functions change nothing else. They block, and throw Error.
 namespace comove {
 
-/// Fills the empty folder of the log's first gateway. No entry is copied: the checkpoint is made to
-/// say that all before it are in the archive, by the plan of `from`. The catalog loses the entries
-/// that start with one of `forgotten`. Blocks, and throws Error.
-void restore_gateway(Disk& disk, const Cluster& cluster, archive::Restorable from,
-                     std::span<const std::string> forgotten = {});
+/// How the new cluster stands to the old one, which only the operator knows.
+enum class RestoreUse {
+  kTakeOver,  ///< It replaces it.
+  kReadOnly,  ///< The same, but the archive stays as it is.
+  kDrill,     ///< It runs beside it, so it also alerts nobody.
+};
+
+struct Restored {
+  log::Joined joined;
+  wire::Lineage lineage;
+  /// The last that it has.
+  Version sealed{};
+  /// The archive that the new log will write to, and so has to take over.
+  std::optional<wire::ArchivePlan> archive;
+};
+
+/// `lot` is random.
+Restored restore_from_folders(Disk& into, const Cluster& cluster,
+                              std::span<const log::NamedDisk> from, RestoreUse use,
+                              std::uint64_t lot, UnixNanos now);
+
+/// No entry is copied: the checkpoint is made to say that all before it are in the archive, which
+/// is now at `url`.
+Restored restore_from_archive(Disk& into, const Cluster& cluster, archive::Restorable from,
+                              const std::string& url, const std::string& region, RestoreUse use,
+                              std::uint64_t lot);
 
 }  // namespace comove

@@ -7,7 +7,7 @@
 namespace comove {
 
 bool RestoredAccess::awaits_hold(const Catalog& catalog) const {
-  return cluster_.site.empty() && users::awaits_hold(catalog, log_.roster().lineage());
+  return users::awaits_hold(catalog, log_.roster().lineage());
 }
 
 void RestoredAccess::poll(Leader& leader) {
@@ -18,13 +18,19 @@ void RestoredAccess::poll(Leader& leader) {
   wire::CatalogChange change;
   change.set_id(env_.entropy());
   change.set_seen(catalog.revision());
-  const users::Spared spared{.access = !cluster_.credentials.secured(), .destinations = true};
-  if (users::add_hold(change, catalog, lineage, *now, spared) && !spared.access) {
+  const bool is_main = cluster_.site.empty();
+  const bool is_secured = cluster_.credentials.secured();
+  const users::Spared spared{.access = !is_main || !is_secured,
+                             .destinations = lineage.restore().is_no_drill()};
+  if (users::add_hold(change, catalog, lineage, *now, spared) && is_secured) {
     const users::Caller who{.name = std::string(users::kNodeFile)};
-    const std::string what = fmt::format(
-        "restored the log from {}, so the trail may lack the lines just before this; ended every "
-        "session, and held every token and share",
-        lineage.restore().source());
+    std::string what = "restored the log of site " + cluster_.site;
+    if (is_main) {
+      what = fmt::format(
+          "restored the log from {}, so the trail may lack the lines just before this; ended every "
+          "session, and held every token and share",
+          lineage.restore().source());
+    }
     users::attach_audit(env_, change, {*now, node_, who, users::Event::kChange, what});
   }
   leader.propose(std::move(change));

@@ -39,8 +39,11 @@ class Publisher final : public Role {
   /// Takes up new watches at once, and not at the next tick.
   void take_watches() { lists_.take_watches(); }
 
-  /// Adds this to the detail of its status.
-  void set_note(const std::string& note) { note_ = note; }
+  /// Adds `note` to the detail of its status. `trouble` is NodeStatus's `alert_trouble`.
+  void set_alerting(const std::string& note, const std::string& trouble) {
+    note_ = note;
+    alert_trouble_ = trouble;
+  }
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
 
@@ -72,7 +75,9 @@ class Publisher final : public Role {
   /// The views whose newest result says that it is.
   std::set<std::string> unaided_;
   std::string logged_trouble_;
+  Instant had_quorum_at_ = env_.now();
   std::string note_;
+  std::string alert_trouble_;
   ClusterClock clock_;
   publisher::ListTopics lists_;
   LogFollower follower_;

@@ -33,7 +33,7 @@ void Leader::propose(std::vector<wire::ListResult> proposals) {
     result.clear_fingerprint();
     explain_gaps(result, ledger_);
     bytes += result.ByteSizeLong();
-    *batches[ListBook::stream_of(result.view())].add_results() = std::move(result);
+    *batches[ListTable::stream_of(result.view())].add_results() = std::move(result);
     if (bytes > kMaxTurnBytes) break;
   }
   const UnixNanos now = clock_.earliest().value_or(ledger_.sealed());
@@ -58,7 +58,7 @@ void Leader::keep_definitions(const wire::CatalogChange& change) {
   const auto keep = [this](const wire::ListView& list) {
     wire::Record record;
     record.set_past_definition(list.SerializeAsString());
-    append_for_lists(record, ListBook::stream_of(list.definition()));
+    append_for_lists(record, ListTable::stream_of(list.definition()));
   };
   for (const wire::CatalogEntry& entry : change.writes()) {
     if (entry.key().starts_with(lists::kViewPrefix)) {

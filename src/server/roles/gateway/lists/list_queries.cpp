@@ -25,11 +25,11 @@ bool asks_for_results(const wire::Query& query) {
 }
 
 /// The first version from `from` on that the view may have a result of.
-std::int64_t first_possible(std::int64_t from, const wire::Query& query, const ListBook& book) {
+std::int64_t first_possible(std::int64_t from, const wire::Query& query, const ListTable& book) {
   return from <= book.forgotten_until() ? from : std::max(from, book.chain(query.view()).first());
 }
 
-std::int64_t last_possible(const wire::Query& query, const ListBook& book) {
+std::int64_t last_possible(const wire::Query& query, const ListTable& book) {
   const std::int64_t last = book.chain(query.view()).last();
   return last != 0 ? last : book.forgotten_until();
 }
@@ -71,11 +71,11 @@ class Reading {
     from_ = first_possible(from, query_, ledger_.lists());
     to_ = to;
     if (from_ > to_ || to_ == 0) return finish();
-    read_from(ListBook::first_key(from_));
+    read_from(ListTable::first_key(from_));
   }
 
   void read_from(std::int64_t key) {
-    reading_ = log_.read_marked(ListBook::stream_of(query_.view()), key, kLastKey, kReadBytes,
+    reading_ = log_.read_marked(ListTable::stream_of(query_.view()), key, kLastKey, kReadBytes,
                                 [this](const log::ReadResult& read) { take(read); });
   }
 
@@ -139,7 +139,7 @@ class Reading {
       }
       found_.empty() ? finish() : fail("the log has lost the definition of some of the results");
     };
-    reading_ = log_.read_marked(ListBook::stream_of(id), 0, kLastKey, Catalog::kMaxBytes, done);
+    reading_ = log_.read_marked(ListTable::stream_of(id), 0, kLastKey, Catalog::kMaxBytes, done);
   }
 
   void unpack(const wire::ListView& list) {
@@ -238,13 +238,13 @@ std::int64_t known_until(const wire::Query& query, const Ledger& ledger) {
 
 bool starts_late(const wire::Query& query, const log::ReplicatedLog& log, const Ledger& ledger) {
   if (query.kind() == wire::Query::DEFINITION) {
-    return !log.first_key(ListBook::stream_of(static_cast<std::uint64_t>(query.from())));
+    return !log.first_key(ListTable::stream_of(static_cast<std::uint64_t>(query.from())));
   }
   const std::int64_t from = query.kind() == wire::Query::RESULTS
                                 ? first_possible(query.from(), query, ledger.lists())
                                 : std::min(query.to(), known_until(query, ledger));
-  return ListBook::first_key(from) <
-         log.first_key(ListBook::stream_of(query.view())).value_or(kLastKey);
+  return ListTable::first_key(from) <
+         log.first_key(ListTable::stream_of(query.view())).value_or(kLastKey);
 }
 
 Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,

@@ -7,7 +7,7 @@
 
 #include "comove/archive.pb.h"
 #include "log/replicated_log.hpp"
-#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/state/ledger.hpp"
 #include "runtime/env.hpp"
 
 namespace comove::list_queries {

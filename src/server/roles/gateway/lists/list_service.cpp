@@ -67,7 +67,7 @@ void ListService::greet(Caller& caller) {
       queue(caller, last->second);
       continue;
     }
-    const ListBook::Chain& chain = committed_.lists().chain(view);
+    const ListTable::Chain& chain = committed_.lists().chain(view);
     wire::ListResult& bare = *unread.add_results();
     bare.set_view(view);
     bare.set_version(chain.last());
@@ -128,7 +128,7 @@ void ListService::flush(Caller& caller, wire::ListBatch batch) {
 }
 
 void ListService::take(Caller& caller, wire::ListBatch& proposed) {
-  const ListBook& book = leader_->ledger().lists();
+  const ListTable& book = leader_->ledger().lists();
   bool knows_more = false;
   for (wire::ListResult& result : *proposed.mutable_results()) {
     knows_more |= result.follows() > book.chain(result.view()).last();
@@ -193,7 +193,7 @@ void ListService::tick(std::uint64_t term) {
   });
   for (Caller& caller : callers_) greet(caller);
   if (std::exchange(revision_, committed_.lists().revision()) != committed_.lists().revision()) {
-    const ListBook::Definitions& views = committed_.lists().definitions();
+    const ListTable::Definitions& views = committed_.lists().definitions();
     std::erase_if(last_, [&](const auto& entry) { return !views.contains(entry.first); });
     env_.metrics().set("list_views", static_cast<double>(views.size()));
   }

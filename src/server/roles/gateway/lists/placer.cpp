@@ -45,7 +45,7 @@ Placer::Placer(const Catalog& catalog, Instant now) : polled_at_(now), next_roun
   }
 }
 
-void Placer::take(const wire::ListPulse& pulse, const ListBook& book, Instant now) {
+void Placer::take(const wire::ListPulse& pulse, const ListTable& book, Instant now) {
   if (pulse.is_leaving()) {
     has_news_ |= judges_.erase(pulse.judge()) > 0;
     return;
@@ -85,7 +85,7 @@ std::optional<wire::CatalogChange> Placer::poll(const Ledger& ledger, Instant no
   has_news_ |= ledger.lists().revision() > revision_;
   if (!std::exchange(has_news_, false) && !is_round) return {};
   if (is_round) next_round_ = now + kRound;
-  const ListBook::Definitions& views = ledger.lists().definitions();
+  const ListTable::Definitions& views = ledger.lists().definitions();
   std::erase_if(measured_us_, [&](const auto& entry) { return !views.contains(entry.first); });
 
   wire::CatalogChange change;

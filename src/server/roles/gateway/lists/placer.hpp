@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/state/ledger.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
@@ -26,7 +26,7 @@ class Placer {
 
   Placer(const Catalog& catalog, Instant now);
 
-  void take(const wire::ListPulse& pulse, const ListBook& book, Instant now);
+  void take(const wire::ListPulse& pulse, const ListTable& book, Instant now);
 
   /// Call it often. Returns the change that is due, if any. It must be applied before the next
   /// call.

@@ -7,11 +7,11 @@
 
 #include "base/error.hpp"
 #include "cluster/site.hpp"
+#include "roles/gateway/ingest/stamps.hpp"
 #include "roles/gateway/leader.hpp"
-#include "roles/gateway/line_timing.hpp"
-#include "roles/gateway/pacer.hpp"
+#include "roles/gateway/sealing/backfill_pace.hpp"
 #include "roles/gateway/sites/line_owners.hpp"
-#include "roles/gateway/stamps.hpp"
+#include "roles/gateway/state/line_timing.hpp"
 #include "wire/log_identity.hpp"
 #include "wire/settings.hpp"
 
@@ -97,7 +97,7 @@ wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Ver
 }
 
 /// Adds what the step says of each line, and the lines' `counts` of quotes.
-void add_reports(wire::SiteLines& lines, const wire::Step& step, const SiteBook::Counts& counts) {
+void add_reports(wire::SiteLines& lines, const wire::Step& step, const SiteTable::Counts& counts) {
   for (const auto& [name, quotes] : counts) entry_of(lines, name).set_quotes(quotes);
   for (const wire::LineReport& report : step.lines()) {
     if (report.late_quotes() > 0)
@@ -135,7 +135,7 @@ void validate(const wire::SiteLines& lines) {
   for (const wire::SiteLine& line : lines.lines()) {
     if (!wire::is_name(line.name())) throw Error("a site lists a line with an invalid name");
   }
-  if (std::cmp_greater(lines.holes_size(), TwinBook::kMaxRuns) ||
+  if (std::cmp_greater(lines.holes_size(), TwinTable::kMaxRuns) ||
       !std::ranges::all_of(lines.holes(), wire::is_name, &wire::LineHole::line)) {
     throw Error("a site lists too many holes, or one of a line with an invalid name");
   }
@@ -169,7 +169,7 @@ bool has_started_empty(const wire::SiteState& site, const wire::SitePulse& pulse
 }
 
 /// Another log's line may have brought a price from after the split, which then made a false move.
-bool loses_a_split(const PriceBook& book, const wire::SitePart& part) {
+bool loses_a_split(const PriceTable& book, const wire::SitePart& part) {
   const Splits& known = book.splits();
   return std::ranges::any_of(part.splits(), [&](const wire::Split& split) {
     return known.find(split) == nullptr && split.shares() != split.per() &&
@@ -179,7 +179,7 @@ bool loses_a_split(const PriceBook& book, const wire::SitePart& part) {
 
 /// Parts that are sealed unheard count on from a random number, so that one which the main log has
 /// lies among theirs only if it is theirs.
-void number_part(wire::SitePart& part, const SiteBook& site, std::optional<std::int64_t> passed_up,
+void number_part(wire::SitePart& part, const SiteTable& site, std::optional<std::int64_t> passed_up,
                  std::int64_t clock_ns, Env& env) {
   constexpr std::uint64_t kLots = 1 << 28;
   part.set_unheard(!passed_up);
@@ -286,7 +286,7 @@ void Leader::pass_up(std::vector<PricePart> parts, const wire::Step& step) {
 }
 
 std::optional<wire::SitePulse> Leader::pulse(UnixNanos clock) const {
-  const PriceBook& book = ledger_.book();
+  const PriceTable& book = ledger_.book();
   const Instant now = env_.now();
   wire::SitePulse pulse;
   pulse.set_after(ledger_.site().number());

@@ -28,7 +28,7 @@
 
 #include "cluster/cluster.hpp"
 #include "comove/site.pb.h"
-#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/state/ledger.hpp"
 #include "wire/log_identity.hpp"
 
 namespace comove {

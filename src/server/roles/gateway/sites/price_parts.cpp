@@ -23,7 +23,7 @@ void PricePart::pack(wire::SitePrices& prices) const {
   prices.mutable_part()->mutable_splits()->Add(splits.begin(), splits.end());
 }
 
-std::vector<PricePart> cut_into_parts(const PriceBook& book, Version version) {
+std::vector<PricePart> cut_into_parts(const PriceTable& book, Version version) {
   if (book.settings().site().empty()) return {};
   std::vector<PricePart> parts(1);
   parts.front().splits = book.splits_due(version);

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "market/price_book.hpp"
+#include "market/price_table.hpp"
 
 namespace comove {
 
@@ -21,7 +21,7 @@ struct PricePart {
 
 /// The prices of the version that the book is about to seal. There is at least one part, if the
 /// book is a site's, and otherwise none.
-std::vector<PricePart> cut_into_parts(const PriceBook& book, Version version);
+std::vector<PricePart> cut_into_parts(const PriceTable& book, Version version);
 
 /// Returns the names that the quotes refer to. Throws Error if the prices are malformed.
 std::vector<std::string> unpack_prices(const wire::SitePrices& prices, std::vector<Quote>& quotes);

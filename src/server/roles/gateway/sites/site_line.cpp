@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <string>
 
-#include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/ingest/stamps.hpp"
 #include "roles/gateway/sites/site_losses.hpp"
-#include "roles/gateway/stamps.hpp"
+#include "roles/gateway/state/line_timing.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -261,7 +261,7 @@ std::vector<wire::LineReport> site_reports(const wire::LineState& line, const wi
   return reports;
 }
 
-bool has_many_notes(const wire::LineState& line, const PriceBook& book) {
+bool has_many_notes(const wire::LineState& line, const PriceTable& book) {
   return line.site().notes_size() > kMaxNotes && book.first_open().has_value();
 }
 

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "comove/record.pb.h"
-#include "market/price_book.hpp"
-#include "roles/gateway/lines.hpp"
+#include "market/price_table.hpp"
+#include "roles/gateway/state/lines.hpp"
 
 namespace comove {
 
@@ -34,6 +34,6 @@ std::vector<wire::LineReport> site_reports(const wire::LineState& line, const wi
                                            Version sealed);
 
 /// Whether the site is so far ahead of the seals that it should not be read from until the next.
-bool has_many_notes(const wire::LineState& line, const PriceBook& book);
+bool has_many_notes(const wire::LineState& line, const PriceTable& book);
 
 }  // namespace comove

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <string>
 
-#include "roles/gateway/twins/twin_book.hpp"
+#include "roles/gateway/twins/twin_table.hpp"
 #include "wire/settings.hpp"
 #include "wire/versions.hpp"
 

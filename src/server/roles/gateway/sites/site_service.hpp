@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "roles/gateway/leader.hpp"
-#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/state/ledger.hpp"
 #include "runtime/env.hpp"
 #include "wire/log_identity.hpp"
 

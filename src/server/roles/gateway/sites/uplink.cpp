@@ -254,7 +254,7 @@ void SiteUplink::catch_up() {
 void SiteUplink::take_page(const log::ReadResult& page) {
   const Handle done = std::exchange(reading_, nullptr);
   const std::int64_t before = sent_;
-  const SiteBook& site = committed_.site();
+  const SiteTable& site = committed_.site();
   for (const log::Record& stored : page.records) {
     if (site.number_of(stored.key) <= sent_) continue;
     wire::Record record;

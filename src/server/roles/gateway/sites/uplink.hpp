@@ -11,7 +11,7 @@
 #include "log/replicated_log.hpp"
 #include "market/splits.hpp"
 #include "roles/gateway/leader.hpp"
-#include "roles/gateway/ledger.hpp"
+#include "roles/gateway/state/ledger.hpp"
 #include "runtime/gateway_dialers.hpp"
 #include "wire/log_identity.hpp"
 

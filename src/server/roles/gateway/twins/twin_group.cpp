@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "roles/gateway/line_limits.hpp"
-#include "roles/gateway/line_timing.hpp"
+#include "roles/gateway/state/line_limits.hpp"
+#include "roles/gateway/state/line_timing.hpp"
 
 namespace comove {
 namespace {

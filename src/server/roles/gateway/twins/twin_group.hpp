@@ -8,7 +8,7 @@
 
 #include "base/time.hpp"
 #include "comove/record.pb.h"
-#include "roles/gateway/twins/twin_book.hpp"
+#include "roles/gateway/twins/twin_table.hpp"
 
 namespace comove {
 

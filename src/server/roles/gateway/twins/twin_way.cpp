@@ -6,9 +6,9 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
-#include "roles/gateway/line_limits.hpp"
-#include "roles/gateway/line_timing.hpp"
-#include "roles/gateway/stamps.hpp"
+#include "roles/gateway/ingest/stamps.hpp"
+#include "roles/gateway/state/line_limits.hpp"
+#include "roles/gateway/state/line_timing.hpp"
 
 namespace comove {
 namespace {
@@ -41,7 +41,7 @@ std::string forgotten() {
   return fmt::format(
       "they are no newer than a run of twins that the cluster has forgotten, since it keeps {}, so "
       "they may be stored already",
-      TwinBook::kMaxRuns);
+      TwinTable::kMaxRuns);
 }
 
 [[noreturn]] void throw_counts_again(std::uint64_t number, const TwinRun& run) {

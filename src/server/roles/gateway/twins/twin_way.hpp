@@ -11,8 +11,8 @@
 
 #include "base/quote.hpp"
 #include "comove/record.pb.h"
-#include "roles/gateway/twins/twin_book.hpp"
 #include "roles/gateway/twins/twin_group.hpp"
+#include "roles/gateway/twins/twin_table.hpp"
 
 namespace comove {
 

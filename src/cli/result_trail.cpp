@@ -1,0 +1,91 @@
+#include "cli/result_trail.hpp"
+
+#include <boost/crc.hpp>
+#include <boost/json/parse.hpp>
+#include <ranges>
+#include <thread>
+
+#include "base/error.hpp"
+#include "cli/collection.hpp"
+
+namespace comove::cli {
+namespace {
+
+namespace json = boost::json;
+
+/// The publisher that is asked may be a little behind the one whose stream had the result.
+constexpr int kMostWaits = 15;
+constexpr Duration kWait = 200ms;
+
+std::int64_t version_of(const json::value& mark) { return mark.at(0).as_int64(); }
+
+json::array mark_of(const json::object& result) {
+  boost::crc_32_type crc;
+  for (const json::value& each : result.at("groups").as_array()) {
+    const json::object& group = each.as_object();
+    const std::string text = fmt::format("{} {} {};", cell_of(group, "id"), cell_of(group, "since"),
+                                         cell_of(group, "members"));
+    crc.process_bytes(text.data(), text.size());
+  }
+  return {result.at("version"), cell_of(result, "digest").c_str(), std::int64_t{crc.checksum()}};
+}
+
+/// Nothing if no publisher can say. `waits` counts those for versions that history has yet to
+/// reach.
+std::optional<bool> stands(const json::value& mark, Publishers& publishers, const std::string& view,
+                           int& waits) {
+  const std::string version = std::to_string(version_of(mark));
+  Publishers::Request request{.path = "/v1/results", .query = {{"from", version}, {"to", version}}};
+  if (!view.empty()) request.query["view"] = view;
+  while (true) {
+    const Publishers::Answer answer = publishers.ask(request);
+    if (!answer.is_ok() && answer.may_pass) return {};
+    // The stream tells of a view that is gone.
+    if (!answer.is_ok()) return true;
+    if (const json::array& results = answer.body.at("results").as_array(); !results.empty()) {
+      return mark_of(results[0].as_object()) == mark;
+    }
+    const json::value& cause = answer.body.at("gaps").at(0).at("cause");
+    if (cause != "not yet" || ++waits > kMostWaits) {
+      return cause == "deleted" || cause == "view not in force";
+    }
+    std::this_thread::sleep_for(kWait);
+  }
+}
+
+}  // namespace
+
+ResultTrail::ResultTrail(json::array marks) : marks_(std::move(marks)) {
+  for (const json::value& mark : marks_) std::ignore = version_of(mark);
+}
+
+void ResultTrail::add(const screen::Message& result) {
+  marks_.emplace_back(mark_of(json::parse(screen::encode(result)).as_object()));
+  const std::int64_t newest = count(result.to);
+  for (std::size_t next = marks_.size() - 1; next >= 2; --next) {
+    const std::int64_t version = version_of(marks_[next]);
+    if (version - version_of(marks_[next - 2]) <= newest - version) {
+      marks_.erase(marks_.begin() + next - 1);
+    }
+  }
+}
+
+void ResultTrail::drop_after(Version version) {
+  while (!marks_.empty() && version_of(marks_.back()) > count(version)) marks_.pop_back();
+}
+
+ResultTrail::Verdict ResultTrail::check(Publishers& publishers, const std::string& view) const {
+  Verdict verdict;
+  int waits = 0;
+  for (const json::value& mark : marks_ | std::views::reverse) {
+    const std::optional<bool> is_there = stands(mark, publishers, view, waits);
+    if (!is_there) return {.is_known = false};
+    if (*is_there && !verdict.void_after) break;
+    // The oldest mark is that of the first result.
+    verdict.void_after = to_version(version_of(mark) - (*is_there ? 0 : 1));
+    if (*is_there) break;
+  }
+  return verdict;
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <boost/json/array.hpp>
+#include <optional>
+#include <string>
+
+#include "cli/publishers.hpp"
+#include "screen/message.hpp"
+
+namespace comove::cli {
+
+/// Marks of some of the results that were passed on, by which to tell if a restore has voided any.
+/// They are ever fewer with age. Each is [version, digest, checksum of the groups].
+class ResultTrail {
+ public:
+  struct Verdict {
+    /// False if no publisher can say for now.
+    bool is_known = true;
+    /// The results after this version may be void.
+    std::optional<Version> void_after;
+  };
+
+  ResultTrail() = default;
+  /// Throws unless these are marks.
+  explicit ResultTrail(boost::json::array marks);
+
+  void add(const screen::Message& result);
+  void drop_after(Version version);
+
+  /// Compares the marks with history, from the newest back to one that stands.
+  Verdict check(Publishers& publishers, const std::string& view) const;
+
+  const boost::json::array& marks() const { return marks_; }
+
+ private:
+  boost::json::array marks_;
+};
+
+}  // namespace comove::cli

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/time.hpp"
+#include "kafka/partition.hpp"
+
+namespace comove::feeding {
+
+/// What the line of a partition stores with its quotes. Those have places from 1, in their order.
+struct TopicCursor {
+  /// A point between two messages, at which the reader held back no row.
+  struct Point {
+    kafka::Position position;
+    /// That of the last quote before it.
+    std::uint64_t place = 0;
+    /// A reader that starts at this offset reads what follows as the first did. -1 for none.
+    std::int64_t lead_in = -1;
+
+    bool operator==(const Point&) const = default;
+  };
+
+  Point read;
+  /// The last place that was sent. The messages after `read` may have given some.
+  std::uint64_t through = 0;
+  /// No quote before this was refused.
+  Point settled;
+  /// Quotes up to this time are left out, and have no places.
+  UnixNanos after = UnixNanos::min();
+
+  bool operator==(const TopicCursor&) const = default;
+};
+
+std::string to_string(const TopicCursor& cursor);
+
+/// Also takes an offset alone, as a person gives it to `comove retire --cursor`.
+std::optional<TopicCursor> parse_topic_cursor(const std::string& text);
+
+}  // namespace comove::feeding

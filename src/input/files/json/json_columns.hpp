@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/error.hpp"
+#include "files/json/json_body.hpp"
+#include "files/read/headings.hpp"
+
+namespace comove {
+
+/// The messages are being misread, which skipping one would hide.
+class LacksColumn : public Error {
+ public:
+  using Error::Error;
+};
+
+/// The columns that the fields of JSON messages go into, headed as in a CSV file of the same.
+class JsonColumns {
+ public:
+  enum class Lack { kNothing, kPrice, kSide, kTime, kSymbol };
+
+  /// They are those of ReadOptions::header, or else of this first record.
+  JsonColumns(JsonFields::Record first, JsonBody body, ReadOptions options);
+
+  /// What keeps that record from being a quote.
+  Lack lack() const { return lack_; }
+  const JsonBody& body() const { return body_; }
+
+  /// Appends a row of CSV, unless the record has nothing for any column. Throws LacksColumn for a
+  /// field that would have been read, had the first record had it.
+  bool write(JsonFields::Record record, std::string& rows);
+
+  /// Changes the options, so that they are for the rows.
+  void describe(ReadOptions& options) const;
+
+ private:
+  std::string heading_of(const std::string& path) const;
+  void add_column(const std::string& path);
+  void hide_outer(Keys keys);
+  std::optional<std::size_t> find(const std::string& flag, Keys usual) const;
+  Lack find_lack(JsonFields::Record first);
+  Lack add_other_side(bool has_bid);
+  std::size_t column_of(const std::string& path);
+  bool is_other_price(const std::string& path) const;
+  bool would_be_read(const std::string& heading) const;
+
+  JsonBody body_;
+  /// Their columns are named by headings.
+  ReadOptions options_;
+  std::vector<std::string> paths_;
+  std::vector<std::string> headings_;
+  absl::flat_hash_map<std::string, std::size_t> places_;
+  /// The column of a side that no record has had yet.
+  std::optional<std::size_t> absent_side_;
+  bool is_databento_ = false;
+  bool is_alpaca_ = false;
+  Lack lack_ = Lack::kNothing;
+  std::vector<std::string_view> cells_;
+};
+
+}  // namespace comove

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "client/catalog_client.hpp"
+#include "http/changes.hpp"
+#include "roles/publisher/outlook.hpp"
+#include "users/registry.hpp"
+
+namespace comove::http {
+
+/// Who has sent a request, and where its answer goes.
+struct Asker {
+  users::Caller who;
+  std::function<void(Response)> respond;
+  /// Whether it still awaits the answer.
+  std::function<bool()> is_waiting;
+};
+
+/// Runs requests against a copy of the catalog that has every change from before they came.
+///
+/// This is the one way in which a view, book, rule or destination is changed. Whatever the kind:
+/// - the caller's credential holds, and it may manage the thing, when the change is drawn up;
+/// - the change is void if the thing is changed first;
+/// - a request that its caller has given up undoes no later one;
+/// - the log has the change and its audit line, or neither.
+class Jobs {
+ public:
+  static constexpr std::size_t kMostWaiting = 4096;
+  static constexpr std::size_t kMostWaitingOfOne = 1024;
+  /// A job counts once more for each this many bytes of its body.
+  static constexpr std::size_t kBodyBytes = 16 << 10;
+  /// Changes of views count this many times, since they all take turns.
+  static constexpr std::size_t kViewWeight = 8;
+  static constexpr Duration kPatience = 15s;
+
+  /// Something that it needs is being read.
+  struct Wait {};
+  /// Something else will answer.
+  struct HandedOn {};
+  struct Commit {
+    wire::CatalogChange change;
+    /// For the audit trail. It is empty if the thing is already as it was asked for.
+    std::string what;
+    /// Gets an entry with the revision, time and `sealed` of those that were written.
+    std::function<Response(const wire::CatalogEntry& stamp)> answer;
+  };
+  using Step = std::variant<Wait, HandedOn, Response, Commit>;
+  /// It is called again after a wait or a conflict. An Error from it is answered with 400.
+  using Attempt = std::function<Step()>;
+
+  /// Answers a request that changes nothing, once earlier ones can no longer undo it.
+  static Commit as_it_is(Response response);
+
+  /// `catalog` follows the things that are changed, and their fences. The references outlive this.
+  Jobs(Env& env, CatalogClient& catalog, const publisher::Outlook& publisher,
+       users::Registry& registry)
+      : env_(env), catalog_(catalog), publisher_(publisher), registry_(registry) {}
+
+  /// Calls `next`, later, with whether we have every change that was made before now.
+  void when_current(std::function<void(bool is_current)> next);
+
+  void read(Asker asker, Attempt attempt);
+  /// Only these attempts may give a Commit.
+  void change(Asker asker, Call call, Attempt attempt);
+
+  /// Soon tries those that wait again.
+  void wake();
+
+ private:
+  struct Job {
+    Asker asker;
+    Attempt attempt;
+    std::optional<Call> call;
+    std::size_t weight = 1;
+    Instant deadline;
+    /// Jobs with the same one run in order. It is empty until this one is among them.
+    std::string turn;
+    Handle committing;
+  };
+  using Ref = std::list<Job>::iterator;
+
+  void confirm();
+  void start(Job job);
+  void line_up(Ref job);
+  void make_ready(Ref job);
+  void run(Ref job);
+  std::optional<Response> obstacle_to(const Job& job) const;
+  /// Returns whether a later request may have come after the call's Seen-Revision.
+  bool fence(const Call& call, Commit& commit) const;
+  void commit(Ref job, Commit commit);
+  void finish(Ref job, std::optional<Response> response);
+
+  Env& env_;
+  CatalogClient& catalog_;
+  const publisher::Outlook& publisher_;
+  users::Registry& registry_;
+  /// Those who came since the confirmation that is under way, if any, began.
+  std::vector<std::function<void(bool)>> unconfirmed_;
+  Handle confirming_;
+  Handle patience_;
+  /// Until then, a request waits for the gateways even if they have yet to be reached.
+  Instant starting_until_ = env_.now() + 5s;
+  std::list<Job> jobs_;
+  std::size_t weight_ = 0;
+  /// By the caller's name.
+  std::map<std::string, std::size_t> weights_;
+  /// The first of each is the one that runs.
+  std::map<std::string, std::deque<Ref>> turns_;
+  std::vector<Ref> ready_;
+  std::vector<Ref> waiting_;
+  Handle running_;
+  Handle retrying_;
+};
+
+}  // namespace comove::http

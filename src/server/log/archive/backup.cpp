@@ -1,0 +1,218 @@
+#include "log/archive/backup.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "log/archive/ownership.hpp"
+#include "log/storage/checkpoints.hpp"
+#include "log/storage/eras.hpp"
+#include "wire/log_identity.hpp"
+
+namespace comove::archive {
+namespace {
+
+/// Each backup looks for the objects of so many earlier leaves, and the next goes on from there.
+constexpr int kEarlierLeaves = 1000;
+
+[[noreturn]] void refuse(std::string_view reason) {
+  throw Error("{}. Adding to it would hide what it has, so keep it and give a new place", reason);
+}
+
+bool share_a_place(const wire::ArchivePlan& a, const wire::ArchivePlan& b) {
+  const auto is_in_b = [&](const std::string& url) {
+    return !url.empty() && (url == b.url() || url == b.second_url());
+  };
+  return is_in_b(a.url()) || is_in_b(a.second_url());
+}
+
+/// A restored log follows on only if it has taken the archive over, which a drill has not.
+void require_continued(const wire::RestorePoint& held, const Restorable& newest) {
+  const wire::Lineage& log = newest.point.lineage();
+  const bool is_same = held.lineage().identity() == log.identity();
+  if (!is_same && !(is_or_succeeds(log, held.lineage()) &&
+                    share_a_place(held.state().plan(), newest.point.state().plan()))) {
+    refuse(fmt::format("that backup is of log {}, and this is log {}",
+                       wire::format_identity(held.lineage().identity()),
+                       wire::format_identity(log.identity())));
+  }
+  const Index last = held.state().last();
+  const wire::Era era = log::era_at(log::eras_of(newest.checkpoint), last);
+  if (last > newest.checkpoint.index() ||
+      (era == 0 ? !is_same : era != wire::era_of(held.term()))) {
+    refuse("that backup has entries that the log lacks, as after a restore to an earlier time");
+  }
+}
+
+/// The entries of `leaf` from `first` on.
+Part rest_of(Blobs& blobs, const wire::ArchiveRun& leaf, Index first, bool is_thinned) {
+  Part part{{first, leaf.last()}, is_thinned, {}, to_time(leaf.sealed_ns())};
+  const auto take = [&](const wire::ArchiveBlob& blob) {
+    const auto stored = blobs.get<wire::LogFetched>(blob);
+    for (const wire::LogEntry& entry : stored->entries()) {
+      if (entry.index() >= first) part.entries.emplace_back(stored, &entry);
+    }
+  };
+  if (is_thinned) {
+    for (const auto& span : leaf.spans()) take(span.entries());
+  } else {
+    for (const auto& slice : leaf.slices()) take(slice.entries());
+  }
+  return part;
+}
+
+class Backup {
+ public:
+  Backup(const Stores& from, const Restorable& newest, const std::shared_ptr<ObjectStore>& to)
+      : newest_(newest),
+        source_(newest.point.state()),
+        to_(to),
+        archive_(from),
+        both_(joined(to, from)),
+        copying_(archive_, {to}, Inspection::Mode::kFill),
+        state_(source_) {
+    state_.clear_doomed();
+    state_.clear_scrubbed();
+    const std::vector<wire::RestorePoint> points = list_points(*to, source_.plan().folder());
+    if (points.empty()) return;
+    require_continued(points.front(), newest);
+    held_ = points.front().state();
+    first_ = held_->last() + 1;
+    state_.set_first_marked(held_->first_marked());
+    state_.set_first_whole(std::min(held_->first_whole(), first_));
+    state_.set_scrubbed(held_->scrubbed());
+    *state_.mutable_root() = held_->root();
+    both_.fetch(held_->root(), root_);
+    if (source_.first_marked() > first_) start_history_at(source_.first_marked());
+    if (source_.first_whole() > first_) start_quotes_at(source_.first_whole());
+  }
+
+  Tally run(std::uint32_t log_format) {
+    claim(*to_, source_.plan().folder(), newest_.point.lineage());
+    copy_objects();
+    add_leaves();
+    if (held_) look_for_earlier();
+    wire::RestorePoint point = newest_.point;
+    *point.mutable_state() = state_;
+    point.set_log_format(log_format);
+    save_point(*to_, 0, std::move(point), newest_.checkpoint);
+    return std::move(copying_.tally);
+  }
+
+ private:
+  static Stores joined(const std::shared_ptr<ObjectStore>& first, Stores rest) {
+    rest.insert(rest.begin(), first);
+    return rest;
+  }
+
+  void start_history_at(Index first) {
+    if (held_) refuse("the archive no longer has the history that follows that backup");
+    root_.Clear();
+    state_.set_first_marked(first_ = first);
+    state_.set_first_whole(std::max(state_.first_whole(), first));
+  }
+
+  void start_quotes_at(Index first) {
+    if (held_ && held_->first_whole() <= held_->last()) {
+      refuse("the archive no longer has the quotes that follow that backup");
+    }
+    state_.set_first_whole(std::max(state_.first_whole(), first));
+  }
+
+  /// For an object that the archive lacks. It has expired, or counts as damaged.
+  void do_without(const std::string& name, const wire::ArchiveRun& run) {
+    const auto points = list_points(*archive_.stores().front(), source_.plan().folder());
+    const wire::ArchiveState& now = points.empty() ? source_ : points.front().state();
+    const bool is_quotes = name.ends_with(kEntries);
+    if (run.last() >= (is_quotes ? now.first_whole() : now.first_marked())) {
+      return copying_.tally.damaged.emplace_back().set_object(name);
+    }
+    if (!is_quotes && is_kept(run, log::kept_marks(newest_.checkpoint))) {
+      throw Error("the archive expires faster than it can be copied");
+    }
+    is_quotes ? start_quotes_at(run.last() + 1) : start_history_at(run.last() + 1);
+  }
+
+  /// The newest come first, so that expiry cannot stay ahead of a first backup.
+  void copy_objects() {
+    for (Index last = source_.last(); last >= first_;) {
+      const Located leaf = locate(archive_, source_.root(), last);
+      if (leaf.run->first() < first_) return;
+      last = leaf.run->first() - 1;
+      if (leaf.is_lost()) continue;
+      for (const Listed& object : list_objects(*leaf.run, state_)) {
+        if (!copying_.check(object)) do_without(object.name, *leaf.run);
+      }
+    }
+  }
+
+  void add_leaves() {
+    for (Index next = first_; next <= source_.last();) {
+      const Located leaf = locate(archive_, source_.root(), next);
+      if (leaf.is_lost()) do_without(leaf.index_name(), *leaf.run);
+      if (leaf.run->last() >= first_) add(*leaf.run, next);
+      next = leaf.run->last() + 1;
+    }
+  }
+
+  void add(wire::ArchiveRun run, Index first) {
+    std::vector<Draft> objects;
+    if (run.level() > 0) {
+      run.set_first(first);
+    } else if (run.first() < first) {
+      // The archive was begun anew, or went back, so its uploads have other bounds.
+      Leaf rest = pack(rest_of(archive_, run, first, first < state_.first_whole()),
+                       fmt::format("{}-{}", run.stem(), first));
+      run = std::move(rest.run);
+      objects = std::move(rest.objects);
+    }
+    Draft index{(run.level() > 0 ? run.children().object() + "-lost" : run.stem()) + kIndex};
+    append(root_, std::move(run), index);
+    *state_.mutable_root() = index.add_root(root_);
+    objects.push_back({copy_of(index.name), index.content});
+    objects.push_back(std::move(index));
+    for (const Draft& object : objects) {
+      object.upload(*to_);
+      ++copying_.tally.objects;
+      copying_.tally.bytes += object.content.size();
+    }
+  }
+
+  void look_for_earlier() {
+    Inspection filling(both_, {to_}, Inspection::Mode::kFill);
+    filling.tally = std::move(copying_.tally);
+    Index next = std::max(state_.scrubbed() + 1, state_.first_marked());
+    try {
+      for (int left = kEarlierLeaves; left > 0 && next <= held_->last(); --left) {
+        const Located leaf = locate(both_, state_.root(), next);
+        filling.check(state_, leaf);
+        next = leaf.run->last() + 1;
+      }
+    } catch (const ColdObject&) {
+      next = held_->last() + 1;  // What is under a cold index is left to `verify`.
+    }
+    state_.set_scrubbed(next > held_->last() ? 0 : next - 1);
+    copying_.tally = std::move(filling.tally);
+  }
+
+  const Restorable& newest_;
+  const wire::ArchiveState& source_;
+  std::shared_ptr<ObjectStore> to_;
+  Blobs archive_;
+  Blobs both_;
+  Inspection copying_;
+  /// The backup's state before, if it had one, and after.
+  std::optional<wire::ArchiveState> held_;
+  wire::ArchiveState state_;
+  wire::ArchiveRuns root_;
+  /// The first entry to add.
+  Index first_ = source_.first_marked();
+};
+
+}  // namespace
+
+Tally back_up(const Stores& from, const Restorable& newest, std::uint32_t log_format,
+              const std::shared_ptr<ObjectStore>& to) {
+  return Backup(from, newest, to).run(log_format);
+}
+
+}  // namespace comove::archive

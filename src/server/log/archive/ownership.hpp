@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "comove/roster.pb.h"
+#include "runtime/object_store.hpp"
+
+// A log's folder in a place belongs to one log, which the object `owner` names. These functions
+// block, and throw Error.
+namespace comove::archive {
+
+std::string owner_name(const std::string& folder);
+
+/// Empty if that object is missing or cannot be read.
+std::optional<wire::Lineage> read_owner(ObjectStore& store, const std::string& folder);
+void write_owner(ObjectStore& store, const std::string& folder, const wire::Lineage& owner);
+
+/// Whether `log` is `other`, or was restored from it.
+bool is_or_succeeds(const wire::Lineage& log, const wire::Lineage& other);
+
+/// Makes the folder this log's, if it is nobody's or of a log that this was restored from. Throws
+/// if it is another's. Of two logs that find it free at once, only one gets it.
+void claim(ObjectStore& store, const std::string& folder, const wire::Lineage& log);
+
+/// Whether the two are names of one place. It writes to the first for a moment.
+bool are_same_place(ObjectStore& writable, ObjectStore& other, std::uint64_t entropy);
+
+}  // namespace comove::archive

@@ -1,0 +1,93 @@
+#include "roles/gateway/ingest/appender.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "roles/gateway/state/ledger.hpp"
+
+namespace comove {
+
+struct Appender::Job {
+  /// These belong to a lane until `ready`.
+  wire::Record record;
+  std::vector<Quote> quotes;
+  QuotePacker::Task packing;
+  std::function<void(wire::Record&)> complete;
+  std::string payload;
+
+  std::optional<log::Mark> mark;
+  std::size_t bytes = 0;
+  bool ready = false;
+
+  void encode() {
+    if (!quotes.empty()) {
+      record.mutable_quotes()->set_packed(packing.pack(quotes));
+      // Quotes may be stored long before their seal, so retention must know how far they reach.
+      const UnixNanos newest = std::ranges::max(quotes, {}, &Quote::time).time;
+      mark = {.key = count(Version{std::chrono::floor<std::chrono::seconds>(newest)})};
+    }
+    // A site's part counts for its version, however old its prices are, and even with none.
+    if (const std::int64_t version = record.quotes().site().version(); version != 0) {
+      mark = {.key = std::max(mark ? mark->key : 0, version - 1)};
+    }
+    if (complete) complete(record);
+    payload = record.SerializeAsString();
+  }
+};
+
+void Appender::append(wire::Record record, std::optional<log::Mark> mark,
+                      std::vector<Quote> quotes) {
+  const std::size_t bytes = record.ByteSizeLong() + quotes.size() * sizeof(Quote);
+  record.set_format(format_);
+  const auto job = waiting_.emplace_back(std::make_shared<Job>(Job{.record = std::move(record),
+                                                                   .quotes = std::move(quotes),
+                                                                   .mark = std::move(mark),
+                                                                   .bytes = bytes}));
+  waiting_bytes_ += bytes;
+  if (!job->quotes.empty()) job->packing = packer_.plan(job->record.quotes().line());
+  if (const std::size_t size = job->packing.cost(job->quotes.size()); lanes_.wants(size)) {
+    return lanes_.post(
+        size, [job] { job->encode(); }, [this, job] { finish(*job); });
+  }
+  job->encode();
+  finish(*job);
+}
+
+void Appender::append_later(wire::Record record, log::Mark mark, std::size_t bytes,
+                            std::function<void(wire::Record&)> complete) {
+  record.set_format(format_);
+  const auto job = waiting_.emplace_back(std::make_shared<Job>(Job{.record = std::move(record),
+                                                                   .complete = std::move(complete),
+                                                                   .mark = std::move(mark),
+                                                                   .bytes = bytes}));
+  waiting_bytes_ += bytes;
+  lanes_.post(
+      bytes / sizeof(Quote), [job] { job->encode(); }, [this, job] { finish(*job); });
+}
+
+void Appender::finish(Job& job) {
+  job.ready = true;
+  packer_.learn(job.packing);
+  drain();
+}
+
+void Appender::drain() {
+  for (; !waiting_.empty() && waiting_.front()->ready; waiting_.pop_front()) {
+    Job& job = *waiting_.front();
+    waiting_bytes_ -= job.bytes;
+    const log::Index index = log_.append(std::move(job.payload), std::move(job.mark));
+    if (index != 0 && !job.quotes.empty() && unapplied_quotes_ < kMaxKeptQuotes) {
+      unapplied_quotes_ += job.quotes.size();
+      unapplied_.emplace(index, std::move(job.quotes));
+    }
+  }
+}
+
+std::optional<std::vector<Quote>> Appender::release_quotes(log::Index index) {
+  auto kept = unapplied_.extract(index);
+  if (!kept) return std::nullopt;
+  unapplied_quotes_ -= kept.mapped().size();
+  return std::move(kept.mapped());
+}
+
+}  // namespace comove

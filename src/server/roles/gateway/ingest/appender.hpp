@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/quote.hpp"
+#include "comove/record.pb.h"
+#include "log/replicated_log.hpp"
+#include "roles/gateway/ingest/quote_lanes.hpp"
+#include "roles/gateway/ingest/quote_packer.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// Encodes one leadership's records and appends them, in order. Under load, batches of quotes are
+/// packed on several lanes, and the records after a batch wait for it.
+class Appender {
+ public:
+  /// Beyond this many quotes that wait for their commit, further ones are unpacked again.
+  static constexpr std::size_t kMaxKeptQuotes = 1 << 20;
+
+  Appender(Env& env, log::ReplicatedLog& log, std::uint32_t format)
+      : log_(log), format_(format), lanes_(env, "pack") {}
+
+  /// The format of the records that it is given from now on.
+  std::uint32_t format() const { return format_; }
+  void set_format(std::uint32_t format) { format_ = format; }
+
+  /// `quotes` go into a record of quotes. If the log does not take the record, this leadership is
+  /// ending, and it takes no later one either.
+  void append(wire::Record record, std::optional<log::Mark> mark, std::vector<Quote> quotes = {});
+
+  /// The same for a record of about `bytes` that `complete` has yet to fill in, on another thread.
+  void append_later(wire::Record record, log::Mark mark, std::size_t bytes,
+                    std::function<void(wire::Record&)> complete);
+
+  /// Bytes given to append() and not yet applied. The caller bounds this.
+  std::size_t pending_bytes() const { return waiting_bytes_ + log_.pending_bytes(); }
+
+  /// The quotes of the record at `index`, if they were kept unpacked.
+  std::optional<std::vector<Quote>> release_quotes(log::Index index);
+
+ private:
+  struct Job;
+
+  void finish(Job& job);
+  void drain();
+
+  log::ReplicatedLog& log_;
+  std::uint32_t format_;
+  std::deque<std::shared_ptr<Job>> waiting_;
+  std::size_t waiting_bytes_ = 0;
+  std::map<log::Index, std::vector<Quote>> unapplied_;
+  std::size_t unapplied_quotes_ = 0;
+  QuotePacker packer_;
+  QuoteLanes lanes_;
+};
+
+}  // namespace comove

@@ -1,0 +1,384 @@
+#include "roles/gateway/lists/list_table.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <utility>
+
+#include "base/error.hpp"
+#include "wire/settings.hpp"
+#include "wire/view.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::uint64_t kStreams = 32;
+constexpr std::int64_t kKeysPerSecond = 1 << 16;
+
+bool is_dropped(const ListTable::Chain& chain) {
+  return !chain.absences().empty() && chain.absences().rbegin()->until() == 0;
+}
+
+void remove_former(wire::CatalogChange& change, std::string_view view, std::int64_t until) {
+  wire::CatalogEntry& entry = *change.add_writes();
+  entry.set_key(lists::former_key(view, until));
+  entry.set_removed(true);
+}
+
+}  // namespace
+
+std::string ListTable::stream_of(std::string_view view) {
+  return fmt::format("lists/{}", lists::stable_hash(view) % kStreams);
+}
+
+std::string ListTable::stream_of(std::uint64_t definition) {
+  return fmt::format("definition/{}", definition);
+}
+
+std::int64_t ListTable::first_key(std::int64_t version) {
+  return std::min(version, std::numeric_limits<std::int64_t>::max() / kKeysPerSecond) *
+         kKeysPerSecond;
+}
+
+ListTable::ListTable(std::string_view saved, const Catalog& catalog)
+    : revision_(catalog.revision()) {
+  wire::ListBookState state;
+  invariant(state.ParseFromArray(saved.data(), static_cast<int>(saved.size())) &&
+                state.open_size() == state.sealed_at_ns_size(),
+            "a checkpoint's list views parse");
+  for (const Chain& chain : state.chains()) chains_[chain.view()] = chain;
+  for (int i = 0; i < state.open_size(); ++i) {
+    open_.push_back({state.open(i), state.sealed_at_ns(i)});
+  }
+  key_ = state.key();
+  before_open_ = state.before_open();
+  jumped_ = state.jumped();
+  forgotten_until_ = state.forgotten_until();
+  // Format 5 does not say when a view was dropped, so its last result stands for that.
+  for (auto& [view, chain] : chains_) {
+    if (chain.was_dropped()) chain.add_absences()->set_after(chain.last());
+    chain.clear_was_dropped();
+  }
+  for (const auto& [key, entry] : catalog.starting_with(lists::kViewPrefix)) {
+    const auto list = lists::definition_in(&entry);
+    if (!list) continue;
+    definitions_[list->view().name()] = list;
+    begin_life(list->view().name(), entry.sealed());
+    read_formers(list->view().name(), catalog);
+  }
+}
+
+std::string ListTable::save() const {
+  wire::ListBookState state;
+  for (const auto& [view, chain] : chains_) *state.add_chains() = chain;
+  for (const Open& open : open_) {
+    state.add_open(open.version);
+    state.add_sealed_at_ns(open.sealed_at_ns);
+  }
+  state.set_key(key_);
+  state.set_before_open(before_open_);
+  state.set_jumped(jumped_);
+  state.set_forgotten_until(forgotten_until_);
+  return state.SerializeAsString();
+}
+
+void ListTable::read_formers(const std::string& view, const Catalog& catalog) {
+  formers_[view] = lists::find_formers(catalog, view);
+  if (formers_[view].empty()) formers_.erase(view);
+}
+
+void ListTable::add(const wire::CatalogUpdate& update, const Catalog& catalog) {
+  static const std::array<std::string, 3> kPrefixes{lists::kViewPrefix, lists::kPlacePrefix,
+                                                    lists::kJudgePrefix};
+  for (const wire::CatalogEntry& entry : update.entries()) {
+    if (starts_with_any(entry.key(), kPrefixes)) revision_ = update.revision();
+    if (entry.key().starts_with(lists::kFormerPrefix)) {
+      read_formers(lists::view_of_former(entry.key()), catalog);
+    }
+    if (!entry.key().starts_with(lists::kViewPrefix)) continue;
+    const std::string view = entry.key().substr(lists::kViewPrefix.size());
+    if (const auto list = entry.removed() ? nullptr : lists::definition_in(&entry)) {
+      definitions_[view] = list;
+      begin_life(view, entry.sealed());
+    } else if (definitions_.erase(view) > 0) {
+      end_life(view, entry.sealed());
+    }
+  }
+}
+
+/// A new chain is of a view that has never been in force.
+ListTable::Chain& ListTable::chain_of(const std::string& view) {
+  if (const auto found = chains_.find(view); found != chains_.end()) return found->second;
+  if (chains_.size() >= kMaxChains) forget_a_chain();
+  Chain& chain = chains_[view];
+  chain.set_view(view);
+  chain.add_absences();
+  return chain;
+}
+
+/// The view has its present definition after that version. It may have been in force already.
+void ListTable::begin_life(const std::string& view, std::int64_t sealed) {
+  Chain& chain = chain_of(view);
+  if (const std::uint64_t id = definitions_.at(view)->definition(); id != chain.definition()) {
+    chain.set_replaced(chain.definition());
+    chain.set_definition(id);
+  }
+  if (!is_dropped(chain)) return;
+  wire::Gap& absence = *chain.mutable_absences()->rbegin();
+  absence.set_until(sealed);
+  // An empty absence still says that the drop has settled the versions which awaited results.
+  if (absence.after() >= sealed && chain.last() >= sealed) chain.mutable_absences()->RemoveLast();
+}
+
+void ListTable::end_life(const std::string& view, std::int64_t sealed) {
+  auto& absences = *chain_of(view).mutable_absences();
+  if (!absences.empty() && absences.rbegin()->until() == sealed) {
+    return absences.rbegin()->clear_until();
+  }
+  if (absences.size() == kMaxAbsences) absences.DeleteSubrange(0, 1);
+  absences.Add()->set_after(sealed);
+}
+
+void ListTable::add(const wire::Step& step) {
+  open_.push_back({step.version(), step.sealed_at_ns()});
+  if (open_.size() <= lists::kOpenVersions) return;
+  before_open_ = open_.front().version;
+  open_.pop_front();
+}
+
+void ListTable::add_batch(const std::string& serialized) {
+  thread_local wire::ListBatch batch;  // It keeps its memory.
+  invariant(batch.ParseFromString(serialized), "a batch of results parses");
+  ++key_;
+  for (const wire::ListResult& result : batch.results()) {
+    key_ = std::max(key_, first_key(result.version()));
+    note_jump(result);
+    Chain& chain = chain_of(result.view());
+    if (chain.first() == 0) chain.set_first(result.version());
+    chain.set_last(result.version());
+    chain.set_next_group_id(result.next_group_id());
+    chain.clear_absences();
+  }
+}
+
+void ListTable::note_jump(const wire::ListResult& result) {
+  const auto own = std::ranges::lower_bound(open_, result.version(), {}, &Open::version);
+  const std::int64_t previous = own == open_.begin() ? before_open_ : std::prev(own)->version;
+  const auto& absences = chain(result.view()).absences();
+  if (previous > std::max(result.follows(), absences.empty() ? 0 : absences.rbegin()->until())) {
+    jumped_ = std::max(jumped_, previous);
+  }
+}
+
+void ListTable::explain(wire::Result& result, std::int64_t step_s) const {
+  auto& gaps = *result.mutable_gaps();
+  for (wire::Gap absence : chain(result.view()).absences()) {
+    absence.set_after(std::max(absence.after(), result.follows()));
+    absence.set_until(std::min(absence.until(), result.version() - step_s));
+    if (absence.after() >= absence.until()) continue;
+    const auto is_within = [&](const wire::Gap& gap) {
+      return absence.after() <= std::max(gap.after(), result.follows()) &&
+             gap.until() <= absence.until();
+    };
+    gaps.erase(std::remove_if(gaps.begin(), gaps.end(), is_within), gaps.end());
+    if (absence.after() == result.follows() && result.forgotten_until() <= absence.until()) {
+      result.clear_forgotten_until();
+    }
+    absence.set_absent_view(result.view());
+    *gaps.Add() = std::move(absence);
+  }
+}
+
+void ListTable::explain_former_life(wire::Result& result) const {
+  const Chain& list = chain(result.view());
+  if (!is_dropped(list) || list.absences().rbegin()->after() <= result.follows()) return;
+  auto& gaps = *result.mutable_gaps();
+  const auto own = std::ranges::find(gaps, result.view(), &wire::Gap::absent_view);
+  if (own == gaps.end()) return;
+  const std::int64_t removed = own->after();
+  const std::int64_t added = own->until();
+  gaps.erase(own);
+  const auto add = [&](std::int64_t after, std::int64_t until, bool has_results) {
+    after = std::max(after, removed);
+    if (after >= until) return;
+    wire::Gap& gap = *gaps.Add();
+    gap.set_after(after);
+    gap.set_until(until);
+    has_results ? gap.set_lost(true) : gap.set_absent_view(result.view());
+  };
+  const std::int64_t before_first = list.first() - result.step_s();
+  add(0, before_first, false);
+  add(before_first, list.last(), true);
+  for (const wire::Gap& gap : list.absences()) {
+    add(gap.after(), gap.until() != 0 ? gap.until() : added, false);
+  }
+}
+
+std::int64_t ListTable::settled_before(std::string_view view, std::int64_t step_s) const {
+  const Chain& known = chain(view);
+  if (is_dropped(known)) return known.absences().rbegin()->after() + step_s;
+  const std::int64_t first = definition(view) ? oldest_definition(view).answers_from() : 0;
+  if (first > known.last() + step_s) return first;
+  return known.absences().empty() ? 0 : known.absences().rbegin()->until();
+}
+
+void ListTable::date_definitions(wire::CatalogChange& change, std::int64_t step_s) const {
+  if (open_.empty()) return;
+  const std::int64_t sealed = open_.back().version;
+  for (wire::CatalogEntry& entry : *change.mutable_writes()) {
+    if (entry.removed() || !entry.key().starts_with(lists::kViewPrefix)) continue;
+    wire::ListView list;
+    if (!list.ParseFromString(entry.value()) || list.definition() != 0) continue;
+    const std::string view = entry.key().substr(lists::kViewPrefix.size());
+    list.set_answers_from(definition(view) ? sealed + step_s
+                                           : std::max(sealed, settled_before(view, step_s)));
+    entry.set_value(list.SerializeAsString());
+  }
+}
+
+void ListTable::keep_formers(wire::CatalogChange& change, const Catalog& catalog) const {
+  if (open_.empty()) return;
+  const std::int64_t sealed = open_.back().version;
+  std::size_t bytes = 0;
+  for (const auto& [key, entry] : catalog.starting_with(lists::kFormerPrefix)) {
+    bytes += entry.ByteSizeLong();
+  }
+  for (int i = 0, asked = change.writes_size(); i < asked; ++i) {
+    if (!change.writes(i).key().starts_with(lists::kViewPrefix)) continue;
+    const std::string view = change.writes(i).key().substr(lists::kViewPrefix.size());
+    if (change.writes(i).removed()) {
+      for (const auto& [until, list] : formers(view)) remove_former(change, view, until);
+      continue;
+    }
+    const std::optional<wire::ListView> present = linked_definition(view);
+    wire::ListView wanted;
+    if (!present || chain(view).last() >= sealed || lists::is_too_new(*present, sealed) ||
+        !wanted.ParseFromString(change.writes(i).value()) || wanted.definition() != 0) {
+      continue;
+    }
+    wire::CatalogEntry& kept = *change.add_writes();
+    kept.set_key(lists::former_key(view, sealed));
+    kept.set_value(present->SerializeAsString());
+    bytes += kept.ByteSizeLong();
+    if (bytes > kMaxFormerBytes || catalog.decide(change) != wire::CatalogOutcome::MADE) {
+      change.mutable_writes()->RemoveLast();
+    }
+  }
+}
+
+void ListTable::remove_spent_formers(wire::CatalogChange& change) const {
+  for (const auto& [view, kept] : formers_) {
+    for (const auto& [until, list] : kept) {
+      if (until <= chain(view).last() || until < open_from()) remove_former(change, view, until);
+    }
+  }
+}
+
+void ListTable::forget_a_chain() {
+  const auto oldest = std::ranges::min_element(chains_, {}, [this](const auto& entry) {
+    return std::pair{definitions_.contains(entry.first), entry.second.last()};
+  });
+  forgotten_until_ = std::max(forgotten_until_, oldest->second.last());
+  chains_.erase(oldest);
+}
+
+bool ListTable::takes(const wire::ListResult& proposal) const {
+  const lists::Definition list = lists::definition_for(
+      proposal.version(), definition(proposal.view()), formers(proposal.view()));
+  const auto is_its_step = [&](const Open& open) {
+    return open.version == proposal.version() && open.sealed_at_ns == proposal.sealed_at_ns();
+  };
+  return list && list->definition() == proposal.definition() &&
+         list->fingerprint() == proposal.fingerprint() &&
+         proposal.follows() == chain(proposal.view()).last() &&
+         proposal.version() > proposal.follows() && std::ranges::any_of(open_, is_its_step) &&
+         !proposal.packed().empty() && proposal.packed().size() <= lists::kMaxPackedBytes;
+}
+
+std::size_t ListTable::lag() const {
+  std::int64_t least = std::numeric_limits<std::int64_t>::max();
+  for (const auto& [view, list] : definitions_) {
+    if (!open_.empty() && oldest_definition(view).answers_from() > open_.back().version) continue;
+    const std::int64_t last = chain(view).last();
+    if (last <= list->defined_after() && !open_.empty() && last < open_.back().version) {
+      return lists::kOpenVersions;
+    }
+    least = std::min(least, last);
+  }
+  return open_.end() - std::ranges::upper_bound(open_, least, {}, &Open::version);
+}
+
+bool ListTable::is_owed(std::string_view view) const {
+  return !open_.empty() && chain(view).last() < open_.back().version &&
+         !lists::is_too_new(oldest_definition(view), open_.back().version);
+}
+
+std::int64_t ListTable::reached() const {
+  if (definitions_.empty()) return 0;
+  std::int64_t least = open_.empty() ? 1 : open_.back().version;
+  for (const auto& [view, list] : definitions_) {
+    if (is_owed(view)) least = std::min(least, std::max<std::int64_t>(chain(view).last(), 1));
+  }
+  return least;
+}
+
+std::uint64_t ListTable::highest_id() const {
+  std::uint64_t highest = 0;
+  for (const auto& [view, chain] : chains_) highest = std::max(highest, chain.next_group_id());
+  return highest;
+}
+
+void ListTable::require_fit(const wire::Settings& settings) const {
+  for (const auto& [id, list] : definitions_) {
+    // Its owner asks for it by its name, and would be given the other view.
+    const std::string_view name = lists::name_of(id);
+    if (wire::find_view(settings, name) != nullptr) {
+      throw Error("a list view is named \"{}\"; choose another name", name);
+    }
+    const std::uint32_t reach = wire::reach(lists::resolve(*list, settings), settings);
+    if (reach > wire::reach(settings)) {
+      throw Error("a list view would look back {} steps; set list_reach to at least that", reach);
+    }
+  }
+}
+
+lists::Definition ListTable::definition(std::string_view view) const {
+  const auto found = definitions_.find(view);
+  return found == definitions_.end() ? nullptr : found->second;
+}
+
+lists::Definition ListTable::definition(std::string_view view, std::uint64_t id) const {
+  for (const auto& [until, list] : formers(view)) {
+    if (list->definition() == id) return list;
+  }
+  const lists::Definition present = definition(view);
+  return present && present->definition() == id ? present : nullptr;
+}
+
+const lists::Formers& ListTable::formers(std::string_view view) const {
+  static const lists::Formers none;
+  const auto found = formers_.find(view);
+  return found == formers_.end() ? none : found->second;
+}
+
+const wire::ListView& ListTable::oldest_definition(std::string_view view) const {
+  const lists::Formers& kept = formers(view);
+  return *(kept.empty() ? definitions_.find(view)->second : kept.begin()->second);
+}
+
+std::optional<wire::ListView> ListTable::linked_definition(std::string_view view) const {
+  const lists::Definition present = definition(view);
+  if (!present) return std::nullopt;
+  wire::ListView list = *present;
+  list.set_replaces(chain(view).replaced());
+  return list;
+}
+
+const ListTable::Chain& ListTable::chain(std::string_view view) const {
+  const auto found = chains_.find(view);
+  return found == chains_.end() ? Chain::default_instance() : found->second;
+}
+
+}  // namespace comove

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "log/replicated_log.hpp"
+#include "roles/gateway/state/ledger.hpp"
+#include "runtime/backlog_watch.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// A gateway's conversations with those who follow or query the committed log.
+class ReadService {
+ public:
+  /// Further readers are refused. The Reception admits fewer clients, so nodes find room.
+  static constexpr std::size_t kMaxReaders = 3 * 4096;
+  /// A reader's further queries are declined, and it tries another gateway.
+  static constexpr std::size_t kMaxQueries = 8;
+  /// The bound of each follower's BacklogWatch. One that falls behind is sent nothing until it has
+  /// drained. It then gets a Head, and fetches what it wants of the steps that it missed.
+  static constexpr std::size_t kMaxBacklogBytes = 4 << 20;
+  /// With more than this unread by all readers together, only those that have read everything get
+  /// an answer.
+  static constexpr std::size_t kMaxTotalBacklogBytes = 256 << 20;
+  static constexpr std::size_t kRecentResults = 64;
+
+  /// Takes a proposed result, graph report or settings. Throws Error if it is malformed, and sets
+  /// the message's refusal for settings that cannot be put in force.
+  using Propose = std::function<void(wire::ArchiveMessage&)>;
+
+  /// `tuning` is the text that summaries carry.
+  ReadService(log::ReplicatedLog& log, const Ledger& committed, std::string tuning, Propose propose)
+      : log_(log),
+        committed_(committed),
+        tuning_(std::move(tuning)),
+        propose_(std::move(propose)) {}
+
+  /// Summaries carry what this gives as their `doubt`.
+  void set_doubt(std::function<std::string()> doubt) { doubt_ = std::move(doubt); }
+
+  /// A reader that `is_urgent` is sent each record before the others are.
+  void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello, bool is_urgent);
+
+  /// Passes on a committed record. A seal or an early result is left as it was, and may be
+  /// applied to the ledger afterwards. Any other record must have been applied already.
+  void publish(wire::Record& record, Instant now);
+
+  /// The ledger has been replaced by a checkpoint.
+  void restart();
+
+  /// Brings new and drained followers up to date, if this gateway itself is. Call it often.
+  void greet_followers();
+
+ private:
+  struct Reader {
+    std::unique_ptr<Link> link;
+    bool may_propose = false;
+    /// It does not know wire::kRules.
+    bool is_outdated = false;
+    std::optional<wire::Follow> follow;
+    bool greeted = false;
+    std::map<std::uint64_t, Handle> queries;
+    BacklogWatch watch{kMaxBacklogBytes};
+  };
+
+  struct FinalResult {
+    wire::Frame frame;
+    bool is_whole = false;
+  };
+
+  void receive(Reader& reader, wire::ArchiveMessage& message);
+  void query(Reader& reader, const wire::Query& query);
+  bool is_hoarding(const Reader& reader) const;
+  void greet(Reader& reader);
+  void forget_removed_views();
+  wire::Frame remember(wire::Result result);
+  wire::Frame head() const;
+
+  log::ReplicatedLog& log_;
+  const Ledger& committed_;
+  std::string tuning_;
+  std::function<std::string()> doubt_;
+  Propose propose_;
+  std::map<std::string, std::deque<FinalResult>> recent_results_;
+  std::list<Reader> readers_;
+};
+
+}  // namespace comove

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/quote.hpp"
+#include "log/replicated_log.hpp"
+#include "roles/gateway/ingest/quote_lanes.hpp"
+
+namespace comove {
+
+/// Unpacks a follower's quotes on lanes while their entries are being synced and committed, which
+/// leaves the loop only to book them. It is a short cut that nothing waits for: the loop itself
+/// unpacks whatever is not ready in time.
+class Unpacker {
+ public:
+  /// No more is unpacked ahead while this many quotes wait to be applied.
+  static constexpr std::size_t kMaxQuotes = 1 << 20;
+
+  explicit Unpacker(Env& env) : lanes_(env, "unpack") {}
+
+  /// As log::Listener::on_preview.
+  bool preview(log::Index index, std::shared_ptr<const std::string> payload);
+
+  /// The quotes of the entry that is being applied, if they are ready. Call it for every entry.
+  std::optional<std::vector<Quote>> take(log::Index index, std::string_view payload);
+
+ private:
+  struct Job;
+
+  std::multimap<log::Index, std::shared_ptr<Job>> jobs_;
+  std::size_t quotes_ = 0;
+  QuoteLanes lanes_;
+};
+
+}  // namespace comove

@@ -1,0 +1,214 @@
+// What the gateways do about an archive that is damaged, full, too weak or taken over.
+#include "log/archive/ownership.hpp"
+#include "log/storage/checkpoints.hpp"
+#include "sim/archive/archived.hpp"
+
+namespace comove {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+/// Loses every object of the upload that has this index.
+void lose_upload(sim::ObjectStore& store, const std::string& index) {
+  const std::string stem = index.substr(0, index.rfind('.'));
+  std::erase_if(store.objects, [&](const auto& each) { return each.first.starts_with(stem); });
+}
+
+TEST(Upkeep, OneFolderReleasesOnlyWhatHasExpired) {
+  Archived it(1);
+  it.url = "folder";
+  it.start({}, 40min);
+  it.rig.world.run_for(3 * kSegmentTime);
+  EXPECT_EQ(it.state().released(), 0U);
+  for (const char* name : kGateways) EXPECT_EQ(it.base_of(name), log::kOrigin.index);
+  it.rig.world.run_for(2 * kSegmentTime);
+  EXPECT_GT(it.base_of("g1"), log::kOrigin.index);
+  EXPECT_LT(it.base_of("g1"), it.state().first_whole() + 20);
+}
+
+TEST(Upkeep, TwoFoldersMendEachOtherLongAfterTheGatewaysHaveLetGo) {
+  Archived it(1);
+  it.url = "folder";
+  it.second_url = "second";
+  it.start();
+  it.rig.world.run_for(2 * kSegmentTime);
+  ASSERT_GT(it.base_of("g1"), log::kOrigin.index);
+  const auto indexes = it.objects(archive::kIndex);
+  for (const std::size_t upload : {2, 3, 4, 31}) lose_upload(*it.rig.store, indexes.at(upload));
+  it.rig.second_store->damage(it.objects(archive::kEntries).at(8));
+  it.restart();
+  it.expect_history(it.watcher.steps, it.watcher.results, 20);
+  ASSERT_THAT(it.damage_in(it.rig.store), Not(IsEmpty()));
+  it.rig.world.run_for(6min);
+  EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
+  EXPECT_THAT(it.damage_in(it.rig.second_store), IsEmpty());
+  EXPECT_THAT(it.status("g1").detail(), Not(HasSubstr("archive")));
+}
+
+TEST(Upkeep, ASecondPlaceThatIsEmptiedIsNotTakenForSound) {
+  Archived it(1);
+  it.second_url = "second";
+  it.start();
+  it.rig.world.run_for(5min);
+  it.rig.second_store->objects.clear();
+  const log::Index released = it.state().released();
+  it.rig.world.run_for(5min);
+  EXPECT_EQ(it.state().released(), released);
+  EXPECT_THAT(it.status("g1").detail(), HasSubstr("second has no restore point"));
+}
+
+TEST(Upkeep, DamageThatNoCopyMendsIsShownByEveryGatewayUntilItIsPutRight) {
+  Archived it(1);
+  it.start();
+  it.rig.world.run_for(10min);
+  const std::string name = it.objects(archive::kEntries).at(2);
+  const std::string sound = it.rig.store->objects.at(name);
+  it.rig.store->damage(name);
+  it.rig.world.run_for(3min);
+  it.restart();
+  for (const char* gateway : kGateways) EXPECT_THAT(it.status(gateway).detail(), HasSubstr(name));
+  it.rig.store->objects[name] = sound;
+  it.rig.world.run_for(1min);
+  EXPECT_THAT(it.status("g1").detail(), Not(HasSubstr("archive")));
+}
+
+/// The place, the first and last upload that it loses, and whether the gateways' caches go too.
+using Loss = std::tuple<const char*, std::pair<std::size_t, std::size_t>, bool>;
+class LostUploads : public testing::TestWithParam<Loss> {};
+
+TEST_P(LostUploads, AreMadeAgainWithTheirIndexes) {
+  const auto [url, uploads, restarts] = GetParam();
+  Archived it(1);
+  it.url = url;
+  it.start();
+  it.rig.world.run_until([&] { return it.objects(archive::kIndex).size() == 34; }, 30min);
+  it.rig.world.run_for(1s);
+  const auto indexes = it.objects(archive::kIndex);
+  for (auto i = uploads.first; i <= uploads.second; ++i) lose_upload(*it.rig.store, indexes.at(i));
+  if (restarts) it.restart();
+  it.rig.world.run_for(8min);
+  EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
+  EXPECT_THAT(it.status("g1").detail(), Not(HasSubstr("archive")));
+  EXPECT_THAT(it.breaches(), IsEmpty());
+  it.restart();
+  it.rig.finish({&it.producer});
+}
+
+INSTANTIATE_TEST_SUITE_P(Upkeep, LostUploads,
+                         testing::Values(Loss{"https://bucket", {31, 31}, false},
+                                         Loss{"https://bucket", {31, 31}, true},
+                                         Loss{"https://bucket", {30, 33}, true},
+                                         Loss{"folder", {31, 31}, true},
+                                         Loss{"folder", {0, 33}, true}));
+
+TEST(Upkeep, AFullStoreIsEmptiedOfWhatExpires) {
+  Archived it(1);
+  it.start();
+  it.rig.world.run_for(30min);
+  it.rig.store->faults.is_full = true;
+  const std::size_t before = it.objects(archive::kEntries).size();
+  wire::ArchiveState lowered = it.state();
+  lowered.mutable_plan()->set_history_s(60);
+  it.write(lowered.SerializeAsString());
+  it.rig.world.run_for(10min);
+  EXPECT_LT(it.objects(archive::kEntries).size(), before / 4);
+  // The restore point is stuck, and still has its window.
+  const archive::Restorable stuck = archive::load_newest(*it.rig.store, "main");
+  archive::Blobs blobs({it.rig.store});
+  const auto is_kept = [&](const wire::ArchiveRun& run) {
+    return archive::is_kept(run, log::kept_marks(stuck.checkpoint));
+  };
+  archive::walk(blobs, stuck.point.state().root(), is_kept, [&](const wire::ArchiveRun& leaf) {
+    EXPECT_TRUE(it.rig.store->objects.contains(leaf.stem() + archive::kHistory));
+    return true;
+  });
+  it.rig.store->faults = {};
+  it.rig.world.run_for(2min);
+  EXPECT_GT(it.state().point(), stuck.checkpoint.index());
+  EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
+}
+
+TEST(Upkeep, AnUploadThatIsCutShortLeavesNothing) {
+  Archived it(1);
+  it.start();
+  it.rig.world.run_for(2min);
+  std::string orphan;
+  it.rig.store->before_call = [&](const std::string& name) {
+    if (!orphan.empty() || !name.ends_with(archive::kEntries) ||
+        it.rig.store->objects.contains(name)) {
+      return;
+    }
+    orphan = name.substr(0, name.rfind('.')) + archive::kHistory;
+    it.rig.store->faults.fails = 1;
+  };
+  it.rig.world.run_for(1min);
+  ASSERT_TRUE(it.rig.store->objects.contains(orphan));
+  it.restart();
+  it.rig.store->faults = {};
+  it.rig.world.run_for(3min);
+  EXPECT_FALSE(it.rig.store->objects.contains(orphan));
+  EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
+}
+
+wire::Lineage heir_of(const archive::Restorable& from, wire::LogIdentity identity) {
+  wire::Lineage heir = from.point.lineage();
+  heir.add_ancestors(heir.identity());
+  heir.set_identity(identity);
+  return heir;
+}
+
+/// The fence comes at the old cluster's call of that number, in a turn that also deletes.
+class TakeOver : public testing::TestWithParam<int> {};
+
+TEST_P(TakeOver, LeavesTheOldClusterNothingToAddOrDelete) {
+  Archived it(1);
+  it.start(3min, 3min);
+  ASSERT_TRUE(it.rig.world.run_until([&] { return it.state().first_marked() > 150; }, 30min));
+  ASSERT_THAT(it.state().doomed(), Not(IsEmpty()));
+  sim::ObjectStore& store = *it.rig.store;
+  archive::Restorable from = archive::load_newest(store, "main");
+  int calls = 0;
+  store.before_call = [&](const std::string&) {
+    if (calls++ != GetParam()) return;
+    try {
+      archive::take_over(store, from, heir_of(from, 1));
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), HasSubstr("run this again"));
+      from = archive::load_newest(store, "main");
+      archive::take_over(store, from, heir_of(from, 2));
+    }
+  };
+  it.rig.world.run_for(2min);
+  const auto fenced = store.objects;
+  it.rig.world.run_for(3min);
+  EXPECT_EQ(store.objects, fenced);
+  EXPECT_THAT(it.status("g1").detail(), HasSubstr("has taken it over"));
+  archive::Blobs blobs({it.rig.store});
+  archive::Inspection inspection(blobs, blobs.stores(), archive::Inspection::Mode::kRead);
+  inspection.check(from.point.state(), {0, from.checkpoint.index()});
+  EXPECT_THAT(inspection.tally.damaged, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Upkeep, TakeOver, testing::Range(0, 30, 5));
+
+TEST(Upkeep, OfTwoLogsThatFindAPlaceFreeOnlyOneGetsIt) {
+  Random random(1);
+  sim::ObjectStore store(random);
+  wire::Lineage first;
+  wire::Lineage second;
+  first.set_identity(1);
+  second.set_identity(2);
+  bool has_come = false;
+  store.before_call = [&](const std::string& name) {
+    if (name == "main/restore-0" && !std::exchange(has_come, true)) {
+      archive::claim(store, "main", second);
+    }
+  };
+  EXPECT_THROW(archive::claim(store, "main", first), Error);
+  EXPECT_EQ(archive::read_owner(store, "main")->identity(), 2U);
+}
+
+}  // namespace
+}  // namespace comove

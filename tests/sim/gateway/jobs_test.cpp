@@ -1,0 +1,175 @@
+#include "http/jobs.hpp"
+
+#include "risk/rules.hpp"
+#include "sim/gateway/firm.hpp"
+#include "sim/world/seeds.hpp"
+
+namespace comove {
+namespace {
+
+using http::Jobs;
+using http::Status;
+using http::Verb;
+
+/// A publisher whose attempts check nothing, so that only Jobs keeps the rules.
+struct Desk {
+  Desk(Env& env, const Cluster& cluster, const std::string& name)
+      : registry(env, cluster, name),
+        catalog(env, cluster, name, {"book/", "rule/", "destination/", "fence/"}, {}),
+        outlook(env, board()),
+        jobs(env, catalog, outlook, registry) {
+    registry.follow();
+  }
+
+  static std::shared_ptr<publisher::BulletinBoard> board() {
+    publisher::Bulletin bulletin;
+    bulletin.has_quorum = true;
+    return std::make_shared<publisher::BulletinBoard>(bulletin);
+  }
+
+  struct Order {
+    std::string token;
+    KeyKind kind = KeyKind::kBook;
+    std::string name = "a";
+    Verb verb = Verb::put;
+    std::optional<std::uint64_t> seen;
+    std::function<bool()> is_waiting = [] { return true; };
+  };
+
+  std::shared_ptr<std::optional<Status>> send(const Order& order) {
+    http::Request request{order.verb, "/", 11};
+    if (order.seen) request.set("Seen-Revision", std::to_string(*order.seen));
+    const http::Call call{request, registry.identify(order.token).caller, order.kind, order.name};
+    const auto status = std::make_shared<std::optional<Status>>();
+    const auto respond = [status](const http::Response& it) { *status = it.result(); };
+    jobs.change({call.who, respond, order.is_waiting}, call, [this, call]() -> Jobs::Step {
+      if (is_reading) return Jobs::Wait{};
+      Jobs::Commit commit = Jobs::as_it_is(http::no_content());
+      if (call.is_delete == (catalog.copy().find(call.key) == nullptr)) return commit;
+      wire::Book book;
+      book.set_owner(call.who.name);
+      risk::add_write(commit.change, call.key, call.is_delete ? nullptr : &book);
+      commit.what = "wrote " + call.key;
+      return commit;
+    });
+    return status;
+  }
+
+  bool is_reading = false;
+  users::Registry registry;
+  CatalogClient catalog;
+  publisher::Outlook outlook;
+  Jobs jobs;
+};
+
+struct Office : Firm {
+  explicit Office(std::uint64_t seed) : Firm(seed) { world.run_for(1s); }
+
+  Desk& open(const std::string& host) {
+    return start<Desk>(host, world.machine(host), cluster, host);
+  }
+
+  std::optional<Status> ask(Desk& desk, const Desk::Order& order) {
+    const auto status = desk.send(order);
+    world.run_until([&] { return status->has_value(); }, 20s);
+    return *status;
+  }
+
+  const users::Rights rights{users::Right::kRead, users::Right::kCreate, users::Right::kOperate};
+  std::string ann = create("ann", rights);
+  std::string bob = create("bob", rights);
+  Desk& first = open("first");
+  Desk& second = open("second");
+};
+
+/// Requests are given up at a slow publisher, though it never learns so, and others follow them at
+/// a quick one. Returns how often a confirmed state was undone.
+int count_undoings(std::uint64_t seed, bool says_what_it_has_seen) {
+  Office office(seed);
+  Random random(seed);
+  int undone = 0;
+  for (int round = 0; round < 24; ++round) {
+    const auto verb = [&] { return random.below(2) == 0 ? Verb::put : Verb::delete_; };
+    const KeyKind kind =
+        std::array{KeyKind::kBook, KeyKind::kRule, KeyKind::kDestination}.at(random.below(3));
+    Desk::Order given_up{office.ann, kind, "a", verb()};
+    if (says_what_it_has_seen) given_up.seen = office.second.catalog.copy().revision();
+    office.first.is_reading = true;
+    office.first.send(given_up);
+    Verb last{};
+    for (auto left = 1 + random.below(2); left > 0; --left) {
+      last = verb();
+      EXPECT_EQ(office.ask(office.second, {office.ann, kind, "a", last}), Status::no_content);
+    }
+    office.first.is_reading = false;
+    office.world.run_for(1s);
+    const bool is_there = !office.second.catalog.copy().starting_with(prefix_of(kind)).empty();
+    undone += is_there == (last == Verb::put) ? 0 : 1;
+  }
+  return undone;
+}
+
+class GivenUp : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(GivenUp, ARequestUndoesNoLaterOne) { EXPECT_EQ(count_undoings(GetParam(), true), 0); }
+
+INSTANTIATE_TEST_SUITE_P(Seed, GivenUp, sim::seeds(3));
+
+TEST(JobsSabotage, ARequestWithoutASeenRevisionIsCaught) { EXPECT_GT(count_undoings(1, false), 0); }
+
+TEST(Jobs, AChangeWhoseCallerHasHungUpIsNotMade) {
+  Office office(1);
+  EXPECT_EQ(office.ask(office.first, {.token = office.ann, .is_waiting = [] { return false; }}),
+            Status::service_unavailable);
+  EXPECT_TRUE(office.first.catalog.copy().starting_with("book/").empty());
+}
+
+TEST(Jobs, NothingIsChangedOrSentForATokenThatEndsWhileItsRequestWaits) {
+  Office office(1);
+  Desk& desk = office.first;
+  desk.is_reading = true;
+  const auto change = desk.send({office.ann});
+  std::optional<Status> read;
+  desk.jobs.read({desk.registry.identify(office.ann).caller,
+                  [&](const http::Response& it) { read = it.result(); }},
+                 [&]() -> Jobs::Step {
+                   if (desk.is_reading) return Jobs::Wait{};
+                   return http::no_content();
+                 });
+  office.revoke(office.ann);
+  office.world.run_for(100ms);
+  desk.is_reading = false;
+  office.world.run_for(1s);
+  EXPECT_EQ(*change, Status::service_unavailable);
+  EXPECT_EQ(read, Status::service_unavailable);
+  EXPECT_TRUE(desk.catalog.copy().starting_with("book/").empty());
+}
+
+TEST(Jobs, OnlyWhoMayManageAThingChangesItAndEachChangeHasOneLine) {
+  Office office(1);
+  for (const KeyKind kind : {KeyKind::kBook, KeyKind::kRule}) {
+    for (int repeat = 0; repeat < 2; ++repeat) office.ask(office.first, {office.ann, kind});
+    const std::string id = "a@token:ann";
+    EXPECT_EQ(office.ask(office.first, {office.bob, kind, id}), Status::not_found);
+    EXPECT_EQ(office.ask(office.first, {office.bob, kind, id, Verb::delete_}), Status::no_content);
+    EXPECT_NE(office.first.catalog.copy().find(prefix_of(kind) + id), nullptr);
+  }
+  EXPECT_EQ(std::ranges::count(office.trail(), '\n'), 2);
+}
+
+TEST(Jobs, ChangesOfDifferentBooksShareNoFence) {
+  Office office(1);
+  const std::uint64_t seen = office.first.catalog.copy().revision();
+  std::vector<std::shared_ptr<std::optional<Status>>> all;
+  all.reserve(500);
+  for (int book = 0; book < 500; ++book) {
+    all.push_back(
+        office.first.send({office.ann, KeyKind::kBook, std::to_string(book), Verb::put, seen}));
+  }
+  office.world.run_for(2s);
+  for (const auto& status : all) EXPECT_EQ(*status, Status::no_content);
+  EXPECT_EQ(office.first.catalog.copy().revision(), seen + all.size());
+}
+
+}  // namespace
+}  // namespace comove
