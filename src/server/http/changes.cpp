@@ -56,7 +56,7 @@ std::string_view owner_in(std::string_view id) {
 }
 
 bool still_holds(const users::Registry& registry, users::Caller who) {
-  return registry.confirm(who) && !who.is_in_doubt;
+  return !who.is_in_doubt && registry.confirm(who) && !who.is_in_doubt;
 }
 
 Preconditions::Preconditions(const Request& request)

@@ -26,7 +26,8 @@ std::string id_meant(const users::Caller& who, std::string_view name);
 /// The owner of the thing with that id.
 std::string_view owner_in(std::string_view id);
 
-/// Whether the credential holds now, beyond doubt.
+/// Whether the credential held beyond doubt when the request came, and does so now. A caller who
+/// came in doubt may read nothing private, so an answer would deny what is there.
 bool still_holds(const users::Registry& registry, users::Caller who);
 
 /// A request's If-Match, If-None-Match and Seen-Revision.

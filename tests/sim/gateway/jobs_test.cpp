@@ -145,6 +145,23 @@ TEST(Jobs, NothingIsChangedOrSentForATokenThatEndsWhileItsRequestWaits) {
   EXPECT_TRUE(desk.catalog.copy().starting_with("book/").empty());
 }
 
+TEST(Jobs, ACallerWhoCameInDoubtIsAskedToTryAgainOnceTheDoubtHasPassed) {
+  Office office(1);
+  Desk& desk = office.first;
+  ASSERT_EQ(office.ask(desk, {office.ann}), Status::no_content);
+  users::Caller who = desk.registry.identify(office.ann).caller;
+  ASSERT_FALSE(who.is_in_doubt);
+  who.is_in_doubt = true;
+  std::optional<Status> read;
+  desk.jobs.read({who, [&](const http::Response& it) { read = it.result(); }}, [&]() -> Jobs::Step {
+    const bool is_shown =
+        users::may(who, users::Action::kRead, {users::Thing::Kind::kBook, who.name});
+    return is_shown ? http::no_content() : http::no_such("book", "a");
+  });
+  office.world.run_for(1s);
+  EXPECT_EQ(read, Status::service_unavailable);
+}
+
 TEST(Jobs, OnlyWhoMayManageAThingChangesItAndEachChangeHasOneLine) {
   Office office(1);
   for (const KeyKind kind : {KeyKind::kBook, KeyKind::kRule}) {
