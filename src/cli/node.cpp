@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/trace.hpp"
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/credentials.hpp"
@@ -40,6 +41,7 @@ struct Options {
   std::string data;
   std::string assignment;
   double busy_mb_s = 32;
+  std::filesystem::path trace;
 };
 
 void set_policy_of_this_thread(int policy) {
@@ -166,6 +168,9 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
 
 void keep_running(const Options& options) {
   const Cluster file = load_cluster(options.cluster);
+  if (!options.trace.empty()) {
+    trace::start((options.trace / fmt::format("{}.{}.trace", options.name, ::getpid())).c_str());
+  }
   bool is_double = false;
   while (true) {
     try {
@@ -193,6 +198,10 @@ void add_node(CLI::App& app) {
       ->envname("COMOVE_BUSY_MB_S")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();
+  command
+      .add_option("--trace", options->trace, "A folder for the times at which results pass here")
+      ->envname("COMOVE_TRACE")
+      ->check(CLI::ExistingDirectory);
   command.callback([options] { keep_running(*options); });
 }
 

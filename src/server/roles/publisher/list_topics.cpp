@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/trace.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::publisher {
@@ -175,6 +176,7 @@ void ListTopics::encode_queued() {
     channel->add(result, moment, topic->outlines->add(result, cluster_.settings));
     topic->channel = channel;
     topic->result_definition = result.definition();
+    trace::mark(trace::Point::kListEncoded);
     if (channel->is_current(moment)) ages[task] = *moment.latest - channel->newest();
   });
   for (const std::optional<Duration>& age : ages) {

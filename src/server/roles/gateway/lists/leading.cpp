@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "admission/list_admission.hpp"
+#include "base/trace.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/lists/list_queries.hpp"
 
@@ -29,6 +30,7 @@ void Leader::propose(std::vector<wire::ListResult> proposals) {
   std::size_t bytes = 0;
   for (wire::ListResult& result : proposals) {
     if (!ledger_.lists().takes(result) || !taken.insert(result.view()).second) continue;
+    trace::mark(trace::Point::kListLogged);
     result.clear_sealed_at_ns();
     result.clear_fingerprint();
     explain_gaps(result, ledger_);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/trace.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -80,6 +81,7 @@ void ListService::greet(Caller& caller) {
 void ListService::publish(const std::string& serialized) {
   wire::ListBatch batch;
   invariant(batch.ParseFromString(serialized), "a batch of results parses");
+  trace::mark(trace::Point::kListCommitted, batch.results_size());
   for (wire::ListResult& result : *batch.mutable_results()) {
     CommittedPtr& last = last_[result.view()];
     last = std::make_shared<Committed>(Committed{std::move(result), batch.decided_at_ns()});
