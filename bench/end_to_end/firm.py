@@ -9,6 +9,7 @@ credentials. It prints a line of JSON for each phase, and then the worst p99 fro
     morning    They watch two fifths of the views while the rest are made, ten a second.
     calm       They watch all. From here on, views are changed, made and dropped.
     neighbour  Another desk makes the costliest kind of view, over as many symbols as it may.
+    slow       The nodes of --slow are stopped for a quarter of the time, each by itself.
     judge      A judge is killed, and half way through is started again.
     crash      The market crashes.
 """
@@ -35,7 +36,7 @@ from commands import BINARY, Comove, Json, running
 from desks import Api, Desks, watched
 from nodes import Nodes
 
-PHASES = ["bare", "morning", "calm", "neighbour", "judge", "crash"]
+PHASES = ["bare", "morning", "calm", "neighbour", "slow", "judge", "crash"]
 MORNING_SHARE, MORNING_RATE = 0.6, 10
 FAULT_AFTER_S = 2
 """From the start of its phase."""
@@ -44,7 +45,7 @@ HISTORY_S = 360
 COSTLIEST = {"market_neutral": True, "robust": True, "threshold": 0.0001}
 """Half of all pairs are linked, very many are in doubt, and no search ends before its budget."""
 MAX_SYMBOLS = 10_000
-COUNTS = "windows", "expected", "late", "skipped", "missing", "stale", "disagreements"
+COUNTS = "from", "to", "windows", "expected", "late", "skipped", "missing", "stale"
 
 
 def parse_options() -> argparse.Namespace:
@@ -61,6 +62,7 @@ def parse_options() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--gen", default="", help="further flags for the generator")
     add("--phases", nargs="+", choices=PHASES, default=PHASES)
+    add("--slow", nargs="+", default=["leader", "judge-1", "publisher-1"], help="nodes' names")
     add("--views", type=int, default=1000)
     add("--screens", type=int, default=2000)
     add("--links", type=int, default=2, help="publishers that each screen listens to at once")
@@ -71,8 +73,8 @@ def parse_options() -> argparse.Namespace:
     add("--reference", type=int, default=20, help="results of each phase to recompute from quotes")
     add("--dump", type=Path, help="a folder for bench/lists/independent.py to read the views from")
     options = parser.parse_args()
-    if options.cluster and "judge" in options.phases:
-        parser.error("the phase `judge` needs a cluster on this machine; name the other --phases")
+    if options.cluster and {"slow", "judge"} & set(options.phases):
+        parser.error("`slow` and `judge` need a cluster on this machine; name the other --phases")
     return options
 
 
@@ -112,6 +114,7 @@ class Day:
             for each in acts:
                 each.result()
         report = {"phase": phase, "views": len(desks.names)} | {key: seen[key] for key in COUNTS}
+        report["disagreements"] = seen["disagreements"]
         report |= {key: seen[key] for key in ("latency_ms", "slowest_view_p99_ms", "stages_ms")}
         report["put_ms"] = summary(desks.put_ms)
         report["first_result_ms"] = summary(desks.first_result_ms)
@@ -154,6 +157,15 @@ def lose_judge(nodes: Nodes, seconds: int) -> None:
     nodes.start("judge-1")
 
 
+def slow_down(nodes: Nodes, names: list[str], seconds: int) -> None:
+    leader = next(node["name"] for node in nodes.status() if node.get("leader"))
+    pids = [nodes.processes[leader if name == "leader" else name].pid for name in names]
+    script = [sys.executable, str(Path(__file__).with_name("steal.py")), str(seconds)]
+    with contextlib.ExitStack() as thieves:
+        for pid in pids:
+            thieves.enter_context(subprocess.Popen([*script, str(pid)]))
+
+
 def make_neighbour(desks: Desks) -> None:
     time.sleep(FAULT_AFTER_S)
     desks.put_and_await("neighbour", COSTLIEST | {"symbols": list(desks.sectors)[:MAX_SYMBOLS]})
@@ -179,6 +191,9 @@ def play_phases(day: Day, nodes: Nodes | None, crash: int) -> None:
     if "neighbour" in lengths:
         day.play("neighbour", options.seconds, functools.partial(make_neighbour, desks))
         desks.api.ask("/v1/views/neighbour", "DELETE")
+    if "slow" in lengths and nodes:
+        act = functools.partial(slow_down, nodes, options.slow, options.seconds)
+        day.play("slow", options.seconds, act)
     if "judge" in lengths and nodes:
         day.play("judge", options.seconds, functools.partial(lose_judge, nodes, options.seconds))
     if "crash" in lengths:
