@@ -53,8 +53,19 @@ def given_up(cluster, mark, *command, passing=0):
     def start(work, *arguments):
         threading.Thread(target=work, args=arguments, daemon=True).start()
 
+    taken = set()
+
+    def listen():
+        """A table's further nodes have the ports after its first, and none may be used twice."""
+        while True:
+            server = kept(socket.create_server(("127.0.0.1", 0)))
+            first = server.getsockname()[1]
+            if taken.isdisjoint(ports := range(first, first + 8)):
+                taken.update(ports)
+                return server
+
     def by_relay(setting):
-        server = kept(socket.create_server(("127.0.0.1", 0)))
+        server = listen()
         start(relay, server, int(setting[1]))
         return f"port = {server.getsockname()[1]}"
 
