@@ -131,8 +131,7 @@ void Generator::fill_millisecond() {
     return start + place * share + Duration{random.below(share.count())};
   };
 
-  for (auto [random, place, ticket] : picks) {
-    const std::uint32_t instrument = traffic_.holder(ticket);
+  for (auto [random, place, ticket, instrument] : picks) {
     const Book& book = books_[instrument];
     std::int64_t mid = book.closing_mid;
     if (instrument >= closed_) {
@@ -165,6 +164,11 @@ std::span<const Generator::Pick> Generator::pick_own(std::uint32_t quotes) {
     random.skip(ticket >= first_open ? 2 : 1);
   }
   random_ = random;
+  // In a loop of their own, these cache misses overlap.
+  for (Pick& pick : std::span{picks_}.first(own)) {
+    pick.instrument = traffic_.holder(pick.ticket);
+    __builtin_prefetch(&books_[pick.instrument]);
+  }
   return std::span{picks_}.first(own);
 }
 

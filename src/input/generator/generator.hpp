@@ -88,6 +88,7 @@ class Generator final : public QuoteSource {
     /// Among the whole market's quotes in the millisecond.
     std::uint32_t place = 0;
     std::uint32_t ticket = 0;
+    std::uint32_t instrument = 0;
   };
 
   void open_second(std::int64_t second);
