@@ -70,6 +70,7 @@ void LogFollower::greet(Gateway& gateway) {
   wire::Message message;
   wire::Follow& follow = *message.mutable_archive()->mutable_follow();
   follow.set_steps(handlers_.on_step != nullptr);
+  follow.set_ahead(handlers_.on_ahead != nullptr);
   follow.set_results(handlers_.on_result ? recent_results_.value_or(1) : 0);
   follow.set_groups_first(handlers_.on_graph != nullptr);
   dialers_[gateway.rank].send(message);
@@ -79,11 +80,12 @@ void LogFollower::distrust(Gateway& gateway) {
   gateway.trust = Trust::kClosed;
   gateway.held.clear();
   gateway.verification.reset();
+  gateway.ahead.reset();
 }
 
 void LogFollower::receive(Gateway& gateway, wire::ArchiveMessage& message) {
   invariant(gateway.trust != Trust::kClosed, "a closed link brings nothing");
-  if (gateway.trust == Trust::kTrusted) return take(message);
+  if (gateway.trust == Trust::kTrusted) return take(gateway, message);
   if (gateway.trust == Trust::kGreeting && !message.has_head()) return;
   if (gateway.held.size() == kMaxHeldMessages) throw Error("the log could not be checked in time");
   gateway.held.push_back(std::move(message));
@@ -108,7 +110,7 @@ void LogFollower::take_verdict(Gateway& gateway, LogWitness::Verdict verdict) {
   }
   gateway.trust = Trust::kTrusted;
   try {
-    for (wire::ArchiveMessage& message : std::exchange(gateway.held, {})) take(message);
+    for (wire::ArchiveMessage& message : std::exchange(gateway.held, {})) take(gateway, message);
   } catch (const Error& error) {
     return dialers_[gateway.rank].redial(error.what());
   }
@@ -130,19 +132,30 @@ void LogFollower::start_afresh() {
   reports_.clear();
 }
 
-void LogFollower::take(wire::ArchiveMessage& message) {
+void LogFollower::take(Gateway& gateway, wire::ArchiveMessage& message) {
   if (message.has_head()) take_head(message.head());
   if (!settings_) return;
-  if (message.has_step() && handlers_.on_step) {
-    wire::validate(message.step().settings());
-    witness_.note(message.step());
-    steps_->add(std::move(*message.mutable_step()));
+  if (message.has_step() && handlers_.on_step) take_step(std::move(*message.mutable_step()));
+  if (message.has_ahead() && handlers_.on_ahead) {
+    const wire::Step& step = gateway.ahead.emplace(std::move(*message.mutable_ahead()));
+    if (steps_->is_next(step)) handlers_.on_ahead(step);
+  }
+  if (message.has_committed()) {
+    std::optional<wire::Step> step = std::exchange(gateway.ahead, std::nullopt);
+    if (!step || step->version() != message.committed()) throw Error("no such step came ahead");
+    take_step(std::move(*step));
   }
   if (message.has_result() && handlers_.on_result) {
     witness_.note(message.result());
     ResultChain& chain = chain_of(message.result().view());
     chain.add(std::move(*message.mutable_result()), wire::step_of(*settings_));
   }
+}
+
+void LogFollower::take_step(wire::Step step) {
+  wire::validate(step.settings());
+  witness_.note(step);
+  steps_->add(std::move(step));
 }
 
 void LogFollower::take_head(const wire::Head& head) {
@@ -180,8 +193,14 @@ void LogFollower::propose(const wire::Result& result) {
   wire::Message& message = proposals_[result.view()];
   *message.mutable_archive()->mutable_result() = result;
   offer_reports(result.view());
-  send_to_all(message);
+  offer(message);
   keep_offering();
+}
+
+void LogFollower::offer(wire::Message& proposal) {
+  wire::Result& result = *proposal.mutable_archive()->mutable_result();
+  result.set_is_ahead(handlers_.on_ahead && to_version(result.version()) > steps_->delivered());
+  send_to_all(proposal);
 }
 
 void LogFollower::propose(const wire::GraphReport& report) {
@@ -204,7 +223,7 @@ void LogFollower::offer_reports(const std::string& view) {
 void LogFollower::offer_all() {
   for (const auto& [view, reports] : reports_) offer_reports(view);
   std::erase_if(reports_, [](const auto& entry) { return entry.second.empty(); });
-  for (const auto& [view, proposal] : proposals_) send_to_all(proposal);
+  for (auto& [view, proposal] : proposals_) offer(proposal);
 }
 
 void LogFollower::keep_offering() {
@@ -212,6 +231,12 @@ void LogFollower::keep_offering() {
   resend_ = env_.every(kResendPeriod, [this] {
     offer_all();
     if (proposals_.empty() && reports_.empty()) resend_.reset();
+  });
+}
+
+void LogFollower::withdraw_from(Version version) {
+  std::erase_if(proposals_, [&](const auto& entry) {
+    return to_version(entry.second.archive().result().version()) >= version;
   });
 }
 

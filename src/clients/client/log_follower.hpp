@@ -44,6 +44,9 @@ class LogFollower {
     /// window of every view (or reach back to the start of the log). So if no gateway has the
     /// whole window, it stays true until one has, or the window has moved past the hole.
     std::function<void(const wire::Step& step, bool more)> on_step;
+    /// A step that is not committed, and may never be. It follows the last one that on_step had,
+    /// which came without `more`. The committed step of its version still comes there.
+    std::function<void(const wire::Step& step)> on_ahead;
     /// In rising order for each view, and independent of the steps: a result may come before its
     /// step. What a slow program or a loss of all gateways has missed is made up for, if the log
     /// can be read: `follows` shows what is left out. Results are whole
@@ -90,6 +93,10 @@ class LogFollower {
   /// Restarts the steps from that version or an earlier one. Do not call it from on_step.
   void repeat_steps(Version from) { steps_->repeat_from(from); }
 
+  /// Stops offering results of that version or later. Call it before on_step returns, if that
+  /// brings another step than on_ahead did.
+  void withdraw_from(Version version);
+
   /// Stops offering the proposals of every other view.
   void withdraw_all_but(std::span<const std::string> views);
 
@@ -121,6 +128,8 @@ class LogFollower {
     /// What came while it was being verified, starting with its Head.
     std::vector<wire::ArchiveMessage> held;
     Handle verification;
+    /// The last step that it sent ahead, until it says that this is committed.
+    std::optional<wire::Step> ahead;
   };
 
   Dialer::Handlers add_gateway(std::size_t rank);
@@ -129,10 +138,12 @@ class LogFollower {
   void receive(Gateway& gateway, wire::ArchiveMessage& message);
   void take_verdict(Gateway& gateway, LogWitness::Verdict verdict);
   void start_afresh();
-  void take(wire::ArchiveMessage& message);
+  void take(Gateway& gateway, wire::ArchiveMessage& message);
+  void take_step(wire::Step step);
   void take_head(const wire::Head& head);
   void take_result(const wire::Result& result);
   ResultChain& chain_of(const std::string& view);
+  void offer(wire::Message& proposal);
   void offer_reports(const std::string& view);
   void offer_all();
   void keep_offering();

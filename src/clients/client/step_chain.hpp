@@ -46,6 +46,15 @@ class StepChain {
   /// The newest version known to be sealed, or 0.
   Version newest() const { return newest_; }
 
+  /// That of the last step delivered, or 0 before a restart.
+  Version delivered() const { return to_version(delivered_.version); }
+
+  /// Whether the step follows the last one delivered, which is the newest and has a whole window.
+  bool is_next(const wire::Step& step) const {
+    return delivered() != Version{} && delivered() == newest_ && is_whole() &&
+           to_version(step.previous()) == delivered();
+  }
+
  private:
   void note_newest(const auto& head_or_step);
   void advance_after(Duration delay);
@@ -53,7 +62,6 @@ class StepChain {
   void go_back(Version from, std::int64_t places, Version start);
   void fetch(Version from, bool restarts, Version start = {});
   void deliver(const wire::Step& step);
-  Version delivered() const { return to_version(delivered_.version); }
   bool is_whole() const { return needed_from_ >= filled_from_; }
 
   Env& env_;

@@ -25,6 +25,9 @@ class FollowedTape {
     return filled_ ? tape_.windows() : std::span<const WindowPtr>{};
   }
 
+  /// Goes on from a tape that is whole.
+  void go_back(const Tape& tape) { tape_ = tape; }
+
   void prepare() { tape_.prepare(); }
 
   const Tape& tape() const { return tape_; }

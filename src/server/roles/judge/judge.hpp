@@ -40,6 +40,7 @@ class Judge : public Role, public FollowsNodes {
 
  private:
   void take_step(const wire::Step& step, bool more);
+  void take_back(Version lost, const Tape& before);
   void take_result(const wire::Result& result);
   void take_graph_report(const wire::GraphReport& report);
   void take_farm_report(const std::string& relay, const wire::FarmMessage& message);
@@ -57,6 +58,7 @@ class Judge : public Role, public FollowsNodes {
   Crew rear_crew_;
   FollowedTape steps_;
   Handle tape_timer_;
+  StepsAhead ahead_;
   /// The last result under each name. A view that comes back goes on from its own.
   std::map<std::string, wire::Result> committed_;
   ViewTable<JudgedView> views_;

@@ -15,6 +15,7 @@
 #include "farm/stripe_feed.hpp"
 #include "roles/judge/proposals.hpp"
 #include "roles/judge/reports.hpp"
+#include "roles/judge/steps_ahead.hpp"
 #include "round/early_round.hpp"
 #include "round/round.hpp"
 
@@ -22,7 +23,7 @@ namespace comove {
 
 /// A judge's work on one view, which goes on in two places at once.
 ///
-/// The *front* has a window as soon as its step is committed. It chooses the groups from that alone
+/// The *front* has a window as soon as its step is sealed. It chooses the groups from that alone
 /// and proposes them. The *rear* has the same version's whole graph some time later. It checks the
 /// committed groups in it, reports its edges and digest, and then searches it and hears the farm,
 /// to give the front leads for the next version. Each has its own lane and crew, so nothing that
@@ -50,6 +51,7 @@ class JudgedView {
     Crew& rear_crew;
     StripeFeed& graphs;
     LogFollower& log;
+    const StepsAhead& steps;
     /// Whether another front may begin to choose, and what to call when one has finished.
     std::function<bool()> has_room;
     std::function<void()> on_room;
@@ -68,6 +70,8 @@ class JudgedView {
 
   /// Call advance() after any of these, and when a graph may have come.
   void take_window(WindowPtr window);
+  /// Forgets the last window, if it is of that version, and all that was made from it.
+  void take_back(Version version);
   void take_result(const wire::Result& result);
   void take_final(Version version, bool has_graph);
   void take_report(const std::string& relay, const wire::Cliques& report);
@@ -87,6 +91,7 @@ class JudgedView {
     bool is_backlog = false;
   };
 
+  void start_front();
   void advance_front();
   bool awaits_graph(const Open& open) const;
   bool has_waited(Instant until);
@@ -116,6 +121,7 @@ class JudgedView {
   /// The windows whose graphs are yet to come; as many as an Assembly holds, and the oldest go.
   std::map<Version, Open> open_;
   Open newest_;
+  Open before_newest_;
   /// Since when windows have waited with no graph coming, if any do.
   std::optional<Instant> waiting_since_;
   /// Committed results that are `graph_pending`, and that this judge has not reported on.
@@ -133,7 +139,9 @@ class JudgedView {
 
   Front front_ = Front::kIdle;
   /// The front's lane has it unless the front is idle, and likewise for the rear's round.
-  EarlyRound early_round_;
+  std::optional<EarlyRound> early_round_;
+  /// The front may have seen a window of this version that was taken back, so it must start afresh.
+  std::optional<Version> lost_;
   /// The result that it has prepared to follow, with the present leads.
   ResultPtr prepared_for_;
   /// A new step does not wait for the preparation to end.

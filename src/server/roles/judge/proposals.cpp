@@ -31,6 +31,10 @@ void Proposals::drop_until(Version version) {
   if (std::erase_if(drafts_, is_void) > 0) propose_first();
 }
 
+void Proposals::drop_from(Version version) {
+  while (!drafts_.empty() && drafts_.back().result->version() >= count(version)) drafts_.pop_back();
+}
+
 void Proposals::propose_first() {
   timer_.reset();
   if (drafts_.empty()) return;

@@ -34,6 +34,9 @@ class Proposals {
   /// Drops the drafts up to `version`, which the log will never take.
   void drop_until(Version version);
 
+  /// Drops the drafts from `version` on, whose step is lost.
+  void drop_from(Version version);
+
   /// How many drafts have yet to be committed.
   std::size_t size() const { return drafts_.size(); }
 

@@ -76,6 +76,7 @@ void Appender::drain() {
     Job& job = *waiting_.front();
     waiting_bytes_ -= job.bytes;
     const log::Index index = log_.append(std::move(job.payload), std::move(job.mark));
+    if (index != 0 && job.record.has_seal()) on_seal_(std::move(*job.record.mutable_seal()));
     if (index != 0 && !job.quotes.empty() && unapplied_quotes_ < kMaxKeptQuotes) {
       unapplied_quotes_ += job.quotes.size();
       unapplied_.emplace(index, std::move(job.quotes));

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/quote.hpp"
@@ -26,8 +27,10 @@ class Appender {
   /// Beyond this many quotes that wait for their commit, further ones are unpacked again.
   static constexpr std::size_t kMaxKeptQuotes = 1 << 20;
 
-  Appender(Env& env, log::ReplicatedLog& log, std::uint32_t format)
-      : log_(log), format_(format), lanes_(env, "pack") {}
+  /// `on_seal` is given the step of each seal, as soon as the log has taken that.
+  Appender(Env& env, log::ReplicatedLog& log, std::uint32_t format,
+           std::function<void(wire::Step)> on_seal)
+      : log_(log), format_(format), on_seal_(std::move(on_seal)), lanes_(env, "pack") {}
 
   /// The format of the records that it is given from now on.
   std::uint32_t format() const { return format_; }
@@ -55,6 +58,7 @@ class Appender {
 
   log::ReplicatedLog& log_;
   std::uint32_t format_;
+  std::function<void(wire::Step)> on_seal_;
   std::deque<std::shared_ptr<Job>> waiting_;
   std::size_t waiting_bytes_ = 0;
   std::map<log::Index, std::vector<Quote>> unapplied_;

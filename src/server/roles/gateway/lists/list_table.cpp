@@ -284,16 +284,19 @@ void ListTable::forget_a_chain() {
   chains_.erase(oldest);
 }
 
+bool ListTable::has_seal(std::int64_t version, std::int64_t sealed_at_ns) const {
+  return std::ranges::any_of(open_, [&](const Open& open) {
+    return open.version == version && open.sealed_at_ns == sealed_at_ns;
+  });
+}
+
 bool ListTable::takes(const wire::ListResult& proposal) const {
   const lists::Definition list = lists::definition_for(
       proposal.version(), definition(proposal.view()), formers(proposal.view()));
-  const auto is_its_step = [&](const Open& open) {
-    return open.version == proposal.version() && open.sealed_at_ns == proposal.sealed_at_ns();
-  };
   return list && list->definition() == proposal.definition() &&
          list->fingerprint() == proposal.fingerprint() &&
          proposal.follows() == chain(proposal.view()).last() &&
-         proposal.version() > proposal.follows() && std::ranges::any_of(open_, is_its_step) &&
+         proposal.version() > proposal.follows() && has_seal(proposal.version(), proposal.sealed_at_ns()) &&
          !proposal.packed().empty() && proposal.packed().size() <= lists::kMaxPackedBytes;
 }
 

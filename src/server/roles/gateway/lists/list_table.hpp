@@ -103,6 +103,8 @@ class ListTable {
   const Chain& chain(std::string_view view) const;
 
   std::int64_t open_from() const { return open_.empty() ? 0 : open_.front().version; }
+  /// Whether that is one of the newest seals.
+  bool has_seal(std::int64_t version, std::int64_t sealed_at_ns) const;
   /// When the newest version was sealed, or 0.
   std::int64_t sealed_at_ns() const { return open_.empty() ? 0 : open_.back().sealed_at_ns; }
   /// The highest `next_group_id` of any view.

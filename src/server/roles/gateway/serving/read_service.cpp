@@ -112,17 +112,11 @@ bool ReadService::is_hoarding(const Reader& reader) const {
 }
 
 void ReadService::publish(wire::Record& record, Instant now) {
-  const bool is_step = record.has_seal();
+  if (record.has_seal()) return publish(*record.mutable_seal(), now);
   const bool is_result = record.has_result() || record.has_early_result();
   const bool is_whole = record.has_result() && wire::is_whole(record.result());
   wire::Frame frame;
-  if (is_step) {
-    wire::Message message;
-    wire::Step& step = *message.mutable_archive()->mutable_step();
-    step.Swap(record.mutable_seal());
-    frame = wire::encode(message);
-    step.Swap(record.mutable_seal());
-  } else if (record.has_early_result()) {
+  if (record.has_early_result()) {
     wire::Message message;
     wire::Result& result = *message.mutable_archive()->mutable_result();
     result.Swap(record.mutable_early_result());
@@ -137,13 +131,47 @@ void ReadService::publish(wire::Record& record, Instant now) {
     return;
   }
   for (Reader& reader : readers_) {
-    if (!reader.watch.keeps_up(*reader.link, now)) reader.greeted = false;
-    if (!reader.greeted || (is_step && !reader.follow->steps()) ||
-        (is_result && !takes(*reader.follow, is_whole))) {
+    if (!is_listening(reader, now) || (is_result && !takes(*reader.follow, is_whole))) continue;
+    reader.link->send(frame);
+  }
+}
+
+void ReadService::publish(wire::Step& step, Instant now) {
+  wire::Frame frame;
+  for (Reader& reader : readers_) {
+    if (!is_listening(reader, now) || !reader.follow->steps()) continue;
+    wire::Message message;
+    if (std::exchange(reader.ahead, {}) == std::pair(step.version(), step.sealed_at_ns())) {
+      message.mutable_archive()->set_committed(step.version());
+      reader.link->send(message);
       continue;
+    }
+    if (!frame) {
+      wire::Step& sent = *message.mutable_archive()->mutable_step();
+      sent.Swap(&step);
+      frame = wire::encode(message);
+      sent.Swap(&step);
     }
     reader.link->send(frame);
   }
+}
+
+void ReadService::publish_ahead(wire::Step step, Instant now) {
+  const std::pair seal(step.version(), step.sealed_at_ns());
+  wire::Message message;
+  *message.mutable_archive()->mutable_ahead() = std::move(step);
+  wire::Frame frame;
+  for (Reader& reader : readers_) {
+    if (!is_listening(reader, now) || !reader.may_propose || !reader.follow->ahead()) continue;
+    if (!frame) frame = wire::encode(message);
+    reader.ahead = seal;
+    reader.link->send(frame);
+  }
+}
+
+bool ReadService::is_listening(Reader& reader, Instant now) {
+  if (!reader.watch.keeps_up(*reader.link, now)) reader.greeted = false;
+  return reader.greeted;
 }
 
 void ReadService::restart() {

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "log/replicated_log.hpp"
 #include "roles/gateway/state/ledger.hpp"
@@ -53,6 +54,9 @@ class ReadService {
   /// applied to the ledger afterwards. Any other record must have been applied already.
   void publish(wire::Record& record, Instant now);
 
+  /// Passes on a step of this gateway's that is not committed yet, to the nodes that ask for that.
+  void publish_ahead(wire::Step step, Instant now);
+
   /// The ledger has been replaced by a checkpoint.
   void restart();
 
@@ -69,6 +73,8 @@ class ReadService {
     bool greeted = false;
     std::map<std::uint64_t, Handle> queries;
     BacklogWatch watch{kMaxBacklogBytes};
+    /// The version and `sealed_at_ns` of the last step that it was sent ahead.
+    std::pair<std::int64_t, std::int64_t> ahead;
   };
 
   struct FinalResult {
@@ -79,6 +85,8 @@ class ReadService {
   void receive(Reader& reader, wire::ArchiveMessage& message);
   void query(Reader& reader, const wire::Query& query);
   bool is_hoarding(const Reader& reader) const;
+  void publish(wire::Step& step, Instant now);
+  static bool is_listening(Reader& reader, Instant now);
   void greet(Reader& reader);
   void forget_removed_views();
   wire::Frame remember(wire::Result result);

@@ -11,6 +11,7 @@
 #include "client/list_follower.hpp"
 #include "client/log_follower.hpp"
 #include "roles/judge/lists/list_worker.hpp"
+#include "roles/judge/steps_ahead.hpp"
 
 namespace comove {
 
@@ -75,6 +76,7 @@ class PlacedViews {
 
   ListWorker::Handlers handlers_of(const ListWorker* worker);
   void take_step(const wire::Step& step, bool more);
+  void take_back(Version lost, const Tape& before);
   void restart_steps();
   void forget_results();
   void take_last(const wire::ListResult& stored, const lists::Definition& list);
@@ -108,6 +110,7 @@ class PlacedViews {
   ListWorker small_;
   ListWorker large_;
   ListFollower results_;
+  StepsAhead ahead_;
   LogFollower steps_;
   Handle pulsing_;
 };
