@@ -1,4 +1,4 @@
-"""Offers quotes at given rates to three gateways on this machine, over TLS, with no other role.
+"""Offers quotes at given rates to gateways on this machine, over TLS, with no other role.
 
 Prints a JSON line for each rate: the quotes acknowledged a second, the time from a quote's due
 time to its acknowledgement, and what each thread of the leader and of a follower cost. A rate past
@@ -22,7 +22,6 @@ from threads import cost_of_threads, peak_memory_mb, sample_threads
 Json = dict[str, Any]
 
 BINARY = Path(__file__).parents[2] / "build" / "comove"
-HOSTS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
 HISTORY_S = 30
 """Enough for the instruments to get their slots before the full rate begins."""
 LEAD_S = 6
@@ -47,8 +46,9 @@ def run(*command: object) -> None:
 def plan(options: argparse.Namespace, folder: Path) -> Path:
     """Writes the cluster file, and returns its path."""
     cluster, hosts = folder / "cluster.toml", folder / "hosts"
-    hosts.write_text("".join(f"{host} 8\n" for host in HOSTS))
+    hosts.write_text("".join(f"127.0.0.{2 + host} 8\n" for host in range(options.gateways)))
     flags = ["--secure", "--port", options.port, "--instruments", options.instruments]
+    flags += ["--gateways", options.gateways]
     flags += [word for line in range(options.lines) for word in ("--line", f"part-{line + 1}")]
     run(options.binary, "plan", "--hosts", hosts, "--out", cluster, *flags)
     return cluster
@@ -58,7 +58,7 @@ def play(options: argparse.Namespace, cluster: Path, rate: int, gateways: list[i
     start = int(time.time()) + LEAD_S
     gen = [options.generator, "gen", "--json", "--cluster", cluster, "--profile", options.profile]
     gen += ["--instruments", options.instruments, "--rate", rate, "--seed", options.seed]
-    gen += ["--start", start, "--history", HISTORY_S]
+    gen += ["--start", start, "--history", HISTORY_S, *options.gen.split()]
     with contextlib.ExitStack() as stack:
         feeds = [
             stack.enter_context(
@@ -95,7 +95,7 @@ def measure(options: argparse.Namespace, rate: int) -> Json:
         node = [options.binary, "node", "--cluster", cluster]
         gateways = [
             stack.enter_context(running(*node, "--name", name, "--data", folder / name)).pid
-            for name in ("gateway-1", "gateway-2", "gateway-3")
+            for name in (f"gateway-{rank + 1}" for rank in range(options.gateways))
         ]
         run(options.binary, "gateways", "found", "--cluster", cluster, "--wait", 60)
         report = play(options, cluster, rate, gateways)
@@ -110,6 +110,8 @@ def main() -> None:
     parser.add_argument("--profile", default="world")
     parser.add_argument("--instruments", type=int, default=100_000)
     parser.add_argument("--lines", type=int, default=4, help="producers, each with a line")
+    parser.add_argument("--gateways", type=int, choices=[3, 5], default=3)
+    parser.add_argument("--gen", default="", help="further flags for the generator")
     parser.add_argument("--seconds", type=int, default=20)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--port", type=int, default=7400)

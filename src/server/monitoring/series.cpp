@@ -52,6 +52,8 @@ constexpr auto kCounters = std::to_array<Series>({
     {"search_seconds", "Processor time spent searching", kSearcher},
     {"apply_seconds", "Processor time spent updating the graph", kSearcher},
     {"versions_jumped", "Versions left without a proposal to catch up", kJudge},
+    {"steps_ahead", "Steps taken up before their commit", kJudge},
+    {"steps_taken_back", "Such steps whose seal was lost", kJudge},
 
     {"late_results", "Results sent to a screen marked late", kPublisher},
     {"skip_notices", "Notices of skipped versions sent to screens", kPublisher},

@@ -47,6 +47,18 @@ void check_cliques(const wire::Result& result, const Oracle::Graph& graph,
   }
 }
 
+void check_seals_named(const LogCopy& log, Breaches& breaches) {
+  std::map<std::int64_t, std::int64_t> sealed_at_ns;
+  for (const wire::Record& record : log.records) {
+    if (record.has_seal()) sealed_at_ns[record.seal().version()] = record.seal().sealed_at_ns();
+  }
+  for (const wire::Result& result : log.results) {
+    const auto seal = sealed_at_ns.find(result.version());
+    breaches.require(seal == sealed_at_ns.end() || seal->second == result.sealed_at_ns(),
+                     "true: the result of {} names a seal that is not in the log", result.version());
+  }
+}
+
 bool drops(const wire::Record& record, const std::string& view) {
   wire::CatalogChange change;
   return change.ParseFromString(record.catalog()) &&
@@ -72,6 +84,7 @@ void LogAudit::check(const History& history, Breaches& breaches) const {
   check_runs(history, breaches);
   check_sources(history, breaches);
   check_returns(breaches);
+  check_seals_named(log_, breaches);
   audit_overdue_lines(log_, oracle_, breaches);
   for (const wire::Result& result : log_.results) check_result(result, breaches);
 }
