@@ -55,7 +55,8 @@ void check_seals_named(const LogCopy& log, Breaches& breaches) {
   for (const wire::Result& result : log.results) {
     const auto seal = sealed_at_ns.find(result.version());
     breaches.require(seal == sealed_at_ns.end() || seal->second == result.sealed_at_ns(),
-                     "true: the result of {} names a seal that is not in the log", result.version());
+                     "true: the result of {} names a seal that is not in the log",
+                     result.version());
   }
 }
 

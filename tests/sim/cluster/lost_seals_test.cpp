@@ -129,7 +129,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LostSeals, seeds(12));
 TEST(StepsAhead, SpareResultsTheFirstCommit) {
   Scenario scenario(1, {.gateways = 3});
   ASSERT_TRUE(scenario.settle(10s));
-  scenario.world.network().conditions.distance = [](const std::string& from, const std::string& to) {
+  scenario.world.network().conditions.distance = [](const std::string& from,
+                                                    const std::string& to) {
     return from.starts_with("gateway") && to.starts_with("gateway") ? Duration{15ms} : 0s;
   };
   scenario.world.run_for(5s);
@@ -148,7 +149,8 @@ TEST(StepsAhead, SpareResultsTheFirstCommit) {
 TEST(LostSealSabotage, ResultsThatDoNotSayThatTheyAreAhead) {
   Losses losses(1);
   losses.sabotage = [](wire::Message& message) {
-    if (message.archive().has_result()) message.mutable_archive()->mutable_result()->clear_is_ahead();
+    if (message.archive().has_result())
+      message.mutable_archive()->mutable_result()->clear_is_ahead();
   };
   losses.lose_seal(Fault::kPowerLoss, 20ms, 1500ms, true);
   EXPECT_THAT(losses.audit(), Contains(HasSubstr("names a seal that is not in the log")));

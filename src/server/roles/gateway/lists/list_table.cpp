@@ -296,8 +296,9 @@ bool ListTable::takes(const wire::ListResult& proposal) const {
   return list && list->definition() == proposal.definition() &&
          list->fingerprint() == proposal.fingerprint() &&
          proposal.follows() == chain(proposal.view()).last() &&
-         proposal.version() > proposal.follows() && has_seal(proposal.version(), proposal.sealed_at_ns()) &&
-         !proposal.packed().empty() && proposal.packed().size() <= lists::kMaxPackedBytes;
+         proposal.version() > proposal.follows() &&
+         has_seal(proposal.version(), proposal.sealed_at_ns()) && !proposal.packed().empty() &&
+         proposal.packed().size() <= lists::kMaxPackedBytes;
 }
 
 std::size_t ListTable::lag() const {
