@@ -1,8 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-# The sanitizers have allocators of their own.
-if(COMOVE_SANITIZERS)
-  list(FILTER sources EXCLUDE REGEX large_blocks)
-endif()
+add_subdirectory(allocator)
 add_executable(comove ${sources})
 target_include_directories(comove PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(comove PRIVATE COMOVE_VERSION="${PROJECT_VERSION}")
@@ -37,5 +34,6 @@ target_link_libraries(comove PRIVATE
   comove::search
   comove::supervisor
   comove::users
+  comove_allocator
   tomlplusplus::tomlplusplus
 )
