@@ -37,6 +37,11 @@ std::vector<wire::Result> results_of(const Scenario& scenario, Version after, Ve
   return results;
 }
 
+/// Of the step in the message, committed or not, or else 0.
+std::int64_t version_of_step(const wire::Message& message) {
+  return std::max(message.archive().step().version(), message.archive().ahead().version());
+}
+
 /// The order in which the first view's graphs and the steps reach the judges.
 class Arrivals {
  public:
@@ -47,7 +52,7 @@ class Arrivals {
       stripes_ = update.stripes();
       received_[{to, update.version()}].insert(update.stripe());
     }
-    const std::int64_t version = message.archive().step().version();
+    const std::int64_t version = version_of_step(message);
     if (steps_.emplace(to, version).second && has_graph(to, version)) graph_first_.insert(version);
   }
 
@@ -113,7 +118,7 @@ TEST_P(GroupsFirst, AreWholeAndOnTimeIfTheirGraphsComeBeforeTheirSteps) {
   const Version from = scenario.now() + 1s;
   Arrivals arrivals;
   scenario.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
-    const std::int64_t version = message.archive().step().version();
+    const std::int64_t version = version_of_step(message);
     if (to.starts_with("judge") && version > count(from) && !arrivals.has_graph(to, version)) {
       return false;
     }

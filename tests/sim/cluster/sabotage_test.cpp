@@ -53,9 +53,10 @@ class Sabotage : public testing::Test {
   void change_returns_for(const std::vector<std::string>& prefixes) {
     intercept([=](const std::string& to, wire::Message& message) {
       const auto matches = [&](const std::string& prefix) { return to.starts_with(prefix); };
-      if (std::ranges::any_of(prefixes, matches) && message.archive().has_step()) {
-        message.mutable_archive()->mutable_step()->set_returns(0, 0);
-      }
+      if (!std::ranges::any_of(prefixes, matches) || !message.has_archive()) return true;
+      wire::ArchiveMessage& archive = *message.mutable_archive();
+      if (archive.has_step()) archive.mutable_step()->set_returns(0, 0);
+      if (archive.has_ahead()) archive.mutable_ahead()->set_returns(0, 0);
       return true;
     });
   }
