@@ -89,6 +89,11 @@ void Faults::inject(Fault fault, const std::string& host, Duration duration) {
   }
 }
 
+void Faults::afflict(Ailment ailment, const std::vector<std::string>& hosts, Duration duration) {
+  note(fmt::format("{} {}", to_string(ailment), fmt::join(hosts, " ")), duration);
+  sim::afflict(world_, ailment, hosts, duration);
+}
+
 void Faults::damage_disk(Fault fault, Machine& machine, Duration duration) {
   const std::string& host = machine.host();
   if (!host.starts_with("gateway") || (!damaged_.empty() && damaged_ != host)) return;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sim/cluster/deployment.hpp"
+#include "sim/world/ailments.hpp"
 
 namespace comove::sim {
 
@@ -43,6 +44,9 @@ class Faults {
 
   /// Does nothing if that would break an assumption.
   void inject(Fault fault, const std::string& host, Duration duration);
+
+  /// Makes the hosts slow, or makes them flap, as one machine.
+  void afflict(Ailment ailment, const std::vector<std::string>& hosts, Duration duration);
 
   /// One random fault, on one machine or many.
   void inject_any();

@@ -31,12 +31,19 @@ class SimLane final : public Lane {
 
   void run() {
     if (machine_.conditions.lanes_stalled) return wait();
+    if (world_.elapsed() < synced_at_) {
+      timer_ = machine_.after(synced_at_ - world_.elapsed(), [this] { run(); });
+      return;
+    }
     auto [work, done] = std::move(jobs_.front());
     jobs_.pop_front();
     if (!jobs_.empty()) wait();
+    const std::uint64_t syncs = machine_.sim_disk().syncs();
     work();
+    const Duration slow = machine_.sim_disk().syncs() > syncs ? machine_.conditions.sync_delay : 0s;
+    synced_at_ = world_.elapsed() + slow;
     // Other events may come between the two, as they can between threads.
-    machine_.schedule(1us, [alive = std::weak_ptr(alive_), finish = std::move(done)] {
+    machine_.schedule(slow + 1us, [alive = std::weak_ptr(alive_), finish = std::move(done)] {
       if (finish && !alive.expired()) finish();
     });
   }
@@ -44,6 +51,7 @@ class SimLane final : public Lane {
   World& world_;
   Machine& machine_;
   bool calls_store_;
+  Duration synced_at_{0};
   std::deque<std::pair<std::function<void()>, std::function<void()>>> jobs_;
   Handle timer_;
   Handle alive_ = std::make_shared<char>();

@@ -29,6 +29,8 @@ class Machine final : public Env {
     Duration lane_delay = 1ms;
     /// A job of a lane that calls the object store takes up to this much longer.
     Duration store_delay{0};
+    /// A lane's job that syncs the disk takes this much longer.
+    Duration sync_delay{0};
     /// No lane job runs while this is set.
     bool lanes_stalled = false;
   };

@@ -230,7 +230,11 @@ bool Network::is_cut(const std::string& from, const std::string& to) const {
 Duration Network::draw_delay(const std::string& from, const std::string& to) {
   if (from == to) return 10us;
   Duration delay = world_.between(conditions.min_delay, conditions.max_delay);
-  if (conditions.loss > 0 && world_.random().chance(conditions.loss)) delay += kRetransmission;
+  double loss = conditions.loss;
+  for (const auto& [host, extra] : conditions.extra_loss) {
+    if (host == from || host == to) loss += extra;
+  }
+  if (loss > 0 && world_.random().chance(loss)) delay += kRetransmission;
   for (const auto& [host, extra] : conditions.extra_delay) {
     if (host == from || host == to) delay += extra;
   }

@@ -26,6 +26,8 @@ class Network {
     Duration max_delay = 500us;
     /// The chance that a frame needs a retransmission, which holds up those behind it.
     double loss = 0;
+    /// Added to that chance for all that a host sends or receives.
+    std::map<std::string, double> extra_loss;
     /// Added to all that a host sends or receives.
     std::map<std::string, Duration> extra_delay;
     /// If set, what is added on the way from one host to another, as between zones.
