@@ -48,12 +48,25 @@ groups:
 
       - alert: ComoveSlow
         expr: >
-          histogram_quantile(0.99, sum by (le)
-            (rate(comove_stage_seconds_bucket{stage="close_to_screens"}[5m])))
-            > 0.5 + scalar(max(max_over_time(comove_line_lag_seconds[5m])) or vector(0))
+          histogram_quantile(0.99, sum by (le, stage)
+            (rate(comove_stage_seconds_bucket{stage=~"(list_)?close_to_screens"}[5m])))
+            > 0.25 + scalar(max(max_over_time(comove_line_lag_seconds[5m])) or vector(0))
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "One version in a hundred takes half a second longer than the slowest line."}
+        annotations: {summary: "In {{ $labels.stage }}, one result in a hundred takes 250 ms longer than the slowest line."}
+
+      - alert: ComoveNodeSlow
+        # A cause that comes and goes counts too.
+        expr: avg_over_time(comove_slow[5m]) >= 0.5
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} at {{ $labels.instance }} is slow or unsound. Cause: {{ $labels.cause }}."}
+
+      - alert: ComovePacketLoss
+        expr: avg_over_time(comove_peer_loss_ratio[5m]) >= 0.01
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Packets are lost on the way from {{ $labels.node }} to {{ $labels.peer }}."}
 
       - alert: ComoveNodeDown
         expr: up{job="comove"} == 0

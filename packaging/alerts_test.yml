@@ -165,3 +165,35 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: Results have reached screens more than two seconds late.}
       - {alertname: ComoveLateResults, eval_time: 20m, exp_alerts: []}
+
+  - name: a slow node is named with its cause if that keeps coming back, and so is a lossy way
+    interval: 1m
+    input_series:
+      - {series: 'comove_slow{node="gateway-1",instance="a:1",cause="stalls"}', values: 1 1 0 1 1 0 1 1 0 1 1}
+      - {series: 'comove_slow{node="gateway-1",instance="a:1",cause="disk"}', values: 0x6 1 0x3}
+      - {series: 'comove_peer_loss_ratio{node="gateway-1",peer="gateway-2"}', values: 0.03x10}
+      - {series: 'comove_peer_loss_ratio{node="gateway-1",peer="gateway-3"}', values: 0.003x10}
+    alert_rule_test:
+      - alertname: ComoveNodeSlow
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: gateway-1, instance: "a:1", cause: stalls}
+            exp_annotations: {summary: "gateway-1 at a:1 is slow or unsound. Cause: stalls."}
+      - alertname: ComovePacketLoss
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: gateway-1, peer: gateway-2}
+            exp_annotations: {summary: Packets are lost on the way from gateway-1 to gateway-2.}
+
+  - name: slow list views are not hidden by a quick whole market
+    interval: 1m
+    input_series:
+      - {series: 'comove_stage_seconds_bucket{stage="close_to_screens",le="0.25"}', values: 0+60x20}
+      - {series: 'comove_stage_seconds_bucket{stage="close_to_screens",le="+Inf"}', values: 0+60x20}
+      - {series: 'comove_stage_seconds_bucket{stage="list_close_to_screens",le="0.25"}', values: 0+50x20}
+      - {series: 'comove_stage_seconds_bucket{stage="list_close_to_screens",le="0.5"}', values: 0+60x20}
+      - {series: 'comove_stage_seconds_bucket{stage="list_close_to_screens",le="+Inf"}', values: 0+60x20}
+    promql_expr_test:
+      - expr: count by (stage) (ALERTS{alertname="ComoveSlow",alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{stage="list_close_to_screens"}', value: 1}]

@@ -49,6 +49,8 @@ class Dialer {
   void send(const wire::Message& message) { send(wire::encode(message)); }
 
   std::size_t backlog_bytes() const { return link_ ? link_->backlog_bytes() : 0; }
+  /// Of the present link.
+  std::uint64_t lost_packets() const { return link_ ? link_->lost_packets() : 0; }
 
   /// The address in use, or being tried.
   const Address& address() const { return addresses_[current_]; }

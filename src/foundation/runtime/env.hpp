@@ -43,6 +43,11 @@ class Env {
   virtual Instant now() const = 0;
   virtual UnixNanos wall_clock() const = 0;
 
+  /// For how long in all the machine has kept this process from running, since the first call.
+  /// Time that the process spent on its own work does not count. Stillness (vitals.hpp) makes
+  /// shares of it.
+  virtual Duration stood_still() = 0;
+
   /// A number that no other boot of any node will draw.
   virtual std::uint64_t entropy() = 0;
 

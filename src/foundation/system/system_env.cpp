@@ -16,6 +16,7 @@
 #include "runtime/gateway_addresses.hpp"
 #include "system/folder_disk.hpp"
 #include "system/link_threads.hpp"
+#include "system/pulse_thread.hpp"
 #include "system/steady_now.hpp"
 #include "system/tcp_link.hpp"
 #include "system/tcp_listener.hpp"
@@ -37,6 +38,7 @@ struct SystemEnv::Parts {
   // After `io`, to which their threads post.
   std::unique_ptr<HandshakeQueue> handshakes;
   std::optional<LinkThreads> link_threads;
+  std::optional<PulseThread> pulse;
 
   std::unique_ptr<Link> watch(std::unique_ptr<MovableLink> link) {
     if (!link_threads) return link;
@@ -103,6 +105,11 @@ asio::ssl::context* SystemEnv::server_tls() {
 Instant SystemEnv::now() const { return steady_now(); }
 
 UnixNanos SystemEnv::wall_clock() const { return std::chrono::system_clock::now(); }
+
+Duration SystemEnv::stood_still() {
+  if (!parts_->pulse) parts_->pulse.emplace();
+  return parts_->pulse->lateness();
+}
 
 std::uint64_t SystemEnv::entropy() {
   // It opens no file, so it works even when callers hold every descriptor.

@@ -15,6 +15,7 @@
 #include "base/error.hpp"
 #include "base/time.hpp"
 #include "system/resolve.hpp"
+#include "system/tcp_losses.hpp"
 #include "system/tls_codec.hpp"
 #include "wire/frame_reader.hpp"
 
@@ -97,6 +98,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   bool is_paused() const { return paused_; }
+  std::uint64_t lost_packets() { return count_lost_packets(socket_.native_handle()); }
 
   void resume() {
     write();
@@ -379,6 +381,7 @@ class TcpLink final : public MovableLink {
   void send(wire::Frame frame) override { connection_->send(std::move(frame)); }
   std::size_t backlog_bytes() const override { return connection_->backlog_bytes; }
   std::uint64_t received_bytes() const override { return connection_->received_bytes; }
+  std::uint64_t lost_packets() const override { return connection_->lost_packets(); }
   void set_paused(bool paused) override { connection_->set_paused(paused); }
   void set_max_frame_bytes(std::size_t bytes) override {
     connection_->reader.set_max_frame_bytes(bytes);

@@ -64,7 +64,7 @@ void Peers::dial(std::size_t peer, const Address& address) {
   const Dialer::Handlers handlers{.on_open = on_open, .on_close = on_close, .on_roster = on_roster};
   peers_[peer] = {.dialer = std::make_unique<Dialer>(env_, std::vector{address}, hello_, handlers)};
   const auto on_message = [this, peer](const wire::Message& message) {
-    handlers_.on_probed(peer, Instant(Duration(message.clock_probe().sent_ns())));
+    handlers_.on_probed(peer, message.clock_probe());
   };
   wire::Hello hello = config_.hello;
   hello.set_purpose(wire::Hello::CLOCK);

@@ -36,8 +36,8 @@ class Peers {
     std::function<void(std::size_t peer)> on_lost;
     /// Our link to the peer has closed, since it holds another log.
     std::function<void(std::size_t peer)> on_refused;
-    /// The peer has answered the probe that was sent at that time.
-    std::function<void(std::size_t peer, Instant sent)> on_probed;
+    /// The peer has answered a probe.
+    std::function<void(std::size_t peer, const wire::ClockProbe&)> on_probed;
     /// Somebody has told us an agreed roster. May throw Error.
     std::function<void(const wire::Roster&)> on_roster;
     /// The same, but it is of another log, and its sender is about to be refused.
@@ -61,6 +61,8 @@ class Peers {
 
   /// Times a round trip to each peer, on a second link in which no entries wait.
   void probe();
+  /// The packets that the present such link has lost.
+  std::uint64_t lost_probes(std::size_t peer) const { return peers_[peer].prober->lost_packets(); }
 
   /// Why this replica and another are refusing each other's logs. Empty if they are not.
   std::string dispute() const { return env_.now() < dispute_ends_ ? dispute_ : std::string(); }

@@ -288,6 +288,8 @@ class Log final : public ReplicatedLog {
             .dispute = peers_.dispute()};
   }
 
+  void describe(wire::NodeStatus& status) const override { member_.checkup().describe(status); }
+
  private:
   struct Pending {
     Index index = 0;
@@ -364,7 +366,7 @@ class Log final : public ReplicatedLog {
                   member_.refused(peer);
                   wake();
                 },
-            .on_probed = [this](std::size_t peer, Instant sent) { member_.probed(peer, sent); },
+            .on_probed = std::bind_front(&Member::probed, &member_),
             .on_roster = [this](const wire::Roster& roster) { learn(roster); },
             .on_foreign_roster =
                 [this](const wire::Roster& roster) {

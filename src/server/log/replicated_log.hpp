@@ -326,6 +326,9 @@ class ReplicatedLog {
   virtual void stand_in(const wire::Roster& roster) = 0;
 
   virtual Status status() const = 0;
+
+  /// Fills in this replica's vitals, its clock's offset, and what it sees of its peers.
+  virtual void describe(wire::NodeStatus& status) const = 0;
 };
 
 }  // namespace comove::log

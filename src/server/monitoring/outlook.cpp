@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cluster/survival.hpp"
+#include "monitoring/slow_nodes.hpp"
 
 namespace comove {
 namespace {
@@ -183,7 +184,7 @@ std::string alert_trouble(const std::vector<NodeReport>& reports) {
 std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& reports,
                          std::string_view file) {
   const std::set<std::string> leaderless = leaderless_logs(reports);
-  std::string text;
+  std::string text = slow_nodes_text(reports);
   const Logs logs = attendance_by_site(reports);
   for (const auto& [site, log] : logs) {
     if (!leaderless.contains(site)) {

@@ -19,8 +19,8 @@ std::string alert_trouble(const std::vector<NodeReport>& reports);
 /// Whether it is a gateway that runs, and whose certificate the asker does not accept.
 bool is_unverified_gateway(const NodeReport& report);
 
-/// For each log that waits, what ends the wait. Then what the cluster lacks, or else what it would
-/// survive. `file` is the cluster file, for commands.
+/// The nodes that are slow. For each log that waits, what ends the wait. Then what the cluster
+/// lacks, or else what it would survive. `file` is the cluster file, for commands.
 std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& reports,
                          std::string_view file);
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "monitoring/series.hpp"
+#include "monitoring/slow_nodes.hpp"
 
 namespace comove {
 namespace {
@@ -42,10 +43,10 @@ double resident_bytes() {
   return resident_pages * ::getpagesize();
 }
 
-/// The series of each feed line. They are made anew for each scrape, so that a line which has ended
-/// leaves none behind.
-std::vector<prometheus::MetricFamily> line_series(const wire::NodeStatus& status,
-                                                  const prometheus::Labels& labels) {
+/// The series of each feed line, peer and cause of slowness. They are made anew for each scrape, so
+/// that a line which has ended leaves none behind.
+std::vector<prometheus::MetricFamily> labelled_series(const wire::NodeStatus& status,
+                                                      const prometheus::Labels& labels) {
   prometheus::Registry registry;
   const auto family = [&](auto builder, std::string_view name, std::string_view suffix) -> auto& {
     return builder.Name(fmt::format("comove_{}{}", name, suffix))
@@ -61,6 +62,19 @@ std::vector<prometheus::MetricFamily> line_series(const wire::NodeStatus& status
     lag.Add(label).Set(line.lag_ms() * 1ms / 1.0s);
     silent.Add(label).Set(line.silent() ? 1 : 0);
     late.Add(label).Increment(static_cast<double>(line.late_quotes()));
+  }
+  const auto set = [&](std::string_view name, const prometheus::Labels& label, double value) {
+    family(prometheus::BuildGauge(), name, "").Add(label).Set(value);
+  };
+  for (const wire::PeerReport& peer : status.peers()) {
+    const prometheus::Labels label{{"peer", peer.name()}};
+    set("peer_round_trip_seconds", label, peer.round_trip_s());
+    set("peer_loss_ratio", label, peer.loss());
+    set("peer_absences", label, peer.absences());
+    set("peer_clock_offset_seconds", label, peer.clock_offset_s());
+  }
+  for (const SlowCause& cause : slow_causes(status)) {
+    set("slow", {{"cause", std::string(cause.name)}}, cause.applies ? 1 : 0);
   }
   return registry.Collect();
 }
@@ -128,6 +142,8 @@ std::string PrometheusMetrics::scrape(const wire::NodeStatus& status) {
   set("ready", status.ready() ? 1 : 0);
   set("leader", status.leader() ? 1 : 0);
   set("version", static_cast<double>(status.version()));
+  if (status.has_vitals()) set("still_ratio", status.vitals().still());
+  if (!status.voters().empty()) set("usual_sync_seconds", status.vitals().sync_s());
   set("resident_bytes", resident_bytes());
   std::error_code unknown;
   const std::uintmax_t free_bytes = std::filesystem::space(status.data(), unknown).available;
@@ -135,7 +151,7 @@ std::string PrometheusMetrics::scrape(const wire::NodeStatus& status) {
   const double cpu_s = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   add("cpu_seconds", cpu_s - std::exchange(cpu_s_, cpu_s));
   const prometheus::TextSerializer text;
-  return text.Serialize(registry_.Collect()) + text.Serialize(line_series(status, labels_));
+  return text.Serialize(registry_.Collect()) + text.Serialize(labelled_series(status, labels_));
 }
 
 }  // namespace comove

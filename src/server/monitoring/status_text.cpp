@@ -11,6 +11,8 @@
 #include <tuple>
 
 #include "monitoring/outlook.hpp"
+#include "monitoring/slow_nodes.hpp"
+
 namespace comove {
 namespace {
 
@@ -124,6 +126,14 @@ boost::json::array lines_json(const wire::NodeStatus& status) {
   return lines;
 }
 
+boost::json::array slow_json(const wire::NodeStatus& status) {
+  boost::json::array names;
+  for (const SlowCause& cause : slow_causes(status)) {
+    if (cause.applies) names.emplace_back(cause.name);
+  }
+  return names;
+}
+
 }  // namespace
 
 std::string status_json(const Reports& reports) {
@@ -155,6 +165,7 @@ std::string status_json(const Reports& reports) {
         {"active_format", known(status.active_format() != 0, status.active_format())},
         {"data", known(report.answered, status.data())},
         {"detail", status.detail()},
+        {"slow", known(status.has_vitals(), slow_json(status))},
         {"lines", known(status.leader(), lines_json(status))},
         {"stalled_views", known(status.leader(), boost::json::array(status.stalled_views().begin(),
                                                                     status.stalled_views().end()))},

@@ -26,6 +26,7 @@ Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Rol
       expiry_(find_expiry(cluster.credentials)) {
   identity_.set_name(spec.name);
   wire::state_formats(cluster.formats, identity_);
+  if (spec.role != RoleKind::kSearcher) stillness_.emplace(env);
   // A site needs its copy most when it can no longer get one.
   if (is_gateway_) registry_.follow();
   listener_ = env.listen(spec.address, [this](auto link) { greet(std::move(link)); });
@@ -46,6 +47,7 @@ void Reception::warn_of_expiry() const {
 
 wire::NodeStatus Reception::status() const {
   wire::NodeStatus status = identity_;
+  if (stillness_) status.mutable_vitals()->set_still(stillness_->share());
   role_.describe(status);
   if (const auto roster = role_.roster()) *status.mutable_roster() = *roster;
   if (expiry_) describe_expiry(*expiry_, env_.wall_clock(), status);

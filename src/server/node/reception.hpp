@@ -10,6 +10,7 @@
 #include "node/client_limit.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
+#include "runtime/vitals.hpp"
 #include "users/registry.hpp"
 
 namespace comove {
@@ -64,6 +65,8 @@ class Reception {
   /// Of the certificate, if there is one.
   std::optional<UnixNanos> expiry_;
   Handle expiry_reminder_;
+  /// Searchers have none: they come in hundreds, and no screen waits for one.
+  std::optional<Stillness> stillness_;
   std::uint64_t next_ticket_ = 0;
   std::map<std::uint64_t, Stranger> strangers_;
   std::map<std::uint64_t, std::unique_ptr<Link>> visitors_;

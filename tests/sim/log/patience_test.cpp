@@ -23,11 +23,11 @@ class Patience : public testing::TestWithParam<std::size_t> {
 
   std::uint64_t term() { return cluster.status(cluster.settle()).term; }
 
-  /// Holds up whichever replica leads for up to `longest`, several times a second.
+  /// Leading holds a replica up for up to `longest`, several times a second.
   void stall_the_leader(Duration longest, Duration duration) {
     for (Duration spent{}; spent < duration; spent += 300ms) {
       if (const auto leader = cluster.leader()) {
-        cluster.machine(*leader).pause(cluster.world().between(longest / 2, longest));
+        cluster.machine(*leader).keep_busy(cluster.world().between(longest / 2, longest));
       }
       cluster.world().run_for(300ms);
     }

@@ -85,7 +85,7 @@ void Machine::kill() {
   ++life_;
   ready_.clear();
   wake_pending_ = false;
-  busy_until_ = Duration{0};
+  busy_until_ = still_until_ = Duration{0};
 }
 
 void Machine::lose_power() {
@@ -96,6 +96,13 @@ void Machine::lose_power() {
 }
 
 void Machine::pause(Duration duration) {
+  const Duration from = std::max(still_until_, world_.elapsed());
+  still_until_ = std::max(from, world_.elapsed() + duration);
+  still_ += still_until_ - from;
+  keep_busy(duration);
+}
+
+void Machine::keep_busy(Duration duration) {
   busy_until_ = std::max(busy_until_, world_.elapsed() + duration);
 }
 
@@ -114,7 +121,7 @@ void Machine::run_ready() {
     const auto action = std::move(ready_.front());
     ready_.pop_front();
     run_guarded(action);
-    pause(conditions.slowness);
+    keep_busy(conditions.slowness);
   }
   wake_pending_ = !ready_.empty();
   if (!wake_pending_) return;
@@ -140,6 +147,8 @@ void Machine::run_guarded(const std::function<void()>& action) {
 Instant Machine::now() const { return Instant{uptime_at_start_ + world_.elapsed()}; }
 
 UnixNanos Machine::wall_clock() const { return world_.true_time() + conditions.clock_error; }
+
+Duration Machine::stood_still() { return still_; }
 
 std::uint64_t Machine::entropy() { return world_.random()(); }
 

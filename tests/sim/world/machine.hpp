@@ -52,6 +52,9 @@ class Machine final : public Env {
   void lose_power();
   /// As SIGSTOP for `duration`.
   void pause(Duration duration);
+  /// The program's own work holds up its thread for `duration`.
+  void keep_busy(Duration duration);
+  /// Whether either of those is going on.
   bool is_paused() const;
   const std::string& last_error() const { return last_error_; }
 
@@ -65,6 +68,7 @@ class Machine final : public Env {
 
   Instant now() const override;
   UnixNanos wall_clock() const override;
+  Duration stood_still() override;
   std::uint64_t entropy() override;
   Handle after(Duration delay, std::function<void()> callback) override;
   std::unique_ptr<Link> connect(const Address& address) override;
@@ -89,6 +93,9 @@ class Machine final : public Env {
   bool losing_power_ = false;
   std::uint64_t life_ = 0;
   Duration busy_until_{0};
+  /// All pauses so far, and the end of the last.
+  Duration still_{0};
+  Duration still_until_{0};
   /// Callbacks that are due and wait for a pause to end.
   std::deque<std::function<void()>> ready_;
   bool wake_pending_ = false;

@@ -11,7 +11,6 @@
 namespace comove::sim {
 namespace {
 
-constexpr Duration kRetransmission = 200ms;
 constexpr Duration kRetryAfterCut = 40ms;
 /// What the two kernels hold before a sender sees a backlog.
 constexpr std::size_t kSocketBufferBytes = 128 << 10;
@@ -28,7 +27,7 @@ class Network::End : public std::enable_shared_from_this<End> {
   void carry(wire::Frame frame, Duration extra = Duration{0}) {
     if (closed) return;
     waiting_bytes += frame ? frame->size() : 0;
-    const Duration delay = network_.draw_delay(peer_host, machine.host()) + extra;
+    const Duration delay = network_.draw_delay(peer_host, machine.host(), &lost_frames) + extra;
     inbox_.push_back({world_.elapsed() + delay, std::move(frame)});
     pump();
   }
@@ -66,6 +65,7 @@ class Network::End : public std::enable_shared_from_this<End> {
   std::shared_ptr<const Link::Handlers> handlers;
   std::size_t waiting_bytes = 0;
   std::uint64_t received_bytes = 0;
+  std::uint64_t lost_frames = 0;
   bool established = true;
   bool expects_client = false;
   bool paused = false;
@@ -149,6 +149,11 @@ class Network::EndLink final : public Link {
 
   std::uint64_t received_bytes() const override { return end_->received_bytes; }
 
+  std::uint64_t lost_packets() const override {
+    const auto other = end_->peer.lock();
+    return other ? other->lost_frames : 0;
+  }
+
   void set_paused(bool paused) override {
     end_->paused = paused;
     end_->pump();
@@ -227,14 +232,18 @@ bool Network::is_cut(const std::string& from, const std::string& to) const {
   return isolated_.contains(from) || isolated_.contains(to) || cuts_.contains({from, to});
 }
 
-Duration Network::draw_delay(const std::string& from, const std::string& to) {
+Duration Network::draw_delay(const std::string& from, const std::string& to,
+                             std::uint64_t* losses) {
   if (from == to) return 10us;
   Duration delay = world_.between(conditions.min_delay, conditions.max_delay);
   double loss = conditions.loss;
   for (const auto& [host, extra] : conditions.extra_loss) {
     if (host == from || host == to) loss += extra;
   }
-  if (loss > 0 && world_.random().chance(loss)) delay += kRetransmission;
+  if (loss > 0 && world_.random().chance(loss)) {
+    delay += conditions.retransmission;
+    if (losses != nullptr) ++*losses;
+  }
   for (const auto& [host, extra] : conditions.extra_delay) {
     if (host == from || host == to) delay += extra;
   }

@@ -26,6 +26,7 @@ class Network {
     Duration max_delay = 500us;
     /// The chance that a frame needs a retransmission, which holds up those behind it.
     double loss = 0;
+    Duration retransmission = 200ms;
     /// Added to that chance for all that a host sends or receives.
     std::map<std::string, double> extra_loss;
     /// Added to all that a host sends or receives.
@@ -61,7 +62,9 @@ class Network {
   class EndLink;
 
   bool is_cut(const std::string& from, const std::string& to) const;
-  Duration draw_delay(const std::string& from, const std::string& to);
+  /// Counts in `losses` if that includes a retransmission.
+  Duration draw_delay(const std::string& from, const std::string& to,
+                      std::uint64_t* losses = nullptr);
   std::shared_ptr<End> make_end(Machine& machine, std::size_t max_frame_bytes);
 
   World& world_;

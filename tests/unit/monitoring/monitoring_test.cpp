@@ -5,6 +5,7 @@
 #include "monitoring/prometheus_metrics.hpp"
 #include "monitoring/status_text.hpp"
 #include "node/reception.hpp"
+#include "sim/world/ailments.hpp"
 #include "sim/world/world.hpp"
 #include "wire/settings.hpp"
 
@@ -88,6 +89,32 @@ TEST_F(Status, EachLineHasItsLagAndLateQuotes) {
   EXPECT_THAT(
       status_json(reports),
       HasSubstr(R"("lines":[{"name":"nyse","lag_ms":12500,"late_quotes":390,"silent":true}])"));
+}
+
+TEST_F(Status, AMachineThatStallsIsNamedWhileItDoes) {
+  sim::afflict(world, sim::Ailment::kStalls, {"judge-1"}, 10s);
+  world.run_for(10s);
+  EXPECT_THAT(outlook_text(cluster, survey(cluster), "F"),
+              ContainsRegex("^SLOW: judge-1 on judge-1 stands still 2.% of the time.\nIt would"));
+  EXPECT_THAT(status_json(reports), ContainsRegex(R"("judge-1"[^}]*"slow":\["stalls"\])"));
+  world.run_for(10s);
+  reports.clear();
+  EXPECT_THAT(outlook_text(cluster, survey(cluster), "F"), Not(HasSubstr("SLOW")));
+}
+
+TEST_F(Status, EachCauseHasItsFigureAndALongListIsCutShort) {
+  survey(cluster);
+  reports[0].status.mutable_vitals()->set_sync_s(0.3F);
+  reports[0].status.mutable_vitals()->set_loss(0.05F);
+  reports[1].status.set_clock_offset_s(-2);
+  EXPECT_THAT(
+      outlook_text(cluster, reports, "F"),
+      testing::StartsWith("SLOW: gateway-1 on gateway-1 takes 300 ms to sync its disk, and "
+                          "loses 5% of its packets.\nCLOCK: gateway-2 on gateway-2 is 2.0 s "
+                          "behind the other gateways.\n"));
+  for (std::size_t i = 0; i < 10; ++i) reports[i].status.mutable_vitals()->set_absences(3);
+  EXPECT_THAT(outlook_text(cluster, reports, "F"),
+              HasSubstr("was cut off 3 times in a minute.\n`--json` shows 3 more.\n"));
 }
 
 TEST_F(Status, WithoutALeaderNoQuotesCanBeTaken) {
@@ -220,6 +247,20 @@ TEST(PrometheusMetrics, ALineHasSeriesForAsLongAsItIsReported) {
   EXPECT_THAT(text, ContainsRegex("comove_line_late_quotes_total[^\n]*nyse[^\n]* 390\n"));
   EXPECT_THAT(text, ContainsRegex("comove_line_silent[^\n]*nyse[^\n]* 1\n"));
   EXPECT_THAT(metrics.scrape({}), Not(HasSubstr("comove_line_")));
+}
+
+TEST(PrometheusMetrics, EachPeerAndEachCauseOfSlownessHasSeries) {
+  PrometheusMetrics metrics({.name = "g", .role = RoleKind::kGateway});
+  wire::NodeStatus status;
+  status.mutable_vitals()->set_still(0.25);
+  for (const char* name : {"h", "i"}) status.add_peers()->set_name(name);
+  status.mutable_peers(1)->set_loss(0.5);
+  const std::string text = metrics.scrape(status);
+  EXPECT_THAT(text, ContainsRegex("comove_still_ratio[^\n]* 0.25\n"));
+  EXPECT_THAT(text, ContainsRegex("comove_slow[^\n]*stalls[^\n]* 1\n"));
+  EXPECT_THAT(text, ContainsRegex("comove_slow[^\n]*disk[^\n]* 0\n"));
+  EXPECT_THAT(text, ContainsRegex("comove_peer_loss_ratio[^\n]*peer=\"h\"[^\n]* 0\n"));
+  EXPECT_THAT(text, ContainsRegex("comove_peer_loss_ratio[^\n]*peer=\"i\"[^\n]* 0.5\n"));
 }
 
 TEST(PrometheusMetrics, ExportsCountersGaugesAndStages) {

@@ -11,6 +11,7 @@
 
 #include "log/raft/ballot.hpp"
 #include "log/raft/cadence.hpp"
+#include "log/raft/checkup.hpp"
 #include "log/raft/core.hpp"
 #include "log/raft/election_timer.hpp"
 #include "log/raft/excuser.hpp"
@@ -55,7 +56,7 @@ class Member {
   void refused(std::size_t peer);
 
   /// The peer has answered a probe.
-  void probed(std::size_t peer, Instant sent) { health_.hear_probe(peer, sent); }
+  void probed(std::size_t peer, const wire::ClockProbe& answer);
 
   /// The Store has finished a batch.
   void flushed();
@@ -118,6 +119,7 @@ class Member {
   Voters excused() const;
   bool awaits_release() const { return excuser_.awaits_release(leader()); }
 
+  const Checkup& checkup() const { return checkup_; }
   const wire::LogAnswer& last_answer(std::size_t peer) const { return health_.last(peer); }
 
   /// The highest index that a leader has called committed. Empty until one is heard.
@@ -152,6 +154,7 @@ class Member {
   enum class Successor {
     kAny,
     kFarQuicker,
+    kSteadier,
     /// It finds a majority sound.
     kWithMajority,
   };
@@ -198,6 +201,7 @@ class Member {
   void assign_shippers();
   void beat();
   void review_leadership();
+  bool is_between_closes() const;
   void announce(wire::LogSlowLead lead);
   bool is_such(std::size_t peer, Successor wanted) const;
   /// False if no such follower can take over.
@@ -218,6 +222,7 @@ class Member {
   std::uint64_t next_round_ = 1;
   std::uint64_t wanted_round_ = 0;
   PeerHealth health_;
+  Checkup checkup_{env_, members_, peers_};
   HandoverBrake brake_;
   Vetting vetting_{store_};
   Gate gate_;

@@ -116,9 +116,15 @@ bool PeerHealth::is_far_slower_than(Duration round_trip) const {
   return far_exceeds(majority_round_trip(Case::kBest), round_trip);
 }
 
+bool PeerHealth::is_far_off(std::size_t peer) const {
+  const Duration theirs(last(peer).round_trip_ns());
+  return theirs == Duration{} || far_exceeds(theirs, majority_round_trip(Case::kBest));
+}
+
 bool PeerHealth::is_far_slower(std::size_t peer) const {
   const wire::LogAnswer* answer = recent(peer);
-  return answer == nullptr || far_exceeds(Duration(answer->round_trip_ns()), round_trip());
+  return answer == nullptr || answer->is_ailing() ||
+         far_exceeds(Duration(answer->round_trip_ns()), round_trip());
 }
 
 bool PeerHealth::is_left_with_failing_disks() const {

@@ -52,7 +52,9 @@ class PeerHealth {
   /// should lead instead.
   bool is_far_quicker(std::size_t peer) const;
   bool is_far_slower_than(Duration round_trip) const;
-  /// Whether `peer` is silent, or reaches a majority far later than we do.
+  /// Whether `peer` at its worst reaches a majority far later than we do at our best.
+  bool is_far_off(std::size_t peer) const;
+  /// Whether `peer` is silent, ails, or reaches a majority far later than we do.
   bool is_far_slower(std::size_t peer) const;
 
   /// Whether those that answer are a majority with this replica only by counting some that cannot

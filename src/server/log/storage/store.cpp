@@ -421,7 +421,8 @@ void Store::write(Batch& batch) {
 }
 
 void Store::finish(const Batch& batch, const std::string& error) {
-  env_.metrics().time("log_sync", env_.now() - *writing_since_);
+  last_write_ = env_.now() - *writing_since_;
+  env_.metrics().time("log_sync", last_write_);
   writing_since_.reset();
   if (batch.vote_stored) {
     stored_vote_ = *batch.vote;

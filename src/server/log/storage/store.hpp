@@ -145,6 +145,8 @@ class Store {
   const std::string& trouble() const;
   /// How long the batch in progress, or the oldest entry that is not yet stored, has waited.
   Duration write_lag() const;
+  /// How long the last batch took.
+  Duration last_write() const { return last_write_; }
   /// So many entries are in memory that a leader must take no more.
   bool is_overfull() const;
   /// Entries and repairs leave this much of the disk free, so that there is room to vote, to seal
@@ -218,6 +220,7 @@ class Store {
   bool checking_vote_ = false;
 
   std::optional<Instant> writing_since_;
+  Duration last_write_{};
   /// How far the batch in progress still agrees with the log in memory.
   Index writing_to_ = 0;
   bool resetting_ = false;

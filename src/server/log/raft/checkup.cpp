@@ -1,0 +1,132 @@
+#include "log/raft/checkup.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace comove::log {
+namespace {
+
+constexpr Duration kReviewPeriod = 100ms;
+/// A peer that answers no probe in this many is absent.
+constexpr int kReviewsToLive = 5;
+constexpr Duration kReadingLife = 2s;
+/// A new link has too few probes for a share, so it counts as having had this many.
+constexpr double kLeastProbes = 300;
+
+float to_seconds(Duration duration) { return static_cast<float>(duration / 1.0s); }
+
+}  // namespace
+
+void Checkup::Presence::note(bool is_here) {
+  if (std::exchange(is_present, is_here) && !is_here) absences.add(1);
+}
+
+Checkup::Way::Way(const Env& env)
+    : answered(env, kVitalsSpan), lost(env, kVitalsSpan), presence(env) {}
+
+float Checkup::Way::loss() const {
+  const double losses = lost.sum({kVitalsSpan});
+  return static_cast<float>(losses / std::max(answered.sum({kVitalsSpan}) + losses, kLeastProbes));
+}
+
+Checkup::Checkup(Env& env, const Membership& members, const Peers& peers)
+    : env_(env),
+      members_(members),
+      peers_(peers),
+      stillness_(env),
+      syncs_s_(env, kVitalsSpan),
+      ways_(wire::kMaxSeats, Way(env)),
+      presence_(env),
+      timer_(env.every(kReviewPeriod, [this] { review(); })) {}
+
+void Checkup::note_sync(Duration taken) {
+  quickest_sync_ = std::min(quickest_sync_.value_or(taken), taken);
+}
+
+void Checkup::hear_probe(std::size_t peer, const wire::ClockProbe& answer) {
+  const Instant now = env_.now();
+  const Instant sent{Duration(answer.sent_ns())};
+  if (sent > now || sent < now - kAbsenceSpan || answer.wall_ns() <= 0) return;
+  Way& way = ways_[peer];
+  ++way.answers;
+  const Duration trip = now - sent;
+  if (way.reading && way.reading->round_trip < trip && now < way.reading->at + kReadingLife) return;
+  // The peer read its clock at some time in the round trip. This is the least that it can be off.
+  const Duration least = to_time(answer.wall_ns()) - env_.wall_clock();
+  way.reading = {now, trip, least > Duration{} ? least : std::min(least + trip, Duration{})};
+}
+
+void Checkup::review() {
+  if (const auto sync = std::exchange(quickest_sync_, std::nullopt)) syncs_s_.add(*sync / 1.0s);
+  std::size_t present = 0;
+  for (const std::size_t peer : peers_.ranks()) {
+    review(peer, ways_[peer]);
+    if (ways_[peer].presence.is_present && members_.votes(peer)) ++present;
+  }
+  presence_.note(present >= members_.voters().count() / 2);
+  loss_ = majority_loss();
+
+  const wire::Vitals last = vitals({1s});
+  const wire::Vitals before = vitals({2s, 1s});
+  const wire::Vitals usual = vitals({kVitalsSpan});
+  for (const Symptom& each : kSymptoms) {
+    const auto [best, worst] = std::minmax({each.of(last), each.of(before)});
+    (at_best_.*each.set_figure)(best);
+    (at_worst_.*each.set_figure)(std::max((best + worst) / 2, each.of(usual)));
+  }
+}
+
+void Checkup::review(std::size_t peer, Way& way) {
+  const int answers = std::exchange(way.answers, 0);
+  way.reviews_to_live = answers > 0 ? kReviewsToLive : std::max(way.reviews_to_live - 1, 0);
+  const std::uint64_t before = std::exchange(way.noted_losses, peers_.lost_probes(peer));
+  // What is sent to a peer that is away says nothing of the way there.
+  if (way.presence.is_present && way.noted_losses > before) {
+    way.lost.add(static_cast<double>(way.noted_losses - before));
+  }
+  if (answers > 0) way.answered.add(answers);
+  way.presence.note(way.reviews_to_live > 0);
+}
+
+float Checkup::majority_loss() const {
+  std::vector<float> losses{0};
+  for (const std::size_t peer : peers_.ranks()) {
+    const Way& way = ways_[peer];
+    if (way.presence.is_present && members_.votes(peer)) losses.push_back(way.loss());
+  }
+  std::ranges::sort(losses);
+  const std::size_t half = members_.voters().count() / 2;
+  return losses.size() > half ? losses[half] : 0;
+}
+
+wire::Vitals Checkup::vitals(Trail::Span span) const {
+  wire::Vitals vitals;
+  vitals.set_still(stillness_.share(span));
+  vitals.set_sync_s(static_cast<float>(syncs_s_.mean(span)));
+  vitals.set_loss(loss_);
+  vitals.set_absences(static_cast<float>(presence_.absences.sum({kAbsenceSpan})));
+  return vitals;
+}
+
+void Checkup::describe(wire::NodeStatus& status) const {
+  *status.mutable_vitals() = vitals({kVitalsSpan});
+  std::vector<Duration> clocks{Duration{}};
+  for (const std::size_t peer : peers_.ranks()) {
+    const Way& way = ways_[peer];
+    if (!way.reading) continue;
+    wire::PeerReport& report = *status.add_peers();
+    report.set_name(members_.seat(peer).name());
+    report.set_round_trip_s(to_seconds(way.reading->round_trip));
+    report.set_loss(way.loss());
+    report.set_absences(static_cast<float>(way.presence.absences.sum({kAbsenceSpan})));
+    report.set_clock_offset_s(to_seconds(way.reading->clock_offset));
+    if (way.presence.is_present) clocks.push_back(way.reading->clock_offset);
+  }
+  // Of two middle clocks, either may be right, so the one nearer to ours counts.
+  std::ranges::sort(clocks);
+  const Duration median =
+      std::clamp(Duration{}, clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]);
+  status.set_clock_offset_s(to_seconds(-median));
+}
+
+}  // namespace comove::log
