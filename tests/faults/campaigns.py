@@ -4,8 +4,8 @@ from dataclasses import dataclass, field
 from typing import Callable
 
 from faults import (
-    acts, change_acts, feed_acts, settings_acts, site_acts, tail_acts, twins, upgrade_acts,
-    zone_acts,
+    acts, change_acts, feed_acts, settings_acts, site_acts, slow_acts, tail_acts, twins,
+    upgrade_acts, zone_acts,
 )
 from faults.acts import (
     AT_RESULT_S, cut, fill_disks, follower, kill, leader, machine_of, pause, return_damaged, shim,
@@ -17,6 +17,7 @@ from faults.garbage import send_garbage
 from faults.loads import RoughlyGenerated
 from faults.settings_acts import add, change, in_turn, remove, restart, view
 from faults.site_acts import follower_of, gateways_of, leader_of
+from faults.slow_acts import afflict
 
 
 @dataclass(frozen=True)
@@ -359,6 +360,19 @@ ZONES = [
                zone_acts.return_damaged(zone_acts.with_gateways(2), DAMAGES[name]))
       for name in ("an empty disk", "an old copy of its disk")),
     Scenario("the leader's zone is 70 ms away", zone_acts.move_the_leaders_far_away),
+    in_zones("the leader's zone is lost while another is 70 ms away",
+             zone_acts.lose_the_leaders_while_another_is_far),
+]
+
+AILMENTS = [
+    Scenario("leader's machine stalls", afflict(leader, slow_acts.stalls, "stalls")),
+    Scenario("leader's syncs are slow", afflict(leader, slow_acts.syncs_slowly, "disk")),
+    Scenario("leader's clock is 2 s fast",
+             afflict(leader, slow_acts.runs_fast, "clock", may_lead=True)),
+    Scenario("follower's machine loses 8% of packets",
+             afflict(follower, slow_acts.loses_packets, "loss"), holds_messages=True),
+    Scenario("leader's machine flaps", afflict(leader, slow_acts.flaps, "flapping"),
+             holds_messages=True),
 ]
 
 UPGRADE = [
@@ -401,6 +415,7 @@ CAMPAIGNS = {
     "zones": light(ZONES, prompt_exchange, machines=9, zones=ZONE_NAMES),
     "views": light(VIEWS, prompt_exchange),
     "changes": Campaign(CHANGES, machines=8, light_load=prompt_exchange, flags=SHORT_WINDOW),
+    "ailments": light(AILMENTS, prompt_exchange, machines=3),
     "lone": light(LONE_GATEWAY, prompt_exchange, "--gateways", 1),
     "restores": light(RESTORES, prompt_exchange),
     "rough": light(on_rough_lines("C++"), lambda: RoughlyGenerated([20, 150, 900])),

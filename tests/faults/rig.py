@@ -30,7 +30,7 @@ def run(*command, **options):
 class Controls(ctypes.Structure):
     """See shim.c."""
 
-    NAMES = ("clock_offset_s", "syncs_fail", "syncs_stall", "hits")
+    NAMES = ("clock_offset_s", "syncs_fail", "syncs_stall", "sync_delay_ms", "hits")
     _fields_ = [(name, ctypes.c_int64) for name in NAMES]
 
 

@@ -15,6 +15,7 @@ struct Controls {
   int64_t clock_offset_s;
   int64_t syncs_fail;
   int64_t syncs_stall;
+  int64_t sync_delay_ms;
   int64_t hits;  // Calls that were interfered with, which proves that a fault took effect.
 };
 
@@ -40,7 +41,8 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 }
 
 static int faulty_sync(long call, int file) {
-  if (controls->syncs_fail || controls->syncs_stall) ++controls->hits;
+  if (controls->syncs_fail || controls->syncs_stall || controls->sync_delay_ms) ++controls->hits;
+  if (controls->sync_delay_ms) usleep(1000 * controls->sync_delay_ms);
   while (controls->syncs_stall) usleep(1000);
   if (controls->syncs_fail) {
     errno = EIO;

@@ -6,7 +6,7 @@ from collections import Counter
 
 from faults import acts
 from faults.acts import AT_CLOSE_S, HOLD_S, units_of, wait_until
-from faults.rig import start, stop
+from faults.rig import Rig, start, stop
 from support import wait_for
 
 # Each of these picks a zone.
@@ -111,3 +111,10 @@ def move_the_leaders_far_away(rig, _):
         wait_for(lambda: of_leader(rig) != zone)
         time.sleep(HOLD_S)
         assert of_leader(rig) != zone, "the lead went back to the far zone"
+
+
+def lose_the_leaders_while_another_is_far(rig: Rig, recorder: object) -> None:
+    near = of_leader(rig)
+    with rig.wan.far(next(node["zone"] for node in rig.gateways() if node["zone"] != near)):
+        time.sleep(HOLD_S)
+        lose(of_leader)(rig, recorder)

@@ -9,14 +9,16 @@
 namespace comove {
 namespace {
 
-constexpr float kFarBetter = 4;
+constexpr float kFarBetter = 2.5;
 constexpr float kClearlyWorse = 2;
 constexpr Duration kNotePeriod = 100ms;
 
 }  // namespace
 
-bool is_ailing(const wire::Vitals& vitals) {
-  return std::ranges::any_of(kSymptoms, [&](const Symptom& each) { return each.shows_in(vitals); });
+float severity(const wire::Vitals& vitals) {
+  float worst = 0;
+  for (const Symptom& each : kSymptoms) worst = std::max(worst, each.of(vitals) / each.bound);
+  return worst;
 }
 
 std::string complaints(const wire::Vitals& vitals) {

@@ -52,8 +52,11 @@ inline constexpr Symptom kFlapping{"flapping",
                                    1};
 inline constexpr std::array kSymptoms{kStalls, kSlowSyncs, kLoss, kFlapping};
 
+/// The worst figure, as a multiple of its bound.
+float severity(const wire::Vitals& vitals);
+
 /// Whether any symptom shows.
-bool is_ailing(const wire::Vitals& vitals);
+inline bool is_ailing(const wire::Vitals& vitals) { return severity(vitals) >= 1; }
 
 /// Those that show, in words that follow the node's name. Empty if none does.
 std::string complaints(const wire::Vitals& vitals);

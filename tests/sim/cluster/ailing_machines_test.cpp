@@ -86,6 +86,16 @@ TEST_P(Machines, LosingOneDelaysNoVersionAQuarterOfASecond) {
   expect_recovery_and_promises(scenario);
 }
 
+TEST_P(Machines, LosingTheLeadersAmongCrowdedOnesDelaysNoVersionAThirdOfASecond) {
+  for (const auto& zone : kZones) scenario.faults.afflict(Ailment::kStalls, hosts_in(zone), 12s);
+  world.run_for(8s);
+  const Version from = scenario.now();
+  lose(zone_from_leader(0), 3s);
+  world.run_for(5s);
+  expect_every_version_within(333ms, from);
+  expect_recovery_and_promises(scenario);
+}
+
 TEST_P(Machines, OneThatAilsDelaysNoVersionAQuarterOfASecond) {
   const Version from = scenario.now();
   scenario.faults.afflict(kAilments.at(GetParam() % kAilments.size()),

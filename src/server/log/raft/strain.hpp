@@ -22,13 +22,16 @@ class Strain {
   /// For how long a leader must be silent before this replica stands, and how much quicker than the
   /// leader it must be. One pause, however long, leaves it at zero.
   Duration reluctance() const {
-    return std::clamp<Duration>(4 * (lost_ - kOrdinaryLoss), 0s, kMostReluctance);
+    const Duration excess = std::max<Duration>(lost_ - kOrdinaryLoss, 0s);
+    return std::clamp(excess / 2, std::min(4 * excess, kMildReluctance), kMostReluctance);
   }
 
  private:
   static constexpr Duration kMemory = 2s;
   static constexpr Duration kOrdinaryLateness = 5ms;
   static constexpr Duration kOrdinaryLoss = 75ms;
+  /// Among machines that are merely crowded, a lost leader still costs screens under 250 ms.
+  static constexpr Duration kMildReluctance = 130ms;
   /// A leader that has really failed is still replaced before a result is late.
   static constexpr Duration kMostReluctance = 600ms;
 
