@@ -49,7 +49,8 @@ Stillness::Stillness(Env& env)
       })) {}
 
 float Stillness::share(Trail::Span span) const {
-  return static_cast<float>(std::min(still_s_.sum(span) / ((span.from - span.to) / 1.0s), 1.0));
+  return static_cast<float>(
+      std::min<double>(still_s_.sum(span) / ((span.from - span.to) / 1.0s), 1.0));
 }
 
 }  // namespace comove
