@@ -56,6 +56,8 @@ void Excuser::fill(std::size_t asker, wire::LogAnswer& answer, bool leads) const
 
 bool Excuser::awaits_release(std::optional<std::size_t> leader) const {
   if (leader == config_.rank) return false;
+  // The next review will withdraw such a pledge.
+  if ((sound_for(pledges_.company()) & ~pledges_.company()).any()) return true;
   // A pledge may be made just as the rest return, and at first only its maker knows of it.
   const Voters uninformed = pledges_.vouched_circle().any() ? Voters{} : ~pledges_.company();
   for (std::size_t rank = 0; rank < members_.seats(); ++rank) {
