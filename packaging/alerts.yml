@@ -66,7 +66,7 @@ groups:
         expr: avg_over_time(comove_peer_loss_ratio[5m]) >= 0.01
         for: 2m
         labels: {severity: ticket}
-        annotations: {summary: "Packets are lost on the way from {{ $labels.node }} to {{ $labels.peer }}."}
+        annotations: {summary: "Packets are lost between {{ $labels.node }} and {{ $labels.peer }}."}
 
       - alert: ComoveNodeDown
         expr: up{job="comove"} == 0

@@ -183,7 +183,7 @@ tests:
         eval_time: 9m
         exp_alerts:
           - exp_labels: {severity: ticket, node: gateway-1, peer: gateway-2}
-            exp_annotations: {summary: Packets are lost on the way from gateway-1 to gateway-2.}
+            exp_annotations: {summary: Packets are lost between gateway-1 and gateway-2.}
 
   - name: slow list views are not hidden by a quick whole market
     interval: 1m

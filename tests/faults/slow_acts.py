@@ -50,7 +50,7 @@ def syncs_slowly(_: Rig, machine: Machine) -> AbstractContextManager:
 
 
 def loses_packets(_: Rig, machine: Machine) -> AbstractContextManager:
-    return machine.dropping(outward="oifname eth0 numgen random mod 100 < 8")
+    return machine.dropping(inward="iifname eth0 numgen random mod 100 < 8")
 
 
 def flaps(_: Rig, machine: Machine) -> AbstractContextManager:

@@ -63,7 +63,7 @@ class Link {
   /// Grows while anything arrives, also in the middle of a long frame.
   virtual std::uint64_t received_bytes() const = 0;
 
-  /// How many of the packets that it has sent were lost. Only a quiet link that we dialled says.
+  /// How many packets it has lost, in either direction. Only a quiet link that we dialled says.
   virtual std::uint64_t lost_packets() const { return 0; }
 
   /// While paused, no message is delivered and the peer's sends back up.

@@ -41,9 +41,12 @@ inline constexpr Symptom kSlowSyncs{"disk",
                                     0.02F,
                                     "takes {:.0f} ms to sync its disk",
                                     1000};
-inline constexpr Symptom kLoss{
-    "loss", &wire::Vitals::loss, &wire::Vitals::set_loss, 0.02F, "loses {:.0f}% of its packets",
-    100};
+inline constexpr Symptom kLoss{"loss",
+                               &wire::Vitals::loss,
+                               &wire::Vitals::set_loss,
+                               0.02F,
+                               "loses a packet on {:.0f}% of round trips",
+                               100};
 inline constexpr Symptom kFlapping{"flapping",
                                    &wire::Vitals::absences,
                                    &wire::Vitals::set_absences,

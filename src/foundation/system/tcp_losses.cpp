@@ -13,7 +13,9 @@ std::uint64_t count_lost_packets(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return 0;
-  return info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
+  const auto resent =
+      info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
+  return std::uint64_t{resent} + info.tcpi_rcv_ooopack;
 }
 
 }  // namespace comove

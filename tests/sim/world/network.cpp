@@ -151,7 +151,7 @@ class Network::EndLink final : public Link {
 
   std::uint64_t lost_packets() const override {
     const auto other = end_->peer.lock();
-    return other ? other->lost_frames : 0;
+    return other ? other->lost_frames + end_->lost_frames : 0;
   }
 
   void set_paused(bool paused) override {

@@ -107,11 +107,11 @@ TEST_F(Status, EachCauseHasItsFigureAndALongListIsCutShort) {
   reports[0].status.mutable_vitals()->set_sync_s(0.3F);
   reports[0].status.mutable_vitals()->set_loss(0.05F);
   reports[1].status.set_clock_offset_s(-2);
-  EXPECT_THAT(
-      outlook_text(cluster, reports, "F"),
-      testing::StartsWith("SLOW: gateway-1 on gateway-1 takes 300 ms to sync its disk, and "
-                          "loses 5% of its packets.\nCLOCK: gateway-2 on gateway-2 is 2.0 s "
-                          "behind the other gateways.\n"));
+  EXPECT_THAT(outlook_text(cluster, reports, "F"),
+              testing::StartsWith(
+                  "SLOW: gateway-1 on gateway-1 takes 300 ms to sync its disk, and "
+                  "loses a packet on 5% of round trips.\nCLOCK: gateway-2 on gateway-2 is 2.0 s "
+                  "behind the other gateways.\n"));
   for (std::size_t i = 0; i < 10; ++i) reports[i].status.mutable_vitals()->set_absences(3);
   EXPECT_THAT(outlook_text(cluster, reports, "F"),
               HasSubstr("was cut off 3 times in a minute.\n`--json` shows 3 more.\n"));

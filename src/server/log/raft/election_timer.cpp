@@ -9,13 +9,17 @@ namespace comove::log {
 namespace {
 
 constexpr Term kMaxDoublings = 4;
+/// After the pre-vote come the vote, the poll that confirms it, and the winner's first word.
+constexpr int kElectionTrips = 3;
 
 }  // namespace
 
-ElectionTimer::ElectionTimer(Env& env, const Config& config, const Membership& members)
+ElectionTimer::ElectionTimer(Env& env, const Config& config, const Membership& members,
+                             const PeerHealth& health)
     : env_(env),
       config_(config),
       members_(members),
+      health_(health),
       random_(env.entropy()),
       last_leader_(members.seats() - 1),
       patience_(config.election_timeout),
@@ -80,7 +84,8 @@ void ElectionTimer::wait_for_election(Term term) {
   if (wire::era_of(term) != wire::era_of(*led_term_)) led_term_ = term;
   const Term failed = std::max<Term>(term - *led_term_, 1) - 1;
   const Duration half = config_.election_timeout / 2 * (1 << std::min(failed, kMaxDoublings));
-  deadline_ = env_.now() + half + Duration(random_.below(half.count()));
+  const Duration trips = kElectionTrips * std::min(health_.farthest(), config_.election_timeout);
+  deadline_ = env_.now() + std::max(half, trips) + Duration(random_.below(half.count()));
 }
 
 void ElectionTimer::excuse(Duration pause) {

@@ -6,6 +6,7 @@
 
 #include "base/random.hpp"
 #include "log/membership.hpp"
+#include "log/raft/peer_health.hpp"
 
 namespace comove::log {
 
@@ -18,7 +19,8 @@ namespace comove::log {
 /// is repeated at once, and of two rivals one gives way.
 class ElectionTimer {
  public:
-  ElectionTimer(Env& env, const Config& config, const Membership& members);
+  ElectionTimer(Env& env, const Config& config, const Membership& members,
+                const PeerHealth& health);
 
   /// `leader`, which may be this replica, leads `term` and is alive. A `patience` of zero stands
   /// for the election timeout.
@@ -27,7 +29,8 @@ class ElectionTimer {
   /// `peer` has resigned or closed its link. If it led, the turns start now.
   void lost(std::size_t peer);
 
-  /// An election is under way in `term`: give it time, and more with each term that has failed.
+  /// An election is under way in `term`: give it time for its round trips, and more with each term
+  /// that has failed.
   void wait_for_election(Term term);
 
   /// This replica has asked for pre-votes in `term`.
@@ -67,6 +70,7 @@ class ElectionTimer {
   Env& env_;
   const Config& config_;
   const Membership& members_;
+  const PeerHealth& health_;
   Random random_;
   std::size_t last_leader_;
   bool leader_is_gone_ = true;

@@ -107,6 +107,15 @@ Duration PeerHealth::round_trip() const {
   return worst > Duration{} ? worst + strain_.reluctance() : worst;
 }
 
+Duration PeerHealth::farthest() const {
+  Duration farthest{};
+  for (std::size_t peer = 0; peer < members_.seats(); ++peer) {
+    if (recent(peer) == nullptr || !members_.votes(peer)) continue;
+    farthest = std::max(farthest, std::ranges::min(peers_[peer].round_trips));
+  }
+  return farthest;
+}
+
 bool PeerHealth::is_far_quicker(std::size_t peer) const {
   const Duration theirs(recent(peer) != nullptr ? recent(peer)->round_trip_ns() : 0);
   return theirs > Duration{} && is_far_slower_than(theirs);

@@ -45,6 +45,9 @@ class PeerHealth {
   /// and a busy thread both show here, and so does its reluctance. Zero if unknown.
   Duration round_trip() const;
 
+  /// The round trip to the farthest voter that answers, at its best. An election may need that one.
+  Duration farthest() const;
+
   Strain& strain() { return strain_; }
   const Strain& strain() const { return strain_; }
 
