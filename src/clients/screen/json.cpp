@@ -13,7 +13,30 @@ namespace json = boost::json;
 
 void append_number(std::string& text, auto... number) {
   std::array<char, 32> digits;
-  text.append(digits.begin(), std::to_chars(digits.begin(), digits.end(), number...).ptr);
+  const char* const end = std::to_chars(digits.begin(), digits.end(), number...).ptr;
+  text.append(digits.data(), end - digits.data());
+}
+
+/// With fifteen digits, which hide the last bit that Boost's parser can get wrong.
+void append_real(std::string& text, double number) {
+  // Nearly all have been rounded to four decimals or fewer, and these are quick to write.
+  constexpr std::int64_t kScale = 10'000;
+  const double units = std::round(std::abs(number) * kScale);
+  if (!(units < 1e14) || std::abs(std::abs(number) * kScale - units) > units * 3e-16) {
+    return append_number(text, number, std::chars_format::general, 15);
+  }
+  std::array<char, 32> digits;
+  char* end = digits.data();
+  if (std::signbit(number)) *end++ = '-';
+  const auto whole = static_cast<std::int64_t>(units);
+  end = std::to_chars(end, digits.data() + 24, whole / kScale).ptr;
+  if (whole % kScale != 0) {
+    char* const point = end;
+    end = std::to_chars(point, point + 5, kScale + whole % kScale).ptr;
+    *point = '.';
+    while (end[-1] == '0') --end;
+  }
+  text.append(digits.data(), end - digits.data());
 }
 
 }  // namespace
@@ -68,8 +91,7 @@ void append(std::string& text, const json::value& value) {
     case json::kind::string:
       return append_quoted(text, value.get_string());
     case json::kind::double_:
-      // Fifteen digits hide the last bit, which Boost's parser can get wrong.
-      return append_number(text, value.get_double(), std::chars_format::general, 15);
+      return append_real(text, value.get_double());
     case json::kind::int64:
       return append_number(text, value.get_int64());
     case json::kind::uint64:
@@ -90,7 +112,8 @@ std::string compact(const json::value& value) {
 
 json::value rounded(double value, int decimals) {
   if (!std::isfinite(value)) return nullptr;
-  const double scale = std::pow(10.0, decimals);
+  double scale = 1;
+  for (; decimals > 0; --decimals) scale *= 10;
   // Adding zero turns -0 into 0.
   return std::round(value * scale) / scale + 0.0;
 }

@@ -30,4 +30,41 @@ boost::json::array array_of(const Items& items, Convert convert = {}) {
   return array;
 }
 
+/// Writes an object's fields straight to the end of a text, each with a comma after it. That takes
+/// a fraction of the time of building the object first. Keys need no escapes.
+class FieldWriter {
+ public:
+  explicit FieldWriter(std::string& text) : text_(text) {}
+
+  /// Begins a field. The caller writes its value and its comma.
+  std::string& key(std::string_view name) { return ((text_ += '"') += name) += "\":"; }
+
+  void add(std::string_view name, const boost::json::value& value) {
+    append(key(name), value);
+    text_ += ',';
+  }
+  void add_text(std::string_view name, std::string_view value) {
+    append_quoted(key(name), value);
+    text_ += ',';
+  }
+  void add_texts(std::string_view name, const auto& values) {
+    open(name, '[');
+    for (const std::string_view value : values) {
+      append_quoted(text_, value);
+      text_ += ',';
+    }
+    close(']');
+  }
+
+  /// A field that is a list or an object.
+  void open(std::string_view name, char bracket) { key(name) += bracket; }
+  void close(char bracket) {
+    if (text_.back() == ',') text_.pop_back();
+    (text_ += bracket) += ',';
+  }
+
+ private:
+  std::string& text_;
+};
+
 }  // namespace comove::screen

@@ -15,6 +15,8 @@ namespace json = boost::json;
 constexpr std::string_view kMembers = R"("members":[)";
 /// It closes the list of groups, and the result.
 constexpr std::string_view kEnd = "]}";
+/// Of a group that is given as edits.
+constexpr std::size_t kUsualLeanBytes = 144;
 
 /// Every item is written with a comma after it. The last one's gives way to the bracket.
 void close(std::string& text, char bracket) {
@@ -24,31 +26,51 @@ void close(std::string& text, char bracket) {
 
 }  // namespace
 
-Listing::Listing() : text_(std::make_shared<std::string>("[")) { *text_ += kEnd; }
+Listing::Listing(std::size_t groups, std::size_t bytes) : text_(std::make_shared<std::string>()) {
+  groups_.reserve(groups);
+  text_->reserve(bytes);
+  (*text_ += '[') += kEnd;
+}
+
+std::string& Listing::open_group(std::string id) {
+  text_->resize(text_->size() - kEnd.size());
+  *text_ += groups_.empty() ? "{" : ",{";
+  groups_.push_back({std::move(id)});
+  return *text_;
+}
+
+void Listing::open_members(std::size_t expected) {
+  *text_ += kMembers;
+  groups_.back().marks.reserve(expected + 1);
+  groups_.back().marks.push_back(text_->size());
+}
+
+void Listing::close_members() {
+  close(*text_, ']');
+  *text_ += ',';
+}
+
+void Listing::close_group() {
+  close(*text_, '}');
+  *text_ += kEnd;
+}
 
 void Listing::add_group(const json::object& fields, const std::function<void()>& fill) {
-  std::string& text = *text_;
-  text.resize(text.size() - kEnd.size());
-  text += groups_.empty() ? "{" : ",{";
+  constexpr std::size_t kUsualMembers = 30;
   const json::value* id = fields.if_contains("id");
-  Group& group = groups_.emplace_back(Group{id != nullptr ? compact(*id) : ""});
+  std::string& text = open_group(id != nullptr ? compact(*id) : "");
   for (const auto& field : fields) {
     if (field.key() != "members" && field.key() != "edits") {
       append_quoted(text, field.key());
-      text += ':';
-      append(text, field.value());
-    } else if (group.marks.empty()) {
-      text += kMembers;
-      group.marks.push_back(text.size());
+      append(text += ':', field.value());
+      text += ',';
+    } else if (groups_.back().marks.empty()) {
+      open_members(kUsualMembers);
       fill();
-      close(text, ']');
-    } else {
-      continue;
+      close_members();
     }
-    text += ',';
   }
-  close(text, '}');
-  text += kEnd;
+  close_group();
 }
 
 void Listing::add_member(std::string_view name) {
@@ -94,6 +116,7 @@ auto Listing::names(const Group& group) const {
 
 std::string Listing::as_edits_of(const Listing& base) const {
   std::string lean;
+  lean.reserve(std::min(text_->size(), kUsualLeanBytes * groups_.size()));
   std::size_t copied = 0;
   for (const Group& group : groups_) {
     const Group* old = base.find(group.id);

@@ -53,17 +53,27 @@ boost::json::array edits(const Names& from, const Names& to) {
 /// So edits are found and applied on the text, and no name needs memory of its own.
 class Listing {
  public:
-  Listing();
+  /// It makes room for that many groups and bytes at once.
+  explicit Listing(std::size_t groups = 0, std::size_t bytes = 0);
 
   /// Adds a group with these fields. Its `members`, or `edits`, are left to `fill`, which adds
   /// them by the next two.
   void add_group(const boost::json::object& fields, const std::function<void()>& fill);
+  /// The same for a writer of fields, which calls `add_list` where the members belong.
+  void write_group(std::string id, const auto& members, const auto& write) {
+    FieldWriter fields{open_group(std::move(id))};
+    write(fields, [&] {
+      open_members(std::size(members));
+      add_members(members);
+      close_members();
+    });
+    close_group();
+  }
   void add_members(const auto& names) {
     // Almost no name needs an escape, so they are copied first and looked at together.
     std::vector<std::uint32_t>& marks = groups_.back().marks;
     const std::size_t members = marks.size();
     const std::size_t start = text_->size();
-    marks.reserve(members + std::size(names));
     for (const std::string_view name : names) marks.push_back(marks.back() + name.size() + 3);
     text_->resize(marks.back());
     char* out = text_->data() + start;
@@ -96,6 +106,10 @@ class Listing {
     std::vector<std::uint32_t> marks;
   };
 
+  std::string& open_group(std::string id);
+  void open_members(std::size_t expected);
+  void close_members();
+  void close_group();
   void add_member(std::string_view name);
   const Group* find(std::string_view id) const;
   /// As they are written between their quotes.

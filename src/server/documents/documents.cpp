@@ -1,17 +1,15 @@
 #include "documents/documents.hpp"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/json/monotonic_resource.hpp>
+#include <boost/json/parse.hpp>
 #include <utility>
 
 #include "catalog/list_view.hpp"
 #include "events/trend.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
-#include "wire/members.hpp"
 #include "wire/result.hpp"
 #include "wire/view.hpp"
 
@@ -22,60 +20,50 @@ namespace json = boost::json;
 using events::Event;
 using events::Gap;
 using screen::array_of;
+using screen::FieldWriter;
 using screen::rounded;
 
-/// Memory on the stack, for objects that are written out at once.
-class Scratch {
- public:
-  json::object object(std::size_t fields) { return json::object(fields, &memory_); }
+/// What the fields of a result, and those of a group without its members, usually fit in.
+constexpr std::size_t kUsualFieldBytes = 560;
+constexpr std::size_t kUsualGroupBytes = 128;
 
- private:
-  std::array<unsigned char, 8192> stack_{};
-  json::monotonic_resource memory_{stack_.data(), stack_.size()};
-};
-
-json::object group_with(const wire::Group& group, json::array members, json::object fields = {}) {
-  fields["id"] = group.id();
-  fields["since"] = group.since();
-  fields["members"] = std::move(members);
-  fields["mean_correlation"] = rounded(group.mean_correlation(), 4);
-  fields["return_bp"] = rounded(group.return_bp(), 2);
-  if (group.has_move_sd()) fields["move_sd"] = rounded(group.move_sd(), 2);
-  fields["quiet"] = array_of(group.quiet());
-  if (group.rests_on() != 0) fields["rests_on"] = group.rests_on();
-  if (group.warming_up()) fields["warming_up"] = true;
-  return fields;
-}
-
-void add_lines(const wire::Result& result, json::object& fields) {
-  json::object late_quotes;
-  json::array lines;
-  json::array silent;
-  json::array overdue;
+void add_lines(const wire::Result& result, std::string& text) {
+  FieldWriter fields{text};
+  fields.add_texts("missing_lines", result.missing_lines());
+  fields.open("late_quotes", '{');
   for (const wire::LineReport& line : result.lines()) {
-    lines.emplace_back(json::object{{"name", line.name()}, {"lag_ms", line.lag_ms()}});
-    if (line.late_quotes() != 0) late_quotes[line.name()] = line.late_quotes();
+    if (line.late_quotes() == 0) continue;
+    screen::append_quoted(text, line.name());
+    text += fmt::format(":{},", line.late_quotes());
+  }
+  fields.close('}');
+  std::vector<std::string_view> silent;
+  std::vector<std::string_view> overdue;
+  fields.open("lines", '[');
+  for (const wire::LineReport& line : result.lines()) {
+    text += '{';
+    fields.add_text("name", line.name());
+    fields.add("lag_ms", line.lag_ms());
+    fields.close('}');
     if (line.silent()) silent.emplace_back(line.name());
     if (line.overdue()) overdue.emplace_back(line.name());
   }
-  fields["missing_lines"] = array_of(result.missing_lines());
-  fields["late_quotes"] = std::move(late_quotes);
-  fields["lines"] = std::move(lines);
-  fields["silent_lines"] = std::move(silent);
-  if (!overdue.empty()) fields["overdue_lines"] = std::move(overdue);
-  if (result.no_quotes()) fields["no_quotes"] = true;
+  fields.close(']');
+  fields.add_texts("silent_lines", silent);
+  if (!overdue.empty()) fields.add_texts("overdue_lines", overdue);
+  if (result.no_quotes()) fields.add("no_quotes", true);
 }
 
-void add_list(const wire::Result& result, json::object& fields) {
+void add_list(const wire::Result& result, FieldWriter& fields) {
   if (result.definition() != 0) {
-    fields["view_id"] = result.view();
-    fields["definition"] = result.definition();
+    fields.add_text("view_id", result.view());
+    fields.add("definition", result.definition());
   }
   // A replayed list has no definition.
-  if (result.definition() != 0 || result.proven()) fields["proven"] = result.proven();
+  if (result.definition() != 0 || result.proven()) fields.add("proven", result.proven());
   if (result.unknown_count() == 0) return;
-  fields["unknown_symbols"] = array_of(result.unknown_symbols());
-  fields["unknown_count"] = result.unknown_count();
+  fields.add_texts("unknown_symbols", result.unknown_symbols());
+  fields.add("unknown_count", result.unknown_count());
 }
 
 json::object view_fields(const wire::View& view, const wire::Settings& settings) {
@@ -97,70 +85,76 @@ Graph graph_of(const wire::Result& result) {
   return result.graph_missing() ? Graph::kMissing : Graph::kKnown;
 }
 
-json::object stages(const wire::Result& result, Graph graph) {
-  json::object times;
+void add_stages(const wire::Result& result, Graph graph, std::string& text) {
+  FieldWriter fields{text};
   const auto add = [&](const char* stage, std::int64_t nanos) {
-    times[stage] =
-        rounded(static_cast<double>(nanos) / 1e6 - static_cast<double>(result.version()) * 1e3, 2);
+    const double close_ms = static_cast<double>(result.version()) * 1e3;
+    fields.add(stage, rounded(static_cast<double>(nanos) / 1e6 - close_ms, 2));
   };
+  fields.open("stages_ms", '{');
   add("sealed", result.sealed_at_ns());
   if (graph == Graph::kKnown) add("graph", result.graph_at_ns());
   add("chosen", result.chosen_at_ns());
   add("decided", result.decided_at_ns());
   if (graph == Graph::kKnown && result.whole_at_ns() != 0) add("whole", result.whole_at_ns());
-  return times;
+  fields.close('}');
 }
 
-void add_graph(const wire::Result& result, Graph graph, json::object& fields) {
+void add_graph(const wire::Result& result, Graph graph, std::string& text) {
+  FieldWriter fields{text};
   if (graph != Graph::kKnown) {
-    fields[graph == Graph::kPending ? "graph_pending" : "graph_missing"] = true;
-    return;
+    return fields.add(graph == Graph::kPending ? "graph_pending" : "graph_missing", true);
   }
-  fields["edges"] = result.edges();
-  fields["digest"] = fmt::format("{:016x}", result.digest());
-  if (!result.disputed().empty()) fields["disputed"] = array_of(result.disputed());
+  fields.add("edges", result.edges());
+  fmt::format_to(std::back_inserter(fields.key("digest")), R"("{:016x}",)", result.digest());
+  if (!result.disputed().empty()) fields.add("disputed", array_of(result.disputed()));
 }
 
-/// `fields`, followed by all that every screen is told of the result alike, up to its groups.
-json::object with_result(json::object fields, const wire::Result& result, Graph graph,
-                         const KnownEvents& events) {
-  fields["view"] = name_of(result.view());
+/// The fields before those of the graph.
+void add_front(const wire::Result& result, std::string& text) {
+  FieldWriter fields{text};
+  fields.add_text("view", name_of(result.view()));
   add_list(result, fields);
-  fields["step"] = result.step_s();
-  fields["threshold"] = rounded(result.threshold_e4() / 1e4, 4);
-  fields["warming_up"] = result.warming_up();
-  fields["instruments"] = result.instruments();
-  add_graph(result, graph, fields);
-  if (result.clamped() != 0) fields["clamped"] = result.clamped();
-  if (result.unmoved_steps() != 0) fields["unmoved_steps"] = result.unmoved_steps();
-  fields["searchers"] = result.searchers();
-  if (result.unaided()) fields["unaided"] = true;
-  add_lines(result, fields);
+  fields.add("step", result.step_s());
+  fields.add("threshold", rounded(result.threshold_e4() / 1e4, 4));
+  fields.add("warming_up", result.warming_up());
+  fields.add("instruments", result.instruments());
+}
+
+/// Those after them, up to the stages.
+void add_middle(const wire::Result& result, std::string& text) {
+  FieldWriter fields{text};
+  if (result.clamped() != 0) fields.add("clamped", result.clamped());
+  if (result.unmoved_steps() != 0) fields.add("unmoved_steps", result.unmoved_steps());
+  fields.add("searchers", result.searchers());
+  if (result.unaided()) fields.add("unaided", true);
+  add_lines(result, text);
   if (result.window() != 0) {
-    fields["window"] = result.window();
-    fields["too_few_moves"] = result.too_few_moves();
+    fields.add("window", result.window());
+    fields.add("too_few_moves", result.too_few_moves());
   }
   if (result.horizon() != 0) {
-    fields["horizon"] = result.horizon();
-    if (result.market_neutral()) fields["market_neutral"] = true;
-    if (result.robust()) fields["robust"] = true;
-    if (result.emerging()) fields["emerging"] = true;
+    fields.add("horizon", result.horizon());
+    if (result.market_neutral()) fields.add("market_neutral", true);
+    if (result.robust()) fields.add("robust", true);
+    if (result.emerging()) fields.add("emerging", true);
   }
-  if (!result.notice().empty()) fields["notice"] = result.notice();
-  if (result.decided_at_ns() != 0) fields["stages_ms"] = stages(result, graph);
-  if (events) fields["events"] = array_of(*events, event);
-  return fields;
+  if (!result.notice().empty()) fields.add_text("notice", result.notice());
 }
 
-/// The fields as they stand in the middle of an object.
-std::string middle(const json::object& fields) {
+void add_events(const KnownEvents& events, std::string& text) {
+  if (events) FieldWriter{text}.add("events", array_of(*events, event));
+}
+
+/// All that every screen is told of the result alike, up to its groups.
+std::string fields_of(const wire::Result& result, Graph graph, const KnownEvents& events) {
   std::string text;
-  text.reserve(1000);
-  for (const auto& field : fields) {
-    screen::append_quoted(text, field.key());
-    screen::append(text += ':', field.value());
-    text += ',';
-  }
+  text.reserve(kUsualFieldBytes);
+  add_front(result, text);
+  add_graph(result, graph, text);
+  add_middle(result, text);
+  if (result.decided_at_ns() != 0) add_stages(result, graph, text);
+  add_events(events, text);
   return text;
 }
 
@@ -178,54 +172,73 @@ std::string_view to_string(Event::Kind kind) {
 
 }  // namespace
 
-Fields::Fields(const wire::Result& result, const KnownEvents& events)
-    : early_(with_result({}, result, Graph::kPending, events)) {
+Fields::Fields(const wire::Result& result, const KnownEvents& events) {
+  add_front(result, front_);
+  add_middle(result, middle_);
+  add_events(events, back_);
+  times_.set_graph_pending(true);
   times_.set_version(result.version());
   times_.set_sealed_at_ns(result.sealed_at_ns());
   times_.set_chosen_at_ns(result.chosen_at_ns());
   times_.set_decided_at_ns(result.decided_at_ns());
 }
 
-std::string Fields::early() const { return middle(early_); }
-
-std::string Fields::whole(const wire::GraphReport& report) const {
-  wire::Result result = times_;
-  wire::settle(result, report);
-  json::object fields;
-  for (const auto& field : early_) {
-    if (field.key() == "graph_pending") {
-      add_graph(result, Graph::kKnown, fields);
-    } else {
-      fields[field.key()] =
-          field.key() == "stages_ms" ? stages(result, Graph::kKnown) : field.value();
-    }
-  }
-  return middle(fields);
+std::string Fields::around(const wire::Result& times) const {
+  std::string text = front_;
+  add_graph(times, graph_of(times), text);
+  text += middle_;
+  if (times.decided_at_ns() != 0) add_stages(times, graph_of(times), text);
+  return text + back_;
 }
 
-std::string Fields::graph(const wire::GraphReport& report) const {
+wire::Result Fields::settled(const wire::GraphReport& report) const {
   wire::Result result = times_;
   wire::settle(result, report);
-  json::object fields{{"type", "graph"}, {"version", result.version()}};
-  add_graph(result, graph_of(result), fields);
-  fields["stages_ms"] = stages(result, graph_of(result));
-  return screen::compact(fields);
+  return result;
+}
+
+std::string Fields::early() const { return around(times_); }
+
+std::string Fields::whole(const wire::GraphReport& report) const { return around(settled(report)); }
+
+std::string Fields::graph(const wire::GraphReport& report) const {
+  const wire::Result result = settled(report);
+  std::string text = fmt::format(R"({{"type":"graph","version":{},)", result.version());
+  add_graph(result, graph_of(result), text);
+  add_stages(result, graph_of(result), text);
+  text.back() = '}';
+  return text;
 }
 
 std::string whole_fields(const wire::Result& result, const KnownEvents& events) {
-  return middle(with_result(Scratch{}.object(32), result, Graph::kKnown, events));
+  return fields_of(result, Graph::kKnown, events);
 }
 
 std::string groups_key(Version base) {
-  return base == Version{} ? R"("groups":)" : fmt::format(R"("base":{},"groups":)", count(base));
+  return base == Version{} ? R"("groups":)"
+                           : fmt::format(FMT_COMPILE(R"("base":{},"groups":)"), count(base));
 }
 
 screen::Listing listing_of(const wire::Result& result) {
-  screen::Listing listing;
-  Scratch scratch;
+  std::size_t bytes = 0;
   for (const wire::Group& group : result.groups()) {
-    listing.add_group(group_with(group, {}, scratch.object(9)),
-                      [&] { listing.add_members(wire::members_of(group)); });
+    bytes += kUsualGroupBytes;
+    for (const std::string& name : group.members()) bytes += name.size() + 3;
+  }
+  screen::Listing listing(result.groups_size(), bytes);
+  for (const wire::Group& group : result.groups()) {
+    const auto write = [&](FieldWriter& fields, const auto& add_members) {
+      fields.add("id", group.id());
+      fields.add("since", group.since());
+      add_members();
+      fields.add("mean_correlation", rounded(group.mean_correlation(), 4));
+      fields.add("return_bp", rounded(group.return_bp(), 2));
+      if (group.has_move_sd()) fields.add("move_sd", rounded(group.move_sd(), 2));
+      fields.add_texts("quiet", group.quiet());
+      if (group.rests_on() != 0) fields.add("rests_on", group.rests_on());
+      if (group.warming_up()) fields.add("warming_up", true);
+    };
+    listing.write_group(std::to_string(group.id()), group.members(), write);
   }
   return listing;
 }
@@ -239,12 +252,12 @@ std::string result_json(const wire::Result& result, const KnownEvents& events) {
 }
 
 json::object past_result(const wire::Result& result) {
-  json::object head{{"type", "result"}, {"version", result.version()}, {"history", true}};
-  json::object fields = with_result(std::move(head), result, graph_of(result), {});
-  fields["groups"] = array_of(result.groups(), [](const wire::Group& group) {
-    return group_with(group, array_of(wire::members_of(group)));
-  });
-  return fields;
+  const std::string text =
+      fmt::format(R"({{"type":"result","version":{},"history":true,{}{}{})", result.version(),
+                  fields_of(result, graph_of(result), {}), groups_key(), listing_of(result).text());
+  json::parse_options options;
+  options.allow_invalid_utf8 = true;
+  return std::move(json::parse(text, {}, options).as_object());
 }
 
 json::object event(const Event& event) {

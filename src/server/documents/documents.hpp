@@ -34,7 +34,13 @@ class Fields {
   UnixNanos decided_at() const { return to_time(times_.decided_at_ns()); }
 
  private:
-  boost::json::object early_;
+  std::string around(const wire::Result& times) const;
+  wire::Result settled(const wire::GraphReport& report) const;
+
+  /// The fields before those of the graph, between those and the stages, and after the stages.
+  std::string front_;
+  std::string middle_;
+  std::string back_;
   wire::Result times_;
 };
 

@@ -84,7 +84,7 @@ void History::read_recalled(QueryRef query, const Range& range, const std::funct
 }
 
 void History::extend_recent(const Query& query, const std::string& view) {
-  publisher::Outlines* recent = publisher_.outlines(view);
+  const auto recent = publisher_.outlines(view);
   if (recent != nullptr && query.rewinds == rewinds()) {
     recent->extend_back(query.outlines);
   }
@@ -97,7 +97,7 @@ void History::recall_for_streams() {
   if (!settings || !settings->trading_time() || recalling_ > 0) return;
   const std::chrono::seconds step = wire::step_of(*settings);
   for (const wire::View& view : settings->views()) {
-    const publisher::Outlines* recent = publisher_.outlines(view.name());
+    const auto recent = publisher_.outlines(view.name());
     if (recent == nullptr || recent->recalls_enough(step)) continue;
     const Version newest = publisher_.newest(view.name());
     ++recalling_;
@@ -125,7 +125,7 @@ void History::read_outlines(QueryRef query, const Range& range, const std::funct
 
 void History::gather_outlines(QueryRef query, const Range& range,
                               const std::function<void()>& next) {
-  const publisher::Outlines* kept = publisher_.outlines(range.view);
+  const auto kept = publisher_.outlines(range.view);
   auto found = kept != nullptr ? kept->between(range.from, range.to)
                                : publisher::Outlines::Known{.unknown_to = range.to};
   std::vector<OutlinePtr> known = std::move(found.outlines);

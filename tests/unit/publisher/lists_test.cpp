@@ -56,7 +56,7 @@ TEST_F(ListsTest, ThePastIsReadOnlyOnceAScreenResumes) {
   watch();
   compute_to(6);
   EXPECT_EQ(screen.take(), "5; 6; ");
-  EXPECT_EQ(publisher->outlook().board()->newest()->lists[0]->channel->follows(),
+  EXPECT_EQ(screen.subscription->wish().watch->topic.read()->channel->follows(),
             sim::World::kStart + 4s);
   screen.seat.reset();
   watch({.after = sim::World::kStart + 3s});
@@ -84,7 +84,7 @@ TEST_F(ListsTest, AViewThatHasJustChangedBeginsWithItsNewestResultToo) {
   log->define("mine");
   watch();
   EXPECT_EQ(screen.take(), "20; ");
-  EXPECT_EQ(publisher->outlook().board()->newest()->lists[0]->channel->follows(),
+  EXPECT_EQ(screen.subscription->wish().watch->topic.read()->channel->follows(),
             sim::World::kStart + 19s);
 }
 

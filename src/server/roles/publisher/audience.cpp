@@ -47,58 +47,91 @@ void Audience::begin(Row& row, Round& round, Instant by) {
   }
 }
 
-Handle Audience::seat(const Subscription& subscription, Wake wake) {
-  const Wish& wish = subscription.wish();
-  const std::string view = wish.watch ? std::string{} : wish.view;
-  auto row = std::ranges::find_if(rows_, [&](const Row& each) {
-    return each.watch == wish.watch && each.view == view && each.form == wish.form &&
-           each.spare == wish.spare;
+void Audience::begin_result(Row& row) {
+  begin(row, row.result, taken_at_ + (row.spare ? kPatience : 0s));
+  row.was_current = false;
+}
+
+Audience::Row& Audience::row_for(const Wish& wish) {
+  if (wish.watch) {
+    list_rows_.resize(std::max(list_rows_.size(), wish.watch->slot + 1));
+    std::unique_ptr<Row>& row = list_rows_[wish.watch->slot][wish.spare ? 1 : 0];
+    if (!row) row = std::make_unique<Row>(Row{{}, wish.form, wish.spare, wish.watch});
+    return *row;
+  }
+  const auto row = std::ranges::find_if(market_rows_, [&](const Row& each) {
+    return each.view == wish.view && each.form == wish.form && each.spare == wish.spare;
   });
-  if (row == rows_.end()) row = rows_.insert(row, {view, wish.form, wish.spare, wish.watch});
-  return std::make_shared<Seat>(*row, subscription, std::move(wake));
+  return row != market_rows_.end() ? *row
+                                   : market_rows_.emplace_back(Row{wish.view, wish.form, wish.spare});
+}
+
+Handle Audience::seat(const Subscription& subscription, Wake wake) {
+  return std::make_shared<Seat>(row_for(subscription.wish()), subscription, std::move(wake));
 }
 
 void Audience::take(BulletinPtr bulletin, Instant now) {
-  const bool has_ticked = bulletin->ticks != bulletin_->ticks;
-  const bool was_silent = bulletin_->unseen_pause() > 0s;
-  if (has_ticked) {
-    rows_.remove_if([](const Row& row) {
-      return row.free.size() == row.seats.size() && !row.result.deadline && !row.rest.deadline;
-    });
+  const BulletinPtr before = std::exchange(bulletin_, std::move(bulletin));
+  taken_at_ = now;
+  const bool was_silent = before->unseen_pause() > 0s;
+  if (bulletin_->ticks != before->ticks) {
+    market_rows_.remove_if(std::mem_fn(&Row::is_unused));
+    if (!review_by_) review_by_ = now + 2 * kPatience;
   }
-  for (Row& row : rows_) {
-    // Results of list views come in many bulletins, each of which is news to few rows.
-    const bool is_redone = row.watch && bulletin->in_slot(row.slot) != bulletin_->in_slot(row.slot);
-    if (row.watch && !is_redone && !has_ticked && !was_silent) continue;
-    const Instant deadline = now + (row.spare ? kPatience : 0s);
-    const Channel* before = channel_of(row, *bulletin_);
-    const Channel* channel = channel_of(row, *bulletin);
+  for (Row& row : market_rows_) {
+    const Channel* old = channel_of(row, *before);
+    const Channel* channel = channel_of(row, *bulletin_);
     if (channel != nullptr &&
-        (before == nullptr || channel->newest_shown(row.form) != before->newest_shown(row.form))) {
-      begin(row, row.result, deadline);
+        (old == nullptr || channel->newest_shown(row.form) != old->newest_shown(row.form))) {
+      begin_result(row);
     }
-    // A visit to a crowd misses the cache at every step, so it is not made without a reason.
-    const bool is_current =
-        channel != nullptr && channel->is_current(bulletin->moment(now), row.form);
-    const bool is_resettled = std::exchange(row.settings_changes, bulletin->settings_changes) !=
-                              bulletin->settings_changes;
-    if (!std::exchange(row.was_current, is_current) || !is_current || channel != before ||
-        is_redone || is_resettled || was_silent || now >= row.quiet_until) {
-      begin(row, row.rest, deadline + 2 * kPatience);
+    if (channel != old || was_silent) row.was_current = false;
+    look_at(row, channel);
+  }
+  const auto tell = [this](std::size_t slot) {
+    if (slot >= list_rows_.size()) return;
+    for (const std::unique_ptr<Row>& row : list_rows_[slot]) {
+      if (row) begin_result(*row);
+    }
+  };
+  if (!bulletin_->change_log->for_each(before->list_changes, bulletin_->list_changes, tell) ||
+      was_silent) {
+    for (std::size_t slot = 0; slot < list_rows_.size(); ++slot) tell(slot);
+  }
+}
+
+void Audience::look_at(Row& row, const Channel* channel) {
+  // A visit to a crowd misses the cache at every step, so it is not made without a reason.
+  const bool is_current =
+      channel != nullptr && channel->is_current(bulletin_->moment(taken_at_), row.form);
+  const bool is_resettled = std::exchange(row.settings_changes, bulletin_->settings_changes) !=
+                            bulletin_->settings_changes;
+  if (!std::exchange(row.was_current, is_current) || !is_current || is_resettled ||
+      taken_at_ >= row.quiet_until) {
+    begin(row, row.rest, taken_at_ + (row.spare ? 3 : 2) * kPatience);
+  }
+}
+
+void Audience::review_lists() {
+  review_by_.reset();
+  for (auto& rows : list_rows_) {
+    for (std::unique_ptr<Row>& row : rows) {
+      if (row && row->is_unused()) row.reset();
+      if (!row) continue;
+      const ListTopicPtr topic = bulletin_->settings ? bulletin_->find(*row->watch) : nullptr;
+      look_at(*row, topic ? topic->channel.get() : nullptr);
     }
   }
-  bulletin_ = std::move(bulletin);
 }
 
 const Channel* Audience::channel_of(const Row& row, const Bulletin& bulletin) {
   if (!bulletin.settings) return nullptr;
-  const std::string& first = bulletin.settings->views(0).name();
-  const Topic* topic =
-      row.watch ? bulletin.find(*row.watch) : bulletin.find(row.view.empty() ? first : row.view);
+  const Topic* topic = bulletin.find(row.view.empty() ? bulletin.settings->views(0).name() : row.view);
   return topic != nullptr ? topic->channel.get() : nullptr;
 }
 
 bool Audience::serve_next() {
+  if (review_by_ && (due_.empty() || *review_by_ <= due_.begin()->first)) review_lists();
   if (due_.empty()) return false;
   const auto [row, round] = due_.begin()->second;
   const bool is_urgent = round == &row->result;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -19,7 +21,8 @@ namespace comove::publisher {
 ///
 /// A new result goes to screens' first connections, and then to their spare ones. Only then come
 /// graphs, heartbeats and all else, in the same order. The thread asks for one screen at a time, so
-/// a result overtakes whatever was under way. Nothing waits for a timer.
+/// a result overtakes whatever was under way. No result waits for a timer, or for a look at
+/// the list views that have none.
 class Audience {
  public:
   /// How long a turn can be overtaken by the one above it, and so what keeps results in quick
@@ -59,12 +62,15 @@ class Audience {
 
   /// The screens that have news at the same time, and are equally urgent.
   struct Row {
+    bool is_unused() const {
+      return free.size() == seats.size() && !result.deadline && !rest.deadline;
+    }
+
     std::string view;
     Form form = Form::kWhole;
     bool spare = false;
     /// For a list view, in place of `view`.
     WatchPtr watch;
-    std::size_t slot = watch ? watch->slot : 0;
     /// Null where they are free.
     std::vector<const Seat*> seats;
     std::vector<std::size_t> free;
@@ -73,17 +79,27 @@ class Audience {
     Round rest;
     /// None of its screens needs a heartbeat before this.
     Instant quiet_until;
-    /// Whether its results were current at the last bulletin.
+    /// Whether its results were current at the last look, and have not changed since.
     bool was_current = false;
     std::uint64_t settings_changes = 0;
   };
 
-  /// Null unless the row's view is in force, or watched.
+  /// Null unless the row's view of the whole market is in force.
   static const Channel* channel_of(const Row& row, const Bulletin& bulletin);
+  Row& row_for(const Wish& wish);
   void begin(Row& row, Round& round, Instant by);
+  void begin_result(Row& row);
+  /// Makes the row due if its screens may be owed anything but a result.
+  void look_at(Row& row, const Channel* channel);
+  void review_lists();
 
   BulletinPtr bulletin_;
-  std::list<Row> rows_;
+  Instant taken_at_;
+  std::list<Row> market_rows_;
+  /// By the slots of their watches: that of first connections, and that of spare ones.
+  std::vector<std::array<std::unique_ptr<Row>, 2>> list_rows_;
+  /// The look at all of these has a deadline like a round's. Empty unless it is due.
+  std::optional<Instant> review_by_;
   /// The rounds that are due, by their deadlines.
   std::multimap<Instant, std::pair<Row*, Round*>> due_;
 };

@@ -17,9 +17,10 @@ const Topic* Bulletin::find(std::string_view view) const {
   return found == topics.end() ? nullptr : &found->second;
 }
 
-const ListTopic* Bulletin::find(const Watch& watch) const {
-  const ListTopic* topic = in_slot(watch.slot);
-  return topic != nullptr && topic->watch == watch.serial ? topic : nullptr;
+ListTopicPtr Bulletin::find(const Watch& watch) const {
+  ListTopicPtr topic = watch.topic.read();
+  if (topic && topic->rewinds > rewinds) topic.reset();
+  return topic;
 }
 
 const RemovedView* Bulletin::find_removed(std::string_view view) const {

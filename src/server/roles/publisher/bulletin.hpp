@@ -9,13 +9,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "catalog/list_view.hpp"
 #include "comove/settings.pb.h"
 #include "events/lineage.hpp"
-#include "roles/publisher/channel.hpp"
-#include "roles/publisher/outlines.hpp"
+#include "roles/publisher/change_log.hpp"
+#include "roles/publisher/topic.hpp"
 #include "roles/publisher/watchlist.hpp"
 
 namespace comove::publisher {
@@ -27,31 +25,6 @@ struct Counts {
   std::atomic<std::uint32_t> skip_notices = 0;
 };
 
-/// A view's results, for as long as it stays in force and after its removal.
-struct Topic {
-  /// A view that is added again has another.
-  std::uint64_t serial = 0;
-  std::shared_ptr<const Channel> channel;
-  /// Null once the view has been removed.
-  std::shared_ptr<Outlines> outlines;
-};
-
-/// That of a list view, for as long as it is watched. Its results are always whole.
-struct ListTopic : Topic {
-  /// The serial of its Watch.
-  std::uint64_t watch = 0;
-  /// Null unless it is in force.
-  lists::Definition definition;
-  /// Once it is not, and the log has been asked: explains the versions after its last result.
-  std::optional<events::Lineage> ending;
-  /// The catalog's revision when the definition was read, or 0 before then.
-  std::uint64_t revision = 0;
-  /// The definition of its newest result. Results may come before the catalog's change does.
-  std::uint64_t result_definition = 0;
-  /// Whether the results from before the watch have been read, as far as they will be.
-  bool has_past = false;
-};
-
 /// Its topic takes no more results. It is empty if the view was removed before we knew it.
 struct RemovedView {
   events::Lineage ending;
@@ -59,7 +32,7 @@ struct RemovedView {
 };
 
 /// All that screens are told from. The publisher issues a copy whenever it changes, which nobody
-/// changes again, so any thread can make a screen's next message without a lock.
+/// changes again, so any thread can make a screen's next message. It does not grow with list views.
 struct Bulletin {
   std::string cluster_id;
   /// As LogFollower::history().
@@ -84,8 +57,9 @@ struct Bulletin {
   /// One for each view in force.
   std::map<std::string, Topic, std::less<>> topics;
   std::map<std::string, RemovedView, std::less<>> removed;
-  /// By the slots of their watches. A topic is replaced whenever it changes.
-  std::vector<std::shared_ptr<const ListTopic>> lists;
+  /// The list views' topics are with their watches. So many changes of those are in the log.
+  std::shared_ptr<ChangeLog> change_log = std::make_shared<ChangeLog>();
+  std::uint64_t list_changes = 0;
 
   Moment moment(Instant now) const;
   /// Whether to say nothing for now. The wall clock may only have been set, which the gateways'
@@ -94,12 +68,8 @@ struct Bulletin {
 
   /// Null unless the view is in force.
   const Topic* find(std::string_view view) const;
-  /// Null until the publisher has taken the watch up.
-  const ListTopic* find(const Watch& watch) const;
-  /// Of whichever watch has it. The topic itself is not fetched from memory.
-  const ListTopic* in_slot(std::size_t slot) const {
-    return slot < lists.size() ? lists[slot].get() : nullptr;
-  }
+  /// As it is now, which may be newer than this. Null until the publisher has taken the watch up.
+  ListTopicPtr find(const Watch& watch) const;
   /// Null unless it has been removed, and the gateways remember that.
   const RemovedView* find_removed(std::string_view view) const;
 

@@ -2,12 +2,21 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
+#include <exception>
+#include <mutex>
 #include <utility>
 
+#include "base/error.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::publisher {
+
+struct ListTopics::Findings {
+  std::mutex mutex;
+  /// Of the current results, when they were heard.
+  std::vector<Duration> ages;
+  std::exception_ptr error;
+};
 
 ListTopics::ListTopics(Env& env, const Cluster& cluster, std::string name, Bulletin& state,
                        std::function<void()> issue)
@@ -15,15 +24,12 @@ ListTopics::ListTopics(Env& env, const Cluster& cluster, std::string name, Bulle
       cluster_(cluster),
       name_(std::move(name)),
       state_(state),
-      issue_(std::move(issue)) {}
+      issue_(std::move(issue)),
+ findings_(std::make_shared<Findings>()) {}
 
 void ListTopics::connect() {
   catalog_.emplace(env_, cluster_, name_, std::vector{lists::kViewPrefix},
                    [this](const std::vector<std::string>& keys) { redefine(keys); });
-  const auto rewound = [this] {
-    forget_results();
-    issue_soon();
-  };
   follower_.emplace(
       env_, cluster_, name_,
       ListFollower::Handlers{.on_result =
@@ -31,11 +37,10 @@ void ListTopics::connect() {
                                    queue(
                                        result.view(), [result](auto&) -> auto& { return result; });
                                  },
-                             .on_rewind = rewound,
+                             .on_rewind = [this] { forget_results(); },
                              .judges_age = false,
                              .on_packed = std::bind_front(&ListTopics::queue, this)},
       kRecentResults);
-  crew_.emplace(std::min(env_.cores(), kMaxHands));
 }
 
 void ListTopics::take_watches() {
@@ -43,19 +48,33 @@ void ListTopics::take_watches() {
   step_ = wire::step_of(*state_.settings);
   for (const WatchPtr& watch : state_.watchlist->take_new()) {
     if (!follower_) connect();
-    ListTopic topic{.watch = watch->serial};
-    empty(topic);
-    state_.lists.resize(std::max(state_.lists.size(), watch->slot + 1));
-    state_.lists[watch->slot] = std::make_shared<const ListTopic>(std::move(topic));
     watches_[watch->view] = watch.get();
+    empty(watch->view);
     catalog_->has_copy() ? define(watch->view) : undefined_.push_back(watch->view);
     follower_->follow(watch->view);
   }
 }
 
+void ListTopics::tick() {
+  take_watches();
+  const Instant now = env_.now();
+  if (now < heard_at_ + kLull && now < tended_at_ + kMaxNeglect) return;
+  tended_at_ = now;
+  drop_idle();
+  // The changes of a view that nobody reads would pile up.
+  for (const auto& [view, watch] : watches_) {
+    if (watch->topic.has_queued()) watch->topic.read();
+  }
+  read_pasts();
+  std::unique_lock lock{findings_->mutex};
+  if (findings_->error) std::rethrow_exception(findings_->error);
+  const std::vector<Duration> ages = std::exchange(findings_->ages, {});
+  lock.unlock();
+  for (const Duration age : ages) env_.metrics().time("list_close_to_screens", age);
+}
+
 void ListTopics::drop_idle() {
   for (const WatchPtr& watch : state_.watchlist->take_idle(env_.now())) {
-    state_.lists[watch->slot].reset();
     watches_.erase(watch->view);
     endings_.erase(watch->view);
     reads_.erase(watch->view);
@@ -69,36 +88,39 @@ void ListTopics::rewind() {
 }
 
 void ListTopics::forget_results() {
-  queued_.clear();
   reads_.clear();
-  for (const auto& [view, watch] : watches_) empty(*edit(view));
+  for (const auto& [view, watch] : watches_) empty(view);
 }
 
-ListTopic* ListTopics::edit(const std::string& view) {
+void ListTopics::change(const std::string& view, LiveTopic::Change made) {
   const auto found = watches_.find(view);
-  if (found == watches_.end()) return nullptr;
-  const auto copy = std::make_shared<ListTopic>(*state_.lists[found->second->slot]);
-  state_.lists[found->second->slot] = copy;
-  return copy.get();
+  if (found == watches_.end()) return;
+  found->second->topic.queue(std::move(made));
+  state_.list_changes = state_.change_log->add(found->second->slot);
+  if (!issuing_) issuing_ = env_.after(0s, [this] { issue_now(); });
 }
 
-void ListTopics::empty(ListTopic& topic) {
-  topic.serial = ++topics_made_;
-  topic.result_definition = 0;
-  topic.has_past = false;
-  topic.channel = std::make_shared<const Channel>(step_);
-  topic.outlines = std::make_shared<Outlines>(kKeptOutlines);
+void ListTopics::empty(const std::string& view) {
+  change(view, [serial = ++topics_made_, rewinds = state_.rewinds, step = step_](ListTopic& topic) {
+    topic.serial = serial;
+    topic.rewinds = rewinds;
+    topic.result_definition = 0;
+    topic.has_past = false;
+    topic.channel = std::make_shared<Channel>(step);
+    topic.outlines = std::make_shared<Outlines>(kKeptOutlines);
+  });
 }
 
 void ListTopics::define(const std::string& view) {
-  if (ListTopic* topic = edit(view)) {
-    topic->definition = lists::find_view(catalog_->copy(), view);
-    topic->revision = catalog_->copy().revision();
-    topic->ending.reset();
-    endings_.erase(view);
-    if (!topic->definition) read_ending(view);
-    issue_soon();
-  }
+  if (!watches_.contains(view)) return;
+  const lists::Definition list = lists::find_view(catalog_->copy(), view);
+  change(view, [list, revision = catalog_->copy().revision()](ListTopic& topic) {
+    topic.definition = list;
+    topic.revision = revision;
+    topic.ending.reset();
+  });
+  endings_.erase(view);
+  if (!list) read_ending(view);
 }
 
 void ListTopics::read_ending(const std::string& view) {
@@ -106,8 +128,7 @@ void ListTopics::read_ending(const std::string& view) {
   const auto take = [ending](const wire::Result& found) { *ending = events::Lineage::of(found); };
   const auto done = [=, this](const std::optional<Error>& error) {
     if (error) return read_ending(view);
-    edit(view)->ending = *ending;
-    issue_soon();
+    change(view, [ending](ListTopic& topic) { topic.ending = *ending; });
   };
   endings_[view] = follower_->archive().ending(view, take, done);
 }
@@ -123,9 +144,9 @@ void ListTopics::read_pasts() {
   for (const auto& [view, watch] : watches_) {
     if (reads_.size() == kReadsAtOnce) return;
     if (!watch->wants_past || reads_.contains(view)) continue;
-    const ListTopic& topic = *state_.lists[watch->slot];
-    const Version last = topic.channel->follows();
-    if (!topic.has_past && last != Version{}) read_past(view, last);
+    const ListTopicPtr topic = watch->topic.read();
+    const Version last = topic->channel->follows();
+    if (!topic->has_past && last != Version{}) read_past(view, last);
     watch->wants_past = false;
   }
 }
@@ -138,12 +159,10 @@ void ListTopics::read_past(const std::string& view, Version last) {
     older->add(result, {env_.now()}, Outlines{1}.add(result, cluster_.settings));
   };
   const auto done = [=, this](const std::optional<Error>&) {
-    ListTopic& topic = *edit(view);
-    const auto channel = std::make_shared<Channel>(*topic.channel);
-    channel->extend_back(*older);
-    topic.channel = channel;
-    topic.has_past = true;
-    issue_soon();
+    change(view, [older](ListTopic& topic) {
+      topic.own_channel().extend_back(*older);
+      topic.has_past = true;
+    });
     reads_.erase(view);
     read_pasts();
   };
@@ -151,44 +170,33 @@ void ListTopics::read_past(const std::string& view, Version last) {
 }
 
 void ListTopics::queue(const std::string& view, Unpack unpack) {
-  if (queued_.size() == kResultsInBulletin ||
-      std::ranges::count(std::views::keys(queued_), view) > 0) {
-    issue_now();
-  }
-  queued_.emplace_back(view, std::move(unpack));
-  issue_soon();
-}
-
-void ListTopics::encode_queued() {
-  const auto queued = std::exchange(queued_, {});
-  const Moment moment = state_.moment(env_.now());
-  std::vector<std::optional<Duration>> ages(queued.size());
-  crew_->for_each(queued.size(), [&](std::size_t task) {
-    alignas(std::max_align_t) std::array<char, lists::kArenaBytes> memory;
-    google::protobuf::Arena arena(memory.data(), memory.size());
-    const wire::Result& result =
-        queued[task].second(*google::protobuf::Arena::CreateMessage<wire::PackedResult>(&arena));
-    ListTopic* topic = edit(result.view());
-    if (topic == nullptr || to_version(result.version()) <= topic->channel->newest()) return;
-    const auto channel = std::make_shared<Channel>(*topic->channel);
-    // A list view's result states all that its outline needs.
-    channel->add(result, moment, topic->outlines->add(result, cluster_.settings));
-    topic->channel = channel;
-    topic->result_definition = result.definition();
-    if (channel->is_current(moment)) ages[task] = *moment.latest - channel->newest();
+  heard_at_ = env_.now();
+  change(view, [unpack = std::move(unpack), moment = state_.moment(heard_at_),
+                &settings = cluster_.settings, findings = findings_](ListTopic& topic) {
+    try {
+      alignas(std::max_align_t) std::array<char, lists::kArenaBytes> memory;
+      google::protobuf::Arena arena(memory.data(), memory.size());
+      const wire::Result& result =
+          unpack(*google::protobuf::Arena::CreateMessage<wire::PackedResult>(&arena));
+      if (to_version(result.version()) <= topic.channel->newest()) return;
+      Channel& channel = topic.own_channel();
+      // A list view's result states all that its outline needs.
+      channel.add(result, moment, topic.outlines->add(result, settings));
+      topic.result_definition = result.definition();
+      if (!channel.is_current(moment)) return;
+      const std::scoped_lock lock{findings->mutex};
+      findings->ages.push_back(*moment.latest - channel.newest());
+    } catch (const Error&) {
+      const std::scoped_lock lock{findings->mutex};
+      findings->error = std::current_exception();
+    }
   });
-  for (const std::optional<Duration>& age : ages) {
-    if (age) env_.metrics().time("list_close_to_screens", *age);
-  }
-}
-
-void ListTopics::issue_soon() {
-  if (!issuing_) issuing_ = env_.after(0s, [this] { issue_now(); });
+  if (state_.list_changes >= issued_changes_ + kChangesInBulletin) issue_now();
 }
 
 void ListTopics::issue_now() {
   issuing_.reset();
-  encode_queued();
+  issued_changes_ = state_.list_changes;
   issue_();
 }
 

@@ -4,20 +4,20 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
-#include <utility>
+#include <unordered_map>
 #include <vector>
 
-#include "base/crew.hpp"
 #include "client/catalog_client.hpp"
 #include "client/list_follower.hpp"
 #include "roles/publisher/bulletin.hpp"
 
 namespace comove::publisher {
 
-/// Keeps a bulletin's lists: it follows the definitions and results of the list views that are
-/// watched. Until the first is, it has no link to the gateways.
+/// Follows the definitions and results of the list views that are watched, and queues them for their
+/// topics. Until the first is, it has no link to the gateways.
 class ListTopics {
  public:
   /// For a screen that resumes, this many results from before the watch are read.
@@ -31,37 +31,40 @@ class ListTopics {
 
   /// Starts to follow what is newly watched, once the settings are known.
   void take_watches();
-  /// Stops following what nobody watches. Call it now and then.
-  void drop_idle();
-  /// Reads what screens that resume are waiting for. Call it now and then.
-  void read_pasts();
+  /// Call it ten times a second. Throws Error if a result could not be unpacked.
+  void tick();
   /// Forgets all results, as the log has lost some. It issues nothing.
   void rewind();
 
   std::size_t size() const { return watches_.size(); }
 
  private:
-  /// The screens of the first results of a batch are served while the rest are encoded.
-  static constexpr std::size_t kResultsInBulletin = 256;
-  /// The threads that encode. Beyond these, the writes to the screens are the limit.
-  static constexpr unsigned kMaxHands = 8;
+  /// The screens of the first results of a batch are served while the rest are heard.
+  static constexpr std::size_t kChangesInBulletin = 64;
+  /// Work on all views waits until no result has come for the first, but no longer than the second.
+  static constexpr Duration kLull = 20ms;
+  static constexpr Duration kMaxNeglect = 500ms;
   /// Gateways decline a reader's further queries.
   static constexpr std::size_t kReadsAtOnce = 4;
 
   using Unpack = ListFollower::Unpack;
 
+  /// What the threads that unpack results have to tell.
+  struct Findings;
+
   void connect();
-  /// The view's topic, which no issued bulletin has. Null if it is not watched.
-  ListTopic* edit(const std::string& view);
-  void empty(ListTopic& topic);
+  /// Does nothing unless the view is watched.
+  void change(const std::string& view, LiveTopic::Change made);
+  void empty(const std::string& view);
+  void drop_idle();
   void define(const std::string& view);
   void read_ending(const std::string& view);
   void redefine(const std::vector<std::string>& keys);
   void forget_results();
+  /// Reads what screens that resume are waiting for.
+  void read_pasts();
   void read_past(const std::string& view, Version last);
   void queue(const std::string& view, Unpack unpack);
-  void encode_queued();
-  void issue_soon();
   void issue_now();
 
   Env& env_;
@@ -70,15 +73,16 @@ class ListTopics {
   Bulletin& state_;
   std::function<void()> issue_;
   /// The watchlist owns them. One that we held would never be idle.
-  std::map<std::string, const Watch*, std::less<>> watches_;
+  std::unordered_map<std::string, const Watch*> watches_;
   /// Watched before the catalog had come.
   std::vector<std::string> undefined_;
   /// Its channels have it. It is fixed for the life of a cluster.
   std::chrono::seconds step_{};
   std::uint64_t topics_made_ = 0;
-  /// At most one result of each view.
-  std::vector<std::pair<std::string, Unpack>> queued_;
-  std::optional<Crew> crew_;
+  std::shared_ptr<Findings> findings_;
+  std::uint64_t issued_changes_ = 0;
+  Instant heard_at_;
+  Instant tended_at_;
   Handle issuing_;
   std::optional<CatalogClient> catalog_;
   std::optional<ListFollower> follower_;

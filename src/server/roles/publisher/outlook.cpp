@@ -12,20 +12,20 @@ constexpr Duration kMaxAfterLead = 1h;
 
 }  // namespace
 
-const Topic* Outlook::topic(std::string_view view) const {
-  if (const Topic* market = bulletin_->find(view)) return market;
+std::shared_ptr<const Topic> Outlook::topic(std::string_view view) const {
+  if (const Topic* market = bulletin_->find(view)) return {bulletin_, market};
   const WatchPtr watch = bulletin_->watchlist->find(view);
-  const ListTopic* list = watch && settings() != nullptr ? bulletin_->find(*watch) : nullptr;
+  const ListTopicPtr list = watch && settings() != nullptr ? bulletin_->find(*watch) : nullptr;
   return list != nullptr && (list->definition || list->revision == 0) ? list : nullptr;
 }
 
-const Channel* Outlook::channel(std::string_view view) const {
-  const Topic* found = topic(view);
-  return found != nullptr ? found->channel.get() : nullptr;
+std::shared_ptr<const Channel> Outlook::channel(std::string_view view) const {
+  const auto found = topic(view);
+  return found != nullptr ? found->channel : nullptr;
 }
 
 bool Outlook::is_loading(const Watch& watch, std::uint64_t revision) const {
-  const ListTopic* list = bulletin_->find(watch);
+  const ListTopicPtr list = bulletin_->find(watch);
   return has_quorum() &&
          (list == nullptr || list->revision < revision ||
           (list->channel->newest() == Version{} && env_.now() < watch.since + Watch::kLoadingTime));
@@ -43,13 +43,13 @@ std::shared_ptr<Subscription> Outlook::subscribe(Wish wish) const {
 }
 
 Outlook::Latest Outlook::latest(std::string_view view, Form form) const {
-  const Channel* results = channel(view);
+  const auto results = channel(view);
   if (bulletin_->find(view) == nullptr) form = Form::kWhole;
   const Moment now = moment();
   if (results == nullptr || !results->is_current(now, form)) {
     const Version last = results != nullptr ? results->newest_shown(form) : Version{};
     return {.stale = true,
-            .json = screen::stale_json(last, bulletin_->stale_reason(results, form, now))};
+            .json = screen::stale_json(last, bulletin_->stale_reason(results.get(), form, now))};
   }
   Channel::Cursor cursor{.form = form};
   results->join(cursor);
@@ -57,12 +57,12 @@ Outlook::Latest Outlook::latest(std::string_view view, Form form) const {
 }
 
 Version Outlook::newest(std::string_view view) const {
-  const Channel* results = channel(view);
+  const auto results = channel(view);
   return results != nullptr ? results->newest() : Version{};
 }
 
 bool Outlook::is_current(std::string_view view) const {
-  const Channel* results = channel(view);
+  const auto results = channel(view);
   return results != nullptr && results->is_current(moment(), Form::kGroupsFirst);
 }
 
@@ -73,7 +73,7 @@ bool Outlook::is_live(std::string_view view) const {
 }
 
 Version Outlook::newest_whole(std::string_view view) const {
-  const Channel* results = channel(view);
+  const auto results = channel(view);
   if (results == nullptr) return {};
   const bool waits = results->newest() == results->newest_shown(Form::kGroupsFirst);
   return waits ? results->newest_shown(Form::kWhole) : results->newest();
@@ -84,9 +84,9 @@ const events::Lineage* Outlook::ending(std::string_view view) const {
   return removed != nullptr ? &removed->ending : nullptr;
 }
 
-Outlines* Outlook::outlines(std::string_view view) const {
-  const Topic* found = topic(view);
-  return found != nullptr ? found->outlines.get() : nullptr;
+std::shared_ptr<Outlines> Outlook::outlines(std::string_view view) const {
+  const auto found = topic(view);
+  return found != nullptr ? found->outlines : nullptr;
 }
 
 }  // namespace comove::publisher

@@ -71,12 +71,12 @@ class Outlook {
   const events::Lineage* ending(std::string_view view) const;
 
   /// Null unless the view is in force.
-  Outlines* outlines(std::string_view view) const;
+  std::shared_ptr<Outlines> outlines(std::string_view view) const;
 
  private:
   /// Null unless the view is in force.
-  const Topic* topic(std::string_view view) const;
-  const Channel* channel(std::string_view view) const;
+  std::shared_ptr<const Topic> topic(std::string_view view) const;
+  std::shared_ptr<const Channel> channel(std::string_view view) const;
   Moment moment() const { return bulletin_->moment(env_.now()); }
 
   const Env& env_;

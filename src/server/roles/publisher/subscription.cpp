@@ -24,19 +24,19 @@ Subscription::Subscription(Wish wish, const Bulletin& bulletin, Instant now)
       awaits_first_settings_(!bulletin.settings && !wish_.watch) {
   if (wish_.form == Form::kGroupsFirst) cursor_.graphs_covered = wish_.graphs_after;
   ++counts_->screens;
-  attach(bulletin);
+  attach(bulletin, list_in(bulletin).get());
 }
 
-const Topic* Subscription::topic_in(const Bulletin& bulletin) const {
-  if (!wish_.watch) return bulletin.find(wish_.view);
-  const ListTopic* topic = bulletin.find(*wish_.watch);
-  return topic != nullptr && topic->revision >= wish_.revision ? topic : nullptr;
+ListTopicPtr Subscription::list_in(const Bulletin& bulletin) const {
+  ListTopicPtr list = wish_.watch ? bulletin.find(*wish_.watch) : nullptr;
+  if (list && list->revision < wish_.revision) list.reset();
+  return list;
 }
 
-void Subscription::attach(const Bulletin& bulletin) {
+void Subscription::attach(const Bulletin& bulletin, const ListTopic* list) {
   if (!bulletin.settings) return;
   if (wish_.view.empty()) wish_.view = bulletin.settings->views(0).name();
-  const Topic* topic = topic_in(bulletin);
+  const Topic* topic = wish_.watch ? list : bulletin.find(wish_.view);
   if (std::exchange(awaits_first_settings_, false)) unfounded_ = topic == nullptr;
   if (topic != nullptr && std::exchange(topic_, topic->serial) != topic->serial) {
     topic->channel->join(cursor_);
@@ -44,19 +44,22 @@ void Subscription::attach(const Bulletin& bulletin) {
 }
 
 void Subscription::excuse(const Bulletin& bulletin) {
-  const RemovedView* removed = bulletin.find_removed(wish_.view);
-  const Topic* topic = topic_in(bulletin);
-  if (topic == nullptr && removed != nullptr && !wish_.watch) topic = &removed->topic;
+  const ListTopicPtr list = list_in(bulletin);
+  const Topic* topic = wish_.watch ? list.get() : bulletin.find(wish_.view);
+  if (topic == nullptr && !wish_.watch) {
+    if (const RemovedView* removed = bulletin.find_removed(wish_.view)) topic = &removed->topic;
+  }
   if (topic != nullptr && topic_ != 0 && topic->serial == topic_) topic->channel->excuse(cursor_);
 }
 
 std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now) {
   // The catalog of a restored log may never reach the revision.
   if (now >= loaded_by_) wish_.revision = 1;
-  attach(bulletin);
+  const ListTopicPtr list = list_in(bulletin);
+  attach(bulletin, list.get());
   const Moment moment = bulletin.moment(now);
   if (bulletin.awaits_time(now)) return {};
-  std::optional<Outgoing> message = wish_.watch ? list_news(bulletin, moment) : notice(bulletin);
+  std::optional<Outgoing> message = wish_.watch ? list_news(bulletin, list.get(), moment) : notice(bulletin);
   if (!message && !wish_.watch) message = news(bulletin, moment);
   if (message && message->late) ++counts_->late_results;
   if (message && message->skip) ++counts_->skip_notices;
@@ -107,9 +110,8 @@ std::optional<Version> Subscription::readable_after(const ListTopic& topic, Inst
   return readable_after_;
 }
 
-std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const Moment& moment) {
+std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const ListTopic* topic, const Moment& moment) {
   const bool may_be_loading = moment.now < loaded_by_ && bulletin.has_quorum;
-  const ListTopic* topic = topic_in(bulletin) != nullptr ? bulletin.find(*wish_.watch) : nullptr;
   const Channel nothing{1s};
   if (topic == nullptr || !bulletin.settings) {
     return may_be_loading ? std::nullopt : stale(bulletin, &nothing, moment);

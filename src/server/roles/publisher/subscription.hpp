@@ -84,15 +84,15 @@ class Subscription {
   bool is_unfounded() const { return unfounded_; }
 
  private:
-  /// Follows the view's topic as it is created and destroyed.
-  void attach(const Bulletin& bulletin);
-  /// Null unless the view is in force, or is a list view whose definition is known.
-  const Topic* topic_in(const Bulletin& bulletin) const;
+  /// Null unless the view is a list view whose definition is known.
+  ListTopicPtr list_in(const Bulletin& bulletin) const;
+  /// Follows the view's topic as it is created and destroyed. `list` is from list_in().
+  void attach(const Bulletin& bulletin, const ListTopic* list);
   /// `list` is the definition of the stream's list view, if it has one.
   std::optional<Outgoing> notice(const Bulletin& bulletin, const wire::ListView* list = nullptr);
   /// As Wish::readable_after, by the topic's definition as it is now.
   std::optional<Version> readable_after(const ListTopic& topic, Instant now);
-  std::optional<Outgoing> list_news(const Bulletin& bulletin, const Moment& moment);
+  std::optional<Outgoing> list_news(const Bulletin& bulletin, const ListTopic* topic, const Moment& moment);
   /// The next result or skip of a channel whose view is no longer in force.
   std::optional<Outgoing> last_news(const Channel& channel, const Moment& moment);
   std::optional<Outgoing> news(const Bulletin& bulletin, const Moment& moment);

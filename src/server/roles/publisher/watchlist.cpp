@@ -11,7 +11,7 @@ WatchPtr Watchlist::watch(std::string_view view, Instant now) {
     return found->second.watch;
   }
   if (free_slots_.empty()) free_slots_.push_back(entries_.size());
-  WatchPtr watch{new Watch{std::string{view}, free_slots_.back(), ++serial_, now}};
+  WatchPtr watch{new Watch{std::string{view}, free_slots_.back(), now}};
   free_slots_.pop_back();
   entries_.emplace(view, Entry{watch, now});
   new_.push_back(watch);

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <cstddef>
-#include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,6 +11,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "roles/publisher/topic.hpp"
 
 namespace comove::publisher {
 
@@ -21,12 +21,12 @@ struct Watch {
   static constexpr Duration kLoadingTime = 1s;
 
   std::string view;
-  /// Its place among a bulletin's lists. A later watch may have it again, with another serial.
+  /// A small number. A later watch may have it again.
   std::size_t slot = 0;
-  std::uint64_t serial = 0;
   Instant since;
   /// A screen is owed results from before the watch began.
   mutable std::atomic<bool> wants_past = false;
+  mutable LiveTopic topic;
 };
 using WatchPtr = std::shared_ptr<const Watch>;
 
@@ -56,7 +56,6 @@ class Watchlist {
   std::map<std::string, Entry, std::less<>> entries_;
   std::vector<WatchPtr> new_;
   std::vector<std::size_t> free_slots_;
-  std::uint64_t serial_ = 0;
   std::function<void()> ring_;
 };
 
