@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/trace.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::publisher {
@@ -183,6 +184,7 @@ void ListTopics::queue(const std::string& view, Unpack unpack) {
       // A list view's result states all that its outline needs.
       channel.add(result, moment, topic.outlines->add(result, settings));
       topic.result_definition = result.definition();
+      trace::mark(trace::Point::kListEncoded);
       if (!channel.is_current(moment)) return;
       const std::scoped_lock lock{findings->mutex};
       findings->ages.push_back(*moment.latest - channel.newest());
