@@ -131,6 +131,31 @@ TEST_F(ListsTest, AViewWithoutResultsAndADroppedOneSayWhyTheyAreStale) {
   EXPECT_EQ(screen.take(), "no result yet; 3; view not in force; ");
 }
 
+TEST_F(ListsTest, AResultIsEncodedOnlyInItsTurnAndFirstConnectionsHaveTheirsFirst) {
+  compute_to(1);
+  watch({.spare = true});
+  Screen first;
+  attach(first, {.view = "unwatched", .watch = publisher->outlook().watch("unwatched")});
+  run_to(2s + 5ms);
+  EXPECT_EQ(screen.take() + first.take(), "1; 1; ");
+  gallery->serves = false;
+  for (const char* view : {"mine", "unwatched"}) log->decide_list(sim::World::kStart + 2s, view);
+  world.run_for(5ms);
+  ASSERT_TRUE(gallery->audience().serve_next());
+  EXPECT_EQ(first.take(), "2; ");
+  EXPECT_TRUE(screen.subscription->wish().watch->topic.has_queued());
+  ASSERT_TRUE(gallery->audience().serve_next());
+  EXPECT_EQ(screen.take(), "2; ");
+}
+
+TEST_F(ListsTest, TheResultsOfAViewThatNobodyReadsDoNotPileUp) {
+  const publisher::WatchPtr held = publisher->outlook().watch("mine");
+  compute_to(3);
+  world.run_for(1s);
+  EXPECT_FALSE(held->topic.has_queued());
+  EXPECT_EQ(publisher->outlook().newest("mine"), sim::World::kStart + 3s);
+}
+
 /// A reader with whom only the view's first definition is shared.
 class FormerReaderTest : public ListsTest {
  protected:

@@ -7,8 +7,10 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "base/random.hpp"
 #include "documents/documents.hpp"
 #include "screen/encode.hpp"
+#include "screen/json.hpp"
 #include "screen/text.hpp"
 #include "unit/groups/members.hpp"
 
@@ -48,6 +50,17 @@ TEST(Encode, AResultHasTheDocumentedForm) {
             R"("lines":[],"silent_lines":[],"groups":[{"id":17,)"
             R"("since":1773153120,"members":["APA","COP","CVX"],"mean_correlation":0.63,)"
             R"("return_bp":-41.2,"quiet":[]}]})");
+}
+
+TEST(Encode, ANumberHasFifteenDigitsAtMostHoweverItIsWritten) {
+  Random random{1};
+  std::vector numbers{0.0, -0.0, 1e-4, 1e-5, 9999999999.9999, 1e10, 1e15, 0.1 + 0.2, 1e300};
+  while (numbers.size() < 100'000) {
+    const double number = (random.unit() - 0.5) * std::pow(10.0, random.below(14));
+    const double short_one = rounded(number, static_cast<int>(random.below(6))).as_double();
+    numbers.insert(numbers.end(), {number, short_one, std::nextafter(short_one, 1e99)});
+  }
+  for (const double number : numbers) ASSERT_EQ(compact(number), fmt::format("{:.15g}", number));
 }
 
 TEST(Encode, AResultNamesLateQuotesLagsAndSilentLines) {

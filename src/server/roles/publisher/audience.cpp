@@ -49,7 +49,7 @@ void Audience::begin(Row& row, Round& round, Instant by) {
 
 void Audience::begin_result(Row& row) {
   begin(row, row.result, taken_at_ + (row.spare ? kPatience : 0s));
-  row.was_current = false;
+  row.term.reset();
 }
 
 Audience::Row& Audience::row_for(const Wish& wish) {
@@ -62,8 +62,9 @@ Audience::Row& Audience::row_for(const Wish& wish) {
   const auto row = std::ranges::find_if(market_rows_, [&](const Row& each) {
     return each.view == wish.view && each.form == wish.form && each.spare == wish.spare;
   });
-  return row != market_rows_.end() ? *row
-                                   : market_rows_.emplace_back(Row{wish.view, wish.form, wish.spare});
+  return row != market_rows_.end()
+             ? *row
+             : market_rows_.emplace_back(Row{wish.view, wish.form, wish.spare});
 }
 
 Handle Audience::seat(const Subscription& subscription, Wake wake) {
@@ -78,6 +79,7 @@ void Audience::take(BulletinPtr bulletin, Instant now) {
     market_rows_.remove_if(std::mem_fn(&Row::is_unused));
     if (!review_by_) review_by_ = now + 2 * kPatience;
   }
+  const Moment moment = bulletin_->moment(now);
   for (Row& row : market_rows_) {
     const Channel* old = channel_of(row, *before);
     const Channel* channel = channel_of(row, *bulletin_);
@@ -85,8 +87,8 @@ void Audience::take(BulletinPtr bulletin, Instant now) {
         (old == nullptr || channel->newest_shown(row.form) != old->newest_shown(row.form))) {
       begin_result(row);
     }
-    if (channel != old || was_silent) row.was_current = false;
-    look_at(row, channel);
+    if (channel != old || was_silent) row.term.reset();
+    look_at(row, moment);
   }
   const auto tell = [this](std::size_t slot) {
     if (slot >= list_rows_.size()) return;
@@ -100,33 +102,37 @@ void Audience::take(BulletinPtr bulletin, Instant now) {
   }
 }
 
-void Audience::look_at(Row& row, const Channel* channel) {
-  // A visit to a crowd misses the cache at every step, so it is not made without a reason.
-  const bool is_current =
-      channel != nullptr && channel->is_current(bulletin_->moment(taken_at_), row.form);
-  const bool is_resettled = std::exchange(row.settings_changes, bulletin_->settings_changes) !=
-                            bulletin_->settings_changes;
-  if (!std::exchange(row.was_current, is_current) || !is_current || is_resettled ||
-      taken_at_ >= row.quiet_until) {
-    begin(row, row.rest, taken_at_ + (row.spare ? 3 : 2) * kPatience);
+void Audience::look_at(Row& row, const Moment& moment) {
+  // A visit to a crowd misses the cache at every step, and so does one to its topic.
+  if (row.term && row.term->covers(moment) && moment.now < row.quiet_until &&
+      row.settings_changes == bulletin_->settings_changes) {
+    return;
   }
+  const ListTopicPtr list =
+      row.watch && bulletin_->settings ? bulletin_->find(*row.watch) : nullptr;
+  const Channel* channel = list ? list->channel.get() : channel_of(row, *bulletin_);
+  row.term.reset();
+  if (channel != nullptr && channel->is_current(moment, row.form))
+    row.term = channel->term(row.form);
+  row.settings_changes = bulletin_->settings_changes;
+  begin(row, row.rest, moment.now + (row.spare ? 3 : 2) * kPatience);
 }
 
 void Audience::review_lists() {
   review_by_.reset();
+  const Moment moment = bulletin_->moment(taken_at_);
   for (auto& rows : list_rows_) {
     for (std::unique_ptr<Row>& row : rows) {
       if (row && row->is_unused()) row.reset();
-      if (!row) continue;
-      const ListTopicPtr topic = bulletin_->settings ? bulletin_->find(*row->watch) : nullptr;
-      look_at(*row, topic ? topic->channel.get() : nullptr);
+      if (row) look_at(*row, moment);
     }
   }
 }
 
 const Channel* Audience::channel_of(const Row& row, const Bulletin& bulletin) {
-  if (!bulletin.settings) return nullptr;
-  const Topic* topic = bulletin.find(row.view.empty() ? bulletin.settings->views(0).name() : row.view);
+  if (!bulletin.settings || row.watch) return nullptr;
+  const Topic* topic =
+      bulletin.find(row.view.empty() ? bulletin.settings->views(0).name() : row.view);
   return topic != nullptr ? topic->channel.get() : nullptr;
 }
 

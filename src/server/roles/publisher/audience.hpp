@@ -79,8 +79,8 @@ class Audience {
     Round rest;
     /// None of its screens needs a heartbeat before this.
     Instant quiet_until;
-    /// Whether its results were current at the last look, and have not changed since.
-    bool was_current = false;
+    /// That of its results, if they were current at the last look and have not changed since.
+    std::optional<Term> term;
     std::uint64_t settings_changes = 0;
   };
 
@@ -90,7 +90,7 @@ class Audience {
   void begin(Row& row, Round& round, Instant by);
   void begin_result(Row& row);
   /// Makes the row due if its screens may be owed anything but a result.
-  void look_at(Row& row, const Channel* channel);
+  void look_at(Row& row, const Moment& moment);
   void review_lists();
 
   BulletinPtr bulletin_;

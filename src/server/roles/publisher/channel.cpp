@@ -121,13 +121,12 @@ void Channel::give_up_before(Version version) {
   }
 }
 
-bool Channel::is_flowing(const Moment& moment, Form form) const {
+Term Channel::term(Form form) const {
   const Duration limit = step_ + screen::kStaleMargin;
   const Flow& own = flow(form);
   // A fast feed can push the newest whole result out before it is old.
-  if (!entries_.empty() && own.shown < entries_.front()->version) return false;
-  return own.arrived && moment.latest && moment.now - *own.arrived <= limit &&
-         *moment.latest - own.decided_at <= limit;
+  const bool is_gone = own.shown != early_.shown && own.shown < entries_.front()->version;
+  return own.arrived && !is_gone ? Term{*own.arrived + limit, own.decided_at + limit} : Term{};
 }
 
 bool Channel::lacks_graph(const Moment& moment) const {

@@ -35,6 +35,16 @@ struct Moment {
   std::optional<UnixNanos> latest;
 };
 
+/// Until when results are flowing, by each of the two clocks.
+struct Term {
+  Instant now = Instant::min();
+  UnixNanos latest;
+
+  bool covers(const Moment& moment) const {
+    return moment.latest && moment.now <= now && *moment.latest <= latest;
+  }
+};
+
 /// What a screen asks of its stream.
 enum class Form {
   /// Each result once its graph is known.
@@ -94,7 +104,8 @@ class Channel {
   /// Whether the newest result of that form both reached us, and was decided, within a step and a
   /// margin. The first test needs no wall clock; the second sees through a pause and a start from
   /// the log.
-  bool is_flowing(const Moment& moment, Form form) const;
+  bool is_flowing(const Moment& moment, Form form) const { return term(form).covers(moment); }
+  Term term(Form form) const;
 
   /// Whether results are flowing and the feed has quotes.
   bool is_current(const Moment& moment, Form form = Form::kWhole) const {

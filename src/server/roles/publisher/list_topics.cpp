@@ -26,7 +26,7 @@ ListTopics::ListTopics(Env& env, const Cluster& cluster, std::string name, Bulle
       name_(std::move(name)),
       state_(state),
       issue_(std::move(issue)),
- findings_(std::make_shared<Findings>()) {}
+      findings_(std::make_shared<Findings>()) {}
 
 void ListTopics::connect() {
   catalog_.emplace(env_, cluster_, name_, std::vector{lists::kViewPrefix},
@@ -59,13 +59,7 @@ void ListTopics::take_watches() {
 void ListTopics::tick() {
   take_watches();
   const Instant now = env_.now();
-  if (now < heard_at_ + kLull && now < tended_at_ + kMaxNeglect) return;
-  tended_at_ = now;
-  drop_idle();
-  // The changes of a view that nobody reads would pile up.
-  for (const auto& [view, watch] : watches_) {
-    if (watch->topic.has_queued()) watch->topic.read();
-  }
+  if (now >= tended_at_ + (now < heard_at_ + kLull ? 2 : 1) * kTendPeriod) tend();
   read_pasts();
   std::unique_lock lock{findings_->mutex};
   if (findings_->error) std::rethrow_exception(findings_->error);
@@ -74,12 +68,16 @@ void ListTopics::tick() {
   for (const Duration age : ages) env_.metrics().time("list_close_to_screens", age);
 }
 
-void ListTopics::drop_idle() {
+void ListTopics::tend() {
+  tended_at_ = env_.now();
   for (const WatchPtr& watch : state_.watchlist->take_idle(env_.now())) {
     watches_.erase(watch->view);
     endings_.erase(watch->view);
     reads_.erase(watch->view);
     follower_->unfollow(watch->view);
+  }
+  for (const auto& [view, watch] : watches_) {
+    if (watch->topic.has_queued()) watch->topic.read();
   }
 }
 
@@ -142,13 +140,15 @@ void ListTopics::redefine(const std::vector<std::string>& keys) {
 }
 
 void ListTopics::read_pasts() {
-  for (const auto& [view, watch] : watches_) {
-    if (reads_.size() == kReadsAtOnce) return;
-    if (!watch->wants_past || reads_.contains(view)) continue;
+  std::ranges::move(state_.watchlist->take_wanting(), std::back_inserter(wanting_));
+  for (; !wanting_.empty() && reads_.size() < kReadsAtOnce; wanting_.pop_front()) {
+    const auto found = watches_.find(wanting_.front());
+    if (found == watches_.end()) continue;
+    const auto& [view, watch] = *found;
+    watch->wants_past = false;
     const ListTopicPtr topic = watch->topic.read();
     const Version last = topic->channel->follows();
-    if (!topic->has_past && last != Version{}) read_past(view, last);
-    watch->wants_past = false;
+    if (!topic->has_past && last != Version{} && !reads_.contains(view)) read_past(view, last);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -16,8 +17,8 @@
 
 namespace comove::publisher {
 
-/// Follows the definitions and results of the list views that are watched, and queues them for their
-/// topics. Until the first is, it has no link to the gateways.
+/// Follows the definitions and results of the list views that are watched, and queues them for
+/// their topics. Until the first is, it has no link to the gateways.
 class ListTopics {
  public:
   /// For a screen that resumes, this many results from before the watch are read.
@@ -41,9 +42,9 @@ class ListTopics {
  private:
   /// The screens of the first results of a batch are served while the rest are heard.
   static constexpr std::size_t kChangesInBulletin = 64;
-  /// Work on all views waits until no result has come for the first, but no longer than the second.
-  static constexpr Duration kLull = 20ms;
-  static constexpr Duration kMaxNeglect = 500ms;
+  /// Work on all views is done this often. It waits for as long again for a lull in the results.
+  static constexpr Duration kTendPeriod = 1s;
+  static constexpr Duration kLull = 50ms;
   /// Gateways decline a reader's further queries.
   static constexpr std::size_t kReadsAtOnce = 4;
 
@@ -56,7 +57,8 @@ class ListTopics {
   /// Does nothing unless the view is watched.
   void change(const std::string& view, LiveTopic::Change made);
   void empty(const std::string& view);
-  void drop_idle();
+  /// Drops the watches that are idle, and makes the changes that nobody has read.
+  void tend();
   void define(const std::string& view);
   void read_ending(const std::string& view);
   void redefine(const std::vector<std::string>& keys);
@@ -89,6 +91,8 @@ class ListTopics {
   /// The queries for the endings of the views that are not in force.
   std::map<std::string, Handle> endings_;
   std::optional<Archive> archive_;
+  /// The views whose past is wanted, and those whose past is being read.
+  std::deque<std::string> wanting_;
   std::map<std::string, Handle> reads_;
 };
 

@@ -59,7 +59,8 @@ std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now
   attach(bulletin, list.get());
   const Moment moment = bulletin.moment(now);
   if (bulletin.awaits_time(now)) return {};
-  std::optional<Outgoing> message = wish_.watch ? list_news(bulletin, list.get(), moment) : notice(bulletin);
+  std::optional<Outgoing> message =
+      wish_.watch ? list_news(bulletin, list.get(), moment) : notice(bulletin);
   if (!message && !wish_.watch) message = news(bulletin, moment);
   if (message && message->late) ++counts_->late_results;
   if (message && message->skip) ++counts_->skip_notices;
@@ -110,7 +111,8 @@ std::optional<Version> Subscription::readable_after(const ListTopic& topic, Inst
   return readable_after_;
 }
 
-std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const ListTopic* topic, const Moment& moment) {
+std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const ListTopic* topic,
+                                                const Moment& moment) {
   const bool may_be_loading = moment.now < loaded_by_ && bulletin.has_quorum;
   const Channel nothing{1s};
   if (topic == nullptr || !bulletin.settings) {
@@ -138,7 +140,7 @@ std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const 
   }
   if (!topic->has_past && cursor_.covered && *cursor_.covered < channel.follows()) {
     if (!past_by_) past_by_ = moment.now + kPastPatience;
-    wish_.watch->wants_past = true;
+    bulletin.watchlist->want_past(*wish_.watch);
     if (moment.now < *past_by_) return {};
   } else {
     past_by_.reset();

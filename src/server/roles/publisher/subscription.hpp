@@ -92,7 +92,8 @@ class Subscription {
   std::optional<Outgoing> notice(const Bulletin& bulletin, const wire::ListView* list = nullptr);
   /// As Wish::readable_after, by the topic's definition as it is now.
   std::optional<Version> readable_after(const ListTopic& topic, Instant now);
-  std::optional<Outgoing> list_news(const Bulletin& bulletin, const ListTopic* topic, const Moment& moment);
+  std::optional<Outgoing> list_news(const Bulletin& bulletin, const ListTopic* topic,
+                                    const Moment& moment);
   /// The next result or skip of a channel whose view is no longer in force.
   std::optional<Outgoing> last_news(const Channel& channel, const Moment& moment);
   std::optional<Outgoing> news(const Bulletin& bulletin, const Moment& moment);

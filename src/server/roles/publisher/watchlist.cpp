@@ -25,6 +25,17 @@ WatchPtr Watchlist::find(std::string_view view) const {
   return found != entries_.end() ? found->second.watch : nullptr;
 }
 
+void Watchlist::want_past(const Watch& watch) {
+  if (watch.wants_past.exchange(true)) return;
+  const std::scoped_lock lock{mutex_};
+  wanting_.push_back(watch.view);
+}
+
+std::vector<std::string> Watchlist::take_wanting() {
+  const std::scoped_lock lock{mutex_};
+  return std::exchange(wanting_, {});
+}
+
 void Watchlist::set_bell(std::function<void()> ring) {
   const std::scoped_lock lock{mutex_};
   ring_ = std::move(ring);

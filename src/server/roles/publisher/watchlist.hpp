@@ -40,6 +40,10 @@ class Watchlist {
   /// Null if the view is not watched.
   WatchPtr find(std::string_view view) const;
 
+  /// Sets the watch's `wants_past`. take_wanting() then has its view once.
+  void want_past(const Watch& watch);
+  std::vector<std::string> take_wanting();
+
   /// `ring` is called, on the thread that watches, when take_new() has something.
   void set_bell(std::function<void()> ring);
   std::vector<WatchPtr> take_new();
@@ -55,6 +59,7 @@ class Watchlist {
   mutable std::mutex mutex_;
   std::map<std::string, Entry, std::less<>> entries_;
   std::vector<WatchPtr> new_;
+  std::vector<std::string> wanting_;
   std::vector<std::size_t> free_slots_;
   std::function<void()> ring_;
 };
