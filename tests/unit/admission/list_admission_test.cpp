@@ -18,9 +18,8 @@ wire::ListView list_of(const std::string& name, int symbols, const std::string& 
 }
 
 struct Firm {
-  explicit Firm(std::initializer_list<const char*> zones = {}) {
+  explicit Firm(std::initializer_list<const char*> zones = {}, wire::ListJudge judge = {}) {
     for (const char* zone : zones) {
-      wire::ListJudge judge;
       judge.set_zone(zone);
       judge.set_cores(1);
       judge.set_memory_bytes(std::uint64_t{64} << 30);
@@ -66,9 +65,20 @@ TEST(Admission, CountsTheRoomThatIsLeftAfterLosingAZone) {
   const int one_judge = Firm({"a"}).fill("room");
   EXPECT_GT(one_judge, 5);
   EXPECT_EQ(Firm({"a", "a", "a", "b"}).fill("room"), one_judge);
-  EXPECT_EQ(Firm({"a", "b", "c"}).fill("room"), one_judge);
-  EXPECT_NEAR(Firm({"a", "a", "b", "b", "c", "c"}).fill("room"), 2 * one_judge, 1);
-  EXPECT_NEAR(Firm({"a", "a", "a", "a", "a"}).fill("room"), 2 * one_judge, 1);
+  EXPECT_NEAR(Firm({"a", "b", "c"}).fill("room"), 2 * one_judge, 1);
+  EXPECT_NEAR(Firm({"a", "a", "b", "b", "c", "c"}).fill("room"), 4 * one_judge, 3);
+  EXPECT_NEAR(Firm({"a", "a", "a", "a", "a"}).fill("room"), 4 * one_judge, 3);
+}
+
+TEST(Admission, GoesByWhatTheViewsHaveBeenMeasuredToCost) {
+  const int by_estimates = Firm({"a"}).fill("room");
+  wire::ListJudge seen;
+  seen.set_cost_percent(50);
+  EXPECT_NEAR(Firm({"a"}, seen).fill("room"), 2 * by_estimates, 1);
+  seen.set_cost_percent(200);
+  EXPECT_EQ(Firm({"a"}, seen).fill("room"), by_estimates / 2);
+  seen.set_is_overloaded(true);
+  EXPECT_EQ(Firm({"a"}, seen).fill("room"), 0);
 }
 
 TEST(Admission, CountsWhatTheViewsInheritFromTheSettings) {

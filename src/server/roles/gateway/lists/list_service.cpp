@@ -32,9 +32,9 @@ void ListService::accept(std::unique_ptr<Link>&& link) {
 void ListService::receive(Caller& caller, wire::ListMessage& message) {
   if (message.has_follow()) return follow(caller, message.follow());
   if (leader_ == nullptr) return message.forward() ? forward(message) : void();
-  if (message.has_proposed()) return take(caller, *message.mutable_proposed());
+  if (message.has_proposed()) return take(caller, message);
   if (!wire::is_name(message.pulse().judge())) throw Error("a judge's pulse has its name");
-  placer_.value().take(message.pulse(), leader_->ledger().lists(), env_.now());
+  placer_.value().take(message, env_.now());
   tell_term(caller, message.pulsed_at_ns());
 }
 
@@ -127,12 +127,13 @@ void ListService::flush(Caller& caller, wire::ListBatch batch) {
   caller.link->send(std::move(frame));
 }
 
-void ListService::take(Caller& caller, wire::ListBatch& proposed) {
+void ListService::take(Caller& caller, wire::ListMessage& message) {
   const ListTable& book = leader_->ledger().lists();
   bool knows_more = false;
-  for (wire::ListResult& result : *proposed.mutable_results()) {
+  for (wire::ListResult& result : *message.mutable_proposed()->mutable_results()) {
     knows_more |= result.follows() > book.chain(result.view()).last();
     if (book.takes(result) && proposals_.size() < 2 * lists::kMaxViews) {
+      placer_.value().take(message.judge(), result, env_.now());
       proposals_.push_back(std::move(result));
     }
   }

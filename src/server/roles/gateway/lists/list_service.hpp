@@ -76,7 +76,7 @@ class ListService {
   void queue(Caller& caller, const CommittedPtr& committed);
   /// Adds the unsent results to `batch`, and sends it.
   static void flush(Caller& caller, wire::ListBatch batch = {});
-  void take(Caller& caller, wire::ListBatch& proposed);
+  void take(Caller& caller, wire::ListMessage& message);
   void log_proposals();
   void forward(wire::ListMessage& message);
   void tell_term(const Caller& caller, std::int64_t pulsed_at_ns = 0) const;

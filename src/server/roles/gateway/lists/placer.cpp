@@ -1,150 +1,268 @@
 #include "roles/gateway/lists/placer.hpp"
 
 #include <algorithm>
-#include <iterator>
-#include <set>
+#include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "lists/cost.hpp"
-#include "roles/gateway/lists/placement.hpp"
 
 namespace comove {
 namespace {
 
-constexpr std::size_t kMaxJudges = 1024;
-/// The weight of a new measurement.
-constexpr double kSmoothing = 0.25;
+/// A view's cost is the mean of about so many measurements.
+constexpr int kMeasurements = 16;
+/// A new leader has heard the views' costs by then.
+constexpr Duration kLearning = 3s;
+/// A view's new judge has filled its window by then.
+constexpr Duration kFilling = 1200ms;
 
-void write(wire::CatalogChange& change, const Catalog& catalog, std::string key,
-           std::string value) {
+/// Measurements count against this much time at the rate that has held so far, so that a few views
+/// do not speak for thousands. The rate is told anew when it is off by the second figure.
+constexpr double kPriorUs = 200'000;
+constexpr double kWorthTelling = 0.15;
+constexpr double kLeastPercent = 25;
+constexpr double kMostPercent = 1000;
+
+/// A result is late this long after its seal, beyond its own cost, and a round is if a tenth are.
+/// The cluster is overloaded from five late rounds in eight, and until it is down to one.
+constexpr Duration kLate = 600ms;
+constexpr int kResultsForOneLate = 10;
+constexpr std::size_t kOverloadedFrom = 5;
+constexpr std::size_t kOverloadedUntil = 1;
+/// A version that is this old at its seal is history, which comes as fast as it is answered.
+constexpr Duration kHistoryAge = 1min;
+
+/// Returns whether the catalog differs. No value removes the entry.
+bool write(wire::CatalogChange& change, const Catalog& catalog, std::string key,
+           std::optional<std::string> value) {
   const wire::CatalogEntry* former = catalog.find(key);
-  if (former != nullptr && former->value() == value) return;
+  if (former == nullptr ? !value : former->value() == value) return false;
   wire::CatalogEntry& entry = *change.add_writes();
   entry.set_key(std::move(key));
-  entry.set_value(std::move(value));
+  value ? entry.set_value(std::move(*value)) : entry.set_removed(true);
+  return true;
 }
 
-/// Removes the entries under `prefix` whose names are not in `kept`.
-void remove_others(wire::CatalogChange& change, const Catalog& catalog, const std::string& prefix,
-                   const auto& kept) {
-  for (const auto& [key, former] : catalog.starting_with(prefix)) {
-    if (kept.contains(key.substr(prefix.size()))) continue;
-    wire::CatalogEntry& entry = *change.add_writes();
-    entry.set_key(key);
-    entry.set_removed(true);
+/// The places of those of `judges` that are among the sorted `names`.
+std::vector<std::size_t> find_judges(const auto& judges, const std::vector<std::string>& names) {
+  std::vector<std::size_t> places;
+  for (const std::string& judge : judges) {
+    const auto found = std::ranges::lower_bound(names, judge);
+    if (found != names.end() && *found == judge) places.push_back(found - names.begin());
   }
+  return places;
 }
 
 }  // namespace
 
-Placer::Placer(const Catalog& catalog, Instant now) : polled_at_(now), next_round_(now + kRound) {
-  for (const auto& [key, entry] : catalog.starting_with(lists::kJudgePrefix)) {
-    Judge judge{.heard_at = now, .kept_up_at = now};
-    if (!judge.machine.ParseFromString(entry.value())) continue;
-    judges_[key.substr(lists::kJudgePrefix.size())] = judge;
+Placer::Placer(const Catalog& catalog, Instant now)
+    : watch_(catalog, now), sealed_at_(now), began_at_(now), next_round_(now + kRound) {
+  for (const auto& [name, judge] : watch_.judges(now)) {
+    if (judge.entry.cost_percent() != 0) cost_percent_ = judge.entry.cost_percent();
+  }
+  for (const auto& [key, entry] : catalog.starting_with(lists::kPlacePrefix)) {
+    unwritten_.insert(key.substr(lists::kPlacePrefix.size()));
   }
 }
 
-void Placer::take(const wire::ListPulse& pulse, const ListTable& book, Instant now) {
-  if (pulse.is_leaving()) {
-    has_news_ |= judges_.erase(pulse.judge()) > 0;
-    return;
-  }
-  if (!judges_.contains(pulse.judge())) {
-    if (judges_.size() == kMaxJudges) return;
-    judges_[pulse.judge()].kept_up_at = now;
-    has_news_ = true;
-  }
-  Judge& judge = judges_[pulse.judge()];
-  judge.machine = pulse.machine();
-  judge.heard_at = now;
-  judge.is_far = pulse.is_far();
-  if (!pulse.is_behind()) judge.kept_up_at = now;
+void Placer::take(const wire::ListMessage& message, Instant now) {
+  const wire::ListPulse& pulse = message.pulse();
+  watch_.take(pulse, !message.judge().empty(), now);
   for (int i = 0; i < std::min(pulse.views_size(), pulse.cost_us_size()); ++i) {
-    const lists::Definition list = book.definition(pulse.views(i));
-    if (!list) continue;
-    double& cost = measured_us_.try_emplace(pulse.views(i), list->cost_us()).first->second;
-    cost += kSmoothing * (pulse.cost_us(i) - cost);
+    const auto found = views_.find(pulse.views(i));
+    if (found == views_.end()) continue;
+    View& view = found->second;
+    count(view, -1);
+    view.measurements = std::min(view.measurements + 1, kMeasurements);
+    view.time_us += (pulse.cost_us(i) - view.time_us) / view.measurements;
+    count(view, 1);
   }
 }
 
-void Placer::note_losses(Instant now) {
-  // If this process has stood still, the pulses are unread and not missing.
-  const Duration stood = now - std::exchange(polled_at_, now);
-  for (auto& [name, judge] : judges_) {
-    if (stood > kSilence / 2) judge.heard_at = judge.kept_up_at = now;
+void Placer::take(const std::string& judge, const wire::ListResult& proposal, Instant now) {
+  const Version version = to_version(proposal.version());
+  note_seal(version, now);
+  const auto found = views_.find(proposal.view());
+  if (found == views_.end() || found->second.proposed >= proposal.version()) return;
+  View& view = found->second;
+  view.proposed = proposal.version();
+  if (view.judges.empty() || view.changed_at >= sealed_at_) return;
+  watch_.note_win(names_[view.judges[0]], judge, view.time_us);
+  if (to_time(proposal.sealed_at_ns()) - version > kHistoryAge) return;
+  const Duration waited = now - sealed_at_ + (version < sealed_ ? kRound : 0s);
+  ++tally_.results;
+  tally_.late += waited > kLate + 1us * view.time_us ? 1 : 0;
+}
+
+void Placer::note_seal(Version version, Instant now) {
+  if (version <= sealed_) return;
+  sealed_ = version;
+  sealed_at_ = now;
+  ++tally_.seals;
+  next_round_ = std::min(next_round_, now + kRoundAfterSeal);
+}
+
+void Placer::count(const View& view, int sign) {
+  sign > 0 ? loads_.add(view) : loads_.remove(view);
+  if (view.measurements == 0) return;
+  measured_us_ += sign * view.time_us;
+  estimated_us_ += sign * view.estimate_us;
+}
+
+/// A view whose estimate stays the same keeps its measurements.
+void Placer::estimate(View& view, const wire::Settings& settings) {
+  const lists::Cost cost = lists::estimate_cost(*view.list, settings);
+  count(view, -1);
+  view.memory_bytes = static_cast<double>(cost.bytes);
+  if (const double estimate_us = cost.time() / 1.0us; estimate_us != view.estimate_us) {
+    view.estimate_us = estimate_us;
+    view.time_us = estimate_us * cost_percent_ / 100;
+    view.measurements = 0;
   }
-  const auto is_lost = [&](const auto& entry) { return now - entry.second.heard_at > kSilence; };
-  has_news_ |= std::erase_if(judges_, is_lost) > 0;
+  count(view, 1);
 }
 
 std::optional<wire::CatalogChange> Placer::poll(const Ledger& ledger, Instant now) {
-  note_losses(now);
-  const Catalog& catalog = ledger.catalog();
+  note_seal(ledger.sealed(), now);
   const bool is_round = now >= next_round_;
-  has_news_ |= ledger.lists().revision() > revision_;
-  if (!std::exchange(has_news_, false) && !is_round) return {};
-  if (is_round) next_round_ = now + kRound;
-  const ListTable::Definitions& views = ledger.lists().definitions();
-  std::erase_if(measured_us_, [&](const auto& entry) { return !views.contains(entry.first); });
+  const bool has_news = watch_.poll(now) || ledger.lists().revision() != revision_;
+  if (!has_news && !is_round) return {};
 
+  const Catalog& catalog = ledger.catalog();
   wire::CatalogChange change;
   change.set_seen(catalog.revision());
-  remove_others(change, catalog, lists::kPlacePrefix, views);
-  ledger.lists().remove_spent_formers(change);
-  // With no judge in reach the places stand, for the judges to go on with when they are back.
-  if (!judges_.empty()) {
-    write_judges(catalog, change);
-    write_places(ledger, now, is_round ? kMovesInRound : 0, change);
+  if (is_round) end_round();
+  follow_judges(catalog, now, change);
+  follow_views(ledger, now);
+  if (is_round) {
+    next_round_ = now + kRound;
+    if (now - began_at_ >= kLearning) even_out(now);
   }
-  revision_ = catalog.revision() + (change.writes().empty() ? 0 : 1);
+  write_places(catalog, change);
+  ledger.lists().remove_spent_formers(change);
   return change.writes().empty() ? std::nullopt : std::optional(std::move(change));
 }
 
-void Placer::write_judges(const Catalog& catalog, wire::CatalogChange& change) const {
-  remove_others(change, catalog, lists::kJudgePrefix, judges_);
-  for (const auto& [name, judge] : judges_) {
-    write(change, catalog, lists::kJudgePrefix + name, judge.machine.SerializeAsString());
-  }
+void Placer::end_round() {
+  // Where seals follow each other at once, both judges answer at once, and the feed sets the pace.
+  const Tally tally = std::exchange(tally_, {});
+  const bool is_fair = tally.seals <= 1;
+  watch_.end_round(is_fair);
+  (late_rounds_ <<= 1)[0] = is_fair && tally.late * kResultsForOneLate > tally.results;
+  is_overloaded_ = late_rounds_.count() >= (is_overloaded_ ? kOverloadedUntil + 1 : kOverloadedFrom);
+
+  const double told = cost_percent_ / 100.0;
+  const double factor = (measured_us_ + told * kPriorUs) / (estimated_us_ + kPriorUs);
+  if (std::abs(factor / told - 1) < kWorthTelling) return;
+  cost_percent_ = std::lround(std::clamp(100 * factor, kLeastPercent, kMostPercent));
 }
 
-void Placer::write_places(const Ledger& ledger, Instant now, int max_moves,
-                          wire::CatalogChange& change) const {
-  const auto is_slow = [&](const Judge& judge) { return now - judge.kept_up_at > kSlowness; };
-  // Far judges are passed over only while each view can have two zones without them.
-  std::set<std::string_view> near_zones;
-  for (const auto& [name, judge] : judges_) {
-    if (!judge.is_far && !is_slow(judge)) near_zones.insert(judge.machine.zone());
+/// With no judge in reach the places stand, for the judges to go on with when they are back.
+void Placer::follow_judges(const Catalog& catalog, Instant now, wire::CatalogChange& change) {
+  std::map<std::string, JudgeWatch::Known> known = watch_.judges(now);
+  if (known.empty()) return;
+  for (const auto& [key, entry] : catalog.starting_with(lists::kJudgePrefix)) {
+    if (!known.contains(key.substr(lists::kJudgePrefix.size()))) write(change, catalog, key, {});
   }
   std::vector<std::string> names;
   std::vector<placement::Judge> judges;
-  for (const auto& [name, judge] : judges_) {
+  for (auto& [name, judge] : known) {
+    judge.entry.set_cost_percent(cost_percent_);
+    judge.entry.set_is_overloaded(is_overloaded_);
+    write(change, catalog, lists::kJudgePrefix + name, judge.entry.SerializeAsString());
     names.push_back(name);
-    judges.push_back({.zone = judge.machine.zone(),
-                      .time_us = lists::time_for_a_version_us(judge.machine),
-                      .memory_bytes = std::max(1.0, 1.0 * judge.machine.memory_bytes()),
-                      .is_behind = is_slow(judge) || (judge.is_far && near_zones.size() >= 2)});
+    judges.push_back(judge.able);
   }
-  std::vector<placement::View> views;
-  wire::ListPlace place;
+  if (names == names_ && judges == loads_.judges()) return;
+
+  const std::vector<std::string> former_names = std::exchange(names_, std::move(names));
+  loads_ = placement::Loads(std::move(judges));
+  const auto former_name = [&](std::size_t judge) -> auto& { return former_names[judge]; };
+  std::vector<Views::iterator> all;
+  for (auto it = views_.begin(); it != views_.end(); ++it) {
+    View& view = it->second;
+    const std::size_t had = view.judges.size();
+    view.judges = find_judges(std::views::transform(view.judges, former_name), names_);
+    if (view.judges.size() != had) unwritten_.insert(it->first);
+    loads_.add(view);
+    all.push_back(it);
+  }
+  mend(all, now);
+}
+
+void Placer::follow_views(const Ledger& ledger, Instant now) {
+  if (std::string settings = ledger.settings().SerializeAsString(); settings != settings_) {
+    settings_ = std::move(settings);
+    for (auto& [name, view] : views_) estimate(view, ledger.settings());
+  }
+  if (std::exchange(revision_, ledger.lists().revision()) == ledger.lists().revision()) return;
+  auto next = views_.begin();
+  const auto drop_next = [&] {
+    count(next->second, -1);
+    unwritten_.insert(next->first);
+    next = views_.erase(next);
+  };
+  std::vector<Views::iterator> changed;
   for (const auto& [name, list] : ledger.lists().definitions()) {
-    const auto measured = measured_us_.find(name);
-    placement::View& view = views.emplace_back();
-    view.time_us = measured != measured_us_.end() ? measured->second : list->cost_us();
-    view.memory_bytes = static_cast<double>(lists::estimate_cost(*list, ledger.settings()).bytes);
-    const wire::CatalogEntry* entry = ledger.catalog().find(lists::kPlacePrefix + name);
-    if (entry == nullptr || !place.ParseFromString(entry->value())) continue;
-    for (const std::string& judge : place.judges()) {
-      const auto found = std::ranges::lower_bound(names, judge);
-      if (found != names.end() && *found == judge) view.judges.push_back(found - names.begin());
+    while (next != views_.end() && next->second.list != list && next->first < name) drop_next();
+    if (next == views_.end() || (next->second.list != list && next->first != name)) {
+      next = views_.try_emplace(next, name);
+      const wire::CatalogEntry* entry = ledger.catalog().find(lists::kPlacePrefix + name);
+      if (wire::ListPlace place; entry != nullptr && place.ParseFromString(entry->value())) {
+        next->second.judges = find_judges(place.judges(), names_);
+      }
+      unwritten_.insert(name);
     }
+    if (View& view = next->second; std::exchange(view.list, list) != list) {
+      estimate(view, ledger.settings());
+      view.changed_at = now;
+      changed.push_back(next);
+    }
+    ++next;
   }
-  placement::place(judges, views, max_moves);
-  for (auto view = views.begin(); const auto& [name, list] : ledger.lists().definitions()) {
-    place.Clear();
-    for (const std::size_t judge : view++->judges) place.add_judges(names[judge]);
-    write(change, ledger.catalog(), lists::kPlacePrefix + name, place.SerializeAsString());
+  while (next != views_.end()) drop_next();
+  mend(changed, now);
+}
+
+void Placer::mend(const std::vector<Views::iterator>& views, Instant now) {
+  std::vector<placement::View*> places;
+  places.reserve(views.size());
+  for (const auto view : views) places.push_back(&view->second);
+  for (const std::size_t changed : loads_.mend(places)) {
+    views[changed]->second.changed_at = now;
+    unwritten_.insert(views[changed]->first);
   }
+}
+
+void Placer::even_out(Instant now) {
+  auto next = views_.upper_bound(looked_at_);
+  int moves = 0;
+  for (std::size_t left = std::min(views_.size(), kViewsInRound); left > 0; --left) {
+    if (next == views_.end()) next = views_.begin();
+    auto& [name, view] = *next++;
+    if (left == 1) looked_at_ = name;
+    if (now - view.changed_at < kFilling) continue;
+    if (loads_.swap(view)) unwritten_.insert(name);
+    if (moves == kMovesInRound || !loads_.move(view)) continue;
+    ++moves;
+    view.changed_at = now;
+    unwritten_.insert(name);
+  }
+}
+
+/// A place stays unwritten until the catalog shows it, since a change may be turned away.
+void Placer::write_places(const Catalog& catalog, wire::CatalogChange& change) {
+  std::erase_if(unwritten_, [&](const std::string& name) {
+    std::optional<std::string> value;
+    if (const auto view = views_.find(name); view != views_.end()) {
+      if (view->second.judges.empty()) return false;
+      wire::ListPlace place;
+      for (const std::size_t judge : view->second.judges) place.add_judges(names_[judge]);
+      value = place.SerializeAsString();
+    }
+    return !write(change, catalog, lists::kPlacePrefix + name, std::move(value));
+  });
 }
 
 }  // namespace comove
