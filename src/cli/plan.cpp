@@ -149,12 +149,14 @@ void add_plan(CLI::App& app) {
   options->flags.add_sites_to(size);
   size.add_option("--screens", demand.screens, "Screens to size for [200]")
       ->check(CLI::Range(0, 1'000'000));
+  size.add_option("--list-views", demand.list_views, "List views to size for [0]")
+      ->check(CLI::Range(0, 100'000));
   size.add_option("--searchers", demand.searchers, "[one for each spare core]")
       ->check(CLI::Range(std::size_t{0}, kMaxNodes));
   size.add_option("--gateways", demand.gateways,
                   "[5 from eight machines up, or five in three zones; else 3]")
       ->check(CLI::IsMember({1, 3, 5}));
-  size.add_option("--judges", demand.judges, "More make room for more list views [2 or 3]")
+  size.add_option("--judges", demand.judges, "[2 or 3, and more by list views]")
       ->check(CLI::Range(2, 64));
   size.add_option("--stripes", demand.stripes, "[by instruments, views and machines]")
       ->check(CLI::Range(1U, kMaxStripes));

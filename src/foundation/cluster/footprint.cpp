@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "cluster/correlator_memory.hpp"
+#include "cluster/judges.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -81,6 +82,8 @@ std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
     case RoleKind::kSearcher:
       return kProcessBytes + graphs + node.searchers * search;
     case RoleKind::kJudge:
+      // Its two workers each keep the steps.
+      if (!judges_market(cluster, node)) return kProcessBytes + 2 * windows;
       return kProcessBytes + graphs + graphs / 8 + windows + kSearchesOfAJudge * search +
              arena_bytes(settings, instruments) +
              views * std::min(instruments, kMembersOfAGroup * settings.groups()) * kReturnBytes *

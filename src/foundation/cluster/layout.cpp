@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "cluster/cluster_file.hpp"
+#include "cluster/judges.hpp"
 
 namespace comove {
 namespace {
@@ -26,6 +27,8 @@ constexpr std::size_t kEnoughZones = 3;
 /// added only beyond the second figure.
 constexpr std::size_t kScreensPerPublisher = 2000;
 constexpr std::size_t kMaxScreensPerPublisher = 5000;
+/// A core answers so many list views of the usual sizes in about 10 ms.
+constexpr std::size_t kListViewsPerCore = 20;
 /// Searchers that share their machines with other roles take half the cores, up to this many.
 constexpr unsigned kMaxGuestSearchers = 8;
 constexpr std::size_t kSearchersWorthARelay = 4;
@@ -127,6 +130,35 @@ std::vector<std::string> place(std::span<Slot> slots, std::size_t count, unsigne
   return hosts;
 }
 
+/// Adds further judges, on the least busy machines that have
+/// none, until there are as many as wanted, or cores enough for the list views.
+void add_list_judges(std::vector<std::string>& judges, std::span<Slot> slots,
+                     const Demand& demand) {
+  const auto judges_on = [&](const Slot& slot) {
+    return std::ranges::count(judges, slot.machine.host);
+  };
+  std::map<std::string, std::size_t> in_zone;
+  double cores = 0;
+  for (const Slot& slot : slots) {
+    in_zone[slot.machine.zone] += judges_on(slot);
+    // The whole market takes about half of its judges' time.
+    if (judges_on(slot) > 0) cores += slot.machine.cores / 2.0;
+  }
+  const auto crowding = [&](const Slot& slot) {
+    return std::tuple(judges_on(slot), in_zone[slot.machine.zone],
+                      (slot.load + 1.0) / slot.machine.cores);
+  };
+  while (demand.judges
+             ? judges.size() < *demand.judges
+             : judges.size() < slots.size() && cores * kListViewsPerCore < demand.list_views) {
+    Slot& best = *std::ranges::min_element(slots, {}, crowding);
+    judges.push_back(best.machine.host);
+    ++in_zone[best.machine.zone];
+    ++best.load;
+    cores += best.machine.cores;
+  }
+}
+
 /// How many of the largest machines are kept for the roles that a version must pass through: one
 /// each while that leaves a third to the searchers, and in any case a core each and a machine for
 /// each copy of a stripe. If that leaves the searchers under a quarter, all are shared.
@@ -224,7 +256,7 @@ std::vector<Machine> in_turns_by_zone(std::vector<Machine> machines) {
 void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
   Counts counts = count_roles(cluster, machines, demand);
   provide_for_zones(counts, machines, demand);
-  counts.judges = demand.judges.value_or(counts.judges);
+  counts.judges = std::min<std::size_t>(demand.judges.value_or(counts.judges), kMaxMarketJudges);
   std::vector<Machine> largest_first(machines.begin(), machines.end());
   std::ranges::stable_sort(largest_first, std::greater{}, &Machine::cores);
   std::vector<Slot> slots;
@@ -249,6 +281,7 @@ void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& 
   hosts[RoleKind::kGateway] = place(reserved, counts.gateways, 2);
   hosts[RoleKind::kJudge] = place(reserved, counts.judges);
   hosts[RoleKind::kPublisher] = place(reserved, counts.publishers);
+  add_list_judges(hosts[RoleKind::kJudge], slots, demand);
   std::vector<std::string>& searchers = hosts[RoleKind::kSearcher];
   searchers = place_searchers(farm, shared, demand.searchers);
   std::map<std::string, std::uint32_t> threads;

@@ -34,7 +34,8 @@ struct Demand {
   std::optional<std::uint32_t> searchers;
   /// 1, 3 or 5. By default five from eight machines up, or from five in three zones, else three.
   std::optional<std::uint32_t> gateways;
-  /// By default two or three. More of them make room for more list views.
+  std::uint32_t list_views = 0;
+  /// By default two or three, and as many more as the list views call for, up to one a machine.
   std::optional<std::uint32_t> judges;
   /// By default, by instruments, views and machines.
   std::optional<std::uint32_t> stripes;

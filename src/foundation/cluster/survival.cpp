@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "cluster/judges.hpp"
+
 namespace comove {
 namespace {
 
@@ -40,8 +42,9 @@ std::string purpose_of(const Cluster& cluster, const NodeSpec& node) {
       return fmt::format("a correlator for stripe {}",
                          cluster.rank(node) % cluster.tuning.stripes + 1);
     case RoleKind::kJudge:
+      return judges_market(cluster, node) ? "a judge" : "";
     case RoleKind::kPublisher:
-      return fmt::format("a {}", to_string(node.role));
+      return "a publisher";
     default:
       return {};
   }

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "cluster/footprint.hpp"
+#include "cluster/judges.hpp"
 
 namespace comove::machines {
 namespace {
@@ -30,13 +31,16 @@ Team those_on(const Team& team, const std::string& host) {
   return those(team, [&](const NodeSpec& node) { return node.address.host == host; });
 }
 
-/// The nodes of the cluster that do the work of `member`, which is one of them.
+/// The nodes of the cluster that do the work of `member`, which is one of them. The views of a
+/// judge of lists only can go to any judge, so it gets no substitute, and counts on the whole
+/// market's.
 Team team_of(const Cluster& cluster, const NodeSpec& member) {
   const auto stripe = [&](const NodeSpec& node) {
     return node.role == RoleKind::kCorrelator ? cluster.rank(node) % cluster.tuning.stripes : 0;
   };
   Team team;
-  for (const NodeSpec* node : cluster.with_role(member.role)) {
+  const bool is_judge = member.role == RoleKind::kJudge;
+  for (const NodeSpec* node : is_judge ? market_judges(cluster) : cluster.with_role(member.role)) {
     if (stripe(*node) == stripe(member)) team.push_back(*node);
   }
   return team;

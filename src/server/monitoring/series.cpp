@@ -80,6 +80,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"slots", "Rows of the pair matrix, for the instruments that can have an edge"},
     {"list_views", "List views in force"},
     {"list_views_placed", "List views that this judge computes"},
+    {"judge_slow", "1 while other judges keep having to answer this one's list views"},
     {"missing_lines", "Lines that the newest version was sealed without"},
     {"no_quotes", "1 if no line has had a usable quote for max_gap steps"},
     {"line_lag_seconds", "How far a line's own time is behind the cluster's clock"},

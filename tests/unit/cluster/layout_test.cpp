@@ -9,6 +9,7 @@
 #include "base/random.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/footprint.hpp"
+#include "cluster/judges.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -57,6 +58,47 @@ TEST(Layout, MoreJudgesGetAMachineEachAndAreEvenOverTheZones) {
   for (const char* zone : {"z0", "z1", "z2"}) {
     EXPECT_EQ(std::ranges::count(cluster.with_role(RoleKind::kJudge), zone, &NodeSpec::zone), 2);
   }
+}
+
+TEST(Layout, ListViewsGetJudgesOnTheIdlestMachinesAndThreeJudgeTheMarket) {
+  std::vector<Machine> machines = alike(15, 8);
+  for (std::size_t i = 0; i < machines.size(); ++i) machines[i].zone = fmt::format("z{}", i / 5);
+  const auto sized_for = [&](std::uint32_t views) {
+    return plan(machines, {.instruments = 40'000, .screens = 5000, .list_views = views});
+  };
+  const auto all = [](std::size_t) { return true; };
+  EXPECT_EQ(spread(sized_for(100), RoleKind::kJudge, all), 3);
+  EXPECT_EQ(sized_for(100'000).with_role(RoleKind::kJudge).size(), 15);
+  EXPECT_EQ(spread(sized_for(4000), RoleKind::kJudge, all), 15);
+
+  const Cluster firm = sized_for(1000);
+  EXPECT_EQ(spread(firm, RoleKind::kJudge, all), 8);
+  std::multiset<std::string> zones;
+  for (const NodeSpec* judge : firm.with_role(RoleKind::kJudge)) {
+    if (judges_market(firm, *judge)) {
+      zones.insert(judge->zone);
+    } else {
+      const auto gateways = firm.addresses(RoleKind::kGateway);
+      EXPECT_EQ(std::ranges::count(gateways, judge->address.host, &Address::host), 0);
+    }
+  }
+  EXPECT_EQ(zones, (std::multiset<std::string>{"z0", "z1", "z2"}));
+}
+
+TEST(Layout, TheMarketsJudgesAreAsFarApartAsTheFileAllows) {
+  Cluster cluster;
+  const auto add = [&](const std::string& name, const std::string& host) {
+    cluster.nodes.push_back(
+        {.name = name, .role = RoleKind::kJudge, .address = {host}, .zone = host.substr(0, 1)});
+  };
+  for (std::size_t rank = 0; const char* host : {"a1", "a1", "a2", "a3", "b1"}) {
+    add(node_name(RoleKind::kJudge, rank++), host);
+  }
+  add("judge-x1", "c1");
+  add("judge-5.2", "c2");
+  std::vector<std::string> names;
+  for (const NodeSpec* judge : market_judges(cluster)) names.push_back(judge->name);
+  EXPECT_EQ(names, (std::vector<std::string>{"judge-1", "judge-3", "judge-5", "judge-5.2"}));
 }
 
 TEST(Layout, AnyMixOfMachinesSurvivesTheLossOfOne) {

@@ -127,9 +127,16 @@ TEST_F(Reassign, TheLastPublisherThatAnswersIsNotDrained) {
 TEST_F(Reassign, AnAddedMachineHasAJudgeUntilItIsDrained) {
   set("a9", Assignment::Machine::IN_USE);
   EXPECT_THAT(round(), ElementsAre("judge-x1 a9"));
-  EXPECT_THAT(round({"b1"}), testing::Contains("judge-2.2 c1")) << "the two left are in one zone";
+  EXPECT_THAT(round({"b1"}), testing::Contains("judge-2.2 c1")) << "that one does lists only";
   assignment.mutable_machines(0)->set_state(Assignment::Machine::DRAINING);
   EXPECT_THAT(round(), IsEmpty());
+}
+
+TEST_F(Reassign, OnlyTheMarketsJudgesGetSubstitutesAlsoBesideAJudgeOfLists) {
+  std::erase_if(file.nodes, [](const NodeSpec& node) { return node.role == RoleKind::kJudge; });
+  put(RoleKind::kJudge, {"a1", "b1", "c2", "c1", "a3"});
+  EXPECT_THAT(round({"a3"}), IsEmpty());
+  EXPECT_THAT(round({"c2"}), ElementsAre("judge-3.1 c1"));
 }
 
 TEST_F(Reassign, AnyLossOfMachinesIsMadeGoodAndLaterUndone) {

@@ -1,10 +1,12 @@
 #include "roles/factory/make_role.hpp"
 
 #include "base/error.hpp"
+#include "cluster/judges.hpp"
 #include "objects/stores.hpp"
 #include "roles/correlator/correlator.hpp"
 #include "roles/gateway/gateway.hpp"
 #include "roles/judge/judge.hpp"
+#include "roles/judge/lists/list_judge.hpp"
 #include "roles/publisher/publisher.hpp"
 #include "roles/relay/relay.hpp"
 #include "roles/searcher/searcher.hpp"
@@ -22,6 +24,7 @@ std::unique_ptr<Role> make_role(Env& env, const Cluster& cluster, const NodeSpec
     case RoleKind::kSearcher:
       return std::make_unique<Searcher>(env, cluster, spec);
     case RoleKind::kJudge:
+      if (!judges_market(cluster, spec)) return std::make_unique<ListJudge>(env, cluster, spec);
       return std::make_unique<Judge>(env, cluster, spec);
     case RoleKind::kPublisher:
       return std::make_unique<Publisher>(env, cluster, spec);

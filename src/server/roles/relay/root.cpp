@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "cluster/judges.hpp"
 #include "farm/callers.hpp"
 
 namespace comove {
@@ -20,7 +21,8 @@ Root::Root(Env& env, const Cluster& cluster, const NodeSpec& self, Handlers hand
 
 void Root::follow(const Cluster& cluster) {
   feed_.follow(cluster);
-  std::vector<Address> undialled = cluster.addresses(RoleKind::kJudge);
+  std::vector<Address> undialled;
+  for (const NodeSpec* judge : market_judges(cluster)) undialled.push_back(judge->address);
   std::erase_if(judges_,
                 [&](const auto& judge) { return std::erase(undialled, judge->address()) == 0; });
   const Dialer::Handlers from_judge{.on_message = [this](wire::Message& message) {

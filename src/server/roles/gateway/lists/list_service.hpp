@@ -25,7 +25,7 @@ class ListService {
   /// A caller that has more than this unread loses its link, and starts again.
   static constexpr std::size_t kMaxBacklogBytes = 2 * Catalog::kMaxBytes;
   /// Proposals are logged together, at most this often.
-  static constexpr Duration kBatchPeriod = 3ms;
+  static constexpr Duration kBatchPeriod = 1ms;
 
   struct Handlers {
     /// Null if no other gateway is known to lead.

@@ -56,7 +56,8 @@ void Loads::mend(View& view) const {
   if (own.size() == kCopies) {
     for (const std::size_t kept : {0, 1}) {
       const std::size_t other = best(view, own[kept]);
-      if (fit(view, other, own[kept]).faults >= fit(view, own[1 - kept], own[kept]).faults) continue;
+      if (fit(view, other, own[kept]).faults >= fit(view, own[1 - kept], own[kept]).faults)
+        continue;
       own = {own[kept], other};
       break;
     }

@@ -150,7 +150,8 @@ void Placer::end_round() {
   const bool is_fair = tally.seals <= 1;
   watch_.end_round(is_fair);
   (late_rounds_ <<= 1)[0] = is_fair && tally.late * kResultsForOneLate > tally.results;
-  is_overloaded_ = late_rounds_.count() >= (is_overloaded_ ? kOverloadedUntil + 1 : kOverloadedFrom);
+  is_overloaded_ =
+      late_rounds_.count() >= (is_overloaded_ ? kOverloadedUntil + 1 : kOverloadedFrom);
 
   const double told = cost_percent_ / 100.0;
   const double factor = (measured_us_ + told * kPriorUs) / (estimated_us_ + kPriorUs);

@@ -22,8 +22,13 @@ class ListHost {
   /// Calls `done` once its views have been placed on other judges.
   void leave(std::function<void()> done);
 
-  /// How many views it computes.
-  std::size_t size() const;
+  /// Whether it is fit to take views. It reads no step until there are some.
+  bool is_ready() const;
+  /// The newest version that it has been sent.
+  Version newest() const;
+
+  /// Adds to the status how many views it computes, and whether the leader finds it slow.
+  void describe(wire::NodeStatus& status) const;
 
  private:
   void take(const std::vector<std::string>& keys);
@@ -33,6 +38,7 @@ class ListHost {
   const NodeSpec& self_;
   std::unique_ptr<CatalogClient> catalog_;
   std::unique_ptr<PlacedViews> views_;
+  bool is_slow_ = false;
   Handle leaving_;
 };
 

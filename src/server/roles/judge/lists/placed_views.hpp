@@ -41,6 +41,10 @@ class PlacedViews {
   bool has(const std::string& name) const { return views_.contains(name); }
   /// Not counting those that linger.
   bool has_views() const;
+  Version newest() const { return steps_.newest(); }
+  bool is_ready() const {
+    return steps_.is_connected() && (newest() == Version{} || !small_.is_behind());
+  }
 
  private:
   struct Draft {
@@ -71,6 +75,7 @@ class PlacedViews {
     std::deque<Draft> drafts;
     std::optional<Instant> taken_away_at;
     std::uint32_t cost_us = 0;
+    std::uint64_t edges = 0;  ///< In its last draft.
   };
 
   ListWorker::Handlers handlers_of(const ListWorker* worker);
