@@ -8,8 +8,8 @@ namespace comove::sim {
 inline std::string view_name(std::uint64_t number) { return fmt::format("list-{}", number); }
 
 /// A settled cluster with four judges, and `views` list views that have results.
-struct Firm {
-  explicit Firm(std::uint64_t seed, int views = 6) : scenario(seed), desks(scenario) {
+struct ListFirm {
+  explicit ListFirm(std::uint64_t seed, int views = 6) : scenario(seed), desks(scenario) {
     desks.add_judge("judge-3");
     desks.add_judge("judge-4");
     EXPECT_TRUE(scenario.settle(10s)) << scenario.describe();

@@ -13,7 +13,7 @@ class ListsAndOneFault : public Seeded {};
 class ListsOfHistory : public Seeded {};
 class ChangedLists : public Seeded {};
 
-void expect_promises_amid_faults(Firm& firm) {
+void expect_promises_amid_faults(ListFirm& firm) {
   Random& random = firm.world.random();
   while (firm.world.elapsed() < 35s) {
     firm.world.run_for(firm.world.between(0s, 2s));
@@ -38,18 +38,18 @@ void expect_promises_amid_faults(Firm& firm) {
 }
 
 TEST_P(ListsAmidFaults, BreakNoPromise) {
-  Firm firm(GetParam());
+  ListFirm firm(GetParam());
   expect_promises_amid_faults(firm);
 }
 
 TEST_P(ListsAmidFaults, BreakNoneToTheirScreens) {
-  Firm firm(GetParam());
+  ListFirm firm(GetParam());
   firm.add_screens();
   expect_promises_amid_faults(firm);
 }
 
 TEST_P(ListsAndOneFault, SkipNoVersion) {
-  Firm firm(GetParam());
+  ListFirm firm(GetParam());
   World& world = firm.world;
   const auto fault = static_cast<Fault>(GetParam() % static_cast<int>(Fault::kCount));
   const std::string host = GetParam() / static_cast<int>(Fault::kCount) % 2 == 0
@@ -110,7 +110,7 @@ TEST_P(ListsOfHistory, GetEveryVersionThoughTheLogTakesNoneForAWhile) {
 }
 
 TEST_P(ChangedLists, SkipNoVersionThatAwaitedItsResult) {
-  Firm firm(GetParam(), 2);
+  ListFirm firm(GetParam(), 2);
   World& world = firm.world;
   firm.add_screens();
   const Version from = firm.scenario.now();
@@ -147,7 +147,7 @@ INSTANTIATE_TEST_SUITE_P(Seed, ListsAmidFaults, seeds(16), testing::PrintToStrin
 INSTANTIATE_TEST_SUITE_P(Seed, ListsAndOneFault, seeds(36), testing::PrintToStringParamName());
 
 TEST(ListViews, ANewOrChangedOneHasAResultOverAFullWindowInTwoSeconds) {
-  Firm firm(1, 0);
+  ListFirm firm(1, 0);
   firm.world.run_for(10s);
   firm.desks.follow("energy");
   for (int change = 0; change < 3; ++change) {
@@ -163,7 +163,7 @@ TEST(ListViews, ANewOrChangedOneHasAResultOverAFullWindowInTwoSeconds) {
 }
 
 TEST(ListViews, AChangeThatComesWithTheNextStepAfterAnOutageSkipsNoVersion) {
-  Firm firm(1);
+  ListFirm firm(1);
   const Version from = firm.scenario.now() + 1s;
   firm.world.run_for(from - firm.world.true_time());
   firm.world.network().inspector = [](auto&, auto&, wire::Message& message) {
@@ -179,7 +179,7 @@ TEST(ListViews, AChangeThatComesWithTheNextStepAfterAnOutageSkipsNoVersion) {
 }
 
 TEST(ListViews, PassFromJudgeToJudgeWithNoVersionSkipped) {
-  Firm firm(1, 12);
+  ListFirm firm(1, 12);
   const Version from = firm.scenario.now();
   firm.desks.add_judge("judge-5");
   firm.world.run_for(4s);
@@ -201,7 +201,7 @@ TEST(ListViews, PassFromJudgeToJudgeWithNoVersionSkipped) {
 
 TEST(ListViews, LeaveAFarJudgeWhileTwoOtherZonesAreNear) {
   using testing::Pair;
-  Firm firm(1, 12);
+  ListFirm firm(1, 12);
   const Version from = firm.scenario.now();
   auto& delays = firm.world.network().conditions.extra_delay;
   delays = {{"judge-3", 35ms}, {"judge-4", 35ms}};
@@ -219,8 +219,8 @@ TEST(ListViews, LeaveAFarJudgeWhileTwoOtherZonesAreNear) {
   EXPECT_THAT(firm.audit(), IsEmpty());
 }
 
-TEST(ListViews, OneJudgeAnswersAndTheOtherCoversWithinAQuarterSecond) {
-  Firm firm(1, 12);
+TEST(ListViews, OneJudgeAnswersAndTheOtherCoversWithinATenthOfASecond) {
+  ListFirm firm(1, 12);
   std::map<std::pair<std::string, std::int64_t>, std::set<std::string>> proposers;
   firm.world.network().inspector = [&](const std::string& from, auto&, wire::Message& message) {
     if (!message.has_lists()) return true;
@@ -233,7 +233,9 @@ TEST(ListViews, OneJudgeAnswersAndTheOtherCoversWithinAQuarterSecond) {
   firm.world.run_for(3s);
   firm.world.network().inspector = nullptr;
   ASSERT_GE(proposers.size(), 24);
-  EXPECT_THAT(proposers, testing::Each(testing::Pair(testing::_, testing::SizeIs(1))));
+  // A job in twenty takes as long as the first judge's head start.
+  const auto is_shared = [](const auto& result) { return result.second.size() > 1; };
+  EXPECT_LE(10 * std::ranges::count_if(proposers, is_shared), std::ssize(proposers));
 
   const Version from = firm.scenario.now() + 1s;
   firm.world.run_for(from - firm.world.true_time());
@@ -243,12 +245,12 @@ TEST(ListViews, OneJudgeAnswersAndTheOtherCoversWithinAQuarterSecond) {
   for (const auto& [view, results] : firm.desks.seen.delivered) {
     const auto result = std::ranges::find(results, count(from), &wire::Result::version);
     ASSERT_NE(result, results.end());
-    EXPECT_LT(to_time(result->decided_at_ns()) - from, 250ms);
+    EXPECT_LT(to_time(result->decided_at_ns()) - from, 100ms);
   }
 }
 
 TEST(ListViews, GoOnWhenNoJudgeCanReachTheLeader) {
-  Firm firm(1);
+  ListFirm firm(1);
   const Version from = firm.scenario.now();
   for (int judge = 1; judge <= 4; ++judge) {
     firm.world.network().cut(fmt::format("judge-{}", judge), firm.scenario.deployment.leader());
@@ -259,7 +261,7 @@ TEST(ListViews, GoOnWhenNoJudgeCanReachTheLeader) {
 }
 
 TEST(ListViews, AFollowerIsSentOnlyWhatItAsksFor) {
-  Firm firm(1, 1);
+  ListFirm firm(1, 1);
   std::set<std::string> sent;
   firm.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
     if (to != "desk" || !message.has_lists()) return true;
@@ -276,7 +278,7 @@ TEST(ListViews, AFollowerIsSentOnlyWhatItAsksFor) {
 }
 
 TEST(ListViews, TheHistoryOfADroppedOneStaysReadableAfterARestart) {
-  Firm firm(1, 2);
+  ListFirm firm(1, 2);
   const std::string view = view_name(0);
   ASSERT_TRUE(firm.desks.define(view));
   firm.world.run_for(3s);
@@ -316,7 +318,7 @@ TEST(ListViews, TheHistoryOfADroppedOneStaysReadableAfterARestart) {
 /// The breaches of a run in which `spoil` changes each result that passes to `whom`.
 std::vector<std::string> sabotage(const std::string& whom,
                                   const std::function<void(wire::PackedResult&)>& spoil) {
-  Firm firm(1);
+  ListFirm firm(1);
   const bool is_for_screens = whom == "publisher";
   if (is_for_screens) firm.add_screens();
   firm.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
@@ -354,7 +356,7 @@ TEST(ListSabotage, AJudgeThatGoesOnFromItsOwnLostDraftIsCaught) {
 }
 
 TEST(ListSabotage, ALeaderThatCallsVersionsInForceAnAbsenceIsCaught) {
-  Firm firm(1, 1);
+  ListFirm firm(1, 1);
   const std::string view = view_name(0);
   firm.world.network().inspector = [](auto&, auto&, wire::Message& message) {
     return !message.has_lists() || !lists::list_message(message).has_proposed();
@@ -380,7 +382,7 @@ TEST(ListSabotage, ALeaderThatCallsVersionsInForceAnAbsenceIsCaught) {
 }
 
 TEST(ListSabotage, AResultByADefinitionFromAfterItsSealIsCaught) {
-  Firm firm(1, 1);
+  ListFirm firm(1, 1);
   ASSERT_TRUE(firm.desks.define(view_name(0)));
   firm.world.run_for(3s);
   ASSERT_THAT(firm.audit(), IsEmpty());
@@ -393,7 +395,7 @@ TEST(ListSabotage, AResultByADefinitionFromAfterItsSealIsCaught) {
 }
 
 TEST(ListSabotage, AResultAfterItsViewsDropIsCaught) {
-  Firm firm(1, 1);
+  ListFirm firm(1, 1);
   ASSERT_TRUE(firm.desks.drop(view_name(0)));
   ASSERT_THAT(firm.audit(), IsEmpty());
 
@@ -415,7 +417,7 @@ TEST(ListSabotage, AScreenThatIsShownOtherGroupsIsCaught) {
 }
 
 TEST(ListSabotage, AScreenThatIsGivenAFalseReasonIsCaught) {
-  Firm firm(1);
+  ListFirm firm(1);
   firm.add_screens();
   const std::int64_t version = count(firm.scenario.now()) - 1;
   ASSERT_THAT(firm.audit(), IsEmpty());

@@ -13,8 +13,8 @@ using testing::Not;
 /// From the seal: a judge's head start, a commit and the cover, each at its slowest.
 constexpr Duration kPrompt = 80ms;
 
-struct WatchedFirm : Firm {
-  explicit WatchedFirm(std::uint64_t seed) : Firm(seed, 16) {
+struct WatchedFirm : ListFirm {
+  explicit WatchedFirm(std::uint64_t seed) : ListFirm(seed, 16) {
     world.run_for(3s);
     from = scenario.now();
   }

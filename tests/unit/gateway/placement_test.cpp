@@ -97,6 +97,18 @@ TEST(Placement, ASlowJudgeKeepsOnlyWhatNoOtherHasRoomFor) {
   EXPECT_EQ(loads(large, 3, 1)[0], 0);
 }
 
+TEST(Placement, AJudgeOfTheWholeMarketGetsOnlyWhatEvensOutItsWork) {
+  auto judges = judges_in({"a", "b", "a", "b"});
+  judges[0].market_us = 400'000;
+  judges[1].market_us = 100'000;
+  std::vector<View> views(700, {.time_us = 1000});
+  place(judges, views);
+  using testing::DoubleNear;
+  EXPECT_THAT(loads(views, 4, 1),
+              testing::ElementsAre(0, DoubleNear(167'000, 1000), DoubleNear(267'000, 1000),
+                                   DoubleNear(267'000, 1000)));
+}
+
 TEST(Placement, AViewReturnsToTwoZonesWhenTheSecondIsBack) {
   std::vector<View> views = uneven_views(10);
   place(judges_in({"a", "a"}), views);

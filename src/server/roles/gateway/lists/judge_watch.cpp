@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
 
@@ -12,6 +13,8 @@ namespace {
 constexpr std::size_t kMaxJudges = 1024;
 /// A lost judge that returns after this long starts afresh.
 constexpr Duration kMemory = 1min;
+/// Each change of a judge has all views weighed again.
+constexpr double kWorthNoting = 0.25;
 
 }  // namespace
 
@@ -40,6 +43,9 @@ void JudgeWatch::take(const wire::ListPulse& pulse, bool signs, Instant now) {
   judge.is_far = pulse.is_far();
   judge.signs = signs;
   if (!pulse.is_behind()) judge.kept_up_at = now;
+  if (pulse.views().empty() || !pulse.views(0).empty() || pulse.cost_us().empty()) return;
+  const double market_us = pulse.cost_us(0);
+  if (std::abs(market_us - judge.market_us) > kWorthNoting * market_us) judge.market_us = market_us;
 }
 
 void JudgeWatch::note_win(const std::string& first, const std::string& winner, double time_us) {
@@ -64,11 +70,12 @@ void JudgeWatch::end_round(bool is_fair) {
   for (auto& [name, judge] : judges_) {
     const Tally tally = std::exchange(judge.tally, {});
     if (!is_fair || won_us == 0 || (judge.is_lost && tally.own == 0)) continue;
-    // One that has done its part is not blamed for the help of a partner who had less to do.
-    const bool did_its_part =
+    // Neither distance is blamed on a judge, nor the help of a partner who had less to do.
+    const bool is_excused =
+        judge.is_far ||
         tally.won_us / won_us >= lists::time_for_a_version_us(judge.machine) / time_us;
     const bool was_slow = judge.standing.is_slow();
-    judge.standing.note_version(did_its_part ? 0 : 1.0 * tally.lost / std::max(tally.own, 1));
+    judge.standing.note_version(is_excused ? 0 : 1.0 * tally.lost / std::max(tally.own, 1));
     if (judge.standing.is_slow() == was_slow) continue;
     was_slow ? spdlog::info("{} keeps up again", name)
              : spdlog::warn("{} is slow, so other judges take its list views", name);
@@ -108,7 +115,8 @@ std::map<std::string, JudgeWatch::Known> JudgeWatch::judges(Instant now) const {
                .time_us = lists::time_for_a_version_us(judge.machine) *
                           std::max(judge.standing.trust(), Standing::kTrial),
                .memory_bytes = std::max(1.0, 1.0 * judge.machine.memory_bytes()),
-               .is_behind = is_behind(judge) || (judge.is_far && near_zones.size() >= 2)};
+               .is_behind = is_behind(judge) || (judge.is_far && near_zones.size() >= 2),
+               .market_us = judge.market_us};
   }
   return known;
 }

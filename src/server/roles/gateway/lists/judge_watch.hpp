@@ -27,7 +27,8 @@ class JudgeWatch {
 
   JudgeWatch(const Catalog& catalog, Instant now);
 
-  /// `signs` is whether its proposals bear its name.
+  /// `signs` is whether its proposals bear its name. A first cost that has no view's name is that
+  /// of the whole market.
   void take(const wire::ListPulse& pulse, bool signs, Instant now);
   /// `winner` has made the first proposal for a view that was `first`'s to answer.
   void note_win(const std::string& first, const std::string& winner, double time_us);
@@ -53,6 +54,7 @@ class JudgeWatch {
     Instant heard_at;
     /// Empty until it has its window.
     std::optional<Instant> kept_up_at;
+    double market_us = 0;
     bool is_far = false;
     bool signs = false;
     /// It is remembered, since one that keeps falling silent is slow.

@@ -28,7 +28,7 @@ void Loads::count(const View& view, double sign) {
 }
 
 double Loads::first_load(const View& view, std::size_t judge) const {
-  return (used_[judge].first_us + view.time_us) / judges_[judge].time_us;
+  return (judges_[judge].market_us + used_[judge].first_us + view.time_us) / judges_[judge].time_us;
 }
 
 Loads::Fit Loads::fit(const View& view, std::size_t judge,
@@ -36,8 +36,9 @@ Loads::Fit Loads::fit(const View& view, std::size_t judge,
   const double load =
       std::max((used_[judge].time_us + view.time_us / kCopies) / judges_[judge].time_us,
                (used_[judge].memory_bytes + view.memory_bytes) / judges_[judge].memory_bytes);
-  return {{judges_[judge].is_behind || load > 1, partner && zones_[*partner] == zones_[judge]},
-          partner ? load : first_load(view, judge)};
+  return {
+      {judges_[judge].is_behind || load > 1, partner && zones_[*partner] == zones_[judge]},
+      partner ? load + judges_[judge].market_us / judges_[judge].time_us : first_load(view, judge)};
 }
 
 /// There must be a judge other than `partner`.

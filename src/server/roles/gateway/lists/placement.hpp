@@ -17,6 +17,8 @@ struct Judge {
   double memory_bytes = 0;
   /// It keeps only the views that no other judge has room for, and only as their second.
   bool is_behind = false;
+  /// List views of this cost would hold up its others as much as the whole market does.
+  double market_us = 0;
 
   bool operator==(const Judge&) const = default;
 };

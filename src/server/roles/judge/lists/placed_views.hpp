@@ -100,6 +100,8 @@ class PlacedViews {
   void send(wire::ListMessage& message);
 
   Env& env_;
+  bool judges_market_;
+  std::uint32_t market_us_ = 0;
   wire::ListPulse pulse_;
   std::map<std::string, View> views_;
   std::deque<Open> open_;  ///< The steps that can still get results.
