@@ -13,8 +13,9 @@ namespace {
 constexpr std::size_t kMaxJudges = 1024;
 /// A lost judge that returns after this long starts afresh.
 constexpr Duration kMemory = 1min;
-/// Each change of a judge has all views weighed again.
+/// A change in the whole market's cost may move views, so it must pass both of these.
 constexpr double kWorthNoting = 0.25;
+constexpr double kLeastNotedUs = 5000;
 
 }  // namespace
 
@@ -45,7 +46,9 @@ void JudgeWatch::take(const wire::ListPulse& pulse, bool signs, Instant now) {
   if (!pulse.is_behind()) judge.kept_up_at = now;
   if (pulse.views().empty() || !pulse.views(0).empty() || pulse.cost_us().empty()) return;
   const double market_us = pulse.cost_us(0);
-  if (std::abs(market_us - judge.market_us) > kWorthNoting * market_us) judge.market_us = market_us;
+  if (std::abs(market_us - judge.market_us) > std::max(kWorthNoting * market_us, kLeastNotedUs)) {
+    judge.market_us = market_us;
+  }
 }
 
 void JudgeWatch::note_win(const std::string& first, const std::string& winner, double time_us) {
