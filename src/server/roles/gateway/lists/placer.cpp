@@ -99,8 +99,7 @@ void Placer::note_seal(Version version, Instant now) {
   if (version <= sealed_) return;
   sealed_ = version;
   sealed_at_ = now;
-  ++tally_.seals;
-  next_round_ = std::min(next_round_, now + kRoundAfterSeal);
+  if (++tally_.seals == 1) next_round_ = now + kRoundAfterSeal;
 }
 
 void Placer::count(const View& view, int sign) {
