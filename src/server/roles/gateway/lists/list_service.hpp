@@ -25,7 +25,7 @@ class ListService {
   /// A caller that has more than this unread loses its link, and starts again.
   static constexpr std::size_t kMaxBacklogBytes = 2 * Catalog::kMaxBytes;
   /// Proposals are logged together, at most this often.
-  static constexpr Duration kBatchPeriod = 3ms;
+  static constexpr Duration kBatchPeriod = 1ms;
 
   struct Handlers {
     /// Null if no other gateway is known to lead.
@@ -76,7 +76,7 @@ class ListService {
   void queue(Caller& caller, const CommittedPtr& committed);
   /// Adds the unsent results to `batch`, and sends it.
   static void flush(Caller& caller, wire::ListBatch batch = {});
-  void take(Caller& caller, wire::ListBatch& proposed);
+  void take(Caller& caller, wire::ListMessage& message);
   void log_proposals();
   void forward(wire::ListMessage& message);
   void tell_term(const Caller& caller, std::int64_t pulsed_at_ns = 0) const;
