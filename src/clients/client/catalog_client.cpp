@@ -11,11 +11,6 @@ namespace {
 
 constexpr Duration kRetryPeriod = 150ms;
 
-/// Whether it answers a Follow. Any other update is one change's, and has its outcome.
-bool is_greeting(const wire::CatalogUpdate& update) {
-  return update.is_whole() || update.outcomes().empty();
-}
-
 }  // namespace
 
 CatalogClient::CatalogClient(Env& env, const Cluster& cluster, std::string_view name,
@@ -64,6 +59,7 @@ void CatalogClient::receive(std::size_t rank, const wire::CatalogMessage& messag
   }
   gateways_[rank].probe = std::max(gateways_[rank].probe, message.probe());
   if (message.has_update()) receive(rank, message.update());
+  if (message.has_news()) receive(rank, message.news());
   settle();
 }
 
@@ -71,24 +67,54 @@ void CatalogClient::receive(std::size_t rank, const wire::CatalogUpdate& update)
   Gateway& gateway = gateways_[rank];
   gateway.log = update.log();
   gateway.revision = update.revision();
-  if (is_greeting(update)) gateway.owes_greeting = false;
-  if (can_take(update)) {
+  gateway.owes_greeting = false;
+  if (!update.is_whole()) {
+    if (is_lacking(gateway)) follow(rank);
+  } else if (can_take(update)) {
     is_doubted_ = false;
     log_ = update.log();
-    const std::vector<std::string> keys = copy_.take(update);
-    if (on_change_ && (update.is_whole() || !keys.empty())) on_change_(keys);
-  } else if (update.log() == log_ && !update.is_whole() && !gateway.owes_greeting &&
-             (is_doubted_ || update.revision() > copy_.revision())) {
-    follow(rank);
+    take(update);
   }
 }
 
+void CatalogClient::receive(std::size_t rank, const wire::CatalogNews& news) {
+  Gateway& gateway = gateways_[rank];
+  gateway.log = news.log();
+  gateway.revision = news.revision();
+  if (news.log() != log_ || is_doubted_ || news.after() > copy_.revision()) {
+    return is_lacking(gateway) ? follow(rank) : void();
+  }
+  wire::CatalogUpdate update;
+  for (int i = 0; i < news.revisions_size(); ++i) {
+    if (news.revisions(i) <= copy_.revision()) continue;
+    if (i >= news.updates_size() || !update.ParseFromString(news.updates(i))) {
+      throw Error("news of the catalog is malformed");
+    }
+    take(update);
+  }
+  update.Clear();
+  update.set_revision(std::max(copy_.revision(), news.revision()));
+  for (const wire::CatalogOutcome& outcome : news.outcomes()) {
+    if (copy_.outcome_of(outcome.id()) == nullptr) *update.add_outcomes() = outcome;
+  }
+  take(update);
+}
+
+void CatalogClient::take(const wire::CatalogUpdate& update) {
+  const std::vector<std::string> keys = copy_.take(update);
+  if (on_change_ && (update.is_whole() || !keys.empty())) on_change_(keys);
+}
+
+/// Whether to ask that gateway for what the copy lacks.
+bool CatalogClient::is_lacking(const Gateway& gateway) const {
+  return gateway.log == log_ && !gateway.owes_greeting &&
+         (is_doubted_ || gateway.revision > copy_.revision());
+}
+
+/// Of a whole update.
 bool CatalogClient::can_take(const wire::CatalogUpdate& update) const {
   // The dialers admit another log only if it was restored from this one.
-  if (update.log() != log_) return update.is_whole();
-  if (!update.is_whole()) {
-    return !is_doubted_ && !is_greeting(update) && update.revision() == copy_.revision() + 1;
-  }
+  if (update.log() != log_) return true;
   if (!is_doubted_) return update.revision() > copy_.revision();
   // Gateways that have less than the copy may only be behind, unless most are heard and all agree.
   const auto has_more = [&](const Gateway& gateway) {

@@ -71,6 +71,9 @@ class CatalogClient {
   void follow(std::size_t rank);
   void receive(std::size_t rank, const wire::CatalogMessage& message);
   void receive(std::size_t rank, const wire::CatalogUpdate& update);
+  void receive(std::size_t rank, const wire::CatalogNews& news);
+  void take(const wire::CatalogUpdate& update);
+  bool is_lacking(const Gateway& gateway) const;
   bool can_take(const wire::CatalogUpdate& update) const;
   Handle start(Request request);
   void send(std::uint64_t serial, Request& request);

@@ -1,1 +1,1 @@
-comove_library(catalog PUBLIC comove::wire)
+comove_library(catalog PUBLIC comove::wire absl::flat_hash_map Boost::headers)

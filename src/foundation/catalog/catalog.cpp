@@ -65,7 +65,7 @@ wire::CatalogUpdate Catalog::apply(const wire::CatalogChange& change, Version se
     entry.set_sealed(count(sealed));
   }
   if (change.renews()) add_renewals(change, update);
-  take(update);
+  take_entries(update);
   return update;
 }
 
@@ -123,44 +123,46 @@ bool Catalog::holds(const wire::CatalogChange::Condition& condition) const {
 }
 
 std::vector<std::string> Catalog::take(const wire::CatalogUpdate& update) {
+  Entries former = update.is_whole() ? std::exchange(*this, {}).entries_ : Entries{};
+  take_entries(update);
   std::vector<std::string> changed;
-  if (entries_.use_count() > 1) entries_ = std::make_shared<Entries>(*entries_);
-  Entries former;
-  if (update.is_whole()) {
-    former.swap(*entries_);
-    expiries_.clear();
-    attached_.clear();
-    bytes_ = {};
-    attached_bytes_ = 0;
-    outcomes_.clear();
-  }
   for (const wire::CatalogEntry& entry : update.entries()) {
-    write(entry);
-    const auto before = former.extract(entry.key());
+    const auto before = former.erase(entry.key());
     // A restored log may have given the same revision to another value.
-    if (!before || before.mapped().SerializeAsString() != entry.SerializeAsString()) {
+    if (!before || before->second.SerializeAsString() != entry.SerializeAsString()) {
       changed.push_back(entry.key());
     }
   }
   for (const auto& [key, entry] : former) changed.push_back(key);
-  outcomes_.insert(outcomes_.end(), update.outcomes().begin(), update.outcomes().end());
-  while (outcomes_.size() > kOutcomes) outcomes_.pop_front();
-  revision_ = update.revision();
   return changed;
 }
 
+void Catalog::take_entries(const wire::CatalogUpdate& update) {
+  for (const wire::CatalogEntry& entry : update.entries()) write(entry);
+  for (const wire::CatalogOutcome& outcome : update.outcomes()) {
+    outcome_places_[outcome.id()] = dropped_outcomes_ + outcomes_.size();
+    outcomes_.push_back(outcome);
+  }
+  for (; outcomes_.size() > kOutcomes; outcomes_.pop_front(), ++dropped_outcomes_) {
+    const auto place = outcome_places_.find(outcomes_.front().id());
+    if (place->second == dropped_outcomes_) outcome_places_.erase(place);
+  }
+  revision_ = update.revision();
+}
+
 void Catalog::write(const wire::CatalogEntry& entry) {
-  if (const auto former = entries_->extract(entry.key())) {
-    bytes_.at(room_of(entry)) -= bytes_of(former.mapped());
-    expiries_.erase({former.mapped().expires_ns(), entry.key()});
-    attached_.erase({former.mapped().attached_in(), entry.key()});
-    attached_bytes_ -= former.mapped().attached_bytes();
+  const std::string& key = entry.key();
+  if (const auto replaced = entry.removed() ? entries_.erase(key) : entries_.put({key, entry})) {
+    const wire::CatalogEntry& former = replaced->second;
+    bytes_.at(room_of(entry)) -= bytes_of(former);
+    if (former.expires_ns() != 0) expiries_.erase(std::pair{former.expires_ns(), key});
+    if (former.attached_in() != 0) attached_.erase(std::pair{former.attached_in(), key});
+    attached_bytes_ -= former.attached_bytes();
   }
   if (entry.removed()) return;
-  if (entry.expires_ns() != 0) expiries_.emplace(entry.expires_ns(), entry.key());
-  if (entry.attached_in() != 0) attached_.emplace(entry.attached_in(), entry.key());
+  if (entry.expires_ns() != 0) expiries_.put({entry.expires_ns(), key});
+  if (entry.attached_in() != 0) attached_.put({entry.attached_in(), key});
   attached_bytes_ += entry.attached_bytes();
-  entries_->emplace(entry.key(), entry);
   bytes_.at(room_of(entry)) += bytes_of(entry);
 }
 
@@ -168,7 +170,7 @@ wire::CatalogUpdate Catalog::whole(std::span<const std::string> prefixes) const 
   wire::CatalogUpdate update;
   update.set_revision(revision_);
   update.set_is_whole(true);
-  for (const auto& [key, entry] : *entries_) {
+  for (const auto& [key, entry] : entries_) {
     if (starts_with_any(key, prefixes)) *update.add_entries() = entry;
   }
   update.mutable_outcomes()->Add(outcomes_.begin(), outcomes_.end());
@@ -176,8 +178,8 @@ wire::CatalogUpdate Catalog::whole(std::span<const std::string> prefixes) const 
 }
 
 const wire::CatalogEntry* Catalog::find(std::string_view key) const {
-  const auto found = entries_->find(key);
-  return found == entries_->end() ? nullptr : &found->second;
+  const Keyed* found = entries_.find(key);
+  return found == nullptr ? nullptr : &found->second;
 }
 
 const wire::CatalogEntry* Catalog::held_of(std::string_view key) const {
@@ -189,15 +191,15 @@ const wire::CatalogEntry* Catalog::held_of(std::string_view key) const {
 
 std::size_t Catalog::bytes() const { return std::reduce(bytes_.begin(), bytes_.end()); }
 
-std::ranges::subrange<Catalog::Entries::const_iterator> Catalog::starting_with(
+std::ranges::subrange<Catalog::Entries::Iterator> Catalog::starting_with(
     std::string_view prefix) const {
   // Keys are UTF-8, which never has this byte.
-  return {entries_->lower_bound(prefix), entries_->lower_bound(std::string(prefix) + '\xff')};
+  return {entries_.lower_bound(prefix), entries_.lower_bound(std::string(prefix) + '\xff')};
 }
 
 const wire::CatalogOutcome* Catalog::outcome_of(std::uint64_t id) const {
-  const auto found = std::ranges::find(outcomes_, id, &wire::CatalogOutcome::id);
-  return found == outcomes_.end() ? nullptr : &*found;
+  const auto place = outcome_places_.find(id);
+  return place == outcome_places_.end() ? nullptr : &outcomes_[place->second - dropped_outcomes_];
 }
 
 }  // namespace comove

@@ -1,14 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
-#include <functional>
-#include <map>
-#include <memory>
 #include <ranges>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,15 +15,23 @@
 
 #include "base/time.hpp"
 #include "catalog/key_kinds.hpp"
+#include "catalog/shared_set.hpp"
 #include "comove/catalog.pb.h"
 
 namespace comove {
 
 /// What users and operators have told the cluster, as entries with revisions. The gateways apply
 /// each logged change to one, and other nodes keep a copy of the entries that they follow.
+///
+/// Copies share their entries, as SharedSet says, so a checkpoint or a new leader copies none.
 class Catalog {
+  using Keyed = std::pair<const std::string, wire::CatalogEntry>;
+  struct KeyOf {
+    std::string_view operator()(const Keyed& each) const { return each.first; }
+  };
+
  public:
-  using Entries = std::map<std::string, wire::CatalogEntry, std::less<>>;
+  using Entries = SharedSet<Keyed, KeyOf>;
 
   static constexpr std::size_t kMaxKeyBytes = 256;
   static constexpr std::size_t kMaxChangeBytes = 2 << 20;
@@ -49,7 +55,7 @@ class Catalog {
   /// Decides a logged change, and returns its effect. `sealed` is the log's newest version.
   wire::CatalogUpdate apply(const wire::CatalogChange& change, Version sealed);
 
-  /// Takes the update that follows this revision, or a whole one. Returns the keys that it changed.
+  /// Takes the next update that concerns it, or a whole one. Returns the keys that it changed.
   std::vector<std::string> take(const wire::CatalogUpdate& update);
 
   /// A whole update with the entries that start with one of these.
@@ -61,7 +67,7 @@ class Catalog {
   /// What a restore holds of that entry, or null. It lapses once the entry is written without it.
   const wire::CatalogEntry* held_of(std::string_view key) const;
   /// The pairs of key and entry, in the order of their keys.
-  std::ranges::subrange<Entries::const_iterator> starting_with(std::string_view prefix) const;
+  std::ranges::subrange<Entries::Iterator> starting_with(std::string_view prefix) const;
   /// The `attached_in` and key of each entry that has an attachment, and the size of all those.
   const auto& attached() const { return attached_; }
   std::size_t attached_bytes() const { return attached_bytes_; }
@@ -75,18 +81,20 @@ class Catalog {
   void add_writes(const wire::CatalogChange& change, wire::CatalogUpdate& update) const;
   void add_renewals(const wire::CatalogChange& change, wire::CatalogUpdate& update) const;
   void write(const wire::CatalogEntry& entry);
+  void take_entries(const wire::CatalogUpdate& update);
 
   std::uint64_t revision_ = 0;
-  /// Copies share them until one is changed, so a checkpoint copies nothing. All copies are to be
-  /// made, changed and destroyed on one thread.
-  std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
+  Entries entries_;
   /// The time and key of each entry that expires.
-  std::set<std::pair<std::int64_t, std::string>> expiries_;
-  std::set<std::pair<std::uint64_t, std::string>> attached_;
+  SharedSet<std::pair<std::int64_t, std::string>> expiries_;
+  SharedSet<std::pair<std::uint64_t, std::string>> attached_;
   /// By Room.
   std::array<std::size_t, kRooms + 1> bytes_{};
   std::size_t attached_bytes_ = 0;
   std::deque<wire::CatalogOutcome> outcomes_;
+  /// By its id, how many outcomes came before each of those. So many have been dropped.
+  absl::flat_hash_map<std::uint64_t, std::size_t> outcome_places_;
+  std::size_t dropped_outcomes_ = 0;
 };
 
 bool starts_with_any(std::string_view key, std::span<const std::string> prefixes);

@@ -170,7 +170,13 @@ wire::ListMessage list_message(const wire::Message& message) {
 }
 
 void read_into(wire::ListMessage& inner, const wire::Message& message) {
-  inner.has_committed() ? inner.mutable_committed()->Clear() : inner.Clear();
+  // Clear() would free the batch. It stays in its place, and gives way if another kind comes.
+  wire::ListMessage blank;
+  if (inner.has_committed()) blank.set_allocated_committed(inner.release_committed());
+  if (inner.has_proposed()) blank.set_allocated_proposed(inner.release_proposed());
+  inner.Swap(&blank);
+  if (inner.has_committed()) inner.mutable_committed()->Clear();
+  if (inner.has_proposed()) inner.mutable_proposed()->Clear();
   if (!message.has_lists() || !inner.MergeFromString(message.lists())) {
     throw Error("only messages about list views are expected here");
   }

@@ -237,6 +237,61 @@ TEST(Catalog, AChangeReachesALeaderThatOnlyOtherGatewaysCanReach) {
   EXPECT_EQ(client.copy().find("view/x")->value(), "1");
 }
 
+TEST(Catalog, AStormOfChangesReachesFollowersInBatchesAndOthersHardlyAtAll) {
+  Rig rig(1);
+  const auto follow_only = [&](const std::string& host, const std::string& prefix,
+                               CatalogClient::OnChange on_change = {}) -> auto& {
+    return rig.start<CatalogClient>(host, rig.world.machine(host), rig.cluster, host,
+                                    std::vector{prefix}, std::move(on_change));
+  };
+  std::vector<std::string> keys;
+  CatalogClient& trader = follow_only("trader", "view/");
+  const CatalogClient& bystander = follow_only("bystander", "token/");
+  follow_only("follower", "book/", [&](const auto& changed) {
+    keys.insert(keys.end(), changed.begin(), changed.end());
+  });
+  rig.world.run_for(5s);
+  std::map<std::string, int> messages;
+  rig.world.network().inspector = [&](auto& from, const std::string& to, wire::Message& message) {
+    messages[to] += from == "g1" && message.has_catalog();
+    return true;
+  };
+  int made = 0;
+  std::vector<Handle> trades;
+  for (int trade = 0; trade < 1000; ++trade) {
+    trades.push_back(trader.change(write(fmt::format("book/{}", trade % 3), ""),
+                                   [&](auto& it) { made += it.verdict() == Outcome::MADE; }));
+    rig.world.run_for(1ms);
+  }
+  rig.world.run_for(200ms);
+  rig.world.network().inspector = nullptr;
+  EXPECT_EQ(made, 1000);
+  ASSERT_EQ(keys.size(), 1000);
+  for (int trade = 0; trade < 1000; ++trade) {
+    EXPECT_EQ(keys[trade], fmt::format("book/{}", trade % 3));
+  }
+  EXPECT_EQ(bystander.copy().revision(), trader.copy().revision());
+  EXPECT_LE(messages["follower"], 1200ms / CatalogService::kEntriesPeriod);
+  EXPECT_LE(messages["bystander"], 1200ms / CatalogService::kRevisionPeriod);
+}
+
+TEST(Catalog, AChangeIsMadeOnceThoughItsOutcomeWasLostWithTheLinks) {
+  Rig rig(1);
+  CatalogClient& client = follow(rig, "a");
+  make(rig, client, "first");
+  const std::uint64_t before = client.copy().revision();
+  rig.world.network().inspector = [](auto&, const std::string& to, auto&) { return to != "a"; };
+  std::optional<Outcome> outcome;
+  const Handle trying = client.change(write("book/x", ""), [&](const auto& it) { outcome = it; });
+  rig.world.run_for(100ms);
+  rig.world.network().reset_connections("a");
+  rig.world.network().inspector = nullptr;
+  ASSERT_TRUE(rig.world.run_until([&] { return outcome.has_value(); }, 2s));
+  EXPECT_EQ(outcome->verdict(), Outcome::MADE);
+  rig.world.run_for(1s);
+  EXPECT_EQ(client.copy().revision(), before + 1);
+}
+
 TEST(Catalog, ACopySharesItsEntriesUntilOneIsChanged) {
   Catalog catalog;
   catalog.apply(write("a", "old"), {});

@@ -1,7 +1,9 @@
 // The leader's part in list views.
-#include <map>
-#include <set>
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
 #include <utility>
+#include <vector>
 
 #include "admission/list_admission.hpp"
 #include "base/trace.hpp"
@@ -11,41 +13,64 @@
 namespace comove {
 namespace {
 
-/// The most that is logged in one turn. Judges repeat what is left out.
+/// The most that is logged in one turn.
 constexpr std::size_t kMaxTurnBytes = 1 << 20;
 
-void explain_gaps(wire::ListResult& result, const Ledger& ledger) {
-  wire::Result lineage = list_queries::lineage_of(result.view(), result.version(), ledger);
-  result.set_forgotten_until(lineage.forgotten_until());
-  result.mutable_gaps()->Swap(lineage.mutable_gaps());
-}
+/// Says why the versions before a result have none. For most views it is the same.
+class GapTeller {
+ public:
+  explicit GapTeller(const Ledger& ledger) : ledger_(ledger) {}
+
+  void explain(wire::ListResult& result) {
+    const bool was_absent = !ledger_.lists().chain(result.view()).absences().empty();
+    if (was_absent || !is_common_ || lineage_.version() != result.version() ||
+        lineage_.follows() != result.follows()) {
+      lineage_ = list_queries::lineage_of(result.view(), result.version(), ledger_);
+      is_common_ = !was_absent;
+    }
+    result.set_forgotten_until(lineage_.forgotten_until());
+    *result.mutable_gaps() = lineage_.gaps();
+  }
+
+ private:
+  const Ledger& ledger_;
+  wire::Result lineage_;
+  bool is_common_ = false;
+};
 
 }  // namespace
 
-void Leader::propose(std::vector<wire::ListResult> proposals) {
-  // Quotes are held back at the whole bound, and must never be for the sake of a list view.
-  if (appender_.pending_bytes() > kMaxPendingBytes / 2) return;
-  std::map<std::string, wire::ListBatch> batches;
-  std::set<std::string> taken;
-  std::size_t bytes = 0;
-  for (wire::ListResult& result : proposals) {
+int Leader::propose(wire::ListBatch& proposals, int first) {
+  // Quotes are held back at the whole bound, and must never be for the sake of a list view. Judges
+  // repeat what is left out.
+  if (appender_.pending_bytes() > kMaxPendingBytes / 2) return proposals.results_size();
+  std::array<std::vector<wire::ListResult*>, ListTable::kStreams> streams;
+  absl::flat_hash_set<absl::string_view> taken(proposals.results_size() - first);
+  GapTeller teller(ledger_);
+  int next = first;
+  for (std::size_t bytes = 0; next < proposals.results_size() && bytes <= kMaxTurnBytes; ++next) {
+    wire::ListResult& result = *proposals.mutable_results(next);
     if (!ledger_.lists().takes(result) || !taken.insert(result.view()).second) continue;
     trace::mark(trace::Point::kListLogged);
     result.clear_sealed_at_ns();
     result.clear_fingerprint();
-    explain_gaps(result, ledger_);
+    teller.explain(result);
     bytes += result.ByteSizeLong();
-    *batches[ListTable::stream_of(result.view())].add_results() = std::move(result);
-    if (bytes > kMaxTurnBytes) break;
+    streams.at(ListTable::stream_number(result.view())).push_back(&result);
   }
-  const UnixNanos now = clock_.earliest().value_or(ledger_.sealed());
-  for (auto& [stream, batch] : batches) {
-    batch.set_open_from(ledger_.lists().open_from());
-    batch.set_decided_at_ns(count(now));
+  wire::ListBatch batch;
+  batch.set_open_from(ledger_.lists().open_from());
+  batch.set_decided_at_ns(count(clock_.earliest().value_or(ledger_.sealed())));
+  auto& borrowed = *batch.mutable_results();
+  for (const std::vector<wire::ListResult*>& results : streams) {
+    if (results.empty()) continue;
+    for (wire::ListResult* result : results) borrowed.UnsafeArenaAddAllocated(result);
     wire::Record record;
     record.set_lists(batch.SerializeAsString());
-    append_for_lists(record, stream);
+    while (!borrowed.empty()) borrowed.UnsafeArenaReleaseLast();
+    append_for_lists(record, ListTable::stream_of(results.front()->view()));
   }
+  return next;
 }
 
 /// Its sender then gets a conflict, and decides again.

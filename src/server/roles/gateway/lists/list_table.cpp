@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
@@ -14,8 +15,9 @@
 namespace comove {
 namespace {
 
-constexpr std::uint64_t kStreams = 32;
 constexpr std::int64_t kKeysPerSecond = 1 << 16;
+
+absl::string_view hashable(std::string_view view) { return {view.data(), view.size()}; }
 
 bool is_dropped(const ListTable::Chain& chain) {
   return !chain.absences().empty() && chain.absences().rbegin()->until() == 0;
@@ -29,8 +31,13 @@ void remove_former(wire::CatalogChange& change, std::string_view view, std::int6
 
 }  // namespace
 
-std::string ListTable::stream_of(std::string_view view) {
-  return fmt::format("lists/{}", lists::stable_hash(view) % kStreams);
+const std::string& ListTable::stream_of(std::string_view view) {
+  static const auto kNames = [] {
+    std::array<std::string, kStreams> names;
+    for (std::size_t i = 0; i < kStreams; ++i) names.at(i) = fmt::format("lists/{}", i);
+    return names;
+  }();
+  return kNames.at(stream_number(view));
 }
 
 std::string ListTable::stream_of(std::uint64_t definition) {
@@ -64,7 +71,7 @@ ListTable::ListTable(std::string_view saved, const Catalog& catalog)
   for (const auto& [key, entry] : catalog.starting_with(lists::kViewPrefix)) {
     const auto list = lists::definition_in(&entry);
     if (!list) continue;
-    definitions_[list->view().name()] = list;
+    hashed_definitions_[list->view().name()] = definitions_[list->view().name()] = list;
     begin_life(list->view().name(), entry.sealed());
     read_formers(list->view().name(), catalog);
   }
@@ -73,6 +80,8 @@ ListTable::ListTable(std::string_view saved, const Catalog& catalog)
 std::string ListTable::save() const {
   wire::ListBookState state;
   for (const auto& [view, chain] : chains_) *state.add_chains() = chain;
+  std::sort(state.mutable_chains()->pointer_begin(), state.mutable_chains()->pointer_end(),
+            [](const Chain* a, const Chain* b) { return a->view() < b->view(); });
   for (const Open& open : open_) {
     state.add_open(open.version);
     state.add_sealed_at_ns(open.sealed_at_ns);
@@ -100,9 +109,10 @@ void ListTable::add(const wire::CatalogUpdate& update, const Catalog& catalog) {
     if (!entry.key().starts_with(lists::kViewPrefix)) continue;
     const std::string view = entry.key().substr(lists::kViewPrefix.size());
     if (const auto list = entry.removed() ? nullptr : lists::definition_in(&entry)) {
-      definitions_[view] = list;
+      hashed_definitions_[view] = definitions_[view] = list;
       begin_life(view, entry.sealed());
     } else if (definitions_.erase(view) > 0) {
+      hashed_definitions_.erase(view);
       end_life(view, entry.sealed());
     }
   }
@@ -154,8 +164,8 @@ void ListTable::add_batch(const std::string& serialized) {
   ++key_;
   for (const wire::ListResult& result : batch.results()) {
     key_ = std::max(key_, first_key(result.version()));
-    note_jump(result);
     Chain& chain = chain_of(result.view());
+    note_jump(result, chain);
     if (chain.first() == 0) chain.set_first(result.version());
     chain.set_last(result.version());
     chain.set_next_group_id(result.next_group_id());
@@ -163,10 +173,10 @@ void ListTable::add_batch(const std::string& serialized) {
   }
 }
 
-void ListTable::note_jump(const wire::ListResult& result) {
+void ListTable::note_jump(const wire::ListResult& result, const Chain& chain) {
   const auto own = std::ranges::lower_bound(open_, result.version(), {}, &Open::version);
   const std::int64_t previous = own == open_.begin() ? before_open_ : std::prev(own)->version;
-  const auto& absences = chain(result.view()).absences();
+  const auto& absences = chain.absences();
   if (previous > std::max(result.follows(), absences.empty() ? 0 : absences.rbegin()->until())) {
     jumped_ = std::max(jumped_, previous);
   }
@@ -278,7 +288,8 @@ void ListTable::remove_spent_formers(wire::CatalogChange& change) const {
 
 void ListTable::forget_a_chain() {
   const auto oldest = std::ranges::min_element(chains_, {}, [this](const auto& entry) {
-    return std::pair{definitions_.contains(entry.first), entry.second.last()};
+    return std::tuple{hashed_definitions_.contains(entry.first), entry.second.last(),
+                      std::string_view(entry.first)};
   });
   forgotten_until_ = std::max(forgotten_until_, oldest->second.last());
   chains_.erase(oldest);
@@ -293,8 +304,9 @@ bool ListTable::takes(const wire::ListResult& proposal) const {
   return list && list->definition() == proposal.definition() &&
          list->fingerprint() == proposal.fingerprint() &&
          proposal.follows() == chain(proposal.view()).last() &&
-         proposal.version() > proposal.follows() && std::ranges::any_of(open_, is_its_step) &&
-         !proposal.packed().empty() && proposal.packed().size() <= lists::kMaxPackedBytes;
+         proposal.version() > proposal.follows() &&
+         std::any_of(open_.rbegin(), open_.rend(), is_its_step) && !proposal.packed().empty() &&
+         proposal.packed().size() <= lists::kMaxPackedBytes;
 }
 
 std::size_t ListTable::lag() const {
@@ -345,8 +357,8 @@ void ListTable::require_fit(const wire::Settings& settings) const {
 }
 
 lists::Definition ListTable::definition(std::string_view view) const {
-  const auto found = definitions_.find(view);
-  return found == definitions_.end() ? nullptr : found->second;
+  const auto found = hashed_definitions_.find(hashable(view));
+  return found == hashed_definitions_.end() ? nullptr : found->second;
 }
 
 lists::Definition ListTable::definition(std::string_view view, std::uint64_t id) const {
@@ -365,7 +377,7 @@ const lists::Formers& ListTable::formers(std::string_view view) const {
 
 const wire::ListView& ListTable::oldest_definition(std::string_view view) const {
   const lists::Formers& kept = formers(view);
-  return *(kept.empty() ? definitions_.find(view)->second : kept.begin()->second);
+  return *(kept.empty() ? hashed_definitions_.find(hashable(view))->second : kept.begin()->second);
 }
 
 std::optional<wire::ListView> ListTable::linked_definition(std::string_view view) const {
@@ -377,7 +389,7 @@ std::optional<wire::ListView> ListTable::linked_definition(std::string_view view
 }
 
 const ListTable::Chain& ListTable::chain(std::string_view view) const {
-  const auto found = chains_.find(view);
+  const auto found = chains_.find(hashable(view));
   return found == chains_.end() ? Chain::default_instance() : found->second;
 }
 

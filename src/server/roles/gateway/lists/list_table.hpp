@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -33,7 +35,11 @@ class ListTable {
 
   /// Views share streams: one each would take a record for each result, and one for all would make
   /// a view's history as slow to read as everyone's.
-  static std::string stream_of(std::string_view view);
+  static constexpr std::size_t kStreams = 32;
+  static std::size_t stream_number(std::string_view view) {
+    return lists::stable_hash(view) % kStreams;
+  }
+  static const std::string& stream_of(std::string_view view);
   /// The stream that has a definition's last record.
   static std::string stream_of(std::uint64_t definition);
   /// A batch with a result of `version` has this key or a later one.
@@ -124,13 +130,15 @@ class ListTable {
   Chain& chain_of(const std::string& view);
   void begin_life(const std::string& view, std::int64_t sealed);
   void end_life(const std::string& view, std::int64_t sealed);
-  void note_jump(const wire::ListResult& result);
+  void note_jump(const wire::ListResult& result, const Chain& chain);
   void forget_a_chain();
 
   std::uint64_t revision_ = 0;
   Definitions definitions_;
   std::map<std::string, lists::Formers, std::less<>> formers_;
-  std::map<std::string, Chain, std::less<>> chains_;
+  /// Each result is looked up in these two. Nothing may depend on their order.
+  absl::flat_hash_map<std::string, lists::Definition> hashed_definitions_;
+  absl::flat_hash_map<std::string, Chain> chains_;
   std::deque<Open> open_;
   std::int64_t before_open_ = 0;
   std::int64_t key_ = 0;

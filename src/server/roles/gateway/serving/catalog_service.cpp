@@ -10,6 +10,16 @@ namespace {
 
 /// Callers repeat their changes meanwhile, and a new link finds whoever leads by then.
 constexpr Duration kLinkLife = 2s;
+constexpr std::size_t kNewsBytes = 1 << 20;
+
+std::string part_of(const wire::CatalogUpdate& update, std::span<const std::string> prefixes) {
+  wire::CatalogUpdate part;
+  for (const wire::CatalogEntry& entry : update.entries()) {
+    if (starts_with_any(entry.key(), prefixes)) *part.add_entries() = entry;
+  }
+  if (!part.entries().empty()) part.set_revision(update.revision());
+  return part.SerializeAsString();
+}
 
 }  // namespace
 
@@ -31,16 +41,40 @@ void CatalogService::accept(std::unique_ptr<Link>&& link) {
 
 void CatalogService::receive(Caller& caller, const wire::CatalogMessage& message) {
   if (message.has_follow()) {
-    caller.prefixes.assign(message.follow().prefixes().begin(), message.follow().prefixes().end());
-    caller.waiting = message.follow();
-    caller.greeted = false;
-    greet(caller);
+    follow(caller, message.follow());
   } else if (message.has_change()) {
-    Catalog::validate(message.change());
-    if (!handlers_.propose(message.change()) && message.forward()) forward(message.change());
+    take(caller, message);
   } else if (message.has_probe() && caller.greeted && handlers_.is_current()) {
-    caller.link->send(wire::encode(message));
+    tell(caller);
+    if (caller.greeted) caller.link->send(wire::encode(message));
   }
+}
+
+void CatalogService::follow(Caller& caller, const wire::CatalogFollow& request) {
+  const auto alike = std::ranges::find_if(callers_, [&](const Caller& other) {
+    return other.audience && std::ranges::equal(other.audience->prefixes, request.prefixes());
+  });
+  caller.audience = alike != callers_.end()
+                        ? alike->audience
+                        : std::make_shared<Audience>(
+                              Audience{{request.prefixes().begin(), request.prefixes().end()}});
+  caller.waiting = request;
+  caller.greeted = false;
+  greet(caller);
+}
+
+void CatalogService::take(Caller& caller, const wire::CatalogMessage& message) {
+  const wire::CatalogChange& change = message.change();
+  Catalog::validate(change);
+  if (const wire::CatalogOutcome* outcome = committed_.outcome_of(change.id())) {
+    if (!caller.greeted) return;
+    *caller.untold.add_outcomes() = *outcome;
+    return tell_by(env_.now());
+  }
+  // Some are never logged. The caller repeats those that it still waits for.
+  if (caller.awaited.size() == Catalog::kOutcomes) caller.awaited.clear();
+  caller.awaited.insert(change.id());
+  if (!handlers_.propose(change) && message.forward()) forward(change);
 }
 
 void CatalogService::forward(const wire::CatalogChange& change) {
@@ -55,22 +89,73 @@ void CatalogService::forward(const wire::CatalogChange& change) {
 }
 
 void CatalogService::publish(const wire::CatalogUpdate& update) {
+  for (const Caller& caller : callers_) {
+    if (caller.audience) caller.audience->part.reset();
+  }
+  const wire::CatalogOutcome& outcome = update.outcomes(0);
+  for (Caller& caller : callers_) {
+    const bool is_own = !caller.awaited.empty() && caller.awaited.erase(outcome.id()) > 0;
+    if (!caller.greeted) continue;
+    if (is_own) {
+      *caller.untold.add_outcomes() = outcome;
+      tell_by(env_.now());
+    }
+    std::optional<std::string>& part = caller.audience->part;
+    if (!part) part = part_of(update, caller.audience->prefixes);
+    if (part->empty()) continue;
+    caller.untold.add_updates(*part);
+    caller.untold.add_revisions(update.revision());
+    caller.untold_bytes += part->size();
+    caller.untold_bytes > kNewsBytes ? tell(caller)
+                                     : tell_by(caller.told_entries_at + kEntriesPeriod);
+  }
+}
+
+void CatalogService::tell_by(Instant time) {
+  if (telling_ && telling_at_ <= time) return;
+  const Instant now = env_.now();
+  telling_at_ = time;
+  telling_ = env_.after(std::max(time, now) - now, [this] {
+    telling_.reset();
+    tell_those_due();
+  });
+}
+
+void CatalogService::tell_those_due() {
+  const Instant now = env_.now();
   for (Caller& caller : callers_) {
     if (!caller.greeted) continue;
-    if (caller.link->backlog_bytes() > std::max(kMaxBacklogBytes, 2 * committed_.bytes())) {
-      fall_behind(caller);
-      continue;
+    const bool has_entries = caller.untold_bytes > 0;
+    const Instant due =
+        has_entries ? caller.told_entries_at + kEntriesPeriod : caller.told_at + kRevisionPeriod;
+    if (due <= now || !caller.untold.outcomes().empty()) {
+      tell(caller);
+    } else if (has_entries) {
+      tell_by(due);
     }
-    wire::CatalogMessage message;
-    wire::CatalogUpdate& own = *message.mutable_update();
-    own.set_log(log_.identity());
-    own.set_revision(update.revision());
-    *own.mutable_outcomes() = update.outcomes();
-    for (const wire::CatalogEntry& entry : update.entries()) {
-      if (starts_with_any(entry.key(), caller.prefixes)) *own.add_entries() = entry;
-    }
-    caller.link->send(wire::encode(message));
   }
+}
+
+void CatalogService::hurry() {
+  for (Caller& caller : callers_) {
+    if (caller.greeted && caller.untold_bytes > 0) tell(caller);
+  }
+}
+
+void CatalogService::tell(Caller& caller) {
+  wire::CatalogNews& news = caller.untold;
+  if (news.after() == committed_.revision() && news.outcomes().empty()) return;
+  if (caller.link->backlog_bytes() > std::max(kMaxBacklogBytes, 2 * committed_.bytes())) {
+    return fall_behind(caller);
+  }
+  news.set_log(log_.identity());
+  news.set_revision(committed_.revision());
+  wire::CatalogMessage message;
+  message.mutable_news()->Swap(&news);
+  caller.link->send(wire::encode(message));
+  news.set_after(committed_.revision());
+  caller.told_at = env_.now();
+  if (std::exchange(caller.untold_bytes, 0) > 0) caller.told_entries_at = caller.told_at;
 }
 
 void CatalogService::restart() {
@@ -81,8 +166,9 @@ void CatalogService::fall_behind(Caller& caller) {
   if (std::exchange(caller.greeted, false)) caller.waiting.emplace();
 }
 
-void CatalogService::greet_followers() {
+void CatalogService::tick() {
   for (Caller& caller : callers_) greet(caller);
+  tell_those_due();
 }
 
 void CatalogService::greet(Caller& caller) {
@@ -91,13 +177,16 @@ void CatalogService::greet(Caller& caller) {
   wire::CatalogUpdate& update = *message.mutable_update();
   if (caller.waiting->log() != log_.identity() ||
       caller.waiting->revision() < committed_.revision()) {
-    update = committed_.whole(caller.prefixes);
+    update = committed_.whole(caller.audience->prefixes);
   }
   update.set_revision(committed_.revision());
   update.set_log(log_.identity());
   caller.link->send(wire::encode(message));
   caller.waiting.reset();
   caller.greeted = true;
+  caller.untold = {};
+  caller.untold.set_after(committed_.revision());
+  caller.untold_bytes = 0;
 }
 
 }  // namespace comove

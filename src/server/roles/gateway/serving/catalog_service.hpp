@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <list>
 #include <memory>
@@ -14,11 +17,16 @@
 
 namespace comove {
 
-/// A gateway's conversations with the nodes that follow and change the catalog.
+/// A gateway's conversations with the nodes that follow and change the catalog. Each is told only
+/// the entries that it follows, and the outcomes of its own changes (journal/catalog-news.md).
 class CatalogService {
  public:
   /// A follower that has more than this unread is sent the whole catalog once it has drained.
   static constexpr std::size_t kMaxBacklogBytes = Catalog::kMaxBytes + (8 << 20);
+  /// A follower is sent entries at most this often, unless it waits for an answer or a seal comes.
+  static constexpr Duration kEntriesPeriod = 10ms;
+  /// And this often, that only entries which it does not follow have changed.
+  static constexpr Duration kRevisionPeriod = 100ms;
 
   struct Handlers {
     /// Logs the change, or returns false if this gateway does not lead.
@@ -38,6 +46,9 @@ class CatalogService {
   /// Passes on the effect of a change that has just been applied.
   void publish(const wire::CatalogUpdate& update);
 
+  /// Sends the entries that it has held back. Those before a seal bear on that version's results.
+  void hurry();
+
   /// Logs a change of this gateway's own, or passes it to the leader if it can.
   void submit(const wire::CatalogChange& change) {
     if (!handlers_.propose(change)) forward(change);
@@ -46,20 +57,38 @@ class CatalogService {
   /// The catalog has been replaced by a checkpoint's.
   void restart();
 
-  /// Brings new and drained followers up to date, if this gateway itself is. Call it often.
-  void greet_followers();
+  /// Call it often.
+  void tick();
 
  private:
+  /// What the callers that follow the same entries have in common.
+  struct Audience {
+    std::vector<std::string> prefixes;
+    /// Its part of the change that is being published, encoded. Empty if it has none.
+    std::optional<std::string> part;
+  };
+
   struct Caller {
     std::unique_ptr<Link> link;
-    std::vector<std::string> prefixes;
+    std::shared_ptr<Audience> audience;
     /// What it has, from its Follow until it is greeted.
     std::optional<wire::CatalogFollow> waiting;
     bool greeted = false;
+    wire::CatalogNews untold;
+    std::size_t untold_bytes = 0;
+    Instant told_at = Instant::min();
+    Instant told_entries_at = Instant::min();
+    /// The ids of its changes that have yet to be applied.
+    absl::flat_hash_set<std::uint64_t> awaited;
   };
 
   void receive(Caller& caller, const wire::CatalogMessage& message);
+  void follow(Caller& caller, const wire::CatalogFollow& request);
+  void take(Caller& caller, const wire::CatalogMessage& message);
   void greet(Caller& caller);
+  void tell(Caller& caller);
+  void tell_those_due();
+  void tell_by(Instant time);
   static void fall_behind(Caller& caller);
   void forward(const wire::CatalogChange& change);
 
@@ -68,6 +97,8 @@ class CatalogService {
   const Catalog& committed_;
   Handlers handlers_;
   std::list<Caller> callers_;
+  Handle telling_;
+  Instant telling_at_;
   std::unique_ptr<Dialer> leader_;
   Handle hang_up_;
 };

@@ -1,0 +1,76 @@
+"""Times gateways alone, under a large firm's results of list views and its trades.
+
+    python3 bench/end_to_end/gateways.py --views 4000 --books 20000 --trades 5000
+
+Other flags go to bench_gateways. It prints one line of JSON: the time from a result's proposal to
+its followers, that of a trade, and each gateway's processor ms in a second, the leader's first.
+"""
+
+import argparse
+import contextlib
+import json
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from commands import BINARY, Comove, Json, running
+
+
+def processor_ms(pid: int) -> tuple[float, float]:
+    """Of its loop, and of all its threads."""
+    used = {int(task.name): int((task / "schedstat").read_text().split()[0]) / 1e6
+            for task in Path(f"/proc/{pid}/task").iterdir()}
+    return used[pid], sum(used.values())
+
+
+def gateways_of(comove: Comove) -> list[Json]:
+    run = subprocess.run(comove.command("status", "--json"), capture_output=True)
+    nodes = [json.loads(line) for line in run.stdout.splitlines()]
+    return [node for node in nodes if node["name"].startswith("gateway")]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--binary", type=Path, default=BINARY)
+    add("--load", type=Path, default=BINARY.parent / "bench_gateways")
+    add("--plan", default="--gateways 5 --secure", help="further flags for `comove plan`")
+    add("--gen", default="--instruments 1000 --rate 20000", help="flags for the generator")
+    add("--seconds", type=int, default=15)
+    add("--perf", type=Path, help="a file for a profile of the gateways")
+    options, rest = parser.parse_known_args()
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        comove = Comove(options.binary, folder / "cluster.toml")
+        (folder / "hosts").write_text("127.0.0.1 16 60\n")
+        plan = [options.binary, "plan", "--hosts", folder / "hosts", "--out", comove.cluster]
+        subprocess.run([*plan, *options.plan.split()], check=True, stdout=subprocess.DEVNULL)
+        pids = {}
+        for name in (node["name"] for node in gateways_of(comove)):
+            command = comove.command("node", "--name", name, "--data", folder / name)
+            process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+            stack.callback(process.kill)
+            pids[name] = process.pid
+        comove.run("gateways", "found", "--wait", 60)
+        stack.enter_context(running(comove.command("gen", *options.gen.split())))
+        command = [options.load, "--cluster", comove.cluster, "--seconds", str(options.seconds)]
+        load = stack.enter_context(running([*map(str, command), *rest]))
+        assert load.stdout and load.stdout.readline(), "the load did not start"
+        if options.perf:
+            perf = f"perf record -q -e cpu-clock -F 5000 -k realtime -o {options.perf} -p"
+            stack.enter_context(running([*perf.split(), ",".join(map(str, pids.values()))]))
+        before = {name: processor_ms(pid) for name, pid in pids.items()}
+        time.sleep(options.seconds)
+        after = {name: processor_ms(pid) for name, pid in pids.items()}
+        report = json.loads(load.stdout.readline())
+        names = [it["name"] for it in sorted(gateways_of(comove), key=lambda it: not it["leader"])]
+    for place, key in enumerate(("loop_ms", "process_ms")):
+        report[key] = [round((after[n][place] - before[n][place]) / options.seconds) for n in names]
+    print(json.dumps(report | {"leader_pid": pids[names[0]]}))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,194 @@
+#include "roles/gateway/lists/list_relay.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "base/trace.hpp"
+
+namespace comove {
+namespace {
+
+constexpr std::size_t kFrameBytes = 256 << 10;
+/// A greeting is sent in pieces, so that the loop goes on acknowledging quotes.
+constexpr std::size_t kGreetingBytes = 512 << 10;
+constexpr Duration kGreetingPause = 3ms;
+
+}  // namespace
+
+ListRelay::Follower::Follower(ListRelay& relay, Link& link) : relay_(relay), link_(link) {
+  relay.followers_.push_back(this);
+}
+
+ListRelay::Follower::~Follower() {
+  for (const std::string& view : views_) stop(view);
+  std::erase(relay_.followers_, this);
+}
+
+void ListRelay::Follower::take(const wire::ListFollow& request) {
+  flush();
+  for (const std::string& view : request.remove()) {
+    if (views_.erase(view) > 0) stop(view);
+  }
+  for (const std::string& view : request.add()) {
+    if (!views_.insert(view).second) stop(view);
+    relay_.topics_[view].readers.push_back({this});
+    ungreeted_.insert(view);
+  }
+  if (views_.size() > kMaxFollowed) {
+    throw Error("a node follows at most {} list views", kMaxFollowed);
+  }
+  serial_ = request.serial();
+  if (request.stands_by()) {
+    held_from_ = held_from_.value_or(relay_.committed_.key() + 1);
+  } else if (held_from_) {
+    const std::int64_t from = std::max(*std::exchange(held_from_, {}), request.has_before());
+    for (const std::string& view : views_) {
+      if (relay_.topics_.at(view).key >= from) owe_greeting(view);
+    }
+  }
+  relay_.was_current_ = relay_.is_current_();
+  greet();
+}
+
+void ListRelay::Follower::stop(const std::string& view) {
+  ungreeted_.erase(view);
+  const auto topic = relay_.topics_.find(view);
+  std::erase_if(topic->second.readers, [this](const Reader& it) { return it.follower == this; });
+  if (topic->second.readers.empty() && !relay_.committed_.definition(view)) {
+    relay_.topics_.erase(topic);
+  }
+}
+
+void ListRelay::Follower::owe_greeting(const std::string& view) {
+  std::ranges::find(relay_.topics_.at(view).readers, this, &Reader::follower)->is_greeted = false;
+  ungreeted_.insert(view);
+}
+
+void ListRelay::Follower::greet() {
+  if (ungreeted_.empty() || !relay_.was_current_) return;
+  std::size_t bytes = link_.backlog_bytes();
+  wire::ListMessage unread;
+  while (!ungreeted_.empty() && bytes < kGreetingBytes) {
+    const std::string view = std::move(ungreeted_.extract(ungreeted_.begin()).value());
+    Topic& topic = relay_.topics_.at(view);
+    Reader& reader = *std::ranges::find(topic.readers, this, &Reader::follower);
+    reader.is_greeted = true;
+    const lists::Definition list = relay_.committed_.definition(view);
+    if (list && topic.definition == list->definition()) {
+      bytes +=
+          topic.last.size() + (reader.definition == topic.definition ? 0 : list->ByteSizeLong());
+      relay_.queue(view, topic, reader);
+      continue;
+    }
+    const ListTable::Chain& chain = relay_.committed_.chain(view);
+    wire::ListResult& bare = *unread.mutable_committed()->add_results();
+    bare.set_view(view);
+    bare.set_version(chain.last());
+    bare.set_next_group_id(chain.next_group_id());
+  }
+  flush(std::move(unread));
+  if (!ungreeted_.empty()) relay_.greet_soon();
+}
+
+/// Sends the unsent results and `rest` in one frame.
+void ListRelay::Follower::flush(wire::ListMessage rest) {
+  if (!unsent_.empty()) rest.mutable_committed()->set_decided_at_ns(decided_at_ns_);
+  rest.AppendToString(&unsent_);
+  if (unsent_.empty()) return;
+  wire::Message message;
+  message.mutable_lists()->swap(unsent_);
+  link_.send(message);
+  message.mutable_lists()->swap(unsent_);
+  unsent_.clear();
+}
+
+/// Flushes, and says how far this gateway has come.
+void ListRelay::Follower::report() {
+  const std::int64_t next_key = relay_.committed_.key() + 1;
+  wire::ListMessage rest;
+  if (serial_ != 0 && relay_.was_current_ && ungreeted_.empty() &&
+      (reported_.next_key() != next_key || reported_.serial() != serial_ ||
+       reported_.leads() != relay_.leads_)) {
+    reported_.set_next_key(next_key);
+    reported_.set_serial(serial_);
+    reported_.set_leads(relay_.leads_);
+    *rest.mutable_progress() = reported_;
+  }
+  flush(std::move(rest));
+}
+
+void ListRelay::publish(const std::string& serialized) {
+  invariant(record_.ParseFromString(serialized), "a batch of results parses");
+  trace::mark(trace::Point::kListCommitted, record_.results_size());
+  auto& borrowed = *single_.mutable_committed()->mutable_results();
+  for (wire::ListResult& result : *record_.mutable_results()) {
+    Topic& topic = topics_[result.view()];
+    borrowed.UnsafeArenaAddAllocated(&result);
+    single_.SerializeToString(&topic.last);
+    borrowed.UnsafeArenaReleaseLast();
+    topic.definition = result.definition();
+    topic.decided_at_ns = record_.decided_at_ns();
+    topic.key = committed_.key();
+    for (Reader& reader : topic.readers) {
+      if (reader.is_greeted && !reader.follower->held_from_) queue(result.view(), topic, reader);
+    }
+  }
+  if (flushing_) return;
+  flushing_ = env_.after(0s, [this] {
+    flushing_.reset();
+    for (Follower* follower : followers_) {
+      if (!follower->unsent_.empty()) follower->report();
+    }
+  });
+}
+
+void ListRelay::queue(const std::string& view, const Topic& topic, Reader& reader) const {
+  Follower& follower = *reader.follower;
+  const std::uint64_t before = std::exchange(reader.definition, topic.definition);
+  // A follower keeps one definition of a view, and reads a frame's definitions first.
+  if ((before != topic.definition && before != 0) || follower.unsent_.size() > kFrameBytes ||
+      follower.decided_at_ns_ != topic.decided_at_ns) {
+    follower.flush();
+  }
+  follower.decided_at_ns_ = topic.decided_at_ns;
+  follower.unsent_ += topic.last;
+  if (before == topic.definition) return;
+  wire::ListMessage message;
+  *message.mutable_committed()->add_definitions() = *committed_.definition(view, topic.definition);
+  message.AppendToString(&follower.unsent_);
+}
+
+void ListRelay::greet_soon() {
+  if (greeting_) return;
+  greeting_ = env_.after(kGreetingPause, [this] {
+    greeting_.reset();
+    for (Follower* follower : followers_) follower->greet();
+  });
+}
+
+void ListRelay::restart() {
+  was_current_ = false;
+  for (auto& [view, topic] : topics_) {
+    topic = {.readers = std::move(topic.readers)};
+    for (Reader& reader : topic.readers) reader = {reader.follower};
+  }
+  for (Follower* follower : followers_) {
+    follower->flush();
+    follower->ungreeted_ = follower->views_;
+  }
+}
+
+void ListRelay::tick() {
+  was_current_ = is_current_();
+  for (Follower* follower : followers_) {
+    follower->greet();
+    follower->report();
+  }
+  if (std::exchange(revision_, committed_.revision()) == committed_.revision()) return;
+  absl::erase_if(topics_, [this](const auto& entry) {
+    return entry.second.readers.empty() && !committed_.definition(entry.first);
+  });
+  env_.metrics().set("list_views", static_cast<double>(committed_.definitions().size()));
+}
+
+}  // namespace comove

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "roles/gateway/lists/list_table.hpp"
+#include "runtime/env.hpp"
+
+namespace comove {
+
+/// Passes the committed results of list views on to those who follow them, and never unpacks one. A
+/// result is encoded once, and then only copied for each follower that it is due to.
+class ListRelay {
+ public:
+  static constexpr std::size_t kMaxFollowed = 4 * lists::kMaxViews;
+
+  /// One caller's part. The relay and the link outlive it.
+  class Follower {
+   public:
+    Follower(ListRelay& relay, Link& link);
+    Follower(const Follower&) = delete;
+    Follower& operator=(const Follower&) = delete;
+    ~Follower();
+
+    /// Throws Error if it asks for too many views.
+    void take(const wire::ListFollow& request);
+
+   private:
+    friend ListRelay;
+
+    void stop(const std::string& view);
+    void owe_greeting(const std::string& view);
+    void greet();
+    void flush(wire::ListMessage rest = {});
+    void report();
+
+    ListRelay& relay_;
+    Link& link_;
+    std::set<std::string> views_;
+    /// Those that it has yet to be sent the last result of.
+    std::set<std::string> ungreeted_;
+    /// While it stands by: the first key that was held back.
+    std::optional<std::int64_t> held_from_;
+    std::uint64_t serial_ = 0;
+    wire::ListProgress reported_;
+    /// Encoded ListMessages, which read as one. All their results were decided at one time.
+    std::string unsent_;
+    std::int64_t decided_at_ns_ = 0;
+  };
+
+  /// `is_current` says whether this gateway has caught up with a leader.
+  ListRelay(Env& env, const ListTable& committed, std::function<bool()> is_current)
+      : env_(env), committed_(committed), is_current_(std::move(is_current)) {}
+
+  /// Takes a record of results that has just been applied.
+  void publish(const std::string& serialized);
+  /// The ledger has been replaced by a checkpoint.
+  void restart();
+  void set_leading(bool leads) { leads_ = leads; }
+  /// Call it every few milliseconds.
+  void tick();
+
+ private:
+  struct Reader {
+    Follower* follower = nullptr;
+    std::uint64_t definition = 0;  ///< The last that it was sent.
+    bool is_greeted = false;
+  };
+
+  struct Topic {
+    std::vector<Reader> readers;
+    /// The view's last result since this gateway started, as an encoded ListMessage, or empty.
+    std::string last;
+    std::uint64_t definition = 0;
+    std::int64_t decided_at_ns = 0;
+    std::int64_t key = 0;
+  };
+
+  void queue(const std::string& view, const Topic& topic, Reader& reader) const;
+  void greet_soon();
+
+  Env& env_;
+  const ListTable& committed_;
+  std::function<bool()> is_current_;
+  bool was_current_ = false;  ///< When that was last asked.
+  bool leads_ = false;
+  std::vector<Follower*> followers_;
+  /// Of the views that are in force or followed. Nothing may depend on their order.
+  absl::flat_hash_map<std::string, Topic> topics_;
+  std::uint64_t revision_ = 0;
+  /// These two are kept for the sake of their memory.
+  wire::ListBatch record_;
+  wire::ListMessage single_;
+  Handle flushing_;
+  Handle greeting_;
+};
+
+}  // namespace comove
