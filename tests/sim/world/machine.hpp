@@ -29,6 +29,8 @@ class Machine final : public Env {
     Duration lane_delay = 1ms;
     /// A job of a lane that calls the object store takes up to this much longer.
     Duration store_delay{0};
+    /// A lane's job that syncs the disk takes this much longer.
+    Duration sync_delay{0};
     /// No lane job runs while this is set.
     bool lanes_stalled = false;
   };
@@ -50,6 +52,9 @@ class Machine final : public Env {
   void lose_power();
   /// As SIGSTOP for `duration`.
   void pause(Duration duration);
+  /// The program's own work holds up its thread for `duration`.
+  void keep_busy(Duration duration);
+  /// Whether either of those is going on.
   bool is_paused() const;
   const std::string& last_error() const { return last_error_; }
 
@@ -63,6 +68,7 @@ class Machine final : public Env {
 
   Instant now() const override;
   UnixNanos wall_clock() const override;
+  Duration stood_still() override;
   std::uint64_t entropy() override;
   Handle after(Duration delay, std::function<void()> callback) override;
   std::unique_ptr<Link> connect(const Address& address) override;
@@ -87,6 +93,9 @@ class Machine final : public Env {
   bool losing_power_ = false;
   std::uint64_t life_ = 0;
   Duration busy_until_{0};
+  /// All pauses so far, and the end of the last.
+  Duration still_{0};
+  Duration still_until_{0};
   /// Callbacks that are due and wait for a pause to end.
   std::deque<std::function<void()>> ready_;
   bool wake_pending_ = false;

@@ -11,7 +11,7 @@ WatchPtr Watchlist::watch(std::string_view view, Instant now) {
     return found->second.watch;
   }
   if (free_slots_.empty()) free_slots_.push_back(entries_.size());
-  WatchPtr watch{new Watch{std::string{view}, free_slots_.back(), ++serial_, now}};
+  WatchPtr watch{new Watch{std::string{view}, free_slots_.back(), now}};
   free_slots_.pop_back();
   entries_.emplace(view, Entry{watch, now});
   new_.push_back(watch);
@@ -23,6 +23,17 @@ WatchPtr Watchlist::find(std::string_view view) const {
   const std::scoped_lock lock{mutex_};
   const auto found = entries_.find(view);
   return found != entries_.end() ? found->second.watch : nullptr;
+}
+
+void Watchlist::want_past(const Watch& watch) {
+  if (watch.wants_past.exchange(true)) return;
+  const std::scoped_lock lock{mutex_};
+  wanting_.push_back(watch.view);
+}
+
+std::vector<std::string> Watchlist::take_wanting() {
+  const std::scoped_lock lock{mutex_};
+  return std::exchange(wanting_, {});
 }
 
 void Watchlist::set_bell(std::function<void()> ring) {

@@ -61,7 +61,7 @@ class ListService {
   };
 
   void receive(Caller& caller, wire::ListMessage& message);
-  void take(Caller& caller, wire::ListBatch& proposed);
+  void take(Caller& caller, wire::ListMessage& message);
   void log_soon();
   void log_proposals();
   void drop_proposals();
