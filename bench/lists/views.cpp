@@ -4,6 +4,7 @@
 #include <fmt/os.h>
 #include <fmt/ranges.h>
 #include <malloc.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -19,6 +20,8 @@
 #include "files/quote_file.hpp"
 #include "lists/cost.hpp"
 #include "lists/engine.hpp"
+#include "lists/list_round.hpp"
+#include "view/list_tape.hpp"
 
 namespace comove::bench {
 namespace {
@@ -38,6 +41,7 @@ struct Flags {
   /// Results before those that are timed, so that the groups have settled.
   std::uint32_t settling = 20;
   std::string dump;
+  bool checks_quality = false;
   /// If `size` is not 0, every view is like this.
   std::uint32_t size = 0;
   wire::View shape;
@@ -183,6 +187,16 @@ void dump(const std::string& folder, const std::vector<wire::Step>& steps,
   }
 }
 
+/// The processor time of one phase, from cold caches. The thread has its name meanwhile, for
+/// `perf report --comms`.
+double time_phase(const char* name, const auto& phase) {
+  flush_caches();
+  ::pthread_setname_np(::pthread_self(), name);
+  const double ms = cpu_ms(phase);
+  ::pthread_setname_np(::pthread_self(), "untimed");
+  return ms;
+}
+
 /// What the timed versions came to.
 struct Tally {
   std::map<std::string, std::vector<double>> ms;
@@ -191,39 +205,85 @@ struct Tally {
   double first = 0;
   double members = 0;
   double bytes = 0;
+  /// Of all graphs, and of all results. They tell whether two builds agree.
+  std::uint64_t digests = 0;
+  std::uint64_t hashes = 0;
 
-  void add(const lists::Answer& answer) {
+  void add(const lists::Answer& answer, const wire::ListResult& packed) {
     ++results;
     proven += answer.result->proven() ? 1 : 0;
     first += answer.groups.empty() ? 0 : static_cast<double>(answer.groups.front().size());
     for (const Clique& group : answer.groups) members += static_cast<double>(group.size());
-    bytes += static_cast<double>(lists::pack(*answer.result, *answer.list).ByteSizeLong());
+    bytes += static_cast<double>(packed.ByteSizeLong());
+    digests += answer.result->digest();
+    hashes += lists::stable_hash(packed.packed());
   }
 };
 
-void play_version(lists::Engine& engine, const wire::Step& step, Tally& tally) {
-  flush_caches();
-  const double before = cpu_ms([&] { engine.prepare(); });
-  flush_caches();
+/// Returns the answers.
+std::vector<lists::Answer> play_version(lists::Engine& engine, const wire::Step& step,
+                                        Tally& tally) {
+  const double before = time_phase("before", [&] { engine.prepare(); });
   std::vector<lists::Answer> answers;
+  std::vector<wire::ListResult> packed;
   std::vector<double> done;
-  const auto close = thread_time();
-  engine.take(step);
-  engine.answer([&](lists::Answer answer) {
-    answers.push_back(std::move(answer));
-    done.push_back(to_millis(thread_time() - close));
+  const double after = time_phase("after", [&] {
+    const auto close = thread_time();
+    engine.take(step);
+    engine.answer([&](lists::Answer answer) {
+      packed.push_back(lists::pack(*answer.result, *answer.list));
+      answers.push_back(std::move(answer));
+      done.push_back(to_millis(thread_time() - close));
+    });
   });
   for (const auto& [name, value] : {std::pair{"before", before},
-                                    {"after", done.back()},
-                                    {"both", before + done.back()},
+                                    {"after", after},
+                                    {"both", before + after},
                                     {"half_done", quantile(done, 0.5)},
                                     {"nine_tenths_done", quantile(done, 0.9)}}) {
     tally.ms[name].push_back(value);
   }
-  tally.ms["pack"].push_back(cpu_ms([&] {
-    for (const lists::Answer& answer : answers) tally.add(answer);
-  }));
+  for (std::size_t i = 0; i < answers.size(); ++i) tally.add(answers[i], packed[i]);
+  return answers;
 }
+
+/// Compares groups with those of a search that is a hundred times as long.
+class Quality {
+ public:
+  void add(const Tape& tape, const lists::Answer& answer) {
+    const wire::View view = lists::resolve(*answer.list, tape.settings());
+    const Track::Shape kind = MarketReturns::kind_of(view, tape.settings());
+    auto market = std::ranges::find(markets_, kind, &MarketReturns::kind);
+    if (market == markets_.end()) market = markets_.emplace(market, kind);
+    const auto& symbols = answer.list->symbols();
+    lists::ListRound round(symbols.size(), Crew::alone(),
+                           {100 * Effort{}.steps, 100 * Effort{}.work});
+    round.decide(ListTape({symbols.begin(), symbols.end()})
+                     .follow(tape, view, view.market_neutral() ? &*market : nullptr),
+                 answer.result);
+    const auto first = [](const Groups& all) { return all.empty() ? 0 : all.front().size(); };
+    const auto total = [](const Groups& all) {
+      double members = 0;
+      for (const Clique& group : all) members += static_cast<double>(group.size());
+      return members;
+    };
+    matches_ += first(answer.groups) >= first(round.groups()) ? 1 : 0;
+    shares_.push_back(total(round.groups()) == 0 ? 1 : total(answer.groups) / total(round.groups()));
+  }
+
+  void print() const {
+    if (shares_.empty()) return;
+    const auto count = static_cast<double>(shares_.size());
+    fmt::print(R"(,"first_matches":{:.4f},"total_share":{{"mean":{:.4f},"least":{:.4f}}})",
+               matches_ / count, std::reduce(shares_.begin(), shares_.end()) / count,
+               std::ranges::min(shares_));
+  }
+
+ private:
+  std::list<MarketReturns> markets_;
+  double matches_ = 0;
+  std::vector<double> shares_;
+};
 
 /// The views stand by for a while, and are then covered, as when their first judge is lost.
 void play_standby(lists::Engine& engine, const std::vector<lists::Definition>& lists,
@@ -231,12 +291,10 @@ void play_standby(lists::Engine& engine, const std::vector<lists::Definition>& l
   for (const lists::Definition& list : lists) engine.set_standby(list->view().name(), true);
   for (int t = 0; t < 30; ++t) {
     engine.take(next());
-    flush_caches();
-    tally.ms["standby"].push_back(cpu_ms([&] { engine.prepare(); }));
+    tally.ms["standby"].push_back(time_phase("standby", [&] { engine.prepare(); }));
   }
   engine.take(next());
-  flush_caches();
-  tally.ms["cover"].push_back(cpu_ms([&] { engine.cover([](const lists::Answer&) {}); }));
+  tally.ms["cover"].push_back(time_phase("cover", [&] { engine.cover([](const auto&) {}); }));
 }
 
 void run(const Flags& flags) {
@@ -260,11 +318,17 @@ void run(const Flags& flags) {
   }
   flush_caches();
   const double empty_mb = resident_mb();
-  const double start_ms = cpu_ms([&] { engine.answer([](const lists::Answer&) {}); });
+  const double start_ms = time_phase("start", [&] { engine.answer([](const auto&) {}); });
   Tally tally;
   for (std::uint32_t t = 1; t < flags.settling; ++t) play_version(engine, next(), tally);
   tally = {};
-  for (std::uint32_t t = 0; t < flags.steps; ++t) play_version(engine, next(), tally);
+  Quality quality;
+  for (std::uint32_t t = 0; t < flags.steps; ++t) {
+    for (const lists::Answer& answer : play_version(engine, next(), tally)) {
+      if (flags.checks_quality) quality.add(engine.tape(), answer);
+    }
+  }
+  const double mb = resident_mb() - empty_mb;
   play_standby(engine, lists, next, tally);
 
   fmt::print(R"({{"views":{},"million_pairs":{:.1f},"start_ms":{:.1f})", lists.size(), pairs / 1e6,
@@ -273,10 +337,12 @@ void run(const Flags& flags) {
     fmt::print(R"(,"{}_ms":[{:.2f},{:.2f},{:.2f}])", name, quantile(ms, 0), quantile(ms, 0.5),
                quantile(ms, 1));
   }
+  quality.print();
+  fmt::print(R"(,"digests":"{:016x}","hashes":"{:016x}")", tally.digests, tally.hashes);
   fmt::print(R"(,"mb":{:.1f},"estimate":{{"before_ms":{:.2f},"after_ms":{:.2f},"mb":{:.1f}}})"
              R"(,"proven":{:.4f},"first":{:.2f},"members":{:.2f},"result_bytes":{:.0f}}})"
              "\n",
-             resident_mb() - empty_mb, to_millis(estimate.before), to_millis(estimate.after),
+             mb, to_millis(estimate.before), to_millis(estimate.after),
              static_cast<double>(estimate.bytes) / 1e6, tally.proven / tally.results,
              tally.first / tally.results, tally.members / tally.results,
              tally.bytes / tally.results);
@@ -301,6 +367,7 @@ int main(int argc, char** argv) try {
   app.add_option("--steps", flags.steps, "Timed versions")->check(CLI::PositiveNumber);
   app.add_option("--dump", flags.dump, "A folder for independent.py")
       ->check(CLI::ExistingDirectory);
+  app.add_flag("--quality", flags.checks_quality, "Searches each graph again, 100 times as long");
   app.add_option("--size", flags.size, "Gives all lists this size, and the shape that follows");
   comove::wire::View& shape = flags.shape;
   app.add_option_function<std::uint32_t>("--window", [&](auto w) { shape.set_window(w); });
