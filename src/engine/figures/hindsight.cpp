@@ -17,9 +17,13 @@ namespace {
 constexpr std::size_t kLeastTraded = 5;
 
 /// A trace has room for this many new places before it is moved up.
-constexpr std::size_t kSparePlaces = 8;
+constexpr std::size_t kSparePlaces = 24;
+/// It is forgotten once it has not been asked for in this many.
+constexpr std::size_t kMostUnused = 8;
 
-void drop_all_but(std::vector<std::int32_t>& returns, std::size_t newest) {
+/// For that many more returns. The `newest` are kept.
+void make_room(std::vector<std::int32_t>& returns, std::size_t more, std::size_t newest) {
+  if (returns.size() + more <= returns.capacity() || returns.size() <= newest) return;
   returns.erase(returns.begin(), returns.end() - static_cast<std::ptrdiff_t>(newest));
 }
 
@@ -95,7 +99,7 @@ void Hindsight::gather(std::span<const Vertex> slots) {
   follow_market();
   // Where nothing is ever prepared, this is what bounds the copies.
   absl::erase_if(traces_, [&](const auto& entry) {
-    return window.position() - entry.second.position > kSparePlaces;
+    return window.position() - entry.second.position > kMostUnused;
   });
   std::vector<Vertex> unread;
   for (const Vertex v : slots) {
@@ -107,7 +111,7 @@ void Hindsight::gather(std::span<const Vertex> slots) {
       unread.push_back(v);
       continue;
     }
-    if (trace.returns.size() > length() + kSparePlaces / 2) drop_all_but(trace.returns, length());
+    make_room(trace.returns, shift, length());
     for (const Place& place : window.places().last(shift))
       trace.returns.push_back(window.at(place, v));
   }
@@ -117,7 +121,7 @@ void Hindsight::gather(std::span<const Vertex> slots) {
 
 void Hindsight::prepare(std::span<const Vertex> slots) {
   gather(slots);
-  for (const Vertex v : slots) drop_all_but(traces_.at(v).returns, length());
+  for (const Vertex v : slots) make_room(traces_.at(v).returns, 1, length());
 }
 
 void Hindsight::read_afresh(std::span<const Vertex> slots) {

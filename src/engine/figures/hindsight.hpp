@@ -28,6 +28,11 @@ class Hindsight {
   /// The same, and makes room, so that the next gather() of these only adds their new places.
   void prepare(std::span<const Vertex> slots);
 
+  /// A gathered slot's returns in the window.
+  const std::int32_t* in_window(Vertex v) const {
+    return returns_of(v).last(window_->length()).data();
+  }
+
   /// The `length` places that end `age` places before the window does, or as many as are known.
   struct Stretch {
     std::size_t age = 0;

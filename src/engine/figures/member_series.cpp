@@ -18,10 +18,10 @@ constexpr std::size_t kRingsAtOnce = 8;
 constexpr std::size_t kLineFloats = 16;
 
 /// Adds to each sum the rings' values, in their order. `next` are those that come after them.
-template <std::size_t kRings>
-void add_rings(const float* const* first, const float* const* next, const double* first_weight,
+template <std::size_t kRings, typename Value>
+void add_rings(const Value* const* first, const Value* const* next, const double* first_weight,
                std::span<double> all) {
-  std::array<const float*, kRings> rings;
+  std::array<const Value*, kRings> rings;
   std::array<double, kRings> weights;
   std::copy_n(first, kRings, rings.begin());
   std::copy_n(first_weight, kRings, weights.begin());
@@ -41,7 +41,28 @@ void add_rings(const float* const* first, const float* const* next, const double
   for (; at < all.size(); ++at) add(at);
 }
 
+/// Adds to each sum the members' values, each times its weight.
+void add_members(std::span<const Vertex> members, const auto& ring_of,
+                 std::span<const double> weights, std::span<double> sums) {
+  std::vector<decltype(ring_of(0))> rings(members.size() + kRingsAtOnce, ring_of(members.back()));
+  std::ranges::transform(members, rings.begin(), ring_of);
+  vectorised([weights, rings = rings.data(), sums] {
+    std::size_t i = 0;
+    for (; i + kRingsAtOnce <= weights.size(); i += kRingsAtOnce) {
+      add_rings<kRingsAtOnce>(rings + i, rings + i + kRingsAtOnce, &weights[i], sums);
+    }
+    for (; i < weights.size(); ++i) add_rings<1>(rings + i, rings + i + 1, &weights[i], sums);
+  });
+}
+
 }  // namespace
+
+MemberSeries::MemberSeries(Hindsight& hindsight, std::span<const Clique> groups)
+    : window_(hindsight.window()), hindsight_(&hindsight), known_(window_.length()) {
+  std::vector<Vertex> members;
+  for (const Clique& group : groups) members.insert(members.end(), group.begin(), group.end());
+  hindsight.gather(members);
+}
 
 MemberSeries::MemberSeries(const Window& window, std::span<const Clique> groups,
                            const SlotSeries* held, Crew& crew)
@@ -95,16 +116,11 @@ std::vector<double> MemberSeries::weighted_sum(std::span<const Vertex> members,
                                                std::span<const double> weights) const {
   std::vector<double> sums(window_.length());
   if (members.empty()) return sums;
-  std::vector<const float*> rings(members.size());
-  std::ranges::transform(members, rings.begin(), [this](Vertex v) { return ring_of(v); });
-  rings.resize(members.size() + kRingsAtOnce, rings.back());
-  vectorised([weights, rings = rings.data(), sums = std::span(sums)] {
-    std::size_t i = 0;
-    for (; i + kRingsAtOnce <= weights.size(); i += kRingsAtOnce) {
-      add_rings<kRingsAtOnce>(rings + i, rings + i + kRingsAtOnce, &weights[i], sums);
-    }
-    for (; i < weights.size(); ++i) add_rings<1>(rings + i, rings + i, &weights[i], sums);
-  });
+  if (hindsight_ != nullptr) {
+    add_members(members, [this](Vertex v) { return hindsight_->in_window(v); }, weights, sums);
+    return sums;
+  }
+  add_members(members, [this](Vertex v) { return ring_of(v); }, weights, sums);
   std::ranges::rotate(sums, sums.begin() + static_cast<std::ptrdiff_t>(oldest_));
   for (std::size_t t = known_; t < sums.size(); ++t) {
     const Place& place = window_.places()[t];

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/crew.hpp"
+#include "figures/hindsight.hpp"
 #include "measure/slot_series.hpp"
 
 namespace comove {
@@ -21,6 +22,9 @@ class MemberSeries {
   MemberSeries(const Window& window, std::span<const Clique> groups,
                const SlotSeries* held = nullptr, Crew& crew = Crew::alone());
 
+  /// Borrows them all from the hindsight, in its window.
+  MemberSeries(Hindsight& hindsight, std::span<const Clique> groups);
+
   const Window& window() const { return window_; }
 
   /// By place: the sum of the members' returns, each times its weight.
@@ -34,6 +38,7 @@ class MemberSeries {
 
   const Window& window_;
   const SlotSeries* held_ = nullptr;
+  const Hindsight* hindsight_ = nullptr;
   /// The rings have this many of the window's first places, and its oldest at `oldest_`.
   std::size_t known_;
   std::size_t oldest_ = 0;

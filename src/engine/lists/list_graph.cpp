@@ -1,114 +1,107 @@
 #include "lists/list_graph.hpp"
 
-#include <algorithm>
-#include <memory>
+#include <hwy/cache_control.h>
+
+#include <array>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "view/digest.hpp"
 
 namespace comove::lists {
+namespace {
+
+using kernel::kBand;
+
+/// A square's bits, four rows to a word.
+using Words = std::array<std::uint64_t, kBand * kBand / 64>;
+
+/// Rewriting a square of the graph takes as long as flipping about this many of its edges.
+constexpr std::size_t kFlipsInASquare = 16;
+
+/// Calls `visit(square, first row, first column)` for each of that many squares.
+void for_each_square(std::size_t squares, auto visit) {
+  for (std::size_t square = 0, row = 0; square < squares; row += kBand) {
+    for (std::size_t column = 0; column <= row; column += kBand) visit(square++, row, column);
+  }
+}
+
+}  // namespace
 
 void ListGraph::prepare(const WindowPtr& last, const std::stop_token& stop) {
   recent_.prepare(last, stop);
-  if (earlier_ && last->earlier()) earlier_->prepare(last->earlier(), stop);
+  if (!last->earlier()) return earlier_.reset();
+  if (!earlier_) earlier_.emplace(crew_);
+  earlier_->prepare(last->earlier(), stop);
 }
 
-Graph ListGraph::close(const WindowPtr& window) {
-  Crew& crew = recent_.series().crew();
-  const Window* const earlier = window->earlier().get();
-  recent_.close(window);
-  if (earlier == nullptr) earlier_.reset();
-  if (earlier != nullptr) (earlier_ ? *earlier_ : earlier_.emplace(crew)).close(window->earlier());
+const Graph& ListGraph::close(const WindowPtr& window) {
+  PairSums::Links links = recent_.close(window);
+  if (window->earlier()) keep_new(links, window->earlier());
+  graph_.grow(window->instruments());
+  links_.resize(links.size());
+  if (!flip_to(links, window->symbols())) rewrite(links, window->symbols());
+  links_ = std::move(links);
+  return graph_;
+}
 
-  // A link is new only if both its ends moved in the earlier window.
-  const Vertex slots = window->instruments();
-  std::vector<std::uint64_t> open(count_tiles(slots));
-  for (Vertex v = 0; v < slots; ++v) {
-    const bool is_open =
-        recent_.series().is_eligible(v) && (earlier == nullptr || earlier->moves_enough(v));
-    open[v / kTile] |= std::uint64_t{is_open} << v % kTile;
+/// A link is new only if both its ends moved in the earlier window.
+void ListGraph::keep_new(PairSums::Links& links, const WindowPtr& earlier) {
+  if (!earlier_) earlier_.emplace(crew_);
+  const PairSums::Links old = earlier_->close(earlier);
+  std::vector<std::uint16_t> moved(earlier->instruments() / kBand + 1);
+  for (Vertex v = 0; v < earlier->instruments(); ++v) {
+    moved[v / kBand] |= (earlier->moves_enough(v) ? 1U : 0U) << v % kBand;
   }
-  Graph graph(slots);
-  const auto link_tile = [&](std::size_t tile, std::uint64_t* matrix) {
-    const Vertex first = tile * kTile;
-    std::vector<std::uint64_t> words(slots - first);
-    for (Vertex v = first; v < slots; ++v) {
-      words[v - first] = open[tile] & low_bits(v - first) & -(open[v / kTile] >> v % kTile & 1);
+  for_each_square(links.size(), [&](std::size_t square, Vertex row, Vertex column) {
+    for (std::size_t r = 0; r < kBand; ++r) {
+      links[square][r] &= ~old[square][r] & moved[column / kBand] & -(moved[row / kBand] >> r & 1);
     }
-    recent_.keep_if(true, tile, words);
-    if (earlier_) earlier_->keep_if(false, tile, words);
-    for (Vertex v = first; v < slots; ++v) matrix[v * graph.row_words() + tile] = words[v - first];
-  };
-  graph.rewrite(
+  });
+}
+
+/// Returns false, and does nothing, if too many edges differ.
+bool ListGraph::flip_to(const PairSums::Links& links, const Symbols& symbols) {
+  // A short graph takes no less to rewrite than one of 128 vertices.
+  const std::size_t most = kFlipsInASquare * (links.size() + 36);
+  std::vector<Edge> flips;
+  for_each_square(links.size(), [&](std::size_t square, Vertex row, Vertex column) {
+    const auto now = std::bit_cast<Words>(links[square]);
+    const auto then = std::bit_cast<Words>(links_[square]);
+    for (std::size_t w = 0; w < now.size() && flips.size() <= most; ++w) {
+      for (std::uint64_t rest = now[w] ^ then[w]; rest != 0; rest &= rest - 1) {
+        const std::size_t bit = 64 * w + std::countr_zero(rest);
+        flips.emplace_back(row + bit / kBand, column + bit % kBand);
+      }
+    }
+  });
+  if (flips.size() > most) return false;
+  // The search will read most rows, and they come sooner in a stream.
+  for (Vertex v = 0; v < graph_.size(); ++v) {
+    for (std::size_t w = 0; w < graph_.row_words(); w += Graph::kBlockWords) {
+      hwy::Prefetch(&graph_.row(v)[w]);
+    }
+  }
+  for (const auto [a, b] : flips) {
+    graph_.flip(a, b);
+    hash_ ^= hash_edge(symbols.keys[a], symbols.keys[b]);
+  }
+  return true;
+}
+
+void ListGraph::rewrite(const PairSums::Links& links, const Symbols& symbols) {
+  graph_.rewrite(
       [&](std::uint64_t* matrix) {
-        crew.for_each(open.size(), [&](std::size_t tile) { link_tile(tile, matrix); });
+        for_each_square(links.size(), [&](std::size_t square, Vertex row, Vertex column) {
+          for (std::size_t r = 0; r < kBand; ++r) {
+            auto* const bytes = reinterpret_cast<char*>(matrix + (row + r) * graph_.row_words());
+            std::memcpy(bytes + column / 8, &links[square][r], sizeof links[square][r]);
+          }
+        });
       },
-      crew);
-  return graph;
-}
-
-void ListGraph::Pairs::prepare(const WindowPtr& last, const std::stop_token& stop) {
-  if (series_.prepare(last)) multiplied_ = 0;
-  multiply(stop);
-}
-
-void ListGraph::Pairs::close(const WindowPtr& window) {
-  if (!series_.close(window)) multiplied_ = 0;
-  const std::span<const Vertex> unforeseen = series_.unforeseen();
-  const bool was_ahead = multiplied_ > 0;
-  multiply({});
-  for (std::size_t i = 0; was_ahead && i < count_tiles(unforeseen.size()); ++i) {
-    const std::span<const Vertex> some = piece(unforeseen, i, kTile);
-    some.size() <= KnownSeries::kFew ? multiply_again<KnownSeries::kFew>(some)
-                                     : multiply_again<kTile>(some);
-  }
-}
-
-std::size_t ListGraph::Pairs::first_row(std::size_t tile) const {
-  return tile * series_.slots() - kTile * (tile * tile - tile) / 2;
-}
-
-void ListGraph::Pairs::multiply(const std::stop_token& stop) {
-  const std::size_t tiles = count_tiles(series_.slots());
-  rows_.grow(first_row(tiles) * sizeof(Row));
-  while (multiplied_ < tiles && !stop.stop_requested()) {
-    const std::size_t count = std::min<std::size_t>(series_.crew().hands(), tiles - multiplied_);
-    series_.crew().for_each(count, [&](std::size_t task) {
-      const std::size_t tile = multiplied_ + task;
-      series_.multiply(piece(slots(), tile, kTile), slots().subspan(tile * kTile),
-                       rows_.as<Row>() + first_row(tile));
-    });
-    multiplied_ += count;
-  }
-}
-
-/// Replaces the products of up to kWidth slots with all the others.
-template <std::size_t kWidth>
-void ListGraph::Pairs::multiply_again(std::span<const Vertex> some) {
-  using Products = KnownSeries::Products<kWidth>;
-  const auto products = std::make_unique_for_overwrite<Products[]>(series_.slots());
-  series_.multiply(some, slots(), products.get());
-  Row* const rows = rows_.as<Row>();
-  for (const Vertex v : slots()) {
-    for (std::size_t i = 0; i < some.size(); ++i) {
-      const Vertex lesser = std::min(some[i], v);
-      const std::size_t tile = lesser / kTile;
-      rows[first_row(tile) + std::max(some[i], v) - tile * kTile][lesser % kTile] = products[v][i];
-    }
-  }
-}
-
-void ListGraph::Pairs::keep_if(bool linked, std::size_t tile,
-                               std::span<std::uint64_t> words) const {
-  const std::span<const Vertex> columns = piece(slots(), tile, kTile);
-  const std::span<const Vertex> rows = slots().subspan(tile * kTile);
-  const auto misses = std::make_unique_for_overwrite<KnownSeries::Misses[]>(rows.size());
-  series_.find_misses<kTile>(
-      columns, {rows_.as<Row>() + first_row(tile), rows.data(), series_.first(rows.size())},
-      misses.get());
-  for (std::size_t i = 0; i < rows.size(); ++i) {
-    const bool is_sure = ((misses[i].possible ^ misses[i].sure) & words[i]) == 0;
-    const std::uint64_t missed =
-        is_sure ? misses[i].sure : series_.settle(columns, rows[i], misses[i], words[i]);
-    words[i] &= linked ? ~missed : missed;
-  }
+      crew_);
+  hash_ = hash_graph(graph_, symbols);
 }
 
 }  // namespace comove::lists

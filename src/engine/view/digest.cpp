@@ -51,7 +51,7 @@ std::uint64_t hash_bitmap(std::uint64_t key, const std::uint64_t* keys,
   const std::size_t last = bitmap.size() - 1;
   std::uint64_t hash = HWY_DYNAMIC_DISPATCH(hash_words)(key, keys, bitmap.data(), last);
   for (std::uint64_t word = bitmap[last]; word != 0; word &= word - 1) {
-    hash ^= mix(key + keys[64 * last + std::countr_zero(word)]);
+    hash ^= hash_edge(key, keys[64 * last + std::countr_zero(word)]);
   }
   return hash;
 }
@@ -73,7 +73,7 @@ std::uint64_t hash_row(EdgeSetReader& reader, const Symbols& symbols) {
   const std::uint64_t key = symbols.keys[reader.row()];
   if (!reader.bitmap().empty()) return hash_bitmap(key, symbols.keys.data(), reader.bitmap());
   std::uint64_t hash = 0;
-  for (const Vertex column : reader.columns()) hash ^= mix(key + symbols.keys[column]);
+  for (const Vertex column : reader.columns()) hash ^= hash_edge(key, symbols.keys[column]);
   return hash;
 }
 
@@ -98,7 +98,7 @@ std::uint64_t hash_graph(const Graph& graph, const Symbols& symbols) {
     for (std::size_t w = whole; w <= v / 64; ++w) {
       const std::uint64_t lesser = w < v / 64 ? UINT64_MAX : (std::uint64_t{1} << v % 64) - 1;
       for (std::uint64_t word = row[w] & lesser; word != 0; word &= word - 1) {
-        hash ^= mix(keys[v] + keys[64 * w + std::countr_zero(word)]);
+        hash ^= hash_edge(keys[v], keys[64 * w + std::countr_zero(word)]);
       }
     }
   }
@@ -115,7 +115,7 @@ std::uint64_t hash_renaming(const Graph& graph, const Symbols& before, const Sym
       for (std::uint64_t word = row[w]; word != 0; word &= word - 1) {
         const Vertex u = 64 * w + std::countr_zero(word);
         if (renamed(u) && u > v) continue;  // That edge is met again from its other end.
-        hash ^= mix(before.keys[v] + before.keys[u]) ^ mix(after.keys[v] + after.keys[u]);
+        hash ^= hash_edge(before.keys[v], before.keys[u]) ^ hash_edge(after.keys[v], after.keys[u]);
       }
     }
   }
@@ -126,13 +126,13 @@ std::uint64_t digest(const Window& window, std::uint64_t graph_hash) {
   std::uint64_t hash = 0;
   for (const Window* part : {window.earlier().get(), &window}) {
     if (part == nullptr) continue;
-    for (const Place& place : part->places()) hash = fold(hash, place.returns->hash());
+    for (const Place& place : part->places()) hash = fold(hash, place.hash);
   }
   return fold(hash, graph_hash);
 }
 
 std::uint64_t identify(const Window& window) {
-  for (const Place& place : window.places()) hwy::Prefetch(place.returns.get());
+  for (const Place& place : window.places()) hwy::Prefetch(place.step_returns.get());
   std::uint64_t hash = digest(window, window.symbols().hash);
   for (const Place& place : window.places()) hash = fold(hash, place.step_returns->hash());
   hash = fold(hash, symbol_key(window.view().SerializeAsString()));

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/random.hpp"
 #include "graph/edge_set.hpp"
 #include "view/window.hpp"
 
@@ -11,6 +12,9 @@
 namespace comove {
 
 std::uint64_t symbol_key(std::string_view symbol);
+
+/// From the keys of its two ends.
+constexpr std::uint64_t hash_edge(std::uint64_t a, std::uint64_t b) { return mix(a + b); }
 
 /// The hash of an edge set (graph/edge_set.hpp). It is an exclusive or over the pairs, so a graph's
 /// hash is the exclusive or of the hashes of the flips that made it, in any order, from 0.

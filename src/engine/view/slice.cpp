@@ -75,17 +75,34 @@ SlicePtr Slice::make(std::vector<std::int32_t> returns, std::span<const std::uin
 
 void Slice::read(std::span<const Column> columns, std::int32_t* out) const {
   const std::span<const std::int32_t> dense = dense_;
-  const std::uint32_t highest = vectorised([=] {
+  if (columns.empty()) return;
+  const auto [highest, strays] = vectorised([=] {
     std::uint32_t most = 0;
-    for (const Column column : columns) most = std::max(most, index(column));
-    return most;
+    std::uint32_t any = 0;
+    for (std::uint32_t next = index(columns.front()); const Column column : columns) {
+      most = std::max(most, index(column));
+      any |= index(column) ^ next++;
+    }
+    return std::pair{most, any};
   });
+  if (strays == 0 && highest < dense.size()) {
+    std::ranges::copy(dense.subspan(index(columns.front()), columns.size()), out);
+    return;
+  }
   if (highest >= dense.size()) {
     for (const Column column : columns) *out++ = (*this)[column];
     return;
   }
 #pragma GCC unroll 8
   for (const Column column : columns) *out++ = dense[index(column)];
+}
+
+void Slice::prefetch() const {
+  constexpr std::size_t kInLine = 16;
+  constexpr std::size_t kMost = 64 * kInLine;
+  for (std::size_t i = 0; i < std::min(dense_.size(), kMost); i += kInLine) {
+    hwy::Prefetch(&dense_[i]);
+  }
 }
 
 std::int32_t Slice::find_sparse(Column column) const {

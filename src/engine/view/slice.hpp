@@ -52,6 +52,9 @@ class Slice {
   /// Writes the returns of these columns to `out`.
   void read(std::span<const Column> columns, std::int32_t* out) const;
 
+  /// Starts to fetch the returns of a short slice.
+  void prefetch() const;
+
   /// The returns of the lower columns, and those of the others that are not 0, in rising order.
   std::span<const std::int32_t> dense() const { return dense_; }
   std::span<const std::pair<Column, std::int32_t>> sparse() const { return sparse_; }

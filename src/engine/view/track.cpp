@@ -59,7 +59,7 @@ Track::Track(const Shape& shape, const std::deque<TapeEntry>& entries,
     : shape_(shape),
       sums_(std::in_place, shape.length, shape.market_neutral),
       cap_watch_(shape.robust, shape.limit) {
-  window_.places_.resize(shape.length);
+  std::vector<Place> places(shape.length);
   window_.symbols_ = std::make_shared<Symbols>();
   const std::size_t end = entries.size() - std::min<std::size_t>(entries.size(), shape.lag);
   for (std::size_t at = 0; at < end; ++at) {
@@ -67,8 +67,9 @@ Track::Track(const Shape& shape, const std::deque<TapeEntry>& entries,
     if (end - at > shape.length) continue;
     window_.market_.sum += place.market;
     window_.market_.squares += static_cast<__int128_t>(place.market) * place.market;
-    window_.places_[shape.length - (end - at)] = std::move(place);
+    places[shape.length - (end - at)] = std::move(place);
   }
+  window_.places_ = Places(places);
 }
 
 SlotSums& Track::own_sums() {
@@ -101,20 +102,18 @@ void Track::set_symbols(std::shared_ptr<const Symbols> symbols) {
 
 void Track::set_passed_over(Jumps jumps) {
   ahead_.reset();
-  Jumps& held = window_.places_.back().passed_over;
-  accumulate(held, -1);
-  held = std::move(jumps);
-  accumulate(held, 1);
+  accumulate(places().back().passed_over, -1);
+  accumulate(jumps, 1);
+  window_.places_.set_passed_over(std::move(jumps));
 }
 
 void Track::slide(const std::deque<TapeEntry>& entries, std::size_t newest,
                   std::span<const std::uint64_t> keys) {
   if (newest < shape_.lag) return;
   if (ahead_ && std::exchange(ahead_->has_come, true)) ahead_.reset();
-  std::vector<Place>& places = window_.places_;
-  const Place leaving = std::move(places.front());
-  std::shift_left(places.begin(), places.end(), 1);
-  const Place& entering = places.back() = make_place(entries, newest - shape_.lag, keys);
+  const Place leaving = places().front();
+  window_.places_.slide(make_place(entries, newest - shape_.lag, keys));
+  const Place& entering = places().back();
   sums_ = slid_sums(entering, leaving);
   window_.sums_.reset();
   for (const auto& [place, sign] : {std::pair{&entering, 1}, {&leaving, -1}}) {
@@ -149,12 +148,11 @@ SlotSums Track::slid_sums(const Place& entering, const Place& leaving) {
 }
 
 void Track::prepare() {
-  Ahead& ahead = ahead_.emplace(Ahead{});
-  ahead.places.reserve(shape_.length);
-  ahead.places.assign(window_.places_.begin() + 1, window_.places_.end());
+  window_.places_.make_room();
   if (!shape_.robust) return;
+  Ahead& ahead = ahead_.emplace(Ahead{});
   std::vector<std::int32_t> leaving(window_.symbols_->columns.size());
-  window_.places_.front().returns->read(window_.symbols_->columns, leaving.data());
+  places().front().returns->read(window_.symbols_->columns, leaving.data());
   ahead.contested = cap_watch_.contested(leaving);
   ahead.series.reserve(ahead.contested.size() * shape_.length);
   window_.for_each_series(&Place::returns, ahead.contested, [&](Vertex, auto series) {
@@ -179,21 +177,14 @@ Window Track::window(std::shared_ptr<const wire::Step> step, int view_index,
   count_moments(united(uncounted_, cap_watch_.outdated(window_.caps_)));
   uncounted_.clear();
   if (sums_) window_.sums_ = std::make_shared<SlotSums>(*std::exchange(sums_, std::nullopt));
-  if (!ahead_) return window_;
-  // To copy a place is to count more owners of its slices, which are far apart in memory.
-  std::vector<Place> places = std::move(window_.places_);
-  Window window = window_;
-  window_.places_ = std::move(places);
-  window.places_ = std::move(ahead_->places);
   ahead_.reset();
-  window.places_.push_back(window_.places_.back());
-  return window;
+  return window_;
 }
 
 void Track::count_moves(std::span<const Vertex> slots) {
   if (slots.empty()) return;
   std::vector<const Jumps*> jumps;
-  for (const Place& place : window_.places_) {
+  for (const Place& place : places()) {
     for (const Jumps* some : {&place.gaps, &place.passed_over}) {
       if (*some) jumps.push_back(some);
     }
@@ -210,7 +201,7 @@ void Track::count_moves(std::span<const Vertex> slots) {
 void Track::count_moments(std::vector<Vertex> slots) {
   if (slots.empty()) return;
   std::vector<std::int64_t> market(shape_.length);
-  std::ranges::transform(window_.places_, market.begin(), &Place::market);
+  std::ranges::transform(places(), market.begin(), &Place::market);
   const auto count = [&](Vertex v, std::span<std::int32_t> series) {
     if (cap_watch_.is_needed()) cap_all(series, window_.caps_[v] = cap_watch_.count(v, series));
     own_sums().count_moments(v, series, market);
@@ -221,7 +212,7 @@ void Track::count_moments(std::vector<Vertex> slots) {
     if (std::ranges::binary_search(uncounted_, v)) return false;
     const std::size_t first = (found - ahead_->contested.begin()) * shape_.length;
     const auto series = std::span(ahead_->series).subspan(first, shape_.length);
-    series.back() = (*window_.places_.back().returns)[window_.symbols_->columns[v]];
+    series.back() = (*places().back().returns)[window_.symbols_->columns[v]];
     count(v, series);
     return true;
   };
@@ -244,6 +235,8 @@ Place Track::make_place(const std::deque<TapeEntry>& entries, std::size_t at,
     }
     clamp_returns(place, keys);
   }
+  place.has_move = !place.step_returns->is_zero();
+  place.hash = place.returns->hash();
   if (entry.market) {
     place.market = *entry.market;
   } else if (shape_.market_neutral) {

@@ -73,16 +73,15 @@ class Track {
   void prepare();
 
   /// Oldest first.
-  std::span<const Place> places() const { return window_.places_; }
+  std::span<const Place> places() const { return window_.places(); }
 
   /// The series and sums as they stand, as a window of one of the step's views. The Tape fills in
   /// the rest.
   Window window(std::shared_ptr<const wire::Step> step, int view_index, std::uint64_t position);
 
  private:
-  /// All but the newest place of the window that follows.
+  /// What is known of the window that follows.
   struct Ahead {
-    std::vector<Place> places;
     /// The slots whose caps may change, in rising order, and their series with room for one more.
     std::vector<Vertex> contested;
     std::vector<std::int32_t> series;

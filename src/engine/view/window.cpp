@@ -5,16 +5,12 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "view/vectorised.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
-namespace {
-
-bool has_move(const Place& place) { return !place.step_returns->is_zero(); }
-
-}  // namespace
 
 void Window::read(const Place& place, Vertex first, std::span<std::int32_t> out) const {
   place.returns->read(std::span(symbols_->columns).subspan(first, out.size()), out.data());
@@ -34,6 +30,7 @@ std::optional<std::size_t> Window::places_since(const Window& other) const {
     return a.returns == b.returns && a.step_returns == b.step_returns;
   };
   const auto kept = other.places().subspan(shift);
+  if (kept.data() == places().data()) return shift;
   if (!std::ranges::equal(kept, places().first(kept.size()), same)) return std::nullopt;
   return shift;
 }
@@ -43,7 +40,7 @@ void Window::for_each_series(SlicePtr Place::*slices, std::span<const Vertex> sl
   if (slots.empty()) return;
   std::vector<const Slice*> all;
   all.reserve(length());
-  for (const Place& place : places_) all.push_back((place.*slices).get());
+  for (const Place& place : places()) all.push_back((place.*slices).get());
   std::vector<Column> columns;
   columns.reserve(slots.size());
   for (const Vertex v : slots) columns.push_back(symbols_->columns[v]);
@@ -52,7 +49,7 @@ void Window::for_each_series(SlicePtr Place::*slices, std::span<const Vertex> sl
 
 bool Window::warming_up() const {
   const auto is_thin = [](const Window& window) {
-    return std::ranges::count_if(window.places_, has_move) * 10 < std::ssize(window.places_) * 9;
+    return std::ranges::count_if(window.places(), &Place::has_move) * 10 < window.length() * 9;
   };
   return is_thin(*this) || (earlier_ && is_thin(*earlier_));
 }
@@ -85,13 +82,13 @@ bool Window::warming_up(std::span<const Vertex> members) const {
 }
 
 std::uint32_t Window::unmoved_places() const {
-  const auto newest_move = std::find_if(places_.rbegin(), places_.rend(), has_move);
-  return static_cast<std::uint32_t>(newest_move - places_.rbegin());
+  const auto newest_first = places() | std::views::reverse;
+  return std::ranges::find_if(newest_first, &Place::has_move) - newest_first.begin();
 }
 
 std::uint64_t Window::clamped() const {
   std::uint64_t total = earlier_ ? earlier_->clamped() : 0;
-  for (const Place& place : places_) total += place.clamped;
+  for (const Place& place : places()) total += place.clamped;
   return total;
 }
 

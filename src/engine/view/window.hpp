@@ -13,8 +13,7 @@
 #include "base/time.hpp"
 #include "comove/step.pb.h"
 #include "graph/graph.hpp"
-#include "view/jumps.hpp"
-#include "view/slice.hpp"
+#include "view/places.hpp"
 #include "view/slot_sums.hpp"
 
 namespace comove {
@@ -34,23 +33,6 @@ struct Symbols {
 struct MarketMoments {
   __int128_t sum = 0;
   __int128_t squares = 0;
-};
-
-/// One version's place in a window.
-struct Place {
-  /// 0 for a place before the data began, in trading time.
-  Version version;
-  /// The returns over the view's horizon, and over one step.
-  SlicePtr returns = Slice::zero();
-  SlicePtr step_returns = Slice::zero();
-  /// The market's return. 0 unless the view is market-neutral.
-  std::int64_t market = 0;
-  /// How many of `returns` were clamped.
-  std::uint32_t clamped = 0;
-  /// The changes of price at this version that follow a gap.
-  Jumps gaps;
-  /// In trading time, all changes of price in the versions passed over since this one.
-  Jumps passed_over;
 };
 
 class Window;
@@ -74,8 +56,8 @@ class Window {
   const Symbols& symbols() const { return *symbols_; }
 
   /// Oldest first.
-  std::span<const Place> places() const { return places_; }
-  std::uint32_t length() const { return places_.size(); }
+  std::span<const Place> places() const { return places_.all(); }
+  std::uint32_t length() const { return places().size(); }
 
   /// How many places its tape had been given when it made this window.
   std::uint64_t position() const { return position_; }
@@ -148,7 +130,7 @@ class Window {
   bool warming_up(std::span<const Vertex> members) const;
 
   /// In trading time: whether its version took no place, so that it stands still.
-  bool is_closed() const { return places_.back().version != version(); }
+  bool is_closed() const { return places().back().version != version(); }
 
   /// How many of the newest places hold no price move.
   std::uint32_t unmoved_places() const;
@@ -186,7 +168,7 @@ class Window {
   int view_index_ = 0;
   std::uint64_t id_ = 0;
   std::shared_ptr<const Symbols> symbols_;
-  std::vector<Place> places_;
+  Places places_;
   std::uint64_t position_ = 0;
   std::shared_ptr<const SlotSums> sums_;
   std::vector<std::int32_t> caps_;

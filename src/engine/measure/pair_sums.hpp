@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "base/crew.hpp"
+#include "measure/pages.hpp"
+#include "measure/sum_kernel.hpp"
+#include "view/window.hpp"
+
+namespace comove {
+
+/// Tells exactly which pairs of a list's window reach its threshold, from four bytes for each.
+///
+/// It keeps each pair's sum of products over the *known* places, which are all but the newest. Each
+/// slot's returns are scaled so that the sums fit 31 bits, and each product is rounded before it is
+/// added. A place that leaves takes away just what it brought, so the sums never drift, and a step
+/// costs the same whatever the window's length. The close adds the newest place without storing it.
+/// The few pairs within a few millionths of the threshold are settled from the returns.
+class PairSums {
+ public:
+  /// The squares at and below the diagonal, a band of rows after the other. Only a row's lesser
+  /// columns have bits.
+  using Links = std::vector<kernel::SquareBits>;
+  static constexpr std::size_t first_square(std::size_t band) { return band * (band + 1) / 2; }
+
+  /// All its windows have the same symbols. The crew is borrowed.
+  explicit PairSums(Crew& crew) : crew_(crew) {}
+
+  /// Moves to the known places of the window that is to follow `last`. It keeps what it has done if
+  /// it is stopped.
+  void prepare(const WindowPtr& last, const std::stop_token& stop) { move_to(last, 1, stop); }
+
+  /// The linked pairs of any window.
+  Links close(const WindowPtr& window);
+
+ private:
+  /// A place that enters the sums, or with a sign of -1 leaves them.
+  struct Change {
+    const Place* place;
+    float sign;
+  };
+  using Terms = std::vector<kernel::Band<float>>;
+
+  std::span<kernel::Square> squares_of(std::size_t band) const;
+  void move_to(const WindowPtr& window, std::ptrdiff_t first, const std::stop_token& stop);
+  std::vector<Vertex> find_stale(const Window& before, const Place& unknown);
+  void set_scale(Vertex v, const Place& unknown);
+  void start_afresh(const Place& unknown);
+  void read(std::span<const Change> changes, Terms& terms) const;
+  void apply(std::span<const Change> changes);
+  void count_again(std::span<const Vertex> slots, std::span<const Place> known);
+  std::vector<kernel::Shares> find_shares() const;
+  void settle(Vertex first_row, Vertex first_column, const kernel::SquareBits& doubtful,
+              kernel::SquareBits& links) const;
+
+  Crew& crew_;
+  WindowPtr window_;
+  /// The sums are over the places of `window_` from the first of these to before the second.
+  std::ptrdiff_t first_ = 0;
+  std::ptrdiff_t end_ = 0;
+  std::size_t bands_ = 0;
+  Pages squares_;
+  /// By slot, up to the end of the last band. A slot whose sums mean nothing has 0.
+  std::vector<float> scales_;
+};
+
+}  // namespace comove
