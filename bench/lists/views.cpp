@@ -209,14 +209,14 @@ struct Tally {
   std::uint64_t digests = 0;
   std::uint64_t hashes = 0;
 
-  void add(const lists::Answer& answer, const wire::ListResult& packed) {
+  void add(const lists::Answer& answer) {
     ++results;
     proven += answer.result->proven() ? 1 : 0;
     first += answer.groups.empty() ? 0 : static_cast<double>(answer.groups.front().size());
     for (const Clique& group : answer.groups) members += static_cast<double>(group.size());
-    bytes += static_cast<double>(packed.ByteSizeLong());
+    bytes += static_cast<double>(answer.packed.ByteSizeLong());
     digests += answer.result->digest();
-    hashes += lists::stable_hash(packed.packed());
+    hashes += lists::stable_hash(answer.packed.packed());
   }
 };
 
@@ -225,13 +225,11 @@ std::vector<lists::Answer> play_version(lists::Engine& engine, const wire::Step&
                                         Tally& tally) {
   const double before = time_phase("before", [&] { engine.prepare(); });
   std::vector<lists::Answer> answers;
-  std::vector<wire::ListResult> packed;
   std::vector<double> done;
   const double after = time_phase("after", [&] {
     const auto close = thread_time();
     engine.take(step);
     engine.answer([&](lists::Answer answer) {
-      packed.push_back(lists::pack(*answer.result, *answer.list));
       answers.push_back(std::move(answer));
       done.push_back(to_millis(thread_time() - close));
     });
@@ -243,7 +241,7 @@ std::vector<lists::Answer> play_version(lists::Engine& engine, const wire::Step&
                                     {"nine_tenths_done", quantile(done, 0.9)}}) {
     tally.ms[name].push_back(value);
   }
-  for (std::size_t i = 0; i < answers.size(); ++i) tally.add(answers[i], packed[i]);
+  for (const lists::Answer& answer : answers) tally.add(answer);
   return answers;
 }
 

@@ -97,21 +97,12 @@ void add_event(wire::Result& result, wire::StoredEvent::Kind kind, const wire::G
       first, first + std::min(group.members_size(), GroupOutline::kSampleMembers));
 }
 
-int count_shared(const auto& a, const auto& b) {
-  int shared = 0;
-  for (auto x = a.begin(), y = b.begin(); x != a.end() && y != b.end();) {
-    const int order = x->compare(*y);
-    shared += order == 0 ? 1 : 0;
-    if (order <= 0) ++x;
-    if (order >= 0) ++y;
-  }
-  return shared;
-}
-
-/// The courses of the previous result, and their groups' members.
+/// The courses of the previous result, and what their groups share with the next one's.
 class Past {
  public:
-  Past(const wire::Result& previous, Reader& numbers, bool has_donors) : previous_(previous) {
+  Past(const wire::Result& previous, std::span<const std::vector<int>> shared, Reader& numbers,
+       bool has_donors)
+      : previous_(previous), shared_(shared) {
     while (!numbers.rest.empty()) {
       Course& course = courses_.emplace_back();
       course.for_each_number([&](std::uint32_t& number) { number = numbers.next(); }, has_donors);
@@ -127,14 +118,13 @@ class Past {
   /// That of the group's id, or else of a group with most of the smaller one's members. All of
   /// those count as the same, so it is not new if one of them is established. Names that return
   /// from a halt rejoin what may be a mere remnant, so with them it is no newer than any.
-  std::optional<Course> find(const wire::Group& group) const {
+  std::optional<Course> find(const wire::Group& group, int rank) const {
     std::optional<Course> found;
     if (const Course* own = of(group.id())) found = *own;
     if (found && found->arrived == 0) return found;
     std::vector<const Course*> same;
-    for_each_elder([&](const Course& course, const auto& members) {
-      const int smaller = std::min(members.size(), group.members_size());
-      if (2 * count_shared(members, group.members()) > smaller) same.push_back(&course);
+    for_each_elder([&](const Course& course, int size, std::span<const int> shared) {
+      if (2 * shared[rank] > std::min(size, group.members_size())) same.push_back(&course);
     });
     if (same.empty()) return found;
     if (!found) found = *same.front();
@@ -150,19 +140,20 @@ class Past {
   }
 
   /// A group can shed a piece a member at a time, so that no two results show it to be the same.
-  void follow_donor(Course& course, const wire::Group& group, const wire::Result& result) const {
-    const auto members_of = [](const wire::Result& in, std::uint32_t id) -> const auto& {
+  void follow_donor(Course& course, int rank, const wire::Result& result) const {
+    const auto rank_in = [](const wire::Result& in, std::uint32_t id) {
       const auto is_it = [id](const wire::Group& each) { return low_half(each.id()) == id; };
-      const auto found = std::ranges::find_if(in.groups(), is_it);
-      return (found != in.groups().end() ? *found : wire::Group::default_instance()).members();
+      return std::ranges::find_if(in.groups(), is_it) - in.groups().begin();
     };
-    const std::uint32_t returned =
-        count_shared(members_of(previous_, course.id), members_of(result, course.donor));
-    course.taken -= std::min(course.taken, returned);
-    for (const wire::Group& elder : previous_.groups()) {
-      const Course* old = of(elder.id());
+    const auto then = rank_in(previous_, course.id);
+    const auto donor = rank_in(result, course.donor);
+    if (then < previous_.groups_size() && donor < result.groups_size()) {
+      course.taken -= std::min<std::uint32_t>(course.taken, shared_[then][donor]);
+    }
+    for (int e = 0; e < previous_.groups_size(); ++e) {
+      const Course* old = of(previous_.groups(e).id());
       if (old == nullptr || old->arrived > 0) continue;
-      const std::uint32_t shared = count_shared(elder.members(), group.members());
+      const std::uint32_t shared = shared_[e][rank];
       if (old->id == course.donor) {
         course.taken += shared;
       } else if (shared > course.taken) {
@@ -173,10 +164,10 @@ class Past {
   }
 
   /// The search cuts a cluster that is drawing together in several ways, and only one is news.
-  bool has_kin_formed(const wire::Group& group) const {
+  bool has_kin_formed(int rank) const {
     bool has_formed = false;
-    for_each_elder([&](const Course& course, const auto& members) {
-      has_formed |= course.formed > 0 && count_shared(members, group.members()) > 0;
+    for_each_elder([&](const Course& course, int /*size*/, std::span<const int> shared) {
+      has_formed |= course.formed > 0 && shared[rank] > 0;
     });
     return has_formed;
   }
@@ -188,14 +179,17 @@ class Past {
   }
 
   void for_each_elder(const auto& visit) const {
+    auto shared = shared_.begin();
     const auto each = [&](const auto& elder) {
-      if (const Course* course = of(elder.id())) visit(*course, elder.members());
+      if (const Course* course = of(elder.id())) visit(*course, elder.members_size(), *shared);
+      ++shared;
     };
     std::ranges::for_each(previous_.groups(), each);
     std::ranges::for_each(previous_.lapsed(), each);
   }
 
   const wire::Result& previous_;
+  std::span<const std::vector<int>> shared_;
   std::vector<Course> courses_;
 };
 
@@ -215,8 +209,9 @@ std::uint32_t note_size(Course& course, std::uint32_t size) {
 }
 
 /// Moves the course on by a result that lists its group, and raises the group's event.
-void advance(Course& course, const wire::Group& group, const Past& past, wire::Result& result) {
-  if (course.arrived > 0) past.follow_donor(course, group, result);
+void advance(Course& course, int rank, const Past& past, wire::Result& result) {
+  const wire::Group& group = result.groups(rank);
+  if (course.arrived > 0) past.follow_donor(course, rank, result);
   if (group.warming_up()) course.has_warmed_up = 1;
   course.id = low_half(group.id());
   course.absent = 0;
@@ -231,7 +226,7 @@ void advance(Course& course, const wire::Group& group, const Past& past, wire::R
   if (course.rising == kSpell && course.arrived > 0) {
     const std::uint32_t age = std::exchange(course.arrived, 0);
     const bool is_shed = std::cmp_greater(2 * course.taken, group.members_size());
-    if (has_risen(group.trend(), age, result.window()) && !is_shed && !past.has_kin_formed(group)) {
+    if (has_risen(group.trend(), age, result.window()) && !is_shed && !past.has_kin_formed(rank)) {
       add_event(result, wire::StoredEvent::FORMED, group, 0);
     }
     course.formed = kCooling;
@@ -245,8 +240,8 @@ void follow_groups(wire::Result& result, const Past& past, std::uint32_t known) 
   std::vector<Course> courses;
   for (int g = 0; g < result.groups_size(); ++g) {
     const Course fresh{.arrived = known >= kSpell ? 1U : 0U};
-    courses.push_back(past.find(result.groups(g)).value_or(fresh));
-    advance(courses.back(), result.groups(g), past, result);
+    courses.push_back(past.find(result.groups(g), g).value_or(fresh));
+    advance(courses.back(), g, past, result);
   }
   for (const wire::LapsedGroup& group : result.lapsed()) {
     const auto course = std::ranges::find(past.courses(), low_half(group.id()), &Course::id);
@@ -260,6 +255,7 @@ void follow_groups(wire::Result& result, const Past& past, std::uint32_t known) 
                        .taken = course->taken,
                        .has_warmed_up = course->has_warmed_up});
   }
+  result.mutable_spells()->Reserve(static_cast<int>(courses.size() * sizeof(Course) / 4) + 1);
   for (Course& course : courses) {
     course.for_each_number([&](std::uint32_t number) { result.add_spells(number); });
   }
@@ -313,7 +309,7 @@ void follow_crowds(wire::Result& result, std::span<const Clique> groups, std::ve
 }  // namespace
 
 void state_events(wire::Result& result, const wire::Result& previous,
-                  std::span<const Clique> groups) {
+                  std::span<const Clique> groups, std::span<const std::vector<int>> shared) {
   result.set_states_events(true);
   if (is_night(result)) {
     *result.mutable_spells() = previous.spells();
@@ -325,7 +321,7 @@ void state_events(wire::Result& result, const wire::Result& previous,
   const std::uint32_t known = std::min(first % kHasDonors, kSpell);
   result.add_spells(kHasDonors + known + 1);
   if (result.emerging()) return follow_crowds(result, groups, read_crowds(numbers), known > 0);
-  follow_groups(result, Past(previous, numbers, first >= kHasDonors), known);
+  follow_groups(result, Past(previous, shared, numbers, first >= kHasDonors), known);
 }
 
 }  // namespace comove::events

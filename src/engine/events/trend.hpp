@@ -14,15 +14,13 @@
 /// states how the correlation of each group that could raise one has moved.
 namespace comove::events {
 
-using Watched = std::vector<wire::WatchedGroup>;
-
 /// Whether the view raises `broke_up`. An emerging one does not, nor one whose window has too few
 /// independent returns to tell a group's fall from chance.
 bool tells_break_ups(const wire::View& view, const wire::Settings& settings);
 
-/// The groups that the result after `previous` must report on, because they were lately firm.
-/// `previous` need not have been named.
-Watched still_watched(const wire::Result& previous);
+/// Gives a result that has none yet the groups that it must report on, because they were lately
+/// firm, with their samples and their labels.
+void keep_watching(wire::Result& result, const wire::Result& previous);
 
 /// Whether the group was pushed off the list whole, so long ago that its label must stand for it.
 /// Such a group is watched until the first result in which it has fallen.
@@ -32,6 +30,9 @@ bool is_long_unlisted(const wire::WatchedGroup& group);
 /// is the one that it follows in the log.
 void link_to_past(wire::Result& result, const wire::Result& previous);
 
+/// The same, if it has its watched groups from that very `previous`.
+void state_break_ups(wire::Result& result, const wire::Result& previous);
+
 /// One of a result's groups, in the hindsight's window.
 struct Listing {
   Clique members;
@@ -39,17 +40,16 @@ struct Listing {
   std::vector<double> together;
 };
 
-/// Gives the firm groups of a drafted result their trends, and adds those of the `watched`. A group
+/// Gives the firm groups of a drafted result their trends, and the watched ones theirs. A group
 /// is *firm* if it is well above `min_size`, not doubtful, and no mere slice of a larger one. A
 /// trend has figures only if the newest steps bear out a rise, or for a watched group a fall.
 ///
 /// An emerging view has no trends. Its crowds are marked if they rest on an opening bell.
-void add_trends(wire::Result& result, std::span<const Listing> listings, const Watched& watched,
-                Hindsight& hindsight);
+void add_trends(wire::Result& result, std::span<const Listing> listings, Hindsight& hindsight);
 
-/// Reads ahead what add_trends() needs at the next window, if its groups are much like these. They
-/// may be any numbers.
-void prepare_trends(std::vector<Clique> likely, const Watched& watched, Hindsight& hindsight);
+/// Reads ahead what add_trends() needs at the next window, for the groups that `next` watches and
+/// for groups much like these. They may be any numbers.
+void prepare_trends(std::vector<Clique> likely, const wire::Result& next, Hindsight& hindsight);
 
 /// Whether the correlation is now above that of every stated window at least `age` places back, and
 /// clearly above one of them. `window` is the view's length.

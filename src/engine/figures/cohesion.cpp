@@ -6,6 +6,7 @@
 
 #include "view/exact.hpp"
 #include "view/fit.hpp"
+#include "view/vectorised.hpp"
 
 namespace comove {
 namespace {
@@ -135,6 +136,23 @@ std::size_t end_of_loudest(std::span<const double> common, std::size_t width) {
   return loudest;
 }
 
+/// Whether any `width` places in a row may have that share of the squares. Most groups have none.
+bool may_hold(std::span<const double> common, std::size_t width, double share) {
+  constexpr std::size_t kWidest = 8;
+  if (width > kWidest) return true;
+  thread_local std::vector<double> sums;
+  sums.assign(common.size() + 1 - width, 0);
+  const double least = 0.999 * share * dot(common, common);
+  return vectorised([=, all = std::span(sums)] {
+    for (std::size_t first = 0; first < width; ++first) {
+      for (std::size_t t = 0; t < all.size(); ++t) all[t] += common[first + t] * common[first + t];
+    }
+    std::size_t count = 0;
+    for (const double sum : all) count += sum >= least ? 1 : 0;
+    return count > 0;
+  });
+}
+
 /// Tries the stretch in which the members moved most together.
 std::optional<Version> rests_on(const Stretch& stretch, std::span<const Vertex> members,
                                 const MemberSeries& series, const Measured& whole, Crew& crew) {
@@ -146,6 +164,7 @@ std::optional<Version> rests_on(const Stretch& stretch, std::span<const Vertex> 
   }
   const std::span<const double> common = uncentred.empty() ? whole.together : uncentred;
   const std::size_t width = stretch.width;
+  if (!may_hold(common, width, stretch.least_share)) return std::nullopt;
   const std::size_t end = end_of_loudest(common, width - stretch.trailing) + stretch.trailing;
   const std::size_t first = end - std::min(end, width - 1);
   const std::size_t loudest = std::min(end, common.size() - 1);

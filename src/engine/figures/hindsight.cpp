@@ -53,6 +53,15 @@ void cut_outliers(std::span<std::int32_t> returns) {
   for (std::int32_t& x : returns) x = std::clamp(x, -most, most);
 }
 
+/// What one mean correlation needs. A result has dozens of them.
+struct Room {
+  std::vector<std::span<const std::int32_t>> series;
+  std::vector<double> scales;
+  std::vector<double> market;
+  std::vector<std::int32_t> scaled;
+  Fit fit;
+};
+
 }  // namespace
 
 void Hindsight::move_to(const WindowPtr& window) {
@@ -96,14 +105,19 @@ void Hindsight::move_on(const Window& last, std::size_t shift) {
 
 void Hindsight::gather(std::span<const Vertex> slots) {
   const Window& window = *window_;
-  follow_market();
-  // Where nothing is ever prepared, this is what bounds the copies.
-  absl::erase_if(traces_, [&](const auto& entry) {
-    return window.position() - entry.second.position > kMostUnused;
-  });
+  if (follow_market()) {
+    // Where nothing is ever prepared, this is what bounds the copies.
+    absl::erase_if(traces_, [&](const auto& entry) {
+      return window.position() - entry.second.position > kMostUnused;
+    });
+  }
+  for (const Vertex v : slots) {
+    const std::vector<std::int32_t>& returns = traces_[v].returns;
+    hwy::Prefetch(returns.data() + returns.size());
+  }
   std::vector<Vertex> unread;
   for (const Vertex v : slots) {
-    Trace& trace = traces_[v];
+    Trace& trace = traces_.at(v);
     const std::uint64_t shift =
         window.position() - std::exchange(trace.position, window.position());
     if (trace.cap != window.cap(v) || shift > window.length()) {
@@ -140,26 +154,27 @@ void Hindsight::read_afresh(std::span<const Vertex> slots) {
   });
 }
 
-void Hindsight::follow_market() {
+/// Returns whether it had to.
+bool Hindsight::follow_market() {
   const Window& window = *window_;
   const std::size_t length = this->length();
   const std::uint64_t shift = window.position() - position_;
-  if (shift == 0 && market_.size() == length) return;
+  if (shift == 0 && market_.size() == length) return false;
   const std::size_t kept = !market_.empty() && shift < length ? length - shift : 0;
+  if (kept == 0) heard_.clear();
+  for (std::size_t t = 0; kept > 0 && t + kept < loudness_.size(); ++t) {
+    if (loudness_[t] != 0) heard_.erase(std::ranges::lower_bound(heard_, loudness_[t]));
+  }
   for (std::vector<double>* series : {&market_, &loudness_}) {
     series->erase(series->begin(), series->end() - static_cast<std::ptrdiff_t>(kept));
   }
   for (std::size_t t = kept; t < length; ++t) {
     market_.push_back(static_cast<double>(place_at(t).market));
-    loudness_.push_back(loudness_of(place_at(t), window));
+    const double loudness = loudness_.emplace_back(loudness_of(place_at(t), window));
+    if (loudness != 0) heard_.insert(std::ranges::upper_bound(heard_, loudness), loudness);
   }
   position_ = window.position();
-
-  std::vector<double> heard = loudness_;
-  std::erase(heard, 0.0);
-  const auto middle = heard.begin() + std::ssize(heard) / 2;
-  std::ranges::nth_element(heard, middle);
-  usual_loudness_ = heard.empty() ? 0 : *middle;
+  return true;
 }
 
 std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> members, Stretch stretch,
@@ -168,8 +183,9 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   const std::size_t end = market_.size() - stretch.age;
   const std::size_t length = std::min(end, stretch.length);
   const std::size_t first = end - length;
-  std::vector<std::span<const std::int32_t>> series;
-  series.reserve(members.size());
+  thread_local Room room;
+  auto& [series, scales, market, scaled, fit] = room;
+  series.clear();
   for (const Vertex v : members) series.push_back(returns_of(v).subspan(first, length));
   for (const std::span<const std::int32_t> returns : series) {
     constexpr std::size_t kInLine = 16;
@@ -181,23 +197,26 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   }
   if (traded < std::min(kLeastTraded, length)) return std::nullopt;
 
-  std::vector<double> scales(length, 1);
-  std::vector<double> market(length);
-  for (std::size_t t = 0; t < length; ++t) {
-    if (steps != Steps::kAsTheyAre && loudness_[first + t] > usual_loudness_) {
-      scales[t] = usual_loudness_ / loudness_[first + t];
-    }
-    market[t] = scales[t] * market_[first + t];
+  market.assign(&market_[first], market_.data() + end);
+  if (steps != Steps::kAsTheyAre) {
+    scales.resize(length);
+    scaled.resize(length);
+    vectorised([usual = heard_.empty() ? 1 : heard_[heard_.size() / 2], loud = &loudness_[first],
+                out = std::span(scales), moves = market.data()] {
+      for (std::size_t t = 0; t < out.size(); ++t) {
+        out[t] = usual / std::max(loud[t], usual);
+        moves[t] *= out[t];
+      }
+    });
   }
-  Fit fit(market);
-  std::vector<std::int32_t> scaled(length);
+  fit.restart(market);
   for (std::span<const std::int32_t> returns : series) {
     if (steps != Steps::kAsTheyAre) {
       vectorised([returns, scale = scales.data(), out = scaled.data()] {
         for (std::size_t t = 0; t < returns.size(); ++t)
           out[t] = static_cast<std::int32_t>(returns[t] * scale[t]);
       });
-      if (steps == Steps::kTamed) cut_outliers(scaled);
+      if (steps == Steps::kTamed) vectorised([all = std::span(scaled)] { cut_outliers(all); });
       returns = scaled;
     }
     fit.add(returns);

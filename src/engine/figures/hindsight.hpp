@@ -84,7 +84,7 @@ class Hindsight {
   }
   void move_on(const Window& last, std::size_t shift);
   void read_afresh(std::span<const Vertex> slots);
-  void follow_market();
+  bool follow_market();
 
   WindowPtr window_;
   /// Oldest first. The last is just before the window.
@@ -96,7 +96,8 @@ class Hindsight {
   /// By place, as a trace is: the market's return, and how much a typical instrument moved.
   std::vector<double> market_;
   std::vector<double> loudness_;
-  double usual_loudness_ = 0;
+  /// Those of the latter that are not 0, in rising order.
+  std::vector<double> heard_;
   /// The Window::position() that their last values belong to.
   std::uint64_t position_ = 0;
 };

@@ -57,13 +57,6 @@ void add_members(std::span<const Vertex> members, const auto& ring_of,
 
 }  // namespace
 
-MemberSeries::MemberSeries(Hindsight& hindsight, std::span<const Clique> groups)
-    : window_(hindsight.window()), hindsight_(&hindsight), known_(window_.length()) {
-  std::vector<Vertex> members;
-  for (const Clique& group : groups) members.insert(members.end(), group.begin(), group.end());
-  hindsight.gather(members);
-}
-
 MemberSeries::MemberSeries(const Window& window, std::span<const Clique> groups,
                            const SlotSeries* held, Crew& crew)
     : window_(window), known_(window.length()) {

@@ -22,8 +22,9 @@ class MemberSeries {
   MemberSeries(const Window& window, std::span<const Clique> groups,
                const SlotSeries* held = nullptr, Crew& crew = Crew::alone());
 
-  /// Borrows them all from the hindsight, in its window.
-  MemberSeries(Hindsight& hindsight, std::span<const Clique> groups);
+  /// Borrows them all from a hindsight that has gathered them, in its window.
+  explicit MemberSeries(const Hindsight& hindsight)
+      : window_(hindsight.window()), hindsight_(&hindsight), known_(window_.length()) {}
 
   const Window& window() const { return window_; }
 

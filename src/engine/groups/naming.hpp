@@ -24,22 +24,19 @@ inline constexpr std::size_t kMaxMembersBytes = 7 << 20;
 /// called again with a later `previous`.
 void name_groups(wire::Result& result, const wire::Result& previous);
 
-/// The groups whose identity can be taken over, as they would be if they lapsed.
-using Elders = std::vector<wire::LapsedGroup>;
-
-/// Most recent first.
-Elders elders_of(const wire::Result& previous);
-
-/// All that the identities of a result's groups need to know of their members.
+/// All that the identities of a result's groups need to know of their members. The *elders* are
+/// the previous result's groups, and then its lapsed ones.
 struct Overlaps {
   std::vector<int> sizes;
   /// By elder and then by group: how many members the two have in common.
   std::vector<std::vector<int>> shared;
 };
 
-/// name_groups() for a caller that has counted the overlaps. The elders that lapse move into the
-/// result, and leave empty ones behind.
-void pass_on_identities(wire::Result& result, const wire::Result& previous, Elders& elders,
-                        const Overlaps& overlaps);
+Overlaps count_overlaps(const wire::Result& result, const wire::Result& previous);
+
+/// name_groups() for a caller that has counted the overlaps, and given `result` the lapsed groups
+/// of `previous`. Returns the elders that it has as lapsed groups now.
+std::vector<std::size_t> pass_on_identities(wire::Result& result, const wire::Result& previous,
+                                            const Overlaps& overlaps);
 
 }  // namespace comove

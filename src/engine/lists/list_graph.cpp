@@ -2,8 +2,6 @@
 
 #include <hwy/cache_control.h>
 
-#include <array>
-#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -13,9 +11,6 @@ namespace comove::lists {
 namespace {
 
 using kernel::kBand;
-
-/// A square's bits, four rows to a word.
-using Words = std::array<std::uint64_t, kBand * kBand / 64>;
 
 /// Rewriting a square of the graph takes as long as flipping about this many of its edges.
 constexpr std::size_t kFlipsInASquare = 16;
@@ -67,14 +62,9 @@ bool ListGraph::flip_to(const PairSums::Links& links, const Symbols& symbols) {
   const std::size_t most = kFlipsInASquare * (links.size() + 36);
   std::vector<Edge> flips;
   for_each_square(links.size(), [&](std::size_t square, Vertex row, Vertex column) {
-    const auto now = std::bit_cast<Words>(links[square]);
-    const auto then = std::bit_cast<Words>(links_[square]);
-    for (std::size_t w = 0; w < now.size() && flips.size() <= most; ++w) {
-      for (std::uint64_t rest = now[w] ^ then[w]; rest != 0; rest &= rest - 1) {
-        const std::size_t bit = 64 * w + std::countr_zero(rest);
-        flips.emplace_back(row + bit / kBand, column + bit % kBand);
-      }
-    }
+    if (flips.size() > most) return;
+    kernel::for_each_difference(links[square], links_[square],
+                                [&](Vertex r, Vertex c) { flips.emplace_back(row + r, column + c); });
   });
   if (flips.size() > most) return false;
   // The search will read most rows, and they come sooner in a stream.

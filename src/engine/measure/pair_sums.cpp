@@ -3,13 +3,11 @@
 #include <hwy/cache_control.h>
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <limits>
 #include <utility>
 
 #include "measure/line.hpp"
-#include "view/exact.hpp"
 #include "view/vectorised.hpp"
 
 namespace comove {
@@ -20,16 +18,19 @@ using kernel::kBand;
 
 /// The sum of a slot's scaled squares when its scale is chosen, and the range in which that is kept.
 /// By the Cauchy-Schwarz inequality no sum of products passes the upper bound.
-constexpr double kUsualSquares = 0x1p27;
+constexpr double kUsualSquares = 0x1p28;
 constexpr double kLeastSquares = kUsualSquares / 4;
 constexpr double kMostSquares = 0.999 * 0x1p31;
 
-/// A margin in floats has passed through fewer roundings than this, of 2^-24 each, of terms whose
-/// sizes add up to no more than the root of the product of both slots' scaled squares.
-constexpr double kFloatError = 24 * 0x1p-24;
+/// How many roundings of 2^-24 each a stored product has passed through, and a margin in floats,
+/// with some to spare. The sizes of what is rounded add up to no more than the root of the product
+/// of both slots' scaled squares.
+constexpr double kRoundingsOfSum = 4;
+constexpr double kRoundingsOfMargin = 24;
 
 /// So many places are read at once, and then added to all sums.
 constexpr std::size_t kPlacesAtOnce = 64;
+constexpr std::size_t kTaskBands = 16;
 
 double known_squares(const Window& window, Vertex v, const Place& unknown) {
   const std::int64_t x = window.at(unknown, v);
@@ -38,8 +39,9 @@ double known_squares(const Window& window, Vertex v, const Place& unknown) {
 
 }  // namespace
 
-std::span<kernel::Square> PairSums::squares_of(std::size_t band) const {
-  return {squares_.as<kernel::Square>() + first_square(band), band + 1};
+kernel::Squares PairSums::squares_of(std::size_t band) const {
+  return {uppers_.as<kernel::Halves>() + first_square(band),
+          lowers_.as<kernel::Halves>() + first_square(band), band + 1};
 }
 
 /// Takes the window's places from `first` on, but for one.
@@ -52,41 +54,74 @@ void PairSums::move_to(const WindowPtr& window, std::ptrdiff_t first, const std:
   const auto lag = static_cast<std::ptrdiff_t>(shift.value_or(0));
   first_ -= lag;
   end_ -= lag;
-  std::vector<Vertex> stale;
+  Stale stale;
   const bool slides = shift && end_ - first > std::abs(first - first_);
   if (slides) stale = find_stale(*before, unknown);
-  if (!slides || 3 * stale.size() > window->instruments()) {
+  if (!slides || 3 * (stale.unscaled.size() + stale.recapped.size()) > window->instruments()) {
     start_afresh(unknown);
-    stale.clear();
+    stale = {};
     first_ = end_ = first;
   }
 
   std::vector<Change> changes;
-  const auto held = [&](std::ptrdiff_t t) { return &before->places()[t + lag]; };
-  for (; first_ < first; ++first_) changes.push_back({held(first_), -1});
-  while (first_ > first) changes.push_back({&places[--first_], 1});
-  while (end_ > end) changes.push_back({held(--end_), -1});
+  const auto leave = [&](std::ptrdiff_t t) {
+    changes.push_back({&before->places()[t + lag], -1, before.get()});
+  };
+  const auto enter = [&](std::ptrdiff_t t) { changes.push_back({&places[t], 1, window.get()}); };
+  while (first_ < first) leave(first_++);
+  while (end_ > end) leave(--end_);
+  if (!stale.recapped.empty()) recap(stale.recapped, *before, places.subspan(first_, end_ - first_));
+  while (first_ > first) enter(--first_);
   do {
-    while (end_ < end && changes.size() < kPlacesAtOnce) changes.push_back({&places[end_++], 1});
+    while (end_ < end && changes.size() < kPlacesAtOnce) enter(end_++);
     apply(std::exchange(changes, {}));
   } while (end_ < end && !stop.stop_requested());
-  if (stop.stop_requested()) return;
-  for (const Vertex v : stale) set_scale(v, unknown);
-  count_again(stale, places.subspan(first, end - first));
+
+  if (stale.unscaled.empty() || stop.stop_requested()) return;
+  for (const Vertex v : stale.unscaled) set_scale(v, unknown);
+  for (std::ptrdiff_t t = first; t < end; ++t) enter(t);
+  apply_to(stale.unscaled, changes, true);
 }
 
-/// Gives up the sums of the slots that have a new cap, or have left the range of their scale.
-std::vector<Vertex> PairSums::find_stale(const Window& before, const Place& unknown) {
+/// Takes the scales from those that need another.
+PairSums::Stale PairSums::find_stale(const Window& before, const Place& unknown) {
   const Window& window = *window_;
-  std::vector<Vertex> stale;
+  Stale stale;
   for (Vertex v = 0; v < window.instruments(); ++v) {
     const double squares = known_squares(window, v, unknown) * scales_[v] * scales_[v];
     const bool fits = squares <= kMostSquares && (squares >= kLeastSquares || squares == 0);
-    if (fits && scales_[v] != 0 && window.cap(v) == before.cap(v)) continue;
-    scales_[v] = 0;
-    stale.push_back(v);
+    if (!fits || scales_[v] == 0) {
+      scales_[v] = 0;
+      stale.unscaled.push_back(v);
+    } else if (window.cap(v) != before.cap(v)) {
+      stale.recapped.push_back(v);
+    }
   }
   return stale;
+}
+
+/// Gives these slots their new caps at those places, of which few reach a cap.
+void PairSums::recap(std::span<const Vertex> slots, const Window& before,
+                     std::span<const Place> places) {
+  std::vector<const Slice*> slices(places.size());
+  std::ranges::transform(places, slices.begin(), [](const Place& at) { return at.returns.get(); });
+  std::vector<Column> columns;
+  for (const Vertex v : slots) columns.push_back(window_->symbols().columns[v]);
+  std::vector<char> differs(places.size());
+  read_series(slices, columns, [&](std::size_t i, std::span<std::int32_t> series) {
+    const std::int32_t then = before.cap(slots[i]);
+    const std::int32_t now = window_->cap(slots[i]);
+    for (std::size_t t = 0; t < series.size(); ++t) {
+      differs[t] |= within_cap(series[t], then) != within_cap(series[t], now) ? 1 : 0;
+    }
+  });
+  std::vector<Change> changes;
+  for (std::size_t t = 0; t < places.size(); ++t) {
+    if (differs[t] == 0) continue;
+    changes.push_back({&places[t], -1, &before});
+    changes.push_back({&places[t], 1, window_.get()});
+  }
+  apply_to(slots, changes, false);
 }
 
 void PairSums::set_scale(Vertex v, const Place& unknown) {
@@ -95,22 +130,24 @@ void PairSums::set_scale(Vertex v, const Place& unknown) {
 }
 
 void PairSums::start_afresh(const Place& unknown) {
-  std::fill_n(squares_.as<kernel::Square>(), first_square(bands_), kernel::Square{});
-  bands_ = count_pieces(window_->instruments(), kBand);
-  squares_.grow(first_square(bands_) * sizeof(kernel::Square));
+  const std::size_t used = std::exchange(bands_, count_pieces(window_->instruments(), kBand));
+  for (Pages* halves : {&uppers_, &lowers_}) {
+    halves->grow(first_square(bands_) * sizeof(kernel::Halves));
+    std::fill_n(halves->as<kernel::Halves>(), first_square(used), kernel::Halves{});
+  }
   scales_.assign(bands_ * kBand, 0);
   for (Vertex v = 0; v < window_->instruments(); ++v) set_scale(v, unknown);
 }
 
 /// The scaled returns at those places, by band and then by place.
 void PairSums::read(std::span<const Change> changes, Terms& terms) const {
-  constexpr std::size_t kAhead = 2;
+  constexpr std::size_t kAhead = 4;
   terms.resize(bands_ * changes.size());
   std::vector<std::int32_t> returns(bands_ * kBand);
   for (const Change& change : changes) hwy::Prefetch(change.place->returns.get());
   for (std::size_t t = 0; t < changes.size(); ++t) {
     if (t + kAhead < changes.size()) changes[t + kAhead].place->returns->prefetch();
-    window_->read(*changes[t].place, 0, std::span(returns).first(window_->instruments()));
+    changes[t].window->read(*changes[t].place, 0, std::span(returns).first(window_->instruments()));
     vectorised([in = returns.data(), scales = scales_.data(), out = &terms[t], bands = bands_,
                 stride = changes.size()] {
       for (std::size_t band = 0; band < bands; ++band) {
@@ -132,105 +169,129 @@ void PairSums::apply(std::span<const Change> changes) {
     thread_local Terms rows;
     rows.assign(&terms[band * changes.size()], terms.data() + (band + 1) * changes.size());
     for (std::size_t t = 0; t < changes.size(); ++t) {
-      if (changes[t].sign > 0) continue;
-      for (float& term : rows[t]) term = -term;
+      for (float& term : rows[t]) term *= changes[t].sign;
     }
     kernel::add_products(squares_of(band), rows, terms.data());
   });
 }
 
-/// Replaces these slots' sums with all others.
-void PairSums::count_again(std::span<const Vertex> slots, std::span<const Place> known) {
-  if (slots.empty()) return;
+/// The same for only these slots' pairs, whose sums it adds to or `replaces`.
+void PairSums::apply_to(std::span<const Vertex> slots, std::span<const Change> changes,
+                        bool replaces) {
   // A square for each band of rows, and each kBand of the slots as its columns.
   const std::size_t pieces = count_pieces(slots.size(), kBand);
-  std::vector<kernel::Square> sums(bands_ * pieces);
-  std::vector<Change> changes;
+  std::vector<kernel::Halves> uppers(bands_ * pieces);
+  std::vector<kernel::Halves> lowers(bands_ * pieces);
+  const auto sums_of = [&](std::size_t band) {
+    return kernel::Squares{&uppers[band * pieces], &lowers[band * pieces], pieces};
+  };
   Terms terms;
   Terms columns;
-  for (std::size_t block = 0; block * kPlacesAtOnce < known.size(); ++block) {
-    changes.clear();
-    for (const Place& place : piece(known, block, kPlacesAtOnce)) changes.push_back({&place, 1});
-    read(changes, terms);
-    const std::size_t count = changes.size();
-    columns.assign(pieces * count, {});
+  for (std::size_t block = 0; block * kPlacesAtOnce < changes.size(); ++block) {
+    const std::span<const Change> some = piece(changes, block, kPlacesAtOnce);
+    read(some, terms);
+    columns.assign(pieces * some.size(), {});
     for (std::size_t i = 0; i < slots.size(); ++i) {
-      for (std::size_t t = 0; t < count; ++t) {
-        columns[i / kBand * count + t][i % kBand] =
-            terms[slots[i] / kBand * count + t][slots[i] % kBand];
+      for (std::size_t t = 0; t < some.size(); ++t) {
+        columns[i / kBand * some.size() + t][i % kBand] =
+            some[t].sign * terms[slots[i] / kBand * some.size() + t][slots[i] % kBand];
       }
     }
     crew_.for_each(bands_, [&](std::size_t band) {
-      kernel::add_products(std::span(sums).subspan(band * pieces, pieces),
-                           std::span(terms).subspan(band * count, count), columns.data(),
-                           std::min(slots.size(), kBand));
+      kernel::add_products(sums_of(band), piece<Band<float>>(terms, band, some.size()),
+                           columns.data(), std::min(slots.size(), kBand));
     });
   }
+  std::vector<char> is_done(window_->instruments());
   for (std::size_t i = 0; i < slots.size(); ++i) {
-    const std::size_t own = slots[i] / kBand;
-    const std::size_t lane = slots[i] % kBand;
-    for (std::size_t band = 0; band < bands_; ++band) {
-      const Band<std::int32_t>& some = sums[band * pieces + i / kBand][i % kBand];
-      if (band >= own) squares_of(band)[own][lane] = some;
-      for (std::size_t c = 0; band <= own && c < kBand; ++c) {
-        squares_of(own)[band][c][lane] = some[c];
-      }
+    is_done[slots[i]] = 1;
+    for (Vertex other = 0; other < is_done.size(); ++other) {
+      if (is_done[other] != 0) continue;
+      const auto [b, a] = std::minmax(slots[i], other);
+      const kernel::Squares squares = squares_of(a / kBand);
+      const std::uint32_t old = replaces ? squares.get(b / kBand, a % kBand, b % kBand) : 0;
+      const std::uint32_t more = sums_of(other / kBand).get(i / kBand, other % kBand, i % kBand);
+      squares.add(b / kBand, a % kBand, b % kBand, static_cast<std::int32_t>(more - old));
     }
   }
 }
 
-std::vector<kernel::Shares> PairSums::find_shares() const {
+/// The square of a slot's doubt. By the Cauchy-Schwarz inequality, the product of two doubts bounds
+/// both what floats lose and the half by which each whole product may be off.
+double PairSums::doubt_of(Vertex v, double roundings) const {
+  const double squares = static_cast<double>(window_->moments(v).squares) * scales_[v] * scales_[v];
+  return window_->length() / 2.0 + roundings * 0x1p-24 * squares;
+}
+
+std::vector<kernel::Shares> PairSums::find_shares(std::span<const Loading> loadings) const {
   const Window& window = *window_;
-  const Frame frame(window);
   const double root_of_threshold = std::sqrt(window.threshold_e4() / 1e4);
-  // Each product is off by up to a half. With this, the product of two doubts bounds both errors.
-  const double rounding = window.length() / 2.0;
   kernel::Shares none{};
   none.bars.fill(std::numeric_limits<float>::quiet_NaN());
   std::vector<kernel::Shares> all(bands_, none);
   for (Vertex v = 0; v < window.instruments(); ++v) {
-    const Moments moments = window.moments(v);
-    const Loading loading = frame.loading(moments);
+    const Loading& loading = loadings[v];
     if (!window.moves_enough(v) || loading.spread == 0) continue;
     const double scale = scales_[v];
-    const double squares = static_cast<double>(moments.squares) * scale * scale;
     kernel::Shares& shares = all[v / kBand];
     shares.newest[v % kBand] = static_cast<float>(window.at(window.places().back(), v) * scale);
     shares.means[v % kBand] = static_cast<float>(loading.mean * scale);
     shares.markets[v % kBand] = static_cast<float>(loading.market * scale);
     shares.bars[v % kBand] = static_cast<float>(loading.spread * root_of_threshold * scale);
-    shares.doubts[v % kBand] = std::sqrt(static_cast<float>(rounding + kFloatError * squares));
+    shares.doubts[v % kBand] =
+        std::sqrt(static_cast<float>(kernel::kLowerHalf + 1 + doubt_of(v, kRoundingsOfMargin)));
   }
   return all;
 }
 
-void PairSums::settle(Vertex first_row, Vertex first_column, const kernel::SquareBits& doubtful,
-                      kernel::SquareBits& links) const {
-  for (Vertex r = 0; r < kBand; ++r) {
-    links[r] &= ~doubtful[r];
-    for (unsigned rest = doubtful[r]; rest != 0; rest &= rest - 1) {
-      const Vertex a = first_row + r;
-      const Vertex b = first_column + std::countr_zero(rest);
-      if (b < a && reaches_threshold(*window_, a, b, sum_of_products(*window_, a, b))) {
-        links[r] |= rest & -rest;
-      }
-    }
+/// Exact, for two slots that can have edges, the greater first.
+bool PairSums::are_linked(Vertex a, Vertex b, std::span<const Loading> loadings) const {
+  const Window& window = *window_;
+  const Loading& x = loadings[a];
+  const Loading& y = loadings[b];
+  const Place& newest = window.places().back();
+  const double rest = static_cast<double>(window.at(newest, a)) * window.at(newest, b) -
+                      x.mean * y.mean - x.market * y.market -
+                      window.threshold_e4() / 1e4 * x.spread * y.spread;
+  const double margin =
+      squares_of(a / kBand).get(b / kBand, a % kBand, b % kBand) + rest * scales_[a] * scales_[b];
+  if (margin * margin > doubt_of(a, kRoundingsOfSum) * doubt_of(b, kRoundingsOfSum)) {
+    return margin > 0;
   }
+  return reaches_threshold(window, a, b, sum_of_products(window, a, b));
 }
 
 PairSums::Links PairSums::close(const WindowPtr& window) {
   move_to(window, 0, {});
-  const std::vector<kernel::Shares> shares = find_shares();
+  const Frame frame(*window);
+  std::vector<Loading> loadings(window->instruments());
+  for (Vertex v = 0; v < loadings.size(); ++v) loadings[v] = frame.loading(window->moments(v));
+  const std::vector<kernel::Shares> shares = find_shares(loadings);
   Links links(first_square(bands_));
-  crew_.for_each(bands_, [&](std::size_t band) {
-    const std::span<const kernel::Square> squares = squares_of(band);
-    kernel::SquareBits* const out = &links[first_square(band)];
-    for (std::size_t i = 0; i < squares.size(); ++i) {
-      kernel::SquareBits doubtful;
-      i += kernel::find_margins(squares.subspan(i), shares[band], &shares[i], out + i, doubtful);
-      if (i < squares.size()) settle(band * kBand, i * kBand, doubtful, out[i]);
+  crew_.for_each(count_pieces(bands_, kTaskBands), [&](std::size_t task) {
+    const std::size_t end = std::min(bands_, (task + 1) * kTaskBands);
+    Links doubtful(end);
+    std::vector<Edge> pairs;
+    for (std::size_t band = task * kTaskBands; band < end; ++band) {
+      const kernel::Squares squares = squares_of(band);
+      kernel::SquareBits* const out = &links[first_square(band)];
+      kernel::find_margins({squares.uppers, squares.size}, shares[band], shares.data(), out,
+                           doubtful.data());
+      for (std::size_t r = 0; r < kBand; ++r) {
+        out[band][r] &= (1U << r) - 1;
+        doubtful[band][r] &= (1U << r) - 1;
+      }
+      for (std::size_t i = 0; i < squares.size; ++i) {
+        kernel::for_each_difference(doubtful[i], {}, [&](Vertex r, Vertex c) {
+          hwy::Prefetch(&squares.lowers[i][c / 2]);
+          pairs.emplace_back(band * kBand + r, i * kBand + c);
+        });
+      }
     }
-    for (std::size_t r = 0; r < kBand; ++r) out[band][r] &= (1U << r) - 1;
+    for (const auto [a, b] : pairs) {
+      links[first_square(a / kBand) + b / kBand][a % kBand] |= (are_linked(a, b, loadings) ? 1U : 0U)
+                                                               << b % kBand;
+    }
   });
   return links;
 }

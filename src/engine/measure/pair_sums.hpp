@@ -8,7 +8,7 @@
 #include "base/crew.hpp"
 #include "measure/pages.hpp"
 #include "measure/sum_kernel.hpp"
-#include "view/window.hpp"
+#include "view/exact.hpp"
 
 namespace comove {
 
@@ -18,7 +18,8 @@ namespace comove {
 /// slot's returns are scaled so that the sums fit 31 bits, and each product is rounded before it is
 /// added. A place that leaves takes away just what it brought, so the sums never drift, and a step
 /// costs the same whatever the window's length. The close adds the newest place without storing it.
-/// The few pairs within a few millionths of the threshold are settled from the returns.
+/// It reads the upper half of each sum, the lower for the few pairs near the threshold, and the
+/// returns for those within a millionth or so.
 class PairSums {
  public:
   /// The squares at and below the diagonal, a band of rows after the other. Only a row's lesser
@@ -37,24 +38,32 @@ class PairSums {
   Links close(const WindowPtr& window);
 
  private:
-  /// A place that enters the sums, or with a sign of -1 leaves them.
+  /// A place that enters the sums, or with a sign of -1 leaves them, with the caps of a window.
   struct Change {
     const Place* place;
     float sign;
+    const Window* window;
   };
   using Terms = std::vector<kernel::Band<float>>;
 
-  std::span<kernel::Square> squares_of(std::size_t band) const;
+  /// The slots whose sums are outdated: for a new cap, or because they must have another scale.
+  struct Stale {
+    std::vector<Vertex> recapped;
+    std::vector<Vertex> unscaled;
+  };
+
+  kernel::Squares squares_of(std::size_t band) const;
   void move_to(const WindowPtr& window, std::ptrdiff_t first, const std::stop_token& stop);
-  std::vector<Vertex> find_stale(const Window& before, const Place& unknown);
+  Stale find_stale(const Window& before, const Place& unknown);
   void set_scale(Vertex v, const Place& unknown);
   void start_afresh(const Place& unknown);
   void read(std::span<const Change> changes, Terms& terms) const;
   void apply(std::span<const Change> changes);
-  void count_again(std::span<const Vertex> slots, std::span<const Place> known);
-  std::vector<kernel::Shares> find_shares() const;
-  void settle(Vertex first_row, Vertex first_column, const kernel::SquareBits& doubtful,
-              kernel::SquareBits& links) const;
+  void apply_to(std::span<const Vertex> slots, std::span<const Change> changes, bool replaces);
+  void recap(std::span<const Vertex> slots, const Window& before, std::span<const Place> places);
+  std::vector<kernel::Shares> find_shares(std::span<const Loading> loadings) const;
+  double doubt_of(Vertex v, double roundings) const;
+  bool are_linked(Vertex a, Vertex b, std::span<const Loading> loadings) const;
 
   Crew& crew_;
   WindowPtr window_;
@@ -62,7 +71,8 @@ class PairSums {
   std::ptrdiff_t first_ = 0;
   std::ptrdiff_t end_ = 0;
   std::size_t bands_ = 0;
-  Pages squares_;
+  Pages uppers_;
+  Pages lowers_;
   /// By slot, up to the end of the last band. A slot whose sums mean nothing has 0.
   std::vector<float> scales_;
 };

@@ -15,13 +15,15 @@ namespace {
 
 constexpr hn::CappedTag<std::int32_t, kBand> kInts;
 constexpr hn::Rebind<float, decltype(kInts)> kFloats;
+constexpr hn::Rebind<std::uint32_t, decltype(kInts)> kWords;
+using Words = hn::Vec<decltype(kWords)>;
 using Ints = hn::Vec<decltype(kInts)>;
 using Floats = hn::Vec<decltype(kFloats)>;
 constexpr std::size_t kLanes = hn::MaxLanes(kInts);
 
 /// The processor's own fetching stops at the end of each page.
-HWY_INLINE void fetch_later(const Band<std::int32_t>& sums) {
-  constexpr std::size_t kAhead = 3 * kBand;
+HWY_INLINE void fetch_later(const Band<std::uint32_t>& sums) {
+  constexpr std::size_t kAhead = 48;
   hwy::Prefetch(&sums + kAhead);
 }
 
@@ -36,82 +38,101 @@ HWY_INLINE Ints nearest(Floats x) {
 #endif
 }
 
-template <std::size_t kColumns>
-HWY_INLINE void add_to_columns(Square& square, std::size_t first, std::span<const Band<float>> rows,
-                               const Band<float>* columns) {
+/// The upper halves of both, and the lower ones. That turns two sums into their halves, and back.
+HWY_INLINE Words uppers_of(Words a, Words b) {
+  return hn::OrAnd(hn::ShiftRight<16>(b), a, hn::Set(kWords, 0xffff'0000));
+}
+HWY_INLINE Words lowers_of(Words a, Words b) {
+  return hn::OrAnd(hn::ShiftLeft<16>(a), b, hn::Set(kWords, 0xffff));
+}
+
+/// For that many pairs of columns, from the `first` pair on.
+template <std::size_t kPairs>
+HWY_INLINE void add_to_columns(Halves& uppers, Halves& lowers, std::size_t first,
+                               std::span<const Band<float>> rows, const Band<float>* columns) {
   for (std::size_t r = 0; r < kBand; r += kLanes) {
-    Ints sums[kColumns];
-#pragma GCC unroll 8
-    for (std::size_t c = 0; c < kColumns; ++c) {
-      if (r == 0) fetch_later(square[first + c]);
-      sums[c] = hn::Load(kInts, &square[first + c][r]);
+    Words sums[2 * kPairs];
+#pragma GCC unroll 4
+    for (std::size_t p = 0; p < kPairs; ++p) {
+      if (r == 0) fetch_later(uppers[first + p]);
+      if (r == 0) fetch_later(lowers[first + p]);
+      const Words upper = hn::Load(kWords, &uppers[first + p][r]);
+      const Words lower = hn::Load(kWords, &lowers[first + p][r]);
+      sums[2 * p] = uppers_of(upper, lower);
+      sums[2 * p + 1] = lowers_of(upper, lower);
     }
     for (std::size_t t = 0; t < rows.size(); ++t) {
       const Floats own = hn::Load(kFloats, &rows[t][r]);
 #pragma GCC unroll 8
-      for (std::size_t c = 0; c < kColumns; ++c) {
-        sums[c] = hn::Add(sums[c], nearest(hn::Mul(own, hn::Set(kFloats, columns[t][first + c]))));
+      for (std::size_t c = 0; c < 2 * kPairs; ++c) {
+        const Floats product = hn::Mul(own, hn::Set(kFloats, columns[t][2 * first + c]));
+        sums[c] = hn::Add(sums[c], hn::BitCast(kWords, nearest(product)));
       }
     }
-#pragma GCC unroll 8
-    for (std::size_t c = 0; c < kColumns; ++c) hn::Store(sums[c], kInts, &square[first + c][r]);
+#pragma GCC unroll 4
+    for (std::size_t p = 0; p < kPairs; ++p) {
+      hn::Store(uppers_of(sums[2 * p], sums[2 * p + 1]), kWords, &uppers[first + p][r]);
+      hn::Store(lowers_of(sums[2 * p], sums[2 * p + 1]), kWords, &lowers[first + p][r]);
+    }
   }
 }
 
-/// Marks the pairs whose margins are positive, or else those in doubt. Returns whether any is.
-template <bool kMarksDoubts>
-HWY_INLINE bool mark(const Square& square, const Shares& rows, const Shares& columns,
-                     SquareBits& marks) {
-  const hn::Rebind<std::uint16_t, decltype(kInts)> halves;
-  auto any_doubt = hn::FirstN(kFloats, 0);
+HWY_INLINE void mark(const Halves& uppers, const Shares& rows, const Shares& columns,
+                     SquareBits& positive, SquareBits& doubtful) {
+  const hn::Rebind<std::uint16_t, decltype(kInts)> narrow;
+  const Words middles = hn::Set(kWords, kLowerHalf * 0x1'0001U);
+  const auto append = [](Ints bits, auto mask) HWY_ATTR {
+    return hn::Sub(hn::Add(bits, bits), hn::VecFromMask(kInts, hn::RebindMask(kInts, mask)));
+  };
   for (std::size_t r = 0; r < kBand; r += kLanes) {
     const Floats newest = hn::Load(kFloats, &rows.newest[r]);
     const Floats mean = hn::Load(kFloats, &rows.means[r]);
     const Floats market = hn::Load(kFloats, &rows.markets[r]);
     const Floats bar = hn::Load(kFloats, &rows.bars[r]);
-    const Floats doubt = hn::Load(kFloats, &rows.doubts[r]);
-    Ints bits = hn::Zero(kInts);
+    const Floats own_doubt = hn::Load(kFloats, &rows.doubts[r]);
+    Ints above = hn::Zero(kInts);
+    Ints near = hn::Zero(kInts);
 #pragma GCC unroll 16
     for (std::size_t i = 0; i < kBand; ++i) {
       const std::size_t c = kBand - 1 - i;
-      if (r == 0) fetch_later(square[i]);
-      Floats margin = hn::ConvertTo(kFloats, hn::Load(kInts, &square[c][r]));
+      if (r == 0 && i % 2 == 0) fetch_later(uppers[i / 2]);
+      const Words both = hn::Load(kWords, &uppers[c / 2][r]);
+      const Words sum = c % 2 == 0 ? uppers_of(both, middles) : lowers_of(both, middles);
+      Floats margin = hn::ConvertTo(kFloats, hn::BitCast(kInts, sum));
       margin = hn::MulAdd(newest, hn::Set(kFloats, columns.newest[c]), margin);
       margin = hn::NegMulAdd(mean, hn::Set(kFloats, columns.means[c]), margin);
       margin = hn::NegMulAdd(market, hn::Set(kFloats, columns.markets[c]), margin);
       margin = hn::NegMulAdd(bar, hn::Set(kFloats, columns.bars[c]), margin);
-      const auto is_doubtful =
-          hn::Le(hn::Abs(margin), hn::Mul(doubt, hn::Set(kFloats, columns.doubts[c])));
-      any_doubt = hn::Or(any_doubt, is_doubtful);
-      const auto is_marked = kMarksDoubts ? is_doubtful : hn::Gt(margin, hn::Zero(kFloats));
-      bits = hn::Sub(hn::Add(bits, bits), hn::VecFromMask(kInts, hn::RebindMask(kInts, is_marked)));
+      const Floats doubt = hn::Mul(own_doubt, hn::Set(kFloats, columns.doubts[c]));
+      above = append(above, hn::Gt(margin, doubt));
+      near = append(near, hn::Le(hn::Abs(margin), doubt));
     }
-    hn::StoreU(hn::DemoteTo(halves, bits), halves, &marks[r]);
+    hn::StoreU(hn::DemoteTo(narrow, above), narrow, &positive[r]);
+    hn::StoreU(hn::DemoteTo(narrow, near), narrow, &doubtful[r]);
   }
-  return !hn::AllFalse(kFloats, any_doubt);
 }
 
 }  // namespace
 
-void add_products(std::span<Square> squares, std::span<const Band<float>> rows,
-                  const Band<float>* columns, std::size_t width) {
-  constexpr std::size_t kAtOnce = 8;
-  for (Square& square : squares) {
-    std::size_t c = 0;
-    for (; c + kAtOnce <= width; c += kAtOnce) add_to_columns<kAtOnce>(square, c, rows, columns);
-    for (; c < width; c += 2) add_to_columns<2>(square, c, rows, columns);
-    columns += rows.size();
+void add_products(Squares squares, std::span<const Band<float>> rows, const Band<float>* columns,
+                  std::size_t width) {
+  constexpr std::size_t kAtOnce = 4;
+  for (std::size_t i = 0; i < squares.size; ++i, columns += rows.size()) {
+    std::size_t p = 0;
+    for (; 2 * (p + kAtOnce) <= width; p += kAtOnce) {
+      add_to_columns<kAtOnce>(squares.uppers[i], squares.lowers[i], p, rows, columns);
+    }
+    for (; 2 * p < width; ++p) {
+      add_to_columns<1>(squares.uppers[i], squares.lowers[i], p, rows, columns);
+    }
   }
 }
 
-std::size_t find_margins(std::span<const Square> squares, const Shares& rows, const Shares* columns,
-                         SquareBits* positive, SquareBits& doubtful) {
-  for (std::size_t i = 0; i < squares.size(); ++i) {
-    if (!mark<false>(squares[i], rows, columns[i], positive[i])) continue;
-    mark<true>(squares[i], rows, columns[i], doubtful);
-    return i;
+void find_margins(std::span<const Halves> uppers, const Shares& rows, const Shares* columns,
+                  SquareBits* positive, SquareBits* doubtful) {
+  for (std::size_t i = 0; i < uppers.size(); ++i) {
+    mark(uppers[i], rows, columns[i], positive[i], doubtful[i]);
   }
-  return squares.size();
 }
 
 }  // namespace comove::kernel::HWY_NAMESPACE
@@ -123,14 +144,14 @@ namespace comove::kernel {
 HWY_EXPORT(add_products);
 HWY_EXPORT(find_margins);
 
-void add_products(std::span<Square> squares, std::span<const Band<float>> rows,
+void add_products(Squares squares, std::span<const Band<float>> rows,
                   const Band<float>* columns, std::size_t width) {
   HWY_DYNAMIC_DISPATCH(add_products)(squares, rows, columns, width);
 }
 
-std::size_t find_margins(std::span<const Square> squares, const Shares& rows, const Shares* columns,
-                         SquareBits* positive, SquareBits& doubtful) {
-  return HWY_DYNAMIC_DISPATCH(find_margins)(squares, rows, columns, positive, doubtful);
+void find_margins(std::span<const Halves> uppers, const Shares& rows, const Shares* columns,
+                  SquareBits* positive, SquareBits* doubtful) {
+  HWY_DYNAMIC_DISPATCH(find_margins)(uppers, rows, columns, positive, doubtful);
 }
 
 }  // namespace comove::kernel

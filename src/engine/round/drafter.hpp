@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 
 #include "events/trend.hpp"
@@ -40,16 +41,30 @@ class Drafter {
   wire::Result draft(const WindowPtr& window, const ResultPtr& previous, const Chosen& chosen,
                      Crew& crew = Crew::alone());
 
+  /// A result, with what is known of it in slots.
+  struct Draft {
+    std::shared_ptr<wire::Result> result;
+    Overlaps overlaps;
+    /// The members of its lapsed groups that hold a slot.
+    Groups lapsed;
+  };
+
+  /// The same, and quicker for a list, whose results are each in an arena.
+  Draft draft_in_place(const WindowPtr& window, const ResultPtr& previous, const Chosen& chosen,
+                       Crew& crew = Crew::alone());
+
+  /// As groups_of(). They are valid until the next call.
+  std::span<const Clique> groups_in(const WindowPtr& window, const ResultPtr& previous);
+
  private:
   void follow(const WindowPtr& window, const ResultPtr& previous);
-  void name(wire::Result& result, const Window& window, std::span<const Clique> groups);
 
   Hindsight hindsight_;
   NameOrder order_;
   /// The rest is from this result, with the holders that `order_` knows. Null once it is used up.
   ResultPtr previous_;
-  events::Watched watched_;
-  Elders elders_;
+  /// The next result, with the groups that it watches and those that had lapsed.
+  std::shared_ptr<wire::Result> next_;
   /// Each elder's members that hold a slot.
   Groups elder_slots_;
 };

@@ -169,24 +169,33 @@ class Prover {
 
 /// The allowed vertices with `bar` neighbours or more among each other, or a few more than those,
 /// the best connected first.
-std::vector<Vertex> find_hopefuls(const Graph& graph, VertexSet core, std::size_t bar) {
+std::vector<Vertex> find_hopefuls(const Graph& graph, const VertexSet& allowed, std::size_t bar) {
+  // Who passes comes in no pattern, so a branch would be guessed wrong for each.
+  Words core(allowed.words().begin(), allowed.words().end());
+  for (Vertex first = 0; first < graph.size(); first += 64) {
+    std::uint64_t word = 0;
+    for (std::uint64_t i = 0; i < std::min<Vertex>(64, graph.size() - first); ++i) {
+      word |= std::uint64_t{graph.degree(first + i) >= bar} << i;
+    }
+    core[first / 64] &= word;
+  }
   std::vector<Vertex> members;
   members.reserve(graph.size());
-  for_each_bit(core.words(), [&](Vertex v) {
-    if (graph.degree(v) >= bar) return members.push_back(v);
-    core.erase(v);
-  });
+  for_each_bit(core, [&](Vertex v) { members.push_back(v); });
   std::vector<std::uint32_t> degrees(graph.size());
   for (std::size_t before = SIZE_MAX;
        members.size() > bar && members.size() < before - before / 8;) {
     before = members.size();
     for (const Vertex v : members) {
-      degrees[v] = count_common(core.words().data(), graph.row(v).data(), graph.row_words());
+      degrees[v] = count_common(core.data(), graph.row(v).data(), graph.row_words());
     }
-    std::erase_if(members, [&](Vertex v) {
-      if (degrees[v] < bar) core.erase(v);
-      return degrees[v] < bar;
-    });
+    std::size_t kept = 0;
+    for (const Vertex v : members) {
+      members[kept] = v;
+      kept += degrees[v] >= bar ? 1 : 0;
+      core[v / 64] ^= std::uint64_t{degrees[v] < bar} << v % 64;
+    }
+    members.resize(kept);
   }
   if (members.size() <= bar) return {};
   return sorted_by(members, [&](Vertex v) { return graph.size() - degrees[v]; });

@@ -34,14 +34,22 @@ double dot(std::span<const double> a, std::span<const double> b) {
   return vectorised([=] { return dot_in_lanes(a, b); });
 }
 
-Fit::Fit(std::span<const double> market)
-    : market_(market.begin(), market.end()), last_(market.size()), sum_(market.size()) {
+void Fit::restart(std::span<const double> market) {
+  last_.resize(market.size());
+  sum_.assign(market.size(), 0);
+  members_ = varying_ = 0;
+  market_.clear();
+  if (dot(market, market) == 0) return;
+  market_.assign(market.begin(), market.end());
   const double mean =
       std::reduce(market.begin(), market.end()) / static_cast<double>(market.size());
-  for (double& value : market_) value -= mean;
-  const double length = std::sqrt(dot(market_, market_));
+  const double length = vectorised([mean, values = std::span(market_)] {
+    for (double& value : values) value -= mean;
+    const double size = std::sqrt(dot_in_lanes(values, values));
+    for (double& value : values) value /= size;
+    return size;
+  });
   if (length == 0) market_.clear();
-  for (double& value : market_) value /= length;
 }
 
 const std::vector<double>& Fit::add(std::span<const std::int32_t> returns) {

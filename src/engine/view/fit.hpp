@@ -14,7 +14,10 @@ double dot(std::span<const double> a, std::span<const double> b);
 class Fit {
  public:
   /// The market's returns at those places, which are all 0 unless the view is market-neutral.
-  explicit Fit(std::span<const double> market);
+  explicit Fit(std::span<const double> market = {}) { restart(market); }
+
+  /// The same, in the memory that it has.
+  void restart(std::span<const double> market);
 
   /// Takes a member's returns at those places. Gives what a constant and the market leave of them,
   /// scaled to a length of 1 or else all 0, which is valid until the next call.

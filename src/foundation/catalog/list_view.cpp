@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <deque>
 #include <utility>
 
 #include "base/error.hpp"
@@ -12,13 +13,34 @@ namespace {
 
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
-void for_each_run(wire::Result& result, const auto& visit) {
-  for (wire::Group& group : *result.mutable_groups()) {
-    visit(*group.mutable_members());
-    visit(*group.mutable_quiet());
+using Run = std::span<const std::uint32_t>;
+
+/// Calls `visit(names, their positions)`. Those that are not `known` are empty.
+void for_each_run(wire::Result& result, const Positions& known, const auto& visit) {
+  const auto run = [](const auto& runs, std::size_t i) { return i < runs.size() ? runs[i] : Run{}; };
+  for (std::size_t i = 0; wire::Group& group : *result.mutable_groups()) {
+    visit(*group.mutable_members(), run(known.groups, i++));
+    visit(*group.mutable_quiet(), Run{});
   }
-  for (wire::LapsedGroup& group : *result.mutable_lapsed()) visit(*group.mutable_members());
-  visit(*result.mutable_unknown_symbols());
+  for (std::size_t i = 0; wire::LapsedGroup& group : *result.mutable_lapsed()) {
+    visit(*group.mutable_members(), run(known.lapsed, i++));
+  }
+  visit(*result.mutable_unknown_symbols(), Run{});
+}
+
+std::uint32_t position_of(const std::string& name, const Names& symbols) {
+  const auto found = std::lower_bound(symbols.begin(), symbols.end(), name);
+  invariant(found != symbols.end() && *found == name, "a result names only its list's symbols");
+  return found - symbols.begin();
+}
+
+/// Gives a result what its ListResult has in place of `packed`.
+void put_head(wire::Result& result, const wire::ListResult& stored) {
+  result.set_view(stored.view());
+  result.set_definition(stored.definition());
+  result.set_version(stored.version());
+  result.set_follows(stored.follows());
+  result.set_next_group_id(stored.next_group_id());
 }
 
 }  // namespace
@@ -85,35 +107,43 @@ wire::View resolve(wire::View view, const wire::Settings& settings) {
 wire::ListResult pack(const wire::Result& whole, const wire::ListView& list) {
   alignas(std::max_align_t) std::array<char, kArenaBytes> memory;
   google::protobuf::Arena arena(memory.data(), memory.size());
-  auto& packed = *google::protobuf::Arena::CreateMessage<wire::PackedResult>(&arena);
-  wire::Result& result = *packed.mutable_rest() = whole;
+  return pack(*google::protobuf::Arena::CreateMessage<wire::Result>(&arena) = whole, list, {});
+}
+
+wire::ListResult pack(wire::Result& whole, const wire::ListView& list, const Positions& known) {
   wire::ListResult stored;
   stored.set_view(list.view().name());
   stored.set_definition(list.definition());
-  stored.set_version(result.version());
-  stored.set_follows(result.follows());
-  stored.set_next_group_id(result.next_group_id());
-  stored.set_sealed_at_ns(result.sealed_at_ns());
+  stored.set_version(whole.version());
+  stored.set_follows(whole.follows());
+  stored.set_next_group_id(whole.next_group_id());
+  stored.set_sealed_at_ns(whole.sealed_at_ns());
   stored.set_fingerprint(list.fingerprint());
-  result.clear_view();
-  result.clear_definition();
-  result.clear_version();
-  result.clear_follows();
-  result.clear_next_group_id();
+  put_head(whole, wire::ListResult::default_instance());
 
-  const Names& symbols = list.symbols();
-  for_each_run(result, [&](Names& names) {
+  alignas(std::max_align_t) std::array<char, 4096> memory;
+  google::protobuf::Arena arena(memory.data(), memory.size());
+  auto& packed = *google::protobuf::Arena::CreateMessage<wire::PackedResult>(&arena);
+  std::deque<Names> aside;
+  for_each_run(whole, known, [&](Names& names, Run run) {
     packed.add_positions(names.size());
+    const bool is_known = std::ssize(run) == names.size();
     std::uint32_t before = 0;
-    for (const std::string& name : names) {
-      const auto found = std::lower_bound(symbols.begin(), symbols.end(), name);
-      invariant(found != symbols.end() && *found == name, "a result names only its list's symbols");
-      const auto position = static_cast<std::uint32_t>(found - symbols.begin());
+    for (int i = 0; i < names.size(); ++i) {
+      const std::uint32_t position = is_known ? run[i] : position_of(names[i], list.symbols());
       packed.add_positions(position - std::exchange(before, position));
     }
-    names.Clear();
+    aside.emplace_back(whole.GetArena()).Swap(&names);
   });
-  stored.set_packed(packed.SerializeAsString());
+  packed.unsafe_arena_set_allocated_rest(&whole);
+  packed.SerializeToString(stored.mutable_packed());
+  packed.unsafe_arena_release_rest();
+
+  for_each_run(whole, {}, [&](Names& names, Run /*run*/) {
+    names.Swap(&aside.front());
+    aside.pop_front();
+  });
+  put_head(whole, stored);
   return stored;
 }
 
@@ -135,7 +165,7 @@ wire::Result& unpack(const wire::ListResult& stored, const wire::ListView& list,
     require(next < packed.positions_size());
     return packed.positions(next++);
   };
-  for_each_run(result, [&](Names& names) {
+  for_each_run(result, {}, [&](Names& names, Run /*run*/) {
     std::uint32_t position = 0;
     for (std::uint32_t left = take(); left > 0; --left) {
       position += take();
@@ -143,11 +173,7 @@ wire::Result& unpack(const wire::ListResult& stored, const wire::ListView& list,
       *names.Add() = list.symbols(static_cast<int>(position));
     }
   });
-  result.set_view(stored.view());
-  result.set_definition(stored.definition());
-  result.set_version(stored.version());
-  result.set_follows(stored.follows());
-  result.set_next_group_id(stored.next_group_id());
+  put_head(result, stored);
   *result.mutable_gaps() = stored.gaps();
   result.set_forgotten_until(stored.forgotten_until());
   // A judge's own times are not stored, so that two judges' drafts have the same bytes.

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -82,6 +83,15 @@ inline wire::View resolve(const wire::ListView& list, const wire::Settings& sett
 
 /// `whole` has been named, and its symbols are all in the list.
 wire::ListResult pack(const wire::Result& whole, const wire::ListView& list);
+
+/// The places in a list of the members of a result's groups, and of its lapsed ones.
+struct Positions {
+  std::span<const std::vector<std::uint32_t>> groups;
+  std::span<const std::vector<std::uint32_t>> lapsed;
+};
+
+/// The same, with no copy and no search for those members. `whole` is changed only meanwhile.
+wire::ListResult pack(wire::Result& whole, const wire::ListView& list, const Positions& known);
 
 /// Throws Error if `stored` is no result of that definition.
 wire::Result unpack(const wire::ListResult& stored, const wire::ListView& list,

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/random.hpp"
+#include "groups/naming.hpp"
 
 namespace comove::events {
 namespace {
@@ -34,7 +35,7 @@ struct Chain {
         group.mutable_trend()->set_now(0.8F);
         group.mutable_trend()->add_earlier(0.2F);
       }
-      state_events(result, last, groups);
+      state_events(result, last, groups, count_overlaps(result, last).shared);
       for (const auto& event : result.events()) events.emplace_back(number, event.kind());
       last = result;
     }
