@@ -234,7 +234,10 @@ std::vector<lists::Answer> play_version(lists::Engine& engine, const wire::Step&
       done.push_back(to_millis(thread_time() - close));
     });
   });
+  std::vector<double> each(done.size());
+  std::adjacent_difference(done.begin(), done.end(), each.begin());
   for (const auto& [name, value] : {std::pair{"before", before},
+                                    {"worst_view", quantile(each, 1)},
                                     {"after", after},
                                     {"both", before + after},
                                     {"half_done", quantile(done, 0.5)},

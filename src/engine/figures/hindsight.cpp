@@ -36,7 +36,7 @@ double loudness_of(const Place& place, const Window& window) {
   double slots = 0;
   for (Vertex v = 0; v < window.instruments(); v += stride, ++slots) {
     roots +=
-        std::sqrt(std::abs(static_cast<double>((*place.returns)[window.symbols().columns[v]])));
+        std::sqrt(std::abs(static_cast<double>(place.view[window.symbols().columns[v]])));
   }
   return slots == 0 ? 0 : roots * roots / (slots * slots);
 }
@@ -78,7 +78,8 @@ void Hindsight::move_to(const WindowPtr& window) {
 void Hindsight::move_on(const Window& last, std::size_t shift) {
   const Window& next = *window_;
   for (const Place& place : last.places().first(shift)) {
-    places_.push_back({.returns = place.returns, .market = place.market});
+    places_.push_back(
+        {.returns = place.returns, .step_returns = nullptr, .market = place.market, .view = place.view});
   }
   const std::size_t dropped = places_.size() - std::min(places_.size(), kMostPlaces);
   places_.erase(places_.begin(), places_.begin() + static_cast<std::ptrdiff_t>(dropped));
@@ -140,8 +141,10 @@ void Hindsight::prepare(std::span<const Vertex> slots) {
 
 void Hindsight::read_afresh(std::span<const Vertex> slots) {
   if (slots.empty()) return;
-  std::vector<const Slice*> slices(length());
-  for (std::size_t t = 0; t < slices.size(); ++t) slices[t] = place_at(t).returns.get();
+  std::vector<SliceView> slices;
+  slices.reserve(length());
+  for (const Place& place : places_) slices.push_back(place.view);
+  for (const Place& place : window_->places()) slices.push_back(place.view);
   std::vector<Column> columns;
   columns.reserve(slots.size());
   for (const Vertex v : slots) columns.push_back(window_->symbols().columns[v]);
@@ -228,6 +231,12 @@ bool Hindsight::was_halted(Vertex v, std::size_t least_places) const {
   // A name that moves at random times has one such pause in thousands.
   constexpr std::size_t kLeastUsualPauses = 8;
   const std::span<const std::int32_t> returns = returns_of(v);
+  const std::size_t zeros = vectorised([returns] {
+    std::uint32_t count = 0;
+    for (const std::int32_t x : returns) count += x == 0 ? 1 : 0;
+    return count;
+  });
+  if (zeros < least_places) return false;
   std::size_t places = 0;
   std::size_t moves = 0;
   std::size_t pause = 0;

@@ -1,7 +1,6 @@
 #include "groups/ranking.hpp"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "groups/crossover.hpp"
@@ -13,16 +12,18 @@ namespace {
 constexpr std::size_t kMaxCandidatesPerGroup = 6;
 /// For each rank, only this many of the largest candidates are looked at closely.
 constexpr std::size_t kShortlist = 6;
+constexpr std::size_t kMostSettled = 4 * kShortlist;
 
 Clique part_in(const VertexSet& set, const Clique& clique) {
-  Clique part;
-  part.reserve(clique.size());
-  std::ranges::copy_if(clique, std::back_inserter(part), [&](Vertex v) { return set.contains(v); });
+  Clique part = clique;
+  std::erase_if(part, [&](Vertex v) { return !set.contains(v); });
   return part;
 }
 
 std::size_t count_in(const VertexSet& set, const Clique& clique) {
-  return std::ranges::count_if(clique, [&](Vertex v) { return set.contains(v); });
+  std::size_t count = 0;
+  for (const Vertex v : clique) count += set.contains(v) ? 1 : 0;
+  return count;
 }
 
 /// Whether two cliques are variants of one group, and so both worth crossing and cheap to cross.
@@ -35,6 +36,7 @@ bool related(const Clique& a, const Clique& b) {
 void Ranking::prefer(std::span<const Clique> previous, std::span<const Clique> cliques) {
   const VertexSet all = VertexSet::all(*graph_);
   previous_.clear();
+  settled_.clear();
   previous_members_ = VertexSet::none(*graph_);
   for (const Clique& group : previous) {
     previous_.push_back(repair_clique(*graph_, all, group));
@@ -75,6 +77,7 @@ void Ranking::rank_from(std::size_t rank) {
     std::erase(candidates_, groups_.back());
     candidates_.push_back(std::move(groups_.back()));
     groups_.pop_back();
+    std::erase_if(settled_, [&](const Settled& known) { return known.rank > groups_.size(); });
   };
   while (groups_.size() > rank) withdraw_last();
   while (!full()) {
@@ -90,16 +93,27 @@ void Ranking::rank_from(std::size_t rank) {
   }
 }
 
-Clique Ranking::best_among(const VertexSet& left) const {
-  const auto merit = [&](const Clique& clique) {
-    return std::pair{clique.size(), count_in(previous_members_, clique)};
-  };
+Clique Ranking::best_among(const VertexSet& left) {
   Clique best;
+  std::size_t most_kept = 0;
   for (Clique& lead : leads_among(left)) {
-    Clique settled = settle(std::move(lead), left);
-    if (merit(settled) > merit(best)) best = std::move(settled);
+    const Settled& settled = settle_once(std::move(lead), left);
+    if (std::pair{settled.clique.size(), settled.kept} <= std::pair{best.size(), most_kept}) continue;
+    best = settled.clique;
+    most_kept = settled.kept;
   }
   return best;
+}
+
+const Ranking::Settled& Ranking::settle_once(Clique lead, const VertexSet& left) {
+  const auto known = std::ranges::find_if(settled_, [&](const Settled& other) {
+    return other.lead == lead && count_in(left, other.clique) == other.clique.size();
+  });
+  if (known != settled_.end()) return *known;
+  if (settled_.size() >= kMostSettled) settled_.erase(settled_.begin());
+  Clique clique = settle(lead, left);
+  const std::size_t kept = count_in(previous_members_, clique);
+  return settled_.emplace_back(std::move(lead), groups_.size(), std::move(clique), kept);
 }
 
 /// The largest few candidates within `left`, with the variants of each group crossed into one.
@@ -115,10 +129,15 @@ std::vector<Clique> Ranking::leads_among(const VertexSet& left) const {
   sized.resize(std::min(sized.size(), kShortlist));
 
   std::vector<Clique> leads;
+  leads.reserve(sized.size());
+  // The previous groups share no member.
+  bool are_previous = true;
   for (const auto& [size, clique] : sized) {
     if (size == 0 || 3 * (size + 1) < 2 * sized.front().first) break;
     Clique part = part_in(left, *clique);
-    const auto kin = std::ranges::find_if(leads, [&](const Clique& c) { return related(c, part); });
+    are_previous &= std::ranges::any_of(previous_, [own = clique](auto& c) { return &c == own; });
+    const auto is_kin = [&](const Clique& other) { return !are_previous && related(other, part); };
+    const auto kin = std::ranges::find_if(leads, is_kin);
     if (kin == leads.end()) {
       leads.push_back(std::move(part));
     } else {
@@ -136,7 +155,7 @@ Clique Ranking::settle(Clique lead, const VertexSet& left) const {
   for (const Clique& group : previous_) {
     if (count_in(members, group) == 0) continue;
     const Clique part = part_in(left, group);
-    if (!related(part, lead)) continue;
+    if (part == lead || !related(part, lead)) continue;
     Clique crossed = cross(*graph_, part, lead);
     if (crossed != lead) lead = extend_clique(*graph_, left, std::move(crossed));
   }

@@ -51,9 +51,20 @@ class Ranking {
   std::size_t size_to_beat(std::size_t rank) const;
 
  private:
+  /// What a lead became among the vertices left for a rank. The lower ranks meet the same leads, and
+  /// it holds for them while they have all its members.
+  struct Settled {
+    Clique lead;
+    std::size_t rank;
+    Clique clique;
+    /// How many of its members were in the previous groups.
+    std::size_t kept;
+  };
+
   void rank_from(std::size_t rank);
-  Clique best_among(const VertexSet& left) const;
+  Clique best_among(const VertexSet& left);
   std::vector<Clique> leads_among(const VertexSet& left) const;
+  const Settled& settle_once(Clique lead, const VertexSet& left);
   Clique settle(Clique lead, const VertexSet& left) const;
 
   const Graph* graph_;
@@ -63,6 +74,7 @@ class Ranking {
   VertexSet previous_members_;
   /// Oldest first, and the oldest go when there are more than a few for each group.
   std::vector<Clique> candidates_;
+  std::vector<Settled> settled_;
   Groups groups_;
 };
 

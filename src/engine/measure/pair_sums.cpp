@@ -103,8 +103,8 @@ PairSums::Stale PairSums::find_stale(const Window& before, const Place& unknown)
 /// Gives these slots their new caps at those places, of which few reach a cap.
 void PairSums::recap(std::span<const Vertex> slots, const Window& before,
                      std::span<const Place> places) {
-  std::vector<const Slice*> slices(places.size());
-  std::ranges::transform(places, slices.begin(), [](const Place& at) { return at.returns.get(); });
+  std::vector<SliceView> slices(places.size());
+  std::ranges::transform(places, slices.begin(), &Place::view);
   std::vector<Column> columns;
   for (const Vertex v : slots) columns.push_back(window_->symbols().columns[v]);
   std::vector<char> differs(places.size());
@@ -144,9 +144,11 @@ void PairSums::read(std::span<const Change> changes, Terms& terms) const {
   constexpr std::size_t kAhead = 4;
   terms.resize(bands_ * changes.size());
   std::vector<std::int32_t> returns(bands_ * kBand);
-  for (const Change& change : changes) hwy::Prefetch(change.place->returns.get());
+  for (const Change& change : changes.first(std::min(kAhead, changes.size()))) {
+    change.place->view.prefetch();
+  }
   for (std::size_t t = 0; t < changes.size(); ++t) {
-    if (t + kAhead < changes.size()) changes[t + kAhead].place->returns->prefetch();
+    if (t + kAhead < changes.size()) changes[t + kAhead].place->view.prefetch();
     changes[t].window->read(*changes[t].place, 0, std::span(returns).first(window_->instruments()));
     vectorised([in = returns.data(), scales = scales_.data(), out = &terms[t], bands = bands_,
                 stride = changes.size()] {
@@ -206,6 +208,10 @@ void PairSums::apply_to(std::span<const Vertex> slots, std::span<const Change> c
   for (std::size_t i = 0; i < slots.size(); ++i) {
     is_done[slots[i]] = 1;
     for (Vertex other = 0; other < is_done.size(); ++other) {
+      constexpr Vertex kAhead = 32;
+      const Vertex later = std::min<Vertex>(other + kAhead, is_done.size() - 1);
+      const auto [lesser, greater] = std::minmax(slots[i], later);
+      squares_of(greater / kBand).prefetch(lesser / kBand, lesser % kBand);
       if (is_done[other] != 0) continue;
       const auto [b, a] = std::minmax(slots[i], other);
       const kernel::Squares squares = squares_of(a / kBand);

@@ -40,6 +40,11 @@ struct Squares {
     lowers[square][column / 2][row] ^= (flips & 0xffff) << shift(column);
   }
 
+  void prefetch(std::size_t square, std::size_t column) const {
+    __builtin_prefetch(&uppers[square][column / 2]);
+    __builtin_prefetch(&lowers[square][column / 2]);
+  }
+
   static constexpr int shift(std::size_t column) { return column % 2 == 0 ? 16 : 0; }
 };
 

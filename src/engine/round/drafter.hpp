@@ -61,9 +61,10 @@ class Drafter {
 
   Hindsight hindsight_;
   NameOrder order_;
-  /// The rest is from this result, with the holders that `order_` knows. Null once it is used up.
+  /// The rest is from this result, with the holders that `order_` knows.
   ResultPtr previous_;
-  /// The next result, with the groups that it watches and those that had lapsed.
+  /// The next result, with the groups that it watches and those that had lapsed. Null once it is
+  /// used up.
   std::shared_ptr<wire::Result> next_;
   /// Each elder's members that hold a slot.
   Groups elder_slots_;

@@ -73,6 +73,7 @@ Clique repair_clique(const Graph& graph, const VertexSet& allowed,
   }
 
   std::vector<Suspect> suspects;
+  suspects.reserve(vertices.size());
   for_each_bit(kept.words(), [&](Vertex v) { suspects.push_back({v}); });
   recount(graph, kept, suspects);
   while (suspects.size() > kMostOneByOne) drop_worse_half(graph, kept, suspects);
@@ -88,6 +89,7 @@ Clique repair_clique(const Graph& graph, const VertexSet& allowed,
 
 Clique extend_clique(const Graph& graph, const VertexSet& allowed, Clique clique) {
   VertexSet fitting = common_neighbours(graph, allowed, clique);
+  if (fitting.count() == 0 && std::ranges::is_sorted(clique)) return clique;
   const auto strangers = [&](Vertex v) { return graph.size() - graph.degree(v); };
   for (const Vertex v : search::sorted_by(fitting.members(), strangers)) {
     if (!fitting.contains(v)) continue;

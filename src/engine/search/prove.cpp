@@ -167,6 +167,16 @@ class Prover {
   std::int64_t& steps_;
 };
 
+HWY_INLINE std::uint32_t count_neighbours(const Graph& graph, Vertex v, const std::uint64_t* among) {
+  // Adding up a vector's lanes takes longer than counting a few words.
+  constexpr std::size_t kFew = 4;
+  const std::uint64_t* const row = graph.row(v).data();
+  if (graph.size() > 64 * kFew) return count_common(among, row, graph.row_words());
+  std::uint32_t count = 0;
+  for (std::size_t w = 0; w < kFew; ++w) count += hwy::PopCount(among[w] & row[w]);
+  return count;
+}
+
 /// The allowed vertices with `bar` neighbours or more among each other, or a few more than those,
 /// the best connected first.
 std::vector<Vertex> find_hopefuls(const Graph& graph, const VertexSet& allowed, std::size_t bar) {
@@ -187,7 +197,7 @@ std::vector<Vertex> find_hopefuls(const Graph& graph, const VertexSet& allowed, 
        members.size() > bar && members.size() < before - before / 8;) {
     before = members.size();
     for (const Vertex v : members) {
-      degrees[v] = count_common(core.data(), graph.row(v).data(), graph.row_words());
+      degrees[v] = count_neighbours(graph, v, core.data());
     }
     std::size_t kept = 0;
     for (const Vertex v : members) {

@@ -97,7 +97,8 @@ void Slice::read(std::span<const Column> columns, std::int32_t* out) const {
   for (const Column column : columns) *out++ = dense[index(column)];
 }
 
-void Slice::prefetch() const {
+void SliceView::prefetch() const {
+  hwy::Prefetch(slice_);
   constexpr std::size_t kInLine = 16;
   constexpr std::size_t kMost = 64 * kInLine;
   for (std::size_t i = 0; i < std::min(dense_.size(), kMost); i += kInLine) {
@@ -111,25 +112,22 @@ std::int32_t Slice::find_sparse(Column column) const {
   return found != sparse_.end() && found->first == column ? found->second : 0;
 }
 
-void read_series(std::span<const Slice* const> slices, std::span<const Column> columns,
+void read_series(std::span<const SliceView> slices, std::span<const Column> columns,
                  absl::FunctionRef<void(std::size_t, std::span<std::int32_t>)> visit) {
   // Every return is a cache miss, so those of several columns and slices are fetched at once.
   constexpr std::size_t kAtOnce = 16;
   constexpr std::size_t kFetched = 64;
   const std::size_t length = slices.size();
-  std::vector<std::span<const std::int32_t>> dense(length);
-  std::ranges::transform(slices, dense.begin(), &Slice::dense);
   std::vector<std::int32_t> series(std::min(kAtOnce, columns.size()) * length);
   for (std::size_t first = 0; first < columns.size(); first += kAtOnce) {
     const auto some = columns.subspan(first, std::min(kAtOnce, columns.size() - first));
     const std::size_t ahead = kFetched / some.size();
     for (std::size_t t = 0; t < length; ++t) {
-      const std::span<const std::int32_t> now = dense[t];
-      const std::span<const std::int32_t> later = dense[std::min(t + ahead, length - 1)];
+      const SliceView now = slices[t];
+      const SliceView later = slices[std::min(t + ahead, length - 1)];
       for (std::size_t i = 0; i < some.size(); ++i) {
-        const std::size_t column = index(some[i]);
-        hwy::Prefetch(later.data() + std::min(column, later.size()));
-        series[i * length + t] = column < now.size() ? now[column] : (*slices[t])[some[i]];
+        later.prefetch(some[i]);
+        series[i * length + t] = now[some[i]];
       }
     }
     for (std::size_t i = 0; i < some.size(); ++i) {

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -52,9 +53,6 @@ class Slice {
   /// Writes the returns of these columns to `out`.
   void read(std::span<const Column> columns, std::int32_t* out) const;
 
-  /// Starts to fetch the returns of a short slice.
-  void prefetch() const;
-
   /// The returns of the lower columns, and those of the others that are not 0, in rising order.
   std::span<const std::int32_t> dense() const { return dense_; }
   std::span<const std::pair<Column, std::int32_t>> sparse() const { return sparse_; }
@@ -86,8 +84,29 @@ class Slice {
   std::int32_t largest_ = 0;
 };
 
+/// Reads a slice, which it borrows, with one cache miss the fewer.
+class SliceView {
+ public:
+  SliceView() : SliceView(*Slice::zero()) {}
+  explicit SliceView(const Slice& slice) : slice_(&slice), dense_(slice.dense()) {}
+
+  std::int32_t operator[](Column column) const {
+    return index(column) < dense_.size() ? dense_[index(column)] : (*slice_)[column];
+  }
+
+  /// Starts to fetch one return, or the first thousand.
+  void prefetch(Column column) const {
+    __builtin_prefetch(dense_.data() + std::min<std::size_t>(index(column), dense_.size()));
+  }
+  void prefetch() const;
+
+ private:
+  const Slice* slice_;
+  std::span<const std::int32_t> dense_;
+};
+
 /// Gives `visit` the index of each column in turn, with a copy of its returns in those slices.
-void read_series(std::span<const Slice* const> slices, std::span<const Column> columns,
+void read_series(std::span<const SliceView> slices, std::span<const Column> columns,
                  absl::FunctionRef<void(std::size_t, std::span<std::int32_t>)> visit);
 
 }  // namespace comove

@@ -237,6 +237,7 @@ Place Track::make_place(const std::deque<TapeEntry>& entries, std::size_t at,
   }
   place.has_move = !place.step_returns->is_zero();
   place.hash = place.returns->hash();
+  place.view = SliceView(*place.returns);
   if (entry.market) {
     place.market = *entry.market;
   } else if (shape_.market_neutral) {

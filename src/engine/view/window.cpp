@@ -38,9 +38,11 @@ std::optional<std::size_t> Window::places_since(const Window& other) const {
 void Window::for_each_series(SlicePtr Place::*slices, std::span<const Vertex> slots,
                              absl::FunctionRef<void(Vertex, std::span<std::int32_t>)> visit) const {
   if (slots.empty()) return;
-  std::vector<const Slice*> all;
+  std::vector<SliceView> all;
   all.reserve(length());
-  for (const Place& place : places()) all.push_back((place.*slices).get());
+  for (const Place& place : places()) {
+    all.push_back(place.*slices == place.returns ? place.view : SliceView(*(place.*slices)));
+  }
   std::vector<Column> columns;
   columns.reserve(slots.size());
   for (const Vertex v : slots) columns.push_back(symbols_->columns[v]);

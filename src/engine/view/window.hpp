@@ -67,7 +67,7 @@ class Window {
 
   /// The instrument's return in this view at one of this window's places: see within_cap().
   std::int32_t at(const Place& place, Vertex v) const {
-    return within_cap((*place.returns)[symbols_->columns[v]], cap(v));
+    return within_cap(place.view[symbols_->columns[v]], cap(v));
   }
 
   /// The same for as many slots from `first` on as `out` has room for.
