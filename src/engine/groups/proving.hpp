@@ -14,7 +14,6 @@ struct Effort {
   std::int64_t steps = 100;
   /// Of local search, for the first rank. The later ranks share as much again.
   Work work = 400;
-  bool was_hard = false;
 };
 
 struct ProvenGroups {

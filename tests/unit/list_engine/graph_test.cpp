@@ -28,7 +28,7 @@ struct Follower {
   }
 
   Links links(const Tape& tape, bool prepares) {
-    const Graph graph = pairs.close(window(tape));
+    const Graph& graph = pairs.close(window(tape));
     Links links;
     for (Vertex a = 0; a < graph.size(); ++a) {
       for (Vertex b = 0; b < a; ++b) {

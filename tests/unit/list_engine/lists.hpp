@@ -1,5 +1,7 @@
 #pragma once
 
+#include <gtest/gtest.h>
+
 #include <algorithm>
 #include <map>
 #include <memory>
@@ -36,6 +38,8 @@ inline std::map<std::string, ResultPtr> answers(lists::Engine& engine) {
   std::map<std::string, ResultPtr> results;
   engine.answer([&](const lists::Answer& answer) {
     const std::scoped_lock lock(mutex);
+    EXPECT_EQ(answer.packed.SerializeAsString(),
+              lists::pack(*answer.result, *answer.list).SerializeAsString());
     results[answer.result->view()] = answer.result;
   });
   return results;
