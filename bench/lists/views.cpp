@@ -269,7 +269,8 @@ class Quality {
       return members;
     };
     matches_ += first(answer.groups) >= first(round.groups()) ? 1 : 0;
-    shares_.push_back(total(round.groups()) == 0 ? 1 : total(answer.groups) / total(round.groups()));
+    shares_.push_back(total(round.groups()) == 0 ? 1
+                                                 : total(answer.groups) / total(round.groups()));
   }
 
   void print() const {

@@ -17,8 +17,9 @@ bool overlap(const auto& a, const auto& b) {
   // Most samples share nothing, which the keys' last bits show.
   std::bitset<1024> ends;
   for (const std::uint32_t x : b) ends[x % ends.size()] = true;
-  const auto shared = std::ranges::count_if(
-      a, [&](std::uint32_t x) { return ends[x % ends.size()] && std::ranges::binary_search(b, x); });
+  const auto shared = std::ranges::count_if(a, [&](std::uint32_t x) {
+    return ends[x % ends.size()] && std::ranges::binary_search(b, x);
+  });
   return 3 * shared > std::min(a.size(), b.size());
 }
 

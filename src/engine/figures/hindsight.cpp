@@ -35,8 +35,7 @@ double loudness_of(const Place& place, const Window& window) {
   double roots = 0;
   double slots = 0;
   for (Vertex v = 0; v < window.instruments(); v += stride, ++slots) {
-    roots +=
-        std::sqrt(std::abs(static_cast<double>(place.view[window.symbols().columns[v]])));
+    roots += std::sqrt(std::abs(static_cast<double>(place.view[window.symbols().columns[v]])));
   }
   return slots == 0 ? 0 : roots * roots / (slots * slots);
 }
@@ -78,8 +77,10 @@ void Hindsight::move_to(const WindowPtr& window) {
 void Hindsight::move_on(const Window& last, std::size_t shift) {
   const Window& next = *window_;
   for (const Place& place : last.places().first(shift)) {
-    places_.push_back(
-        {.returns = place.returns, .step_returns = nullptr, .market = place.market, .view = place.view});
+    places_.push_back({.returns = place.returns,
+                       .step_returns = nullptr,
+                       .market = place.market,
+                       .view = place.view});
   }
   const std::size_t dropped = places_.size() - std::min(places_.size(), kMostPlaces);
   places_.erase(places_.begin(), places_.begin() + static_cast<std::ptrdiff_t>(dropped));

@@ -110,10 +110,12 @@ std::vector<double> MemberSeries::weighted_sum(std::span<const Vertex> members,
   std::vector<double> sums(window_.length());
   if (members.empty()) return sums;
   if (hindsight_ != nullptr) {
-    add_members(members, [this](Vertex v) { return hindsight_->in_window(v); }, weights, sums);
+    add_members(
+        members, [this](Vertex v) { return hindsight_->in_window(v); }, weights, sums);
     return sums;
   }
-  add_members(members, [this](Vertex v) { return ring_of(v); }, weights, sums);
+  add_members(
+      members, [this](Vertex v) { return ring_of(v); }, weights, sums);
   std::ranges::rotate(sums, sums.begin() + static_cast<std::ptrdiff_t>(oldest_));
   for (std::size_t t = known_; t < sums.size(); ++t) {
     const Place& place = window_.places()[t];

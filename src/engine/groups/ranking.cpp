@@ -98,7 +98,8 @@ Clique Ranking::best_among(const VertexSet& left) {
   std::size_t most_kept = 0;
   for (Clique& lead : leads_among(left)) {
     const Settled& settled = settle_once(std::move(lead), left);
-    if (std::pair{settled.clique.size(), settled.kept} <= std::pair{best.size(), most_kept}) continue;
+    if (std::pair{settled.clique.size(), settled.kept} <= std::pair{best.size(), most_kept})
+      continue;
     best = settled.clique;
     most_kept = settled.kept;
   }

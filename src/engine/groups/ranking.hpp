@@ -51,8 +51,8 @@ class Ranking {
   std::size_t size_to_beat(std::size_t rank) const;
 
  private:
-  /// What a lead became among the vertices left for a rank. The lower ranks meet the same leads, and
-  /// it holds for them while they have all its members.
+  /// What a lead became among the vertices left for a rank. The lower ranks meet the same leads,
+  /// and it holds for them while they have all its members.
   struct Settled {
     Clique lead;
     std::size_t rank;

@@ -63,8 +63,9 @@ bool ListGraph::flip_to(const PairSums::Links& links, const Symbols& symbols) {
   std::vector<Edge> flips;
   for_each_square(links.size(), [&](std::size_t square, Vertex row, Vertex column) {
     if (flips.size() > most) return;
-    kernel::for_each_difference(links[square], links_[square],
-                                [&](Vertex r, Vertex c) { flips.emplace_back(row + r, column + c); });
+    kernel::for_each_difference(links[square], links_[square], [&](Vertex r, Vertex c) {
+      flips.emplace_back(row + r, column + c);
+    });
   });
   if (flips.size() > most) return false;
   // The search will read most rows, and they come sooner in a stream.

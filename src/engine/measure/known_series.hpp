@@ -112,9 +112,6 @@ class KnownSeries {
   std::vector<std::uint32_t> find_links(std::span<const Edge> pairs,
                                         std::span<const std::int16_t> products) const;
 
-  /// The returns by slot as they stand, which after the close may be those of the window before.
-  const SlotSeries& held() const { return returns_; }
-
   /// The window's returns by slot, for those who compare all of them. Only after the close.
   const SlotSeries& whole();
 

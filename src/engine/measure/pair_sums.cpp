@@ -16,8 +16,8 @@ namespace {
 using kernel::Band;
 using kernel::kBand;
 
-/// The sum of a slot's scaled squares when its scale is chosen, and the range in which that is kept.
-/// By the Cauchy-Schwarz inequality no sum of products passes the upper bound.
+/// The sum of a slot's scaled squares when its scale is chosen, and the range in which that is
+/// kept. By the Cauchy-Schwarz inequality no sum of products passes the upper bound.
 constexpr double kUsualSquares = 0x1p28;
 constexpr double kLeastSquares = kUsualSquares / 4;
 constexpr double kMostSquares = 0.999 * 0x1p31;
@@ -70,7 +70,8 @@ void PairSums::move_to(const WindowPtr& window, std::ptrdiff_t first, const std:
   const auto enter = [&](std::ptrdiff_t t) { changes.push_back({&places[t], 1, window.get()}); };
   while (first_ < first) leave(first_++);
   while (end_ > end) leave(--end_);
-  if (!stale.recapped.empty()) recap(stale.recapped, *before, places.subspan(first_, end_ - first_));
+  if (!stale.recapped.empty())
+    recap(stale.recapped, *before, places.subspan(first_, end_ - first_));
   while (first_ > first) enter(--first_);
   do {
     while (end_ < end && changes.size() < kPlacesAtOnce) enter(end_++);
@@ -156,7 +157,8 @@ void PairSums::read(std::span<const Change> changes, Terms& terms) const {
 #pragma GCC ivdep
 #pragma GCC unroll 1
         for (std::size_t i = 0; i < kBand; ++i) {
-          out[band * stride][i] = static_cast<float>(in[band * kBand + i]) * scales[band * kBand + i];
+          out[band * stride][i] =
+              static_cast<float>(in[band * kBand + i]) * scales[band * kBand + i];
         }
       }
     });
@@ -295,8 +297,8 @@ PairSums::Links PairSums::close(const WindowPtr& window) {
       }
     }
     for (const auto [a, b] : pairs) {
-      links[first_square(a / kBand) + b / kBand][a % kBand] |= (are_linked(a, b, loadings) ? 1U : 0U)
-                                                               << b % kBand;
+      links[first_square(a / kBand) + b / kBand][a % kBand] |=
+          (are_linked(a, b, loadings) ? 1U : 0U) << b % kBand;
     }
   });
   return links;

@@ -144,8 +144,8 @@ namespace comove::kernel {
 HWY_EXPORT(add_products);
 HWY_EXPORT(find_margins);
 
-void add_products(Squares squares, std::span<const Band<float>> rows,
-                  const Band<float>* columns, std::size_t width) {
+void add_products(Squares squares, std::span<const Band<float>> rows, const Band<float>* columns,
+                  std::size_t width) {
   HWY_DYNAMIC_DISPATCH(add_products)(squares, rows, columns, width);
 }
 

@@ -51,8 +51,8 @@ struct Squares {
 /// Adds to the pair of row r and column c, for each place t, the product of rows[t][r] and
 /// columns[t][c], rounded to a whole number. `columns` has that many places for each square in
 /// turn. Columns from `width` on may be left out. No product passes 31 bits.
-void add_products(Squares squares, std::span<const Band<float>> rows,
-                  const Band<float>* columns, std::size_t width = kBand);
+void add_products(Squares squares, std::span<const Band<float>> rows, const Band<float>* columns,
+                  std::size_t width = kBand);
 
 inline constexpr std::int32_t kLowerHalf = 1 << 15;
 
@@ -60,7 +60,8 @@ inline constexpr std::int32_t kLowerHalf = 1 << 15;
 ///
 ///     sum + newest * newest' - mean * mean' - market * market' - bar * bar'
 ///
-/// to within doubt * doubt', even if the sum is off by kLowerHalf. The bar of a slot that can have no edge is not a number.
+/// to within doubt * doubt', even if the sum is off by kLowerHalf. The bar of a slot that can have
+/// no edge is not a number.
 struct Shares {
   Band<float> newest;
   Band<float> means;

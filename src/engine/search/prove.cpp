@@ -167,7 +167,8 @@ class Prover {
   std::int64_t& steps_;
 };
 
-HWY_INLINE std::uint32_t count_neighbours(const Graph& graph, Vertex v, const std::uint64_t* among) {
+HWY_INLINE std::uint32_t count_neighbours(const Graph& graph, Vertex v,
+                                          const std::uint64_t* among) {
   // Adding up a vector's lanes takes longer than counting a few words.
   constexpr std::size_t kFew = 4;
   const std::uint64_t* const row = graph.row(v).data();

@@ -18,15 +18,6 @@ namespace {
 constexpr std::size_t kSymbolsPerMover = 50;
 constexpr std::size_t kManyMovers = 20;
 
-/// How many returns are not 0, or `most` if that is less.
-std::size_t count_moves(const Slice& slice, std::size_t most) {
-  std::size_t moves = slice.sparse().size();
-  for (auto x = slice.dense().begin(); x != slice.dense().end() && moves < most; ++x) {
-    moves += *x != 0 ? 1 : 0;
-  }
-  return std::min(moves, most);
-}
-
 }  // namespace
 
 ListTape::ListTape(std::vector<std::string> symbols)
@@ -169,7 +160,7 @@ SlicePtr ListTape::part_of(const Slice& slice) const {
   if (slice.is_zero()) return Slice::zero();
   std::vector<std::int32_t> returns(keys_.size());
   slice.read(market_columns_, &returns[1]);
-  return Slice::make(std::move(returns), keys_);
+  return Slice::make(std::move(returns), keys_, /*may_be_narrow=*/true);
 }
 
 std::vector<Jump> ListTape::part_of(const Jumps& jumps) const {
@@ -191,8 +182,7 @@ std::vector<Jump> ListTape::part_of(const Jumps& jumps) const {
 bool ListTape::trades(const Slice& part, const Slice& whole) const {
   const std::size_t needed =
       std::min(1 + (sorted_keys_.size() - 1) / kSymbolsPerMover, kManyMovers);
-  const std::size_t moves = count_moves(part, needed);
-  return moves == needed || (moves > 0 && moves == count_moves(whole, needed));
+  return part.moves() >= needed || (part.moves() > 0 && part.moves() == whole.moves());
 }
 
 /// Takes the tape's entry at that index, of whose returns `part` is the list's.

@@ -24,8 +24,8 @@ struct Place {
   std::int64_t market = 0;
   /// How many of `returns` were clamped.
   std::uint32_t clamped = 0;
-  /// Whether any of `step_returns` is not 0, and the hash and a view of `returns`. The slices are far
-  /// apart in memory, so a pass over a window is much quicker with these.
+  /// Whether any of `step_returns` is not 0, and the hash and a view of `returns`. The slices are
+  /// far apart in memory, so a pass over a window is much quicker with these.
   bool has_move = false;
   std::uint64_t hash = 0;
   SliceView view{};

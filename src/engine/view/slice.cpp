@@ -48,21 +48,27 @@ const SlicePtr& Slice::zero() {
   return zero;
 }
 
-SlicePtr Slice::make(std::vector<std::int32_t> returns, std::span<const std::uint64_t> keys) {
+SlicePtr Slice::make(std::vector<std::int32_t> returns, std::span<const std::uint64_t> keys,
+                     bool may_be_narrow) {
   const std::span<const std::int32_t> all = returns;
   const std::int32_t largest = largest_size(all);
   if (largest == 0) return zero();
   auto slice = std::make_shared<Slice>();
   slice->largest_ = largest;
-  std::tie(slice->market_, slice->hash_) = vectorised([=] {
+  std::tie(slice->market_, slice->hash_, slice->moves_) = vectorised([=] {
     std::int64_t market = 0;
     std::uint64_t hash = 0;
+    std::uint32_t moves = 0;
     for (std::size_t i = 0; i < all.size(); ++i) {
       market += all[i];
+      moves += all[i] != 0 ? 1 : 0;
       hash ^= mix(keys[i] + all[i]) & -static_cast<std::uint64_t>(all[i] != 0);
     }
-    return std::pair{market, hash};
+    return std::tuple{market, hash, moves};
   });
+  if (may_be_narrow && slice->moves_ * kSparseCost >= std::ssize(all) && slice->make_narrow(all)) {
+    return slice;
+  }
   const std::size_t dense = vectorised([=] { return dense_length(all); });
   for (std::uint32_t i = dense; i < all.size(); ++i) {
     if (all[i] != 0) slice->sparse_.emplace_back(Column{i}, all[i]);
@@ -71,6 +77,26 @@ SlicePtr Slice::make(std::vector<std::int32_t> returns, std::span<const std::uin
   returns.shrink_to_fit();
   slice->dense_ = std::move(returns);
   return slice;
+}
+
+/// Returns false, and does nothing, if too many would be in the list.
+bool Slice::make_narrow(std::span<const std::int32_t> returns) {
+  std::vector<std::int16_t> narrow(returns.size());
+  const std::int64_t listed = vectorised([returns, out = narrow.data()] {
+    std::uint32_t count = 0;
+    for (std::size_t i = 0; i < returns.size(); ++i) {
+      const bool fits = std::abs(returns[i]) <= INT16_MAX;
+      out[i] = fits ? static_cast<std::int16_t>(returns[i]) : kListed;
+      count += fits ? 0 : 1;
+    }
+    return count;
+  });
+  if (listed * kSparseCost > std::ssize(returns)) return false;
+  for (std::uint32_t i = 0; std::ssize(sparse_) < listed; ++i) {
+    if (narrow[i] == kListed) sparse_.emplace_back(Column{i}, returns[i]);
+  }
+  narrow_ = std::move(narrow);
+  return true;
 }
 
 void Slice::read(std::span<const Column> columns, std::int32_t* out) const {
@@ -89,6 +115,16 @@ void Slice::read(std::span<const Column> columns, std::int32_t* out) const {
     std::ranges::copy(dense.subspan(index(columns.front()), columns.size()), out);
     return;
   }
+  if (strays == 0 && highest < narrow_.size()) {
+    const std::uint32_t first = index(columns.front());
+    vectorised([out, in = std::span(narrow_).subspan(first, columns.size())] {
+      for (std::size_t i = 0; i < in.size(); ++i) out[i] = in[i];
+    });
+    for (const auto& [column, value] : sparse_) {
+      if (index(column) - first < columns.size()) out[index(column) - first] = value;
+    }
+    return;
+  }
   if (highest >= dense.size()) {
     for (const Column column : columns) *out++ = (*this)[column];
     return;
@@ -97,16 +133,26 @@ void Slice::read(std::span<const Column> columns, std::int32_t* out) const {
   for (const Column column : columns) *out++ = dense[index(column)];
 }
 
+SliceView::SliceView(const Slice& slice)
+    : slice_(&slice),
+      array_(slice.is_narrow() ? static_cast<const void*>(slice.narrow_.data())
+                               : slice.dense_.data()),
+      dense_(slice.dense_.size()),
+      narrow_(slice.narrow_.size()) {}
+
 void SliceView::prefetch() const {
+  constexpr std::uint32_t kMost = 1024;
   hwy::Prefetch(slice_);
-  constexpr std::size_t kInLine = 16;
-  constexpr std::size_t kMost = 64 * kInLine;
-  for (std::size_t i = 0; i < std::min(dense_.size(), kMost); i += kInLine) {
-    hwy::Prefetch(&dense_[i]);
-  }
+  const std::size_t bytes = 4 * std::min(dense_, kMost) + 2 * std::min(narrow_, kMost);
+  for (std::size_t at = 0; at < bytes; at += 64)
+    hwy::Prefetch(static_cast<const char*>(array_) + at);
 }
 
-std::int32_t Slice::find_sparse(Column column) const {
+/// For a column beyond `dense_`.
+std::int32_t Slice::find_rest(Column column) const {
+  if (index(column) < narrow_.size() && narrow_[index(column)] != kListed) {
+    return narrow_[index(column)];
+  }
   const auto found =
       std::ranges::lower_bound(sparse_, column, {}, &std::pair<Column, std::int32_t>::first);
   return found != sparse_.end() && found->first == column ? found->second : 0;
@@ -115,13 +161,13 @@ std::int32_t Slice::find_sparse(Column column) const {
 void read_series(std::span<const SliceView> slices, std::span<const Column> columns,
                  absl::FunctionRef<void(std::size_t, std::span<std::int32_t>)> visit) {
   // Every return is a cache miss, so those of several columns and slices are fetched at once.
-  constexpr std::size_t kAtOnce = 16;
+  constexpr std::size_t kAtOnce = 64;
   constexpr std::size_t kFetched = 64;
   const std::size_t length = slices.size();
   std::vector<std::int32_t> series(std::min(kAtOnce, columns.size()) * length);
   for (std::size_t first = 0; first < columns.size(); first += kAtOnce) {
     const auto some = columns.subspan(first, std::min(kAtOnce, columns.size() - first));
-    const std::size_t ahead = kFetched / some.size();
+    const std::size_t ahead = 2 + kFetched / some.size();
     for (std::size_t t = 0; t < length; ++t) {
       const SliceView now = slices[t];
       const SliceView later = slices[std::min(t + ahead, length - 1)];

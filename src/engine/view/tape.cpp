@@ -160,10 +160,17 @@ std::deque<Place> Tape::places_of(const Track::Shape& shape) const {
 }
 
 /// Tells the window how the data of that many of the newest places came.
+/// So many of the newest entries, without the last ones if those have no flaw.
+auto Tape::flawed_among(std::size_t places) const {
+  places = std::min(places, entries_.size());
+  const std::size_t without = std::min<std::uint64_t>(places, position_ - flawed_at_);
+  return std::ranges::subrange(entries_.end() - places, entries_.end() - without);
+}
+
 void Tape::describe_feed(Window& window, std::size_t places) const {
   window.spacing_ = spacing();
   window.lines_ = lines_over(places);
-  for (const TapeEntry& entry : entries_ | std::views::reverse | std::views::take(places)) {
+  for (const TapeEntry& entry : flawed_among(places)) {
     window.gaps_left_out_ += entry.gaps_left_out;
   }
 }
@@ -315,8 +322,9 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
   for (const wire::LineReport& line : step.lines()) {
     if (line.late_quotes() == 0) continue;
     entries_.back().late_quotes[line.name()] += line.late_quotes();
-    late_at_ = position_;
+    flawed_at_ = position_;
   }
+  if (step.gaps_left_out() > 0 || !step.lingering().empty()) flawed_at_ = position_;
   for (const wire::LineReport& line : step.lingering()) {
     std::uint64_t& quotes = entries_.back().lingering[line.name()];
     quotes = std::max(quotes, line.late_quotes());
@@ -420,17 +428,16 @@ std::vector<wire::LineReport> Tape::lines_over(std::size_t places) const {
   for (const wire::LineReport& line : step_->lines()) {
     (by_name[line.name()] = line).clear_late_quotes();
   }
-  const std::size_t without = std::min<std::uint64_t>(places, position_ - late_at_);
-  for (auto entry = entries_.end() - places; entry != entries_.end() - without; ++entry) {
-    for (const auto& [name, late] : entry->late_quotes) {
+  for (const TapeEntry& entry : flawed_among(places)) {
+    for (const auto& [name, late] : entry.late_quotes) {
       wire::LineReport& line = by_name[name];
       line.set_name(name);
       line.set_late_quotes(line.late_quotes() + late);
     }
   }
   // The step that took these in may be in the window too, and they must not count twice.
-  for (auto entry = entries_.end() - places; entry != entries_.end(); ++entry) {
-    for (const auto& [name, late] : entry->lingering) {
+  for (const TapeEntry& entry : flawed_among(places)) {
+    for (const auto& [name, late] : entry.lingering) {
       wire::LineReport& line = by_name[name];
       line.set_name(name);
       line.set_late_quotes(std::max(line.late_quotes(), late));

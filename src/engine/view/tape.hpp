@@ -104,6 +104,7 @@ class Tape {
   std::deque<Place> places_of(const Track::Shape& shape) const;
   Track make_track(const Track::Shape& shape) const;
   void describe_feed(Window& window, std::size_t places) const;
+  auto flawed_among(std::size_t places) const;
   std::vector<wire::LineReport> lines_over(std::size_t places) const;
   void note_arrival(const wire::Step& step, bool moved);
   std::chrono::seconds spacing() const;
@@ -128,8 +129,8 @@ class Tape {
   std::uint64_t position_ = 0;
   /// Counts the times that the entries have changed otherwise than by moving on.
   std::uint64_t epoch_ = 0;
-  /// The position of the newest entry with late quotes.
-  std::uint64_t late_at_ = 0;
+  /// The position of the newest entry with late quotes of either kind, or with gaps left out.
+  std::uint64_t flawed_at_ = 0;
   /// How many of the oldest entries stand in for versions before the first step that it was given.
   std::size_t unseen_ = 0;
   /// The newest of those versions.

@@ -250,6 +250,9 @@ void Track::add_to_totals(const Slice& slice, int sign) {
   const auto term = [sign, limit = shape_.limit](std::int32_t x) {
     return sign * std::min(std::max(x, -limit), limit);
   };
+  if (slice.is_narrow()) {
+    return slice.for_each_move([&](Column c, std::int32_t x) { totals_[index(c)] += term(x); });
+  }
   vectorised([term, dense = slice.dense(), totals = totals_.data()] {
     for (std::size_t i = 0; i < dense.size(); ++i) totals[i] += term(dense[i]);
   });
@@ -273,7 +276,7 @@ void Track::clamp_returns(Place& place, std::span<const std::uint64_t> keys) {
       place.clamped += std::abs(x) > shape_.limit && returns[index(c)] == totals_[index(c)] ? 1 : 0;
     });
   }
-  place.returns = Slice::make(std::move(returns), keys);
+  place.returns = Slice::make(std::move(returns), keys, place.step_returns->is_narrow());
 }
 
 void Track::accumulate(const Jumps& jumps, int sign) {

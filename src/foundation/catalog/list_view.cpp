@@ -17,12 +17,14 @@ using Run = std::span<const std::uint32_t>;
 
 /// Calls `visit(names, their positions)`. Those that are not `known` are empty.
 void for_each_run(wire::Result& result, const Positions& known, const auto& visit) {
-  const auto run = [](const auto& runs, std::size_t i) { return i < runs.size() ? runs[i] : Run{}; };
-  for (std::size_t i = 0; wire::Group& group : *result.mutable_groups()) {
+  const auto run = [](const auto& runs, std::size_t i) {
+    return i < runs.size() ? runs[i] : Run{};
+  };
+  for (std::size_t i = 0; wire::Group & group : *result.mutable_groups()) {
     visit(*group.mutable_members(), run(known.groups, i++));
     visit(*group.mutable_quiet(), Run{});
   }
-  for (std::size_t i = 0; wire::LapsedGroup& group : *result.mutable_lapsed()) {
+  for (std::size_t i = 0; wire::LapsedGroup & group : *result.mutable_lapsed()) {
     visit(*group.mutable_members(), run(known.lapsed, i++));
   }
   visit(*result.mutable_unknown_symbols(), Run{});

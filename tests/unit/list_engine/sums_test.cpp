@@ -103,7 +103,9 @@ TEST(PairSums, StayExactInALongListWithManyNewCapsAtOnce) {
 
 TEST(PairSums, SettlePairsAtTheThresholdAndAHairBelowIt) {
   // Over any eight steps two of these have a correlation of exactly a half, but for the nudge.
-  const auto wave = [](int t, int kind) { return std::popcount(static_cast<unsigned>(t & kind)) % 2 * 2 - 1; };
+  const auto wave = [](int t, int kind) {
+    return std::popcount(static_cast<unsigned>(t & kind)) % 2 * 2 - 1;
+  };
   const auto draw = [&](int t) {
     Returns returns;
     for (int v = 0; v < 36; ++v) {
