@@ -142,6 +142,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Line {{ $labels.line }} is {{ $value }} s behind the clock."}
 
+      - alert: ComoveLineClockWrong
+        expr: abs(comove_line_clock_error_seconds) >= 0.25
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of line {{ $labels.line }} is wrong by {{ $value }} s."}
+
       - alert: ComoveLateQuotes
         # A line's counter appears when the line does, and may have counted before it is scraped.
         expr: >

@@ -114,6 +114,19 @@ tests:
           - {labels: '{alertname="ComoveLateQuotes",line="a"}', value: 1}
           - {labels: '{alertname="ComoveLateQuotes",line="b"}', value: 1}
 
+  - name: a line whose clock stays fast or slow is named
+    interval: 1m
+    input_series:
+      - {series: 'comove_line_clock_error_seconds{node="gateway-1",line="fast"}', values: 2x10}
+      - {series: 'comove_line_clock_error_seconds{node="gateway-1",line="slow"}', values: -2x10}
+      - {series: 'comove_line_clock_error_seconds{node="gateway-1",line="right"}', values: 0.01x10}
+    promql_expr_test:
+      - expr: count by (alertname, line) (ALERTS{alertstate="firing",line!=""})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="ComoveLineClockWrong",line="fast"}', value: 1}
+          - {labels: '{alertname="ComoveLineClockWrong",line="slow"}', value: 1}
+
   - name: instruments that stay left out are reported once, however many gateways say so
     interval: 1m
     input_series:

@@ -12,7 +12,7 @@ up=$!
 trap 'kill "$up"; wait "$up"; rm -r "$folder"' EXIT
 
 "$comove" gen --profile desk --seed 7 --history 0 --seconds 320 --out "$folder/desk.csv"
-"$comove" status --cluster "$cluster" --wait 30 >/dev/null
+"$comove" status --cluster "$cluster" --wait 30 --expect up >/dev/null
 "$comove" feed "$folder/desk.csv" --in-order --cluster "$cluster"
 
 TIMEFORMAT='%R s, %U s of processor time'

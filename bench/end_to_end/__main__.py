@@ -82,7 +82,7 @@ def main() -> None:
         comove = Comove(options.binary, options.cluster or folder / "data" / "cluster.toml")
         if not options.cluster:
             stack.enter_context(load.local_cluster(comove, options))
-        comove.run("status", "--wait", 60)
+        comove.run("status", "--wait", 60, "--expect", "up")
 
         reports = load.measure(comove, options, folder)
         first = reports[options.views[0]]

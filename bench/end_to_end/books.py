@@ -192,7 +192,7 @@ def measure(comove: Comove, options: argparse.Namespace, webhook: str, crash: in
     if options.books:
         firm.create(webhook)
     report: Json = {"books": options.books, "creating_s": round(time.monotonic() - start, 1)}
-    nodes = comove.json("status", "--wait", 60)
+    nodes = comove.json("status", "--wait", 60, "--expect", "quotes")
     if (spare := crash - 2 - options.seconds - WARM_UP_S - time.time()) < 0:
         sys.exit("the books were not made in time; give a longer --set-up")
     time.sleep(spare)
@@ -231,7 +231,7 @@ def main() -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         comove = Comove(options.binary, folder / "data" / "cluster.toml")
         stack.enter_context(load.local_cluster(comove, options))
-        comove.run("status", "--wait", 60)
+        comove.run("status", "--wait", 60, "--expect", "up")
         start, calm_s = int(time.time()) + 1, options.set_up + WARM_UP_S + options.seconds + 2
         gen = ["gen", "--profile", options.profile, "--seed", options.seed, "--start", start]
         gen += ["--crash", "--crash-at", calm_s, *options.gen.split()]

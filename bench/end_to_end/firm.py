@@ -91,7 +91,7 @@ class Day:
 
     def play(self, phase: str, seconds: int, act: Callable[[], None] = lambda: None) -> None:
         options, desks = self.options, self.desks
-        nodes = self.comove.json("status", "--wait", 60)
+        nodes = self.comove.json("status", "--wait", 60, "--expect", "quotes")
         screens = ["screens", "--screens", options.screens, "--links", options.links]
         screens += ["--seconds", seconds, "--warm-up", options.warm_up]
         if desks.names:
@@ -196,7 +196,7 @@ def main() -> None:
         folder.mkdir(parents=True, exist_ok=True)
         nodes = None if options.cluster else Nodes(options, stack, *options.plan.split())
         comove = nodes.comove if nodes else Comove(options.binary, options.cluster)
-        comove.run("status", "--wait", 60)
+        comove.run("status", "--wait", 60, "--expect", "up")
 
         start = int(time.time()) + 1
         crash_at = sum(seconds + options.warm_up + 2 for seconds in lengths_of(options).values())
@@ -205,6 +205,7 @@ def main() -> None:
         gen += ["--start", start, "--history", HISTORY_S, "--names", folder / "names.csv"]
         gen += ["--crash", "--crash-at", crash_at] if "crash" in options.phases else []
         with running(comove.command(*gen, *options.gen.split())) as feed:
+            comove.run("status", "--wait", 180)
             comove.run("status", "--expect", "ready", "--wait", 180)
             desks = Desks(Api(comove.cluster), folder / "names.csv", options.seed)
             day = Day(comove, desks, options)

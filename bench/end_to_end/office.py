@@ -89,6 +89,7 @@ class Office:
         self.comove = comove = Comove(options.binary, options.cluster)
         self.options, self.api = options, Api(options.cluster, Tokens(comove))
         self.say("tokens")
+        comove.run("status", "--wait", 180)
         comove.run("status", "--expect", "ready", "--wait", 180)
         self.desks = OpenDesks(self.api, options.names, options.seed)
         self.firm = Firm(self.api, options)

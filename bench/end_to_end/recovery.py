@@ -37,6 +37,7 @@ def fed_cluster(options: argparse.Namespace, stack: contextlib.ExitStack, *flags
     market = "--profile", options.profile, "--seed", options.seed, "--start", int(time.time()) + 1
     for part, line in enumerate(lines):
         nodes.spawn("gen", *market, line, f"--part={part + 1}/{options.lines}")
+    nodes.comove.run("status", "--wait", PATIENCE_S)
     nodes.comove.run("status", "--expect", "ready", "--wait", PATIENCE_S)
     return nodes
 
@@ -106,7 +107,7 @@ def backfill(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
     last = int(time.time()) - 3600
     gen += ["--start", last]
     subprocess.run([str(word) for word in gen], check=True, capture_output=True)
-    running = nodes.comove.json("status", "--wait", PATIENCE_S)
+    running = nodes.comove.json("status", "--wait", PATIENCE_S, "--expect", "up")
     before, start = usage.sample_usage(running), time.monotonic()
     nodes.comove.run("feed", file)
     seconds = time.monotonic() - start

@@ -121,7 +121,7 @@ def main() -> None:
         comove = Comove(options.binary, options.cluster or folder / "data" / "cluster.toml")
         if not options.cluster:
             stack.enter_context(load.local_cluster(comove, options))
-        comove.run("status", "--wait", 60)
+        comove.run("status", "--wait", 60, "--expect", "up")
         report = {"fault": options.fault} | measure(comove, options, folder)
     print(json.dumps(report))
     if report["stored"] != report["made"] or report["late_results"] or report["twins_failed"]:

@@ -61,4 +61,5 @@ def watch(nodes: list[Json], seconds: float) -> Json:
 
 if __name__ == "__main__":
     comove = Comove(Path(sys.argv[1]), Path(sys.argv[2]))
-    print(json.dumps(watch(comove.json("status", "--wait", 60), float(sys.argv[3]))))
+    nodes = comove.json("status", "--wait", 60, "--expect", "quotes")
+    print(json.dumps(watch(nodes, float(sys.argv[3]))))

@@ -49,7 +49,7 @@ def running_cluster(data: Path) -> Iterator[Path]:
         try:
             while not file.exists() and up.poll() is None:
                 time.sleep(0.005)
-            run("status", "--cluster", file, "--wait", 30)
+            run("status", "--cluster", file, "--wait", 30, "--expect", "up")
             yield file
         finally:
             up.terminate()
@@ -92,7 +92,7 @@ def measure(size: Size, folder: Path) -> dict[str, float]:
             file = stack.enter_context(running_cluster(folder / "data"))
         cluster = "--cluster", file
         command("`feed`, to the last version's result", "feed", quotes, *cluster)
-        command("`status`", "status", *cluster)
+        command("`status`", "status", *cluster, "--expect", "up")
         command("`settings`", "settings", *cluster)
         command("`replay --cluster`", "replay", *cluster, "--json")
         command("`export quotes`", "export", "quotes", *cluster)
@@ -102,7 +102,7 @@ def measure(size: Size, folder: Path) -> dict[str, float]:
         command("`solve --target 10` on that graph", "solve", graph, "--target", 10)
         with subprocess.Popen([BINARY, "gen", "--profile", size.profile, "--cluster", file],
                               stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as market:
-            run("status", *cluster, "--wait", 60, "--expect", "ready")
+            run("status", *cluster, "--wait", 60)
             time.sleep(3)
             command("`watch`, to the first result", "watch", *cluster, "--count", 1)
             with timed("Python `subscribe`, to the first result"):

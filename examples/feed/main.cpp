@@ -7,10 +7,10 @@
 int main(int argc, char** argv) try {
   constexpr std::int64_t kCent = comove::Price::kOne / 100;
   comove::Feed feed(comove::load_cluster(argc > 1 ? argv[1] : "cluster.toml"),
-                    {.line = "example", .clock_stamped = true});
+                    {.line = "example", .cluster_stamped = true});
   const comove::SymbolId symbol = feed.symbol("BRK.B");
   for (std::int64_t cents = 41'200; cents < 41'300; ++cents) {
-    feed.send({.time = std::chrono::system_clock::now(),
+    feed.send({.time = feed.now(),
                .symbol = symbol,
                .bid = {cents * kCent},
                .ask = {(cents + 2) * kCent}});

@@ -41,9 +41,8 @@ struct FeedFlags {
 };
 
 /// The most whole steps that leave `moment` in the past.
-std::chrono::seconds shift_to_now(Version moment, std::chrono::seconds step) {
-  const auto ahead =
-      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) - moment;
+std::chrono::seconds shift_to_now(Version moment, UnixNanos now, std::chrono::seconds step) {
+  const auto ahead = std::chrono::floor<std::chrono::seconds>(now) - moment;
   return ahead - (ahead % step + step) % step;
 }
 
@@ -180,6 +179,7 @@ void feed(FeedFlags& flags) {
   check_source(flags);
   const Cluster cluster = load_cluster(flags.send.cluster);
   const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
+  const Duration correction = feeding::time_of(head) - std::chrono::system_clock::now();
   flags.read.takes_splits = flags.read.has_sequel = true;
   fit_to(flags.read, head.settings());
   if (is_topic(flags)) return relay(flags, cluster);
@@ -198,7 +198,9 @@ void feed(FeedFlags& flags) {
   schedule.prices = [&] { return file->report().prices; };
   schedule.is_unfinished = [&] { return file->report().skipped.contains(Skip::kUnfinished); };
   if (flags.live_from) {
-    schedule.shift = shift_to_now(to_version(*flags.live_from), wire::step_of(head.settings()));
+    schedule.shift =
+        shift_to_now(to_version(*flags.live_from), std::chrono::system_clock::now() + correction,
+                     wire::step_of(head.settings()));
     schedule.playing = *flags.live_from + 1;
   }
   if (has_report && file->report().first + schedule.shift < to_version(head.version())) {

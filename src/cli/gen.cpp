@@ -117,8 +117,8 @@ void generate_to_cluster(const GenFlags& flags, generator::Options options) {
   }
   const wire::Head head = feeding::read_log_head(cluster, send.line_name());
   const UnixNanos earliest = earliest_time(head, flags.start.has_value());
-  const Version now = std::chrono::floor<seconds>(std::chrono::system_clock::now()) -
-                      options.profile.delivery.delay;
+  const Version now =
+      std::chrono::floor<seconds>(feeding::time_of(head)) - options.profile.delivery.delay;
   options.start = flags.start ? to_version(*flags.start) : now;
   if (earliest > options.start - options.history) {
     const Version resumes = std::chrono::floor<seconds>(earliest);

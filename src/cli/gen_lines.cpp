@@ -14,8 +14,6 @@
 namespace comove::cli {
 namespace {
 
-UnixNanos now() { return std::chrono::system_clock::now(); }
-
 /// One producer, with the exchange and the network behind it.
 class RelayedLine {
  public:
@@ -34,7 +32,7 @@ class RelayedLine {
     constexpr Duration kLongestSleep = 50ms;
     bool live = false;
     for (auto packet = courier_.next(); packet && !stop.stop_requested();) {
-      const Duration wait = packet->arrives - now();
+      const Duration wait = packet->arrives - feed_.now();
       if (wait <= 0s) {
         send(*packet, live);
         packet = courier_.next();
@@ -64,7 +62,9 @@ class RelayedLine {
       feed_.symbol(symbol);
       ++symbols_named_;
     }
-    tally_.add_sent(packet.quotes.size(), live ? std::optional{packet.arrives} : std::nullopt);
+    // The tally goes by this machine's clock.
+    const UnixNanos due = std::chrono::system_clock::now() - (feed_.now() - packet.arrives);
+    tally_.add_sent(packet.quotes.size(), live ? std::optional{due} : std::nullopt);
     feed_.send_numbered(packet.quotes, numbers);
     market_.note_sent(feed_);
   }

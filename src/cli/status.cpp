@@ -27,15 +27,17 @@ struct Options {
 bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& reports,
                     std::string_view expect) {
   if (!can_take_quotes(reports)) return false;
-  if ((expect == "results" || expect == "ready") && !alert_trouble(reports).empty()) return false;
   if (expect == "quotes") return true;
   const Screens screens = screens_in(reports);
-  // `up` is for scripts that wait for a start, whatever the feed does meanwhile.
-  if (screens == Screens::kCutOff || (screens == Screens::kStale && expect != "up")) return false;
-  return stalled_views(reports).empty() && lacking_roles(cluster, reports).empty() &&
-         std::ranges::all_of(reports, [&](const NodeReport& report) {
-           return expect == "results" || (expect == "up" ? report.answered : report.status.ready());
-         });
+  if (screens == Screens::kCutOff || !stalled_views(reports).empty() ||
+      !lacking_roles(cluster, reports).empty()) {
+    return false;
+  }
+  if (expect == "up") return std::ranges::all_of(reports, &NodeReport::answered);
+  if (!alert_trouble(reports).empty()) return false;
+  // A user's deleted book must not stop a rolling restart.
+  if (expect == "ready") return are_all_ready(reports);
+  return screens == Screens::kResults && stopped_rules(reports).empty();
 }
 
 void run(const Options& options) {
@@ -67,7 +69,7 @@ void run(const Options& options) {
 void add_status(CLI::App& app) {
   auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand(
-      "status", "Show every node; exit 0 if the cluster takes quotes and gives results");
+      "status", "Show every node; exit 0 if screens get results and no rule is stopped");
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
   command.add_flag("--json", options->json, "One JSON object a node");
   command.add_flag("--all", options->all, "A row for each node, however many are alike");
@@ -75,7 +77,7 @@ void add_status(CLI::App& app) {
       ->check(CLI::Range(0.0, 86'400.0));
   command
       .add_option("--expect", options->expect,
-                  "Require only quotes, or also that every node is up, or ready")
+                  "Require only that it takes quotes, or also that every node is up, or ready")
       ->check(CLI::IsMember({"quotes", "results", "up", "ready"}));
   command.callback([options] { run(*options); });
 }

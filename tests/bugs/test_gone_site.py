@@ -31,7 +31,7 @@ def test_a_site_that_was_called_gone_shares_no_row_with_the_main_log(tmp_path):
             cluster.run("retire", "site.east", "--gone")
             comove(*feed, to_main, check=False)
             cluster.run("retire", "site.east")  # Or the site would serve no export.
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         prices = stored_prices(cluster)
     with promised():
         assert prices == list(range(1, 6))

@@ -25,7 +25,7 @@ def add_site(cluster):
     cluster.run("sites", "add", "tokyo", *["127.0.0.1"] * 3)
     cluster.spawn("up", "--host", "127.0.0.1", "--only", "tokyo", "--data", cluster.folder)
     cluster.found()
-    cluster.run("status", "--wait", 60)
+    cluster.run("status", "--wait", 60, "--expect", "up")
     return before
 
 
@@ -77,7 +77,7 @@ def test_a_line_that_opened_behind_a_cut_is_refused_by_the_main_log(tmp_path):
                 later.enter_context(frozen(site))
             refused = comove("feed", file, "--line", "tokyo", "--cluster", before, check=False)
         assert refused.returncode == 1 and "belongs to site tokyo" in refused.stderr
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         assert stored_prices(cluster) == []
 
 
@@ -91,7 +91,7 @@ def test_a_site_that_is_retired_and_returns_has_its_rows_stored_once(tmp_path):
             cluster.run("retire", "site.tokyo")
             refused = comove("feed", file, "--line", "tokyo", "--cluster", before, check=False)
         assert refused.returncode == 1 and "belongs to site tokyo" in refused.stderr
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         cluster.run("feed", file, "--line", "tokyo")
         assert stored_prices(cluster) == list(range(1, 11))
 
@@ -119,7 +119,7 @@ def test_a_retired_site_that_takes_every_line_keeps_them_until_it_is_called_gone
             cluster.run("retire", "site.east", "--gone")
             comove("gen", "--instruments", 5, "--history", 0, "--seconds", 1, "--line", "new",
                    "--cluster", to_main)
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         assert stored_prices(cluster) == list(range(1, 6))
 
 
@@ -137,7 +137,7 @@ def test_retire_leaves_a_declared_line_to_its_site(tmp_path):
 def test_a_main_log_from_before_a_site_leaves_that_its_line(tmp_path: Path) -> None:
     file = write_rows(tmp_path / "quotes.csv", 5)
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         cluster.stop()
         shutil.copytree(cluster.folder / "gateway-1", tmp_path / "backup")
         cluster.start()
@@ -151,6 +151,6 @@ def test_a_main_log_from_before_a_site_leaves_that_its_line(tmp_path: Path) -> N
             cluster.spawn("up", "--host", "127.0.0.1", "--data", cluster.folder)
             cluster.found("--main")
             again = comove("feed", file, "--line", "tokyo", "--cluster", before, check=False)
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         assert stored_prices(cluster) == list(range(1, 6))
         assert "belongs to site tokyo" in again.stderr

@@ -152,8 +152,6 @@ def test_the_index_outlives_a_restart_but_not_a_restore(tmp_path):
         files = written()
         cluster.stop()
         cluster.start()
-        # A publisher that is up may still be catching up, and then says to ask again.
-        wait_for(lambda: ask(cluster, "GET", f"/v1/events?from={START - 5000}")[0] != 503)
         assert crowds() == ([NAMES[0]], [1, 0]) and files and written() == files
         cluster.stop()
         for gateway in list(cluster.folder.glob("gateway-*")):

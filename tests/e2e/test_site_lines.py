@@ -32,7 +32,7 @@ def test_retiring_a_site_needs_the_node_token(tmp_path):
         for name in ("authority.pem", "feed.token"):
             shutil.copy(cluster.folder / "credentials" / name, credentials)
         file = shutil.copy(cluster.file, credentials.parent)
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         market = "gen", "--instruments", 20, "--history", 0, "--line"
         cluster.run(*market, "east", "--seconds", 1)
         with frozen([node for node in cluster.nodes("gateway") if node["site"]]):

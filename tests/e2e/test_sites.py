@@ -96,7 +96,7 @@ def test_a_site_is_added_to_a_running_cluster_and_outlasts_the_main_log(tmp_path
         assert "CANNOT take quotes at tokyo" in cluster.run("status", check=False).stdout
         cluster.spawn("up", "--host", hosts[0], "--only", "tokyo", "--data", cluster.folder)
         cluster.found()
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         assert cluster.run("gateways", "list").stdout.count("tokyo-gateway-") == 3
 
         def produce_in_python(line):
@@ -140,7 +140,7 @@ def test_a_site_that_starts_empty_is_missing_until_it_is_retired(tmp_path):
         cluster.found()
         wait_for(lambda: "retire site.east" in cluster.run("status", check=False).stdout)
         cluster.run("retire", "site.east")
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "up")
         cluster.spawn(*market, "cme")
         wait_for(lambda: missing() == {"nyse"})
         cluster.spawn(*market, "nyse")

@@ -162,7 +162,8 @@ def test_a_replacement_keeps_the_new_address_of_another_gateway_that_is_gone(tmp
 def test_commands_reach_a_leader_whose_successor_is_awaited(cluster):
     send(cluster, "BEFORE")
     cluster.begin_replace(wait_for(cluster.leader), 6)
-    for command in ["status", "--wait", 20], ["settings"], ["export", "quotes"]:
+    status = ["status", "--wait", 20, "--expect", "quotes"]
+    for command in status, ["settings"], ["export", "quotes"]:
         cluster.run(*command, timeout=60)
 
 

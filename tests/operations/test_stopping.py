@@ -49,4 +49,16 @@ def test_status_fails_while_a_feed_is_connected_and_every_screen_is_stale(tmp_pa
         assert cluster.run("status", check=False).returncode == 1
         cluster.run("status", "--expect", "quotes")
         feed.kill()
-        cluster.run("status", "--wait", 60)
+        wait_for(lambda: "until a feed sends" in cluster.run("status", check=False).stdout)
+        assert cluster.run("status", check=False).returncode == 1
+
+
+def test_a_restart_can_be_checked_in_a_quiet_night(tmp_path: Path) -> None:
+    with NodeCluster(tmp_path) as cluster:
+        cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 2)
+        cluster.stop_nodes("publisher-1")
+        assert cluster.run("status", "--expect", "ready", check=False).returncode == 1
+        cluster.start_nodes("publisher-1")
+        wait_for(lambda: cluster.node("publisher-1")["state"] == "stale")
+        cluster.run("status", "--wait", 60, "--expect", "ready")
+        assert cluster.node("publisher-1")["state"] == "stale"

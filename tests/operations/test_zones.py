@@ -63,6 +63,6 @@ def test_status_follows_the_losses(tmp_path):
         for host in cluster.HOSTS[:2]:
             cluster.stop_machine(host)
         wait_for(lambda: "NOT survive the loss of zone b" in cluster.status().stdout)
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "quotes")
         cluster.stop_machine(cluster.HOSTS[-1])
         wait_for(lambda: "comove gateways found --cluster" in cluster.status().stdout)

@@ -6,7 +6,6 @@ import functools
 import operator
 import os
 import threading
-import time
 from collections.abc import Callable, Iterable, Sized
 from types import TracebackType
 
@@ -21,6 +20,8 @@ from comove.publishers import AwaitedResults
 from comove.pulse import Basis
 from comove.values import Cursor, Price, listed, to_cursor, to_nanos, to_prices, to_time
 
+CLOCK_PATIENCE_S = 1.0
+"""How long a new feed waits for the cluster's time, before it stamps by this machine's."""
 _running: set[Line] = set()
 """The lines of this process's feeds."""
 
@@ -79,6 +80,7 @@ class Feed:
         self._patience_s = min(patience_s, threading.TIMEOUT_MAX)
         self._failure = ""
         self._is_refused = False
+        self._clock_due_at = steady_now() + CLOCK_PATIENCE_S
         self._lone_cursor = [0]  # Gets the serial of the last that came without quotes.
         self._whole = whole
         self._awaited = AwaitedResults(whole) if every_version else None
@@ -115,6 +117,16 @@ class Feed:
         with self._lock():
             self._put(self._outbox.note_gap)
 
+    def now_ns(self) -> int:
+        """The cluster's time, or this machine's if no leader has told it in the feed's first
+        second."""
+        while not self._line.knows_clock() and (left_s := self._clock_due_at - steady_now()) > 0:
+            bell = self._inbox.bell()
+            if self._line.knows_clock() or self._failure:
+                break
+            bell.acquire(timeout=left_s)
+        return self._line.clock.now_ns()
+
     def step_s(self) -> int:
         """Waits until the line is open, and returns the cluster's step."""
         self.stored_cursor()
@@ -142,7 +154,7 @@ class Feed:
         number: int | None = None,
         cursor: Cursor | None = None,
     ) -> None:
-        """Queues a quote, stamped now unless `time_ns` is given. `ask` defaults to `bid`.
+        """Queues a quote. `time_ns` defaults to the cluster's time, and `ask` to `bid`.
 
         A twin gives the source's `number`, which rises from 1 and may leave gaps.
         `cursor` says where the source stands after this quote, and is stored with it or not at all.
@@ -159,7 +171,7 @@ class Feed:
             self._require_open()
             self._outbox.check_symbols((symbol,))
             self._check_numbers(numbers, given is not None)
-            stamp = time.time_ns()
+            stamp = given or self.now_ns()
 
             def take() -> None:
                 taken = given or max(stamp, self._line.vouched_ns)
@@ -325,7 +337,7 @@ class Feed:
             self._require_open()
             if numbers:
                 self._check_numbers(numbers, True)  # Another thread may have sent meanwhile.
-            stamp = time.time_ns()
+            stamp = 0 if times_ns or not symbols else self.now_ns()
 
             def take() -> None:
                 # The line may have vouched for its clock while this call was on its way.

@@ -11,6 +11,7 @@ from weakref import WeakKeyDictionary
 
 from comove.archive_pb2 import Head
 from comove.clock import steady_now
+from comove.clock_correction import ClockCorrection
 from comove.cluster import Cluster
 from comove.error import Error
 from comove.feed_pb2 import Batch, FeedMessage, Leadership, OpenLine, Receipt
@@ -75,6 +76,7 @@ class Line:
         self.inbox = Inbox()
         self.outbox = Outbox(is_twin=bool(twin))
         self.pulse = Pulse()
+        self.clock = ClockCorrection()
         self.phase = Phase.HISTORY if history else Phase.LIVE
         self.stored_cursor: bytes | None = None
         """What earlier runs left. It is known once any leader has confirmed this one."""
@@ -100,12 +102,17 @@ class Line:
         # overtaken it. These outlast a route, whose OpenLine can be answered after the next began.
         self._floors: WeakKeyDictionary[Link, int] = WeakKeyDictionary()
         self._hedge = Hedge()
+        self._tells_time = False
         self._idle_is_due = False
         self._stalled_s = 0.0
 
     async def run(self) -> None:
         """Raises Error once the run cannot go on, and never returns."""
         await asyncio.gather(self._link.run(), self._pump(), self._beat(), self._watch())
+
+    def knows_clock(self) -> bool:
+        """Whether a leader has told the cluster's time, or is too old to."""
+        return self.clock.is_known or (self.stored_cursor is not None and not self._tells_time)
 
     def on_way(self, link: Link, leadership: Leadership) -> None:
         if leadership.HasField("head"):
@@ -141,6 +148,11 @@ class Line:
             if self._status is Status.OPENING:
                 cause = ", or a twin has yet to send earlier quotes" if self.outbox.twin else ""
                 self._enter(Status.OPEN, f"the leader is not acknowledging{cause}")
+        elif message.HasField("clock"):
+            was_known = self.clock.is_known
+            self.clock.take(message.clock)
+            if not was_known:
+                self.inbox.ring()
         elif message.notice.fatal:
             raise Error(message.notice.text)
         elif message.HasField("notice") and message.notice.text != self.trouble:
@@ -156,6 +168,7 @@ class Line:
         if not self._floors[link] <= receipt.through <= sent:
             raise Error(f"the gateway has {receipt.through} quotes of this run, but {acked} "
                         f"were acknowledged and {sent} sent")
+        self._tells_time |= receipt.tells_time
         if receipt.cursor_serial > self.settled_cursor:
             self.settled_cursor = receipt.cursor_serial
             self.inbox.ring()
@@ -250,7 +263,8 @@ class Line:
             if self.inbox:  # A caller may have been stopped before it woke the loop.
                 self.inbox.drain()
                 self.work.set()
-            now, clock_ns = steady_now(), time.time_ns()
+            now, clock_ns = steady_now(), self.clock.now_ns()
+            self._check_clock(now)
             self.pulse.beat(now)
             if self.phase is not Phase.LIVE or self.inbox.is_held():
                 continue
@@ -261,9 +275,16 @@ class Line:
             self._idle_is_due = True
             self.work.set()
 
+    def _check_clock(self, now: float) -> None:
+        routes = self._routes_in_use() if self._tells_time else []
+        if routes and (check := self.clock.ask(now)):
+            for route in routes:
+                if not route.link.is_backed_up():
+                    route.link.send(Message(feed=FeedMessage(clock=check)))
+
     async def _await_beat(self) -> None:
         """A heartbeat's delay is that of every result, so the loop itself waits out the end."""
-        clock_ns = time.time_ns()
+        clock_ns = self.clock.now_ns()
         wait_s = self.pulse.until_beat_s(clock_ns)
         if not self.pulse.vouches_at_next_beat(clock_ns):
             return await asyncio.sleep(wait_s)

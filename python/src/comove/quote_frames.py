@@ -10,7 +10,6 @@ import json
 import os
 import re
 import tempfile
-import time
 import warnings
 from collections.abc import Iterable
 from pathlib import Path
@@ -74,7 +73,7 @@ def send_frame(
         times, places, bids, asks = numpy.frombuffer(packed, "<i8", 4 * count).reshape(-1, 4).T
         names = numpy.array(packed[32 * count:-8].decode().split("\n"), dtype=object)[places]
         # History is not waited for: the cluster may hold it for a line that this thread sends next.
-        is_ahead = bool((times > time.time_ns()).any())
+        is_ahead = bool((times > feed.now_ns()).any())
         waits = is_ahead and not feed.may_await_its_caller()
         refused_before = feed.flush().refused if waits else 0
         feed.send_billionths(names.tolist(), bids.tolist(), asks.tolist(), times.tolist(), cursor)

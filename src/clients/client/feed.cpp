@@ -62,7 +62,7 @@ class Feed::Worker {
                 {[this](std::uint64_t through) { on_acked(through); },
                  [this](const wire::RefusedQuotes& quotes) { on_refused(quotes); },
                  [this](const std::optional<std::string>& error) { on_end(error); },
-                 [this] { return holds_quotes(); }}),
+                 [this] { return holds_quotes(); }, [this] { publish(); }}),
         watch_(env_.every(kWatchPeriod, [this] { watch(); })),
         thread_([this] { run(); }) {}
 
@@ -92,6 +92,15 @@ class Feed::Worker {
     std::unique_lock lock(mutex_);
     wait(lock, [&] { return state_.stored_cursor.has_value(); });
     return state_.stored_cursor.value_or("");
+  }
+
+  UnixNanos now() {
+    std::unique_lock lock(mutex_);
+    if (!std::exchange(has_awaited_clock_, true)) {
+      changed_.wait_for(lock, kClockPatience,
+                        [&] { return state_.clock_correction || state_.ended; });
+    }
+    return std::chrono::system_clock::now() + state_.clock_correction.value_or(0s);
   }
 
   std::uint64_t stored_number() {
@@ -207,6 +216,7 @@ class Feed::Worker {
 
  private:
   static constexpr Duration kWatchPeriod = 250ms;
+  static constexpr Duration kClockPatience = 1s;
   /// Over a century, and yet it can be added to the clock.
   static constexpr Duration kLongestPatience = Duration::max() / 2;
 
@@ -241,6 +251,7 @@ class Feed::Worker {
     wire::Floor stored_floor;
     std::shared_ptr<const wire::Receipt> first_receipt;
     std::chrono::seconds step{};
+    std::optional<Duration> clock_correction;
   };
 
   /// A window that has yet to close is left out, since that may take a whole step. Returns the
@@ -370,6 +381,7 @@ class Feed::Worker {
     state_.stored_floor = client_.stored_floor();
     state_.first_receipt = client_.first_receipt();
     state_.step = client_.step();
+    state_.clock_correction = client_.clock_correction();
     changed_.notify_all();
   }
 
@@ -419,6 +431,7 @@ class Feed::Worker {
   /// The versions since the history last had its newest one.
   std::set<Version> behind_;
   bool is_live_ = false;
+  bool has_awaited_clock_ = false;
   /// The times of those that were sent before the step was known, and whether they were live.
   std::vector<std::pair<UnixNanos, bool>> unplaced_;
 
@@ -466,6 +479,8 @@ std::string Feed::stored_cursor() { return worker().stored_cursor(); }
 void Feed::send(std::span<const Quote> quotes, std::string_view cursor) {
   worker().send(quotes, {}, cursor);
 }
+
+UnixNanos Feed::now() { return worker().now(); }
 
 std::uint64_t Feed::stored_number() { return worker().stored_number(); }
 UnixNanos Feed::stored_time() { return worker().stored_time(); }

@@ -68,6 +68,10 @@ class Feed {
   }
   void note_gap();
 
+  /// The cluster's time, however wrong this machine's clock is. The first call waits up to a second
+  /// for a leader to tell it, and until one has it is this machine's time.
+  UnixNanos now();
+
   /// These three tell of the source's time, and are explained in FeedClient.
   void heartbeat(UnixNanos time);
   void expect(UnixNanos time);

@@ -39,6 +39,10 @@ bool starts_with_history(const FeedOptions& options) {
   return options.history || options.every_version;
 }
 
+bool stamps_from_clock(const FeedOptions& options) {
+  return options.clock_stamped || options.cluster_stamped;
+}
+
 }  // namespace
 
 FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Handlers handlers)
@@ -48,7 +52,7 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
       run_(env.entropy() | 1),
       phase_(starts_with_history(options_) ? Phase::kHistory : Phase::kLive),
       outbox_(!options_.twin.empty()),
-      pulse_(options_.clock_stamped ? Pulse::Basis::kClock : Pulse::Basis::kSource),
+      pulse_(stamps_from_clock(options_) ? Pulse::Basis::kClock : Pulse::Basis::kSource),
       link_(env, cluster.for_line(options_.line), options_.line,
             {[this](LeaderLink::Way way, const auto& leadership) { open_by(way, leadership); },
              [this](LeaderLink::Way way) { routes_.erase(way); },
@@ -58,7 +62,7 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
     throw Error("the line {} must be 1 to 64 letters, digits, dots, dashes or underscores",
                 in_quotes(options_.line));
   }
-  if (!options_.twin.empty() && options_.clock_stamped) {
+  if (!options_.twin.empty() && stamps_from_clock(options_)) {
     throw Error("twins must give their source's times, since no two clocks stamp alike");
   }
   beat();
@@ -106,7 +110,7 @@ void FeedClient::heartbeat(UnixNanos time) {
 void FeedClient::expect(UnixNanos time) {
   check_time(options_, time);
   pulse_.expect(time);
-  vouch_if_due(env_.wall_clock());
+  vouch_if_due(clock());
 }
 
 void FeedClient::go_live() {
@@ -163,18 +167,38 @@ void FeedClient::pump_again_at(Instant time) {
 }
 
 void FeedClient::beat() {
-  beat_timer_ = env_.after(Pulse::until_beat(env_.wall_clock()), [this] {
+  beat_timer_ = env_.after(Pulse::until_beat(clock()), [this] {
     // The clock is read first, since the caller may hand over its quotes when it is asked.
-    const UnixNanos clock = env_.wall_clock();
+    const UnixNanos time = clock();
     pulse_.beat(env_.now(), is_full() || (handlers_.holds_quotes && handlers_.holds_quotes()));
-    vouch_if_due(clock);
+    vouch_if_due(time);
+    check_clock();
     if (phase_ == Phase::kLive && pulse_.is_idle(env_.now())) say_idle();
     beat();
   });
 }
 
+std::optional<Duration> FeedClient::clock_correction() const {
+  if (!correction_.is_known() && (tells_time_ || !has_opened())) return std::nullopt;
+  return correction_.get();
+}
+
+void FeedClient::check_clock() {
+  const std::vector<LeaderLink::Way> ways = ways_in_use();
+  if (!tells_time_ || ways.empty()) return;
+  const auto check = correction_.ask(env_.now(), env_.wall_clock());
+  if (!check) return;
+  wire::Message message;
+  *message.mutable_feed()->mutable_clock() = *check;
+  for (const LeaderLink::Way way : ways) {
+    Dialer& link = link_.link(way);
+    if (link.backlog_bytes() < kMaxBacklogBytes) link.send(message);
+  }
+}
+
 void FeedClient::vouch_if_due(UnixNanos clock) {
   if (phase_ != Phase::kLive || !has_opened()) return;
+  if (options_.cluster_stamped && !clock_correction()) return;
   if (const auto time = pulse_.take_heartbeat(env_.now(), clock)) heartbeat(*time);
 }
 
@@ -239,6 +263,9 @@ void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) 
   if (status_ == Status::kFinished) return;
   if (message.has_receipt()) {
     if (message.receipt().term() == term_) take_receipt(way, message.receipt());
+  } else if (message.has_clock()) {
+    correction_.take(message.clock(), env_.wall_clock());
+    if (handlers_.on_clock) handlers_.on_clock();
   } else if (message.has_notice()) {
     if (message.notice().fatal()) return finish(message.notice().text());
     if (std::exchange(trouble_, message.notice().text()) != message.notice().text()) {
@@ -259,6 +286,7 @@ void FeedClient::take_receipt(LeaderLink::Way way, const wire::Receipt& receipt)
         fmt::format("the gateway has {} quotes of this run, but {} were acknowledged and {} sent",
                     receipt.through(), outbox_.acknowledged_number(), outbox_.last_number()));
   }
+  tells_time_ |= receipt.tells_time();
   settled_cursor_ = std::max(settled_cursor_, receipt.cursor_serial());
   TwinNumbers* twin = outbox_.twin();
   // A twin's receipts start again from each OpenLine, which may be older than the last receipt.
@@ -293,6 +321,7 @@ void FeedClient::acknowledge(const wire::Receipt& receipt) {
               : "the leader is not acknowledging, or a twin has yet to send earlier quotes");
   }
   link_.keep_spare();
+  if (!correction_.is_known()) check_clock();
   pump();
   for (const wire::RefusedQuotes& quotes : refusals) {
     if (handlers_.on_refused) handlers_.on_refused(quotes);

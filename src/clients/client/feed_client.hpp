@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/quote.hpp"
+#include "client/clock_correction.hpp"
 #include "client/feed_options.hpp"
 #include "client/hedge.hpp"
 #include "client/leader_link.hpp"
@@ -43,9 +44,11 @@ class FeedClient {
     /// Whether the caller has quotes that it has yet to send. While it has, the line neither says
     /// that it is idle nor vouches for its clock. A full client assumes so without asking.
     std::function<bool()> holds_quotes;
+    /// clock_correction() may have changed.
+    std::function<void()> on_clock;
   };
 
-  /// Throws Error for an invalid line name, or a twin that is `clock_stamped`.
+  /// Throws Error for an invalid line name, or a twin that stamps from a clock.
   FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Handlers handlers);
 
   /// The number by which quotes name a symbol: 0, 1, 2... in order of first use. Throws Error for
@@ -98,7 +101,7 @@ class FeedClient {
   void heartbeat(UnixNanos time);
 
   /// For a caller that knows its quotes in advance: the next is stamped `time`. From the first such
-  /// call on, a live line vouches for the wall clock, but never beyond the time last announced.
+  /// call on, a live line vouches for now(), but never beyond the time last announced.
   void expect(UnixNanos time);
 
   /// Ends the history: call it once the quotes sent have caught up with their source.
@@ -106,6 +109,11 @@ class FeedClient {
 
   /// Ends the line cleanly. Nothing may be sent afterwards.
   void end();
+
+  /// The cluster's time, or this machine's until a leader has told it.
+  UnixNanos now() const { return env_.wall_clock() + correction_.get(); }
+  /// What now() adds to this machine's clock. Empty while a leader has yet to tell.
+  std::optional<Duration> clock_correction() const;
 
   bool is_full() const { return sent() - acked() >= options_.max_unacked; }
   /// Whether a leader has the line open.
@@ -152,6 +160,9 @@ class FeedClient {
   std::vector<LeaderLink::Way> ways_in_use();
   void pump();
   void pump_again_at(Instant time);
+  /// The clock that the line vouches for.
+  UnixNanos clock() const { return options_.clock_stamped ? env_.wall_clock() : now(); }
+  void check_clock();
   void beat();
   void vouch_if_due(UnixNanos clock);
   void say_idle();
@@ -180,6 +191,8 @@ class FeedClient {
 
   Outbox outbox_;
   Pulse pulse_;
+  ClockCorrection correction_;
+  bool tells_time_ = false;
   Hedge hedge_;
   LeaderLink link_;
   std::uint64_t term_ = 0;

@@ -38,6 +38,8 @@ struct FeedOptions {
   /// What happens if a restore has voided the line's cursor. docs/protocol.md has the choices.
   enum class IfVoid : std::uint8_t { kRefuse, kAdmit, kForget };
   IfVoid if_void = IfVoid::kRefuse;
+  /// As `clock_stamped`, but the caller stamps with the feed's now(), which is the cluster's time.
+  bool cluster_stamped = false;
 };
 
 /// Where the quotes of one send lie in their source, whose places count from 1. The log then keeps

@@ -47,4 +47,8 @@ wire::Head read_log_head(const Cluster& cluster, std::string_view line) {
   }
 }
 
+UnixNanos time_of(const wire::Head& head) {
+  return head.clock_ns() != 0 ? to_time(head.clock_ns()) : std::chrono::system_clock::now();
+}
+
 }  // namespace comove::feeding

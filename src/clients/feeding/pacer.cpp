@@ -690,12 +690,12 @@ void Pacer::catch_up() {
   constexpr int kMaxRounds = 6;
   constexpr Duration kCaughtUp = 10ms;
   for (int round = 0; round < kMaxRounds; ++round) {
-    const UnixNanos limit = now();
+    const UnixNanos limit = feed_.now();
     send_history(limit);
     feed_.flush();
-    if (now() - limit < kCaughtUp) break;
+    if (feed_.now() - limit < kCaughtUp) break;
   }
-  send_history(now());
+  send_history(feed_.now());
 }
 
 void Pacer::send_by_clock() {
@@ -705,11 +705,12 @@ void Pacer::send_by_clock() {
     feed_.expect(*next);
     if (!is_live_) go_live();
     const UnixNanos limit = std::chrono::floor<std::chrono::milliseconds>(*next) + 1ms;
-    if (const Duration wait = limit - now(); wait > 0ns) {
+    if (const Duration wait = limit - feed_.now(); wait > 0ns) {
       std::this_thread::sleep_for(std::min(wait, kLongestSleep));
     }
-    if (limit > now()) continue;
-    send_before(limit, next);
+    const UnixNanos time = feed_.now();
+    if (limit > time) continue;
+    send_before(limit, now() - (time - *next));  // The tally goes by this machine's clock.
     if (taken_ == block_.size() && source_.complete_until() + schedule_.shift >= limit) {
       feed_.expect(limit);
     }

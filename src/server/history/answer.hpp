@@ -7,7 +7,8 @@
 namespace comove::history {
 
 struct Answer {
-  enum class Status { kOk, kNotFound, kUnavailable, kRefused };
+  /// kOvertaken: the log may have changed its history meanwhile, so the query must begin again.
+  enum class Status { kOk, kNotFound, kUnavailable, kRefused, kOvertaken };
 
   Status status = Status::kOk;
   /// The document, or the reason why there is none.
@@ -26,6 +27,10 @@ Answer compressed(Answer answer);
 /// The answer to a query that nobody waits for.
 inline Answer unwanted() {
   return {Answer::Status::kUnavailable, "the caller has closed its end of the connection"};
+}
+
+inline Answer overtaken() {
+  return {Answer::Status::kOvertaken, "the gateways have restarted; try again"};
 }
 
 /// Where a query's answer goes.

@@ -117,7 +117,7 @@ void EventIndex::ask_history(SearchRef search) {
   const bool is_whole = part.to < part.last && !part.hides(part.from);
   if (!is_whole) part = {part, search->next, std::min(part.to, search->range.to)};
   const auto take = [this, search, is_whole](Answer found) {
-    if (search->rewinds != history_.rewinds()) found = History::lost_tail();
+    if (search->rewinds != history_.rewinds()) found = overtaken();
     if (found.status != Answer::Status::kOk) return ending(search)(std::move(found));
     const auto work = [search, is_whole, text = std::move(found.text)] {
       if (is_whole) search->save(text);

@@ -398,10 +398,6 @@ Answer History::unshared() {
           std::string{documents::history_cause(events::Gap::Cause::kViewAbsent)}};
 }
 
-Answer History::lost_tail() {
-  return {Answer::Status::kUnavailable, "the log has just lost its newest part; try again"};
-}
-
 void History::notice_rewinds() {
   if (const std::uint64_t now = rewinds(); std::exchange(rewinds_, now) != now) {
     forget_windows();

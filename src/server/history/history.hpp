@@ -61,7 +61,6 @@ class History {
           const publisher::Outlook& publisher);
 
   static Answer too_many();
-  static Answer lost_tail();
   /// Replies with what `make` returns on the lane. An Error from it means not found.
   static void run(Lane& lane, std::function<Answer()> make, Reply reply);
 

@@ -148,7 +148,7 @@ void History::gather_outlines(QueryRef query, const Range& range,
 void History::outline_results(QueryRef query, const Range& range,
                               const std::function<void()>& next) {
   const wire::Settings* settings = publisher_.settings();
-  if (!settings) return finish(query, lost_tail());
+  if (!settings) return finish(query, overtaken());
   Range rest = range;
   rest.from = std::min(range.to, range.from + (kStretchSteps - 1) * range.step) + 1s;
   const auto outline = [query, settings = *settings] {

@@ -107,7 +107,7 @@ void History::prepare(const Subject& subject, const std::shared_ptr<Stage>& stag
     turn_away(*stage, query->results.front());
     if (stage->waiting.empty()) return finish(query, {});
     const auto done = [=, this](std::shared_ptr<Scene> scene, const Answer& failure) {
-      if (query->rewinds != rewinds()) return finish(query, lost_tail());
+      if (query->rewinds != rewinds()) return finish(query, overtaken());
       stage->scene = std::move(scene);
       finish(query, failure);
     };

@@ -162,7 +162,7 @@ Archive::Done SpellIndex::then(std::function<void()> next) {
   return [this, next = std::move(next)](const std::optional<Error>& error) {
     if (error) return end().failed({Answer::Status::kUnavailable, error->what()});
     if (!searches_.front().failed.is_wanted()) return end().failed(unwanted());
-    searches_.front().rewinds != history_.rewinds() ? end().failed(History::lost_tail()) : next();
+    searches_.front().rewinds != history_.rewinds() ? end().failed(overtaken()) : next();
   };
 }
 

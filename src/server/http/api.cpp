@@ -80,9 +80,10 @@ history::Fallback fallback_of(const Target& target) {
 /// A CSV document is offered as the file `name`.csv.
 history::Reply reply_to(const Api::Caller& caller, Format format = Format::kJson,
                         const std::string& name = {}) {
-  auto send = [respond = caller.respond, takes_gzip = caller.takes_gzip, format,
-               name](history::Answer answer) {
+  auto send = [respond = caller.respond, begin_again = caller.begin_again,
+               takes_gzip = caller.takes_gzip, format, name](history::Answer answer) {
     using Outcome = history::Answer::Status;
+    if (answer.status == Outcome::kOvertaken && begin_again) return begin_again();
     if (answer.status == Outcome::kRefused) {
       return respond(error_response(Status::bad_request, answer.text, answer.cause));
     }
@@ -336,6 +337,20 @@ void Api::route(const Request& request, const Target& target, const Caller& call
   if (route == Route::kStream && !boost::beast::websocket::is_upgrade(request)) {
     throw Refusal(Status::upgrade_required, "/v1/stream is a WebSocket; for GET see /v1/latest");
   }
+  route_read(target, caller);
+}
+
+void Api::route_read(const Target& target, const Caller& asker) {
+  Caller caller = asker;
+  caller.begin_again = [this, target, asker] {
+    const auto slot = put_off_.emplace(put_off_.end());
+    *slot = env_.after(0s, [=, this] {
+      const Handle timer = std::move(*slot);
+      put_off_.erase(slot);
+      refuse_errors(asker, [&] { route_read(target, asker); });
+    });
+  };
+  const Route route = route_of(target);
   std::vector<std::string> names = view_names(target);
   const auto is_malformed = [](std::string_view name) {
     return !name.empty() && !wire::is_name(documents::name_of(name));

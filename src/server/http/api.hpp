@@ -34,6 +34,8 @@ class Api {
     /// Set by handle().
     bool takes_gzip = false;
     users::Caller who;
+    /// Begins the request anew. Only a read has it.
+    std::function<void()> begin_again;
   };
 
   /// `disk`, if given, is for the index of groups.
@@ -63,6 +65,8 @@ class Api {
   /// It is cut when the caller's credential ends, or it may no longer read one of the views.
   void open_stream(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   void route(const Request& request, const Target& target, const Caller& caller);
+  /// Routes a request that is about one or more views, and changes nothing.
+  void route_read(const Target& target, const Caller& asker);
   /// Routes a request once it is known which views it means.
   void route_chosen(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
   /// Asks the log about a view that the publisher has no result of, and routes the request then.
@@ -90,7 +94,7 @@ class Api {
   Views views_;
   ViewFinder finder_;
   RiskApi risk_;
-  /// The requests that wait for the time or for the pass.
+  /// The requests that wait for the time or for the pass, or to begin again.
   std::list<Handle> put_off_;
 };
 

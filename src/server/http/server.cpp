@@ -93,7 +93,8 @@ class Server::Parts {
     following_ = publisher.follow([this] { wake_all(); });
     reporting_ = env_.every(kReportPeriod, [this, &publisher, alive = std::weak_ptr(following_)] {
       node_env_.post([&env = node_env_, &publisher, alive, status = api_->alerting()] {
-        if (!alive.expired()) publisher.set_alerting(status.text, status.trouble);
+        if (!alive.expired())
+          publisher.set_alerting(status.text, status.trouble, status.stopped_rules);
         env.metrics().set("failing_destinations", status.failing_destinations);
         env.metrics().set("undelivered_alerts", status.undelivered_alerts);
       });

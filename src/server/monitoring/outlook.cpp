@@ -180,6 +180,22 @@ std::string alert_trouble(const std::vector<NodeReport>& reports) {
   return found != reports.end() ? found->status.alert_trouble() : "";
 }
 
+std::string stopped_rules(const std::vector<NodeReport>& reports) {
+  const auto found = std::ranges::find_if(reports, [](const NodeReport& report) {
+    return report.status.follows_log() && !report.status.stopped_rules().empty();
+  });
+  return found != reports.end() ? found->status.stopped_rules() : "";
+}
+
+bool are_all_ready(const std::vector<NodeReport>& reports) {
+  const bool is_quiet = std::ranges::any_of(reports, [](const NodeReport& each) {
+    return each.spec->site.empty() && each.status.is_quiet();
+  });
+  return std::ranges::all_of(reports, [&](const NodeReport& each) {
+    return each.status.ready() || (is_quiet && each.status.follows_log());
+  });
+}
+
 std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& reports,
                          std::string_view file) {
   const std::set<std::string> leaderless = leaderless_logs(reports);
@@ -194,6 +210,9 @@ std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& 
   }
   if (const std::string trouble = alert_trouble(reports); !trouble.empty()) {
     text += fmt::format("ALERTS are missed: {}.\n", trouble);
+  }
+  if (const std::string stopped = stopped_rules(reports); !stopped.empty()) {
+    text += fmt::format("RULES are stopped, and their owners have been told: {}.\n", stopped);
   }
   if (const std::vector<std::string> roles = lacking_roles(cluster, reports); !roles.empty()) {
     return text + fmt::format("It gives NO RESULTS: it lacks {}.\n", fmt::join(roles, ", "));

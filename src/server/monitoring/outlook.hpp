@@ -16,6 +16,12 @@ std::vector<std::string> lacking_roles(const Cluster& cluster,
 /// What keeps alerts from their owners, or else empty text.
 std::string alert_trouble(const std::vector<NodeReport>& reports);
 
+/// How many rules are stopped and why, whoever must mend that, or else empty text.
+std::string stopped_rules(const std::vector<NodeReport>& reports);
+
+/// Whether every node is ready. While no quotes come, a publisher need only follow the log.
+bool are_all_ready(const std::vector<NodeReport>& reports);
+
 /// Whether it is a gateway that runs, and whose certificate the asker does not accept.
 bool is_unverified_gateway(const NodeReport& report);
 

@@ -54,11 +54,13 @@ std::vector<prometheus::MetricFamily> line_series(const wire::NodeStatus& status
         .Register(registry);
   };
   auto& lag = family(prometheus::BuildGauge(), "line_lag_seconds", "");
+  auto& clock_error = family(prometheus::BuildGauge(), "line_clock_error_seconds", "");
   auto& silent = family(prometheus::BuildGauge(), "line_silent", "");
   auto& late = family(prometheus::BuildCounter(), "line_late_quotes", "_total");
   for (const wire::LineReport& line : status.lines()) {
     const prometheus::Labels label{{"line", line.name()}};
     lag.Add(label).Set(line.lag_ms() * 1ms / 1.0s);
+    clock_error.Add(label).Set(static_cast<double>(line.clock_error_ms()) / 1000);
     silent.Add(label).Set(line.silent() ? 1 : 0);
     late.Add(label).Increment(static_cast<double>(line.late_quotes()));
   }

@@ -83,6 +83,8 @@ constexpr auto kGauges = std::to_array<Series>({
     {"missing_lines", "Lines that the newest version was sealed without"},
     {"no_quotes", "1 if no line has had a usable quote for max_gap steps"},
     {"line_lag_seconds", "How far a line's own time is behind the cluster's clock"},
+    {"line_clock_error_seconds",
+     "How far a line's producer, or its stamps, are ahead of the cluster"},
     {"line_silent", "1 if a line's producer runs, but has sent no usable quote for max_gap steps"},
     {"site_linked", "1 if this gateway of a site has a link to the leader of the main log"},
     {"site_behind_seconds", "For how long the main log has lacked the site's newest prices"},

@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/json.hpp>
 #include <cctype>
+#include <cmath>
 #include <optional>
 #include <set>
 #include <tuple>
@@ -90,6 +91,21 @@ std::string line_table(const Reports& reports) {
   return rows.size() == 1 ? "" : '\n' + align(rows);
 }
 
+/// A site's leader knows of its own lines' clocks, and the main log's does not.
+std::string wrong_clocks(const Reports& reports) {
+  constexpr double kNoticeableSeconds = 0.25;
+  std::string text;
+  for (const NodeReport& report : reports) {
+    for (const wire::LineReport& line : report.status.lines()) {
+      const double error = static_cast<double>(line.clock_error_ms()) / 1000;
+      if (std::abs(error) < kNoticeableSeconds) continue;
+      text += align({{fmt::format("The CLOCK of line {} is {:.1f} s {} the cluster's.", line.name(),
+                                  std::abs(error), error > 0 ? "ahead of" : "behind")}});
+    }
+  }
+  return text;
+}
+
 std::string verdict(const Reports& reports) {
   const std::set<std::string> logs = leaderless_logs(reports);
   if (const auto views = stalled_views(reports); logs.empty() && !views.empty()) {
@@ -105,6 +121,9 @@ std::string verdict(const Reports& reports) {
     return "takes quotes, but screens get NO RESULTS though a feed is connected: look at the "
            "publishers' details, and at what the feed prints";
   }
+  if (logs.empty() && screens_in(reports) == Screens::kIdle) {
+    return "can take quotes, but screens get no results until a feed sends some";
+  }
   if (logs.empty()) return "can take quotes";
   if (std::ranges::any_of(reports, is_unverified_gateway)) {
     return "CANNOT be seen to take quotes, since a gateway's certificate is not accepted here";
@@ -119,6 +138,7 @@ boost::json::array lines_json(const wire::NodeStatus& status) {
     lines.push_back(boost::json::object{{"name", line.name()},
                                         {"lag_ms", line.lag_ms()},
                                         {"late_quotes", line.late_quotes()},
+                                        {"clock_error_ms", line.clock_error_ms()},
                                         {"silent", line.silent()}});
   }
   return lines;
@@ -181,8 +201,8 @@ std::string status_table(const Reports& reports, bool every_node) {
   }
   const auto is_ready = [](const NodeReport& report) { return report.status.ready(); };
   return fmt::format("{}\nThe cluster {}. Of {} nodes, {} answered and {} are ready.\n",
-                     align(rows) + line_table(reports), verdict(reports), reports.size(),
-                     std::ranges::count(reports, true, &NodeReport::answered),
+                     align(rows) + line_table(reports) + wrong_clocks(reports), verdict(reports),
+                     reports.size(), std::ranges::count(reports, true, &NodeReport::answered),
                      std::ranges::count_if(reports, is_ready));
 }
 

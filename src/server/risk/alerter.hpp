@@ -42,6 +42,9 @@ class Alerter {
   bool is_abandoned() const { return env_.now() - alive_at_ > kAbandoned; }
   /// How many rules are not checked for their undelivered alerts.
   std::size_t held_rules() const { return evaluation_ ? evaluation_->held() : 0; }
+  std::string describe_stopped() const {
+    return evaluation_ ? evaluation_->describe_stopped() : "";
+  }
 
  private:
   void tick();

@@ -1,5 +1,7 @@
 #include "risk/evaluation.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -276,6 +278,20 @@ std::optional<Version> Evaluation::through() {
     }
   }
   return least;
+}
+
+std::string Evaluation::describe_stopped() const {
+  std::map<std::string_view, int> by_reason;
+  for (const auto& [id, view] : views_) {
+    for (const auto& [rule, memory] : view.memories) {
+      if (memory.state.interrupted_from() != 0) ++by_reason[memory.state.reason()];
+    }
+  }
+  std::string text;
+  for (const auto& [reason, rules] : by_reason) {
+    text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", rules, reason);
+  }
+  return text;
 }
 
 Version Evaluation::last_of(const std::string& view) const {

@@ -60,6 +60,8 @@ class Evaluation {
   /// From now on these rules are interrupted, and no longer those of the last call.
   void hold(Revisions rules) { held_ = std::move(rules); }
   std::size_t held() const { return held_.size(); }
+  /// How many rules are interrupted for each reason, or empty text. It names no rule or owner.
+  std::string describe_stopped() const;
 
   /// As in wire::Alerting, once all outcomes so far are recorded. Empty if any version would do.
   std::optional<Version> through();

@@ -95,12 +95,4 @@ wire::CatalogEntry& add_write(wire::CatalogChange& change, const std::string& ke
   return entry;
 }
 
-void require_unchanged(wire::CatalogChange& change, const Catalog& catalog,
-                       const std::string& key) {
-  wire::CatalogChange::Condition& condition = *change.add_conditions();
-  condition.set_key(key);
-  if (const wire::CatalogEntry* entry = catalog.find(key))
-    condition.set_revision(entry->revision());
-}
-
 }  // namespace comove::risk

@@ -83,7 +83,4 @@ Value value_in(const wire::CatalogEntry* entry) {
 wire::CatalogEntry& add_write(wire::CatalogChange& change, const std::string& key,
                               const google::protobuf::MessageLite* value);
 
-/// Makes the change conditional on that key being as it is in `catalog`.
-void require_unchanged(wire::CatalogChange& change, const Catalog& catalog, const std::string& key);
-
 }  // namespace comove::risk

@@ -85,6 +85,7 @@ Service::Status Service::status() {
   const wire::Alerting recorded = alerting();
   Status status{
       fmt::format("checks {} rules", std::ranges::distance(catalog.starting_with(kRulePrefix)))};
+  status.stopped_rules = parts_->alerter.describe_stopped();
   if (const std::size_t held = parts_->alerter.held_rules(); held > 0) {
     status.trouble = fmt::format("{} rules are stopped until their destinations take alerts", held);
   }

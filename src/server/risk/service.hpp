@@ -22,6 +22,8 @@ class Service {
     std::size_t undelivered_alerts = 0;
     /// What keeps alerts from their owners until an operator acts, or else empty text.
     std::string trouble;
+    /// As Evaluation::describe_stopped() gives it.
+    std::string stopped_rules;
   };
 
   /// `on_news` is called when something that was being read may have come.

@@ -50,6 +50,20 @@ TEST_F(QuietLine, VouchesForTheClockThatStampsItsQuotes) {
   EXPECT_GE(vouched, rig.world.true_time() - 2ms);
 }
 
+TEST_F(QuietLine, KeepsToTheClustersClockHoweverItsOwnIsSet) {
+  const Producer& producer = start("a", {.cluster_stamped = true});
+  EXPECT_EQ(producer.client.clock_correction(), 0s);
+  for (const Duration error : {2s, -2s, -3600s, 0s}) {
+    rig.world.machine("a").conditions.clock_error = error;
+    rig.world.run_for(1s);
+    EXPECT_LE(std::chrono::abs(producer.client.now() - rig.world.true_time()), 10ms);
+    vouched = {};
+    rig.run_to_next_close(20ms);
+    EXPECT_LE(std::chrono::abs(vouched - rig.world.true_time()), 30ms);
+  }
+  EXPECT_EQ(producer.client.clock_correction(), 0s);
+}
+
 TEST_F(QuietLine, SaysNothingDuringHistory) {
   Producer& producer = start("a", {.every_version = true});
   EXPECT_EQ(idles_in(2s), 0);

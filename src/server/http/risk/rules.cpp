@@ -123,7 +123,7 @@ Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
 
   wire::CatalogChange change;
   for (const std::string& name : rule.to()) {
-    risk::require_unchanged(change, catalog(), risk::kDestinationPrefix + name);
+    catalog().require_unchanged(change, risk::kDestinationPrefix + name);
   }
   const wire::CatalogEntry wanted = risk::add_write(change, call.key, &rule);
   const wire::CatalogEntry* former = catalog().find(call.key);

@@ -91,7 +91,7 @@ class Gateway : public Role, private log::Listener {
   ReadService readers_;
   std::optional<Leader> leader_;
   ProposalBox proposals_;
-  StallWatch stalls_;
+  StallWatch stalls_{env_.now()};
   RestoredAccess restored_access_;
   AuditRelay audit_relay_;
   CatalogService catalog_;

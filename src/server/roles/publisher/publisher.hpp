@@ -39,10 +39,12 @@ class Publisher final : public Role {
   /// Takes up new watches at once, and not at the next tick.
   void take_watches() { lists_.take_watches(); }
 
-  /// Adds `note` to the detail of its status. `trouble` is NodeStatus's `alert_trouble`.
-  void set_alerting(const std::string& note, const std::string& trouble) {
+  /// Adds `note` to the detail of its status. The others are for NodeStatus's own fields.
+  void set_alerting(const std::string& note, const std::string& trouble,
+                    const std::string& stopped_rules) {
     note_ = note;
     alert_trouble_ = trouble;
+    stopped_rules_ = stopped_rules;
   }
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
@@ -78,6 +80,7 @@ class Publisher final : public Role {
   Instant had_quorum_at_ = env_.now();
   std::string note_;
   std::string alert_trouble_;
+  std::string stopped_rules_;
   ClusterClock clock_;
   publisher::ListTopics lists_;
   LogFollower follower_;

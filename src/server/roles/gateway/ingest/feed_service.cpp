@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.hpp"
 #include "cluster/site.hpp"
@@ -16,6 +17,10 @@ namespace {
 /// A producer that leaves more than this unread, or waiting to be forwarded, is not read from.
 constexpr std::size_t kMaxBacklogBytes = 1 << 20;
 constexpr Duration kReassurancePeriod = 1s;
+/// A spare way may carry one batch, and then none for hours.
+constexpr Duration kLeadMemory = 10s;
+/// Before it, a follower may hang up on a ClockCheck that it is to forward.
+constexpr std::uint32_t kClockCheckFormat = 7;
 
 wire::Message notice(const std::string& text, bool fatal) {
   wire::Message message;
@@ -92,8 +97,8 @@ void FeedService::announce(Producer& producer) const {
 void FeedService::receive(Producer& producer, const wire::Message& outer) {
   const wire::FeedMessage& message = outer.feed();
   if (message.has_forward()) return forward(producer);
-  if (!message.has_open() && !message.has_batch() && !message.has_split()) {
-    throw Error("a producer may send only OpenLine, Batch, Split and Forward");
+  if (!message.has_open() && !message.has_batch() && !message.has_split() && !message.has_clock()) {
+    throw Error("a producer may send only OpenLine, Batch, Split, ClockCheck and Forward");
   }
   // A follower checks this too, since it forwards with its own token.
   if (!producer.is_node && message.open().existing() &&
@@ -105,6 +110,8 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
   try {
     if (message.has_batch()) {
       if (producer.session && !producer.refusal) take(producer, message.batch());
+    } else if (message.has_clock()) {
+      tell_time(producer, message.clock());
     } else if (message.has_split()) {
       if (leader_ != nullptr) producer.split = leader_->take(message.split());
       answer_split(producer);
@@ -185,6 +192,12 @@ void FeedService::take(Producer& producer, const wire::Batch& batch) {
     producer.offered = std::max(producer.offered, batch.first() + size - 1);
     if (!producer.timed) producer.timed = {producer.offered, env_.now()};
   }
+  const auto& deltas = batch.quotes().time_delta();
+  const std::int64_t stamp = deltas.empty() ? batch.heartbeat_ns() : deltas[0];
+  if (const auto clock = clock_.latest(); clock && stamp > 0) {
+    producer.stamp_lead_ms = std::max(0ns, to_time(stamp) - *clock) / 1ms;
+    producer.stamped_at = env_.now();
+  }
   if (const auto text = leader_->take(*producer.session, batch)) {
     producer.link->send(notice(*text, false));
   }
@@ -196,6 +209,30 @@ void FeedService::take(Producer& producer, const wire::Batch& batch) {
   if (!batch.cursor().empty()) producer.lone_cursor = {batch.cursor_serial(), leader_->cursors()};
   if (has_copies || is_lone_cursor || (producer.session->twin && batch.ends()))
     acknowledge(producer);
+}
+
+void FeedService::tell_time(Producer& producer, const wire::ClockCheck& check) const {
+  if (!producer.session || !clock_.earliest()) return;
+  producer.clock_error_ms = check.error_ms();
+  wire::Message message;
+  wire::ClockCheck& answer = *message.mutable_feed()->mutable_clock();
+  answer.set_asked_ns(check.asked_ns());
+  answer.set_earliest_ns(count(*clock_.earliest()));
+  answer.set_latest_ns(count(*clock_.latest()));
+  producer.link->send(message);
+}
+
+void FeedService::describe_clocks(wire::NodeStatus& status) const {
+  const auto size = [](std::int64_t error) { return std::abs(static_cast<double>(error)); };
+  for (wire::LineReport& line : *status.mutable_lines()) {
+    for (const Producer& each : producers_) {
+      if (!each.session || each.session->line != line.name()) continue;
+      const bool is_recent = env_.now() < each.stamped_at + kLeadMemory;
+      line.set_clock_error_ms(std::ranges::max(
+          {line.clock_error_ms(), each.clock_error_ms, is_recent ? each.stamp_lead_ms : 0}, {},
+          size));
+    }
+  }
 }
 
 void FeedService::open_waiting() {
@@ -320,6 +357,7 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
   *receipt.mutable_place() = log_.place();
   receipt.set_step_s(committed_.settings().step_s());
   if (!last) {
+    receipt.set_tells_time(committed_.format() >= kClockCheckFormat);
     receipt.set_cursor(line.cursor());
     *receipt.mutable_owed() = owed_by(line, committed_.twins());
     *receipt.mutable_floor() = line.earlier_floor();

@@ -28,8 +28,12 @@ class FeedService {
   using DialLeader = std::function<std::unique_ptr<Dialer>(Dialer::Handlers)>;
 
   FeedService(Env& env, const log::ReplicatedLog& log, const Ledger& committed,
-              DialLeader dial_leader)
-      : env_(env), log_(log), committed_(committed), dial_leader_(std::move(dial_leader)) {}
+              const ClusterClock& clock, DialLeader dial_leader)
+      : env_(env),
+        log_(log),
+        committed_(committed),
+        clock_(clock),
+        dial_leader_(std::move(dial_leader)) {}
 
   /// Only a caller that `is_node` may retire a site.
   void accept(std::unique_ptr<Link>&& link, bool is_node);
@@ -57,6 +61,9 @@ class FeedService {
 
   /// Whether any producer has a line open here.
   bool has_runs() const;
+
+  /// Sets `clock_error_ms` of the status's lines.
+  void describe_clocks(wire::NodeStatus& status) const;
 
   void notify_all(const std::string& text);
 
@@ -90,6 +97,10 @@ class FeedService {
     std::uint64_t offered = 0;                ///< The last quote that has come by this connection.
     std::uint64_t excused_late = 0;           ///< The run's late quotes from before a twin joined.
     std::optional<wire::SplitReceipt> split;  ///< Until it is sent.
+    /// How far ahead of the cluster's its clock is by its own word, and its last stamp was.
+    std::int64_t clock_error_ms = 0;
+    std::int64_t stamp_lead_ms = 0;
+    Instant stamped_at;
     bool paused = false;
     /// Since when it has been paused and told nothing, and the newest version then.
     Instant held_since;
@@ -105,6 +116,7 @@ class FeedService {
   void send_refusal_if_due(Producer& producer) const;
   void forward(Producer& producer);
   void take(Producer& producer, const wire::Batch& batch);
+  void tell_time(Producer& producer, const wire::ClockCheck& check) const;
   void answer_split(Producer& producer) const;
   void regulate(Producer& producer);
   void acknowledge(Producer& producer);
@@ -116,6 +128,7 @@ class FeedService {
   Env& env_;
   const log::ReplicatedLog& log_;
   const Ledger& committed_;
+  const ClusterClock& clock_;
   DialLeader dial_leader_;
   std::function<std::string()> obstacle_;
   Leader* leader_ = nullptr;

@@ -44,7 +44,12 @@ void StallWatch::note_producers(bool are_connected, Instant now) {
   fed_since_ = are_connected ? std::optional(fed_since_.value_or(now)) : std::nullopt;
 }
 
+void StallWatch::note_seal(const wire::Step& step, Instant now) {
+  if (!step.no_quotes()) quiet_at_ = now + wire::step_of(step.settings()) + kPatience;
+}
+
 void StallWatch::describe(wire::NodeStatus& status, Instant now) const {
+  status.set_is_quiet(now >= quiet_at_);
   status.set_is_fed(fed_since_ && now - *fed_since_ >= kPatience);
   for (const auto& [view, wait] : waits_) {
     if (now - wait.since >= kPatience) status.add_stalled_views(view);

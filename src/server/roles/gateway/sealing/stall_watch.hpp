@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -16,10 +17,15 @@ class StallWatch {
   /// A view that is behind must get some result this often.
   static constexpr Duration kPatience = 10s;
 
+  explicit StallWatch(Instant now) : quiet_at_(now + kPatience) {}
+
   /// Call it often.
   void poll(const Ledger& committed, Instant now);
   /// The same, at a site too.
   void note_producers(bool are_connected, Instant now);
+  /// Call it often while this gateway does not lead. Producers may be waiting for a leader.
+  void note_following(Instant now) { quiet_at_ = std::max(quiet_at_, now + kPatience); }
+  void note_seal(const wire::Step& step, Instant now);
   void describe(wire::NodeStatus& status, Instant now) const;
 
  private:
@@ -32,6 +38,8 @@ class StallWatch {
   std::map<std::string, Wait> waits_;
   std::map<std::string, Wait> list_waits_;
   std::optional<Instant> fed_since_;
+  /// When the market will count as quiet.
+  Instant quiet_at_;
   Instant lists_due_at_ = Instant::min();
 };
 
