@@ -91,9 +91,14 @@ def test_a_trade_fires_a_rule_and_the_loss_of_its_book_is_told(cluster):
     ask(cluster, "DELETE", "/v1/books/beta")
     wait_for(lambda: inbox(cluster, "traded", "interrupted"))
     assert get(cluster, "/v1/rules/traded")["fault"] == "no such book"
+    wait_for(lambda: "1 (no such book)" in cluster.run("status", check=False).stdout)
+    stopped = cluster.run("status", check=False)
+    assert stopped.returncode == 1 and "traded" not in stopped.stdout
+    cluster.run("status", "--wait", 30, "--expect", "ready")
     put(cluster, "books/beta", {"positions": {"JPM": 1}})
     assert "fault" not in put(cluster, "rules/traded", CROWDED | {"book": "beta"})
     wait_for(lambda: len(inbox(cluster, "traded")) == 2)
+    wait_for(lambda: "no such book" not in cluster.run("status", check=False).stdout)
 
 
 def test_watch_takes_a_time_to_show_the_alerts_after(cluster):
@@ -158,14 +163,14 @@ def test_a_webhook_is_signed_with_both_secrets_and_its_answers_are_heeded(cluste
         hook.status = 410
         wait_for(lambda: "destination fussy is gone" in cluster.run("status", check=False).stdout)
         assert hook.refused_at[1] - hook.refused_at[0] >= 3
-        wait_for(lambda: cluster.run("status", check=False).returncode == 1)
+        wait_for(lambda: cluster.run("status", "--expect", "ready", check=False).returncode == 1)
 
         hook.status = 200
         cluster.run(*command)
         post = wait_for(lambda: hook.posts)[0]
         assert post.headers["webhook-signature"].split() == [
             signature(each, post.headers, post.body) for each in (key, SECRET.encode())]
-        cluster.run("status", "--wait", 30)
+        cluster.run("status", "--wait", 30, "--expect", "ready")
         ask(cluster, "DELETE", "/v1/rules/fussy")
 
 

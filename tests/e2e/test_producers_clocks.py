@@ -13,6 +13,7 @@ import pytest
 
 from e2e.test_feeding_whole import SLOW_CLOCK
 from support import BINARY, LocalCluster, wait_for
+from support.python_client import install_python_client
 
 PYTHON_PRODUCER = """
 import itertools, sys, time, comove
@@ -48,7 +49,8 @@ def lag_ms(cluster: LocalCluster) -> int:
 
 @pytest.mark.parametrize("error_s", [-5, 5])
 @pytest.mark.parametrize("producer", ["gen", "python"])
-def test_screens_get_timely_results(tmp_path: Path, client: Path, producer: str, error_s: int):
+def test_screens_get_timely_results(tmp_path: Path, producer: str, error_s: int):
+    client = os.environ.get("COMOVE_PYTHON_SITE") or install_python_client(tmp_path / "client")
     with LocalCluster(tmp_path / "cluster") as cluster:
         command = {
             "gen": [BINARY, "gen", "--cluster", cluster.file, "--line", "odd", "--history", 0,

@@ -2,6 +2,8 @@
 
 import itertools
 import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -9,6 +11,7 @@ from support import LocalCluster, json_lines, wait_for
 from support.api import ask, get
 from support.faithful import digests
 from support.made_market import START, link, names_of, noise, prices_of, write_quotes
+from support.nodes import NodeCluster
 
 STEPS = 2300  # Over two periods of the index.
 NAMES = names_of(40)
@@ -161,6 +164,27 @@ def test_the_index_outlives_a_restart_but_not_a_restore(tmp_path):
         cluster.start()
         feed("q.csv", STEPS, slice(4, 12))
         assert crowds() == ([NAMES[4]], [0, 1])
+
+
+def test_searches_that_span_a_restart_of_all_gateways_are_answered(tmp_path):
+    returns = noise(200, 12)
+    link(returns, slice(0, 8), 0.95, since=100)
+    paths = [f"/v1/events?from={START}&symbol={NAMES[0]}", f"/v1/groups?symbol={NAMES[0]}",
+             f"/v1/related?symbol={NAMES[0]}&version={START + 190}"]
+    with NodeCluster(tmp_path / "cluster", "window = 60") as cluster, ThreadPoolExecutor() as pool:
+        cluster.run("feed", write_quotes(tmp_path / "q.csv", prices_of(returns)))
+        wait_for(lambda: (get(cluster, "/v1/range")["last"] or 0) >= START + 200)
+        cluster.stop_nodes(*cluster.names("gateway"), how=signal.SIGKILL)
+
+        def answer(path):
+            """Only a request that has waited out its patience for the gateways is repeated."""
+            while "any gateway" in str((reply := ask(cluster, "GET", path))[1]):
+                continue
+            return reply[:2]
+
+        answers = pool.map(answer, paths)
+        cluster.start_nodes(*cluster.names("gateway"))
+        assert list(answers) == [(200, get(cluster, path)) for path in paths]
 
 
 def test_a_name_that_is_dropped_and_used_again_has_the_spells_of_each_life(tmp_path):
