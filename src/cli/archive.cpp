@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -84,6 +85,10 @@ void print(const std::string& site, const wire::ArchiveState& state) {
         "One folder is one copy, so the gateways keep theirs too. To free their disks, give "
         "--to a second folder as well, or a bucket.\n");
   }
+  if (state.has_lag()) {
+    fmt::print("{} has missed uploads, and gets them once it is in reach.\n",
+               archive::url_of(plan, state.lag().place()));
+  }
   for (const auto& damage : state.damaged())
     fmt::print("missing or damaged: {}\n", damage.object());
 }
@@ -99,11 +104,12 @@ class Mover {
     for (std::size_t i = 0; i < stores.size(); ++i) {
       const bool is_used = std::ranges::count(urls_of(present.plan()), urls[i]) > 0;
       if (is_used && present.plan().is_read_only()) throw only_read(present);
-      if (archive::list_points(*stores[i], plan.folder()).empty()) {
-        to_.push_back(stores[i]);
-      } else if (!is_used) {
+      const bool is_empty = archive::list_points(*stores[i], plan.folder()).empty();
+      if (!is_empty && !is_used) {
         throw Error("{} already has an archive or a backup; give an empty place", urls[i]);
       }
+      if (is_empty) to_.push_back(stores[i]);
+      if (!is_empty) kept_[urls[i]] = stores[i];
     }
     if (stores.size() > 1 && archive::are_same_place(*stores[0], *stores[1], entropy)) {
       throw Error("{} and {} are the same place", urls[0], urls[1]);
@@ -116,7 +122,15 @@ class Mover {
   }
 
   /// Copies what it has not yet, and has `state` wait for two gateways to see the new places.
-  void catch_up(wire::ArchiveState& state) {
+  void catch_up(const wire::ArchiveState& present, wire::ArchiveState& state) {
+    if (present.has_lag()) {
+      const std::string& url = archive::url_of(present.plan(), present.lag().place());
+      if (auto lagging = kept_.extract(url)) {
+        to_.push_back(lagging.mapped());
+        copied_ = 0;
+      }
+      state.clear_lag();
+    }
     if (to_.empty()) return;
     state.mutable_plan()->set_is_read_only(false);
     state.set_shared(state.released());
@@ -132,6 +146,8 @@ class Mover {
  private:
   archive::Blobs from_;
   archive::Stores to_;
+  /// The others, by their URLs. They need nothing unless they lag.
+  std::map<std::string, std::shared_ptr<ObjectStore>> kept_;
   std::uint64_t copied_ = 0;
 };
 
@@ -144,7 +160,7 @@ void set_for(SystemEnv& env, const Options& options, const Cluster& log) {
     apply(options, log, *state.mutable_plan());
     if (!options.places.empty()) {
       if (!mover) mover.emplace(present, state.plan(), env.entropy());
-      mover->catch_up(state);
+      mover->catch_up(present, state);
     } else if (present.plan().is_read_only()) {
       throw Mover::only_read(present);
     }

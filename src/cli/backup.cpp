@@ -65,11 +65,14 @@ void run(const Options& options) {
   for (const Cluster& log : logs_of(cluster)) {
     const wire::ArchiveState state = await_point(env, log);
     const wire::ArchivePlan& plan = state.plan();
-    const archive::Stores from = archive::open_stores(plan, objects::open_store_for_command);
-    for (const auto& store : from) {
-      if (archive::are_same_place(*to, *store, env.entropy())) {
-        throw Error("{} is the archive itself", options.place.url());
-      }
+    const archive::Stores from = archive::without_lagging(
+        archive::open_stores(plan, objects::open_store_for_command), state);
+    const auto is_target = [&](const auto& store) {
+      return archive::are_same_place(*to, *store, env.entropy());
+    };
+    const std::string url = options.place.url();
+    if (url == plan.url() || url == plan.second_url() || std::ranges::any_of(from, is_target)) {
+      throw Error("{} is the archive itself", url);
     }
     const archive::Restorable newest = archive::load_newest(*from.front(), plan.folder());
     if (newest.point.state().last() < state.point()) {

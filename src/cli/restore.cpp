@@ -47,46 +47,19 @@ struct Source {
   std::string log_id;
 };
 
-/// A folder that is being written. It goes again unless it is given its name.
-class Draft {
- public:
-  explicit Draft(fs::path folder) : folder_(std::move(folder)), disk_(open_folder(path())) {
-    for (const std::string& left : disk_->list()) disk_->remove(left);
-  }
-  Draft(const Draft&) = delete;
-  Draft& operator=(const Draft&) = delete;
-  ~Draft() {
-    std::error_code ignored;
-    if (disk_) fs::remove_all(path(), ignored);
-  }
-
-  Disk& disk() { return *disk_; }
-  const fs::path& folder() const { return folder_; }
-  void publish() {
-    rename_folder(path(), folder_);
-    disk_.reset();
-  }
-
- private:
-  fs::path path() const { return folder_.string() + ".new"; }
-
-  fs::path folder_;
-  std::unique_ptr<Disk> disk_;
-};
-
 struct Job {
   Cluster cluster;
-  std::unique_ptr<Draft> draft;
+  std::unique_ptr<FolderDraft> draft;
   Restored restored;
   /// Up to when it has the data.
   std::string reach;
   /// If it comes from an archive.
   std::optional<archive::Restorable> point;
-  /// Otherwise: the archive that it takes over has later entries, which it would hide.
-  bool is_behind_archive = false;
+  /// The place of an archive that it takes over, if that has later entries, which it would hide.
+  std::string further_place;
 
   bool is_whole() const {
-    return restored.joined.is_whole() && !is_behind_archive &&
+    return restored.joined.is_whole() && further_place.empty() &&
            (!point || point->passed_over.empty());
   }
 };
@@ -132,7 +105,7 @@ bool is_due_here(const Options& options, const Cluster& of_log) {
   const auto gateways = of_log.with_role(RoleKind::kGateway);
   for (const NodeSpec* gateway : gateways) {
     const fs::path folder = fs::path(options.data) / gateway->name;
-    if (fs::exists(folder) && !fs::is_empty(folder)) {
+    if (has_files(folder)) {
       throw Error("{} is not empty; stop its gateway, and move it away", folder.string());
     }
   }
@@ -142,22 +115,54 @@ bool is_due_here(const Options& options, const Cluster& of_log) {
   return false;
 }
 
-bool is_behind_archive(const Restored& restored) {
-  if (!restored.archive) return false;
-  const auto goes_further = [&](const std::shared_ptr<ObjectStore>& store) {
-    const auto points = archive::list_points(*store, restored.archive->folder());
-    return !points.empty() && log::Position{points.front().term(), points.front().state().last()} >
-                                  restored.joined.last;
-  };
-  return std::ranges::any_of(
-      archive::open_stores(*restored.archive, objects::open_store_for_command), goes_further);
+std::string find_further_place(const Restored& restored) {
+  if (!restored.archive) return {};
+  const auto stores = archive::open_stores(*restored.archive, objects::open_store_for_command);
+  for (std::size_t place = 0; place < stores.size(); ++place) {
+    const auto points = archive::list_points(*stores[place], restored.archive->folder());
+    if (!points.empty() && log::Position{points.front().term(), points.front().state().last()} >
+                               restored.joined.last) {
+      return archive::url_of(*restored.archive, place);
+    }
+  }
+  return {};
+}
+
+/// If the place is one of an archive's two, finds out whether the other can stay in use, or has
+/// got uploads that this one has missed.
+void look_at_other_place(const wire::RestorePoint& point, RestoreUse use,
+                         archive::Inheritance& places, Job& job) {
+  const wire::ArchivePlan& plan = point.state().plan();
+  if (plan.second_url().empty() || (places.url != plan.url() && places.url != plan.second_url())) {
+    return;
+  }
+  const std::string& other = archive::url_of(plan, places.url == plan.url() ? 1 : 0);
+  const bool takes_over = use == RestoreUse::kTakeOver;
+  try {
+    const auto store = objects::open_store(other, places.region);
+    const wire::RestorePoint theirs = archive::load_newest(*store, plan.folder()).point;
+    if (!archive::is_or_succeeds(point.lineage(), theirs.lineage()) &&
+        !archive::is_or_succeeds(theirs.lineage(), point.lineage())) {
+      throw Error("it has another log");
+    }
+    if (!archive::is_newer(theirs, point)) {
+      places.keeps_both = takes_over;
+    } else if (takes_over) {
+      job.further_place = other;
+    } else {
+      fmt::print("{}: {} goes further.\n", name_log(job.cluster.site), other);
+    }
+  } catch (const Error& failure) {
+    fmt::print("{}: the archive's other place, {}, is left out, and may go further: {}.\n",
+               name_log(job.cluster.site), other, failure.what());
+  }
 }
 
 Job prepare(const Options& options, const Cluster& of_log, const std::vector<Source>& sources) {
   SystemEnv env(of_log.credentials);
   const auto begin = [&] {
     const NodeSpec& first = *of_log.with_role(RoleKind::kGateway).front();
-    return Job{of_log, std::make_unique<Draft>(fs::absolute(options.data) / first.name)};
+    return Job{of_log, std::make_unique<FolderDraft>(fs::absolute(options.data) / first.name)};
   };
   if (sources.empty()) {
     const Place place{options.from.front(), options.region};
@@ -168,8 +173,10 @@ Job prepare(const Options& options, const Cluster& of_log, const std::vector<Sou
     }
     Job job = begin();
     job.reach = describe(of_log.site, newest);
-    job.restored = restore_from_archive(job.draft->disk(), of_log, newest, place.url(),
-                                        place.region, options.use(), env.entropy());
+    archive::Inheritance places{place.url(), place.region};
+    look_at_other_place(newest.point, options.use(), places, job);
+    job.restored = restore_from_archive(job.draft->disk(), of_log, newest, places, options.use(),
+                                        env.entropy());
     job.point = std::move(newest);
     return job;
   }
@@ -182,7 +189,7 @@ Job prepare(const Options& options, const Cluster& of_log, const std::vector<Sou
                                       env.wall_clock());
   job.reach = fmt::format("{}: up to version {}, as it was in {}", name_log(of_log.site),
                           count(job.restored.sealed), job.restored.joined.source);
-  job.is_behind_archive = is_behind_archive(job.restored);
+  job.further_place = find_further_place(job.restored);
   return job;
 }
 
@@ -219,11 +226,11 @@ void tell_of_losses(const Job& job) {
         "without. The later quotes are left out, as by an older backup.\n",
         log, joined.left_out);
   }
-  if (job.is_behind_archive) {
+  if (!job.further_place.empty()) {
     fmt::print(
-        "{}: its archive at {} goes further than these folders, and taking it over loses the rest. "
+        "{}: its archive at {} goes further than {}, and taking it over loses the rest. "
         "Restore from there, or use --read-only.\n",
-        log, job.restored.archive->url());
+        log, job.further_place, job.point ? "this place" : "these folders");
   }
   if (job.point && !job.point->passed_over.empty()) {
     fmt::print("{}: its newest state is lost, so an older one is taken: {}.\n", log,

@@ -180,6 +180,19 @@ def test_a_side_alone_is_asked_about_at_once_and_carried_over_a_restart(
     assert {row[3] for row in cluster.stored()} == {"104"}
 
 
+def test_a_side_outlasts_a_restart_however_many_messages_ago_it_came(
+    cluster: NodeCluster, broker: Broker
+) -> None:
+    unchanged, others = ("--missing-side", "unchanged"), 160_000
+    broker.write(quote(100, 0) | {"ask": 104})
+    for _ in range(others // 1000):
+        broker.write(*[quote(7, 1, "B")] * 1000)
+    relay_until(cluster, broker, [100] + [7] * others, *unchanged)
+    broker.write({"ts": quote(0, 2)["ts"], "symbol": "A", "bid": 101})
+    relay_until(cluster, broker, [100] + [7] * others + [101], *unchanged)
+    assert cluster.stored()[-1][3] == "104"
+
+
 def test_rows_that_wait_in_a_repeated_hour_outlast_a_restart(
     cluster: NodeCluster, broker: Broker
 ) -> None:

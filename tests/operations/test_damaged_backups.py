@@ -91,9 +91,18 @@ def test_a_restore_that_is_killed_at_any_step_has_changed_nothing(tmp_path: Path
             environment = os.environ | {"LD_PRELOAD": str(shim), "FATAL_CALL": str(call)}
             assert subprocess.run(command, env=environment).returncode == -signal.SIGKILL
             assert files_of(source) == before
-            if restored.exists():  # Only the last sync was left.
+            if (restored / "published").exists():
                 break
+            assert not [path for path in restored.glob("*") if path.is_file()]
         assert call > 20
+        # A gateway that is killed as it moves the files up goes on with that too.
+        whole = {restored / path.name: content for path, content in files_of(restored).items()}
+        node = [BINARY, "node", "--name", "gateway-1", "--data", restored, *command[-2:]]
+        calls = itertools.count(1)
+        while (restored / "published").exists():
+            environment["FATAL_CALL"] = str(next(calls))
+            assert subprocess.run(node, env=environment).returncode == -signal.SIGKILL
+        assert files_of(restored) == whole
         expect_only_that_loss(cluster)
 
 

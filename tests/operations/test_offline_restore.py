@@ -10,6 +10,7 @@ from operations import test_released_formats as released
 from operations.test_procedures import send, stored
 from support import LocalCluster, json_lines, wait_for
 from support.api import ask, get
+from support.cluster import frozen
 from support.minio import KEYS, Minio
 from support.nodes import NodeCluster
 from support.restoring import (
@@ -143,6 +144,55 @@ def test_an_older_folder_does_not_take_over_an_archive_that_goes_further(tmp_pat
         assert refused.returncode == 1 and "goes further than these folders" in refused.stdout
         assert (archive / "main" / "owner").read_bytes() == owner
         cluster.run(*restore_words(cluster, [tmp_path / "FIRST"], "--read-only"))
+
+
+def test_of_two_places_the_further_is_taken_over_and_both_go_on(tmp_path: Path) -> None:
+    first, second, unused = (place(tmp_path, name) for name in ("first", "second", "unused"))
+    with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
+        cluster.run("archive", "set", "--to", first, "--to", second, "--every", 1)
+        send(cluster, "BOTH")
+        cluster.run("backup", "--to", unused)  # It waits for an upload.
+        with frozen(cluster.nodes("gateway")):
+            first.rename(tmp_path / "unmounted")
+        send(cluster, "ONE")
+        cluster.run("backup", "--to", unused)
+        assert f"{first} has missed uploads" in cluster.run("archive", "show").stdout
+        cluster.stop_nodes("gateway-1")
+        move_away(cluster)
+        (tmp_path / "unmounted").rename(first)
+
+        refused = cluster.run(*restore_words(cluster, [first]), check=False)
+        assert refused.returncode == 1 and f"{second} goes further" in refused.stdout
+        owners = [(it / "main" / "owner").read_bytes() for it in (first, second)]
+        cluster.run(*restore_words(cluster, [second]))
+        assert all((it / "main" / "owner").read_bytes() not in owners for it in (first, second))
+        cluster.start_nodes("gateway-1")
+        cluster.found()
+        send(cluster, "AFTER")
+        cluster.run("backup", "--to", unused)
+        assert "missed" not in cluster.run("archive", "show").stdout
+
+        cluster.stop_nodes("gateway-1")
+        move_away(cluster)
+        shutil.rmtree(second)
+        assert f"{second}, is left out" in cluster.run(*restore_words(cluster, [first])).stdout
+        cluster.start_nodes("gateway-1")
+        cluster.found()
+        assert stored(cluster) == ["BOTH", "ONE", "AFTER"]
+
+
+def test_a_folder_that_cannot_be_replaced_is_filled(tmp_path: Path) -> None:
+    """A link to another disk cannot be renamed over, just as a mount point cannot."""
+    with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
+        send(cluster, "KEPT")
+        cluster.stop_nodes("gateway-1")
+        sources = move_away(cluster)
+        (tmp_path / "disk" / "lost+found").mkdir(parents=True)
+        (cluster.folder / "gateway-1").symlink_to(tmp_path / "disk")
+        cluster.run(*restore_words(cluster, sources))
+        cluster.start_nodes("gateway-1")
+        cluster.found()
+        assert stored(cluster) == ["KEPT"] and (tmp_path / "disk" / "vote").exists()
 
 
 def test_a_damaged_newest_restore_point_is_a_loss(tmp_path: Path) -> None:

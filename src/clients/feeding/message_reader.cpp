@@ -10,6 +10,7 @@
 #include "files/bytes/csv.hpp"
 #include "files/bytes/other_formats.hpp"
 #include "files/json/json_rows.hpp"
+#include "files/read/best_quotes.hpp"
 
 namespace comove::feeding {
 namespace {
@@ -18,6 +19,9 @@ namespace {
 constexpr std::string_view kNameless = "the message";
 /// With this many bad messages and no good one, it is the flags that are wrong.
 constexpr std::uint64_t kMostBadAtFirst = 1000;
+/// How many messages a run reads again at least, if quotes or splits depend on earlier rows.
+constexpr std::int64_t kLeastLeadIn = 100'000;
+constexpr std::int64_t kOffsetsPerMark = 50'000;
 
 /// A stream's error, without the name and the line that it starts with.
 std::string_view cause_in(std::string_view text) {
@@ -45,6 +49,7 @@ std::string_view without_registry_prefix(std::string_view message) {
 }  // namespace
 
 std::span<const Quote> MessageReader::read(std::int64_t offset, std::string_view message) try {
+  note_offset(offset);
   const std::span<const Quote> quotes = parse(message);
   if (!stream_) return {};
   // A file is asked about once it has many. Here the first would be passed for good by then.
@@ -74,13 +79,28 @@ std::span<const Quote> MessageReader::read(std::int64_t offset, std::string_view
   return {};
 }
 
-void MessageReader::lead_in(std::string_view message) try {
+void MessageReader::lead_in(std::int64_t offset, std::string_view message) try {
+  note_offset(offset);
   parse(message);
   if (!stream_) return;
   lone_sides_ = stream_->report().lone_sides;
   for (const auto& [why, skipped] : stream_->report().skipped) rows_skipped_[why] = skipped.count;
 } catch (const Error&) {
   restart();  // That run had other flags.
+}
+
+void MessageReader::note_offset(std::int64_t offset) {
+  offset_ = offset;
+  if (!stream_) marks_ = {{first_offset_ = offset}};
+  if (offset < marks_.back().offset + kOffsetsPerMark || holds_rows()) return;
+  marks_.push_back({offset, stream_->best().rows()});
+  const std::uint64_t spent = stream_->best().spent_rows();
+  while (marks_.size() > 1 && marks_[1].rows <= spent) marks_.pop_front();
+}
+
+std::int64_t MessageReader::lead_in_offset() const {
+  if (!stream_->remembers_rows()) return offset_;
+  return std::max(first_offset_, std::min(offset_ - kLeastLeadIn, marks_.front().offset));
 }
 
 void MessageReader::restart() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <span>
@@ -26,7 +27,7 @@ class MessageReader : public QuoteSource {
   std::span<const Quote> read(std::int64_t offset, std::string_view message);
 
   /// Takes a message that an earlier run has dealt with, before any that is read().
-  void lead_in(std::string_view message);
+  void lead_in(std::int64_t offset, std::string_view message);
 
   /// An earlier run has had quotes. So a first message that lacks a time or a price is passed over,
   /// as that run would have done.
@@ -37,13 +38,21 @@ class MessageReader : public QuoteSource {
   std::span<const std::string> symbols() const override { return stream_->symbols(); }
   std::span<const ShareSplit> splits() const override { return stream_->splits(); }
   bool joins_rows() const { return stream_->joins_rows(); }
-  /// Whether the quotes or splits of a message may depend on earlier ones.
-  bool remembers_rows() const { return stream_->remembers_rows(); }
+  /// Where another reader must start, to read what follows the last message as this one will.
+  std::int64_t lead_in_offset() const;
   bool holds_rows() const { return stream_ && stream_->holds_rows(); }
 
  private:
+  /// So many rows had been joined before the message at that offset.
+  struct Mark {
+    std::int64_t offset = 0;
+    std::uint64_t rows = 0;
+  };
+
   std::span<const Quote> next() override { return {}; }
   std::span<const Quote> parse(std::string_view message);
+  /// Call it before each message is parsed.
+  void note_offset(std::int64_t offset);
   void restart();
   void note_skipped(std::int64_t offset, std::string_view why);
 
@@ -51,6 +60,11 @@ class MessageReader : public QuoteSource {
   ReadOptions options_;
   std::optional<QuoteStream> stream_;
   std::string text_;
+  /// Of the stream's first message, and its last.
+  std::int64_t first_offset_ = 0;
+  std::int64_t offset_ = 0;
+  /// The first is no later than the oldest row that is still in force.
+  std::deque<Mark> marks_;
   bool is_json_ = false;
   bool has_quotes_ = false;
   bool trusts_flags_ = false;

@@ -14,8 +14,6 @@ namespace {
 
 /// How much later than its message a quote may be stamped, by another clock.
 constexpr Duration kClockSkew = 1min;
-/// How many messages a run reads again, if quotes depend on earlier rows.
-constexpr std::int64_t kLeadIn = 100'000;
 
 ReadOptions compared_with_log(ReadOptions options, const Cluster& cluster,
                               const std::string& line) {
@@ -118,7 +116,7 @@ void PartitionRelay::run(const std::stop_token& stop) {
 
 bool PartitionRelay::take(std::int64_t offset, std::string_view value) {
   if (offset < first_offset_) {
-    reader_.lead_in(value);
+    reader_.lead_in(offset, value);
     return true;
   }
   if (earlier_end_ && offset >= earlier_end_->position.next) end_second_reading();
@@ -137,10 +135,7 @@ bool PartitionRelay::take(std::int64_t offset, std::string_view value) {
     origins_.push_back({place_, offset});
   }
   holds_rows_ = reader_.holds_rows();
-  if (!quotes.empty()) {
-    const bool goes_back = lead_in_ >= 0 && reader_.remembers_rows();
-    lead_in_ = goes_back ? std::max(lead_in_, offset - kLeadIn) : offset;
-  }
+  if (!quotes.empty()) lead_in_ = std::max(lead_in_, reader_.lead_in_offset());
   return quotes_.size() < kMaxBatchQuotes / 2;
 }
 

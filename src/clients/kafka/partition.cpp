@@ -165,6 +165,12 @@ void Partition::recover_from_range() {
     // With no last message to check, the broker's word that the log was too short must do.
     const bool was_short = position_.last < 0 && ends->oldest <= position_.next;
     if (ends->next < position_.next || was_short) refuse_as_other();
+    if (lead_in_ >= 0 && lead_in_ < std::min(ends->oldest, position_.last)) {
+      spdlog::warn(
+          "{}: Kafka has deleted offsets {} to {}, so any side or venue's quote that only they "
+          "told is forgotten",
+          name(), lead_in_, std::min(ends->oldest, position_.last) - 1);
+    }
     if (lead_in_ >= 0) lead_in_ = std::max(lead_in_, ends->oldest);
     if (ends->oldest > position_.last) forget_last();
     if (ends->oldest > position_.next) {

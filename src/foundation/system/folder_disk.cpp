@@ -118,6 +118,25 @@ void create_durably(const fs::path& folder) {
   }
 }
 
+/// A FolderDraft's files are in the first, and are the folder's once that has the second name.
+constexpr const char* kDraft = "draft";
+constexpr const char* kPublished = "published";
+
+void move_up_published(const fs::path& folder) {
+  const fs::path published = folder / kPublished;
+  if (std::error_code missing; !fs::is_directory(published, missing)) return;
+  sync_folder(folder);
+  const std::vector<fs::path> files(fs::directory_iterator{published}, fs::directory_iterator{});
+  for (const fs::path& file : files) {
+    const fs::path to = folder / file.filename();
+    if (fs::exists(to)) throw Error("{} and {} are of two restores", file.string(), to.string());
+    checked("rename", file, [&] { return ::rename(file.c_str(), to.c_str()); });
+  }
+  sync_folder(folder);
+  checked("remove", published, [&] { return ::rmdir(published.c_str()); });
+  sync_folder(folder);
+}
+
 class FolderDisk final : public Disk {
  public:
   FolderDisk(fs::path path, int access)
@@ -187,6 +206,7 @@ std::unique_ptr<Disk> open_folder(const fs::path& folder) {
   const fs::path path = fs::absolute(folder);
   create_durably(path);
   auto disk = std::make_unique<FolderDisk>(path, O_RDWR);
+  move_up_published(path);
   // A killed process, or a copy from a backup, leaves data that reads back but is not yet durable.
   for (const std::string& name : disk->list()) {
     // Nothing can rest on a file that we may not read.
@@ -197,12 +217,40 @@ std::unique_ptr<Disk> open_folder(const fs::path& folder) {
 }
 
 std::unique_ptr<Disk> open_folder_to_read(const fs::path& folder) {
+  if (fs::exists(folder / kPublished)) {
+    throw Error("{} is of a restore that was interrupted at its very end; start its gateway once",
+                folder.string());
+  }
   return std::make_unique<FolderDisk>(fs::absolute(folder), O_RDONLY);
 }
 
-void rename_folder(const fs::path& from, const fs::path& to) {
-  checked("rename", from, [&] { return ::rename(from.c_str(), to.c_str()); });
-  sync_folder(fs::absolute(to).parent_path());
+bool has_files(const fs::path& folder) {
+  const auto is_file = [](const fs::directory_entry& entry) { return entry.is_regular_file(); };
+  return fs::exists(folder / kPublished) ||
+         (fs::exists(folder) && std::ranges::any_of(fs::directory_iterator(folder), is_file));
+}
+
+FolderDraft::FolderDraft(fs::path folder)
+    : folder_(std::move(folder)),
+      is_new_(!fs::exists(folder_)),
+      lock_(open_folder(folder_)),
+      disk_(open_folder(folder_ / kDraft)) {
+  for (const std::string& left : disk_->list()) disk_->remove(left);
+}
+
+FolderDraft::~FolderDraft() {
+  if (!disk_) return;
+  std::error_code ignored;
+  fs::remove_all(folder_ / kDraft, ignored);
+  if (is_new_) fs::remove(folder_, ignored);
+}
+
+void FolderDraft::publish() {
+  const fs::path draft = folder_ / kDraft;
+  const fs::path published = folder_ / kPublished;
+  checked("rename", draft, [&] { return ::rename(draft.c_str(), published.c_str()); });
+  disk_.reset();
+  move_up_published(folder_);
 }
 
 }  // namespace comove

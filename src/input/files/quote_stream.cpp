@@ -65,6 +65,7 @@ class QuoteStream::Reader {
   bool holds_rows() const { return held_bytes_ != 0; }
   bool joins_rows() const { return census_.has_parts(); }
   bool remembers_rows() const { return joins_rows() || jumps_; }
+  const BestQuotes& best() const { return stages_.best(); }
   Duration bar_delay() const { return stages_.bar_delay(); }
 
   std::span<const std::string> symbols() const { return stages_.symbols(); }
@@ -302,6 +303,7 @@ void QuoteStream::check() const { reader_->check(); }
 std::string_view QuoteStream::unfinished() const { return reader_->unfinished(); }
 Duration QuoteStream::bar_delay() const { return reader_->bar_delay(); }
 bool QuoteStream::remembers_rows() const { return reader_->remembers_rows(); }
+const BestQuotes& QuoteStream::best() const { return reader_->best(); }
 bool QuoteStream::joins_rows() const { return reader_->joins_rows(); }
 std::span<const std::string> QuoteStream::symbols() const { return reader_->symbols(); }
 std::span<const ShareSplit> QuoteStream::splits() const { return reader_->splits(); }

@@ -13,6 +13,8 @@
 
 namespace comove {
 
+class BestQuotes;
+
 /// Reads CSV or JSON lines as they arrive, from a pipe or a growing file. It does no I/O, and holds
 /// back only the rows of a RepeatedHour.
 ///
@@ -59,6 +61,8 @@ class QuoteStream {
   bool joins_rows() const;
   /// Whether it does that, or needs earlier rows to judge splits.
   bool remembers_rows() const;
+  /// What joins them.
+  const BestQuotes& best() const;
   /// As QuoteFile::bar_delay().
   Duration bar_delay() const;
 

@@ -311,7 +311,7 @@ TEST(Archive, ABackupOutlivesEveryMachineAndTheArchive) {
   it.rig.store->objects = backup->objects;
   const wire::ArchivePlan& plan = newest.point.state().plan();
   restore_from_archive(it.machine("g1").sim_disk(), it.rig.cluster,
-                       archive::load_newest(*backup, "main"), plan.url(), plan.region(),
+                       archive::load_newest(*backup, "main"), {plan.url(), plan.region()},
                        RestoreUse::kTakeOver, 2);
   for (const char* name : kGateways) it.machine(name).reboot();
   it.rig.world.run_for(10s);

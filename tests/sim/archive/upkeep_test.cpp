@@ -59,6 +59,61 @@ TEST(Upkeep, ASecondPlaceThatIsEmptiedIsNotTakenForSound) {
   EXPECT_THAT(it.status("g1").detail(), HasSubstr("second has no restore point"));
 }
 
+class PlaceThatIsDown : public testing::TestWithParam<bool> {};
+
+TEST_P(PlaceThatIsDown, StopsNoUploadAndCatchesUpBeforeAnyRelease) {
+  Archived it(1);
+  it.second_url = "second";
+  const auto down = GetParam() ? it.rig.store : it.rig.second_store;
+  const auto other = GetParam() ? it.rig.second_store : it.rig.store;
+  const auto reach_of = [](ObjectStore& place) {
+    return archive::load_newest(place, "main").point.state().last();
+  };
+  it.start(15min);
+  it.rig.world.run_for(5min);
+  const wire::ArchiveState before = it.state();
+  down->faults.fails = 1;
+  it.rig.world.run_for(3 * kSegmentTime);
+  EXPECT_GT(reach_of(*other), before.last() + 300);
+  EXPECT_THAT(it.damage_in(other), IsEmpty());
+  EXPECT_EQ(it.state().released(), before.released());
+  EXPECT_THAT(it.status("g1").detail(), HasSubstr("uploads go only to"));
+
+  // Whichever a restore finds must be whole at every moment.
+  down->faults = {};
+  const log::Index missed = it.state().last();
+  for (int turn = 0; turn < 40; ++turn) {
+    EXPECT_THAT(it.damage_in(down), IsEmpty());
+    EXPECT_THAT(it.breaches(), IsEmpty());
+    it.rig.world.run_for(20s);
+  }
+  EXPECT_GT(reach_of(*down), missed);
+  EXPECT_GT(it.state().released(), missed);
+  EXPECT_THAT(it.status("g1").detail(), Not(HasSubstr("archive")));
+}
+
+TEST_P(PlaceThatIsDown, InTurnsWithTheOtherLosesNothing) {
+  Archived it(GetParam() ? 2 : 3);
+  it.second_url = "second";
+  it.start();
+  it.rig.world.run_for(2min);
+  const std::array places{it.rig.store, it.rig.second_store};
+  Random& random = it.rig.world.random();
+  for (int round = 0; round < 30; ++round) {
+    for (const auto& place : places)
+      place->faults.fails = std::array{0., 0., 0.05, 1.}[random.below(4)];
+    it.rig.world.run_for(it.rig.world.between(10s, 3min));
+    for (const auto& place : places) place->faults = {};
+    for (const auto& place : places) ASSERT_THAT(it.damage_in(place), IsEmpty());
+    ASSERT_THAT(it.breaches(), IsEmpty());
+  }
+  it.rig.world.run_for(kSegmentTime);
+  EXPECT_FALSE(it.state().has_lag());
+  EXPECT_GT(it.base_of("g1"), log::kOrigin.index);
+}
+
+INSTANTIATE_TEST_SUITE_P(Either, PlaceThatIsDown, testing::Bool());
+
 TEST(Upkeep, DamageThatNoCopyMendsIsShownByEveryGatewayUntilItIsPutRight) {
   Archived it(1);
   it.start();

@@ -34,8 +34,24 @@ BestQuotes::Listing& BestQuotes::update(std::vector<Listing>& venues, const Quot
   };
   listing->bid = side(row.bid, listing->bid);
   listing->ask = side(row.ask, listing->ask);
-  listing->time = row.time;
+  listing->time = latest_ = row.time;
+  if (row.bid != kUnchanged) listing->bid_row = rows_;
+  if (row.ask != kUnchanged) listing->ask_row = rows_;
+  ++rows_;
   return *listing;
+}
+
+std::uint64_t BestQuotes::spent_rows() const {
+  const auto is_recent = [this](const Listing& each) { return latest_ - each.time < kCarriedFor; };
+  std::uint64_t spent = rows_;
+  for (const std::vector<Listing>& venues : venues_) {
+    if (std::ranges::none_of(venues, is_recent)) continue;
+    for (const Listing& each : venues) {
+      if (each.bid != kWithdrawn) spent = std::min(spent, each.bid_row);
+      if (each.ask != kWithdrawn) spent = std::min(spent, each.ask_row);
+    }
+  }
+  return spent;
 }
 
 void BestQuotes::take_best(std::span<Listing> venues, const Listing& latest, Quote& quote) {

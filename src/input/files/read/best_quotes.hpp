@@ -29,21 +29,32 @@ class BestQuotes {
   /// after which the symbol lacks a side. `symbol_of` is by listing, and may grow between calls.
   void apply(std::vector<Quote>& rows, std::span<const SymbolId> symbol_of);
 
+  /// How many rows it has had.
+  std::uint64_t rows() const { return rows_; }
+  /// How many of the first rows no later quote depends on, except one of a symbol that has been
+  /// silent for kCarriedFor. It looks at every listing.
+  std::uint64_t spent_rows() const;
+
  private:
   struct Listing {
     UnixNanos time;
     std::uint32_t number = 0;
     Price bid = kWithdrawn;
     Price ask = kWithdrawn;
+    /// How many rows came before those that told these.
+    std::uint64_t bid_row = 0;
+    std::uint64_t ask_row = 0;
 
     bool is_crossed() const { return ask.nanos > 0 && bid > ask; }
   };
 
-  static Listing& update(std::vector<Listing>& venues, const Quote& row);
+  Listing& update(std::vector<Listing>& venues, const Quote& row);
   static void take_best(std::span<Listing> venues, const Listing& latest, Quote& quote);
 
   /// By symbol.
   std::vector<std::vector<Listing>> venues_;
+  std::uint64_t rows_ = 0;
+  UnixNanos latest_;
 };
 
 }  // namespace comove

@@ -37,6 +37,7 @@ class MarketStages {
 
   /// The symbols that the quotes so far refer to, by number.
   std::span<const std::string> symbols() const { return table_.symbols(); }
+  const BestQuotes& best() const { return best_; }
 
  private:
   std::optional<Duration> bar_delay_;

@@ -100,6 +100,15 @@ Stores open_stores(const wire::ArchivePlan& plan, const OpenObjectStore& open) {
   return stores;
 }
 
+const std::string& url_of(const wire::ArchivePlan& plan, std::size_t place) {
+  return place == 0 ? plan.url() : plan.second_url();
+}
+
+Stores without_lagging(Stores stores, const wire::ArchiveState& state) {
+  if (!state.has_lag() || stores.size() < 2) return stores;
+  return {stores[state.lag().place() == 0 ? 1 : 0]};
+}
+
 std::size_t Blobs::fetch(const wire::ArchiveBlob& blob, Message& message) const {
   std::exception_ptr failure;
   for (const auto& store : stores_) {

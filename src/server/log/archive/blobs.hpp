@@ -65,6 +65,12 @@ std::size_t fetch(ObjectStore& store, const wire::ArchiveBlob& blob, Message& me
 /// The plan's one or two places.
 Stores open_stores(const wire::ArchivePlan& plan, const OpenObjectStore& open);
 
+/// 0 is the first place, and 1 the second.
+const std::string& url_of(const wire::ArchivePlan& plan, std::size_t place);
+
+/// Those of the plan's places that have missed no upload.
+Stores without_lagging(Stores stores, const wire::ArchiveState& state);
+
 /// An archive's blobs, of which it keeps those that were used last. Lanes may share it.
 class Blobs {
  public:

@@ -15,10 +15,10 @@ std::string encode(const wire::Lineage& owner) {
 
 void require_heir(const wire::Lineage& log, const wire::Lineage& owner, const std::string& folder) {
   if (is_or_succeeds(log, owner)) return;
-  throw Error("{} belongs to log {}{}, and this is log {}. Give this one a place of its own",
-              folder, wire::format_identity(owner.identity()),
-              is_or_succeeds(owner, log) ? ", which has taken it over" : "",
-              wire::format_identity(log.identity()));
+  throw Foreign("{} belongs to log {}{}, and this is log {}. Give this one a place of its own",
+                folder, wire::format_identity(owner.identity()),
+                is_or_succeeds(owner, log) ? ", which has taken it over" : "",
+                wire::format_identity(log.identity()));
 }
 
 }  // namespace

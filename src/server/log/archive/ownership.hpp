@@ -3,12 +3,19 @@
 #include <optional>
 #include <string>
 
+#include "base/error.hpp"
 #include "comove/roster.pb.h"
 #include "runtime/object_store.hpp"
 
 // A log's folder in a place belongs to one log, which the object `owner` names. These functions
 // block, and throw Error.
 namespace comove::archive {
+
+/// The store answers, but the folder is another log's.
+class Foreign : public Error {
+ public:
+  using Error::Error;
+};
 
 std::string owner_name(const std::string& folder);
 
@@ -20,7 +27,7 @@ void write_owner(ObjectStore& store, const std::string& folder, const wire::Line
 bool is_or_succeeds(const wire::Lineage& log, const wire::Lineage& other);
 
 /// Makes the folder this log's, if it is nobody's or of a log that this was restored from. Throws
-/// if it is another's. Of two logs that find it free at once, only one gets it.
+/// Foreign if it is another's. Of two logs that find it free at once, only one gets it.
 void claim(ObjectStore& store, const std::string& folder, const wire::Lineage& log);
 
 /// Whether the two are names of one place. It writes to the first for a moment.

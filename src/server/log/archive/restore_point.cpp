@@ -199,13 +199,15 @@ void mend_points(ObjectStore& store, const Restorable& newest) {
   for (const std::string& name : find_damaged_points(store, folder)) store.remove(name);
 }
 
-wire::ArchiveState inherit(const Restorable& from, const std::string& url,
-                           const std::string& region, bool is_read_only) {
+wire::ArchiveState inherit(const Restorable& from, const Inheritance& places, bool is_read_only) {
   wire::ArchiveState state = from.point.state();
   wire::ArchivePlan& plan = *state.mutable_plan();
-  plan.set_url(url);
-  plan.clear_second_url();
-  plan.set_region(region);
+  if (!places.keeps_both) {
+    plan.set_url(places.url);
+    plan.clear_second_url();
+    state.clear_lag();
+  }
+  plan.set_region(places.region);
   plan.set_is_read_only(is_read_only);
   state.set_released(state.last());
   state.set_released_index(state.root().object());
@@ -213,11 +215,15 @@ wire::ArchiveState inherit(const Restorable& from, const std::string& url,
   return state;
 }
 
+bool is_newer(const wire::RestorePoint& point, const wire::RestorePoint& other) {
+  return recency(point) > recency(other);
+}
+
 /// A log checks the owner between saving a point and deleting what that no longer has.
 void take_over(ObjectStore& store, const Restorable& from, const wire::Lineage& heir) {
   const std::string& folder = from.point.state().plan().folder();
   write_owner(store, folder, heir);
-  if (recency(load_newest(store, folder).point) != recency(from.point)) {
+  if (is_newer(load_newest(store, folder).point, from.point)) {
     throw Error(
         "the old cluster was still adding to the archive, and no longer can: run this again");
   }

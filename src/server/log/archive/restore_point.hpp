@@ -40,9 +40,18 @@ std::vector<std::string> find_damaged_points(ObjectStore& store, const std::stri
 /// Replaces or removes those. `newest` must have passed over nothing.
 void mend_points(ObjectStore& store, const Restorable& newest);
 
+/// Where a restored log finds its archive.
+struct Inheritance {
+  std::string url;
+  std::string region;
+  /// That is one of the plan's two places, and the other stays in use too.
+  bool keeps_both = false;
+};
+
 /// The state of a log that is restored from that place, and so has no entry of its own.
-wire::ArchiveState inherit(const Restorable& from, const std::string& url,
-                           const std::string& region, bool is_read_only);
+wire::ArchiveState inherit(const Restorable& from, const Inheritance& places, bool is_read_only);
+
+bool is_newer(const wire::RestorePoint& point, const wire::RestorePoint& other);
 
 /// From now on only `heir` adds to the place, or deletes from it. It can be repeated with another.
 /// Throws if the place has got a newer point than `from`, whose objects may be gone by now.

@@ -22,6 +22,8 @@ constexpr int kMinScrubs = 2;
 constexpr int kMaxScrubs = 8;
 constexpr std::uint64_t kScrubBytes = 32 << 20;
 constexpr int kMaxDamaged = 16;
+/// A place that lags gets leaves in the same way.
+constexpr int kMaxCopies = 32;
 
 constexpr std::array kKinds{kHistory, kEntries, kIndex, kIndexCopy};
 
@@ -96,7 +98,13 @@ bool is_durable(const wire::ArchivePlan& plan) {
 }
 
 void Upload::run(Blobs& blobs) {
-  claim_places(blobs);
+  choose_places(blobs);
+  if (!state.has_lag()) return go_on(blobs);
+  Blobs whole(without_lagging(blobs.stores(), state));
+  go_on(whole);
+}
+
+void Upload::go_on(Blobs& blobs) {
   wire::ArchiveRuns root;
   bool sees_all = false;
   if (state.has_root()) {
@@ -106,10 +114,9 @@ void Upload::run(Blobs& blobs) {
       return replace_root(blobs, loss);
     }
     // A folder that only one machine has would be no copy for the others.
-    sees_all =
-        blobs.stores().size() == 1 || std::ranges::all_of(blobs.stores(), [&](const auto& store) {
-          return has_blob(*store, state.root());
-        });
+    const auto has_root = [&](const auto& store) { return has_blob(*store, state.root()); };
+    sees_all = !state.has_lag() &&
+               (blobs.stores().size() == 1 || std::ranges::all_of(blobs.stores(), has_root));
     if (sees_all && (is_alone || state.uploader() != rank)) state.set_shared(state.last());
   }
   state.set_uploader(rank);
@@ -127,19 +134,49 @@ void Upload::run(Blobs& blobs) {
   tend(blobs);
 }
 
-void Upload::claim_places(const Blobs& blobs) const {
+void Upload::claim_place(const Blobs& blobs, std::size_t place) const {
   const std::string& folder = state.plan().folder();
-  for (std::size_t i = 0; i < blobs.stores().size(); ++i) {
-    ObjectStore& store = *blobs.stores()[i];
-    if (state.point() != 0 && !read_owner(store, folder) && list_points(store, folder).empty()) {
-      throw Error(
-          "{} has no restore point: every gateway must see the same place. If it is lost, {}",
-          i == 0 ? state.plan().url() : state.plan().second_url(),
-          blobs.stores().size() > 1 ? "`comove archive set` with both places fills it again"
-                                    : "start anew with `comove archive off`");
-    }
-    claim(store, folder, lineage);
+  ObjectStore& store = *blobs.stores()[place];
+  if (state.point() != 0 && !read_owner(store, folder) && list_points(store, folder).empty()) {
+    throw Error("{} has no restore point: every gateway must see the same place. If it is lost, {}",
+                url_of(state.plan(), place),
+                blobs.stores().size() > 1 ? "`comove archive set` with both places fills it again"
+                                          : "start anew with `comove archive off`");
   }
+  claim(store, folder, lineage);
+}
+
+void Upload::choose_places(Blobs& blobs) {
+  for (std::size_t place = 0; place < blobs.stores().size(); ++place) {
+    const bool lags = state.has_lag() && state.lag().place() == place;
+    try {
+      claim_place(blobs, place);
+      if (lags) catch_up(blobs);
+    } catch (const Foreign&) {
+      throw;
+    } catch (const Error& failure) {
+      if (!lags && (blobs.stores().size() == 1 || state.has_lag() || state.point() == 0)) throw;
+      if (!lags) {
+        state.mutable_lag()->set_place(place);
+        state.mutable_lag()->set_last(state.last());
+      }
+      trouble = fmt::format("uploads go only to {} for now: {}", url_of(state.plan(), 1 - place),
+                            failure.what());
+    }
+  }
+}
+
+/// What the other place has lost meanwhile is found before its release, as any damage is.
+void Upload::catch_up(Blobs& blobs) {
+  Inspection copying(blobs, {blobs.stores()[state.lag().place()]}, Inspection::Mode::kFill);
+  for (int done = 0; state.lag().last() < state.last(); ++done) {
+    if (done >= kMaxCopies || (done >= kMinScrubs && copying.tally.bytes >= kScrubBytes)) return;
+    const Index next = std::max(state.lag().last() + 1, state.first_marked());
+    const Located leaf = locate(blobs, state.root(), next);
+    copying.check(state, leaf);
+    state.mutable_lag()->set_last(leaf.run->last());
+  }
+  state.clear_lag();
 }
 
 void Upload::add_part(Blobs& blobs, wire::ArchiveRuns root) {
@@ -180,7 +217,7 @@ void Upload::add_point(const Blobs& blobs) {
   *saved.mutable_kept() = checkpoint->kept();
   *point.mutable_lineage() = lineage;
   point.set_term(checkpoint->term());
-  claim_places(blobs);
+  for (const auto& store : blobs.stores()) claim(*store, state.plan().folder(), lineage);
   for (const auto& store : blobs.stores()) save_point(*store, rank, point, *checkpoint);
   state = saved;
   has_new_point_ = true;
@@ -195,6 +232,8 @@ void Upload::tend(Blobs& blobs) {
     }
   };
   if (state.last() == checkpoint->index()) attempt([&] { add_point(blobs); });
+  // The older restore points of a place that lags must stay whole, and one place is one copy.
+  if (state.has_lag()) return;
   attempt([&] { delete_doomed(blobs); });
   attempt([&] { release(blobs); });
   attempt([&] { expire(blobs); });
@@ -358,6 +397,7 @@ void Upload::go_back(const Blobs& blobs, Index last, const std::string& index,
   state.clear_root();
   if (root) *state.mutable_root() = *root;
   state.set_last(last);
+  if (state.has_lag()) state.mutable_lag()->set_last(std::min(state.lag().last(), last));
   state.set_point(0);
   state.set_shared(state.released());
   trouble = fmt::format("it has lost {}, so the entries after {} are uploaded again", cause, last);

@@ -41,7 +41,13 @@ struct Upload {
   void run(Blobs& blobs);
 
  private:
-  void claim_places(const Blobs& blobs) const;
+  void claim_place(const Blobs& blobs, std::size_t place) const;
+  /// Claims the places. One of two may be out of reach, and then lags until it has caught up.
+  void choose_places(Blobs& blobs);
+  /// Copies some of what the place that lags has missed.
+  void catch_up(Blobs& blobs);
+  /// Uploads to the places that do not lag.
+  void go_on(Blobs& blobs);
   void add_part(Blobs& blobs, wire::ArchiveRuns root);
   void add_point(const Blobs& blobs);
   /// All but the part. It leaves any failure in `trouble`.

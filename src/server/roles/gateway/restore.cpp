@@ -74,10 +74,9 @@ Restored restore_from_folders(Disk& into, const Cluster& cluster,
 }
 
 Restored restore_from_archive(Disk& into, const Cluster& cluster, archive::Restorable from,
-                              const std::string& url, const std::string& region, RestoreUse use,
+                              const archive::Inheritance& places, RestoreUse use,
                               std::uint64_t lot) {
-  const wire::ArchiveState state =
-      archive::inherit(from, url, region, use != RestoreUse::kTakeOver);
+  const wire::ArchiveState state = archive::inherit(from, places, use != RestoreUse::kTakeOver);
   Saved saved(from.checkpoint);
   // The first checkpoint may be older than the archive.
   saved.archive_entry().set_value(state.SerializeAsString());

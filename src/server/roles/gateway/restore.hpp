@@ -35,9 +35,9 @@ Restored restore_from_folders(Disk& into, const Cluster& cluster,
                               std::uint64_t lot, UnixNanos now);
 
 /// No entry is copied: the checkpoint is made to say that all before it are in the archive, which
-/// is now at `url`.
+/// is now at `places`.
 Restored restore_from_archive(Disk& into, const Cluster& cluster, archive::Restorable from,
-                              const std::string& url, const std::string& region, RestoreUse use,
+                              const archive::Inheritance& places, RestoreUse use,
                               std::uint64_t lot);
 
 }  // namespace comove
