@@ -111,6 +111,11 @@ class Mover {
       if (is_empty) to_.push_back(stores[i]);
       if (!is_empty) kept_[urls[i]] = stores[i];
     }
+    if (urls.size() > 1 &&
+        (urls[0].starts_with(urls[1] + '/') || urls[1].starts_with(urls[0] + '/'))) {
+      throw Error("one of {} and {} is within the other, so they would be one copy", urls[0],
+                  urls[1]);
+    }
     if (stores.size() > 1 && archive::are_same_place(*stores[0], *stores[1], entropy)) {
       throw Error("{} and {} are the same place", urls[0], urls[1]);
     }

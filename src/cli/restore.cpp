@@ -11,6 +11,7 @@
 #include "cli/commands.hpp"
 #include "cluster/cluster_file.hpp"
 #include "log/archive/ownership.hpp"
+#include "log/archive/verification.hpp"
 #include "log/restore/stopped_folder.hpp"
 #include "machines/assignment.hpp"
 #include "objects/stores.hpp"
@@ -57,9 +58,11 @@ struct Job {
   std::optional<archive::Restorable> point;
   /// The place of an archive that it takes over, if that has later entries, which it would hide.
   std::string further_place;
+  /// As archive::find_lost_state() gives it.
+  std::vector<std::string> lost_state;
 
   bool is_whole() const {
-    return restored.joined.is_whole() && further_place.empty() &&
+    return restored.joined.is_whole() && further_place.empty() && lost_state.empty() &&
            (!point || point->passed_over.empty());
   }
 };
@@ -173,6 +176,7 @@ Job prepare(const Options& options, const Cluster& of_log, const std::vector<Sou
     }
     Job job = begin();
     job.reach = describe(of_log.site, newest);
+    job.lost_state = archive::find_lost_state(place.open(), newest);
     archive::Inheritance places{place.url(), place.region};
     look_at_other_place(newest.point, options.use(), places, job);
     job.restored = restore_from_archive(job.draft->disk(), of_log, newest, places, options.use(),
@@ -231,6 +235,10 @@ void tell_of_losses(const Job& job) {
         "{}: its archive at {} goes further than {}, and taking it over loses the rest. "
         "Restore from there, or use --read-only.\n",
         log, job.further_place, job.point ? "this place" : "these folders");
+  }
+  if (!job.lost_state.empty()) {
+    fmt::print("{}: {} is missing or damaged, and may hold books, alerts or the newest window.\n",
+               log, fmt::join(job.lost_state, ", "));
   }
   if (job.point && !job.point->passed_over.empty()) {
     fmt::print("{}: its newest state is lost, so an older one is taken: {}.\n", log,

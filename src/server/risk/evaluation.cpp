@@ -20,6 +20,7 @@ constexpr Duration kSilencePeriod = 1s;
 
 constexpr std::string_view kNoSuchView = "no such view";
 constexpr std::string_view kNoSuchBook = "no such book";
+constexpr std::string_view kBookUnreadable = "book unreadable";
 constexpr std::string_view kSignInEnded = "sign-in ended";
 constexpr std::string_view kTokenEnded = "token ended";
 /// With these the rule has lost what it watched, so nothing that it has raised lasts.
@@ -128,7 +129,11 @@ bool Evaluation::check_all(View& view, const Rules::OfView& rules,
     } else {
       if (missed > subject.covered()) interrupt(subject, "skipped");
       const std::string_view obstacle = check(subject, rights, arrival);
-      if (!obstacle.empty()) interrupt(subject, obstacle);
+      if (obstacle == kBookUnreadable && !sources_.books.at(rights.book, version).is_coming) {
+        stop(subject, obstacle);
+      } else if (!obstacle.empty()) {
+        interrupt(subject, obstacle);
+      }
     }
   }
   view.last = version;
@@ -195,7 +200,7 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
   PositionsPtr book;
   if (rights.book) {
     const RevisionPtr revision = sources_.books.at(rights.book, version).revision;
-    if (!revision) return "book unreadable";
+    if (!revision) return kBookUnreadable;
     if (revision->head != rights.book &&
         !users::may(rights.reader, users::Action::kRead, revision->head->thing())) {
       return kNoSuchBook;

@@ -59,6 +59,25 @@ TEST(Upkeep, ASecondPlaceThatIsEmptiedIsNotTakenForSound) {
   EXPECT_THAT(it.status("g1").detail(), HasSubstr("second has no restore point"));
 }
 
+TEST(Upkeep, HistoryIsReadAndMadeAgainFromTheEntries) {
+  Archived it(1);
+  it.start();
+  it.rig.world.run_for(2 * kSegmentTime);
+  ASSERT_GT(it.base_of("g1"), log::kOrigin.index);
+  const auto copy = std::make_shared<sim::ObjectStore>(*it.rig.store);
+  for (const std::string& name : it.objects(archive::kHistory)) copy->objects.erase(name);
+  const archive::Restorable newest = archive::load_newest(*copy, "main");
+  EXPECT_THAT(archive::find_lost_state(copy, newest), IsEmpty());
+  for (const std::string& name : it.objects(archive::kEntries)) copy->objects.erase(name);
+  EXPECT_THAT(archive::find_lost_state(copy, newest), Not(IsEmpty()));
+
+  for (const std::string& name : it.objects(archive::kHistory)) it.rig.store->damage(name);
+  it.restart();
+  it.expect_history(it.watcher.steps, it.watcher.results, 20);
+  it.rig.world.run_for(2 * kSegmentTime);
+  EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
+}
+
 class PlaceThatIsDown : public testing::TestWithParam<bool> {};
 
 TEST_P(PlaceThatIsDown, StopsNoUploadAndCatchesUpBeforeAnyRelease) {

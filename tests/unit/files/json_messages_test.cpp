@@ -107,11 +107,21 @@ TEST_F(JsonMessages, TheFirstQuoteGivesTheColumnsWhateverComesBeforeIt) {
               HasSubstr(":2: found no price among the fields ts, symbol, px"));
 }
 
-TEST_F(JsonMessages, AQuoteInAnotherPlaceThanTheFirstIsReadOrCountedOrRefused) {
+TEST_F(JsonMessages, AQuoteInAnotherPlaceThanTheFirstIsReadOrRefused) {
   EXPECT_THAT(read_text(fmt::format("{{\"data\":{0}}}\n{{\"data\":[{0},{0}]}}", kQuote)),
               SizeIs(3));
-  EXPECT_THAT(read_text(fmt::format("{0}\n{{\"data\":{0}}}", kQuote)), SizeIs(1));
-  EXPECT_EQ(report.skipped[Skip::kNoPrice].count, 1U);
+  for (const std::string& text : {fmt::format("{0}\n{{\"data\":{0}}}", kQuote),
+                                  fmt::format("{0}\n{{\"data\":[{0},{0}]}}", kQuote),
+                                  fmt::format("{{\"data\":[{0}]}}\n{0}", kQuote)}) {
+    EXPECT_THAT(error_in(text), HasSubstr("has its price at"));
+  }
+  const auto after_a_quote = [&](std::string_view fields) {
+    return error_in(fmt::format("{}\n{{{},\"bid\":1,\"ask\":2}}", kQuote, fields));
+  };
+  EXPECT_THAT(after_a_quote(R"("ts":1739284200,"ticker":"B")"), HasSubstr("has its symbol at"));
+  EXPECT_THAT(after_a_quote(R"("time":1739284200,"symbol":"B")"), HasSubstr("has its time at"));
+  EXPECT_THAT(error_in(fmt::format("{{\"before\":{0},\"after\":{0}}}\n{0}", kQuote)),
+              HasSubstr("before.bid"));
   EXPECT_THAT(error_in(fmt::format("{{\"A\":{0}}}\n{{\"B\":{0}}}", kQuote)),
               HasSubstr(R"(a second quote, at "B.bid")"));
 }

@@ -182,6 +182,14 @@ TEST_F(FileSplits, AJumpStopsWithTheRowThatWouldExplainIt) {
   }
 }
 
+TEST_F(FileSplits, ARowOfTheTableThatIsSpeltOtherwiseIsNamed) {
+  for (const std::string name : {"a", "A.US", "0A"}) {
+    give_table("symbol,date,ratio\n" + name + ",2024-03-06,3:2\n");
+    const auto file = open_quote_file(write("quotes.csv", two_days(150, 100, "")), options);
+    EXPECT_THAT(to_string(file->report()), HasSubstr(name + R"(" do not count for "A")"));
+  }
+}
+
 TEST_F(FileSplits, TheTableCanCallAJumpATrueMove) {
   give_table("symbol,date,ratio\nA,2024-03-06,1:1\n");
   EXPECT_THAT(splits_in(two_days(100, 20, "")), IsEmpty());

@@ -55,6 +55,14 @@ TEST(SymbolList, OneThatIsFarTooLongIsRefusedUnread) {
   }
 }
 
+TEST(SymbolList, OneThatPandasHasCutIsRefused) {
+  EXPECT_THAT(
+      [] {
+        parse_symbol_list("0  XOM\n   ... \n91  CVX\nName: Ticker, Length: 92, dtype: object");
+      },
+      ThrowsMessage<Error>(HasSubstr("only a part")));
+}
+
 TEST(SymbolList, ARefusalListsTheColumns) {
   EXPECT_THAT([] { parse_symbol_list("Old Symbol,Qty,New Symbol\nFB,1,META\nSQ,2,XYZ"); },
               ThrowsMessage<UnclearColumn>(HasSubstr(R"(1 "Old Symbol", 3 "New Symbol")")));

@@ -151,10 +151,20 @@ TEST_F(Vendors, AFolderOfOneFileASymbol) {
 TEST_F(Vendors, AFileIsNamedForItsSymbol) {
   for (const std::string_view name :
        {"a/BAJAJ-AUTO.csv.gz", "BAJAJ-AUTO_2021-06-11_.csv", "BAJAJ-AUTO2021-06-11_.csv",
-        "BAJAJ-AUTO.20210611.CSV", "2021-06-11_BAJAJ-AUTO.csv"}) {
+        "BAJAJ-AUTO.20210611.CSV", "2021-06-11_BAJAJ-AUTO.csv", "BAJAJ-AUTO (1).csv"}) {
     EXPECT_EQ(symbol_in_name(name), "BAJAJ-AUTO") << name;
   }
   EXPECT_EQ(symbol_in_name("XS20210611.csv"), "XS20210611");
+}
+
+TEST_F(Vendors, AFieldIsNoSymbol) {
+  options.step = 24h;
+  EXPECT_THAT(read(write("A.csv", "Date,PX_LAST\n2025-01-02,7\n")),
+              ElementsAre(testing::EndsWith(" A 7 7")));
+  EXPECT_THAT(read_text("observation_date,SP500\n2025-01-02,7\n"),
+              ElementsAre(testing::EndsWith(" SP500 7 7")));
+  EXPECT_THAT(error_in("Date,A,B,A_volume,B_volume\n2025-01-02,1,2,300,400\n"),
+              HasSubstr(R"("A_volume" may be a field of "A")"));
 }
 
 TEST_F(Vendors, RealIndianTicks) {

@@ -1,5 +1,7 @@
 #include "files/checks/split_check.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -49,6 +51,13 @@ auto within(auto& splits, UnixNanos after, UnixNanos until) {
 auto find_same(auto& splits, UnixNanos time) {
   const auto found = splits.upper_bound(time - kSameSplit);
   return found != splits.end() && found->first < time + kSameSplit ? found : splits.end();
+}
+
+/// Without its case, leading zeros and any market's suffix.
+std::string stem_of(std::string_view symbol) {
+  symbol = symbol.substr(0, symbol.find_first_of(". :"));
+  symbol.remove_prefix(std::min(symbol.find_first_not_of('0'), symbol.size()));
+  return absl::AsciiStrToUpper(std::string{symbol});
 }
 
 }  // namespace
@@ -188,12 +197,30 @@ void SplitCheck::settle(Census& census) {
 void SplitCheck::finish(Census& census) {
   take_stated(census);
   settle(census);
+  note_misspelt(census);
   if (options_.has_sequel && !symbols_.empty()) {
     read_log();
     for (auto& [name, symbol] : symbols_) apply_until(symbol, UnixNanos::max(), census);
   }
   for (std::size_t listing = 0; listing < series_.size() && !options_.takes_splits; ++listing) {
     check_range(series_[listing], census.name_of(static_cast<SymbolId>(listing)));
+  }
+}
+
+void SplitCheck::note_misspelt(Census& census) const {
+  if (options_.splits.empty()) return;
+  const auto has_prices = [](const Symbol& symbol) { return symbol.first <= symbol.last; };
+  std::map<std::string, std::string_view> unlisted;
+  for (const auto& [name, symbol] : symbols_) {
+    if (has_prices(symbol) && symbol.stated.empty()) unlisted.emplace(stem_of(name), name);
+  }
+  std::size_t told = 0;
+  for (const auto& [name, symbol] : symbols_) {
+    if (has_prices(symbol) || symbol.stated.empty()) continue;
+    const auto alike = unlisted.find(stem_of(name));
+    if (alike == unlisted.end() || ++told > ReadReport::Symbols::kMaxNamed) continue;
+    census.report().note(fmt::format("the table's splits of {} do not count for {}", shown(name),
+                                     shown(alike->second)));
   }
 }
 

@@ -108,6 +108,8 @@ class SplitCheck {
 
   /// Gives the census the symbol's splits up to that time, if its prices are as they traded.
   void apply_until(Symbol& symbol, UnixNanos until, Census& census);
+  /// Tells of a symbol in the table of splits that the input may spell otherwise.
+  void note_misspelt(Census& census) const;
   void check_range(const Series& series, const std::string& symbol) const;
 
   const ReadOptions& options_;

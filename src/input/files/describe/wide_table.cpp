@@ -74,6 +74,23 @@ bool are_named_like_fields(std::span<const Layout::Series> all) {
   return fields.size() > 1 && (surely * 4 >= all.size() || (named == all.size() && named > 2));
 }
 
+/// As "AAPL_volume" is beside "AAPL".
+void refuse_field_of_another(std::span<const Layout::Series> all) {
+  std::set<std::string_view> symbols;
+  for (const Layout::Series& series : all) symbols.insert(series.symbol);
+  for (const std::string_view symbol : symbols) {
+    const std::size_t cut = symbol.find_last_of(" _.-/:");
+    if (cut == symbol.npos) continue;
+    for (const auto& [stem, field] : {std::pair{symbol.substr(0, cut), symbol.substr(cut + 1)},
+                                      std::pair{symbol.substr(cut + 1), symbol.substr(0, cut)}}) {
+      if (!symbols.contains(stem) || !is_field(heading_key(field))) continue;
+      throw Error(
+          "{0} may be a field of {1}; give --ignore-column {0}, or --layout wide if it is a symbol",
+          shown(symbol), shown(stem));
+    }
+  }
+}
+
 /// Whether a heading is more like a word than a ticker or a code.
 bool is_word(const std::string& heading) {
   const auto is_small = [](char c) { return absl::ascii_islower(c) || !absl::ascii_isascii(c); };
@@ -269,7 +286,9 @@ void refuse_fields(const Layout& layout, const Header& header) {
   const std::size_t words = std::ranges::count_if(layout.series, is_word, &Layout::Series::symbol);
   std::vector<std::size_t> one;
   if (words * 4 >= all && all <= kMaxLongColumns) one = find_one_series(layout, header);
-  if (one.empty() && !are_named_like_fields(layout.series)) return;
+  if (one.empty() && !are_named_like_fields(layout.series)) {
+    return refuse_field_of_another(layout.series);
+  }
   throw Error(
       "the headings {} may be fields and not symbols; if the file holds one instrument, give {} "
       "or --price-column, and if each column is one, --layout wide",

@@ -73,13 +73,6 @@ bool has_time_or_symbol(Record record, std::string_view stem, const ReadOptions&
   return has(options.time_column, headings::kTime) || has(options.symbol_column, headings::kSymbol);
 }
 
-/// Of the levels of a book only the first is a quote, but in a list of trades each is one.
-bool may_be_level(std::string_view path) {
-  const std::string key = heading_key(path);
-  return std::ranges::any_of(std::array{"bid", "ask", "level"},
-                             [&](const char* word) { return key.find(word) != key.npos; });
-}
-
 std::optional<std::string> stem_of_named(Record record, const ReadOptions& options) {
   std::optional<std::string> price = find_named(record, options.price_column);
   const bool is_trade = price && !may_be_level(*price);
@@ -119,6 +112,14 @@ std::optional<std::string> stem_of_usual(Record record, const ReadOptions& optio
 }
 
 }  // namespace
+
+bool may_be_level(std::string_view path) {
+  const std::string key = heading_key(path);
+  return std::ranges::any_of(std::array{"bid", "ask", "level"},
+                             [&](const char* word) { return key.find(word) != key.npos; });
+}
+
+std::string_view last_name_of(std::string_view path) { return path.substr(path.rfind('.') + 1); }
 
 JsonBody::JsonBody(std::string_view numbered) : numbered_(numbered) {
   while (const auto part = take_part(numbered)) {

@@ -9,6 +9,12 @@
 
 namespace comove {
 
+/// Of the levels of a book only the first is a quote, but in a list of trades each is one.
+bool may_be_level(std::string_view path);
+
+/// `bid` for `data.0.bid`.
+std::string_view last_name_of(std::string_view path);
+
 /// The part of a JSON message that is the quote: all of it, an object in it, or each item of a
 /// list.
 class JsonBody {

@@ -80,6 +80,52 @@ JsonColumns::JsonColumns(JsonFields::Record first, JsonBody body, ReadOptions op
     options_.time_column = JsonFields::kPrefix;
   }
   lack_ = find_lack(first);
+  if (lack_ == Lack::kNothing && options_.shape != Shape::kWide) find_parts();
+}
+
+/// Beside bids and asks, a message with one price is of another kind, such as a trade.
+void JsonColumns::find_parts() {
+  const auto add = [this](const char* name, const auto& flags_and_keys) {
+    Part part{name};
+    for (const auto& [flag, usual] : flags_and_keys) {
+      if (const auto column = find(flag, usual)) part.columns.push_back(*column);
+      part.usual.push_back(usual);
+    }
+    if (!part.columns.empty()) parts_.push_back(std::move(part));
+  };
+  using Wanted = std::vector<std::pair<std::string, Keys>>;
+  if (options_.price_column.empty()) {
+    add("price", Wanted{{options_.bid_column, kBid}, {options_.ask_column, kAsk}});
+  }
+  if (parts_.empty()) add("price", Wanted{{options_.price_column, kPrice}});
+  if (parts_.empty()) return;
+  add("symbol", Wanted{{options_.symbol_column, kSymbol}});
+  add("time", Wanted{{options_.time_column, kTime}});
+}
+
+void JsonColumns::note_unread(const std::string& path) {
+  const std::string_view name = last_name_of(path);
+  if (may_be_level(path.substr(0, path.size() - name.size()))) return;
+  const auto is_alike = [&](std::size_t column) { return last_name_of(paths_[column]) == name; };
+  for (Part& part : parts_) {
+    const auto is_usual = [&](Keys usual) { return is_among(heading_key(name), {usual}); };
+    if (std::ranges::any_of(part.columns, is_alike) || std::ranges::any_of(part.usual, is_usual)) {
+      part.elsewhere.insert(path);
+    }
+  }
+}
+
+void JsonColumns::require_no_part_elsewhere(JsonFields::Record record) const {
+  const auto is_empty = [this](std::size_t column) { return cells_[column].empty(); };
+  for (const Part& part : parts_) {
+    if (!std::ranges::all_of(part.columns, is_empty)) continue;
+    for (const JsonFields::Field* field : record) {
+      if (field->text.empty() || !part.elsewhere.contains(field->path)) continue;
+      throw LacksColumn("has its {} at {}, unlike the first quote; give all messages one shape",
+                        part.name, shown(field->path));
+    }
+    return;
+  }
 }
 
 /// Two vendors have other names in JSON than in their CSV, or two that differ only by case.
@@ -168,6 +214,7 @@ bool JsonColumns::write(JsonFields::Record record, std::string& rows) {
     if (column != kUnread) cells_[column] = field->text;
     ++place;
   }
+  require_no_part_elsewhere(record);
   if (std::ranges::all_of(cells_, &std::string_view::empty)) return false;
   for (const std::string_view cell : cells_) {
     append_cell(rows, cell);
@@ -197,7 +244,10 @@ std::size_t JsonColumns::column_of(const std::string& path) {
         "has the field {}, which the first quote lacks; list the fields with --header",
         shown(path));
   }
-  if (places_.size() < kMaxPaths) places_.emplace(path, kUnread);
+  if (places_.size() < kMaxPaths) {
+    places_.emplace(path, kUnread);
+    note_unread(path);
+  }
   return kUnread;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <string>
@@ -31,19 +32,34 @@ class JsonColumns {
   const JsonBody& body() const { return body_; }
 
   /// Appends a row of CSV, unless the record has nothing for any column. Throws LacksColumn for a
-  /// field that would have been read, had the first record had it.
+  /// field that would have been read, had the first record had it, and for a quote that has one of
+  /// its parts in another place than the first had.
   bool write(JsonFields::Record record, std::string& rows);
 
   /// Changes the options, so that they are for the rows.
   void describe(ReadOptions& options) const;
 
  private:
+  /// The time, the symbol or the price, without which a row is passed over.
+  struct Part {
+    const char* name = nullptr;
+    /// Any one of them will do.
+    std::vector<std::size_t> columns;
+    /// The headings that it may have elsewhere.
+    std::vector<Keys> usual;
+    /// The unread fields that look like it.
+    absl::flat_hash_set<std::string> elsewhere;
+  };
+
   std::string heading_of(const std::string& path) const;
   void add_column(const std::string& path);
   void hide_outer(Keys keys);
   std::optional<std::size_t> find(const std::string& flag, Keys usual) const;
   Lack find_lack(JsonFields::Record first);
   Lack add_other_side(bool has_bid);
+  void find_parts();
+  void note_unread(const std::string& path);
+  void require_no_part_elsewhere(JsonFields::Record record) const;
   std::size_t column_of(const std::string& path);
   bool is_other_price(const std::string& path) const;
   bool would_be_read(const std::string& heading) const;
@@ -56,6 +72,8 @@ class JsonColumns {
   absl::flat_hash_map<std::string, std::size_t> places_;
   /// The column of a side that no record has had yet.
   std::optional<std::size_t> absent_side_;
+  /// The price comes first.
+  std::vector<Part> parts_;
   bool is_databento_ = false;
   bool is_alpaca_ = false;
   Lack lack_ = Lack::kNothing;

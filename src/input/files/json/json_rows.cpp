@@ -21,7 +21,15 @@ constexpr int kMostPriceless = 100;
 constexpr std::string_view kOtherKinds = "leave out other kinds of message with --where";
 
 bool names_symbol(const JsonFields::Field* field) {
-  return is_among(heading_key(field->path.substr(field->path.rfind('.') + 1)), {headings::kSymbol});
+  return is_among(heading_key(last_name_of(field->path)), {headings::kSymbol});
+}
+
+bool is_price(const JsonFields::Field* field) {
+  using namespace headings;
+  const std::string_view name = last_name_of(field->path);
+  return is_among(heading_key(name), {kBid, kAsk, kPrice}) && !field->text.empty() &&
+         is_digit(field->text.front()) &&
+         !may_be_level(field->path.substr(0, field->path.size() - name.size()));
 }
 
 std::string describe_lack(Lack lack, Record record) {
@@ -125,7 +133,10 @@ class JsonRows::Converter {
       return true;
     }
     const std::string why = fmt::format("{}: {}", place(), describe_lack(columns.lack(), record));
-    if (columns.lack() != Lack::kPrice ||
+    // It has prices in several places, and nothing says which is the quote.
+    const bool is_unclear = options_.price_column.empty() && options_.bid_column.empty() &&
+                            std::ranges::any_of(record, is_price);
+    if (columns.lack() != Lack::kPrice || is_unclear ||
         (std::ranges::any_of(record, names_symbol) && ++priceless_ > kMostPriceless)) {
       throw NoQuote("{}", why);
     }

@@ -69,6 +69,11 @@ Row lines_of(std::string_view given) {
     static const std::regex mark{R"( *(-|\*|•|[0-9]+[.)]|\[[0-9]+\]) +(?=[^,;|\t]))"};
     line.erase(0, prefix_size(line, mark));
   }
+  // pandas gives the length of a series only if it has left out its middle.
+  static const std::regex cut{R"((Name: .*, )?Length: [0-9]+, dtype: )"};
+  if (!lines.empty() && lines.back().size() < 200 && std::regex_search(lines.back(), cut)) {
+    throw Error("pandas has printed only a part of this list; give its .tolist() instead");
+  }
   std::erase_if(lines, [](const std::string& line) {
     return line.find_first_not_of(",;\t| \"-:") == std::string::npos || line.starts_with("# ") ||
            line.starts_with("```") || line.starts_with("sep=") ||

@@ -41,7 +41,10 @@ std::string symbol_in_name(std::string_view file) {
       // LEAN's names end with what the file holds.
       "|_(?:(?:tick|second|minute)_(?:quote|trade)|(?:Quote|Trade)_Tick)$"};
   const std::size_t slash = file.rfind('/');
-  const std::string name = without_extensions(file.substr(slash + 1));
+  // A browser numbers a second download of one name.
+  static const std::regex kCopyNumber{R"((?!^) ?\(\d{1,2}\)$)"};
+  const std::string name =
+      std::regex_replace(without_extensions(file.substr(slash + 1)), kCopyNumber, "");
   if (slash != file.npos && slash != 0 && std::regex_match(name, kOnlyDate)) {
     return symbol_in_name(tail_of(file.substr(0, slash)));
   }

@@ -36,6 +36,8 @@ inline constexpr auto kTime = std::to_array<std::string_view>({"tsrecv",
                                                                "epoch",
                                                                "date",
                                                                "tradedate",
+                                                               "observationdate",
+                                                               "localtime",
                                                                "dt",
                                                                "t"});
 
@@ -81,7 +83,7 @@ inline constexpr auto kClose = std::to_array<std::string_view>({"close", "pxlast
 
 inline constexpr auto kPrice =
     std::to_array<std::string_view>({"mid", "midprice", "price", "last", "lastprice", "ltp",
-                                     "tradeprice", "close", "closeprice", "closelast"});
+                                     "tradeprice", "close", "closeprice", "closelast", "pxlast"});
 
 /// How many new shares a row's split gives for one.
 inline constexpr auto kSplit =

@@ -20,7 +20,12 @@ bool Inspection::check(const wire::ArchiveState& state, const Located& leaf) {
     return false;
   }
   for (const Listed& object : list_objects(*leaf.run, state)) {
-    if (!check(object)) note(object.name);
+    const auto find = [&] {
+      Copy content = find_copy(object);
+      return content || !object.name.ends_with(kHistory) ? content
+                                                         : remake_history(*leaf.run, object);
+    };
+    if (!check(object, find)) note(object.name);
   }
   const auto find_index = [&] {
     Copy content = find_copy(index);
@@ -83,6 +88,24 @@ Inspection::Copy Inspection::find_copy(const Listed& object) const {
     }
   }
   if (failure) std::rethrow_exception(failure);
+  return {};
+}
+
+Inspection::Copy Inspection::remake_history(const wire::ArchiveRun& leaf,
+                                            const Listed& object) const try {
+  Part part{.range = {leaf.first(), leaf.last()}, .is_thinned = true};
+  for (const wire::ArchiveRun::Slice& slice : leaf.slices()) {
+    wire::LogFetched stored;
+    sources_.fetch(slice.entries(), stored);
+    for (wire::LogEntry& entry : *stored.mutable_entries()) {
+      if (!entry.stream().empty()) part.entries.push_back(log::share(std::move(entry)));
+    }
+  }
+  Leaf again = pack(part, leaf.stem());
+  const auto is_there = [&](const auto& blob) { return holds(again.objects[0].content, blob); };
+  if (again.objects.empty() || !std::ranges::all_of(object.blobs, is_there)) return {};
+  return std::move(again.objects[0].content);
+} catch (const Damage&) {
   return {};
 }
 

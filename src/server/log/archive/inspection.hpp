@@ -47,6 +47,7 @@ class Inspection {
   bool check(const Listed& object, const std::function<Copy()>& find_copy);
   bool is_sound(const Listed& object, ObjectStore& place);
   Copy find_copy(const Listed& object) const;
+  Copy remake_history(const wire::ArchiveRun& leaf, const Listed& object) const;
   Copy remake_index(const wire::ArchiveBlob& root, const Located& leaf) const;
 
   Blobs& sources_;

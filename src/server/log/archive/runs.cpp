@@ -247,13 +247,24 @@ Read read_some(Blobs& blobs, const wire::ArchiveRuns& runs, const log::Selection
     return ++taken < kBlobsInARead && read.next <= selection.last;
   };
   const auto visit = [&](const wire::ArchiveRun& leaf) {
-    if (!selection.stream.empty()) {
-      return take(find_span(leaf, selection.stream)->entries(), leaf.last());
-    }
-    invariant(!leaf.slices().empty(), "no thinned leaf follows a whole one");
-    return std::ranges::all_of(leaf.slices(), [&](const wire::ArchiveRun::Slice& slice) {
+    const auto take_slice = [&](const wire::ArchiveRun::Slice& slice) {
       return slice.last() < read.next || take(slice.entries(), slice.last());
-    });
+    };
+    if (selection.stream.empty()) {
+      invariant(!leaf.slices().empty(), "no thinned leaf follows a whole one");
+      return std::ranges::all_of(leaf.slices(), take_slice);
+    }
+    try {
+      return take(find_span(leaf, selection.stream)->entries(), leaf.last());
+    } catch (const Damage& first) {
+      // The slices have every entry too, until they expire.
+      try {
+        if (!leaf.slices().empty()) return std::ranges::all_of(leaf.slices(), take_slice);
+      } catch (const Damage&) {
+        throw Damage(first);
+      }
+      throw;
+    }
   };
   try {
     if (walk(blobs, runs, holding(selection), visit)) read.next = selection.last + 1;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/storage/checkpoints.hpp"
+
 namespace comove::archive {
 namespace {
 
@@ -34,6 +36,30 @@ void mend_newest_index(Inspection& inspection, ObjectStore& place, const std::st
 }
 
 }  // namespace
+
+std::vector<std::string> find_lost_state(const std::shared_ptr<ObjectStore>& place,
+                                         const Restorable& from) {
+  const wire::ArchiveState& state = from.point.state();
+  std::vector<log::Mark> marks = log::kept_marks(from.checkpoint);
+  std::erase_if(marks, [](const log::Mark& mark) { return mark.stream.empty(); });
+  std::vector<std::string> lost;
+  const auto is_needed = [&](const wire::ArchiveRun& run) {
+    return run.last() >= state.first_marked() && is_kept(run, marks);
+  };
+  const auto check = [&](const wire::ArchiveRun& leaf) {
+    const std::vector<Listed> objects = list_objects(leaf, state);
+    const auto is_sound = [&](const Listed& object) { return object.read(*place).has_value(); };
+    if (std::ranges::none_of(objects, is_sound)) lost.push_back(leaf.stem() + kHistory);
+    return true;
+  };
+  try {
+    Blobs blobs({place});
+    walk(blobs, state.root(), is_needed, check);
+  } catch (const Damage&) {
+    lost.emplace_back("an index");
+  }
+  return lost;
+}
 
 Verdict verify(const std::shared_ptr<ObjectStore>& place, const std::string& folder,
                const std::shared_ptr<ObjectStore>& source) {
