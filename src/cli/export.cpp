@@ -73,7 +73,9 @@ class QuotePrinter {
     const bool is_known = stored_.is_in_loss();
     const Version before = stored_.sealed();
     stored_.start(start);
-    if (start.is_start_lost || (start.is_after_loss && !start.is_after_gap)) is_undamaged_ = false;
+    // A copy of the quotes before an outage does not show whether limits or damage left a gap in
+    // it.
+    if (start.is_start_lost || start.is_after_loss) is_undamaged_ = false;
     if (start.is_after_damage) {
       is_undamaged_ = false;
       spdlog::warn("{}no gateway has a sound copy of some quotes that came after version {}",

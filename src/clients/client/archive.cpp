@@ -212,19 +212,16 @@ Handle Archive::records(const wire::Summary& summary, Each<wire::Record> each, D
   query.set_all_symbols(with_symbols);
   *query.mutable_seen() = summary.place();
   const auto unpack = [each = std::move(each), on_start = std::move(on_start), is_first = true,
-                       ended_in_loss = false,
-                       was_gap = false](wire::Page& page, Request& request) mutable {
+                       ended_in_loss = false](wire::Page& page, Request& request) mutable {
     const bool is_gap = page.starts_late_at() == page.next();
     // A gateway that was refilled has a gap where the one that it copied had a damaged file.
     const bool is_damage = is_gap && page.start_is_lost();
     const bool is_after_loss = std::exchange(ended_in_loss, page.ends_in_loss() && !is_damage);
-    const bool is_after_gap = std::exchange(was_gap, is_gap);
     const bool is_after_damage = std::exchange(request.has_skipped, is_damage);
     if ((std::exchange(is_first, false) || is_after_loss || is_after_damage) && on_start) {
       RecordsStart start{.is_whole = page.starts_late_at() == 0,
                          .is_start_lost = page.start_is_lost(),
                          .is_after_loss = is_after_loss,
-                         .is_after_gap = is_after_gap,
                          .is_after_damage = is_after_damage,
                          .sealed = to_version(page.sealed_before()),
                          .symbols = {page.symbols().begin(), page.symbols().end()}};

@@ -88,10 +88,9 @@ class Archive {
     bool is_whole = true;
     /// Those were lost, and not dropped by retention.
     bool is_start_lost = false;
-    /// They go on after entries that the log has lost.
+    /// They go on after entries that the log has lost, or that limits had dropped while the gateway
+    /// that has the earlier ones was away.
     bool is_after_loss = false;
-    /// Retention had dropped those, while the gateway that has the earlier ones was away.
-    bool is_after_gap = false;
     /// They go on after entries that are damaged on every gateway that has them.
     bool is_after_damage = false;
     /// The last version that was sealed before them, or 0.

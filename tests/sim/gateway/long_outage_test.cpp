@@ -36,6 +36,7 @@ TEST(LongOutage, AnExportTakesEachQuoteFromWhicheverGatewayHasIt) {
   rig.world.machine("g1").reboot();
   rig.world.run_for(20s);
 
+  int losses = 0;
   const auto count_exported = [&](const std::string& reader) -> std::optional<std::size_t> {
     rig.read_from(reader);
     const wire::Summary summary = rig.query<wire::Summary>([](Archive& from, auto each, auto done) {
@@ -44,7 +45,7 @@ TEST(LongOutage, AnExportTakesEachQuoteFromWhicheverGatewayHasIt) {
                                       .value()[0];
     const auto records = rig.query<wire::Record>([&](Archive& from, auto each, auto done) {
       return from.records(
-          summary, each, done, [](auto&) {}, true);
+          summary, each, done, [&](auto& start) { losses += start.is_after_loss; }, true);
     });
     if (!records) return std::nullopt;
     std::set<std::int64_t> bids;
@@ -58,6 +59,7 @@ TEST(LongOutage, AnExportTakesEachQuoteFromWhicheverGatewayHasIt) {
     return bids.size();
   };
   EXPECT_EQ(count_exported("first"), 60U);
+  EXPECT_EQ(losses, 0);
   // Without g3, nobody may say that the quotes in g1's gap are gone.
   rig.world.machine("g3").kill();
   rig.world.run_for(10s);
@@ -66,6 +68,7 @@ TEST(LongOutage, AnExportTakesEachQuoteFromWhicheverGatewayHasIt) {
   rig.world.machine("g3").reboot();
   rig.world.run_for(20s);
   EXPECT_THAT(count_exported("third").value(), testing::AllOf(testing::Gt(25U), testing::Lt(60U)));
+  EXPECT_EQ(losses, 1);
   rig.world.machine("g2").kill();
 }
 
