@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "wire/folded.hpp"
 #include "wire/varints.hpp"
 
 namespace comove::wire {
@@ -60,9 +61,31 @@ struct Way<FeedMessage> : WayThrough<FeedMessage::kBatchFieldNumber, &FeedMessag
 };
 template <>
 struct Way<Batch> : WayThrough<Batch::kQuotesFieldNumber, &Batch::mutable_quotes> {};
+
 template <>
-struct Way<ArchiveMessage>
-    : WayThrough<ArchiveMessage::kStepFieldNumber, &ArchiveMessage::mutable_step> {};
+struct Way<ArchiveMessage> {
+  static bool has(int field) {
+    return field == ArchiveMessage::kStepFieldNumber || field == ArchiveMessage::kAheadFieldNumber;
+  }
+  static bool read(int field, std::string_view bytes, ArchiveMessage& message) {
+    return merge(bytes, field == ArchiveMessage::kStepFieldNumber ? *message.mutable_step()
+                                                                  : *message.mutable_ahead());
+  }
+};
+
+template <>
+struct Way<Record> {
+  static bool has(int field) {
+    return field == Record::kSealFieldNumber || field == Record::kResultFieldNumber ||
+           field == Record::kEarlyResultFieldNumber;
+  }
+  static bool read(int field, std::string_view bytes, Record& record) {
+    if (field == Record::kSealFieldNumber) return merge(bytes, *record.mutable_seal());
+    return parse_folded(bytes, field == Record::kResultFieldNumber
+                                   ? *record.mutable_result()
+                                   : *record.mutable_early_result());
+  }
+};
 
 template <>
 struct Way<QuoteColumns> {
@@ -121,6 +144,8 @@ bool merge(std::string_view bytes, Whole& message) {
 }  // namespace
 
 bool parse(std::string_view bytes, Message& message) { return merge(bytes, message); }
+
+bool parse(std::string_view bytes, Record& record) { return merge(bytes, record); }
 
 Frame encode_batch(Batch batch) {
   QuoteColumns& columns = *batch.mutable_quotes();

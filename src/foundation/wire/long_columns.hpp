@@ -5,12 +5,17 @@
 #include <string_view>
 
 #include "comove/message.pb.h"
+#include "comove/record.pb.h"
 #include "wire/frame.hpp"
 
 namespace comove::wire {
 
 /// Takes an empty message, and returns false if the bytes are malformed.
 [[nodiscard]] bool parse(std::string_view bytes, Message& message);
+
+/// The same for a record of a gateway's own log, whose result may come out folded
+/// (wire/folded.hpp).
+[[nodiscard]] bool parse(std::string_view bytes, Record& record);
 
 /// The frame of a message that holds only this batch.
 Frame encode_batch(Batch batch);

@@ -47,6 +47,41 @@ TEST(Readers, WithTheViewTokenAreTakenUpToTheirStatedNumberAndLeaveRoomForNodes)
   EXPECT_GT(refused, 0);
 }
 
+TEST(LargeSteps, ComeAtOnceFromTwoGatewaysAndLaterFromTheRest) {
+  Rig rig(1, [](Cluster& cluster) { cluster.settings.set_min_moves(1); });
+  Producer& producer = rig.produce("a", {.line = "a", .clock_stamped = true});
+  const Watcher& watcher = rig.watch("watcher");
+  for (int second = 0; second < 4; ++second) {
+    rig.world.run_for(1s);
+    for (int symbol = 0; symbol < ReadService::kLargeStep; ++symbol) {
+      producer.send(producer.env.wall_clock(), fmt::format("S{}", symbol));
+    }
+  }
+  rig.run_to_next_close(-100ms);
+  ASSERT_GE(watcher.steps.back().returns_size(), ReadService::kLargeStep);
+  std::map<std::string, Duration> delays;
+  rig.world.network().inspector = [&](const std::string& from, auto& to, wire::Message& message) {
+    if (to != "watcher" || !message.archive().has_step()) return true;
+    delays[from] = rig.world.true_time() - to_version(message.archive().step().version());
+    return true;
+  };
+  rig.world.run_for(1s);
+  ASSERT_EQ(delays.size(), 3);
+  for (const auto& [gateway, delay] : delays) {
+    EXPECT_EQ(delay >= ReadService::kSpareDelay, gateway == rig.leader()) << gateway;
+  }
+
+  for (const auto& [gateway, delay] : delays) {
+    if (gateway != rig.leader()) rig.world.network().cut(gateway, "watcher");
+  }
+  const std::size_t steps = watcher.steps.size();
+  rig.world.run_for(3s);
+  rig.world.network().inspector = nullptr;
+  EXPECT_EQ(watcher.steps.size(), steps + 3);
+  EXPECT_EQ(watcher.restarts, 1);
+  EXPECT_LT(watcher.worst_delay, ReadService::kSpareDelay + 50ms);
+}
+
 TEST(Greeting, HasOnlyTheLastResultOfARemovedView) {
   Rig rig(3);
   rig.produce("a", {});

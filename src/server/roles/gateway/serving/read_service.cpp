@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "roles/gateway/serving/queries.hpp"
+#include "roles/gateway/serving/step_share.hpp"
 #include "wire/result.hpp"
 #include "wire/rules.hpp"
 #include "wire/settings.hpp"
@@ -34,8 +35,9 @@ void ReadService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello,
   const bool may_propose = hello.purpose() == wire::Hello::PROPOSE;
   if (readers_.size() == kMaxReaders)
     throw Error("this gateway has {} readers already", kMaxReaders);
-  const auto reader = readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
-                                      {std::move(link), may_propose, hello.rules() < wire::kRules});
+  const auto reader =
+      readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
+                      {std::move(link), hello.name(), may_propose, hello.rules() < wire::kRules});
   reader->link->set_max_frame_bytes(may_propose ? wire::kMaxResultBytes : wire::kMaxHelloBytes);
   reader->link->set_handlers({
       .on_message =
@@ -126,6 +128,7 @@ void ReadService::publish(wire::Record& record, Instant now) {
     frame = remember(std::move(*record.mutable_result()));
   } else if (record.has_settings()) {
     forget_removed_views();
+    send_spares();
     frame = head();
   } else {
     return;
@@ -137,6 +140,12 @@ void ReadService::publish(wire::Record& record, Instant now) {
 }
 
 void ReadService::publish(wire::Step& step, Instant now) {
+  send_spares();
+  std::optional<StepShare> share;
+  if (step.returns_size() >= kLargeStep && !step.in_turn()) {
+    share.emplace(log_.status(), log_.roster(), name_);
+    sending_spares_ = env_.after(kSpareDelay, [this] { send_spares(); });
+  }
   wire::Frame frame;
   for (Reader& reader : readers_) {
     if (!is_listening(reader, now) || !reader.follow->steps()) continue;
@@ -152,7 +161,19 @@ void ReadService::publish(wire::Step& step, Instant now) {
       frame = wire::encode(message);
       sent.Swap(&step);
     }
-    reader.link->send(frame);
+    if (share && !share->has(reader.name, reader.follow->ahead())) {
+      reader.spare = frame;
+    } else {
+      reader.link->send(frame);
+    }
+  }
+}
+
+void ReadService::send_spares() {
+  sending_spares_.reset();
+  for (Reader& reader : readers_) {
+    wire::Frame frame = std::exchange(reader.spare, nullptr);
+    if (frame && is_listening(reader, env_.now())) reader.link->send(std::move(frame));
   }
 }
 
@@ -201,6 +222,7 @@ void ReadService::greet(Reader& reader) {
   const log::Status status = log_.status();
   if (status.gated || status.catching_up || !status.leader || !committed_.is_started()) return;
   reader.greeted = true;
+  reader.spare.reset();
   const auto send = [&](wire::Frame frame) {
     reader.watch.catch_up(*reader.link, std::move(frame));
   };

@@ -32,14 +32,21 @@ class ReadService {
   /// an answer.
   static constexpr std::size_t kMaxTotalBacklogBytes = 256 << 20;
   static constexpr std::size_t kRecentResults = 64;
+  /// A live step with this many returns goes to those outside the gateway's StepShare only after
+  /// this long, or when the next one does.
+  static constexpr int kLargeStep = 8192;
+  static constexpr Duration kSpareDelay = 150ms;
 
   /// Takes a proposed result, graph report or settings. Throws Error if it is malformed, and sets
   /// the message's refusal for settings that cannot be put in force.
   using Propose = std::function<void(wire::ArchiveMessage&)>;
 
-  /// `tuning` is the text that summaries carry.
-  ReadService(log::ReplicatedLog& log, const Ledger& committed, std::string tuning, Propose propose)
-      : log_(log),
+  /// `name` is the gateway's, and `tuning` is the text that summaries carry.
+  ReadService(Env& env, std::string name, log::ReplicatedLog& log, const Ledger& committed,
+              std::string tuning, Propose propose)
+      : env_(env),
+        name_(std::move(name)),
+        log_(log),
         committed_(committed),
         tuning_(std::move(tuning)),
         propose_(std::move(propose)) {}
@@ -66,6 +73,7 @@ class ReadService {
  private:
   struct Reader {
     std::unique_ptr<Link> link;
+    std::string name;
     bool may_propose = false;
     /// It does not know wire::kRules.
     bool is_outdated = false;
@@ -75,6 +83,8 @@ class ReadService {
     BacklogWatch watch{kMaxBacklogBytes};
     /// The version and `sealed_at_ns` of the last step that it was sent ahead.
     std::pair<std::int64_t, std::int64_t> ahead;
+    /// The last step, if it has yet to be sent.
+    wire::Frame spare;
   };
 
   struct FinalResult {
@@ -86,12 +96,15 @@ class ReadService {
   void query(Reader& reader, const wire::Query& query);
   bool is_hoarding(const Reader& reader) const;
   void publish(wire::Step& step, Instant now);
+  void send_spares();
   static bool is_listening(Reader& reader, Instant now);
   void greet(Reader& reader);
   void forget_removed_views();
   wire::Frame remember(wire::Result result);
   wire::Frame head() const;
 
+  Env& env_;
+  std::string name_;
   log::ReplicatedLog& log_;
   const Ledger& committed_;
   std::string tuning_;
@@ -99,6 +112,7 @@ class ReadService {
   Propose propose_;
   std::map<std::string, std::deque<FinalResult>> recent_results_;
   std::list<Reader> readers_;
+  Handle sending_spares_;
 };
 
 }  // namespace comove

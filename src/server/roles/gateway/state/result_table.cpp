@@ -7,14 +7,16 @@
 
 #include "base/error.hpp"
 #include "roles/gateway/state/budget.hpp"
+#include "wire/folded.hpp"
 #include "wire/result.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
 namespace {
 
-ResultTable::Shared share(const wire::Result& result) {
-  auto shared = std::make_shared<const wire::Result>(result);
+ResultTable::Shared share(wire::Result result) {
+  wire::fold(result);
+  auto shared = std::make_shared<const wire::Result>(std::move(result));
   shared->ByteSizeLong();  // From now on its size is cached.
   return shared;
 }
