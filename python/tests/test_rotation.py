@@ -1,6 +1,13 @@
-from comove.cluster import Cluster
+import json
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from comove.cluster import Address, Cluster
 from comove.rotation import Rotation
 
+CASES = json.loads((Path(__file__).parents[2] / "tests/traces/moves/cases.json").read_bytes())
 FILE = """
 format = 1
 id = "test"
@@ -23,3 +30,16 @@ def test_links_share_a_zone_only_once_all_publishers_elsewhere_have_failed(tmp_p
         assert set(tried[:len(elsewhere)]) == elsewhere and len(set(tried)) == 4
         rotation.note_success(1)
         assert rotation.take(1).host in elsewhere
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case["name"])
+def test_a_link_follows_advice_as_in_the_shared_cases(case):
+    publishers = [Address(f"host-{rank}", 1) for rank in range(len(case["zones"]))]
+    zones = {each.host: zone for each, zone in zip(publishers, case["zones"])}
+    rotation = Rotation(SimpleNamespace(publishers=publishers, zones=zones))
+    for link, rank in enumerate([case["own"], *case["taken"]]):
+        rotation._advised[link] = publishers[rank]
+        rotation.take(link)
+    leaves = rotation.follow(0, [str(publishers[rank]) for rank in case["advised"]])
+    rotation.give_back(0)
+    assert (publishers.index(rotation.take(0)) if leaves else None) == case["goes_to"]

@@ -32,6 +32,8 @@ def take(tracker, step):
             tracker.closed(step["link"])
         case "probe":
             tracker.probing(step["link"], now)
+        case "advise":
+            assert tracker.may_leave(step["link"], now) == step["leaves"], step
         case "receive":
             sent = step["message"]
             message = parse_message(UNREAD | sent if sent["type"] == "result" else sent)

@@ -207,7 +207,7 @@ def requests_of(page):
     asked = set()
     for method, parameters in page.traffic():
         if method == "Network.webSocketFrameSent":
-            assert parameters["response"]["payloadData"] == "time"
+            assert parameters["response"]["payloadData"] == "time, moves"
         request = parameters.get("request", {"method": "GET", "url": parameters.get("url", "")})
         if method.endswith(("WillBeSent", "webSocketCreated")) and "//" in request["url"][:8]:
             url = urlsplit(request["url"])

@@ -13,6 +13,7 @@ const ACTIONS = {
   close: (merger, { link }) => merger.closed(link),
   probe: (merger, { link, at }) => assert.ok(merger.takeProbe(link, at)),
   receive: (merger, { link, message, at }) => merger.receive(link, message, at),
+  advise: (merger, { link, at, leaves }) => assert.equal(merger.mayLeave(link, at), leaves),
   check: (merger, { at }) => merger.check(at),
 };
 

@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from collections.abc import Iterable
 
 from comove.cluster import Address, Cluster
 
@@ -14,16 +15,31 @@ class Rotation:
         self._zones = cluster.zones
         self._free = random.sample(cluster.publishers, len(cluster.publishers))
         self._taken: dict[int, Address] = {}
+        self._advised: dict[int, Address] = {}
         self._failures: Counter[int] = Counter()
 
     def take(self, link: int) -> Address:
         in_use = {self._zones.get(other.host) for other in self._taken.values()}
         elsewhere = [each for each in self._free if self._zones.get(each.host) not in in_use]
         publisher = (elsewhere if self._failures[link] < len(elsewhere) else self._free)[0]
+        if (advised := self._advised.pop(link, publisher)) in self._free:
+            publisher = advised
         self._free.remove(publisher)
         self._taken[link] = publisher
         self._failures[link] += 1
         return publisher
+
+    def follow(self, link: int, addresses: Iterable[str]) -> bool:
+        """Has the link's next publisher be the first of these that is free, and is not in another
+        link's zone unless its present one is too. False if there is none."""
+        barred = {self._zones.get(other.host) for other in self._taken.values()}
+        barred.remove(self._zones.get(self._taken[link].host))
+        free = {str(each): each for each in self._free if self._zones.get(each.host) not in barred}
+        for address in addresses:
+            if address in free:
+                self._advised[link] = free[address]
+                return True
+        return False
 
     def note_success(self, link: int) -> None:
         self._failures[link] = 0

@@ -34,6 +34,8 @@ LOST_PAUSE_S = 1.0
 """The same for a view that is refused, while others go on."""
 MAX_DIAL_S = 24.0
 """Each dial that times out doubles the next one's time up to this, as handshakes may be queuing."""
+PROBE = "time, moves"
+"""It asks for the time, and says that we take advice to move."""
 PROBE_PERIOD_S = 5.0
 STALE_PATIENCE_S = 2.0
 """How long a new connection stays with a publisher that is stale."""
@@ -388,9 +390,11 @@ class _Reader:
         while not (len(stale) == len(leans) and has_spare and _now() >= patient_until):
             if not probing and _now() >= asked + PROBE_PERIOD_S:
                 asked, probing = _now(), True
-                await socket.send("time")
+                await socket.send(PROBE)
                 await self._tell_all(Tracker.probing, link, asked)
             document = json.loads(await _hear(socket))
+            if document["type"] == "move" and self._leaves(link, document["to"]):
+                return "it has sent us elsewhere"
             view = document.get("for", first)
             message = parse_message(leans[view].read(document))
             if not self.trackers[view].admits(message):
@@ -411,6 +415,15 @@ class _Reader:
             else:
                 await self._news.put(partial(self._deliver, link, view, message))
         return stale[first]
+
+    def _leaves(self, link: int, addresses: list[str]) -> bool:
+        # The trackers hear only later that the other link has left.
+        leaves = (len(self.serving) == LINKS
+                  and any(each.may_leave(link, _now()) for each in self.trackers.values())
+                  and self._rotation.follow(link, addresses))
+        if leaves:
+            self.serving.discard(link)
+        return leaves
 
     def _deliver(self, link: int, view: str, message: Incoming) -> list[Tagged]:
         tracker = self.trackers[view]

@@ -8,7 +8,8 @@ from comove.messages import Graph, Groups, GroupsFirstMessage, Heartbeat, Result
 
 LATE_AFTER_MS = 2000
 STALE_MARGIN_S = 1.0
-MAX_SILENCE_S = 3.0
+HEARTBEAT_PERIOD_S = 1.5
+MAX_SILENCE_S = 2 * HEARTBEAT_PERIOD_S
 MAX_AWAITED = 64
 """No publisher keeps more results."""
 
@@ -74,6 +75,11 @@ class Tracker:
 
     def closed(self, link: int) -> None:
         del self._links[link]
+
+    def may_leave(self, link: int, now: float) -> bool:
+        """Whether the link can follow a publisher's advice now: another is serving meanwhile."""
+        return any(not other.astray and not other.stale and now - other.heard <= HEARTBEAT_PERIOD_S
+                   for number, other in self._links.items() if number != link)
 
     def admits(self, message: Incoming) -> bool:
         """False if the message names another view than ours."""

@@ -101,6 +101,7 @@ void Tally::merge(const Tally& other) {
   graphs_missing_ += other.graphs_missing_;
   closed_ += other.closed_;
   disconnects_ += other.disconnects_;
+  moves_ += other.moves_;
 }
 
 void Tally::add_view(const std::string& name, Tally other, std::uint64_t screens) {
@@ -154,6 +155,7 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
                           {"longest_link_wait_ms", at(link_waits_, 1, link_waits_.samples())},
                           {"failed_dials", closed_ - disconnects_},
                           {"disconnects", disconnects_},
+                          {"moves", moves_},
                           {"disagreements", disagreements()},
                           {"result_bytes", bytes_ / std::max<std::uint64_t>(messages_, 1)},
                           {"latency_ms", latency(latency_)},

@@ -43,6 +43,8 @@ class Tally {
   void add_closed() { ++closed_; }
   /// Counts the end of a connection that had brought a message.
   void add_disconnect() { ++disconnects_; }
+  /// Counts a connection that went to another publisher because it was asked to.
+  void add_move() { ++moves_; }
   /// Counts how long a screen was without one of its links, at its start or after a disconnect.
   void add_link(Duration wait) { link_waits_.add(to_millis(wait)); }
   /// `other` is of the same view.
@@ -89,6 +91,7 @@ class Tally {
   std::uint64_t graphs_missing_ = 0;
   std::uint64_t closed_ = 0;
   std::uint64_t disconnects_ = 0;
+  std::uint64_t moves_ = 0;
 };
 
 }  // namespace comove::crowd

@@ -99,7 +99,6 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
   bool can_probe() const { return stream_.is_open() && !probing_; }
 
   void probe() {
-    static constexpr std::string_view kProbe = "time";
     probing_ = true;
     stream_.async_write(asio::buffer(kProbe), then([this](std::size_t) { probing_ = false; }));
   }
@@ -169,11 +168,6 @@ std::vector<Address> publisher_addresses(const Cluster& cluster) {
   return addresses;
 }
 
-std::string url_authority(const Address& address) {
-  const bool is_ipv6 = address.host.find(':') != std::string::npos;
-  return is_ipv6 ? fmt::format("[{}]:{}", address.host, address.port) : to_string(address);
-}
-
 Client::Client(SystemEnv& env, const Cluster& cluster, Options options, Handlers handlers)
     : env_(env),
       cluster_(cluster),
@@ -240,6 +234,7 @@ void Client::receive(std::size_t link, std::string_view text) {
     handlers_.on_arrival(link, options_.publishers[slot.publisher], text, message);
   }
   const Instant judged = read_clock();
+  const std::vector<std::string> move_to = std::move(message.move_to);
   for (Message& shown : merger_.receive(link, std::move(message), judged)) {
     // The handler may have taken long over the skip before a result.
     if (shown.type == Message::Type::kResult) {
@@ -250,7 +245,32 @@ void Client::receive(std::size_t link, std::string_view text) {
   }
   if (merger_.is_astray(link)) {
     drop(link, "another view is its first");
+  } else if (!move_to.empty() && merger_.may_leave(link, judged)) {
+    move(link, move_to);
   }
+}
+
+std::vector<std::size_t> Client::taken_beside(std::size_t link) const {
+  std::vector<std::size_t> taken;
+  for (const Slot& other : slots_) {
+    if (&other != &slots_[link]) taken.push_back(other.publisher);
+  }
+  return taken;
+}
+
+void Client::move(std::size_t link, const std::vector<std::string>& addresses) {
+  std::vector<std::size_t> advised;
+  for (const std::string& address : addresses) {
+    const auto found = std::ranges::find(options_.publishers, address, url_authority);
+    if (found != options_.publishers.end()) advised.push_back(found - options_.publishers.begin());
+  }
+  Slot& slot = slots_[link];
+  const auto next = advised_publisher(zones_, slot.publisher, taken_beside(link), advised);
+  if (!next) return;
+  slot.connection->close();
+  slot.publisher = *next;
+  dial(link);
+  if (handlers_.on_move) handlers_.on_move();
 }
 
 void Client::drop(std::size_t link, std::string_view reason, bool refused) {
@@ -264,11 +284,7 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
   if (refused) {
     refusal_ = {failed, std::string{reason}};
   }
-  std::vector<std::size_t> taken;
-  for (const Slot& other : slots_) {
-    if (&other != &slot) taken.push_back(other.publisher);
-  }
-  slot.publisher = next_publisher(zones_, slot.publisher, taken, ++slot.failures);
+  slot.publisher = next_publisher(zones_, slot.publisher, taken_beside(link), ++slot.failures);
   const bool all_tried = slot.failures > publishers - slots_.size();
   const Duration pause = kRetryPause + Duration(env_.entropy() % kRetryPause.count());
   slot.retry = env_.after(all_tried ? pause : 0s, [this, link] { dial(link); });

@@ -14,6 +14,7 @@
 
 #include "cluster/cluster.hpp"
 #include "runtime/wall_lead.hpp"
+#include "screen/address.hpp"
 #include "screen/lean.hpp"
 #include "screen/merger.hpp"
 #include "system/system_env.hpp"
@@ -23,11 +24,9 @@ namespace comove::screen {
 /// Where each of the cluster's publishers serves screens, in file order.
 std::vector<Address> publisher_addresses(const Cluster& cluster);
 
-/// Host and port as a URL writes them.
-std::string url_authority(const Address& address);
-
-/// A screen: it keeps WebSockets to the cluster's publishers, replaces those that fail, and shows
-/// one ordered stream (see Merger). It may not be destroyed from inside its own handlers.
+/// A screen: it keeps WebSockets to the cluster's publishers, replaces those that fail or send it
+/// elsewhere, and shows one ordered stream (see Merger). It may not be destroyed from inside its
+/// own handlers.
 class Client {
  public:
   struct Options {
@@ -66,6 +65,8 @@ class Client {
     std::function<void(const Address&, std::string_view reason, bool refused)> on_close;
     /// A connection has brought its first message, or such a one has ended.
     std::function<void(std::size_t link, bool is_up)> on_link;
+    /// A link has left for another publisher, as it was asked to. That is no end of a connection.
+    std::function<void()> on_move;
   };
 
   /// `env` and `cluster` outlive this.
@@ -85,6 +86,9 @@ class Client {
   void dial(std::size_t link);
   void receive(std::size_t link, std::string_view text);
   void drop(std::size_t link, std::string_view reason, bool refused = false);
+  void move(std::size_t link, const std::vector<std::string>& addresses);
+  /// The publishers of the other links.
+  std::vector<std::size_t> taken_beside(std::size_t link) const;
   void probe(std::size_t link);
   /// The monotonic clock with the wall clock's forward jumps. If that was merely set, results are
   /// taken for late until a publisher has told the time again.

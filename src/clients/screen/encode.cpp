@@ -25,6 +25,10 @@ std::string stale_json(Version last, std::string_view reason) {
   return compact({{"type", "stale"}, {"last_version", count(last)}, {"reason", reason}});
 }
 
+std::string move_json(std::span<const std::string> addresses) {
+  return compact({{"type", "move"}, {"to", array_of(addresses)}});
+}
+
 std::string probe_answer_json(UnixNanos latest) {
   const auto millis = std::chrono::ceil<std::chrono::milliseconds>(latest.time_since_epoch());
   return compact({{"type", "heartbeat"}, {"time_ms", millis.count()}});

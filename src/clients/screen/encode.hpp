@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -36,6 +37,12 @@ std::string graphs_not_kept_json(Version until);
 std::string stale_json(Version last, std::string_view reason);
 
 inline constexpr std::string_view kHeartbeatJson = R"({"type":"heartbeat"})";
+
+/// Any text asks for the time. This one also says that the screen takes `move` messages.
+inline constexpr std::string_view kProbe = "time, moves";
+
+/// The connection should move to the first of these publishers that suits the screen.
+std::string move_json(std::span<const std::string> addresses);
 
 /// The heartbeat that answers a probe: cluster time is at most `latest`.
 std::string probe_answer_json(UnixNanos latest);

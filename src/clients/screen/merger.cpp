@@ -225,6 +225,13 @@ bool Merger::is_silent(std::size_t link, Instant now) const {
   return now - links_.at(link).heard > links_.at(link).patience;
 }
 
+bool Merger::may_leave(std::size_t link, Instant now) const {
+  return std::ranges::all_of(links_, [&](const LinkState& other) {
+    return &other == &links_.at(link) ||
+           (other.open && !other.stale && now - other.heard <= kHeartbeatPeriod);
+  });
+}
+
 bool Merger::should_move(std::size_t link, Instant now) const {
   const LinkState& state = links_.at(link);
   return state.stale && (state.had_result || now - state.dialed > kStalePatience);

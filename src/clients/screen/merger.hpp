@@ -71,6 +71,9 @@ class Merger {
   /// Whether the link's publisher is stale and another, if there is one, should be tried.
   bool should_move(std::size_t link, Instant now) const;
 
+  /// Whether the link can follow a publisher's advice now: all others are serving meanwhile.
+  bool may_leave(std::size_t link, Instant now) const;
+
  private:
   struct LinkState {
     Instant dialed;

@@ -133,6 +133,10 @@ Message decode_notice(const json::object& fields, std::string_view text) {
   } else if (type == "settings") {
     message.view = fields.at("view").as_string();
     message.step = step_in(fields);
+  } else if (type == "move") {
+    for (const json::value& place : fields.at("to").as_array()) {
+      message.move_to.emplace_back(place.as_string());
+    }
   } else if (fields.contains("time_ms")) {
     message.time = UnixNanos{millis_in(fields, "time_ms")};
   }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -49,6 +50,8 @@ struct Message {
   std::string reason;
   /// Set in the answer to a probe.
   std::optional<UnixNanos> time;
+  /// The publishers that a `move` message names.
+  std::vector<std::string> move_to;
 };
 
 std::string_view to_string(Message::Type type);

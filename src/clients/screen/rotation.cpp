@@ -19,4 +19,16 @@ std::size_t next_publisher(std::span<const std::string> zones, std::size_t last,
   return elsewhere.empty() || failures > elsewhere.size() ? free.front() : elsewhere.front();
 }
 
+std::optional<std::size_t> advised_publisher(std::span<const std::string> zones, std::size_t own,
+                                             std::span<const std::size_t> taken,
+                                             std::span<const std::size_t> advised) {
+  for (const std::size_t next : advised) {
+    const auto rules_out = [&](std::size_t other) {
+      return other == next || (zones[other] == zones[next] && zones[other] != zones[own]);
+    };
+    if (next != own && std::ranges::none_of(taken, rules_out)) return next;
+  }
+  return {};
+}
+
 }  // namespace comove::screen

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -11,5 +12,11 @@ namespace comove::screen {
 /// there are publishers elsewhere. `zones` has each publisher's, and some publisher is not taken.
 std::size_t next_publisher(std::span<const std::string> zones, std::size_t last,
                            std::span<const std::size_t> taken, std::size_t failures);
+
+/// Where a link goes that its publisher `own` has sent to the `advised`: the first that is not
+/// taken, and is not in the zone of a taken one unless `own` is too. Empty if the link stays.
+std::optional<std::size_t> advised_publisher(std::span<const std::string> zones, std::size_t own,
+                                             std::span<const std::size_t> taken,
+                                             std::span<const std::size_t> advised);
 
 }  // namespace comove::screen

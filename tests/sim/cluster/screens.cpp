@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "screen/address.hpp"
+#include "screen/rotation.hpp"
+
 namespace comove::sim {
 
 ScreenPort::ScreenPort(World& world, History& history, const NodeSpec& spec, Publisher& publisher)
@@ -25,7 +28,7 @@ ScreenPort::ScreenPort(World& world, History& history, const NodeSpec& spec, Pub
 
 void ScreenPort::receive(Connection& connection, const wire::NodeStatus& request) {
   if (connection.subscription) {
-    connection.subscription->probe();
+    connection.subscription->probe(request.detail());
   } else {
     const auto after =
         request.version() == 0 ? std::nullopt : std::optional{to_version(request.version())};
@@ -64,7 +67,8 @@ void ScreenPort::write(Connection& connection) {
   }
 }
 
-Screen::Screen(World& world, Env& env, const Cluster& cluster, Stream& record, std::size_t links)
+Screen::Screen(World& world, Env& env, const Cluster& cluster, Stream& record, std::size_t links,
+               bool takes_advice)
     : world_(world),
       env_(env),
       publishers_(cluster.with_role(RoleKind::kPublisher)),
@@ -72,11 +76,33 @@ Screen::Screen(World& world, Env& env, const Cluster& cluster, Stream& record, s
       merger_(1s, links, env.now()),
       links_(links),
       targets_(links, publishers_.size()),
+      takes_advice_(takes_advice),
       ticker_(env.every(100ms, [this] { tick(); })) {}
 
 void Screen::dial(std::size_t link) {
   std::size_t target = world_.random().below(publishers_.size());
   while (std::ranges::count(targets_, target) > 0) target = (target + 1) % publishers_.size();
+  dial(link, target);
+}
+
+void Screen::move(std::size_t link, const std::vector<std::string>& addresses) {
+  const auto address_of = [](const NodeSpec* node) {
+    return screen::url_authority({node->address.host, node->http_port});
+  };
+  std::vector<std::size_t> advised;
+  advised.reserve(addresses.size());
+  for (const std::string& address : addresses) {
+    advised.push_back(std::ranges::find(publishers_, address, address_of) - publishers_.begin());
+  }
+  std::vector<std::size_t> taken = targets_;
+  std::erase(taken, targets_[link]);
+  const std::vector<std::string> zones(publishers_.size());
+  if (const auto next = screen::advised_publisher(zones, targets_[link], taken, advised)) {
+    dial(link, *next);
+  }
+}
+
+void Screen::dial(std::size_t link, std::size_t target) {
   targets_[link] = target;
   merger_.dialing(link, env_.now());
   links_[link] = env_.connect({publishers_[target]->address.host, publishers_[target]->http_port});
@@ -86,6 +112,8 @@ void Screen::dial(std::size_t link) {
          for (const auto& each : merger_.receive(link, decoded, env_.now())) {
            show(each);
          }
+         if (!decoded.move_to.empty() && merger_.may_leave(link, env_.now()))
+           move(link, decoded.move_to);
        },
        [this, link](std::string_view) { redial(link); }});
   wire::Message request;
@@ -109,7 +137,7 @@ void Screen::tick() {
     if (!links_[link]) dial(link);
     if (merger_.take_probe(link, env_.now())) {
       wire::Message probe;
-      probe.mutable_status();
+      probe.mutable_status()->set_detail(std::string{takes_advice_ ? screen::kProbe : ""});
       links_[link]->send(probe);
     }
   }

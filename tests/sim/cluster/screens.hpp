@@ -15,6 +15,7 @@ namespace comove::sim {
 
 // These two stand in for HTTP and WebSocket: a NodeStatus carries each request and each text. In
 // a request, `version` is `after`, `ready` is `groups_first` and `data` is `graphs_after`.
+// A probe's text is in `detail`.
 
 /// A publisher's side. It also polls the newest result, as /v1/latest would.
 class ScreenPort {
@@ -47,10 +48,13 @@ class ScreenPort {
 /// A screen with the real client's logic, linked to one or two publishers at a time.
 class Screen {
  public:
-  Screen(World& world, Env& env, const Cluster& cluster, Stream& record, std::size_t links);
+  Screen(World& world, Env& env, const Cluster& cluster, Stream& record, std::size_t links,
+         bool takes_advice = false);
 
  private:
   void dial(std::size_t link);
+  void dial(std::size_t link, std::size_t target);
+  void move(std::size_t link, const std::vector<std::string>& addresses);
   void redial(std::size_t link);
   void tick();
   void show(const screen::Message& message);
@@ -63,6 +67,7 @@ class Screen {
   screen::Merger merger_;
   std::vector<std::unique_ptr<Link>> links_;
   std::vector<std::size_t> targets_;
+  bool takes_advice_;
   Handle ticker_;
 };
 

@@ -63,6 +63,16 @@ TEST_F(ListsTest, ThePastIsReadOnlyOnceAScreenResumes) {
   EXPECT_EQ(screen.take(), "4 late; 5; 6; ");
 }
 
+TEST_F(ListsTest, ThePastIsReadOnlyAsFarBackAsScreensNeed) {
+  compute_to(30);
+  watch({.after = sim::World::kStart + 28s});
+  EXPECT_EQ(screen.take(), "29; 30; ");
+  EXPECT_EQ(screen.subscription->wish().watch->topic.read()->channel->follows(),
+            sim::World::kStart + 28s);
+  watch({.after = sim::World::kStart + 26s});
+  EXPECT_EQ(screen.take(), "27 late; 28 late; 29 late; 30; ");
+}
+
 TEST_F(ListsTest, ThePastIsReadAgainAfterTheLogWasInDoubt) {
   compute_to(5);
   watch({.after = sim::World::kStart + 3s});

@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "screen/merger.hpp"
+#include "screen/rotation.hpp"
 
 namespace comove::screen {
 namespace {
@@ -22,6 +23,9 @@ json::array take(Merger& merger, const json::object& step) {
   if (action == "close") merger.closed(link);
   if (action == "probe") {
     EXPECT_TRUE(merger.take_probe(link, now));
+  }
+  if (action == "advise") {
+    EXPECT_EQ(merger.may_leave(link, now), step.at("leaves").as_bool()) << step;
   }
   if (action == "receive") {
     const std::string text = json::serialize(step.at("message"));
@@ -67,6 +71,20 @@ TEST(Merger, PassesTheSharedTraces) {
     ++played;
   }
   EXPECT_GT(played, 0);
+}
+
+TEST(Rotation, FollowsAdviceAsInTheSharedCases) {
+  std::ifstream file{COMOVE_TRACES "/moves/cases.json"};
+  const json::value cases = json::parse(std::string{std::istreambuf_iterator<char>{file}, {}});
+  for (const json::value& each : cases.as_array()) {
+    const auto zones = json::value_to<std::vector<std::string>>(each.at("zones"));
+    const auto ranks = [&](const char* name) {
+      return json::value_to<std::vector<std::size_t>>(each.at(name));
+    };
+    const auto next =
+        advised_publisher(zones, each.at("own").as_int64(), ranks("taken"), ranks("advised"));
+    EXPECT_EQ(next ? json::value(*next) : json::value(), each.at("goes_to")) << each;
+  }
 }
 
 }  // namespace

@@ -21,7 +21,8 @@
 
 const LATE_MS = 2000;
 const STALE_MARGIN_MS = 1000;
-const MAX_SILENCE_MS = 3000;
+const HEARTBEAT_PERIOD_MS = 1500;
+const MAX_SILENCE_MS = 2 * HEARTBEAT_PERIOD_MS;
 const MAX_DIAL_MS = 24_000;
 const PROBE_PERIOD_MS = 5000;
 const STALE_PATIENCE_MS = 5000;
@@ -193,6 +194,17 @@ export class Merger {
   shouldMove(index, now) {
     const { stale, hadResult, dialed } = this.#links[index];
     return stale !== null && (hadResult || now - dialed > STALE_PATIENCE_MS);
+  }
+
+  /**
+   * Whether the link can follow a publisher's advice now: all others are serving meanwhile.
+   * @param {number} index
+   * @param {number} now
+   */
+  mayLeave(index, now) {
+    const others = this.#links.filter((_, other) => other !== index);
+    const since = now - HEARTBEAT_PERIOD_MS;
+    return others.every(({ open, stale, heard }) => open && !stale && heard >= since);
   }
 
   /**

@@ -24,3 +24,30 @@ export function nextPublisher(zones, last, taken, failures) {
   const elsewhere = free.filter((next) => taken.every((other) => zones[other] !== zones[next]));
   return failures >= elsewhere.length ? free[0] : elsewhere[0];
 }
+
+/**
+ * The publishers that a `move` message names, by their places in originsOf().
+ * @param {Pick<import("./types.js").Cluster, "publisher" | "publishers">} cluster
+ * @param {string[]} addresses Each is a host and a port.
+ */
+export function placesOf({ publisher, publishers }, addresses) {
+  const origins = [publisher, ...publishers.filter((other) => other !== publisher)];
+  const { protocol } = new URL(publisher);
+  const hosts = origins.map((origin) => new URL(origin).host);
+  const places = addresses.map((address) => hosts.indexOf(new URL(`${protocol}//${address}`).host));
+  return places.filter((place) => place >= 0);
+}
+
+/**
+ * Where a link goes that its publisher has sent to the advised: the first that is not taken, and is
+ * not in the zone of a taken one unless its own is too. Null if the link stays.
+ * @param {string[]} zones
+ * @param {number} own
+ * @param {number[]} taken
+ * @param {number[]} advised
+ */
+export function advisedPublisher(zones, own, taken, advised) {
+  const barred = taken.map((other) => zones[other]).filter((zone) => zone !== zones[own]);
+  const free = advised.filter((next) => next !== own && !taken.includes(next));
+  return free.find((next) => !barred.includes(zones[next])) ?? null;
+}

@@ -4,9 +4,9 @@ import { originsOf, secretOf } from "./api.js";
 import { steadyNow } from "./clock.js";
 import { expand } from "./lean.js";
 import { Merger } from "./merger.js";
-import { nextPublisher, zonesOf } from "./rotation.js";
+import { advisedPublisher, nextPublisher, placesOf, zonesOf } from "./rotation.js";
 
-/** @import { Cluster, Heartbeat, Range, Result, StreamMessage } from "./types.js" */
+/** @import { Cluster, Heartbeat, Move, Range, Result, StreamMessage } from "./types.js" */
 
 /**
  * @typedef {object} Connection
@@ -20,6 +20,8 @@ import { nextPublisher, zonesOf } from "./rotation.js";
 /** The real time is up to half as long again, so that a crowd does not come back in waves. */
 const MIN_REDIAL_MS = 1000;
 const CHECK_PERIOD_MS = 200;
+/** It asks for the time, and says that we take advice to move. */
+const PROBE = "time, moves";
 
 export class Stream {
   #cluster;
@@ -95,11 +97,12 @@ export class Stream {
 
   /**
    * @param {number} link
-   * @param {StreamMessage | Heartbeat} message
+   * @param {StreamMessage | Heartbeat | Move} message
    */
   #receive(link, message) {
     this.#connections[link].failures = 0;
     if (message.type === "settings" || message.type === "rewound") return this.#show(message);
+    if (message.type === "move") return this.#move(link, message.to);
     if (message.type === "result") {
       const connection = this.#connections[link];
       const whole = expand(message, connection.last);
@@ -125,17 +128,35 @@ export class Stream {
   /** @param {number} link */
   #redial(link) {
     const { publisher, failures } = this.#connections[link];
-    const others = this.#connections.filter((_, other) => other !== link);
-    const taken = others.map((other) => other.publisher);
-    const next = nextPublisher(zonesOf(this.#cluster), publisher, taken, failures);
+    const next = nextPublisher(zonesOf(this.#cluster), publisher, this.#taken(link), failures);
     this.#connections[link] = this.#dial(link, next, failures + 1);
+  }
+
+  /**
+   * @param {number} link
+   * @param {string[]} addresses
+   */
+  #move(link, addresses) {
+    // The message has taken the place of a heartbeat.
+    this.#merger.receive(link, { type: "heartbeat" }, steadyNow()).forEach(this.#show);
+    const { publisher, socket } = this.#connections[link];
+    const advised = placesOf(this.#cluster, addresses);
+    const next = advisedPublisher(zonesOf(this.#cluster), publisher, this.#taken(link), advised);
+    if (!socket || next === null || !this.#merger.mayLeave(link, steadyNow())) return;
+    this.#hangUp(link);
+    this.#connections[link] = this.#dial(link, next, 1);
+  }
+
+  /** @param {number} link */
+  #taken(link) {
+    return this.#connections.filter((_, other) => other !== link).map((other) => other.publisher);
   }
 
   /** @param {number} link */
   #probe(link) {
     const { socket } = this.#connections[link];
     const isOpen = socket?.readyState === WebSocket.OPEN;
-    if (isOpen && this.#merger.takeProbe(link, steadyNow())) socket.send("time");
+    if (isOpen && this.#merger.takeProbe(link, steadyNow())) socket.send(PROBE);
   }
 
   /** @param {number} link */

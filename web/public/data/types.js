@@ -100,6 +100,7 @@
 /** @typedef {{type: "skipped", from: number, to: number, reason: string}} Skipped */
 /** @typedef {{type: "stale", last_version: number, reason: string}} Stale */
 /** @typedef {{type: "heartbeat", time_ms?: number}} Heartbeat */
+/** @typedef {{type: "move", to: string[]}} Move */
 /** @typedef {{type: "settings", window: number, views: View[], log?: string}} Settings */
 /** @typedef {Result | Graph | Skipped | Stale | Settings | {type: "rewound"}} StreamMessage */
 

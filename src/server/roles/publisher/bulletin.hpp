@@ -12,6 +12,7 @@
 
 #include "comove/settings.pb.h"
 #include "events/lineage.hpp"
+#include "roles/publisher/advice.hpp"
 #include "roles/publisher/change_log.hpp"
 #include "roles/publisher/topic.hpp"
 #include "roles/publisher/watchlist.hpp"
@@ -21,6 +22,12 @@ namespace comove::publisher {
 /// Kept by all of a publisher's subscriptions, on any thread.
 struct Counts {
   std::atomic<std::size_t> screens = 0;
+  /// Views that share one count once. Then how many there have been.
+  std::atomic<std::size_t> connections = 0;
+  std::atomic<std::uint64_t> serials = 0;
+  /// Whether any has taken advice, and how many have been given some.
+  std::atomic<bool> takes_advice = false;
+  std::atomic<std::uint32_t> advised = 0;
   std::atomic<std::uint32_t> late_results = 0;
   std::atomic<std::uint32_t> skip_notices = 0;
 };
@@ -60,6 +67,8 @@ struct Bulletin {
   /// The list views' topics are with their watches. So many changes of those are in the log.
   std::shared_ptr<ChangeLog> change_log = std::make_shared<ChangeLog>();
   std::uint64_t list_changes = 0;
+  /// Null while all screens are to stay.
+  std::shared_ptr<const Advice> advice;
 
   Moment moment(Instant now) const;
   /// Whether to say nothing for now. The wall clock may only have been set, which the gateways'

@@ -104,7 +104,7 @@ void ListTopics::empty(const std::string& view) {
     topic.serial = serial;
     topic.rewinds = rewinds;
     topic.result_definition = 0;
-    topic.has_past = false;
+    topic.past_after = Version::max();
     topic.channel = std::make_shared<Channel>(step);
     topic.outlines = std::make_shared<Outlines>(kKeptOutlines);
   });
@@ -140,19 +140,20 @@ void ListTopics::redefine(const std::vector<std::string>& keys) {
 }
 
 void ListTopics::read_pasts() {
-  std::ranges::move(state_.watchlist->take_wanting(), std::back_inserter(wanting_));
-  for (; !wanting_.empty() && reads_.size() < kReadsAtOnce; wanting_.pop_front()) {
-    const auto found = watches_.find(wanting_.front());
-    if (found == watches_.end()) continue;
-    const auto& [view, watch] = *found;
-    watch->wants_past = false;
-    const ListTopicPtr topic = watch->topic.read();
+  while (reads_.size() < kReadsAtOnce) {
+    const auto wanted = state_.watchlist->take_wanted();
+    if (!wanted) return;
+    const auto& [view, after] = *wanted;
+    // A screen that a read under way leaves short asks again.
+    if (!watches_.contains(view) || reads_.contains(view)) continue;
+    const ListTopicPtr topic = watches_.at(view)->topic.read();
     const Version last = topic->channel->follows();
-    if (!topic->has_past && last != Version{} && !reads_.contains(view)) read_past(view, last);
+    if (after < std::min(last, topic->past_after)) read_past(view, after, last);
   }
 }
 
-void ListTopics::read_past(const std::string& view, Version last) {
+void ListTopics::read_past(const std::string& view, Version after, Version last) {
+  const Version from = std::max(after + 1s, last - (kRecentResults - 1) * step_);
   if (!archive_) archive_.emplace(env_, cluster_, name_).do_without_absent_gateways();
   const auto older = std::make_shared<Channel>(step_);
   const auto take = [=, this](const wire::Result& result) {
@@ -160,14 +161,14 @@ void ListTopics::read_past(const std::string& view, Version last) {
     older->add(result, {env_.now()}, Outlines{1}.add(result, cluster_.settings));
   };
   const auto done = [=, this](const std::optional<Error>&) {
-    change(view, [older](ListTopic& topic) {
+    change(view, [older, after = from == after + 1s ? after : Version{}](ListTopic& topic) {
       topic.own_channel().extend_back(*older);
-      topic.has_past = true;
+      topic.past_after = after;
     });
     reads_.erase(view);
     read_pasts();
   };
-  reads_[view] = archive_->results(view, last - (kRecentResults - 1) * step_, last, take, done);
+  reads_[view] = archive_->results(view, from, last, take, done);
 }
 
 void ListTopics::queue(const std::string& view, Unpack unpack) {

@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -21,7 +20,7 @@ namespace comove::publisher {
 /// their topics. Until the first is, it has no link to the gateways.
 class ListTopics {
  public:
-  /// For a screen that resumes, this many results from before the watch are read.
+  /// For a screen that resumes, up to this many results from before the watch are read.
   static constexpr std::uint32_t kRecentResults = 64;
   /// Enough for the sizes and events that a live screen asks for.
   static constexpr std::size_t kKeptOutlines = 320;
@@ -65,7 +64,7 @@ class ListTopics {
   void forget_results();
   /// Reads what screens that resume are waiting for.
   void read_pasts();
-  void read_past(const std::string& view, Version last);
+  void read_past(const std::string& view, Version after, Version last);
   void queue(const std::string& view, Unpack unpack);
   void issue_now();
 
@@ -91,8 +90,6 @@ class ListTopics {
   /// The queries for the endings of the views that are not in force.
   std::map<std::string, Handle> endings_;
   std::optional<Archive> archive_;
-  /// The views whose past is wanted, and those whose past is being read.
-  std::deque<std::string> wanting_;
   std::map<std::string, Handle> reads_;
 };
 

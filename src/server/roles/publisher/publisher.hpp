@@ -12,6 +12,7 @@
 #include "roles/publisher/bulletin.hpp"
 #include "roles/publisher/list_topics.hpp"
 #include "roles/publisher/outlook.hpp"
+#include "roles/publisher/usher.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -80,6 +81,7 @@ class Publisher final : public Role {
   std::string alert_trouble_;
   ClusterClock clock_;
   publisher::ListTopics lists_;
+  publisher::Usher usher_;
   LogFollower follower_;
   Handle timer_;
 };

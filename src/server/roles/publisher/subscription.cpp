@@ -1,5 +1,6 @@
 #include "roles/publisher/subscription.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "screen/json.hpp"
@@ -24,7 +25,28 @@ Subscription::Subscription(Wish wish, const Bulletin& bulletin, Instant now)
       awaits_first_settings_(!bulletin.settings && !wish_.watch) {
   if (wish_.form == Form::kGroupsFirst) cursor_.graphs_covered = wish_.graphs_after;
   ++counts_->screens;
+  if (wish_.heartbeats) ++counts_->connections;
   attach(bulletin, list_in(bulletin).get());
+}
+
+Subscription::~Subscription() {
+  --counts_->screens;
+  if (wish_.heartbeats) --counts_->connections;
+}
+
+void Subscription::probe(std::string_view text) {
+  probed_ = true;
+  if (serial_ != 0 || text != screen::kProbe) return;
+  serial_ = ++counts_->serials;
+  counts_->takes_advice = true;
+}
+
+std::optional<Outgoing> Subscription::advise(const Advice& advice) {
+  if (serial_ == 0 || std::exchange(advice_heard_, advice.number) == advice.number) return {};
+  std::optional<std::string> text = advice.message_for(serial_);
+  if (!text) return {};
+  ++counts_->advised;
+  return Outgoing{std::move(*text)};
 }
 
 ListTopicPtr Subscription::list_in(const Bulletin& bulletin) const {
@@ -73,6 +95,7 @@ std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now
     probed_ = false;
     message = Outgoing{screen::probe_answer_json(*moment.latest)};
   }
+  if (!message && bulletin.advice) message = advise(*bulletin.advice);
   if (!message && now >= quiet_until()) {
     message = Outgoing{std::string{screen::kHeartbeatJson}};
   }
@@ -138,9 +161,9 @@ std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const 
                      documents::skip_reason(events::Gap::Cause::kViewAbsent));
     }
   }
-  if (!topic->has_past && cursor_.covered && *cursor_.covered < channel.follows()) {
+  if (cursor_.covered && *cursor_.covered < std::min(channel.follows(), topic->past_after)) {
     if (!past_by_) past_by_ = moment.now + kPastPatience;
-    bulletin.watchlist->want_past(*wish_.watch);
+    bulletin.watchlist->want_past(*wish_.watch, *cursor_.covered);
     if (moment.now < *past_by_) return {};
   } else {
     past_by_.reset();

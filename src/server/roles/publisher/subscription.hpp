@@ -58,7 +58,7 @@ class Subscription {
   Subscription(Wish wish, const Bulletin& bulletin, Instant now);
   Subscription(const Subscription&) = delete;
   Subscription& operator=(const Subscription&) = delete;
-  ~Subscription() { --counts_->screens; }
+  ~Subscription();
 
   /// Its view is filled in once that is known.
   const Wish& wish() const { return wish_; }
@@ -75,8 +75,8 @@ class Subscription {
     return wish_.heartbeats ? last_sent_ + screen::kHeartbeatPeriod : Instant::max();
   }
 
-  /// The screen has asked for the time. A later next() answers.
-  void probe() { probed_ = true; }
+  /// The screen has sent this, to ask for the time. A later next() answers.
+  void probe(std::string_view text = {});
 
   /// Whether next() has found that the screen may no longer read its view, that a view of the whole
   /// market has taken its name, or that the settings, which were not known when it began, lack that
@@ -97,6 +97,7 @@ class Subscription {
   /// The next result or skip of a channel whose view is no longer in force.
   std::optional<Outgoing> last_news(const Channel& channel, const Moment& moment);
   std::optional<Outgoing> news(const Bulletin& bulletin, const Moment& moment);
+  std::optional<Outgoing> advise(const Advice& advice);
   std::optional<Outgoing> skip_to_end(const events::Lineage& ending, std::chrono::seconds step);
   std::optional<Outgoing> stale(const Bulletin& bulletin, const Channel* channel,
                                 const Moment& moment);
@@ -120,6 +121,9 @@ class Subscription {
   std::uint64_t settings_told_ = 0;
   std::uint64_t definition_told_ = 0;
   std::uint64_t rewinds_told_;
+  /// 0 unless the screen takes advice. Then the number of the last that was considered for it.
+  std::uint64_t serial_ = 0;
+  std::uint64_t advice_heard_ = 0;
   bool awaits_first_settings_;
   bool probed_ = false;
   bool unfounded_ = false;

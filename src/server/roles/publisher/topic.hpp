@@ -39,8 +39,8 @@ struct ListTopic : Topic {
   std::uint64_t revision = 0;
   /// The definition of its newest result. Results may come before the catalog's change does.
   std::uint64_t result_definition = 0;
-  /// Whether the results from before the watch have been read, as far as they will be.
-  bool has_past = false;
+  /// The results from before the watch have been read after this version, as far as they will be.
+  Version past_after = Version::max();
 };
 using ListTopicPtr = std::shared_ptr<const ListTopic>;
 

@@ -1,5 +1,6 @@
 #include "roles/publisher/watchlist.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace comove::publisher {
@@ -25,15 +26,17 @@ WatchPtr Watchlist::find(std::string_view view) const {
   return found != entries_.end() ? found->second.watch : nullptr;
 }
 
-void Watchlist::want_past(const Watch& watch) {
-  if (watch.wants_past.exchange(true)) return;
+void Watchlist::want_past(const Watch& watch, Version after) {
   const std::scoped_lock lock{mutex_};
-  wanting_.push_back(watch.view);
+  Version& wanted = wanted_.try_emplace(watch.view, after).first->second;
+  wanted = std::min(wanted, after);
 }
 
-std::vector<std::string> Watchlist::take_wanting() {
+std::optional<std::pair<std::string, Version>> Watchlist::take_wanted() {
   const std::scoped_lock lock{mutex_};
-  return std::exchange(wanting_, {});
+  if (wanted_.empty()) return {};
+  const auto taken = wanted_.extract(wanted_.begin());
+  return std::pair{taken.key(), taken.mapped()};
 }
 
 void Watchlist::set_bell(std::function<void()> ring) {

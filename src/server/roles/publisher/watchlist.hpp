@@ -1,13 +1,14 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/time.hpp"
@@ -24,8 +25,6 @@ struct Watch {
   /// A small number. A later watch may have it again.
   std::size_t slot = 0;
   Instant since;
-  /// A screen is owed results from before the watch began.
-  mutable std::atomic<bool> wants_past = false;
   mutable LiveTopic topic;
 };
 using WatchPtr = std::shared_ptr<const Watch>;
@@ -40,9 +39,10 @@ class Watchlist {
   /// Null if the view is not watched.
   WatchPtr find(std::string_view view) const;
 
-  /// Sets the watch's `wants_past`. take_wanting() then has its view once.
-  void want_past(const Watch& watch);
-  std::vector<std::string> take_wanting();
+  /// A screen is owed the results after that version, some of which came before the watch began.
+  void want_past(const Watch& watch, Version after);
+  /// One such view, and the earliest version that is wanted of it. Empty if there is none.
+  std::optional<std::pair<std::string, Version>> take_wanted();
 
   /// `ring` is called, on the thread that watches, when take_new() has something.
   void set_bell(std::function<void()> ring);
@@ -59,7 +59,7 @@ class Watchlist {
   mutable std::mutex mutex_;
   std::map<std::string, Entry, std::less<>> entries_;
   std::vector<WatchPtr> new_;
-  std::vector<std::string> wanting_;
+  std::map<std::string, Version> wanted_;
   std::vector<std::size_t> free_slots_;
   std::function<void()> ring_;
 };
