@@ -87,7 +87,8 @@ TEST_F(Status, EachLineHasItsLagAndLateQuotes) {
   EXPECT_THAT(status_table(survey(cluster), false), ContainsRegex("nyse +12.500 s +390 +silent"));
   EXPECT_THAT(
       status_json(reports),
-      HasSubstr(R"("lines":[{"name":"nyse","lag_ms":12500,"late_quotes":390,"silent":true}])"));
+      HasSubstr(
+          R"("lines":[{"name":"nyse","lag_ms":12500,"late_quotes":390,"clock_error_ms":0,"silent":true}])"));
 }
 
 TEST_F(Status, WithoutALeaderNoQuotesCanBeTaken) {
