@@ -53,7 +53,7 @@ Need need_of(const wire::Message& message) {
   if (feed.has_open()) return {Action::kFeed, {Thing::Kind::kLine, feed.open().line()}};
   // A split changes an instrument's prices on every line.
   if (feed.has_split()) return {Action::kFeed, {Thing::Kind::kLine}};
-  if (feed.has_batch() || feed.has_forward()) return {Action::kFeed};
+  if (feed.has_batch() || feed.has_forward() || feed.has_clock()) return {Action::kFeed};
   const wire::ArchiveMessage& archive = message.archive();
   if (archive.has_follow()) return {Action::kRead};
   if (archive.has_query()) return {need_of(archive.query())};
