@@ -61,12 +61,13 @@ TEST(Archive, TheCheckerNoticesAStoreThatLosesWhatItHadConfirmed) {
   archive::Blobs blobs({it.rig.store});
   const auto has_steps = [](const auto& run) { return archive::find_span(run, kStepStream); };
   archive::walk(blobs, it.state().root(), has_steps, [&](const wire::ArchiveRun& leaf) {
-    lost = leaf.stem() + archive::kHistory;
+    lost = leaf.stem();
     return false;
   });
-  it.rig.store->objects.erase(lost);
-  EXPECT_THAT(it.breaches(), testing::ElementsAre(lost));
+  it.rig.store->objects.erase(lost + archive::kHistory);
+  EXPECT_THAT(it.breaches(), testing::ElementsAre(lost + archive::kHistory));
 
+  it.rig.store->objects.erase(lost + archive::kEntries);
   it.restart();
   EXPECT_FALSE(it.steps()) << "an answer with a hole";
 }

@@ -98,7 +98,8 @@ struct Archived {
     const log::Index deleted = std::max({base_of("g1"), base_of("g2"), base_of("g3")});
     std::vector<std::string> found;
     if (deleted > std::max(logged.last(), log::kOrigin.index)) found.emplace_back("not archived");
-    archive::Blobs blobs({rig.store});
+    // The tree is read from the first place, unless that is known to lag.
+    archive::Blobs blobs({archive::without_lagging({rig.store, rig.second_store}, logged).front()});
     const auto check = [&](const wire::ArchiveRun& leaf) {
       for (const archive::Listed& object : archive::list_objects(leaf, logged)) {
         const bool is_sound =
