@@ -54,11 +54,11 @@ def test_a_feed_goes_to_a_new_site_under_a_new_name(tmp_path):
 def test_retire_finds_a_dead_line_that_the_file_now_gives_to_a_site(tmp_path):
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
         producer = cluster.spawn("gen", "--instruments", 5, "--history", 0, "--line", "tokyo-9")
-        wait_for(lambda: "tokyo-9" in cluster.run("status").stdout)
+        wait_for(lambda: "tokyo-9" in cluster.run("status", check=False).stdout)
         producer.kill()
         add_site(cluster)
         cluster.run("retire", "tokyo-9")
-        wait_for(lambda: "tokyo-9" not in cluster.run("status").stdout)
+        wait_for(lambda: "tokyo-9" not in cluster.run("status", check=False).stdout)
         unknown = cluster.run("retire", "tokyo-8", check=False)
         assert unknown.returncode == 1 and 'there is no line "tokyo-8"' in unknown.stderr
 
