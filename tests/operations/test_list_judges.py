@@ -73,3 +73,26 @@ def test_a_new_view_is_full_of_its_own_hours_without_waiting_for_a_close(tmp_pat
         result = wait_for(lambda: stored(cluster, f"/v1/results/{last}?view=america"))
         assert not result["warming_up"]
         assert sorted(result["groups"][0]["members"]) == names_of(8)
+
+
+def test_a_fourth_judge_does_only_lists_and_can_do_them_all(tmp_path):
+    with LocalCluster(tmp_path, *SMALL) as cluster:
+        start_feed(cluster, history_s=80)
+        grown = tmp_path / "grown.toml"
+        table = '\n[[nodes]]\nrole = "judge"\nhosts = ["127.0.0.1"]\nport = {}\n'
+        tables = [table.format(cluster.port + offset) for offset in (40, 41)]
+        grown.write_text(cluster.file.read_text() + "".join(tables))
+        flags = ["--cluster", grown, "--name", "judge-4", "--data", tmp_path / "judge-4"]
+        cluster.adopt(subprocess.Popen([BINARY, "node", *flags]))
+        wait_for(cluster.latest)
+        create(cluster, "desk", ENERGY + BANKS)
+
+        def said():
+            nodes = json_lines(comove("status", "--json", "--cluster", grown, check=False).stdout)
+            return [(node["state"], node["detail"]) for node in nodes if node["name"] == "judge-4"]
+
+        with frozen(cluster.nodes("judge")):
+            wait_for(lambda: said() == [("ready", "lists only; 1 list views")])
+            version = wait_for(lambda: cluster.latest("desk"))["version"] + 2
+            assert wait_for(lambda: stored(cluster, f"/v1/results/{version}?view=desk"))["groups"]
+            assert stored(cluster, f"/v1/results/{version}") is None
