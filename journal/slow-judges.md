@@ -54,7 +54,7 @@ And a far judge loses every race: the simulator showed it being rested, and so k
 **The goal of 1.35 times the calm is missed where the judges' cores are the limit.** Under steal the victim loses under a quarter of its views, so it keeps them all, and takes a third longer or more.
 Without one judge of three, the others have half as much again to do, and no design can avoid that. A next step is to weigh each judge by the share of time that it stands still, which nodes now measure.
 
-In a calm of 42 windows at 500 views, the leader changed 11 places while it learnt their costs, and then 4 as the rig's load changed. In the simulator it changes none.
+In a calm of 42 windows at 500 views, the leader changed 7 places while it learnt their costs, and later 8 more, so a healthy cluster still moves a little. In the simulator it changes none.
 
 ## Placing
 

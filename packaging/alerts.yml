@@ -57,7 +57,9 @@ groups:
 
       - alert: ComoveNodeSlow
         # A cause that comes and goes counts too.
-        expr: avg_over_time(comove_slow[5m]) >= 0.5
+        expr: >-
+          avg_over_time(comove_slow[5m]) >= 0.5
+          or label_replace(avg_over_time(comove_judge_slow[5m]) >= 0.5, "cause", "lists", "", "")
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} at {{ $labels.instance }} is slow or unsound. Cause: {{ $labels.cause }}."}

@@ -184,6 +184,7 @@ tests:
     input_series:
       - {series: 'comove_slow{node="gateway-1",instance="a:1",cause="stalls"}', values: 1 1 0 1 1 0 1 1 0 1 1}
       - {series: 'comove_slow{node="gateway-1",instance="a:1",cause="disk"}', values: 0x6 1 0x3}
+      - {series: 'comove_judge_slow{node="judge-2",instance="b:1"}', values: 1x10}
       - {series: 'comove_peer_loss_ratio{node="gateway-1",peer="gateway-2"}', values: 0.03x10}
       - {series: 'comove_peer_loss_ratio{node="gateway-1",peer="gateway-3"}', values: 0.003x10}
     alert_rule_test:
@@ -192,6 +193,8 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, node: gateway-1, instance: "a:1", cause: stalls}
             exp_annotations: {summary: "gateway-1 at a:1 is slow or unsound. Cause: stalls."}
+          - exp_labels: {severity: ticket, node: judge-2, instance: "b:1", cause: lists}
+            exp_annotations: {summary: "judge-2 at b:1 is slow or unsound. Cause: lists."}
       - alertname: ComovePacketLoss
         eval_time: 9m
         exp_alerts:
