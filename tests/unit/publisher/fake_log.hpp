@@ -209,8 +209,14 @@ class FakeLog final : public Role {
 
   void apply(const wire::CatalogChange& change) {
     wire::CatalogMessage message;
-    *message.mutable_update() = catalog_.apply(change, {});
-    message.mutable_update()->set_log(1);
+    wire::CatalogNews& news = *message.mutable_news();
+    news.set_log(1);
+    news.set_after(catalog_.revision());
+    wire::CatalogUpdate update = catalog_.apply(change, {});
+    news.mutable_outcomes()->Swap(update.mutable_outcomes());
+    news.add_updates(update.SerializeAsString());
+    news.add_revisions(update.revision());
+    news.set_revision(update.revision());
     if (withholds_changes) return;
     for (Link* follower : catalog_followers_) follower->send(wire::encode(message));
   }
