@@ -150,6 +150,15 @@ options that lost.
 | [what-a-confirmation-covers](what-a-confirmation-covers.md) | When a confirmed layout of positions asks again, and totals with ordinary names |
 | [what-the-screen-forgets](what-the-screen-forgets.md) | Revocations, unshared views, the tab's history and reused ids |
 | [firm-on-machines](firm-on-machines.md) | The firm on 15 machines in three zones, `world`, and 1,000 nodes: every run |
+| [where-the-time-goes](where-the-time-goes.md) | The firm's phases, cores and last machines, before and after each big change |
+| [health-chooses-the-leader](health-chooses-the-leader.md) | Moving the lead off a slow or flapping machine, and naming it |
+| [steps-ahead](steps-ahead.md) | Giving judges a step before its commit, and surviving a lost seal |
+| [gateways-threads](gateways-threads.md) | What the gateways' main threads do after a close |
+| [results-through-the-gateways](results-through-the-gateways.md) | Passing thousands of list results through the log |
+| [catalog-news](catalog-news.md) | Telling the catalog's followers of many trades |
+| [slow-judges](slow-judges.md) | Covering at once, moving views off a slow judge, and judges of lists only |
+| [rolling-lists](rolling-lists.md) | Cutting the processor time of a list view |
+| [allocator](allocator.md) | mimalloc for small blocks |
 | [screen-threads](screen-threads.md) | Threads that own the screens' sockets, and the order in which they write |
 | [result-bytes](result-bytes.md) | A result's names: packed in the log, and compressed once for all screens |
 | [two-messages](two-messages.md) | Storing and sending a result whose graph comes later, or never |
@@ -172,6 +181,7 @@ options that lost.
 | [layout-and-security](layout-and-security.md) | The cluster file, the placing of roles, and credentials |
 | [users](users.md) | Sessions that can be revoked within 2 s, one table of rights, and a trail that strangers cannot fill |
 | [kafka-and-json](kafka-and-json.md) | JSON as CSV rows, a line for each partition, and filling a stream's gaps |
+| [last-stops](last-stops.md) | What `status` promises, producers' clocks, an archive's place that is down, and the last wrong answers |
 | [kafka-losses](kafka-losses.md) | Each message once, or the offsets that are lost |
 | [books-and-alerts](books-and-alerts.md) | Books, exposure and alerts |
 | [clients-of-books](clients-of-books.md) | The clients of books and alerts |
