@@ -17,9 +17,13 @@ namespace {
 constexpr std::size_t kLeastTraded = 5;
 
 /// A trace has room for this many new places before it is moved up.
-constexpr std::size_t kSparePlaces = 8;
+constexpr std::size_t kSparePlaces = 24;
+/// It is forgotten once it has not been asked for in this many.
+constexpr std::size_t kMostUnused = 8;
 
-void drop_all_but(std::vector<std::int32_t>& returns, std::size_t newest) {
+/// For that many more returns. The `newest` are kept.
+void make_room(std::vector<std::int32_t>& returns, std::size_t more, std::size_t newest) {
+  if (returns.size() + more <= returns.capacity() || returns.size() <= newest) return;
   returns.erase(returns.begin(), returns.end() - static_cast<std::ptrdiff_t>(newest));
 }
 
@@ -31,8 +35,7 @@ double loudness_of(const Place& place, const Window& window) {
   double roots = 0;
   double slots = 0;
   for (Vertex v = 0; v < window.instruments(); v += stride, ++slots) {
-    roots +=
-        std::sqrt(std::abs(static_cast<double>((*place.returns)[window.symbols().columns[v]])));
+    roots += std::sqrt(std::abs(static_cast<double>(place.view[window.symbols().columns[v]])));
   }
   return slots == 0 ? 0 : roots * roots / (slots * slots);
 }
@@ -48,6 +51,15 @@ void cut_outliers(std::span<std::int32_t> returns) {
   const auto most = static_cast<std::int32_t>(3 * total / std::max<std::int64_t>(2 * moves, 1));
   for (std::int32_t& x : returns) x = std::clamp(x, -most, most);
 }
+
+/// What one mean correlation needs. A result has dozens of them.
+struct Room {
+  std::vector<std::span<const std::int32_t>> series;
+  std::vector<double> scales;
+  std::vector<double> market;
+  std::vector<std::int32_t> scaled;
+  Fit fit;
+};
 
 }  // namespace
 
@@ -65,7 +77,10 @@ void Hindsight::move_to(const WindowPtr& window) {
 void Hindsight::move_on(const Window& last, std::size_t shift) {
   const Window& next = *window_;
   for (const Place& place : last.places().first(shift)) {
-    places_.push_back({.returns = place.returns, .market = place.market});
+    places_.push_back({.returns = place.returns,
+                       .step_returns = nullptr,
+                       .market = place.market,
+                       .view = place.view});
   }
   const std::size_t dropped = places_.size() - std::min(places_.size(), kMostPlaces);
   places_.erase(places_.begin(), places_.begin() + static_cast<std::ptrdiff_t>(dropped));
@@ -92,14 +107,19 @@ void Hindsight::move_on(const Window& last, std::size_t shift) {
 
 void Hindsight::gather(std::span<const Vertex> slots) {
   const Window& window = *window_;
-  follow_market();
-  // Where nothing is ever prepared, this is what bounds the copies.
-  absl::erase_if(traces_, [&](const auto& entry) {
-    return window.position() - entry.second.position > kSparePlaces;
-  });
+  if (follow_market()) {
+    // Where nothing is ever prepared, this is what bounds the copies.
+    absl::erase_if(traces_, [&](const auto& entry) {
+      return window.position() - entry.second.position > kMostUnused;
+    });
+  }
+  for (const Vertex v : slots) {
+    const std::vector<std::int32_t>& returns = traces_[v].returns;
+    hwy::Prefetch(returns.data() + returns.size());
+  }
   std::vector<Vertex> unread;
   for (const Vertex v : slots) {
-    Trace& trace = traces_[v];
+    Trace& trace = traces_.at(v);
     const std::uint64_t shift =
         window.position() - std::exchange(trace.position, window.position());
     if (trace.cap != window.cap(v) || shift > window.length()) {
@@ -107,7 +127,7 @@ void Hindsight::gather(std::span<const Vertex> slots) {
       unread.push_back(v);
       continue;
     }
-    if (trace.returns.size() > length() + kSparePlaces / 2) drop_all_but(trace.returns, length());
+    make_room(trace.returns, shift, length());
     for (const Place& place : window.places().last(shift))
       trace.returns.push_back(window.at(place, v));
   }
@@ -117,13 +137,15 @@ void Hindsight::gather(std::span<const Vertex> slots) {
 
 void Hindsight::prepare(std::span<const Vertex> slots) {
   gather(slots);
-  for (const Vertex v : slots) drop_all_but(traces_.at(v).returns, length());
+  for (const Vertex v : slots) make_room(traces_.at(v).returns, 1, length());
 }
 
 void Hindsight::read_afresh(std::span<const Vertex> slots) {
   if (slots.empty()) return;
-  std::vector<const Slice*> slices(length());
-  for (std::size_t t = 0; t < slices.size(); ++t) slices[t] = place_at(t).returns.get();
+  std::vector<SliceView> slices;
+  slices.reserve(length());
+  for (const Place& place : places_) slices.push_back(place.view);
+  for (const Place& place : window_->places()) slices.push_back(place.view);
   std::vector<Column> columns;
   columns.reserve(slots.size());
   for (const Vertex v : slots) columns.push_back(window_->symbols().columns[v]);
@@ -136,26 +158,27 @@ void Hindsight::read_afresh(std::span<const Vertex> slots) {
   });
 }
 
-void Hindsight::follow_market() {
+/// Returns whether it had to.
+bool Hindsight::follow_market() {
   const Window& window = *window_;
   const std::size_t length = this->length();
   const std::uint64_t shift = window.position() - position_;
-  if (shift == 0 && market_.size() == length) return;
+  if (shift == 0 && market_.size() == length) return false;
   const std::size_t kept = !market_.empty() && shift < length ? length - shift : 0;
+  if (kept == 0) heard_.clear();
+  for (std::size_t t = 0; kept > 0 && t + kept < loudness_.size(); ++t) {
+    if (loudness_[t] != 0) heard_.erase(std::ranges::lower_bound(heard_, loudness_[t]));
+  }
   for (std::vector<double>* series : {&market_, &loudness_}) {
     series->erase(series->begin(), series->end() - static_cast<std::ptrdiff_t>(kept));
   }
   for (std::size_t t = kept; t < length; ++t) {
     market_.push_back(static_cast<double>(place_at(t).market));
-    loudness_.push_back(loudness_of(place_at(t), window));
+    const double loudness = loudness_.emplace_back(loudness_of(place_at(t), window));
+    if (loudness != 0) heard_.insert(std::ranges::upper_bound(heard_, loudness), loudness);
   }
   position_ = window.position();
-
-  std::vector<double> heard = loudness_;
-  std::erase(heard, 0.0);
-  const auto middle = heard.begin() + std::ssize(heard) / 2;
-  std::ranges::nth_element(heard, middle);
-  usual_loudness_ = heard.empty() ? 0 : *middle;
+  return true;
 }
 
 std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> members, Stretch stretch,
@@ -164,8 +187,9 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   const std::size_t end = market_.size() - stretch.age;
   const std::size_t length = std::min(end, stretch.length);
   const std::size_t first = end - length;
-  std::vector<std::span<const std::int32_t>> series;
-  series.reserve(members.size());
+  thread_local Room room;
+  auto& [series, scales, market, scaled, fit] = room;
+  series.clear();
   for (const Vertex v : members) series.push_back(returns_of(v).subspan(first, length));
   for (const std::span<const std::int32_t> returns : series) {
     constexpr std::size_t kInLine = 16;
@@ -177,23 +201,26 @@ std::optional<double> Hindsight::mean_correlation(std::span<const Vertex> member
   }
   if (traded < std::min(kLeastTraded, length)) return std::nullopt;
 
-  std::vector<double> scales(length, 1);
-  std::vector<double> market(length);
-  for (std::size_t t = 0; t < length; ++t) {
-    if (steps != Steps::kAsTheyAre && loudness_[first + t] > usual_loudness_) {
-      scales[t] = usual_loudness_ / loudness_[first + t];
-    }
-    market[t] = scales[t] * market_[first + t];
+  market.assign(&market_[first], market_.data() + end);
+  if (steps != Steps::kAsTheyAre) {
+    scales.resize(length);
+    scaled.resize(length);
+    vectorised([usual = heard_.empty() ? 1 : heard_[heard_.size() / 2], loud = &loudness_[first],
+                out = std::span(scales), moves = market.data()] {
+      for (std::size_t t = 0; t < out.size(); ++t) {
+        out[t] = usual / std::max(loud[t], usual);
+        moves[t] *= out[t];
+      }
+    });
   }
-  Fit fit(market);
-  std::vector<std::int32_t> scaled(length);
+  fit.restart(market);
   for (std::span<const std::int32_t> returns : series) {
     if (steps != Steps::kAsTheyAre) {
       vectorised([returns, scale = scales.data(), out = scaled.data()] {
         for (std::size_t t = 0; t < returns.size(); ++t)
           out[t] = static_cast<std::int32_t>(returns[t] * scale[t]);
       });
-      if (steps == Steps::kTamed) cut_outliers(scaled);
+      if (steps == Steps::kTamed) vectorised([all = std::span(scaled)] { cut_outliers(all); });
       returns = scaled;
     }
     fit.add(returns);
@@ -205,6 +232,12 @@ bool Hindsight::was_halted(Vertex v, std::size_t least_places) const {
   // A name that moves at random times has one such pause in thousands.
   constexpr std::size_t kLeastUsualPauses = 8;
   const std::span<const std::int32_t> returns = returns_of(v);
+  const std::size_t zeros = vectorised([returns] {
+    std::uint32_t count = 0;
+    for (const std::int32_t x : returns) count += x == 0 ? 1 : 0;
+    return count;
+  });
+  if (zeros < least_places) return false;
   std::size_t places = 0;
   std::size_t moves = 0;
   std::size_t pause = 0;

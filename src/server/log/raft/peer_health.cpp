@@ -107,6 +107,15 @@ Duration PeerHealth::round_trip() const {
   return worst > Duration{} ? worst + strain_.reluctance() : worst;
 }
 
+Duration PeerHealth::farthest() const {
+  Duration farthest{};
+  for (std::size_t peer = 0; peer < members_.seats(); ++peer) {
+    if (recent(peer) == nullptr || !members_.votes(peer)) continue;
+    farthest = std::max(farthest, std::ranges::min(peers_[peer].round_trips));
+  }
+  return farthest;
+}
+
 bool PeerHealth::is_far_quicker(std::size_t peer) const {
   const Duration theirs(recent(peer) != nullptr ? recent(peer)->round_trip_ns() : 0);
   return theirs > Duration{} && is_far_slower_than(theirs);
@@ -116,9 +125,15 @@ bool PeerHealth::is_far_slower_than(Duration round_trip) const {
   return far_exceeds(majority_round_trip(Case::kBest), round_trip);
 }
 
+bool PeerHealth::is_far_off(std::size_t peer) const {
+  const Duration theirs(last(peer).round_trip_ns());
+  return theirs == Duration{} || far_exceeds(theirs, majority_round_trip(Case::kBest));
+}
+
 bool PeerHealth::is_far_slower(std::size_t peer) const {
   const wire::LogAnswer* answer = recent(peer);
-  return answer == nullptr || far_exceeds(Duration(answer->round_trip_ns()), round_trip());
+  return answer == nullptr || answer->is_ailing() ||
+         far_exceeds(Duration(answer->round_trip_ns()), round_trip());
 }
 
 bool PeerHealth::is_left_with_failing_disks() const {

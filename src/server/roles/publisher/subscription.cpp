@@ -1,5 +1,6 @@
 #include "roles/publisher/subscription.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "screen/json.hpp"
@@ -24,19 +25,40 @@ Subscription::Subscription(Wish wish, const Bulletin& bulletin, Instant now)
       awaits_first_settings_(!bulletin.settings && !wish_.watch) {
   if (wish_.form == Form::kGroupsFirst) cursor_.graphs_covered = wish_.graphs_after;
   ++counts_->screens;
-  attach(bulletin);
+  if (wish_.heartbeats) ++counts_->connections;
+  attach(bulletin, list_in(bulletin).get());
 }
 
-const Topic* Subscription::topic_in(const Bulletin& bulletin) const {
-  if (!wish_.watch) return bulletin.find(wish_.view);
-  const ListTopic* topic = bulletin.find(*wish_.watch);
-  return topic != nullptr && topic->revision >= wish_.revision ? topic : nullptr;
+Subscription::~Subscription() {
+  --counts_->screens;
+  if (wish_.heartbeats) --counts_->connections;
 }
 
-void Subscription::attach(const Bulletin& bulletin) {
+void Subscription::probe(std::string_view text) {
+  probed_ = true;
+  if (serial_ != 0 || text != screen::kProbe) return;
+  serial_ = ++counts_->serials;
+  counts_->takes_advice = true;
+}
+
+std::optional<Outgoing> Subscription::advise(const Advice& advice) {
+  if (serial_ == 0 || std::exchange(advice_heard_, advice.number) == advice.number) return {};
+  std::optional<std::string> text = advice.message_for(serial_);
+  if (!text) return {};
+  ++counts_->advised;
+  return Outgoing{std::move(*text)};
+}
+
+ListTopicPtr Subscription::list_in(const Bulletin& bulletin) const {
+  ListTopicPtr list = wish_.watch ? bulletin.find(*wish_.watch) : nullptr;
+  if (list && list->revision < wish_.revision) list.reset();
+  return list;
+}
+
+void Subscription::attach(const Bulletin& bulletin, const ListTopic* list) {
   if (!bulletin.settings) return;
   if (wish_.view.empty()) wish_.view = bulletin.settings->views(0).name();
-  const Topic* topic = topic_in(bulletin);
+  const Topic* topic = wish_.watch ? list : bulletin.find(wish_.view);
   if (std::exchange(awaits_first_settings_, false)) unfounded_ = topic == nullptr;
   if (topic != nullptr && std::exchange(topic_, topic->serial) != topic->serial) {
     topic->channel->join(cursor_);
@@ -44,19 +66,23 @@ void Subscription::attach(const Bulletin& bulletin) {
 }
 
 void Subscription::excuse(const Bulletin& bulletin) {
-  const RemovedView* removed = bulletin.find_removed(wish_.view);
-  const Topic* topic = topic_in(bulletin);
-  if (topic == nullptr && removed != nullptr && !wish_.watch) topic = &removed->topic;
+  const ListTopicPtr list = list_in(bulletin);
+  const Topic* topic = wish_.watch ? list.get() : bulletin.find(wish_.view);
+  if (topic == nullptr && !wish_.watch) {
+    if (const RemovedView* removed = bulletin.find_removed(wish_.view)) topic = &removed->topic;
+  }
   if (topic != nullptr && topic_ != 0 && topic->serial == topic_) topic->channel->excuse(cursor_);
 }
 
 std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now) {
   // The catalog of a restored log may never reach the revision.
   if (now >= loaded_by_) wish_.revision = 1;
-  attach(bulletin);
+  const ListTopicPtr list = list_in(bulletin);
+  attach(bulletin, list.get());
   const Moment moment = bulletin.moment(now);
   if (bulletin.awaits_time(now)) return {};
-  std::optional<Outgoing> message = wish_.watch ? list_news(bulletin, moment) : notice(bulletin);
+  std::optional<Outgoing> message =
+      wish_.watch ? list_news(bulletin, list.get(), moment) : notice(bulletin);
   if (!message && !wish_.watch) message = news(bulletin, moment);
   if (message && message->late) ++counts_->late_results;
   if (message && message->skip) ++counts_->skip_notices;
@@ -69,6 +95,7 @@ std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now
     probed_ = false;
     message = Outgoing{screen::probe_answer_json(*moment.latest)};
   }
+  if (!message && bulletin.advice) message = advise(*bulletin.advice);
   if (!message && now >= quiet_until()) {
     message = Outgoing{std::string{screen::kHeartbeatJson}};
   }
@@ -107,9 +134,9 @@ std::optional<Version> Subscription::readable_after(const ListTopic& topic, Inst
   return readable_after_;
 }
 
-std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const Moment& moment) {
+std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const ListTopic* topic,
+                                                const Moment& moment) {
   const bool may_be_loading = moment.now < loaded_by_ && bulletin.has_quorum;
-  const ListTopic* topic = topic_in(bulletin) != nullptr ? bulletin.find(*wish_.watch) : nullptr;
   const Channel nothing{1s};
   if (topic == nullptr || !bulletin.settings) {
     return may_be_loading ? std::nullopt : stale(bulletin, &nothing, moment);
@@ -134,9 +161,9 @@ std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const 
                      documents::skip_reason(events::Gap::Cause::kViewAbsent));
     }
   }
-  if (!topic->has_past && cursor_.covered && *cursor_.covered < channel.follows()) {
+  if (cursor_.covered && *cursor_.covered < std::min(channel.follows(), topic->past_after)) {
     if (!past_by_) past_by_ = moment.now + kPastPatience;
-    wish_.watch->wants_past = true;
+    bulletin.watchlist->want_past(*wish_.watch, *cursor_.covered);
     if (moment.now < *past_by_) return {};
   } else {
     past_by_.reset();

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "log/replicated_log.hpp"
 #include "roles/gateway/state/ledger.hpp"
@@ -31,14 +32,21 @@ class ReadService {
   /// an answer.
   static constexpr std::size_t kMaxTotalBacklogBytes = 256 << 20;
   static constexpr std::size_t kRecentResults = 64;
+  /// A live step with this many returns goes to those outside the gateway's StepShare only after
+  /// this long, or when the next one does.
+  static constexpr int kLargeStep = 8192;
+  static constexpr Duration kSpareDelay = 150ms;
 
   /// Takes a proposed result, graph report or settings. Throws Error if it is malformed, and sets
   /// the message's refusal for settings that cannot be put in force.
   using Propose = std::function<void(wire::ArchiveMessage&)>;
 
-  /// `tuning` is the text that summaries carry.
-  ReadService(log::ReplicatedLog& log, const Ledger& committed, std::string tuning, Propose propose)
-      : log_(log),
+  /// `name` is the gateway's, and `tuning` is the text that summaries carry.
+  ReadService(Env& env, std::string name, log::ReplicatedLog& log, const Ledger& committed,
+              std::string tuning, Propose propose)
+      : env_(env),
+        name_(std::move(name)),
+        log_(log),
         committed_(committed),
         tuning_(std::move(tuning)),
         propose_(std::move(propose)) {}
@@ -53,6 +61,9 @@ class ReadService {
   /// applied to the ledger afterwards. Any other record must have been applied already.
   void publish(wire::Record& record, Instant now);
 
+  /// Passes on a step of this gateway's that is not committed yet, to the nodes that ask for that.
+  void publish_ahead(wire::Step step, Instant now);
+
   /// The ledger has been replaced by a checkpoint.
   void restart();
 
@@ -62,6 +73,7 @@ class ReadService {
  private:
   struct Reader {
     std::unique_ptr<Link> link;
+    std::string name;
     bool may_propose = false;
     /// It does not know wire::kRules.
     bool is_outdated = false;
@@ -69,6 +81,10 @@ class ReadService {
     bool greeted = false;
     std::map<std::uint64_t, Handle> queries;
     BacklogWatch watch{kMaxBacklogBytes};
+    /// The version and `sealed_at_ns` of the last step that it was sent ahead.
+    std::pair<std::int64_t, std::int64_t> ahead;
+    /// The last step, if it has yet to be sent.
+    wire::Frame spare;
   };
 
   struct FinalResult {
@@ -79,11 +95,16 @@ class ReadService {
   void receive(Reader& reader, wire::ArchiveMessage& message);
   void query(Reader& reader, const wire::Query& query);
   bool is_hoarding(const Reader& reader) const;
+  void publish(wire::Step& step, Instant now);
+  void send_spares();
+  static bool is_listening(Reader& reader, Instant now);
   void greet(Reader& reader);
   void forget_removed_views();
   wire::Frame remember(wire::Result result);
   wire::Frame head() const;
 
+  Env& env_;
+  std::string name_;
   log::ReplicatedLog& log_;
   const Ledger& committed_;
   std::string tuning_;
@@ -91,6 +112,7 @@ class ReadService {
   Propose propose_;
   std::map<std::string, std::deque<FinalResult>> recent_results_;
   std::list<Reader> readers_;
+  Handle sending_spares_;
 };
 
 }  // namespace comove
