@@ -30,6 +30,8 @@ The price is that `status --wait` before any feed now times out. Giving `--wait`
 | Shifting the stamps of `clock_stamped` callers | What is stored would differ from what was given. They get `now()` and `cluster_stamped`. |
 | **A `ClockCheck` on the feed's own link, answered with the leader's bounds** | Chosen. A delay only widens the bounds, so a right clock is never moved. |
 
+Our first version trusted the wall clock between two checks, so a step of it gave 250 ms of wrong stamps. Python now waits for a new answer after a step. C++ does not yet.
+
 A gateway sees a fast source by its stamps. It cannot tell a slow source from a delayed one, so that shows only as lag, unless our client runs on the same clock.
 
 ## One of two places is down

@@ -170,6 +170,20 @@ def test_a_subscriber_does_not_notice_a_paused_publisher(tmp_path):
     assert [result.version - seen[0].version for result in seen] == list(range(14))
 
 
+def test_stamps_keep_to_the_cluster_while_the_machines_clock_is_set(secured, monkeypatch):
+    true_ns = time.time_ns
+    with comove.Feed(secured.file) as feed:
+        feed.flush()
+        for error_s in 0, 20, 0, -20, 0:
+            monkeypatch.setattr(time, "time_ns", lambda s=error_s: true_ns() + s * 10**9)
+            for _ in range(30):
+                before, stamp = true_ns(), feed.now_ns()
+                assert before - 10**9 < stamp < true_ns() + 10**9
+                feed.send("A", 1)
+                time.sleep(0.01)
+    assert feed.totals().refused == 0
+
+
 def test_a_newer_run_fences_the_old_and_a_future_quote_is_refused(secured, caplog):
     old = comove.Feed(secured.file)
     old.send("A", 1, time_ns=time.time_ns() + 3600 * 10**9)

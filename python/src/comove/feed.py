@@ -21,7 +21,7 @@ from comove.pulse import Basis
 from comove.values import Cursor, Price, listed, to_cursor, to_nanos, to_prices, to_time
 
 CLOCK_PATIENCE_S = 1.0
-"""How long a new feed waits for the cluster's time, before it stamps by this machine's."""
+"""How long a feed waits for the cluster's time, before it stamps by this machine's."""
 _running: set[Line] = set()
 """The lines of this process's feeds."""
 
@@ -80,7 +80,7 @@ class Feed:
         self._patience_s = min(patience_s, threading.TIMEOUT_MAX)
         self._failure = ""
         self._is_refused = False
-        self._clock_due_at = steady_now() + CLOCK_PATIENCE_S
+        self._clock_due_at: float | None = steady_now() + CLOCK_PATIENCE_S
         self._lone_cursor = [0]  # Gets the serial of the last that came without quotes.
         self._whole = whole
         self._awaited = AwaitedResults(whole) if every_version else None
@@ -118,9 +118,16 @@ class Feed:
             self._put(self._outbox.note_gap)
 
     def now_ns(self) -> int:
-        """The cluster's time, or this machine's if no leader has told it in the feed's first
-        second."""
-        while not self._line.knows_clock() and (left_s := self._clock_due_at - steady_now()) > 0:
+        """The cluster's time. At first, and after a step of this machine's clock, it waits up to a
+        second for a leader to tell it."""
+        # An answer may come at any moment, so the clock must be known on both sides of a reading.
+        if self._line.knows_clock():
+            now_ns = self._line.clock.now_ns()
+            if self._line.knows_clock():
+                self._clock_due_at = None
+                return now_ns
+        due_at = self._clock_due_at = self._clock_due_at or steady_now() + CLOCK_PATIENCE_S
+        while (left_s := due_at - steady_now()) > 0:
             bell = self._inbox.bell()
             if self._line.knows_clock() or self._failure:
                 break

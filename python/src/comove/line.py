@@ -268,7 +268,8 @@ class Line:
             self.pulse.beat(now)
             if self.phase is not Phase.LIVE or self.inbox.is_held():
                 continue
-            if self.pulse.take_heartbeat(now, clock_ns):
+            may_vouch = self.clock.is_known or not self._tells_time
+            if may_vouch and self.pulse.take_heartbeat(now, clock_ns):
                 self.outbox.marks = self.outbox.marks._replace(heartbeat_ns=clock_ns)
                 self.vouched_ns = clock_ns
                 self.urgent.set()
