@@ -25,9 +25,8 @@ struct Counts {
   /// Views that share one count once. Then how many there have been.
   std::atomic<std::size_t> connections = 0;
   std::atomic<std::uint64_t> serials = 0;
-  /// Whether any has taken advice, and how many have been given some.
+  /// Whether any has said that it takes advice.
   std::atomic<bool> takes_advice = false;
-  std::atomic<std::uint32_t> advised = 0;
   std::atomic<std::uint32_t> late_results = 0;
   std::atomic<std::uint32_t> skip_notices = 0;
 };

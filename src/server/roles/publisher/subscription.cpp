@@ -45,7 +45,6 @@ std::optional<Outgoing> Subscription::advise(const Advice& advice) {
   if (serial_ == 0 || std::exchange(advice_heard_, advice.number) == advice.number) return {};
   std::optional<std::string> text = advice.message_for(serial_);
   if (!text) return {};
-  ++counts_->advised;
   return Outgoing{std::move(*text)};
 }
 

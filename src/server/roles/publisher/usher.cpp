@@ -102,10 +102,9 @@ void Usher::tick(bool is_ready) {
   wire::NodeStatus& load = *message.mutable_status();
   load.set_ready(is_ready);
   load.set_streams(state_.counts->connections);
-  load.mutable_vitals()->set_still(stillness_->share());
   // One pause is no reason to move, however long. So it counts only while there are further ones.
-  load.mutable_vitals()->set_still(
-      std::min(load.vitals().still(), stillness_->share({2 * kPeriod})));
+  const float still = std::min(stillness_->share(), stillness_->share({2 * kPeriod}));
+  load.mutable_vitals()->set_still(still);
   if (std::vector delays(delays_.begin(), delays_.end()); !delays.empty()) {
     std::ranges::sort(delays);
     load.set_delay_us(delays[(delays.size() - 1) / 2] / 1us);
@@ -123,9 +122,6 @@ void Usher::tick(bool is_ready) {
   if (state_.advice && !was_advising) {
     spdlog::info("this publisher is {}, so it has screens move to others",
                  is_thinning_ ? "crowded" : "slow");
-  }
-  if (const auto advised = state_.counts->advised.exchange(0)) {
-    env_.metrics().add("screens_sent_away", advised);
   }
 }
 
