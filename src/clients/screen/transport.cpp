@@ -26,7 +26,7 @@ Transport::Status last_error() { return {errno, boost::system::system_category()
 class Transport::Tls {
  public:
   Tls(Transport& transport, asio::ssl::context& context)
-      : transport_(transport), ssl_(SSL_new(context.native_handle())) {
+      : transport_(&transport), ssl_(SSL_new(context.native_handle())) {
     BIO* const wire = BIO_new(method());
     invariant(ssl_ != nullptr && wire != nullptr, "there is memory for a connection");
     BIO_set_data(wire, this);
@@ -48,6 +48,8 @@ class Transport::Tls {
       return of(SSL_get_rbio(ssl)).verify_(chain_holds != 0, context) ? 1 : 0;
     });
   }
+
+  void move_to(Transport& transport) { transport_ = &transport; }
 
   Progress shake_hands() { return conclude(SSL_do_handshake(ssl_)); }
 
@@ -75,7 +77,7 @@ class Transport::Tls {
       });
       BIO_meth_set_read(method, [](BIO* wire, char* bytes, int size) {
         Tls& tls = of(wire);
-        tls.received_ = tls.transport_.receive(asio::buffer(bytes, size));
+        tls.received_ = tls.transport_->receive(asio::buffer(bytes, size));
         BIO_clear_retry_flags(wire);
         if (tls.received_.wait) BIO_set_retry_read(wire);
         return tls.received_.bytes > 0 ? static_cast<int>(tls.received_.bytes) : -1;
@@ -90,7 +92,7 @@ class Transport::Tls {
 
   /// Sends what a call of OpenSSL has written, and says how that call went.
   Progress conclude(int returned) {
-    const Progress sent = cipher_text.empty() ? Progress{} : transport_.send(cipher_text);
+    const Progress sent = cipher_text.empty() ? Progress{} : transport_->send(cipher_text);
     cipher_text.clear();
     if (returned > 0) return {sent.status};
     const int kind = SSL_get_error(ssl_, returned);
@@ -101,7 +103,7 @@ class Transport::Tls {
     return {code != 0 ? Status{code, asio::error::get_ssl_category()} : asio::error::eof};
   }
 
-  Transport& transport_;
+  Transport* transport_;
   SSL* ssl_;
   /// How the last read of the socket went.
   Progress received_;
@@ -119,12 +121,17 @@ boost::beast::websocket::permessage_deflate deflate_options() {
 
 Transport::Transport(Socket socket, asio::ssl::context* context)
     : socket_(std::move(socket)),
-      tls_(context != nullptr ? std::make_unique<Tls>(*this, *context) : nullptr) {}
+      tls_(context != nullptr ? std::make_shared<Tls>(*this, *context) : nullptr) {}
 
 Transport::~Transport() = default;
 
 void Transport::call(const std::string& host) {
   if (tls_) tls_->call(host);
+}
+
+void Transport::adopt(Session session) {
+  tls_ = std::move(session);
+  if (tls_) tls_->move_to(*this);
 }
 
 void Transport::close() {

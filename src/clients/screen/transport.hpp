@@ -26,7 +26,11 @@ namespace comove::screen {
 /// one system call and no turn of the loop. While the socket takes what it is given, a connection
 /// has no buffers of its own.
 class Transport {
+  class Tls;
+
  public:
+  /// What a handshake has made. Null on a plain stream.
+  using Session = std::shared_ptr<Tls>;
   using Socket = boost::asio::ip::tcp::socket;
   using Status = boost::system::error_code;
   using executor_type = Socket::executor_type;
@@ -38,6 +42,10 @@ class Transport {
 
   /// Makes this the side that dials, and that checks the other's certificate for `host`.
   void call(const std::string& host);
+
+  /// With these, a transport that was made plain goes on where another has ended its handshake.
+  Session take_session() { return std::move(tls_); }
+  void adopt(Session session);
 
   executor_type get_executor() { return socket_.get_executor(); }
   Socket& socket() { return socket_; }
@@ -96,8 +104,6 @@ class Transport {
  private:
   /// The most that is encrypted ahead of the socket, and so the most that a slow reader costs.
   static constexpr std::size_t kMaxSend = 64 << 10;
-
-  class Tls;
 
   /// The outcome of an attempt, which never blocks.
   struct Progress {
@@ -159,8 +165,7 @@ class Transport {
   Progress send(std::string_view bytes);
 
   Socket socket_;
-  /// Null on a plain stream.
-  std::unique_ptr<Tls> tls_;
+  Session tls_;
   std::function<boost::asio::steady_timer*()> gate_;
   /// The last read emptied the socket, so another would be in vain until it is readable.
   bool is_exhausted_ = false;

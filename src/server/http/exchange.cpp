@@ -57,12 +57,6 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   Exchange(std::shared_ptr<Peer> peer, ScreenThread& thread, Service& service)
       : peer_(std::move(peer)), thread_(thread), service_(service) {}
 
-  void start() {
-    peer_->set_deadline(service_.patience);
-    peer_->transport().async_handshake(then([this] { read(); }));
-  }
-
- private:
   void read() {
     parser_.emplace().header_limit(kMaxHeaderBytes);
     parser_->body_limit(kMaxBodyBytes);
@@ -71,6 +65,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
                                    unless_malformed([this] { read_body(); }));
   }
 
+ private:
   void read_body() {
     if (parser_->is_done()) return ask();
     const Request& request = parser_->get();
@@ -193,7 +188,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 }  // namespace
 
 void start_exchange(std::shared_ptr<Peer> peer, ScreenThread& thread, Service& service) {
-  std::make_shared<Exchange>(std::move(peer), thread, service)->start();
+  std::make_shared<Exchange>(std::move(peer), thread, service)->read();
 }
 
 }  // namespace comove::http

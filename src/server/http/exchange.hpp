@@ -14,7 +14,7 @@ namespace comove::http {
 struct Service {
   /// Takes a request to the thread of the Api, on which `caller` is then called.
   std::function<void(Request request, Api::Caller caller)> ask;
-  /// A connection is closed if a handshake, a request or an answer takes longer.
+  /// A connection is closed if a request or an answer takes longer.
   Duration patience{};
   /// While answers that are still being written hold more than the first, long ones are refused.
   std::size_t max_unread_bytes = 0;
@@ -30,7 +30,7 @@ inline constexpr std::size_t kMaxBodyBytes = 3 << 20;
 /// Of all that are held at once. Beyond it, one that is longer than a head may be gets 429.
 inline constexpr std::size_t kMaxBodiesBytes = 128 << 20;
 
-/// Shakes hands, and then reads the connection's requests and answers them in turn. Call it on the
+/// Reads the connection's requests and answers them in turn. Call it on the
 /// thread that owns the connection.
 void start_exchange(std::shared_ptr<Peer> peer, ScreenThread& thread, Service& service);
 

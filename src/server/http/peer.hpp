@@ -40,11 +40,13 @@ class Presence {
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
   /// `place` is dropped as it closes.
-  Peer(screen::Transport::Socket socket, boost::asio::ssl::context* tls, Handle place)
+  Peer(screen::Transport::Socket socket, screen::Transport::Session session, Handle place)
       : presence_(std::make_shared<Presence>(socket.native_handle())),
         timer_(socket.get_executor()),
-        stream_(std::move(socket), tls),
-        place_(std::move(place)) {}
+        stream_(std::move(socket), nullptr),
+        place_(std::move(place)) {
+    transport().adopt(std::move(session));
+  }
   Peer(Peer&&) = delete;
   ~Peer() { presence_->end(); }
 

@@ -37,19 +37,6 @@ void ScreenThread::wake() {
 
 void ScreenThread::post(std::function<void()> job) { asio::post(io_, std::move(job)); }
 
-void ScreenThread::admit(std::function<void()> start) {
-  asio::post(io_, [this, start = std::move(start)]() mutable {
-    waiting_.push_back(std::move(start));
-    if (waiting_.size() == 1) post([this] { start_next(); });
-  });
-}
-
-void ScreenThread::start_next() {
-  waiting_.front()();
-  waiting_.pop_front();
-  if (!waiting_.empty()) post([this] { start_next(); });
-}
-
 void ScreenThread::catch_up() {
   if (!board_->is_newest(audience_.bulletin())) audience_.take(board_->newest(), now());
 }

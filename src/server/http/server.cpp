@@ -1,8 +1,6 @@
 #include "http/server.hpp"
 
-#include <poll.h>
 #include <pthread.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
@@ -13,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "http/exchange.hpp"
+#include "http/greeters.hpp"
 #include "system/open_files.hpp"
 #include "system/scheduling.hpp"
 #include "system/tcp_listener.hpp"
@@ -24,45 +23,11 @@ using Socket = screen::Transport::Socket;
 
 /// A write with TLS takes 10 to 20 us, so this many threads write as fast as a network carries.
 constexpr unsigned kMaxThreads = 4;
+constexpr unsigned kMaxGreeters = 16;
 
 /// How soon a history query that is under way learns of a change. A request always begins afresh.
 constexpr Duration kRefreshPeriod = 100ms;
 constexpr Duration kReportPeriod = 700ms;
-
-/// A connection that has been accepted, and that belongs to no thread yet.
-class Caller {
- public:
-  Caller(Socket accepted, const boost::asio::ip::tcp& protocol, std::atomic<std::size_t>& count)
-      : protocol_(protocol),
-        descriptor_(accepted.release()),
-        place_(nullptr, [&count](void*) { --count; }) {
-    ++count;
-  }
-  Caller(Caller&&) = delete;
-  ~Caller() {
-    place_.reset();
-    if (descriptor_ >= 0) ::close(descriptor_);
-  }
-
-  /// Null if it cannot be served.
-  std::shared_ptr<Peer> seat(boost::asio::io_context& io, boost::asio::ssl::context* tls) {
-    // It may have waited for long, and a handshake is dear.
-    pollfd watched{.fd = descriptor_, .events = POLLRDHUP};
-    if (tls != nullptr && ::poll(&watched, 1, 0) > 0) return nullptr;
-    Socket socket{io};
-    boost::system::error_code error;
-    if (socket.assign(protocol_, descriptor_, error)) return nullptr;
-    descriptor_ = -1;
-    // NOLINTNEXTLINE(bugprone-unused-return-value): if it has closed, the first read will say so.
-    socket.set_option(boost::asio::ip::tcp::no_delay{true}, error);
-    return std::make_shared<Peer>(std::move(socket), tls, std::move(place_));
-  }
-
- private:
-  boost::asio::ip::tcp protocol_;
-  int descriptor_;
-  Handle place_;
-};
 
 }  // namespace
 
@@ -84,6 +49,9 @@ class Server::Parts {
     const unsigned threads = std::min(env.cores(), kMaxThreads);
     for (unsigned number = 0; number < threads; ++number) {
       threads_.emplace_back(outlook_.board(), CoreShare{number, threads});
+    }
+    if (auto* tls = env_.server_tls()) {
+      greeters_.emplace(std::min(env.cores(), kMaxGreeters), *tls, limits.patience);
     }
     api_.emplace(env_, cluster, spec, outlook_, disk);
     if (disk != nullptr) api_->registry().keep_audit_in(*disk, "unsent-audit-of-http");
@@ -155,13 +123,14 @@ class Server::Parts {
     boost::system::error_code error;
     const auto protocol = socket.local_endpoint(error).protocol();
     if (error) return;
-    ScreenThread& thread = next_thread();
-    thread.admit([this, &thread, tls = env_.server_tls(),
-                  caller = std::make_shared<Caller>(std::move(socket), protocol, connections_)] {
-      if (auto peer = caller->seat(thread.io(), tls)) {
-        start_exchange(std::move(peer), thread, service_);
-      }
-    });
+    const auto seat = [this, &thread = next_thread()](std::shared_ptr<Caller> caller) {
+      thread.post([this, &thread, caller = std::move(caller)] {
+        if (auto peer = caller->seat(thread.io()))
+          start_exchange(std::move(peer), thread, service_);
+      });
+    };
+    auto caller = std::make_shared<Caller>(std::move(socket), protocol, connections_);
+    greeters_ ? greeters_->greet(std::move(caller), seat) : seat(std::move(caller));
   }
 
   SystemEnv& node_env_;
@@ -174,7 +143,8 @@ class Server::Parts {
   std::shared_ptr<publisher::Watchlist> watchlist_ = outlook_.board()->newest()->watchlist;
   std::deque<ScreenThread> threads_;
   double turn_ = 0;
-  /// After the threads, to which it answers.
+  /// These two come after the threads, to which they post.
+  std::optional<Greeters> greeters_;
   std::optional<Api> api_;
   Handle refreshing_;
   Handle reporting_;
