@@ -126,11 +126,12 @@ TEST_P(Moves, AHealthyClusterMakesNoneEvenAfterAPause) {
 
 TEST_P(Moves, SpreadACrowdOverThePublishersThatComeLaterAndThenStop) {
   const int links = 1 + static_cast<int>(GetParam() % 2);
-  start(0, 2);
+  const int early = GetParam() % 4 < 2 ? 2 : kPublishers - 1;
+  start(0, early);
   const Version from = connect(600 / links, links);
-  start(2, kPublishers);
+  start(early, kPublishers);
   world.run_for(20s);
-  EXPECT_THAT(connections(), Each(AllOf(Ge(50), Le(200))));
+  EXPECT_THAT(connections(), Each(AllOf(Ge(60), Le(170))));
   const std::size_t made = history.written.size();
   world.run_for(5s);
   EXPECT_EQ(history.written.size(), made);
@@ -151,7 +152,8 @@ TEST_P(Moves, SendNobodyToAPublisherThatKeepsFailing) {
   const Version from = connect(200, 2);
   for (int time = 0; time < 2; ++time) {
     start(2, 3);
-    world.run_for(5s);
+    world.run_for(7s);
+    EXPECT_GT(connections()[2], 0);
     world.machine(host(2)).kill();
     world.run_for(2s);
   }

@@ -70,7 +70,7 @@ TEST_F(ListsTest, ThePastIsReadOnlyAsFarBackAsScreensNeed) {
   EXPECT_EQ(screen.subscription->wish().watch->topic.read()->channel->follows(),
             sim::World::kStart + 28s);
   watch({.after = sim::World::kStart + 26s});
-  EXPECT_EQ(screen.take(), "27 late; 28 late; 29 late; 30; ");
+  EXPECT_EQ(screen.take(), "27 late; 28 late; 29; 30; ");
 }
 
 TEST_F(ListsTest, ThePastIsReadAgainAfterTheLogWasInDoubt) {

@@ -15,8 +15,13 @@ constexpr std::size_t kKeptDelays = 15;
 constexpr Duration kMaxSilence = 3 * Usher::kPeriod;
 /// One that fails twice in Usher::kProbation waits for that long, and any other for this.
 constexpr Duration kSettlingTime = 2s;
-/// Once a crowded publisher has begun, it goes on down to this many times its share.
-constexpr double kEven = 1.05;
+/// A publisher with more than its share of the connections is crowded from kCrowded times those of
+/// the emptiest, down to kEven times, each with kSlack more.
+constexpr double kCrowded = 1.5;
+constexpr double kEven = 1.1;
+constexpr double kSlack = 50;
+/// Each takes a handshake of about 2 ms elsewhere.
+constexpr double kMovesAtOnce = 250;
 constexpr std::size_t kMaxBacklogBytes = 4096;
 
 /// Whether a screen would clearly gain by a move.
@@ -130,16 +135,19 @@ std::shared_ptr<const Advice> Usher::advise() {
   const double held = own.load.streams();
   const bool is_slow = own.slow_since && env_.now() >= *own.slow_since + kSlowFor;
   double connections = held;
+  double fewest = held;
   double sharers = is_slow ? 0 : 1;
   std::vector<const Member*> others;
   for (const Member& member : members_) {
     if (&member == &own || !is_fit(member)) continue;
     others.push_back(&member);
     connections += member.load.streams();
+    fewest = std::min<double>(fewest, member.load.streams());
     ++sharers;
   }
   const double share = connections / std::max(sharers, 1.0);
-  is_thinning_ = !is_slow && held > (is_thinning_ ? kEven : kCrowded) * share + kSlack;
+  is_thinning_ =
+      !is_slow && held > share && held > (is_thinning_ ? kEven : kCrowded) * fewest + kSlack;
   if (!own.load.ready() || held == 0 || (!is_slow && !is_thinning_)) return nullptr;
 
   // What we know is a second old, and others send screens too. So half the way is enough.

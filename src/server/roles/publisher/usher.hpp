@@ -23,11 +23,6 @@ namespace comove::publisher {
 class Usher {
  public:
   static constexpr Duration kPeriod = 1s;
-  /// A publisher is crowded with this many times its share of the connections, and this many more.
-  static constexpr double kCrowded = 1.25;
-  static constexpr double kSlack = 50;
-  /// Each takes a handshake of about 2 ms elsewhere.
-  static constexpr double kMovesAtOnce = 250;
   /// How long a publisher is slow before its screens move, and well before any come back.
   static constexpr Duration kSlowFor = 3s;
   static constexpr Duration kProbation = 60s;
