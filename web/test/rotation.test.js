@@ -20,7 +20,8 @@ test("a link joins the other's zone only once all publishers elsewhere have fail
 
 const CASES = new URL("../../tests/traces/moves/cases.json", import.meta.url);
 for (const { name, zones, own, taken, advised, goes_to } of JSON.parse(readFileSync(CASES))) {
-  test(`advice: ${name}`, () => assert.equal(advisedPublisher(zones, own, taken, advised), goes_to));
+  test(`advice: ${name}`, () =>
+    assert.equal(advisedPublisher(zones, own, taken, advised), goes_to));
 }
 
 test("advice names publishers by host and port, and those that the page lacks are left out", () => {

@@ -156,6 +156,8 @@ TEST_P(Moves, SendNobodyToAPublisherThatKeepsFailing) {
     EXPECT_GT(connections()[2], 0);
     world.machine(host(2)).kill();
     world.run_for(2s);
+    // A screen that is still looking for a publisher could find it unadvised.
+    ASSERT_TRUE(world.run_until([&] { return connections()[0] + connections()[1] == 400; }, 20s));
   }
   start(2, 3);
   world.run_for(publisher::Usher::kProbation / 2);
