@@ -52,25 +52,26 @@ bool ElectionTimer::meet_rival(std::size_t peer, std::strong_ordering their_log,
   const Instant now = env_.now();
   const bool outranks =
       std::is_eq(their_log) && is_standing && place_of(config_.rank) < place_of(peer);
-  // Two that stand at the same moment would grant each other's pre-votes, and split the vote.
-  if (!is_hurrying()) return !outranks || now >= stood_at_ + config_.election_timeout / 30;
   if (giving_way_to() == peer) return true;
   if (std::is_lt(their_log)) {
     // It cannot have our vote, so there is no turn to wait for.
-    if (!giving_way_to()) deadline_ = std::min(deadline_, now);
+    const bool awaits_turn = is_hurrying() || waited_at_ < heard_at_;
+    if (awaits_turn && !giving_way_to()) deadline_ = std::min(deadline_, now);
     return true;
   }
-  if (outranks) return false;
   // Two rivals that both won their pre-votes would split the vote.
-  if (now < gave_way_at_ + patience_ / 4) return false;
+  const Duration pre_vote = config_.election_timeout / 30 + trip() * 3 / 2;
+  if (outranks && (is_hurrying() || now < stood_at_ + pre_vote)) return false;
+  if (is_hurrying() && now < gave_way_at_ + patience_ / 4) return false;
   giving_way_to_ = peer;
   gave_way_at_ = now;
-  deadline_ = std::max(deadline_, now + config_.election_timeout / 2);
+  giving_way_until_ = now + std::max(pre_vote, is_hurrying() ? config_.election_timeout / 2 : 0s);
+  deadline_ = std::max(deadline_, giving_way_until_);
   return true;
 }
 
 std::optional<std::size_t> ElectionTimer::giving_way_to() const {
-  return env_.now() < gave_way_at_ + config_.election_timeout / 2 ? giving_way_to_ : std::nullopt;
+  return env_.now() < giving_way_until_ ? giving_way_to_ : std::nullopt;
 }
 
 void ElectionTimer::wait_for_election(Term term) {
@@ -84,8 +85,9 @@ void ElectionTimer::wait_for_election(Term term) {
   if (wire::era_of(term) != wire::era_of(*led_term_)) led_term_ = term;
   const Term failed = std::max<Term>(term - *led_term_, 1) - 1;
   const Duration half = config_.election_timeout / 2 * (1 << std::min(failed, kMaxDoublings));
-  const Duration trips = kElectionTrips * std::min(health_.farthest(), config_.election_timeout);
-  deadline_ = env_.now() + std::max(half, trips) + Duration(random_.below(half.count()));
+  waited_at_ = env_.now();
+  deadline_ =
+      waited_at_ + std::max(half, kElectionTrips * trip()) + Duration(random_.below(half.count()));
 }
 
 void ElectionTimer::excuse(Duration pause) {
@@ -107,6 +109,10 @@ std::optional<Duration> ElectionTimer::silence() const {
 
 std::optional<Instant> ElectionTimer::alarm() const {
   return is_hurrying() ? std::optional(deadline_) : std::nullopt;
+}
+
+Duration ElectionTimer::trip() const {
+  return std::min(health_.farthest(), config_.election_timeout);
 }
 
 bool ElectionTimer::is_hurrying() const {

@@ -14,9 +14,10 @@ namespace comove::log {
 /// followers take turns, a quarter of that apart, starting with the one ranked after the leader.
 /// That avoids the split votes of random timers and bounds the wait. Only retries are random.
 ///
-/// With a patience shorter than the election timeout, turns may be closer than a round trip. So
-/// until that timeout has passed, the replicas are in a *hurry*, with rules of its own: a pre-vote
-/// is repeated at once, and of two rivals one gives way.
+/// Turns may be closer than a round trip, so of two rivals one gives way, and so does whoever
+/// grants a pre-vote. With a patience shorter than the election timeout, the replicas are in a
+/// *hurry* until that timeout has passed: a pre-vote is repeated at once, and they give way for
+/// longer.
 class ElectionTimer {
  public:
   ElectionTimer(Env& env, const Config& config, const Membership& members,
@@ -40,7 +41,7 @@ class ElectionTimer {
   /// Returns false if it is to get no answer, because another has the better claim.
   bool meet_rival(std::size_t peer, std::strong_ordering their_log, bool is_standing);
 
-  /// The rival that has had our pre-vote in this hurry, and to which we leave the field.
+  /// The rival that has just had our pre-vote, and to which we leave the field.
   std::optional<std::size_t> giving_way_to() const;
 
   /// This process was not running, so the silence was its own.
@@ -62,6 +63,8 @@ class ElectionTimer {
   Duration overdue() const { return env_.now() - deadline_; }
 
  private:
+  /// The round trip that each stage of an election may take.
+  Duration trip() const;
   bool is_hurrying() const;
   /// How many turns come before that of `rank`.
   int place_of(std::size_t rank) const;
@@ -78,6 +81,9 @@ class ElectionTimer {
   std::optional<std::size_t> giving_way_to_;
   Instant stood_at_{};
   Instant gave_way_at_{};
+  Instant giving_way_until_{};
+  /// When it last began to wait for an election, its own or another's.
+  Instant waited_at_{};
   std::optional<Term> led_term_;
   Instant heard_at_{};
   Instant deadline_;
