@@ -12,6 +12,7 @@
 #include "roles/publisher/bulletin.hpp"
 #include "roles/publisher/list_topics.hpp"
 #include "roles/publisher/outlook.hpp"
+#include "roles/publisher/usher.hpp"
 #include "runtime/cluster_clock.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -39,10 +40,12 @@ class Publisher final : public Role {
   /// Takes up new watches at once, and not at the next tick.
   void take_watches() { lists_.take_watches(); }
 
-  /// Adds `note` to the detail of its status. `trouble` is NodeStatus's `alert_trouble`.
-  void set_alerting(const std::string& note, const std::string& trouble) {
+  /// Adds `note` to the detail of its status. The others are for NodeStatus's own fields.
+  void set_alerting(const std::string& note, const std::string& trouble,
+                    const std::string& stopped_rules) {
     note_ = note;
     alert_trouble_ = trouble;
+    stopped_rules_ = stopped_rules;
   }
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
@@ -78,8 +81,10 @@ class Publisher final : public Role {
   Instant had_quorum_at_ = env_.now();
   std::string note_;
   std::string alert_trouble_;
+  std::string stopped_rules_;
   ClusterClock clock_;
   publisher::ListTopics lists_;
+  publisher::Usher usher_;
   LogFollower follower_;
   Handle timer_;
 };

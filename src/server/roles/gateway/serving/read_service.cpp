@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "roles/gateway/serving/queries.hpp"
+#include "roles/gateway/serving/step_share.hpp"
 #include "wire/result.hpp"
 #include "wire/rules.hpp"
 #include "wire/settings.hpp"
@@ -34,8 +35,9 @@ void ReadService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello,
   const bool may_propose = hello.purpose() == wire::Hello::PROPOSE;
   if (readers_.size() == kMaxReaders)
     throw Error("this gateway has {} readers already", kMaxReaders);
-  const auto reader = readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
-                                      {std::move(link), may_propose, hello.rules() < wire::kRules});
+  const auto reader =
+      readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
+                      {std::move(link), hello.name(), may_propose, hello.rules() < wire::kRules});
   reader->link->set_max_frame_bytes(may_propose ? wire::kMaxResultBytes : wire::kMaxHelloBytes);
   reader->link->set_handlers({
       .on_message =
@@ -112,17 +114,11 @@ bool ReadService::is_hoarding(const Reader& reader) const {
 }
 
 void ReadService::publish(wire::Record& record, Instant now) {
-  const bool is_step = record.has_seal();
+  if (record.has_seal()) return publish(*record.mutable_seal(), now);
   const bool is_result = record.has_result() || record.has_early_result();
   const bool is_whole = record.has_result() && wire::is_whole(record.result());
   wire::Frame frame;
-  if (is_step) {
-    wire::Message message;
-    wire::Step& step = *message.mutable_archive()->mutable_step();
-    step.Swap(record.mutable_seal());
-    frame = wire::encode(message);
-    step.Swap(record.mutable_seal());
-  } else if (record.has_early_result()) {
+  if (record.has_early_result()) {
     wire::Message message;
     wire::Result& result = *message.mutable_archive()->mutable_result();
     result.Swap(record.mutable_early_result());
@@ -132,18 +128,71 @@ void ReadService::publish(wire::Record& record, Instant now) {
     frame = remember(std::move(*record.mutable_result()));
   } else if (record.has_settings()) {
     forget_removed_views();
+    send_spares();
     frame = head();
   } else {
     return;
   }
   for (Reader& reader : readers_) {
-    if (!reader.watch.keeps_up(*reader.link, now)) reader.greeted = false;
-    if (!reader.greeted || (is_step && !reader.follow->steps()) ||
-        (is_result && !takes(*reader.follow, is_whole))) {
-      continue;
-    }
+    if (!is_listening(reader, now) || (is_result && !takes(*reader.follow, is_whole))) continue;
     reader.link->send(frame);
   }
+}
+
+void ReadService::publish(wire::Step& step, Instant now) {
+  send_spares();
+  std::optional<StepShare> share;
+  if (step.returns_size() >= kLargeStep && !step.in_turn()) {
+    share.emplace(log_.status(), log_.roster(), name_);
+    sending_spares_ = env_.after(kSpareDelay, [this] { send_spares(); });
+  }
+  wire::Frame frame;
+  for (Reader& reader : readers_) {
+    if (!is_listening(reader, now) || !reader.follow->steps()) continue;
+    wire::Message message;
+    if (std::exchange(reader.ahead, {}) == std::pair(step.version(), step.sealed_at_ns())) {
+      message.mutable_archive()->set_committed(step.version());
+      reader.link->send(message);
+      continue;
+    }
+    if (!frame) {
+      wire::Step& sent = *message.mutable_archive()->mutable_step();
+      sent.Swap(&step);
+      frame = wire::encode(message);
+      sent.Swap(&step);
+    }
+    if (share && !share->has(reader.name, reader.follow->ahead())) {
+      reader.spare = frame;
+    } else {
+      reader.link->send(frame);
+    }
+  }
+}
+
+void ReadService::send_spares() {
+  sending_spares_.reset();
+  for (Reader& reader : readers_) {
+    wire::Frame frame = std::exchange(reader.spare, nullptr);
+    if (frame && is_listening(reader, env_.now())) reader.link->send(std::move(frame));
+  }
+}
+
+void ReadService::publish_ahead(wire::Step step, Instant now) {
+  const std::pair seal(step.version(), step.sealed_at_ns());
+  wire::Message message;
+  *message.mutable_archive()->mutable_ahead() = std::move(step);
+  wire::Frame frame;
+  for (Reader& reader : readers_) {
+    if (!is_listening(reader, now) || !reader.may_propose || !reader.follow->ahead()) continue;
+    if (!frame) frame = wire::encode(message);
+    reader.ahead = seal;
+    reader.link->send(frame);
+  }
+}
+
+bool ReadService::is_listening(Reader& reader, Instant now) {
+  if (!reader.watch.keeps_up(*reader.link, now)) reader.greeted = false;
+  return reader.greeted;
 }
 
 void ReadService::restart() {
@@ -173,6 +222,7 @@ void ReadService::greet(Reader& reader) {
   const log::Status status = log_.status();
   if (status.gated || status.catching_up || !status.leader || !committed_.is_started()) return;
   reader.greeted = true;
+  reader.spare.reset();
   const auto send = [&](wire::Frame frame) {
     reader.watch.catch_up(*reader.link, std::move(frame));
   };

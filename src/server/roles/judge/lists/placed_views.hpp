@@ -11,6 +11,7 @@
 #include "client/list_follower.hpp"
 #include "client/log_follower.hpp"
 #include "roles/judge/lists/list_worker.hpp"
+#include "roles/judge/steps_ahead.hpp"
 
 namespace comove {
 
@@ -41,6 +42,10 @@ class PlacedViews {
   bool has(const std::string& name) const { return views_.contains(name); }
   /// Not counting those that linger.
   bool has_views() const;
+  Version newest() const { return steps_.newest(); }
+  bool is_ready() const {
+    return steps_.is_connected() && (newest() == Version{} || !small_.is_behind());
+  }
 
  private:
   struct Draft {
@@ -71,10 +76,12 @@ class PlacedViews {
     std::deque<Draft> drafts;
     std::optional<Instant> taken_away_at;
     std::uint32_t cost_us = 0;
+    std::uint64_t edges = 0;  ///< In its last draft.
   };
 
   ListWorker::Handlers handlers_of(const ListWorker* worker);
   void take_step(const wire::Step& step, bool more);
+  void take_back(Version lost, const Tape& before);
   void restart_steps();
   void forget_results();
   void take_last(const wire::ListResult& stored, const lists::Definition& list);
@@ -95,6 +102,8 @@ class PlacedViews {
   void send(wire::ListMessage& message);
 
   Env& env_;
+  bool judges_market_;
+  std::uint32_t market_us_ = 0;
   wire::ListPulse pulse_;
   std::map<std::string, View> views_;
   std::deque<Open> open_;  ///< The steps that can still get results.
@@ -108,6 +117,7 @@ class PlacedViews {
   ListWorker small_;
   ListWorker large_;
   ListFollower results_;
+  StepsAhead ahead_;
   LogFollower steps_;
   Handle pulsing_;
 };
