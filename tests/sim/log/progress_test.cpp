@@ -358,8 +358,10 @@ TEST(FixedSieges, ADiskFillsBeforeItsReplicaHasRejoined) {
   EXPECT_EQ(siege.cluster.violation(), "");
 }
 
-/// The first stop in a few seeds, if every answer is changed by `lie`.
-std::string find_stop(const std::function<void(wire::LogAnswer&)>& lie, bool makes_swaps = false) {
+/// Whether one of a few seeds ends in that `stop`, if every answer is changed by `lie`. A lie may
+/// cause other stops too.
+bool finds(std::string_view stop, const std::function<void(wire::LogAnswer&)>& lie,
+           bool makes_swaps = false) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     Siege siege(seed);
     siege.makes_swaps = makes_swaps;
@@ -367,24 +369,24 @@ std::string find_stop(const std::function<void(wire::LogAnswer&)>& lie, bool mak
       if (message.has_answer()) lie(*message.mutable_answer());
       return true;
     };
-    if (std::string stop = siege.run(); !stop.empty()) return stop;
+    if (siege.run().starts_with(stop)) return true;
   }
-  return {};
+  return false;
 }
 
 TEST(SiegeSabotage, TheLogStopsIfEachReplicaGoesOnlyByWhomItHears) {
-  EXPECT_THAT(find_stop([](wire::LogAnswer& answer) { answer.clear_sound(); }),
-              testing::StartsWith("the log stops"));
+  EXPECT_TRUE(finds("the log stops", [](wire::LogAnswer& answer) { answer.clear_sound(); }));
 }
 
 TEST(SiegeSabotage, ARestartStopsItIfAFullDiskCountsAsSound) {
-  EXPECT_THAT(find_stop([](wire::LogAnswer& answer) { answer.set_stores(true); }),
-              testing::StartsWith("a restart stops the log"));
+  EXPECT_TRUE(
+      finds("a restart stops the log", [](wire::LogAnswer& answer) { answer.set_stores(true); }));
 }
 
 TEST(SiegeSabotage, TwoThatBootStayGatedIfNobodySpeaksForTheDead) {
-  EXPECT_THAT(find_stop([](wire::LogAnswer& answer) { answer.clear_vouched_circles(); }, true),
-              testing::StartsWith("two that boot do not stand in"));
+  EXPECT_TRUE(finds(
+      "two that boot do not stand in",
+      [](wire::LogAnswer& answer) { answer.clear_vouched_circles(); }, true));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, RandomSieges, sim::seeds(30, 1), testing::PrintToStringParamName());
