@@ -46,6 +46,9 @@ The trial asked for 4 times, which would leave a leader at 34% beside a follower
 
 The stops were 2 to 6 ms long at first, and grew over 7 s. The lead did not move in any calm phase. Slow disks, loss and clusters that ail alike were timed only in the simulator.
 
+**On 15 machines whose hosts stole 0 to 9%, the lead moved nine times in seven minutes.** Six were hand-overs, all at 4 to 6% of standing still, and in each the successor was elected within 10 to 27 ms of the last beat.
+Three were elections, after 16 to 48 ms of silence. So the bound of 4% lies within such hosts' noise, and `ComoveLeaderFlapping` would fire there. Whether those moves helped is unknown. A bound of 8% for moving, with 4% kept for naming, is untried.
+
 ## Elections with a far zone
 
 Losing the leader's zone while another was 70 ms away had cost 2,163 ms. A simulation of whole clusters showed only 870 at worst, and we took that for the whole story. Real processes then showed 1,802, with four terms.
