@@ -154,12 +154,12 @@ void PairSums::read(std::span<const Change> changes, Terms& terms) const {
     vectorised([in = returns.data(), scales = scales_.data(), out = &terms[t], bands = bands_,
                 stride = changes.size()] {
       for (std::size_t band = 0; band < bands; ++band) {
-#pragma GCC ivdep
+        Band<float> scaled;
 #pragma GCC unroll 1
         for (std::size_t i = 0; i < kBand; ++i) {
-          out[band * stride][i] =
-              static_cast<float>(in[band * kBand + i]) * scales[band * kBand + i];
+          scaled[i] = static_cast<float>(in[band * kBand + i]) * scales[band * kBand + i];
         }
+        out[band * stride] = scaled;
       }
     });
   }
