@@ -253,6 +253,7 @@ class Quality {
  public:
   void add(const Tape& tape, const lists::Answer& answer) {
     const wire::View view = lists::resolve(*answer.list, tape.settings());
+    if (!lists::is_within_reach(view, tape.settings())) return;
     const Track::Shape kind = MarketReturns::kind_of(view, tape.settings());
     auto market = std::ranges::find(markets_, kind, &MarketReturns::kind);
     if (market == markets_.end()) market = markets_.emplace(market, kind);

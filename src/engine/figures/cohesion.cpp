@@ -62,6 +62,8 @@ Standardised standardise(std::span<const Vertex> members, const MemberSeries& se
 struct Measured : Cohesion {
   /// The mean that has been taken out of `together`.
   double level = 0;
+  /// The first and the last place of the stretch that it was last measured without.
+  std::optional<std::pair<std::size_t, std::size_t>> last_tried;
 };
 
 /// All but `rests_on`, over the window without `width` places from `first` on.
@@ -80,13 +82,24 @@ Measured measure(std::span<const Vertex> members, const MemberSeries& series, st
   // The mean and the market go before anything is squared. Where they are nearly all of a series,
   // a difference of squares would have no digits left.
   const double level = all.mean / std::sqrt(window.length() - width);
-  double squares = 0;
-  for (std::size_t t = 0; t < window.length(); ++t) {
-    if (t >= first && t < first + width) continue;
-    all.returns[t] -=
-        all.market == 0 ? level : level + all.market * frame.market_direction(window.places()[t]);
-    squares += all.returns[t] * all.returns[t];
+  const std::span<double> common = all.returns;
+  vectorised([=] {
+    for (double& value : common) value -= level;
+  });
+  if (all.market != 0) {
+    std::vector<double> centred(common.size());
+    vectorised([out = std::span(centred), market = series.market().data(),
+                length = static_cast<double>(frame.length()),
+                sum = static_cast<double>(frame.market().sum)] {
+      for (std::size_t t = 0; t < out.size(); ++t) out[t] = length * market[t] - sum;
+    });
+    std::ranges::fill(std::span(centred).subspan(first, width), 0);
+    vectorised([=, in = centred.data(), share = all.market / std::sqrt(dot(centred, centred))] {
+      for (std::size_t t = 0; t < common.size(); ++t) common[t] -= share * in[t];
+    });
   }
+  std::ranges::fill(common.subspan(first, width), 0);
+  const double squares = dot(common, common);
   // The variance of the sum is the sum of all the correlations, each member's own 1 included.
   const auto pairs = static_cast<double>(members.size() * (members.size() - 1));
   return {{.mean_correlation = std::clamp((squares - all.varying) / pairs, -1.0, 1.0),
@@ -155,7 +168,7 @@ bool may_hold(std::span<const double> common, std::size_t width, double share) {
 
 /// Tries the stretch in which the members moved most together.
 std::optional<Version> rests_on(const Stretch& stretch, std::span<const Vertex> members,
-                                const MemberSeries& series, const Measured& whole, Crew& crew) {
+                                const MemberSeries& series, Measured& whole, Crew& crew) {
   const Window& window = series.window();
   // A step that fills half of the window is no further from the mean than the other places are.
   std::vector<double> uncentred;
@@ -171,6 +184,8 @@ std::optional<Version> rests_on(const Stretch& stretch, std::span<const Vertex> 
   const auto within = common.subspan(first, loudest + 1 - first);
   if (dot(within, within) < stretch.least_share * dot(common, common)) return std::nullopt;
 
+  const std::pair tried{first, loudest};
+  if (std::exchange(whole.last_tried, tried) == tried && stretch.trailing > 0) return std::nullopt;
   const double left = measure(members, series, first, loudest + 1 - first, crew).mean_correlation;
   const bool rests =
       left < window.threshold_e4() / 1e4 && left < stretch.kept_share * whole.mean_correlation;

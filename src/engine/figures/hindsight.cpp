@@ -254,15 +254,15 @@ bool Hindsight::was_halted(Vertex v, std::size_t least_places) const {
 
 bool Hindsight::is_clique(std::span<const Vertex> members) const {
   const Window& window = *window_;
-  Fit fit(std::span{market_}.last(window.length()));
+  const Fit fit(std::span{market_}.last(window.length()));
   std::vector<std::vector<double>> directions;
   for (const Vertex v : members) {
-    const std::vector<double>& own = fit.add(returns_of(v).last(window.length()));
+    std::vector<double> own = fit.direction_of(returns_of(v).last(window.length()));
     const auto is_linked = [&](const auto& other) {
       return dot(own, other) >= window.threshold_e4() / 1e4;
     };
     if (!std::ranges::all_of(directions, is_linked)) return false;
-    directions.push_back(own);
+    directions.push_back(std::move(own));
   }
   return true;
 }

@@ -76,6 +76,14 @@ MemberSeries::MemberSeries(const Window& window, std::span<const Clique> groups,
   copy(crew);
 }
 
+std::vector<double> MemberSeries::market_of(const Window& window) {
+  std::vector<double> market(window.view().market_neutral() ? window.length() : 0);
+  for (std::size_t t = 0; t < market.size(); ++t) {
+    market[t] = static_cast<double>(window.places()[t].market);
+  }
+  return market;
+}
+
 bool MemberSeries::is_held(Vertex v) const {
   if (held_ == nullptr) return false;
   const Window& then = held_->window();

@@ -28,16 +28,21 @@ class MemberSeries {
 
   const Window& window() const { return window_; }
 
+  /// By place, the market's return. Empty unless the view is market-neutral.
+  std::span<const double> market() const { return market_; }
+
   /// By place: the sum of the members' returns, each times its weight.
   std::vector<double> weighted_sum(std::span<const Vertex> members,
                                    std::span<const double> weights) const;
 
  private:
+  static std::vector<double> market_of(const Window& window);
   bool is_held(Vertex v) const;
   void copy(Crew& crew);
   const float* ring_of(Vertex v) const;
 
   const Window& window_;
+  std::vector<double> market_ = market_of(window_);
   const SlotSeries* held_ = nullptr;
   const Hindsight* hindsight_ = nullptr;
   /// The rings have this many of the window's first places, and its oldest at `oldest_`.

@@ -52,7 +52,12 @@ template <std::size_t kWords>
 class Prover {
  public:
   Prover(const Graph& graph, std::span<const Vertex> order, std::size_t bar, std::int64_t& steps)
-      : order_(order), rows_(order.size()), best_(static_cast<int>(bar)), steps_(steps) {
+      : order_(order),
+        rows_(order.size()),
+        best_(static_cast<int>(bar)),
+        steps_(steps),
+        advance_(steps / 8),
+        least_(steps - advance_) {
     // The matrix is symmetric, so its columns are put in order by turning rows that are.
     std::vector<bit_matrix::Strip> strips(graph.row_words() / Graph::kBlockWords);
     for (std::size_t w = 0; 64 * w < order.size(); ++w) {
@@ -73,7 +78,7 @@ class Prover {
   }
 
   Proof solve() {
-    Proof proof{.complete = expand(Vertices::first(order_.size()), {}, 0)};
+    Proof proof{.complete = expand(Vertices::first(order_.size()), {}, 0, steps_ + steps_ / 2)};
     for_each_bit(found_.words, [&](Vertex v) { proof.larger.push_back(order_[v]); });
     std::ranges::sort(proof.larger);
     return proof;
@@ -81,6 +86,13 @@ class Prover {
 
  private:
   using Vertices = Set<kWords>;
+
+  void note(const Vertices& clique, int size) {
+    if (size <= best_) return;
+    best_ = size;
+    found_ = clique;
+    least_ = std::min(least_, steps_ - advance_);
+  }
 
   /// Drops the candidates that have too few neighbours, and takes those that miss one at most.
   /// Returns how many are left.
@@ -105,10 +117,7 @@ class Prover {
           }
         }
       }
-      if (size > best_) {
-        best_ = size;
-        found_ = clique;
-      }
+      note(clique, size);
     }
     return count;
   }
@@ -135,24 +144,26 @@ class Prover {
     return left;
   }
 
-  /// Returns false if the steps ran out.
-  bool expand(Vertices candidates, Vertices clique, int size) {
-    if (size > best_) {
-      best_ = size;
-      found_ = clique;
-    }
+  /// Returns false if the steps ran out, or would. To finish this node earns that many.
+  bool expand(Vertices candidates, Vertices clique, int size, std::int64_t worth) {
+    note(clique, size);
     const int count = reduce(candidates, clique, size);
-    if (size + count <= best_) return true;
-    const Vertices branches = uncoloured(candidates, best_ - size);
+    const Vertices branches =
+        size + count <= best_ ? Vertices{} : uncoloured(candidates, best_ - size);
+    const int ways = branches.count_in(branches);
+    if (ways == 0) {
+      least_ -= worth;
+      return true;
+    }
     for (std::size_t w = 0; w < kWords; ++w) candidates.words[w] &= ~branches.words[w];
     // The best connected come first, so that gains come early.
     for (std::size_t w = 0; w < kWords; ++w) {
       for (std::uint64_t bits = branches.words[w]; bits != 0; bits &= bits - 1) {
-        if (--steps_ <= 0) return false;
+        if (--steps_ <= std::max<std::int64_t>(least_, 0)) return false;
         const Vertex v = 64 * w + std::countr_zero(bits);
         Vertices larger = clique;
         larger.flip(v);
-        if (!expand(candidates & rows_[v], larger, size + 1)) return false;
+        if (!expand(candidates & rows_[v], larger, size + 1, worth / ways)) return false;
         candidates.flip(v);
       }
     }
@@ -165,6 +176,10 @@ class Prover {
   int best_;
   Vertices found_{};
   std::int64_t& steps_;
+  /// It gives up when the steps are down to `least_`. That gives it an advance at the start and at
+  /// each gain, and falls as branches are finished, so a hopeless proof ends early.
+  std::int64_t advance_;
+  std::int64_t least_;
 };
 
 HWY_INLINE std::uint32_t count_neighbours(const Graph& graph, Vertex v,

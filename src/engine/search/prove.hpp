@@ -16,8 +16,9 @@ struct Proof {
 };
 
 /// Looks exhaustively for the largest clique of over `bar` of the allowed vertices. It takes one
-/// from `steps` for each row that it reads, and gives up soon after they are gone, or at once if
-/// over 2,048 vertices have enough neighbours. The same arguments give the same answer everywhere.
+/// from `steps` for each row that it reads, and gives up soon after they are gone, or once it
+/// is clear that they will not do, or at once if over 2,048 vertices have enough neighbours. The
+/// same arguments give the same answer everywhere.
 ///
 /// It suits the nearly complete clusters of a market: it orders the vertices by degree, and takes
 /// without branching any that misses only one other.

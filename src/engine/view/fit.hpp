@@ -19,21 +19,31 @@ class Fit {
   /// The same, in the memory that it has.
   void restart(std::span<const double> market);
 
-  /// Takes a member's returns at those places. Gives what a constant and the market leave of them,
-  /// scaled to a length of 1 or else all 0, which is valid until the next call.
-  const std::vector<double>& add(std::span<const std::int32_t> returns);
+  /// What a constant and the market leave of returns at those places, scaled to a length of 1 or
+  /// else all 0.
+  std::vector<double> direction_of(std::span<const std::int32_t> returns) const;
 
-  /// Takes the members of another over the same places.
-  void join(const Fit& other);
+  /// Takes a member's returns at those places.
+  void add(std::span<const std::int32_t> returns);
 
   /// Over all pairs of the two or more members. One without variance counts as uncorrelated.
-  double mean_correlation() const;
+  double mean_correlation();
 
  private:
+  /// The direction is (returns - mean - market * the market's own direction) * factor.
+  struct Parts {
+    double mean = 0;
+    double market = 0;
+    double factor = 0;
+  };
+
+  Parts split(std::span<const std::int32_t> returns) const;
+
   /// Less its mean, and scaled to a length of 1. Empty if nothing is left.
   std::vector<double> market_;
-  std::vector<double> last_;
+  /// The sum of the members' returns, and of their other parts, each times its factor.
   std::vector<double> sum_;
+  Parts taken_;
   double members_ = 0;
   double varying_ = 0;
 };

@@ -102,6 +102,31 @@ TEST(Proving, LocalSearchGoesOnWhereTheProofGivesUp) {
   EXPECT_EQ(chosen.groups.front(), planted);
 }
 
+TEST(Proving, AHopelessProofEndsEarly) {
+  Random random(4);
+  const Graph graph = random_graph(random, 400, 0.8);
+  std::int64_t steps = 100'000;
+  EXPECT_FALSE(prove_largest(graph, VertexSet::all(graph), 30, steps).complete);
+  EXPECT_GT(steps, 50'000);
+}
+
+TEST(Proving, ANewGroupIsFoundAtOnceBelowAnUnprovenOne) {
+  Random random(5);
+  Graph graph = random_graph(random, 400, 0.8);
+  graph.grow(440);
+  const Groups previous = choose_by_proof(graph, {6, 3}, {}, 1).groups;
+  Clique planted(previous[1].size() + 1);
+  std::iota(planted.begin(), planted.end(), 400);
+  for (const Vertex v : planted) {
+    for (Vertex u = 400; u < v; ++u) graph.flip(u, v);
+  }
+  for (const std::uint64_t seed : {2, 3}) {
+    const ProvenGroups chosen = choose_by_proof(graph, {6, 3}, previous, seed);
+    EXPECT_FALSE(chosen.proven);
+    EXPECT_EQ(std::ranges::count(chosen.groups, planted), 1) << seed;
+  }
+}
+
 TEST(Proving, TiesGoToThePreviousGroups) {
   Graph graph(6);
   for (const Vertex v : {0, 3}) {
