@@ -23,27 +23,25 @@ struct Sum {
   double bytes = 0;
 };
 
-/// Adds the cost of one window's graph.
-void add_window(Sum& sum, const wire::View& view, double names, double places, double threshold) {
-  const double padded = 64 * std::ceil(names / 64);
-  const double pairs = padded * (names + 64) / 2;
-  const double products = places * (1.1 * names + 0.011 * pairs) + 0.3 * pairs;
-  sum.before += products + 25 * places;
-  sum.after += 0.7 * pairs + 25 * places;
-  sum.bytes += places * (600 + (view.horizon() > 1 ? 8 : 4) * names + 6 * padded) + 2 * pairs;
+/// Adds the cost of one window's graph. Each return takes `width` bytes.
+void add_window(Sum& sum, const wire::View& view, double names, double places, double threshold,
+                double width) {
+  const double pairs = names * (names + 16) / 2;
+  sum.before += 0.3 * pairs;
+  sum.after += 0.35 * pairs + 60 * names + 15 * places;
+  sum.bytes += 4.15 * pairs + places * (460 + (view.horizon() > 1 ? width + 4 : width) * names);
 
   // Pairs within the rounding error of the threshold are settled from their returns. Beside a
   // market's usual spread of correlations, unrelated names crowd around 0.
   const double returns = places / view.horizon();
   const double crowding = 1.5 + std::sqrt(returns / (2 * std::numbers::pi)) *
                                     std::exp(-threshold * threshold * returns / 2);
-  const double near = crowding * (1e-4 + 4e-5 * std::sqrt(places));
-  sum.after += names * names / 2 * near * (150 + 0.2 * places);
+  sum.after += pairs * crowding * 0x1p-28 * places * 8 * places;
 
-  // A series whose cap changes is read and multiplied again after the close.
+  // The pairs of a series whose cap changes are mended after the close.
   if (!view.robust()) return;
-  sum.before += 0.4 * names * places;
-  sum.after += products * std::min(1.0, 0.1 + 12 / places);
+  sum.before += 0.1 * names * places;
+  sum.after += names * names * (0.35 + 30 / places);
 }
 
 }  // namespace
@@ -53,22 +51,26 @@ Cost estimate_cost(const wire::View& own, std::size_t symbols, const wire::Setti
   const wire::View view = resolve(own, settings);
   const auto names = static_cast<double>(symbols);
   const double places = wire::window_of(view, settings);
+  const double threshold = view.threshold_e4() / 1e4;
+  // A second's returns mostly fit 16 bits.
+  const double width = settings.step_s() == 1 ? 2 : 4;
   Sum sum;
-  add_window(sum, view, names, places, view.threshold_e4() / 1e4);
+  add_window(sum, view, names, places, threshold, width);
   if (view.emerging()) {
-    add_window(sum, view, names, settings.window(), wire::kEarlierThresholdE4 / 1e4);
+    add_window(sum, view, names, settings.window(), wire::kEarlierThresholdE4 / 1e4, width);
   }
   // The search's rows grow longer with the list, and it uses up its budget among chance edges.
-  const double threshold = view.threshold_e4() / 1e4;
   const double chance = std::exp(-threshold * threshold * places / view.horizon() / 4);
-  sum.after += names * (2000 + 2.2 * std::min(names, 2048.0)) * (1 + chance);
-  // The groups' figures and trends, which read up to 32 members of each and all of the first.
+  sum.after += names * (600 + 0.55 * std::min(names, 2048.0)) * (1 + chance);
+  // The groups' figures and trends, which read all their members.
   const double groups = std::min<double>(settings.groups(), names / 8);
-  const double members = std::min(names, 20 * groups);
+  const double members = names * (0.4 + 0.6 * chance);
   const double traced = places + Window::kMostBefore;
-  sum.before += 30'000 + 1200 * names;
-  sum.after += 20'000 + groups * (4000 + 25 * places) + (members + names / 8) * 0.5 * traced;
-  sum.bytes += 60'000 + 400 * names + 4 * (Window::kMostBefore * names + 1.5 * members * traced);
+  sum.before += 15'000 + 350 * names;
+  sum.after += 20'000 + groups * (3000 + 10 * places) + 0.7 * members * traced;
+  const double side = 512 * std::ceil(names / 512);
+  sum.bytes +=
+      90'000 + (400 + width * Window::kMostBefore) * names + side * side / 8 + 6 * members * traced;
   const auto micros = [](double ns) { return std::chrono::microseconds{std::llround(ns / 1000)}; };
   return {micros(sum.before), micros(sum.after), static_cast<std::size_t>(sum.bytes)};
 }

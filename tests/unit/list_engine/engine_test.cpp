@@ -310,8 +310,9 @@ TEST_F(ListViews, OddViewsAreEstimatedDearer) {
   };
   const lists::Cost plain = cost([](auto&) {});
   EXPECT_GT(cost([](auto&) {}, 10'000).time(), 20 * plain.time());
-  EXPECT_GT(cost([](auto& view) { view.set_window(3000); }).time(), 3 * plain.time());
-  EXPECT_GT(cost([](auto& view) { view.set_window(3000); }).bytes, 5 * plain.bytes);
+  EXPECT_GT(cost([](auto&) {}, 10'000).bytes, 4 * 10'000 * 10'000 / 2) << "four for each pair";
+  EXPECT_GT(cost([](auto& view) { view.set_window(3000); }).time(), 3 * plain.time() / 2);
+  EXPECT_GT(cost([](auto& view) { view.set_window(3000); }).bytes, 3 * plain.bytes);
   EXPECT_GT(cost([](auto& view) { view.set_robust(true); }).after, plain.after);
   EXPECT_GT(cost([](auto& view) { view.set_threshold_e4(1); }).after, plain.after);
   EXPECT_GT(cost([](auto& view) { view.set_emerging(true); }).bytes, 3 * plain.bytes / 2);
