@@ -27,7 +27,8 @@ struct Sum {
 void add_window(Sum& sum, const wire::View& view, double names, double places, double threshold,
                 double width) {
   const double pairs = names * (names + 16) / 2;
-  sum.before += 0.3 * pairs;
+  // A storm has all sums counted afresh, which takes ten times what is allowed for here.
+  sum.before += pairs * (0.3 + 0.002 * places);
   sum.after += 0.35 * pairs + 60 * names + 15 * places;
   sum.bytes += 4.15 * pairs + places * (460 + (view.horizon() > 1 ? width + 4 : width) * names);
 
