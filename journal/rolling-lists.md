@@ -90,3 +90,8 @@ It had left out that a storm, or a view's move, has all sums counted afresh. A t
 - The members' series in 16 bits would save 40 MB, and half of the figures' reading.
 - Results that hold positions in place of names would save most of what is left before the close.
 - The largest lists' time is still mostly their search.
+
+## A bug of this work
+
+`Scanner` read slices' wide arrays itself, so it took a narrow slice for nearly empty, and `/v1/related` of a list view was wrong. A process test found it, which I had not run.
+`Slice::dense()` should refuse a narrow slice, and does not yet.

@@ -108,12 +108,23 @@ std::vector<std::vector<float>> Scanner::scan(std::span<const Direction> directi
   };
   for (std::size_t first = 0; first < caps_.size(); first += kBlock) {
     for (std::size_t at = 0; at < places.size(); ++at) {
+      if (places[at].returns->is_narrow()) continue;
       const auto dense = places[at].returns->dense();
       const std::size_t end = std::min({first + kBlock, dense.size(), caps_.size()});
       if (first < end) add(at, first, dense.subspan(first, end - first));
     }
   }
+  std::vector<Column> columns;
+  while (window_->is_of_list() && columns.size() < caps_.size()) {
+    columns.push_back(static_cast<Column>(columns.size()));
+  }
+  std::vector<std::int32_t> widened(columns.size());
   for (std::size_t at = 0; at < places.size(); ++at) {
+    if (places[at].returns->is_narrow()) {
+      places[at].returns->read(columns, widened.data());
+      add(at, 0, widened);
+      continue;
+    }
     for (const auto& [column, value] : places[at].returns->sparse()) {
       if (index(column) < caps_.size()) add(at, index(column), {&value, 1});
     }

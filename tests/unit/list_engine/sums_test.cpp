@@ -8,6 +8,7 @@
 #include "lists/list_graph.hpp"
 #include "unit/list_engine/lists.hpp"
 #include "view/digest.hpp"
+#include "view/direction.hpp"
 #include "view/exact.hpp"
 #include "view/list_tape.hpp"
 
@@ -115,6 +116,23 @@ TEST(PairSums, SettlePairsAtTheThresholdAndAHairBelowIt) {
     return returns;
   };
   EXPECT_GT(expect_exact(settings_for({}, 64, 5000), 36, 120, draw), 10'000);
+}
+
+TEST(ListWindow, IsScannedAlikeInNarrowAndWideSlices) {
+  Steps steps{settings_for({}, 120, 5000)};
+  Tape tape;
+  Random random(3);
+  for (int t = 0; t < 120; ++t) tape.absorb(steps.next(wild_returns(random, 202, t)));
+  const WindowPtr window =
+      ListTape(names_of(0, 202)).follow(tape, steps.settings.views(0), nullptr);
+  const auto is_narrow = [](const Place& place) { return place.returns->is_narrow(); };
+  ASSERT_TRUE(std::ranges::any_of(window->places(), is_narrow));
+  ASSERT_FALSE(std::ranges::all_of(window->places(), is_narrow));
+  const Direction own = direction_of(*window, Vertex{7});
+  const std::vector<float> scanned = Scanner(*window).scan({&own, 1}).front();
+  for (Vertex v = 0; v < window->instruments(); ++v) {
+    EXPECT_NEAR(scanned[v], correlation(own, direction_of(*window, v)), 1e-4) << v;
+  }
 }
 
 }  // namespace
