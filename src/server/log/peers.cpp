@@ -158,7 +158,7 @@ void Peers::notice_boot(std::size_t peer, std::uint64_t boot) {
   }
 }
 
-void Peers::send(std::size_t peer, wire::LogMessage message) {
+void Peers::send(std::size_t peer, wire::LogMessage message, const Entries& entries) {
   if (!is_open(peer) || backlog_bytes(peer) >= kMaxBacklogBytes) return;
   if (SharedRoster& told = peers_[peer].told; told != members_.agreed()) {
     told = members_.agreed();
@@ -166,7 +166,16 @@ void Peers::send(std::size_t peer, wire::LogMessage message) {
   }
   wire::Message outer;
   *outer.mutable_log() = std::move(message);
-  peers_[peer].dialer->send(outer);
+  if (entries.empty()) return peers_[peer].dialer->send(outer);
+  // They are most of what a leader sends, so the message only borrows them.
+  auto& borrowed = *outer.mutable_log()->mutable_append()->mutable_entries();
+  for (const Entry& entry : entries) {
+    // NOLINTNEXTLINE(*-const-cast): encoding only reads it.
+    borrowed.UnsafeArenaAddAllocated(const_cast<wire::LogEntry*>(entry.get()));
+  }
+  wire::Frame frame = wire::encode(outer);
+  while (!borrowed.empty()) borrowed.UnsafeArenaReleaseLast();
+  peers_[peer].dialer->send(std::move(frame));
 }
 
 void Peers::send_to_all(const wire::LogMessage& message) {

@@ -54,8 +54,8 @@ class Peers {
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello);
 
-  /// Dropped if the link is down, or has kMaxBacklogBytes waiting.
-  void send(std::size_t peer, wire::LogMessage message);
+  /// Dropped if the link is down, or has kMaxBacklogBytes waiting. `entries` go into its `append`.
+  void send(std::size_t peer, wire::LogMessage message, const Entries& entries = {});
   void send_to_all(const wire::LogMessage& message);
   static constexpr std::size_t kMaxBacklogBytes = 64 << 20;
 

@@ -121,7 +121,6 @@ void Shipper::send(const Entries& entries) {
   }
   std::size_t bytes = 0;
   for (const Entry& entry : entries) {
-    *append.add_entries() = *entry;
     bytes += weight(*entry);
     if (entry->barrier() || !entry->stream().empty()) awaited_.push_back(entry->index());
   }
@@ -131,7 +130,7 @@ void Shipper::send(const Entries& entries) {
     in_flight_bytes_ += bytes;
   }
   while (!awaited_.empty() && awaited_.front() <= store_.committed()) awaited_.pop_front();
-  peers_.send(peer_, std::move(message));
+  peers_.send(peer_, std::move(message), entries);
 }
 
 }  // namespace comove::log

@@ -101,6 +101,9 @@ class Gateway : public Role, private log::Listener {
   SeatService seats_;
   SiteService sites_;
   std::unique_ptr<SiteUplink> uplink_;  ///< Only at a site.
+  /// When a seal was last applied, and when `stalls_` last looked through the views.
+  Instant sealed_at_ = Instant::min();
+  Instant stalls_polled_at_ = Instant::min();
   Handle after_commits_;
   Handle ticker_;
   Duration report_phase_;

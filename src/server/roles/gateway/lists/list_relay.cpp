@@ -120,6 +120,8 @@ void ListRelay::Follower::report() {
 void ListRelay::publish(const std::string& serialized) {
   invariant(record_.ParseFromString(serialized), "a batch of results parses");
   trace::mark(trace::Point::kListCommitted, record_.results_size());
+  const bool is_source = std::ranges::any_of(
+      followers_, [](const Follower* it) { return !it->views_.empty() && !it->held_from_; });
   auto& borrowed = *single_.mutable_committed()->mutable_results();
   for (wire::ListResult& result : *record_.mutable_results()) {
     Topic& topic = topics_[result.view()];
@@ -129,6 +131,7 @@ void ListRelay::publish(const std::string& serialized) {
     topic.definition = result.definition();
     topic.decided_at_ns = record_.decided_at_ns();
     topic.key = committed_.key();
+    if (!is_source) continue;
     for (Reader& reader : topic.readers) {
       if (reader.is_greeted && !reader.follower->held_from_) queue(result.view(), topic, reader);
     }

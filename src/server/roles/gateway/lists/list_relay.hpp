@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -93,8 +91,8 @@ class ListRelay {
   bool was_current_ = false;  ///< When that was last asked.
   bool leads_ = false;
   std::vector<Follower*> followers_;
-  /// Of the views that are in force or followed. Nothing may depend on their order.
-  absl::flat_hash_map<std::string, Topic> topics_;
+  /// Of the views that are in force or followed.
+  NameMap<Topic> topics_;
   std::uint64_t revision_ = 0;
   /// These two are kept for the sake of their memory.
   wire::ListBatch record_;

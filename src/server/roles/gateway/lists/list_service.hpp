@@ -33,7 +33,6 @@ class ListService {
 
   ListService(Env& env, const Ledger& committed, Handlers handlers)
       : env_(env),
-        committed_(committed),
         handlers_(std::move(handlers)),
         relay_(env, committed.lists(), handlers_.is_current) {}
 
@@ -69,7 +68,6 @@ class ListService {
   void tell_term(const Caller& caller, std::int64_t pulsed_at_ns = 0) const;
 
   Env& env_;
-  const Ledger& committed_;
   Handlers handlers_;
   ListRelay relay_;
   std::list<Caller> callers_;

@@ -17,8 +17,6 @@ namespace {
 
 constexpr std::int64_t kKeysPerSecond = 1 << 16;
 
-absl::string_view hashable(std::string_view view) { return {view.data(), view.size()}; }
-
 bool is_dropped(const ListTable::Chain& chain) {
   return !chain.absences().empty() && chain.absences().rbegin()->until() == 0;
 }
@@ -55,7 +53,7 @@ ListTable::ListTable(std::string_view saved, const Catalog& catalog)
   invariant(state.ParseFromArray(saved.data(), static_cast<int>(saved.size())) &&
                 state.open_size() == state.sealed_at_ns_size(),
             "a checkpoint's list views parse");
-  for (const Chain& chain : state.chains()) chains_[chain.view()] = chain;
+  for (const Chain& chain : state.chains()) known_[std::string_view(chain.view())].chain = chain;
   for (int i = 0; i < state.open_size(); ++i) {
     open_.push_back({state.open(i), state.sealed_at_ns(i)});
   }
@@ -64,14 +62,15 @@ ListTable::ListTable(std::string_view saved, const Catalog& catalog)
   jumped_ = state.jumped();
   forgotten_until_ = state.forgotten_until();
   // Format 5 does not say when a view was dropped, so its last result stands for that.
-  for (auto& [view, chain] : chains_) {
+  for (auto& [view, known] : known_) {
+    Chain& chain = known.chain;
     if (chain.was_dropped()) chain.add_absences()->set_after(chain.last());
     chain.clear_was_dropped();
   }
   for (const auto& [key, entry] : catalog.starting_with(lists::kViewPrefix)) {
     const auto list = lists::definition_in(&entry);
     if (!list) continue;
-    hashed_definitions_[list->view().name()] = definitions_[list->view().name()] = list;
+    definitions_[list->view().name()] = list;
     begin_life(list->view().name(), entry.sealed());
     read_formers(list->view().name(), catalog);
   }
@@ -79,7 +78,7 @@ ListTable::ListTable(std::string_view saved, const Catalog& catalog)
 
 std::string ListTable::save() const {
   wire::ListBookState state;
-  for (const auto& [view, chain] : chains_) *state.add_chains() = chain;
+  for (const auto& [view, known] : known_) *state.add_chains() = known.chain;
   std::sort(state.mutable_chains()->pointer_begin(), state.mutable_chains()->pointer_end(),
             [](const Chain* a, const Chain* b) { return a->view() < b->view(); });
   for (const Open& open : open_) {
@@ -109,29 +108,31 @@ void ListTable::add(const wire::CatalogUpdate& update, const Catalog& catalog) {
     if (!entry.key().starts_with(lists::kViewPrefix)) continue;
     const std::string view = entry.key().substr(lists::kViewPrefix.size());
     if (const auto list = entry.removed() ? nullptr : lists::definition_in(&entry)) {
-      hashed_definitions_[view] = definitions_[view] = list;
+      definitions_[view] = list;
       begin_life(view, entry.sealed());
     } else if (definitions_.erase(view) > 0) {
-      hashed_definitions_.erase(view);
       end_life(view, entry.sealed());
     }
   }
 }
 
 /// A new chain is of a view that has never been in force.
-ListTable::Chain& ListTable::chain_of(const std::string& view) {
-  if (const auto found = chains_.find(view); found != chains_.end()) return found->second;
-  if (chains_.size() >= kMaxChains) forget_a_chain();
-  Chain& chain = chains_[view];
-  chain.set_view(view);
-  chain.add_absences();
-  return chain;
+ListTable::Known& ListTable::know(std::string_view view) {
+  if (const auto found = known_.find(view); found != known_.end()) return found->second;
+  if (known_.size() >= kMaxChains) forget_a_chain();
+  Known& known = known_[view];
+  known.chain.set_view(std::string(view));
+  known.chain.add_absences();
+  return known;
 }
 
 /// The view has its present definition after that version. It may have been in force already.
 void ListTable::begin_life(const std::string& view, std::int64_t sealed) {
-  Chain& chain = chain_of(view);
-  if (const std::uint64_t id = definitions_.at(view)->definition(); id != chain.definition()) {
+  const wire::ListView& list = *definitions_.at(view);
+  Known& known = know(view);
+  known = {std::move(known.chain), list.definition(), list.fingerprint()};
+  Chain& chain = known.chain;
+  if (const std::uint64_t id = list.definition(); id != chain.definition()) {
     chain.set_replaced(chain.definition());
     chain.set_definition(id);
   }
@@ -143,7 +144,9 @@ void ListTable::begin_life(const std::string& view, std::int64_t sealed) {
 }
 
 void ListTable::end_life(const std::string& view, std::int64_t sealed) {
-  auto& absences = *chain_of(view).mutable_absences();
+  Known& known = know(view);
+  known = {std::move(known.chain)};
+  auto& absences = *known.chain.mutable_absences();
   if (!absences.empty() && absences.rbegin()->until() == sealed) {
     return absences.rbegin()->clear_until();
   }
@@ -164,7 +167,9 @@ void ListTable::add_batch(const std::string& serialized) {
   ++key_;
   for (const wire::ListResult& result : batch.results()) {
     key_ = std::max(key_, first_key(result.version()));
-    Chain& chain = chain_of(result.view());
+    Known& known = know(result.view());
+    known.is_under_way = known.definition != 0 && known.definition == result.definition();
+    Chain& chain = known.chain;
     note_jump(result, chain);
     if (chain.first() == 0) chain.set_first(result.version());
     chain.set_last(result.version());
@@ -287,27 +292,36 @@ void ListTable::remove_spent_formers(wire::CatalogChange& change) const {
 }
 
 void ListTable::forget_a_chain() {
-  const auto oldest = std::ranges::min_element(chains_, {}, [this](const auto& entry) {
-    return std::tuple{hashed_definitions_.contains(entry.first), entry.second.last(),
+  const auto oldest = std::ranges::min_element(known_, {}, [](const auto& entry) {
+    return std::tuple{entry.second.definition != 0, entry.second.chain.last(),
                       std::string_view(entry.first)};
   });
-  forgotten_until_ = std::max(forgotten_until_, oldest->second.last());
-  chains_.erase(oldest);
+  if (oldest->second.definition != 0) return;
+  forgotten_until_ = std::max(forgotten_until_, oldest->second.chain.last());
+  known_.erase(oldest);
 }
 
 bool ListTable::has_seal(std::int64_t version, std::int64_t sealed_at_ns) const {
-  return std::ranges::any_of(open_, [&](const Open& open) {
+  return std::any_of(open_.rbegin(), open_.rend(), [&](const Open& open) {
     return open.version == version && open.sealed_at_ns == sealed_at_ns;
   });
 }
 
 bool ListTable::takes(const wire::ListResult& proposal) const {
-  const lists::Definition list = lists::definition_for(
-      proposal.version(), definition(proposal.view()), formers(proposal.view()));
-  return list && list->definition() == proposal.definition() &&
-         list->fingerprint() == proposal.fingerprint() &&
-         proposal.follows() == chain(proposal.view()).last() &&
-         proposal.version() > proposal.follows() &&
+  const std::string_view view = proposal.view();
+  const auto found = known_.find(view);
+  if (found == known_.end()) return false;
+  const Known& known = found->second;
+  const auto is_by = [&](std::uint64_t id, std::uint64_t fingerprint) {
+    return proposal.definition() == id && proposal.fingerprint() == fingerprint;
+  };
+  const lists::Definition list =
+      known.is_under_way
+          ? nullptr
+          : lists::definition_for(proposal.version(), definition(view), formers(view));
+  return (list ? is_by(list->definition(), list->fingerprint())
+               : known.is_under_way && is_by(known.definition, known.fingerprint)) &&
+         proposal.follows() == known.chain.last() && proposal.version() > proposal.follows() &&
          has_seal(proposal.version(), proposal.sealed_at_ns()) && !proposal.packed().empty() &&
          proposal.packed().size() <= lists::kMaxPackedBytes;
 }
@@ -325,23 +339,24 @@ std::size_t ListTable::lag() const {
   return open_.end() - std::ranges::upper_bound(open_, least, {}, &Open::version);
 }
 
-bool ListTable::is_owed(std::string_view view) const {
-  return !open_.empty() && chain(view).last() < open_.back().version &&
-         !lists::is_too_new(oldest_definition(view), open_.back().version);
+bool ListTable::is_owed(std::string_view view, const Known& known) const {
+  return !open_.empty() && known.definition != 0 && known.chain.last() < open_.back().version &&
+         (known.is_under_way || !lists::is_too_new(oldest_definition(view), open_.back().version));
 }
 
 std::int64_t ListTable::reached() const {
   if (definitions_.empty()) return 0;
   std::int64_t least = open_.empty() ? 1 : open_.back().version;
-  for (const auto& [view, list] : definitions_) {
-    if (is_owed(view)) least = std::min(least, std::max<std::int64_t>(chain(view).last(), 1));
+  for (const auto& [view, known] : known_) {
+    if (is_owed(view, known))
+      least = std::min(least, std::max<std::int64_t>(known.chain.last(), 1));
   }
   return least;
 }
 
 std::uint64_t ListTable::highest_id() const {
   std::uint64_t highest = 0;
-  for (const auto& [view, chain] : chains_) highest = std::max(highest, chain.next_group_id());
+  for (const auto& [view, known] : known_) highest = std::max(highest, known.chain.next_group_id());
   return highest;
 }
 
@@ -360,8 +375,8 @@ void ListTable::require_fit(const wire::Settings& settings) const {
 }
 
 lists::Definition ListTable::definition(std::string_view view) const {
-  const auto found = hashed_definitions_.find(hashable(view));
-  return found == hashed_definitions_.end() ? nullptr : found->second;
+  const auto found = definitions_.find(view);
+  return found == definitions_.end() ? nullptr : found->second;
 }
 
 lists::Definition ListTable::definition(std::string_view view, std::uint64_t id) const {
@@ -380,7 +395,7 @@ const lists::Formers& ListTable::formers(std::string_view view) const {
 
 const wire::ListView& ListTable::oldest_definition(std::string_view view) const {
   const lists::Formers& kept = formers(view);
-  return *(kept.empty() ? hashed_definitions_.find(hashable(view))->second : kept.begin()->second);
+  return *(kept.empty() ? definitions_.find(view)->second : kept.begin()->second);
 }
 
 std::optional<wire::ListView> ListTable::linked_definition(std::string_view view) const {
@@ -392,8 +407,8 @@ std::optional<wire::ListView> ListTable::linked_definition(std::string_view view
 }
 
 const ListTable::Chain& ListTable::chain(std::string_view view) const {
-  const auto found = chains_.find(hashable(view));
-  return found == chains_.end() ? Chain::default_instance() : found->second;
+  const auto found = known_.find(view);
+  return found == known_.end() ? Chain::default_instance() : found->second.chain;
 }
 
 }  // namespace comove

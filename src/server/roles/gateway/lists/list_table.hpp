@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -13,6 +11,7 @@
 
 #include "catalog/list_view.hpp"
 #include "comove/step.pb.h"
+#include "roles/gateway/lists/name_map.hpp"
 
 namespace comove {
 
@@ -85,7 +84,7 @@ class ListTable {
   std::size_t lag() const;
 
   /// Whether the newest sealed version awaits a result of this view, which is in force.
-  bool is_owed(std::string_view view) const;
+  bool is_owed(std::string_view view) const { return is_owed(view, known_.at(view)); }
 
   /// No view awaits a result up to this version. At least 1, or 0 if there is no view.
   std::int64_t reached() const;
@@ -125,11 +124,21 @@ class ListTable {
     std::int64_t sealed_at_ns = 0;
   };
 
+  struct Known {
+    Chain chain;
+    /// These two are of its present definition, or 0 unless it is in force.
+    std::uint64_t definition = 0;
+    std::uint64_t fingerprint = 0;
+    /// That has given its last result, and so answers all later versions. No part of the state.
+    bool is_under_way = false;
+  };
+
   const lists::Formers& formers(std::string_view view) const;
   /// Of a view in force: the oldest definition that it has kept.
   const wire::ListView& oldest_definition(std::string_view view) const;
   void read_formers(const std::string& view, const Catalog& catalog);
-  Chain& chain_of(const std::string& view);
+  bool is_owed(std::string_view view, const Known& known) const;
+  Known& know(std::string_view view);
   void begin_life(const std::string& view, std::int64_t sealed);
   void end_life(const std::string& view, std::int64_t sealed);
   void note_jump(const wire::ListResult& result, const Chain& chain);
@@ -138,9 +147,8 @@ class ListTable {
   std::uint64_t revision_ = 0;
   Definitions definitions_;
   std::map<std::string, lists::Formers, std::less<>> formers_;
-  /// Each result is looked up in these two. Nothing may depend on their order.
-  absl::flat_hash_map<std::string, lists::Definition> hashed_definitions_;
-  absl::flat_hash_map<std::string, Chain> chains_;
+  /// Each view that is in force is among them.
+  NameMap<Known> known_;
   std::deque<Open> open_;
   std::int64_t before_open_ = 0;
   std::int64_t key_ = 0;

@@ -83,9 +83,9 @@ void Placer::take(const wire::ListMessage& message, Instant now) {
 void Placer::take(const std::string& judge, const wire::ListResult& proposal, Instant now) {
   const Version version = to_version(proposal.version());
   note_seal(version, now);
-  const auto found = views_.find(proposal.view());
-  if (found == views_.end() || found->second.proposed >= proposal.version()) return;
-  View& view = found->second;
+  const auto found = hashed_views_.find(proposal.view());
+  if (found == hashed_views_.end() || found->second->proposed >= proposal.version()) return;
+  View& view = *found->second;
   view.proposed = proposal.version();
   if (view.judges.empty() || view.changed_at >= sealed_at_) return;
   watch_.note_win(names_[view.judges[0]], judge, view.time_us);
@@ -201,6 +201,7 @@ void Placer::follow_views(const Ledger& ledger, Instant now) {
   const auto drop_next = [&] {
     count(next->second, -1);
     unwritten_.insert(next->first);
+    hashed_views_.erase(next->first);
     next = views_.erase(next);
   };
   std::vector<Views::iterator> changed;
@@ -208,6 +209,7 @@ void Placer::follow_views(const Ledger& ledger, Instant now) {
     while (next != views_.end() && next->second.list != list && next->first < name) drop_next();
     if (next == views_.end() || (next->second.list != list && next->first != name)) {
       next = views_.try_emplace(next, name);
+      hashed_views_[name] = &next->second;
       const wire::CatalogEntry* entry = ledger.catalog().find(lists::kPlacePrefix + name);
       if (wire::ListPlace place; entry != nullptr && place.ParseFromString(entry->value())) {
         next->second.judges = find_judges(place.judges(), names_);

@@ -69,6 +69,7 @@ class Placer {
   std::vector<std::string> names_;
   placement::Loads loads_;
   Views views_;
+  NameMap<View*> hashed_views_;  ///< The same, for each proposal.
   /// Those whose place the catalog may lack, and the last that a round has looked at.
   std::set<std::string> unwritten_;
   std::string looked_at_;
