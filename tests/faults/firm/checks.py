@@ -69,6 +69,12 @@ class Checks:
     def may_be_dropped(self, time):
         return any(note["kept"] <= time <= note["at"] for note in self.notes["restoring"])
 
+    def is_held(self, note):
+        """A restore refuses named tokens until the story has reinstated them."""
+        return note["status"] == 401 and any(
+            start["at"] < note["at"] < end["at"] + REVOKED_S
+            for start, end in zip(self.notes["restoring"], self.notes["restored"]))
+
     def is_void(self, note, version):
         return any(start["kept"] - 1 <= version <= start["at"] and note["at"] <= start["at"] + 1
                    for start in self.notes["restoring"])
@@ -144,7 +150,7 @@ class Checks:
         for note in self.notes["read"]:
             writes = self.writes[note["key"]]
             before = [each for each in writes if each["at"] < note["asked"]]
-            if note["status"] in (0, 503) or not before:
+            if note["status"] in (0, 503) or self.is_held(note) or not before:
                 continue
             while len(before) > 1 and self.may_be_dropped(before[-1]["at"]) and (
                     self.era(before[-1]["at"]) < self.era(note["at"])):
@@ -155,10 +161,11 @@ class Checks:
                 _shows(note["answer"], body) for body in [before[-1]["body"], *tried]), note)
         for note in self.notes["refused"]:
             earlier = [each["at"] for each in self.writes[note["key"]] if each["at"] < note["at"]]
-            self.hold("a change can be repeated", note["status"] == 412 and earlier
-                      and self.may_be_dropped(earlier[-1]), note)
+            self.hold("a change can be repeated", self.is_held(note) or note["status"] == 412
+                      and earlier and self.may_be_dropped(earlier[-1]), note)
         for note in self.notes["latest"]:
-            self.hold("a view and its token stay", note["status"] in (0, 200, 503), note)
+            self.hold("a view and its token stay",
+                      note["status"] in (0, 200, 503) or self.is_held(note), note)
         for note in self.notes["past book"]:
             if note["version"] >= self.first or note["status"] == 200:
                 self.hold("durable: a book's past", note["answer"].get("positions")
@@ -249,7 +256,8 @@ class Checks:
 
     def _private(self):
         for note in self.notes["pried"]:
-            self.hold("private: strangers", note["status"] in (0, 404, 503), note)
+            self.hold("private: strangers",
+                      note["status"] in (0, 404, 503) or self.is_held(note), note)
         for gone in self.notes["dismissed"]:
             reads = [note for note in self.notes["guest"] if note["user"] == gone["user"]]
             self.hold("a guest could read", any(note["status"] == 200 for note in reads), gone)

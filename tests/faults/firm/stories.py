@@ -165,6 +165,7 @@ def restore(world, people):
                 shutil.rmtree(folder)
             shutil.move(backup, folders[1])
         world.must("gateways", "found", "--wait", 60)
+        world.must("tokens", "reinstate", "--all")
         world.note("restored")
         world.ready()
         time.sleep(35)
@@ -248,6 +249,7 @@ def _restore_from(world, place, use, kept):
             world.must("restore", "--from", place, "--data", world.machine(host).disk / "data",
                        "--host", host, use)
     world.must("gateways", "found", "--wait", 60)
+    world.must("tokens", "reinstate", "--all")
     world.note("restored")
     world.ready()
 
