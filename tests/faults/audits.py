@@ -8,14 +8,17 @@ import os
 import re
 import time
 
-from faults import acts, change_acts, feed_acts, site_acts, twins
+from faults import acts, change_acts, feed_acts, race_acts, site_acts, twins
 from faults.acts import (
     AT_RESULT_S, cut, follower, kill, leader, machine_of, pause, return_damaged, some,
 )
-from faults.campaigns import Campaign, Scenario, faithful, misses, none, without_correlators
+from faults.campaigns import (
+    Campaign, Scenario, faithful, light, misses, none, prompt_exchange, without_correlators,
+)
 from faults.exchange import Exchange
 from faults.feed_acts import on_tapes
 from faults.loads import Generated, Mixed
+from faults.race_acts import flap, jolt, stutter
 from faults.rig import start, stop
 from faults.settings_acts import add, change, in_turn, remove, restart, view
 from faults.site_acts import gateways_of, leader_of
@@ -146,7 +149,22 @@ ARENAS = [
              in_turn(change(window=120), feed_acts.wait(25))),
 ]
 
+RACES = [
+    Scenario("300 list views are added", race_acts.add_list_views(users=3)),
+    several("seals are lost with the leader's disk", race_acts.lose_seals_with_a_disk(4)),
+    several("seals are lost in a cut", race_acts.lose_seals_in_a_cut(6), holds_messages=True),
+    *(Scenario(f"the leader's machine stutters, {turn}", stutter(machine_of(leader), 15, 0.4))
+      for turn in ("first", "and then the next one's")),
+    Scenario("a judge stutters", stutter(some("judge", 1), 15, 0.6, 0.2)),
+    Scenario("a publisher stutters", stutter(some("publisher", 1), 20, 0.5, 0.2)),
+    *(several(f"{role}s are jolted in turn", jolt(role, 20))
+      for role in ("judge", "gateway", "publisher")),
+    *(Scenario(f"a {role} flaps", flap(some(role, 1), 6))
+      for role in ("judge", "gateway", "publisher")),
+]
+
 AUDITS = {
+    "races": light(RACES, prompt_exchange),
     "together": Campaign(TOGETHER, machines=9, flags=TOGETHER_FLAGS,
                          light_load=lambda: Mixed("small", 1, 300, PartlyTwinned())),
     "arenas": Campaign(ARENAS, light_load=lambda: Generated(
