@@ -149,10 +149,13 @@ ARENAS = [
              in_turn(change(window=120), feed_acts.wait(25))),
 ]
 
+LISTS = race_acts.Lists()
 RACES = [
-    Scenario("300 list views are added", race_acts.add_list_views(users=3)),
-    several("seals are lost with the leader's disk", race_acts.lose_seals_with_a_disk(4)),
-    several("seals are lost in a cut", race_acts.lose_seals_in_a_cut(6), holds_messages=True),
+    Scenario("200 list views are added", LISTS.add),
+    several("seals are lost with the leader's disk",
+            LISTS.growing(race_acts.lose_seals_with_a_disk(4))),
+    several("seals are lost in a cut", LISTS.growing(race_acts.lose_seals_in_a_cut(6)),
+            holds_messages=True),
     *(Scenario(f"the leader's machine stutters, {turn}", stutter(machine_of(leader), 15, 0.4))
       for turn in ("first", "and then the next one's")),
     Scenario("a judge stutters", stutter(some("judge", 1), 15, 0.6, 0.2)),
@@ -161,6 +164,7 @@ RACES = [
       for role in ("judge", "gateway", "publisher")),
     *(Scenario(f"a {role} flaps", flap(some(role, 1), 6))
       for role in ("judge", "gateway", "publisher")),
+    Scenario("the list views are replayed", LISTS.compare),
 ]
 
 AUDITS = {

@@ -5,42 +5,78 @@ import json
 import random
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
 
 from faults import acts
 from faults.acts import paused, units_of, wait_until
 from faults.recorder import Recorder
 from faults.rig import Rig, start, stop
-from support import comove, wait_for
+from faults.target import Target
+from support import comove, json_lines, wait_for
 
 Act = Callable[[Rig, Recorder], None]
 Pick = Callable[[Rig], list[dict]]
 VIEWS_OF_A_USER = 100  # Within `owner_rate`.
 
 
-def add_list_views(users: int) -> Act:
-    """They keep the judges busy for long enough that a standby can overtake the first."""
-    def act(rig: Rig, _: Recorder) -> None:
-        target, dice = rig.target, random.Random(1)
-        with contextlib.closing(target.http(target.publishers[0], 30)) as link:
-            symbols = json.loads(target.get(link, "/v1/symbols")[1])["symbols"]
-            for user in range(users):
-                token = comove("tokens", "create", f"lists{user}", "--rights", "read,create",
-                               "--cluster", target.file).stdout.strip()
+class Lists:
+    """Views that keep the judges busy for long enough that a standby can overtake the first."""
 
-                def put(name: str, body: str) -> bool:
-                    link.request("PUT", f"/v1/views/{name}", body,
-                                 {"Authorization": f"Bearer {token}"})
-                    answer = link.getresponse()
-                    said = answer.read()
-                    assert answer.status in (200, 201, 503), said
-                    return answer.status != 503
+    def __init__(self) -> None:
+        self._dice, self._ids, self._token = random.Random(1), [], ""
 
-                for number in range(VIEWS_OF_A_USER):
-                    body = json.dumps({"symbols": dice.sample(symbols, len(symbols) // 2),
-                                       "market_neutral": number % 2 == 0})
-                    wait_for(lambda: put(f"list{number}", body))
+    def _ask(self, target: Target, method: str, path: str, body: str | None = None) -> dict:
+        def attempt() -> dict | None:
+            link = target.http(random.choice(target.publishers), 5)
+            with contextlib.closing(link), contextlib.suppress(OSError, HTTPException):
+                link.request(method, path, body, {"Authorization": f"Bearer {self._token}"})
+                answer = link.getresponse()
+                said = json.loads(answer.read())
+                assert answer.status in (200, 201, 503), said
+                return said if answer.status != 503 else None
 
-    return act
+        return wait_for(attempt)
+
+    def _add(self, target: Target) -> None:
+        number = len(self._ids)
+        if number % VIEWS_OF_A_USER == 0:
+            self._token = comove("tokens", "create", f"lists{number}", "--rights", "read,create",
+                                 "--cluster", target.file).stdout.strip()
+        symbols = self._ask(target, "GET", "/v1/symbols")["symbols"]
+        body = {"symbols": self._dice.sample(symbols, len(symbols) // 2),
+                "market_neutral": number % 2 == 0, "horizon": 1 + number % 3}
+        self._ids.append(self._ask(target, "PUT", f"/v1/views/v{number}", json.dumps(body))["id"])
+
+    def add(self, rig: Rig, _: Recorder) -> None:
+        while len(self._ids) <= 2 * VIEWS_OF_A_USER:
+            self._add(rig.target)
+
+    def growing(self, act: Act) -> Act:
+        """Views are added meanwhile, so that some begin at a version whose seal is lost."""
+        def both(rig: Rig, recorder: Recorder) -> None:
+            with ThreadPoolExecutor(1) as pool:
+                acting = pool.submit(act, rig, recorder)
+                while not acting.done():
+                    wait_until(self._dice.uniform(0.85, 1))
+                    self._add(rig.target)
+                acting.result()
+
+        return both
+
+    def compare(self, rig: Rig, _: Recorder) -> None:
+        """The recorder follows only its own views. A sample of these must equal their replays."""
+        for view in self._ids[::10] + self._ids[2 * VIEWS_OF_A_USER::2]:
+            words = "--view", view, "--cluster", rig.target.file
+            live = _digests(comove("export", "results", *words).stdout)
+            assert len(live) == max(live) - min(live) + 1, f"{view} skipped a version"
+            span = "--from", min(live), "--to", max(live)
+            replayed = _digests(comove("replay", "--json", "--threads", 1, *span, *words).stdout)
+            assert live == replayed, f"{view} differs at {sorted(live.items() - replayed.items())}"
+
+
+def _digests(text: str) -> dict[int, str]:
+    return {it["version"]: it["digest"] for it in json_lines(text) if it["type"] == "result"}
 
 
 def lose_seals_with_a_disk(times: int) -> Act:
