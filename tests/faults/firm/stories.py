@@ -437,13 +437,40 @@ def medley(world, people):
         world.ready()
 
 
+def stutter(world, people):
+    """The machine that leads, alerts or judges keeps standing still, so that its work moves."""
+    def with_rules():
+        return next(node for node in world.nodes("publisher") if "rules" in node["detail"])
+
+    def dismiss_soon(guest):
+        time.sleep(5)
+        people.dismiss(guest, "token")
+
+    picks = (world.leader, lambda: world.machine(with_rules()["host"]),
+             lambda: world.machine(people.draw.choice(world.nodes("judge"))["host"]))
+    for number, pick in enumerate(3 * picks):
+        machine, longest_s = pick(), (0.03, 0.3, 1.5)[number // 3]
+        pids = [node["pid"] for node in world.nodes() if node["host"] == machine.host]
+        people.invite(f"guest{number}", 20)
+        world.say(f"{machine.host} stands still for up to {longest_s} s at a time")
+        people.spawn(dismiss_soon, f"guest{number}")
+        with _holding(world):
+            until = time.time() + 12
+            while time.time() < until:
+                for sign in signal.SIGSTOP, signal.SIGCONT:
+                    for pid in pids:
+                        os.kill(pid, sign)
+                    time.sleep(people.draw.uniform(0, longest_s))
+        world.ready()
+
+
 def calm(world, people):
     time.sleep(35)
 
 
 STORIES = {story.__name__: (story, {}) for story in (
     archive, blackout, calm, clocks, crash, drill, latecomer, machines, medley, outage,
-    relocation, restarts, restore, revoke, upgrade,
+    relocation, restarts, restore, revoke, stutter, upgrade,
 )} | {  # With the cluster file's tuning.
     "thinning": (retention, {"retention_quote_bytes": 1_000_000}),
     "deletion": (retention, {"retention_bytes": 1_000_000}),
