@@ -13,7 +13,7 @@ disks in memory, on a machine that was shared and often overloaded. So no time h
 | MinIO: backups, the store, gateways and the feed killed, and four restores | Every quote was there once. |
 | Take-overs and drills beside a running cluster | The old cluster wrote nothing more, and a drill nothing at all. |
 | Rules whose token, share, book, view, judges, correlators or publishers go | The owner was told each time, and nothing leaked. |
-| 3,000 generated files against their truth, about 60 written after vendors and libraries, 184 variants, 55 tables of splits and 51 lists | 3 to 6 below |
+| 3,000 generated files against their truth, about 60 written after vendors and libraries, 184 variants, and about 50 tables of splits and as many lists | 3 to 6 below |
 | 43 followed files, written in pieces while `feed` was killed | Each was stored as `read` gives it. |
 | Kafka's mock: 18,267 quotes through kills of the feed, leaders and brokers; 18 shapes of message | Each quote once, but see 1. |
 | 13 stories of `tests/faults/firm` | All promises held. |
