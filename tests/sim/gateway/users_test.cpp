@@ -76,7 +76,7 @@ TEST(Users, EachKindOfCredentialMayMakeTheseCallsAndNoOthers) {
   const Words reading =
       any + Words{"READ", "archive 1", "SUMMARY", "STEPS", "RESULTS", "NEWEST_RESULT"};
   const Words exporting = reading + Words{"RECORDS", "POSITION"};
-  const Words own_line = any + Words{"FEED", "own line", "feed 2", "feed 6"};
+  const Words own_line = any + Words{"FEED", "own line", "feed 2", "feed 6", "feed 11"};
   const Words all_lines = own_line + Words{"feed 1", "feed 50"};
   EXPECT_EQ(allowed("v"), exporting);
   EXPECT_EQ(allowed("f"), all_lines);
