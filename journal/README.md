@@ -158,6 +158,7 @@ options that lost.
 | [catalog-news](catalog-news.md) | Telling the catalog's followers of many trades |
 | [slow-judges](slow-judges.md) | Covering at once, moving views off a slow judge, and judges of lists only |
 | [rolling-lists](rolling-lists.md) | Cutting the processor time of a list view |
+| [results-to-screens](results-to-screens.md) | Encoding on the screens' threads, moving screens between publishers, and crowds |
 | [allocator](allocator.md) | mimalloc for small blocks |
 | [screen-threads](screen-threads.md) | Threads that own the screens' sockets, and the order in which they write |
 | [result-bytes](result-bytes.md) | A result's names: packed in the log, and compressed once for all screens |
@@ -206,6 +207,7 @@ options that lost.
 | [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
 | [outside-the-checkout](outside-the-checkout.md) | The packages of 0.4.0 in a fresh Debian root; two causes that the code had guessed |
 | [as-a-user-0.6.0](as-a-user-0.6.0.md) | The upgrade, the dialogs, the clients and the packages of 0.6.0, tried by a model that wrote none of them |
+| [outside-tests-0.8.0](outside-tests-0.8.0.md) | Restores, rules, files and the speed work, tried by a model that wrote none of them |
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for release 0.6.0, and what became of the tests that were expected to fail |
 | [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |

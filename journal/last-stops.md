@@ -53,3 +53,5 @@ Left: a place that answers and is full stops uploads as before. If it fills up w
 | `export` took damage in a peer's copy for retention | Any gap between quotes exits with 1. | Recording the cause in each copy, which is a new stored form for a mechanism that is to go. |
 
 A pipe, a topic and `send_frame` still set no kind of prices for their line. That needs a field in the log and in both clients, and the check at the seam already keeps a false move out.
+
+The tester objected to calling the restores that give a site's lines away, and the folder abandoned under 0.4.0, assumptions: some of those cases could be detected. They stay in the README as known issues.

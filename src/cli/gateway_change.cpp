@@ -300,21 +300,16 @@ void GatewayChange::found() {
   if (lineage.restore().leaves_archive()) {
     say("If it has an archive, it only reads that, until `comove archive set` gives it its own.");
   }
-  if (holds_access(lineage)) tell_of_held_access();
+  if (holds_access(lineage)) repeat([this] { return tell_of_held_access(); });
 }
 
-void GatewayChange::tell_of_held_access() {
-  std::string held;
-  repeat([&]() -> std::string {
-    try {
-      const CatalogSession session(env_, cluster_, held_prefixes());
-      held = describe_held(session.copy(), session.now());
-      return {};
-    } catch (const Error& error) {
-      return error.what();
-    }
-  });
-  say(held + "Every session from before the restore has ended.");
+std::string GatewayChange::tell_of_held_access() try {
+  const CatalogSession session(env_, cluster_, held_prefixes());
+  say(describe_held(session.copy(), session.now()) +
+      "Every session from before the restore has ended.");
+  return {};
+} catch (const Error& error) {
+  return error.what();
 }
 
 bool GatewayChange::holds_access(const wire::Lineage& lineage) const {
@@ -337,8 +332,7 @@ void GatewayChange::leave_alone(const wire::Roster& roster,
   if (!holds_access(roster.lineage())) return;
   // The command that founded it may have been killed before it could say so.
   say("It was once restored. `comove tokens` lists any tokens and shares that are still held.");
-  const auto members = std::ranges::count_if(reports, &wire::SeatReport::is_member);
-  if (members >= roster.seats_size()) tell_of_held_access();
+  tell_of_held_access();
 }
 
 void GatewayChange::tell_founders(wire::Roster& roster, std::vector<wire::SeatReport> reports) {

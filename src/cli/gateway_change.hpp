@@ -81,7 +81,8 @@ class GatewayChange {
   void leave_alone(const wire::Roster& roster, const std::vector<wire::SeatReport>& reports);
 
   bool holds_access(const wire::Lineage& lineage) const;
-  void tell_of_held_access();
+  /// Returns why it could not, if so.
+  std::string tell_of_held_access();
 
   /// Repeats `request` until `obstacle` has nothing to say of the answers.
   void await(const wire::SeatRequest& request,

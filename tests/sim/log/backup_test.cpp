@@ -275,7 +275,7 @@ TEST_F(PartedUnder040, AnOlderFolderOfTheSameHistoryIsKept) {
 TEST_F(PartedUnder040, NorIsTheShorterJoinedOnceThePeersHaveDroppedItsEntries) {
   join("abandoned", true);
   ASSERT_EQ(exported(0).at(11), "<kept11>");
-  // Expected to fail, as the guarantees' assumptions say: nothing is left to compare.
+  // Expected to fail, as the README's known issues say: nothing is left to compare.
   const bool is_apart = exported(0)[10] != "<abandoned10>";
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_apart), "is_apart");
 }

@@ -146,7 +146,7 @@ TEST_F(StaleOwners, ThatFileMakesNoSiteForgetTheOthersLines) {
   expect_refused("east-1", "east", "another log");
 }
 
-/// This breaks an assumption of the guarantees, so it is expected to fail.
+/// A known issue, so it is expected to fail.
 TEST_F(StaleOwners, ThatFileIsYetToKeepALineOfAnEarlierList) {
   give_lines("west", {"nyse"});
   ASSERT_TRUE(takes("nyse", "west"));
@@ -193,7 +193,7 @@ TEST_F(StaleOwners, NobodyWaitsForAListedSiteThatNeverRan) {
   EXPECT_TRUE(takes("arca", ""));
 }
 
-/// This breaks an assumption of the guarantees, so it is expected to fail.
+/// A known issue, so it is expected to fail.
 TEST_F(StaleOwners, ASiteThatNeitherBackupNorFileKnowsIsYetToKeepItsLines) {
   sites.cut_off("east");
   sites.wipe("");
@@ -207,7 +207,7 @@ TEST_F(StaleOwners, ASiteThatNeitherBackupNorFileKnowsIsYetToKeepItsLines) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(split_lines(), IsEmpty()), "east-1");
 }
 
-/// This breaks an assumption of the guarantees, so it is expected to fail.
+/// A known issue, so it is expected to fail.
 TEST_F(StaleOwners, ALaterBackupOfTheMainLogIsYetToKeepItsLines) {
   const SiteWorld::Backup early = sites.back_up("");
   ASSERT_TRUE(takes("nyse", ""));
