@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
+#include "wire/folded.hpp"
 #include "wire/result.hpp"
 
 namespace comove {
@@ -33,6 +35,7 @@ void ResultChain::hold(wire::Result result) {
   }
   const auto held = waiting_.find(version);
   if (version > delivered_ && (held == waiting_.end() || held->second.graph_pending())) {
+    if (!wire::unfold(result)) throw Error("a gateway sent a malformed result");
     waiting_[version] = std::move(result);
   }
 }

@@ -35,6 +35,10 @@ void fold(Result& result) {
   named.AppendToString(&Unknown::fields_of(result));
 }
 
+bool unfold(Result& result) {
+  return result.MergeFromString(std::exchange(Unknown::fields_of(result), {}));
+}
+
 bool parse_folded(std::string_view bytes, Result& result) {
   google::protobuf::io::CodedInputStream input(reinterpret_cast<const std::uint8_t*>(bytes.data()),
                                                static_cast<int>(bytes.size()));

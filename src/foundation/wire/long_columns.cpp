@@ -65,9 +65,13 @@ struct Way<Batch> : WayThrough<Batch::kQuotesFieldNumber, &Batch::mutable_quotes
 template <>
 struct Way<ArchiveMessage> {
   static bool has(int field) {
-    return field == ArchiveMessage::kStepFieldNumber || field == ArchiveMessage::kAheadFieldNumber;
+    return field == ArchiveMessage::kStepFieldNumber ||
+           field == ArchiveMessage::kAheadFieldNumber ||
+           field == ArchiveMessage::kResultFieldNumber;
   }
   static bool read(int field, std::string_view bytes, ArchiveMessage& message) {
+    if (field == ArchiveMessage::kResultFieldNumber)
+      return parse_folded(bytes, *message.mutable_result());
     return merge(bytes, field == ArchiveMessage::kStepFieldNumber ? *message.mutable_step()
                                                                   : *message.mutable_ahead());
   }

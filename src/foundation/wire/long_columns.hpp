@@ -1,5 +1,5 @@
 // The library's parsing and encoding, but with wire/varints.hpp for the long columns of numbers:
-// the quotes of a batch, and the returns of a step.
+// the quotes of a batch, and the returns of a step. A result may come out folded (wire/folded.hpp).
 #pragma once
 
 #include <string_view>
@@ -12,9 +12,6 @@ namespace comove::wire {
 
 /// Takes an empty message, and returns false if the bytes are malformed.
 [[nodiscard]] bool parse(std::string_view bytes, Message& message);
-
-/// The same for a record of a gateway's own log, whose result may come out folded
-/// (wire/folded.hpp).
 [[nodiscard]] bool parse(std::string_view bytes, Record& record);
 
 /// The frame of a message that holds only this batch.

@@ -4,6 +4,7 @@
 
 #include "base/random.hpp"
 #include "wire/long_columns.hpp"
+#include "wire/varints.hpp"
 
 namespace comove::wire {
 namespace {
@@ -63,6 +64,31 @@ TEST(FoldedResults, AreTheSameBytesByEveryWay) {
     ASSERT_TRUE(parse_folded(logged.SerializeAsString(), direct));
     ASSERT_EQ(direct.SerializeAsString(), expected.SerializeAsString());
   }
+}
+
+TEST(FoldedResults, ComeOutOfAFrameAndUnfoldAsTheyWereSent) {
+  Random random(3);
+  int folded = 0;
+  for (int round = 0; round < 500; ++round) {
+    Message sent;
+    const Result& whole = *sent.mutable_archive()->mutable_result() = draw_result(random);
+    Message heard;
+    ASSERT_TRUE(parse(sent.SerializeAsString(), heard));
+    Result& result = *heard.mutable_archive()->mutable_result();
+    folded += result.groups_size() < whole.groups_size() ? 1 : 0;
+    ASSERT_TRUE(unfold(result));
+    ASSERT_EQ(result.groups_size(), whole.groups_size());
+    ASSERT_EQ(result.SerializeAsString(), whole.SerializeAsString());
+  }
+  EXPECT_GT(folded, 100);
+}
+
+TEST(FoldedResults, WithAMalformedGroupDoNotUnfold) {
+  std::string bytes;
+  append_field(Result::kGroupsFieldNumber, "\xff", bytes);
+  Result result;
+  ASSERT_TRUE(parse_folded(bytes, result));
+  EXPECT_FALSE(unfold(result));
 }
 
 TEST(FoldedResults, ThatAreCutShortDoNotParse) {
