@@ -28,6 +28,11 @@ class Hindsight {
   /// The same, and makes room, so that the next gather() of these only adds their new places.
   void prepare(std::span<const Vertex> slots);
 
+  /// A gathered slot's returns in the window.
+  const std::int32_t* in_window(Vertex v) const {
+    return returns_of(v).last(window_->length()).data();
+  }
+
   /// The `length` places that end `age` places before the window does, or as many as are known.
   struct Stretch {
     std::size_t age = 0;
@@ -79,7 +84,7 @@ class Hindsight {
   }
   void move_on(const Window& last, std::size_t shift);
   void read_afresh(std::span<const Vertex> slots);
-  void follow_market();
+  bool follow_market();
 
   WindowPtr window_;
   /// Oldest first. The last is just before the window.
@@ -91,7 +96,8 @@ class Hindsight {
   /// By place, as a trace is: the market's return, and how much a typical instrument moved.
   std::vector<double> market_;
   std::vector<double> loudness_;
-  double usual_loudness_ = 0;
+  /// Those of the latter that are not 0, in rising order.
+  std::vector<double> heard_;
   /// The Window::position() that their last values belong to.
   std::uint64_t position_ = 0;
 };

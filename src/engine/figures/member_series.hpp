@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/crew.hpp"
+#include "figures/hindsight.hpp"
 #include "measure/slot_series.hpp"
 
 namespace comove {
@@ -21,6 +22,10 @@ class MemberSeries {
   MemberSeries(const Window& window, std::span<const Clique> groups,
                const SlotSeries* held = nullptr, Crew& crew = Crew::alone());
 
+  /// Borrows them all from a hindsight that has gathered them, in its window.
+  explicit MemberSeries(const Hindsight& hindsight)
+      : window_(hindsight.window()), hindsight_(&hindsight), known_(window_.length()) {}
+
   const Window& window() const { return window_; }
 
   /// By place: the sum of the members' returns, each times its weight.
@@ -34,6 +39,7 @@ class MemberSeries {
 
   const Window& window_;
   const SlotSeries* held_ = nullptr;
+  const Hindsight* hindsight_ = nullptr;
   /// The rings have this many of the window's first places, and its oldest at `oldest_`.
   std::size_t known_;
   std::size_t oldest_ = 0;

@@ -16,11 +16,17 @@ std::vector<std::string> lacking_roles(const Cluster& cluster,
 /// What keeps alerts from their owners, or else empty text.
 std::string alert_trouble(const std::vector<NodeReport>& reports);
 
+/// How many rules are stopped and why, whoever must mend that, or else empty text.
+std::string stopped_rules(const std::vector<NodeReport>& reports);
+
+/// Whether every node is ready. While no quotes come, a publisher need only follow the log.
+bool are_all_ready(const std::vector<NodeReport>& reports);
+
 /// Whether it is a gateway that runs, and whose certificate the asker does not accept.
 bool is_unverified_gateway(const NodeReport& report);
 
-/// For each log that waits, what ends the wait. Then what the cluster lacks, or else what it would
-/// survive. `file` is the cluster file, for commands.
+/// The nodes that are slow. For each log that waits, what ends the wait. Then what the cluster
+/// lacks, or else what it would survive. `file` is the cluster file, for commands.
 std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& reports,
                          std::string_view file);
 

@@ -31,12 +31,19 @@ class SimLane final : public Lane {
 
   void run() {
     if (machine_.conditions.lanes_stalled) return wait();
+    if (world_.elapsed() < synced_at_) {
+      timer_ = machine_.after(synced_at_ - world_.elapsed(), [this] { run(); });
+      return;
+    }
     auto [work, done] = std::move(jobs_.front());
     jobs_.pop_front();
     if (!jobs_.empty()) wait();
+    const std::uint64_t syncs = machine_.sim_disk().syncs();
     work();
+    const Duration slow = machine_.sim_disk().syncs() > syncs ? machine_.conditions.sync_delay : 0s;
+    synced_at_ = world_.elapsed() + slow;
     // Other events may come between the two, as they can between threads.
-    machine_.schedule(1us, [alive = std::weak_ptr(alive_), finish = std::move(done)] {
+    machine_.schedule(slow + 1us, [alive = std::weak_ptr(alive_), finish = std::move(done)] {
       if (finish && !alive.expired()) finish();
     });
   }
@@ -44,6 +51,7 @@ class SimLane final : public Lane {
   World& world_;
   Machine& machine_;
   bool calls_store_;
+  Duration synced_at_{0};
   std::deque<std::pair<std::function<void()>, std::function<void()>>> jobs_;
   Handle timer_;
   Handle alive_ = std::make_shared<char>();
@@ -77,7 +85,7 @@ void Machine::kill() {
   ++life_;
   ready_.clear();
   wake_pending_ = false;
-  busy_until_ = Duration{0};
+  busy_until_ = still_until_ = Duration{0};
 }
 
 void Machine::lose_power() {
@@ -88,6 +96,13 @@ void Machine::lose_power() {
 }
 
 void Machine::pause(Duration duration) {
+  const Duration from = std::max(still_until_, world_.elapsed());
+  still_until_ = std::max(from, world_.elapsed() + duration);
+  still_ += still_until_ - from;
+  keep_busy(duration);
+}
+
+void Machine::keep_busy(Duration duration) {
   busy_until_ = std::max(busy_until_, world_.elapsed() + duration);
 }
 
@@ -106,7 +121,7 @@ void Machine::run_ready() {
     const auto action = std::move(ready_.front());
     ready_.pop_front();
     run_guarded(action);
-    pause(conditions.slowness);
+    keep_busy(conditions.slowness);
   }
   wake_pending_ = !ready_.empty();
   if (!wake_pending_) return;
@@ -132,6 +147,8 @@ void Machine::run_guarded(const std::function<void()>& action) {
 Instant Machine::now() const { return Instant{uptime_at_start_ + world_.elapsed()}; }
 
 UnixNanos Machine::wall_clock() const { return world_.true_time() + conditions.clock_error; }
+
+Duration Machine::stood_still() { return still_; }
 
 std::uint64_t Machine::entropy() { return world_.random()(); }
 

@@ -1,5 +1,6 @@
 #include "roles/publisher/watchlist.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace comove::publisher {
@@ -11,7 +12,7 @@ WatchPtr Watchlist::watch(std::string_view view, Instant now) {
     return found->second.watch;
   }
   if (free_slots_.empty()) free_slots_.push_back(entries_.size());
-  WatchPtr watch{new Watch{std::string{view}, free_slots_.back(), ++serial_, now}};
+  WatchPtr watch{new Watch{std::string{view}, free_slots_.back(), now}};
   free_slots_.pop_back();
   entries_.emplace(view, Entry{watch, now});
   new_.push_back(watch);
@@ -23,6 +24,19 @@ WatchPtr Watchlist::find(std::string_view view) const {
   const std::scoped_lock lock{mutex_};
   const auto found = entries_.find(view);
   return found != entries_.end() ? found->second.watch : nullptr;
+}
+
+void Watchlist::want_past(const Watch& watch, Version after) {
+  const std::scoped_lock lock{mutex_};
+  Version& wanted = wanted_.try_emplace(watch.view, after).first->second;
+  wanted = std::min(wanted, after);
+}
+
+std::optional<std::pair<std::string, Version>> Watchlist::take_wanted() {
+  const std::scoped_lock lock{mutex_};
+  if (wanted_.empty()) return {};
+  const auto taken = wanted_.extract(wanted_.begin());
+  return std::pair{taken.key(), taken.mapped()};
 }
 
 void Watchlist::set_bell(std::function<void()> ring) {
