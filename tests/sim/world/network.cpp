@@ -7,9 +7,12 @@
 #include "base/error.hpp"
 #include "sim/world/world.hpp"
 #include "wire/client_frame.hpp"
+#include "wire/folded.hpp"
 
 namespace comove::sim {
 namespace {
+
+constexpr std::size_t kLongResult = 256;
 
 constexpr Duration kRetryAfterCut = 40ms;
 /// What the two kernels hold before a sender sees a backlog.
@@ -90,6 +93,10 @@ class Network::End : public std::enable_shared_from_this<End> {
     invariant(message.ParseFromString(frame->substr(wire::kFrameHeaderBytes)), "frames parse");
     if (network_.inspector && !network_.inspector(peer_host, machine.host(), message)) {
       return pump(1ms);
+    }
+    // A real link gives a long result folded.
+    if (message.archive().has_result() && size >= kLongResult) {
+      wire::fold(*message.mutable_archive()->mutable_result());
     }
     inbox_.pop_front();
     waiting_bytes -= frame->size();
