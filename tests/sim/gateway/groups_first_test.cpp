@@ -1,4 +1,5 @@
 #include "sim/gateway/rig.hpp"
+#include "wire/folded.hpp"
 #include "wire/result.hpp"
 
 namespace comove {
@@ -57,7 +58,8 @@ class GroupsFirst : public testing::Test {
     return made;
   }
 
-  std::string describe(const wire::Result& result) const {
+  std::string describe(wire::Result result) const {
+    EXPECT_TRUE(wire::unfold(result));
     EXPECT_EQ(result.groups(0).members(0), std::to_string(result.version()));
     EXPECT_EQ(result.edges() != 0, wire::is_whole(result));
     return fmt::format("{}{}{}", result.version() - origin,
