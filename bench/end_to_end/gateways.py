@@ -56,8 +56,8 @@ def main() -> None:
             pids[name] = process.pid
         comove.run("gateways", "found", "--wait", 60)
         stack.enter_context(running(comove.command("gen", *options.gen.split())))
-        command = [options.load, "--cluster", comove.cluster, "--seconds", str(options.seconds)]
-        load = stack.enter_context(running([*map(str, command), *rest]))
+        flags = ["--cluster", str(comove.cluster), "--seconds", str(options.seconds), *rest]
+        load = stack.enter_context(running([str(options.load), *flags]))
         assert load.stdout and load.stdout.readline(), "the load did not start"
         if options.perf:
             perf = f"perf record -q -e cpu-clock -F 5000 -k realtime -o {options.perf} -p"
