@@ -1,6 +1,6 @@
 """Prints when the nodes were done with each phase of a version, from their traces.
 
-    COMOVE_TRACE=DIR python3 bench/end_to_end/firm.py --phases calm
+    COMOVE_TRACE_DIR=DIR python3 bench/end_to_end/firm.py --phases calm
     python3 bench/path/phases.py FIRST LAST DIR/*.trace
 
 FIRST and LAST are versions, and the step is a second. A mark counts for the last close before it.

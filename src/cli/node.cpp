@@ -200,7 +200,7 @@ void add_node(CLI::App& app) {
       ->capture_default_str();
   command
       .add_option("--trace", options->trace, "A folder for the times at which results pass here")
-      ->envname("COMOVE_TRACE")
+      ->envname("COMOVE_TRACE_DIR")
       ->check(CLI::ExistingDirectory);
   command.callback([options] { keep_running(*options); });
 }

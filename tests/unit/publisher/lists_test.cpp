@@ -73,6 +73,16 @@ TEST_F(ListsTest, ThePastIsReadOnlyAsFarBackAsScreensNeed) {
   EXPECT_EQ(screen.take(), "27 late; 28 late; 29; 30; ");
 }
 
+TEST_F(ListsTest, AScreenWaitsForThePastAsLongAsInTheWholeMarket) {
+  compute_to(5);
+  log->mute = true;
+  watch({.after = sim::World::kStart + 3s});
+  compute_to(9);
+  EXPECT_EQ(screen.take(), "");
+  compute_to(11);
+  EXPECT_THAT(screen.take(), testing::HasSubstr("not kept; 5 late; "));
+}
+
 TEST_F(ListsTest, ThePastIsReadAgainAfterTheLogWasInDoubt) {
   compute_to(5);
   watch({.after = sim::World::kStart + 3s});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/archive.hpp"
 #include "screen/json.hpp"
 #include "wire/settings.hpp"
 #include "wire/versions.hpp"
@@ -11,7 +12,7 @@ namespace comove::publisher {
 namespace {
 
 /// After this, a screen that resumes is told of a skip, and no longer kept from the newest groups.
-constexpr Duration kPastPatience = 2s;
+constexpr Duration kPastPatience = Archive::kPatience;
 
 }  // namespace
 
