@@ -72,3 +72,24 @@ A quarter of the leader's thread is `malloc`, and most of the rest is hashing, c
 - Among judges and publishers no machine stands out. A judge's last lists end at 160, three times its median, since the whole market's three views run on the same cores at the same time.
 - **The worst versions were sealed late:** 181 at p99, against 8. Their commits were then as quick as any, so the leader had no backlog of its own, and the quotes had probably come late. The producer's machine was not profiled in this run.
 - A slow leader fell up to a second behind the feed, and kept the lead for 10 s.
+
+## After the first changes
+
+The build is `f40ef24f`, with the changes of [steps ahead](steps-ahead.md), [slow judges](slow-judges.md), [rolling lists](rolling-lists.md), [the gateways' results](results-through-the-gateways.md), [the screens' threads](results-to-screens.md),
+[the leader's health](health-chooses-the-leader.md) and [mimalloc](allocator.md), laid out by `plan --list-views 1000`. **This set of machines differed:** it had no AVX-512, but its hosts stole only 0 to 9%. So the gain over the first run is not all ours.
+
+The generator changed too. It took 0.8 of a core at this rate, half of that in two cache misses a quote, so on a crowded host it could not keep up. That is our guess at the first run's late seals. Those misses now overlap.
+That change was not timed by itself, and the p99 of sealing fell from 181 to 7.
+
+| | Windows | p50 | p99 | Worst |
+|---|--:|--:|--:|--:|
+| Calm | 129 | 78 | 127 | 183 |
+| The leader's machine is slow | 39 | 79 | 193 | 226 |
+| The next calm, with one version of the whole market at 798 | 18 | 83 | 147 | 798 |
+| A machine with a judge and a publisher is slow | 39 | 72 | 114 | 141 |
+| A crash enters: list views | 13 | 75 | 114 | 134 |
+| The whole market meanwhile | 13 | 131 | 593 | 626 |
+| A quote's acknowledgement | | 14 | 70 | 252 |
+
+The medians were: step at a judge 12, list offered 17, logged 26, committed 51, heard by a publisher 64, written 70, read 78. So the way from an offer to a publisher still took 47 of the 78 ms,
+and the leader's main thread was still 86% busy for the first 100 ms. At the 798, all three judges were slow on one view, so it was work and not a machine. We did not find out which work.
