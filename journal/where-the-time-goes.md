@@ -118,7 +118,7 @@ The build is `0709a610`, on a third set of machines with AVX-512 and a new seed.
 Each fault struck once, and has 13 to 44 windows. The four quarters of the new build's calm had p99s of 138 to 189, so its gain at p99 over the old one is small beside the noise, unlike that in the median.
 The slow cases came out quicker than the calm, which only says that the hosts' own stealing mattered more than ours. No version was skipped, and none differed between screens.
 
-The calm has 480 windows and not 600, because the screens first started before their views were made. **No result of these runs was recomputed by the second implementation, and this run's alerts were not timed:** we cleared the producer's machine before its files had been fetched.
+The calm has 480 windows and not 600, because the screens first started before their views were made. **No result of these runs was recomputed by the second implementation, and this run's alerts were not timed:** the producer's machine was cleared before its files had been fetched, and that check was not run for the earlier sets either.
 The screens only show that all got the same groups. The tests on one machine do the recomputing.
 
 | Phase of the calm | Nodes | Results | A result | Half the nodes done | 90% | The last | Most often last |
@@ -159,3 +159,25 @@ The calm is three times the limit in the median, and three and a half times at p
 2. **The whole market's search in a crash,** at 374 ms, and at 593 without AVX-512. Nobody worked on it in this session, nor on hearing the farm in a crash.
 3. **Too much moves on noisy hosts.** The lead changed hands 12 times in 16 minutes, six of them by hand-over at 4 to 5% of time stalled. Publishers sent screens away about 40 times. We do not know what that costs the calm.
 
+## Four times the views and screens
+
+The same build and machines then had 4,000 list views and 20,000 screens, laid out by `plan --list-views 4000 --screens 20000`, which puts a judge and a publisher on every machine.
+**This is not `broker`:** it kept 40,000 instruments, 1,000 books and 150 trades a second. All views were admitted, no version was skipped, and none differed between screens.
+
+| | Windows | p50 / p99 / worst | Slowest view's p99 |
+|---|--:|--:|--:|
+| Calm | 98 | 135 / 308 / 703 | 608 |
+| A crash enters | 13 | 158 / 338 / 848 | |
+
+| A result, median | At a judge | Offered | Logged | Committed | Written |
+|---|--:|--:|--:|--:|--:|
+| 1,000 views | 10 | 15 | 24 | 45 | 59 |
+| 4,000 views | 11 | 26 | 49 | 141 | 136 |
+
+"Committed" is over all five gateways, so it can be later than "written".
+
+**The commit gives out first, and not the judges.** The leader has logged 99% of the results at 74 ms, and half of the gateways have committed them at 196. In the first 200 ms the leader's tunnel is 84% busy and its link threads 82%, and the machines wait for 31 to 77% of the time.
+So the bytes that the leader sends are the likely limit. The wait also makes work: judges chose 5,371 results for 4,000 views and offered 5,913, as they cover for views that are logged but not yet heard.
+Acknowledgements took 13 / 167. The nodes used 34 cores and 70 GB.
+
+Next: count a close's bytes in the log, and cut them by storing edits or by sending trends later. Tell judges what is logged, so that they do not cover it.
