@@ -208,6 +208,7 @@ options that lost.
 | [outside-the-checkout](outside-the-checkout.md) | The packages of 0.4.0 in a fresh Debian root; two causes that the code had guessed |
 | [as-a-user-0.6.0](as-a-user-0.6.0.md) | The upgrade, the dialogs, the clients and the packages of 0.6.0, tried by a model that wrote none of them |
 | [outside-tests-0.8.0](outside-tests-0.8.0.md) | Restores, rules, files and the speed work, tried by a model that wrote none of them |
+| [sharing-one-machine](sharing-one-machine.md) | What compiling and CI cost when many work at once |
 | [changed-tests](changed-tests.md) | A review of the tests that changed with the rules |
 | [changed-tests-0.6.0](changed-tests-0.6.0.md) | The same for release 0.6.0, and what became of the tests that were expected to fail |
 | [checks-0.6.0](checks-0.6.0.md) | Upgrades, restores and the authors' doubts on real processes; a split that counted twice |

@@ -38,10 +38,11 @@ the producers. It adds views as seals are lost, and at its end compares a sample
 | Tried | Outcome |
 |---|---|
 | `races`: 10 tries at losing a seal, and slow, jolted and flapping leaders, judges and publishers | All promises held. Judges logged 22 steps taken back. |
+| `races` again, at `61641c65` | All promises held, with no version skipped, and 20 steps taken back. The other rows are from `b70f9779` with `adcaaf10`. |
 | About 1,000 connections of `screens`, `watch` and Python, while three publishers stuttered and died | None skipped a version or disagreed. The slow publisher had none left after 15 s. |
 | 12 restores from two places that were away at random | All quotes were there once the feed had resumed. A lagging place was refused while the other was in reach. |
 | The Python client of 0.7.0 | It feeds, and follows views. |
-| The stories `stutter`, `medley` and `blackout` | All promises held. |
+| The stories `stutter`, `medley`, `blackout`, `revoke`, `machines` and `crash` | All promises held. |
 
 Found:
 
@@ -50,6 +51,18 @@ Found:
 - Just after a restore on starved cores, changes of a small view got 429 `room` for 5 s. The story `restore` failed for that, and its checker is unchanged.
 - On the same starved cores, a leader that stood still for half the time kept the lead for 12 s.
 
-Of the tests that others changed, one is looser: a tenth of list results may now have two proposers, where none could, in return for a cover within 100 ms.
+## Tests that others changed
+
+These were checked by reading.
+
+| Test | Verdict |
+|---|---|
+| `OneJudgeAnswersAndTheOtherCovers...` | Looser: a tenth of results may have two proposers, where none could. Its bound for a cover is tighter, 100 ms for 250. |
+| `OddViewsAreEstimatedDearer` | Looser: 1.5 and 3 times, for 3 and 5. That follows [a new fit](rolling-lists.md#the-estimate), which the tester did not measure. It has a further bound on memory. |
+| `SiegeSabotage` | A little looser: any of 100 seeds may end in the wanted stop, where the first stop had to be it. It still shows that the checker bites. |
+| The archive's checker | As strict. Only the tree is read from the place that does not lag, and each deleted object must still be sound in both. |
+| Its sabotage test | As strict. The checker must still name the lost `.history`. A read now fails only without the `.entries` too, and another test covers reading from those. |
+| Admission | It follows a new rule, by which three zones admit twice as many views. |
+| `patience_test`, `groups_first_test`, `sabotage_test`, `test_given_up.py`, `fake_log.hpp`, and the callers of `status` | As strict |
 
 Not tried: real disks or power loss, a real Kafka, the browser, single sign-on, and expiry from the archive, which a book puts off for longer than a test ran.
