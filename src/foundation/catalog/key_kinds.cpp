@@ -32,6 +32,8 @@ constexpr std::array kTable{
     row(kRule, "rule/", kKeep, kRules),
     row(kRuleState, "fired/", kKeep, kCluster),
     row(kSignIn, "sign-in/", kKeep, kCluster),
+    row(kInbox, "inbox/", kKeep, kCluster),
+    row(kOutage, "outage/", kKeep, kCluster),
     row(kAlerts, "alerts/", kKeep, kCluster),
     row(kAlerting, "alerting", kKeep, kCluster),
     row(kDestination, "destination/", kHold, kOperators),

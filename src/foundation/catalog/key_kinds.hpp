@@ -23,6 +23,8 @@ enum class KeyKind : std::uint8_t {
   kRule,
   kRuleState,
   kSignIn,
+  kInbox,
+  kOutage,
   kAlerts,
   kAlerting,
   kDestination,

@@ -40,6 +40,8 @@ enum class Route {
   kRules,
   kRule,
   kAlerts,
+  kInbox,
+  kReport,
   kDestinations,
   kDestination,
 };
