@@ -1,6 +1,5 @@
 #include "risk/alert_log.hpp"
 
-#include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -14,6 +13,8 @@ namespace {
 /// Ends the key of a page that is kept only for those alerts that are still needed.
 constexpr const char* kOwedMark = "/owed";
 constexpr std::size_t kMostMovedBytes = 512 << 10;
+/// A page that is not yet full is written anew with each alert.
+constexpr std::size_t kMostOpenBytes = 32 << 10;
 
 std::string key_of(std::uint64_t id) { return fmt::format("{}{:020}", kAlertPrefix, id); }
 
@@ -22,21 +23,45 @@ std::uint64_t too_old(std::uint64_t last_id) {
   return last_id - std::min<std::uint64_t>(last_id, AlertLog::kOwnersTime.count());
 }
 
+/// AlertLog::dropped_through() of the owner who has these.
+std::uint64_t dropped_of(const AlertLog::Alerts& own, const wire::Alerting& alerting) {
+  const std::uint64_t surplus =
+      own.size() >= AlertLog::kKeptOfOwner ? own[own.size() - AlertLog::kKeptOfOwner]->id() - 1 : 0;
+  return std::min(alerting.dropped_through(), std::max(surplus, too_old(alerting.last_id())));
+}
+
+void add_to(wire::AlertPage& page, wire::Alert alert) {
+  if (!alert.members().empty()) {
+    const auto place = std::ranges::find(page.members(), alert.members()) - page.members().begin();
+    if (place == page.members_size()) page.add_members(std::move(*alert.mutable_members()));
+    alert.set_members_at(static_cast<std::uint32_t>(place) + 1);
+    alert.clear_members();
+  }
+  *page.add_alerts() = std::move(alert);
+}
+
 /// Writes the alerts behind those of `open`. `mark` ends the pages' keys.
 void write_pages(wire::AlertPage open, std::vector<wire::Alert> alerts, const std::string& mark,
                  wire::CatalogChange& change) {
-  if (alerts.empty()) return;
   for (wire::Alert& alert : alerts) {
-    *open.add_alerts() = std::move(alert);
-    if (open.alerts_size() < AlertLog::kPageAlerts) continue;
+    add_to(open, std::move(alert));
+    const bool is_full = open.alerts_size() >= AlertLog::kPageAlerts;
+    if (!is_full && &alert != &alerts.back()) continue;
     wire::CatalogEntry& entry = add_write(change, key_of(open.alerts(0).id()) + mark, &open);
-    entry.mutable_attachment()->swap(*entry.mutable_value());
+    if (is_full || entry.value().size() > kMostOpenBytes) {
+      entry.mutable_attachment()->swap(*entry.mutable_value());
+    }
     open.Clear();
   }
-  if (!open.alerts().empty()) add_write(change, key_of(open.alerts(0).id()) + mark, &open);
 }
 
 }  // namespace
+
+void AlertLog::Page::fill(const std::string& bytes) {
+  by_owner.clear();
+  content.emplace().ParseFromString(bytes);
+  for (const wire::Alert& alert : content->alerts()) by_owner[alert.owner()].push_back(&alert);
+}
 
 void AlertLog::take(const std::string& key, const wire::CatalogEntry* entry) {
   if (entry == nullptr) {
@@ -45,9 +70,9 @@ void AlertLog::take(const std::string& key, const wire::CatalogEntry* entry) {
   }
   Page& page = pages_[key];
   if (entry->attached_in() == 0) {
-    page.content = value_in<wire::AlertPage>(entry);
+    page.fill(entry->value());
   } else if (page.attached_in == 0) {
-    page.content.reset();
+    page = {};
   }
   page.attached_in = entry->attached_in();
   has_content(*pages_.find(key));
@@ -60,7 +85,7 @@ bool AlertLog::has_content(const Pages::value_type& page) {
     const auto found = pages_.find(key);
     if (found != pages_.end() && found->second.attached_in == revision) {
       if (!bytes) spdlog::error("the log has lost the page {}", key);
-      found->second.content.emplace().ParseFromString(bytes.value_or(""));
+      found->second.fill(bytes.value_or(""));
     }
     on_read_();
   };
@@ -95,13 +120,42 @@ std::optional<AlertLog::Alerts> AlertLog::newest(std::size_t limit, const Filter
   return found;
 }
 
+std::optional<AlertLog::Alerts> AlertLog::all_of(const std::string& owner) {
+  Alerts found;
+  bool is_whole = true;
+  for (const auto& page : pages_) {
+    is_whole &= has_content(page);
+    if (const auto own = page.second.by_owner.find(owner); own != page.second.by_owner.end()) {
+      found.insert(found.end(), own->second.begin(), own->second.end());
+    }
+  }
+  return is_whole ? std::optional{std::move(found)} : std::nullopt;
+}
+
+std::optional<AlertLog::Alerts> AlertLog::of_owner(const std::string& owner,
+                                                   const wire::Alerting& alerting) {
+  std::optional<Alerts> own = all_of(owner);
+  if (!own) return std::nullopt;
+  const std::uint64_t dropped = dropped_of(*own, alerting);
+  own->erase(own->begin(), std::ranges::upper_bound(*own, dropped, {}, &wire::Alert::id));
+  return own;
+}
+
+wire::Alert AlertLog::whole(const wire::Alert& alert) const {
+  wire::Alert copy = alert;
+  if (alert.members_at() == 0) return copy;
+  // This sorts behind the key of a page that starts with the alert, whatever its mark.
+  const Page& page = std::prev(pages_.upper_bound(key_of(alert.id()) + '~'))->second;
+  copy.set_members(page.content.value().members().at(static_cast<int>(alert.members_at()) - 1));
+  copy.clear_members_at();
+  return copy;
+}
+
 std::optional<std::uint64_t> AlertLog::dropped_through(const std::string& owner,
                                                        const wire::Alerting& alerting) {
   if (alerting.dropped_through() == 0) return 0;
-  const auto own = newest(kKeptOfOwner, [&](const auto& alert) { return alert.owner() == owner; });
-  if (!own) return std::nullopt;
-  const std::uint64_t surplus = own->size() == kKeptOfOwner ? own->front()->id() - 1 : 0;
-  return std::min(alerting.dropped_through(), std::max(surplus, too_old(alerting.last_id())));
+  const std::optional<Alerts> own = all_of(owner);
+  return own ? std::optional{dropped_of(*own, alerting)} : std::nullopt;
 }
 
 std::optional<AlertLog::Filter> AlertLog::owners_newest(std::uint64_t last_id) {
@@ -140,7 +194,7 @@ std::uint64_t AlertLog::make_room(const Filter& is_needed, wire::CatalogChange& 
   for (; left > kMostPages + 1 && bytes < kMostMovedBytes && has_content(*page); ++page, --left) {
     add_write(change, page->first, nullptr);
     for (const wire::Alert& alert : page->second.content->alerts()) {
-      if (is_needed(alert)) bytes += owed.emplace_back(alert).ByteSizeLong();
+      if (is_needed(alert)) bytes += owed.emplace_back(whole(alert)).ByteSizeLong();
       last = alert.id();
     }
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -7,6 +9,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "catalog/key_kinds.hpp"
@@ -30,7 +33,7 @@ class AlertLog {
   static constexpr std::chrono::microseconds kOwnersTime = std::chrono::days{30};
 
   using Filter = std::function<bool(const wire::Alert&)>;
-  /// Oldest first. They are valid until the catalog next changes.
+  /// Oldest first. They are valid until the catalog next changes, and lack their members.
   using Alerts = std::vector<const wire::Alert*>;
 
   /// `on_read` is called when a page that was missing has come.
@@ -44,6 +47,12 @@ class AlertLog {
   /// read.
   std::optional<Alerts> after(std::uint64_t id, std::size_t limit, const Filter& filter);
   std::optional<Alerts> newest(std::size_t limit, const Filter& filter);
+
+  /// All that the owner has after dropped_through(). Empty while pages are being read.
+  std::optional<Alerts> of_owner(const std::string& owner, const wire::Alerting& alerting);
+
+  /// One of ours, with its members.
+  wire::Alert whole(const wire::Alert& alert) const;
 
   /// The owner has all alerts after this id. Empty while pages are being read.
   std::optional<std::uint64_t> dropped_through(const std::string& owner,
@@ -64,11 +73,15 @@ class AlertLog {
   struct Page {
     std::uint64_t attached_in = 0;
     std::optional<wire::AlertPage> content;
+    absl::flat_hash_map<std::string_view, Alerts> by_owner;
+
+    void fill(const std::string& bytes);
   };
   using Pages = std::map<std::string, Page>;
 
   /// If not, it starts to read it.
   bool has_content(const Pages::value_type& page);
+  std::optional<Alerts> all_of(const std::string& owner);
 
   Attachments& attachments_;
   std::function<void()> on_read_;

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <chrono>
+#include <list>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "client/archive.hpp"
+#include "comove/settings.pb.h"
+
+namespace comove::risk {
+
+/// What the log has around the time of a stop, on an earlier day.
+struct EarlierDay {
+  std::chrono::days ago{};
+  /// The last version with a price move up to shortly after that time, or 0.
+  Version last_move;
+  /// The first result after that, or 0.
+  Version next;
+};
+
+/// How much earlier than usual a market may close, or later open.
+inline std::chrono::seconds leeway(std::chrono::seconds step) { return 1min + step; }
+
+/// If prices usually stop moving at this time, the version at which they usually move again.
+/// spec/api.md has the rule.
+std::optional<Version> usual_opening(Version stop, std::span<const EarlierDay> days,
+                                     std::chrono::seconds step);
+
+/// Reads from the log whether the market's latest stop is its usual close.
+class Closes {
+ public:
+  /// A log that takes longer says nothing, so the owners are told.
+  static constexpr Duration kPatience = 2s;
+
+  struct Finding {
+    Version stop;
+    /// Empty if that is no usual close.
+    std::optional<Version> opens;
+  };
+
+  Closes(Env& env, const Cluster& cluster, std::string_view name)
+      : env_(env), archive_(env, cluster, name, kPatience, Archive::Results::kGroupsFirst) {}
+
+  /// `newest` is the last version that has been sealed. Empty while the log is being read: ask
+  /// again.
+  std::optional<Finding> latest(const wire::Settings& settings, Version newest);
+
+ private:
+  /// One answer serves all the rules that a stop interrupts.
+  static constexpr Duration kLifetime = 10s;
+
+  void read_days(const wire::Settings& settings);
+  Archive::Done count_down(std::chrono::seconds step);
+
+  Env& env_;
+  Archive archive_;
+  Version newest_;
+  std::optional<Instant> asked_at_;
+  Version stop_;
+  std::vector<EarlierDay> days_;
+  int unanswered_ = 0;
+  std::optional<Finding> finding_;
+  std::list<Handle> queries_;
+};
+
+}  // namespace comove::risk
