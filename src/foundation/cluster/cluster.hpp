@@ -103,6 +103,10 @@ struct Credentials {
   std::string view_token;
   /// The path of the file that describes single sign-on, if there is one. Only publishers read it.
   std::string sign_on_file;
+  /// Where the first three came from, if from files. Certificates reads those again.
+  std::string authority_file;
+  std::string certificate_file;
+  std::string private_key_file;
 
   bool secured() const { return !authority.empty(); }
 };
