@@ -27,7 +27,7 @@ RuleTrial::RuleTrial(const std::string& rule, const std::string& book_file)
 }
 
 void RuleTrial::take(const Tape& tape) {
-  if (rule_.when() != wire::Rule::LOSS) return;
+  if (rule_.when() != wire::Rule::SENSITIVITY) return;
   const risk::ReturnHistory* last = histories_.empty() ? nullptr : histories_.back().get();
   histories_.push_back(std::make_shared<risk::ReturnHistory>(tape, last));
 }

@@ -17,7 +17,7 @@ namespace {
 constexpr int kMostWatchedGroups = 32;
 
 bool watches(const wire::Rule& rule) {
-  const bool is_about_book = rule.when() == wire::Rule::SHARE || rule.when() == wire::Rule::LOSS;
+  const bool is_about_book = rule.when() == wire::Rule::SHARE || rule.when() == wire::Rule::SENSITIVITY;
   return !is_about_book && (!rule.symbols().empty() || !rule.book().empty());
 }
 
@@ -110,7 +110,7 @@ std::vector<double> RuleChecker::values(const wire::Rule& rule, const PositionsP
   if (rule.when() == wire::Rule::SHARE) {
     const std::vector<Stake> stakes = groups_.stakes(*book);
     fill([&](std::size_t rank) { return stakes[rank].share_of(stakes.back()); });
-  } else if (rule.when() == wire::Rule::LOSS) {
+  } else if (rule.when() == wire::Rule::SENSITIVITY) {
     books_.insert(former_books_.extract(rule.book()));
     const std::span<const double> gains = books_[rule.book()].follow(history_, book);
     fill([&](std::size_t rank) { return groups_.gain_per_sd(rank, gains); });
@@ -141,7 +141,7 @@ std::vector<wire::Alert> RuleChecker::check_limit(const wire::Rule& rule,
   std::ranges::stable_sort(ranks, std::greater{}, [&](int rank) { return std::abs(value[rank]); });
   const wire::Group& worst = result_->groups(ranks.front());
   const wire::Alert::Kind kind = rule.when() == wire::Rule::SHARE  ? wire::Alert::SHARE
-                                 : rule.when() == wire::Rule::LOSS ? wire::Alert::LOSS
+                                 : rule.when() == wire::Rule::SENSITIVITY ? wire::Alert::SENSITIVITY
                                                                    : wire::Alert::MOVE;
   wire::Alert alert = alert_of(rule, kind, to_version(result_->version()));
   alert.set_group(worst.id());

@@ -36,6 +36,7 @@ enum class Route {
   kGroup,
   kExposure,
   kBooks,
+  kPnl,
   kBook,
   kRules,
   kRule,

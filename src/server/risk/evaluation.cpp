@@ -89,7 +89,7 @@ bool Evaluation::lacks_inputs(const Rules::OfView& rules, Version version) {
   bool lacks = false;
   for (const auto& [id, rule] : rules) {
     if (version <= rule.after) continue;
-    if (rule.terms.when() == wire::Rule::LOSS && (!newest || newest->version() < version)) {
+    if (rule.terms.when() == wire::Rule::SENSITIVITY && (!newest || newest->version() < version)) {
       return true;
     }
     // Every book is asked for, so that all are read together.
@@ -193,7 +193,7 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
   if (restore != nullptr && version <= to_time(restore->written_ns())) return "restored";
   if (arrival.result.no_quotes()) return "no quotes";
   if (to_time(arrival.result.sealed_at_ns()) > version + kBackfillAge) return "backfill";
-  if ((terms.when() == wire::Rule::LOSS && !sources_.market.history_at(version)) ||
+  if ((terms.when() == wire::Rule::SENSITIVITY && !sources_.market.history_at(version)) ||
       (terms.when() == wire::Rule::EVENT && !arrival.events)) {
     return "skipped";
   }

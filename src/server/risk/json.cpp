@@ -102,7 +102,7 @@ std::string text_of(const wire::Alert& alert) {
   switch (alert.kind()) {
     case wire::Alert::SHARE:
       return fmt::format("{} holds {:.1f}% of {}", group, 100 * value, book);
-    case wire::Alert::LOSS:
+    case wire::Alert::SENSITIVITY:
       return fmt::format("{} loses {:.2f} if {} {}{} by one standard deviation", book,
                          std::abs(value), group, value > 0 ? "falls" : "rises", against);
     case wire::Alert::MOVE:
@@ -161,7 +161,7 @@ wire::Rule parse_rule(std::string_view text, const std::string& book) {
   std::ranges::for_each(symbols, require_symbol);
   rule.mutable_symbols()->Add(symbols.begin(), symbols.end());
   rule.when() == wire::Rule::EVENT ? read_events(body, rule) : read_limit(body, rule);
-  if ((rule.when() == wire::Rule::SHARE || rule.when() == wire::Rule::LOSS) &&
+  if ((rule.when() == wire::Rule::SHARE || rule.when() == wire::Rule::SENSITIVITY) &&
       (rule.book().empty() || !symbols.empty())) {
     throw Error("a rule on {} needs a book, and takes no symbols", kWhens.at(rule.when()));
   }
