@@ -51,6 +51,7 @@ class PastFlags {
   std::vector<std::string> symbols_;
   std::vector<std::string> symbols_files_;
   std::string column_;
+  std::string factors_file_;
   ReadOptions read_options_;
   Selection selection_;
   std::optional<std::string> threshold_;

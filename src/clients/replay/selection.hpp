@@ -41,6 +41,9 @@ struct Selection {
   std::optional<std::uint32_t> horizon;
   std::optional<bool> robust;
   std::optional<bool> emerging;
+  std::optional<bool> residual;
+  /// A packed table of factors, which replaces the recorded or fitted ones. Empty for none.
+  std::string factors;
   /// The view's own window if it has one, and otherwise the cluster's.
   std::optional<std::uint32_t> window;
   std::optional<bool> trading_time;
@@ -49,7 +52,9 @@ struct Selection {
   std::optional<std::uint32_t> min_size;
 
   /// Whether a recorded step's slots, and how far back it reaches, may not suit these settings.
-  bool changes_reach() const { return horizon || emerging || window || trading_time || min_moves; }
+  bool changes_reach() const {
+    return horizon || emerging || residual || window || trading_time || min_moves;
+  }
 
   /// Throws Error if the result is invalid.
   wire::Settings applied_to(wire::Settings settings) const;

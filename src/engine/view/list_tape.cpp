@@ -36,6 +36,7 @@ ListTape::ListTape(std::vector<std::string> symbols)
 WindowPtr ListTape::follow(const Tape& tape, const wire::View& view, MarketReturns* market) {
   if (market != nullptr) market->follow(tape);
   find_symbols(tape);
+  is_residual_ = view.residual();
   const std::size_t size = tape.entries_.size();
   const bool moves_on = can_move_on(tape, view);
   for (auto lag = moves_on ? tape.position_ - tape_position_ : 0; lag > 0; --lag) {
@@ -98,7 +99,8 @@ std::vector<Place> ListTape::start_afresh(const Tape& tape, const wire::View& vi
   const wire::Settings& settings = tape.settings();
   const std::size_t own = wire::reach(view, settings);
   const std::size_t kept = tape.lead_in_.size() + tape.entries_.size();
-  const std::size_t reach = view.emerging() ? own : std::min(own + Window::kMostBefore, kept);
+  const bool looks_back = !view.emerging() && !view.residual();
+  const std::size_t reach = looks_back ? std::min(own + Window::kMostBefore, kept) : own;
   // Newest first, as far back as fills the view.
   std::vector<SlicePtr> parts;
   for (std::size_t places = 0; const TapeEntry& entry : std::views::reverse(tape.entries_)) {
@@ -203,7 +205,8 @@ void ListTape::take(const Tape& tape, std::size_t at, SlicePtr part, MarketRetur
   entries_.push_back({.version = entry.version,
                       .returns = std::move(part),
                       .gaps = add_jumps({}, std::move(changes)),
-                      .market = market != nullptr ? market->at(tape, at) : 0});
+                      .market = market != nullptr ? market->at(tape, at) : 0,
+                      .residuals = is_residual_ ? part_of(*entry.residuals) : Slice::zero()});
   ++position_;
   if (recent_) recent_->slide(entries_, entries_.size() - 1, keys_);
   if (earlier_) earlier_->slide(entries_, entries_.size() - 1, keys_);
@@ -229,6 +232,7 @@ std::shared_ptr<const wire::Step> ListTape::narrow_step(const Tape& tape,
   step->set_sealed_at_ns(whole.sealed_at_ns());
   step->set_no_quotes(whole.no_quotes());
   step->set_first_group_id(whole.first_group_id());
+  step->set_factors_from(whole.factors_from());
   step->set_after_hours(whole.after_hours());
   *step->mutable_missing_lines() = whole.missing_lines();
   step->set_instruments(market_columns_.size() - unknown_.size());

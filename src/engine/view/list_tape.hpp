@@ -68,6 +68,7 @@ class ListTape {
   Jumps passed_over_;
   std::optional<Track> recent_;
   std::optional<Track> earlier_;
+  bool is_residual_ = false;
   std::uint64_t position_ = 0;
   /// The tape's, when it was last followed.
   std::uint64_t tape_epoch_ = 0;

@@ -79,6 +79,9 @@ class SlotSums {
                      std::span<const std::int64_t> market);
   void count_moves(std::size_t v, std::span<const std::int32_t> series);
 
+  /// For a series that is negated, in a window without a market.
+  void negate(std::size_t v) { sum_[v] = -sum_[v]; }
+
   void add_price_change(std::size_t v, std::int64_t growth) { price_change_[v] += growth; }
 
  private:

@@ -43,6 +43,7 @@ std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   head->set_after_hours(step.after_hours());
   head->set_rules(step.rules());
   head->set_first_group_id(step.first_group_id());
+  head->set_factors_from(step.factors_from());
   return head;
 }
 
@@ -200,7 +201,9 @@ void Tape::check(const wire::Step& step) const {
   if (slots > kMaxInstruments || named > slots || slots > known + named ||
       !std::ranges::all_of(step.reassigned(), is_slot) ||
       step.unslotted_symbols_size() != step.unslotted_returns_size() ||
-      step.gap_symbols_size() != step.gap_returns_size()) {
+      step.gap_symbols_size() != step.gap_returns_size() ||
+      (!step.residuals().empty() &&
+       step.residuals().size() != slots + step.unslotted_returns_size())) {
     throw Error("step {} has {} returns, which do not fit its symbols", version, slots);
   }
   const std::int32_t limit = step.settings().whole_returns() ? kWholeReturnLimit : kReturnLimit;
@@ -283,6 +286,25 @@ SlicePtr Tape::make_slice(const wire::Step& step) {
   return slice;
 }
 
+/// For a step whose returns hold their columns.
+SlicePtr Tape::make_residuals(const wire::Step& step) const {
+  if (step.residuals().empty()) return Slice::zero();
+  std::vector<std::int32_t> residuals(columns_.keys().size());
+  const char* byte = step.residuals().data();
+  const auto put = [&](Column column, std::int32_t whole) {
+    const auto residual = static_cast<std::int8_t>(*byte++);
+    if (whole != 0) residuals[index(column)] = std::int32_t{residual};
+  };
+  for (int slot = 0; slot < step.returns_size(); ++slot) {
+    put(symbols_->columns[slot], step.returns(slot));
+  }
+  for (int i = 0; i < step.unslotted_returns_size(); ++i) {
+    put(columns_.find(step.unslotted_symbols(i)), step.unslotted_returns(i));
+  }
+  residuals[index(kNoColumn)] = 0;
+  return Slice::make(std::move(residuals), columns_.keys());
+}
+
 void Tape::follow_quiet(const wire::Step& step) {
   const auto find = [this](const std::string& name) {
     const Column column = columns_.find(name);
@@ -315,7 +337,8 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
     append({.version = version,
             .returns = std::move(slice),
             .gaps = add_jumps({}, gaps_of(step)),
-            .market = market_});
+            .market = market_,
+            .residuals = make_residuals(step)});
   }
   entries_.back().gaps_left_out += step.gaps_left_out();
   // Late quotes in a step that takes no place belong to an earlier one, so they go with the last.

@@ -92,6 +92,7 @@ class Tape {
   void forget();
   void assign_slots(const wire::Step& step);
   SlicePtr make_slice(const wire::Step& step);
+  SlicePtr make_residuals(const wire::Step& step) const;
   void follow_quiet(const wire::Step& step);
   void take_places(const wire::Step& step, SlicePtr slice);
   void pass_over(const Slice& slice, std::vector<Jump> changes);

@@ -43,6 +43,7 @@ Track::Shape Track::Shape::of(const wire::View& view, const wire::Settings& sett
           .horizon = view.horizon(),
           .market_neutral = view.market_neutral(),
           .robust = view.robust(),
+          .residual = view.residual(),
           .limit = clamp_of(settings)};
 }
 
@@ -226,7 +227,9 @@ Place Track::make_place(const std::deque<TapeEntry>& entries, std::size_t at,
   Place place{entry.version, entry.returns, entry.returns};
   place.gaps = entry.gaps;
   place.passed_over = entry.passed_over;
-  if (shape_.horizon > 1 || entry.returns->largest() > shape_.limit) {
+  if (shape_.residual) {
+    place.returns = entry.residuals;
+  } else if (shape_.horizon > 1 || entry.returns->largest() > shape_.limit) {
     if (shape_.horizon == 1) totals_.clear();
     totals_.resize(keys.size());
     add_to_totals(*entry.returns, 1);

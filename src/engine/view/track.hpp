@@ -30,6 +30,8 @@ struct TapeEntry {
   std::uint32_t gaps_left_out = 0;
   /// Place::market, if `returns` are of only a part of the market.
   std::optional<std::int64_t> market;
+  /// What the factors leave of `returns`. It is 0 where they are, so it need hold no column.
+  SlicePtr residuals = Slice::zero();
 };
 
 /// Keeps one window's series and sums up to date as its Tape moves on.
@@ -43,6 +45,7 @@ class Track {
     std::uint32_t horizon = 1;
     bool market_neutral = false;
     bool robust = false;
+    bool residual = false;
     /// Where returns are clamped.
     std::int32_t limit = kReturnLimit;
     bool operator==(const Shape&) const = default;

@@ -49,6 +49,32 @@ void Window::for_each_series(SlicePtr Place::*slices, std::span<const Vertex> sl
   read_series(all, columns, [&](std::size_t i, auto series) { visit(slots[i], series); });
 }
 
+Window Window::with_negated(std::span<const Vertex> slots) const {
+  std::vector<std::uint64_t> keys(1);
+  for (Vertex v = 0; v < instruments(); ++v) {
+    const std::size_t column = index(symbols_->columns[v]);
+    keys.resize(std::max(keys.size(), column + 1));
+    keys[column] = symbols_->keys[v];
+  }
+  std::vector<Place> negated(places().begin(), places().end());
+  for (Place& place : negated) {
+    std::vector<std::int32_t> returns(keys.size());
+    place.returns->for_each_move([&](Column column, std::int32_t x) {
+      if (index(column) < returns.size()) returns[index(column)] = x;
+    });
+    for (const Vertex v : slots) returns[index(symbols_->columns[v])] *= -1;
+    place.returns = Slice::make(std::move(returns), keys);
+    place.view = SliceView(*place.returns);
+  }
+  auto sums = std::make_shared<SlotSums>(*sums_);
+  for (const Vertex v : slots) sums->negate(v);
+  Window copy = *this;
+  copy.places_ = Places(negated);
+  copy.sums_ = std::move(sums);
+  copy.before_.clear();
+  return copy;
+}
+
 bool Window::warming_up() const {
   const auto is_thin = [](const Window& window) {
     return std::ranges::count_if(window.places(), &Place::has_move) * 10 < window.length() * 9;

@@ -113,6 +113,10 @@ class Window {
     return copy;
   }
 
+  /// Of a residual view: the same window with these slots' series negated. Its id() is no longer
+  /// true of it, and it has no before().
+  Window with_negated(std::span<const Vertex> slots) const;
+
   /// In an emerging view, the long window that ends where this one starts, and otherwise null.
   const WindowPtr& earlier() const { return earlier_; }
 

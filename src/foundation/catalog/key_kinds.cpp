@@ -51,6 +51,8 @@ constexpr std::array kTable{
     row(kArchive, "archive/", kKeep, kCluster),
     row(kFormat, "format/", kKeep, kCluster),
     row(kGroupIds, "group-ids", kKeep, kCluster),
+    // There are two tables at most, and they grant nothing.
+    row(kFactors, "factors/", kKeep, kCluster),
     row(kRestored, "restored", kKeep, kCluster),
 };
 

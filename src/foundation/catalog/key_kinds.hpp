@@ -40,6 +40,7 @@ enum class KeyKind : std::uint8_t {
   kArchive,
   kFormat,
   kGroupIds,
+  kFactors,
   kRestored,
 };
 

@@ -25,6 +25,9 @@ inline void make_emerging(View& view) {
   view.set_threshold_e4(kEmergingThresholdE4);
 }
 
+/// Makes the view a residual one, with the window and threshold that suit minute bars.
+void make_residual(View& view);
+
 /// The steps in the view's window.
 inline std::uint32_t window_of(const View& view, const Settings& settings) {
   return view.window() != 0 ? view.window() : settings.window();
@@ -32,10 +35,7 @@ inline std::uint32_t window_of(const View& view, const Settings& settings) {
 
 /// The price moves that an instrument needs in that window to have edges. A view with a window of
 /// its own asks for moves in two thirds of its steps at most.
-inline std::uint32_t moves_needed(const View& view, const Settings& settings) {
-  if (view.window() == 0) return settings.min_moves();
-  return std::min(settings.min_moves(), 2 * view.window() / 3);
-}
+std::uint32_t moves_needed(const View& view, const Settings& settings);
 
 /// How many versions, ending with its own, decide a version's graph in this view.
 inline std::uint32_t reach(const View& view, const Settings& settings) {

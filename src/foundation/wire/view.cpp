@@ -1,0 +1,23 @@
+#include "wire/view.hpp"
+
+namespace comove::wire {
+namespace {
+
+/// See journal/unwinds.md for what other values find.
+constexpr std::uint32_t kResidualWindow = 20;
+constexpr std::uint32_t kResidualThresholdE4 = 6500;
+
+}  // namespace
+
+void make_residual(View& view) {
+  view.set_residual(true);
+  view.set_window(kResidualWindow);
+  view.set_threshold_e4(kResidualThresholdE4);
+}
+
+std::uint32_t moves_needed(const View& view, const Settings& settings) {
+  if (view.window() == 0) return settings.min_moves();
+  return std::min(settings.min_moves(), 2 * view.window() / 3);
+}
+
+}  // namespace comove::wire
