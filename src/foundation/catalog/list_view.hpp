@@ -27,7 +27,7 @@ inline const std::string kFormerPrefix = prefix_of(KeyKind::kFormerView);
 /// The shares that a restore holds. They lapse once the view is written.
 inline const std::string kHeldSharesPrefix = prefix_of(KeyKind::kHeldView);
 
-inline constexpr std::size_t kMaxViews = 4096;
+inline constexpr std::size_t kMaxViews = 8192;
 inline constexpr std::size_t kMaxSymbols = 10'000;
 /// A name is any text to the cluster, so it may hold its owner's too.
 inline constexpr std::size_t kMaxNameBytes = 160;
