@@ -248,11 +248,11 @@ Handle Archive::catalog_changes(Each<wire::Record> each, Done done) {
                        std::move(each), std::move(done));
 }
 
-Handle Archive::catalog_change(std::uint64_t revision, std::string_view prefix,
-                               Each<wire::Record> each, Done done) {
-  const Version key = to_version(static_cast<std::int64_t>(revision));
-  return start_changes(make_query(wire::Query::CATALOG_CHANGES, key, key, prefix), std::move(each),
-                       std::move(done));
+Handle Archive::catalog_entries(const std::vector<std::pair<std::uint64_t, std::string>>& places,
+                                Each<wire::Record> each, Done done) {
+  const Version key = to_version(static_cast<std::int64_t>(places.front().first));
+  return start_changes(make_query(wire::Query::CATALOG_CHANGES, key, key, places.front().second),
+                       std::move(each), std::move(done));
 }
 
 Handle Archive::start_changes(wire::Query query, Each<wire::Record> each, Done done) {

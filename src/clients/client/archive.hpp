@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/error.hpp"
@@ -118,9 +119,10 @@ class Archive {
   /// The changes to the catalog that history still has, cut down to their part of the audit trail.
   [[nodiscard]] Handle catalog_changes(Each<wire::Record> each, Done done);
 
-  /// For a node: the change of that revision, cut down to the keys that start with `prefix`.
-  [[nodiscard]] Handle catalog_change(std::uint64_t revision, std::string_view prefix,
-                                      Each<wire::Record> each, Done done);
+  /// For a node: the changes of those revisions, which rise, cut down to the keys beside them.
+  [[nodiscard]] Handle catalog_entries(
+      const std::vector<std::pair<std::uint64_t, std::string>>& places, Each<wire::Record> each,
+      Done done);
 
  private:
   struct Request;

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog.hpp"
@@ -50,6 +51,13 @@ class CatalogClient {
   /// The copy has all that was made before this time. Only confirm() moves it.
   std::optional<Instant> confirmed_at() const { return confirmed_at_; }
 
+  /// From the next link on, sealed() keeps up with the log, and `on_seal` is told as it rises.
+  void follow_seals(std::function<void()> on_seal) { on_seal_ = std::move(on_seal); }
+  /// The copy has every change that was logged before the seal of this version.
+  Version sealed() const { return sealed_; }
+  /// Counts the times that the copy may have gone back, so that revisions may come again.
+  std::uint64_t rewinds() const { return rewinds_; }
+
  private:
   struct Gateway {
     std::uint64_t revision = 0;  ///< The newest that it has applied, in the copy's log.
@@ -86,7 +94,10 @@ class CatalogClient {
   Env& env_;
   std::vector<std::string> prefixes_;
   OnChange on_change_;
+  std::function<void()> on_seal_;
   Catalog copy_;
+  Version sealed_;
+  std::uint64_t rewinds_ = 0;
   std::uint64_t log_ = 0;
   std::string history_;  ///< As GatewayDialers::history(), at the last message.
   /// The log may have lost its end, so only a whole update can be taken.

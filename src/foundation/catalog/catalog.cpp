@@ -90,7 +90,9 @@ void Catalog::add_renewals(const wire::CatalogChange& change, wire::CatalogUpdat
 }
 
 wire::CatalogOutcome::Verdict Catalog::decide(const wire::CatalogChange& change) const {
-  if (change.seen() + kOutcomes < revision_) return wire::CatalogOutcome::UNKNOWN;
+  constexpr std::size_t kFewestOutcomes = 4096;
+  const auto remembered = std::clamp<std::size_t>(change.remembered(), kFewestOutcomes, kOutcomes);
+  if (change.seen() + remembered < revision_) return wire::CatalogOutcome::UNKNOWN;
   if (!std::ranges::all_of(change.conditions(), [this](const auto& it) { return holds(it); })) {
     return wire::CatalogOutcome::CONFLICT;
   }
@@ -101,7 +103,8 @@ wire::CatalogOutcome::Verdict Catalog::decide(const wire::CatalogChange& change)
     bytes.at(room_of(entry)) += bytes_of(entry) - (former != nullptr ? bytes_of(*former) : 0);
   }
   for (std::size_t room = 0; room < kRooms; ++room) {
-    if (bytes.at(room) > std::max(kMaxBytes, bytes_.at(room))) return wire::CatalogOutcome::FULL;
+    const std::size_t most = max_bytes(static_cast<Room>(room));
+    if (bytes.at(room) > std::max(most, bytes_.at(room))) return wire::CatalogOutcome::FULL;
   }
   return wire::CatalogOutcome::MADE;
 }
@@ -115,7 +118,12 @@ void Catalog::require_unchanged(wire::CatalogChange& change, const std::string& 
 bool Catalog::holds(const wire::CatalogChange::Condition& condition) const {
   if (condition.is_prefix()) {
     return std::ranges::all_of(starting_with(condition.key()), [&](const auto& each) {
-      return each.second.revision() <= condition.revision();
+      const auto is_mentioned = [&](const std::string& text) {
+        return each.second.value().find(text) != std::string::npos;
+      };
+      return each.second.revision() <= condition.revision() ||
+             (!condition.mentions().empty() &&
+              std::ranges::none_of(condition.mentions(), is_mentioned));
     });
   }
   const wire::CatalogEntry* entry = find(condition.key());

@@ -37,11 +37,15 @@ class Catalog {
   static constexpr std::size_t kMaxChangeBytes = 2 << 20;
   /// A change that would make the entries of a Room larger than this is not made.
   static constexpr std::size_t kMaxBytes = 32 << 20;
+  /// Books and rules are far more numerous than anything else.
+  static constexpr std::size_t max_bytes(Room room) {
+    return room == Room::kBooks || room == Room::kRules ? kMaxBytes * 3 / 2 : kMaxBytes;
+  }
   /// Each change by which a restored log withholds access writes this, and is made however full the
   /// catalog is. It adds a few hundred bytes for each token, view or book.
   static constexpr std::string_view kRestoredKey = "restored";
   /// How many changes' outcomes are kept, to tell a repeated change from a new one.
-  static constexpr std::size_t kOutcomes = 4096;
+  static constexpr std::size_t kOutcomes = 16'384;
 
   /// Throws Error if the change may not be logged.
   static void validate(const wire::CatalogChange& change);

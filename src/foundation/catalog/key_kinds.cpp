@@ -28,6 +28,12 @@ constexpr std::array kTable{
     row(kBook, "book/", kHold, kBooks),
     row(kHeldBook, "held/book/", kKeep, kBooks),
     row(kReplacedBook, "replaced/", kKeep, kCluster),
+    // They are part of their books, and grant nothing.
+    row(kTrades, "trades/", kKeep, kCluster),
+    row(kTradeStream, "stream/", kKeep, kCluster),
+    // A lease whose holder is gone is soon taken over.
+    row(kRuleShard, "shard/", kKeep, kCluster),
+    row(kChecker, "checker/", kKeep, kCluster),
     // A rule reads with its owner's credential, which a restore holds or ends.
     row(kRule, "rule/", kKeep, kRules),
     row(kRuleState, "fired/", kKeep, kCluster),

@@ -38,6 +38,7 @@ enum class Route {
   kBooks,
   kPnl,
   kBook,
+  kTrades,
   kRules,
   kRule,
   kAlerts,

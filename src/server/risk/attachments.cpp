@@ -35,7 +35,7 @@ void Attachments::start_more() {
       start_more();
       if (!error) over.take(std::move(over.bytes));
     };
-    reading.query = archive_.catalog_change(place.first, place.second, keep, done);
+    reading.query = archive_.catalog_entries({place}, keep, done);
   }
 }
 

@@ -322,8 +322,8 @@ TEST(Catalog, FullRoomsRefuseOnlyTheirOwnKinds) {
   for (const KeyRules& filled : key_rules()) {
     if (filled.room == Room::kCluster) continue;
     Catalog catalog;
-    catalog.apply(write(std::string(filled.prefix), std::string(Catalog::kMaxBytes - 100, 'x')),
-                  {});
+    const std::string filling(Catalog::max_bytes(filled.room) - 100, 'x');
+    catalog.apply(write(std::string(filled.prefix), filling), {});
     for (const KeyRules& other : key_rules()) {
       const std::string key = prefix_of(other.kind) + (other.prefix.ends_with('/') ? "a" : "");
       EXPECT_EQ(catalog.decide(write(key, std::string(100, 'x'))),

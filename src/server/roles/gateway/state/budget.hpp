@@ -70,7 +70,7 @@ inline constexpr std::size_t kBacklogBytes =
     kOpenBytes + kBatchBytes + kRemovedViewsBytes +
     wire::kMaxViews * (kResultBytes + std::max(kResultBytes, kEarlyBytesPerView));
 
-static_assert(kTablesBytes + kBacklogBytes + (kRooms + 1) * Catalog::kMaxBytes +
+static_assert(kTablesBytes + kBacklogBytes + (kRooms + 2) * Catalog::kMaxBytes +
                   ListTable::kMaxBytes <
               log::kMaxCheckpointBytes);
 
