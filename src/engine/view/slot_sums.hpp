@@ -79,8 +79,8 @@ class SlotSums {
                      std::span<const std::int64_t> market);
   void count_moves(std::size_t v, std::span<const std::int32_t> series);
 
-  /// For a series that is negated, in a window without a market.
-  void negate(std::size_t v) { sum_[v] = -sum_[v]; }
+  /// Sets each Moments::sum to 0, so that series are correlated about 0 and not about their means.
+  void clear_means() { std::ranges::fill(sum_, 0); }
 
   void add_price_change(std::size_t v, std::int64_t growth) { price_change_[v] += growth; }
 

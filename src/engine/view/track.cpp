@@ -177,6 +177,7 @@ Window Track::window(std::shared_ptr<const wire::Step> step, int view_index,
   count_moves(uncounted_);
   count_moments(united(uncounted_, cap_watch_.outdated(window_.caps_)));
   uncounted_.clear();
+  if (sums_ && shape_.residual) sums_->clear_means();
   if (sums_) window_.sums_ = std::make_shared<SlotSums>(*std::exchange(sums_, std::nullopt));
   ahead_.reset();
   return window_;

@@ -66,11 +66,8 @@ Window Window::with_negated(std::span<const Vertex> slots) const {
     place.returns = Slice::make(std::move(returns), keys);
     place.view = SliceView(*place.returns);
   }
-  auto sums = std::make_shared<SlotSums>(*sums_);
-  for (const Vertex v : slots) sums->negate(v);
   Window copy = *this;
   copy.places_ = Places(negated);
-  copy.sums_ = std::move(sums);
   copy.before_.clear();
   return copy;
 }
