@@ -65,11 +65,15 @@ struct NodeSpec {
 std::vector<Address> listeners(const NodeSpec& node);
 
 inline constexpr std::uint32_t kMaxStripes = 1024;
+/// A correlator has up to eight threads, and needs some slack.
+inline constexpr std::uint32_t kMaxStripeCores = 5;
 
 /// Choices that affect time and cost but never a window's values. file_keys.hpp lists their keys.
 struct Tuning {
   /// The pair matrix is cut into this many stripes. Correlator i computes stripe i % stripes.
   std::uint32_t stripes = 1;
+  /// A stripe may hold as many pairs as this many cores keep up with.
+  std::uint32_t stripe_cores = 1;
   /// The most children that a relay is assigned.
   std::uint32_t fan_out = 16;
   /// About how long a judge searches a new graph of 4,000 instruments. It searches a larger one
