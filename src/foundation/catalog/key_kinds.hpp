@@ -20,6 +20,10 @@ enum class KeyKind : std::uint8_t {
   kBook,
   kHeldBook,
   kReplacedBook,
+  kTrades,
+  kTradeStream,
+  kRuleShard,
+  kChecker,
   kRule,
   kRuleState,
   kSignIn,
@@ -40,6 +44,7 @@ enum class KeyKind : std::uint8_t {
   kArchive,
   kFormat,
   kGroupIds,
+  kFactors,
   kRestored,
 };
 
