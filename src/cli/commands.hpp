@@ -6,6 +6,7 @@
 /// CLI::RuntimeError to choose the exit code.
 namespace comove::cli {
 
+void add_alerts(CLI::App& app);
 void add_archive(CLI::App& app);
 void add_audit(CLI::App& app);
 void add_backup(CLI::App& app);
@@ -22,6 +23,7 @@ void add_machines(CLI::App& app);
 void add_node(CLI::App& app);
 void add_plan(CLI::App& app);
 void add_read(CLI::App& app);
+void add_report(CLI::App& app);
 void add_restore(CLI::App& app);
 void add_retire(CLI::App& app);
 void add_rules(CLI::App& app);

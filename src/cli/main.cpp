@@ -27,6 +27,7 @@ int main(int argc, char** argv) try {
                ? "comove: name one of the subcommands below\n\n" + root->help()
                : "comove: " + CLI::FailureMessage::simple(root, error);
   });
+  comove::cli::add_alerts(app);
   comove::cli::add_archive(app);
   comove::cli::add_audit(app);
   comove::cli::add_backup(app);
@@ -44,6 +45,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_plan(app);
   comove::cli::add_read(app);
   comove::cli::add_replay(app);
+  comove::cli::add_report(app);
   comove::cli::add_restore(app);
   comove::cli::add_retire(app);
   comove::cli::add_rules(app);

@@ -64,6 +64,7 @@ class Call : public std::enable_shared_from_this<Call> {
     error_code not_json;
     boost::json::value body = boost::json::parse(response.body(), not_json);
     if (body.is_object()) answer.body = std::move(body.get_object());
+    if (not_json) answer.text = response.body();
     const boost::json::value* reason = answer.body.if_contains("reason");
     answer.reason = reason != nullptr
                         ? std::string{reason->as_string()}

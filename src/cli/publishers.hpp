@@ -38,6 +38,8 @@ class Publishers {
     std::string reason;
     /// Another publisher, or this one a little later, may do better.
     bool may_pass = true;
+    /// The body, if that is no JSON.
+    std::string text;
 
     bool is_ok() const { return status >= 200 && status < 300; }
     /// Throws Error unless is_ok().

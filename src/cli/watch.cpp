@@ -45,8 +45,9 @@ bool may_have_history(const screen::Message& stale) {
 }
 
 std::string text_of(const boost::json::object& alert) {
-  return fmt::format("{}  {} in {}: {}", cell_of(alert, "time"), cell_of(alert, "rule"),
-                     cell_of(alert, "view"), cell_of(alert, "text"));
+  const std::string origin =
+      alert.contains("rule") ? cell_of(alert, "rule") + " in " + cell_of(alert, "view") + ": " : "";
+  return fmt::format("{}  {}{}", cell_of(alert, "time"), origin, cell_of(alert, "text"));
 }
 
 class Watcher {

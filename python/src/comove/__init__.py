@@ -1,5 +1,6 @@
 """Publish quotes to a comove cluster with `Feed`, and receive its groups with `subscribe`."""
 
+from comove.alerts import Alert, Alerts, Report
 from comove.books import Book, BookExposure, Books, Exposure, Stake, Unmatched
 from comove.cluster import Address, Cluster
 from comove.error import Error, Refused
@@ -11,7 +12,7 @@ from comove.messages import (
 from comove.outbox import Totals
 from comove.quote_frames import FrameError, feed_frames, replay, send_frame
 from comove.result_frames import fetch_events, fetch_groups, fetch_spells
-from comove.rules import Alert, Rule, Rules
+from comove.rules import Rule, Rules
 from comove.subscriber import subscribe, subscribe_async, subscribe_many, subscribe_many_async
 from comove.values import Price
 from comove.views import ListView, Views
@@ -19,6 +20,7 @@ from comove.views import ListView, Views
 __all__ = [
     "Address",
     "Alert",
+    "Alerts",
     "Book",
     "BookExposure",
     "Books",
@@ -36,6 +38,7 @@ __all__ = [
     "Message",
     "Price",
     "Refused",
+    "Report",
     "Restored",
     "Result",
     "Rule",

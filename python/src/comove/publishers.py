@@ -44,6 +44,9 @@ class Publishers:
     def get(self, path: str, query: Document) -> Document:
         return self._ask("GET", path, query, None, {})
 
+    def get_csv(self, path: str, query: Document) -> str:
+        return str(self.get(path, query | {"format": "csv"})["csv"])
+
     def post(self, path: str, body: Document) -> Document:
         """For a question that is too long for a query."""
         return self._ask("POST", path, {}, json.dumps(body), {})
@@ -96,7 +99,10 @@ class Publishers:
             try:
                 self._connection.request(method, target, body, self._headers | headers)
                 response = self._connection.getresponse()
-                answer: Document = json.loads(response.read() or "{}")
+                content = response.read()
+                if response.headers.get_content_type() == "text/csv":
+                    return {"csv": content.decode()}
+                answer: Document = json.loads(content or "{}")
                 if response.status < 300:
                     return answer
                 is_final = response.status < 500 and "Retry-After" not in response.headers

@@ -7,21 +7,20 @@ from dataclasses import dataclass, field
 from typing import Literal
 from urllib.parse import quote
 
+from comove.alerts import PAGE, Alert, alert_of
 from comove.client import Client
 from comove.messages import known_fields
 from comove.publishers import Document
 from comove.symbol_list import Symbols, symbols_of
 
 ASKING_PERIOD_S = 0.2
-PAGE = 5000
-"""The most alerts that a publisher gives in one answer."""
 
 log = logging.getLogger("comove")
 
 
 @dataclass(frozen=True)
 class Rule:
-    """docs/books-and-alerts.md describes the fields of this and of Alert."""
+    """docs/books-and-alerts.md describes the fields."""
 
     name: str
     id: str
@@ -36,27 +35,6 @@ class Rule:
     symbols: list[str] | None = None
     events: list[str] | None = None
     unmatched: list[str] = field(default_factory=list)
-
-
-@dataclass(frozen=True)
-class Alert:
-    id: int
-    time: str
-    kind: str
-    rule: str
-    owner: str
-    view: str
-    version: int
-    text: str
-    book: str | None = None
-    group: int | None = None
-    size: int | None = None
-    sample: list[str] = field(default_factory=list)
-    value: float | None = None
-    above: float | None = None
-    other_groups: list[int] = field(default_factory=list)
-    reason: str | None = None
-    since: int | None = None
 
 
 class Rules(Client):
@@ -95,7 +73,7 @@ class Rules(Client):
         found: list[Alert] = []
         with self._publishers() as publishers:
             while page := publishers.get("alerts", {"after": after, "limit": PAGE})["alerts"]:
-                found += map(_alert, page)
+                found += map(alert_of, page)
                 after = found[-1].id
         return found
 
@@ -116,7 +94,7 @@ class Rules(Client):
                 page = publishers.get("alerts", {"after": after, "limit": PAGE})
                 if (dropped := page["dropped_through"]) > after:
                     log.warning("the cluster no longer has any alerts up to %d", dropped)
-                yield from map(_alert, page["alerts"])
+                yield from map(alert_of, page["alerts"])
                 after = max(page["last"], dropped)
                 if len(page["alerts"]) < PAGE:
                     time.sleep(ASKING_PERIOD_S)
@@ -132,7 +110,3 @@ def _words(given: str | Iterable[str] | None) -> list[str] | None:
 
 def _rule(document: Document) -> Rule:
     return Rule(**known_fields(Rule, document))
-
-
-def _alert(document: Document) -> Alert:
-    return Alert(**known_fields(Alert, document))

@@ -2,6 +2,7 @@
 
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "comove/result.pb.h"
 #include "events/lineage.hpp"
@@ -9,9 +10,12 @@
 
 namespace comove::history {
 
+/// Text that a spreadsheet would run as a formula, or would turn into another text as it does 0700
+/// and MAR1, gets an apostrophe in front.
+std::string text_cell(std::string_view text);
+
 /// A byte-order mark, without which Excel misreads names; a header; and a row for each member of
-/// each group. Text that a spreadsheet would run as a formula, or would turn into another text as
-/// it does 0700 and MAR1, gets an apostrophe in front.
+/// each group.
 std::string results_csv(std::span<const wire::Result> results, const Names& names);
 
 /// Such as "100-159 no quotes, 161 not yet". It is short, since proxies bound the head of an

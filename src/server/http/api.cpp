@@ -11,6 +11,7 @@
 #include "history/detail.hpp"
 #include "history/related.hpp"
 #include "http/assets.hpp"
+#include "http/report.hpp"
 #include "http/routes.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
@@ -329,6 +330,14 @@ void Api::route(const Request& request, const Target& target, const Caller& call
     const documents::RequestBody body(request.body(), "a list", {"text", "column"},
                                       R"({"text":"XOM, CVX"})");
     return history_.read_list(body.text("text"), body.text("column"), reply_to(caller));
+  }
+  if (route == Route::kReport) {
+    const auto inquire = [this, caller](const std::string& part, Respond respond) {
+      const Caller own{
+          .respond = std::move(respond), .is_waiting = caller.is_waiting, .who = caller.who};
+      refuse_errors(own, [&] { this->route({Verb::get, part, 11}, Target{part}, own); });
+    };
+    return make_report(target, env_.wall_clock(), inquire, caller.respond);
   }
   if (route == Route::kViews) return views_.list(target, caller.who, caller.respond);
   const Asker asker{caller.who, caller.respond, caller.is_waiting};

@@ -44,6 +44,9 @@ constexpr auto kRoutes = std::to_array<RouteEntry>({
     {Route::kRules, kRead, "/v1/rules", ""},
     {Route::kRule, kRead, "/v1/rules/*", ""},
     {Route::kAlerts, kRead, "/v1/alerts", "after limit"},
+    {Route::kInbox, kRead, "/v1/inbox",
+     "kind rule book view state from to lasts burst grouped before limit"},
+    {Route::kReport, kRead, "/v1/report", "day from to view format"},
     {Route::kDestinations, kRead, "/v1/destinations", ""},
     {Route::kDestination, kRead, "/v1/destinations/*", ""},
 });
@@ -86,6 +89,7 @@ const RouteEntry* entry_of(const Target& target) {
 std::string_view methods_of(const Target& target) {
   if (target.path() == "/v1/session") return "GET, HEAD, POST, DELETE";
   if (target.path() == "/v1/symbol-list") return "POST";
+  if (target.path() == "/v1/inbox") return "GET, HEAD, PATCH";
   if (name_in(target).empty()) return "GET, HEAD";
   return target.path().starts_with("/v1/books/") ? "GET, HEAD, PUT, PATCH, DELETE"
                                                  : "GET, HEAD, PUT, DELETE";

@@ -151,6 +151,16 @@ wire::Alert AlertLog::whole(const wire::Alert& alert) const {
   return copy;
 }
 
+std::vector<wire::Alert> AlertLog::whole(const Alerts& alerts, std::size_t most_bytes) const {
+  std::vector<wire::Alert> copies;
+  std::size_t bytes = 0;
+  for (const wire::Alert* alert : alerts) {
+    bytes += copies.emplace_back(whole(*alert)).ByteSizeLong();
+    if (bytes > most_bytes) break;
+  }
+  return copies;
+}
+
 std::optional<std::uint64_t> AlertLog::dropped_through(const std::string& owner,
                                                        const wire::Alerting& alerting) {
   if (alerting.dropped_through() == 0) return 0;

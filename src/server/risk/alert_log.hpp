@@ -53,6 +53,8 @@ class AlertLog {
 
   /// One of ours, with its members.
   wire::Alert whole(const wire::Alert& alert) const;
+  /// The first of these that are needed to pass that many bytes.
+  std::vector<wire::Alert> whole(const Alerts& alerts, std::size_t most_bytes) const;
 
   /// The owner has all alerts after this id. Empty while pages are being read.
   std::optional<std::uint64_t> dropped_through(const std::string& owner,

@@ -30,6 +30,7 @@ Alerter::Alerter(Env& env, const Cluster& cluster, const NodeSpec& self, Catalog
       log_(log),
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(self.name, wire::Hello::CLOCK)),
+      recorder_(env, cluster, self.name, sources.catalog, sources.market, log),
       sender_(env, cluster.id, log, std::move(transport), [this] { wake(); }),
       changed_at_(env.now()),
       alive_at_(env.now()),
@@ -43,7 +44,6 @@ void Alerter::wake() {
 void Alerter::start_again() {
   evaluation_.reset();
   committing_.reset();
-  is_owners_newest_.reset();
   changed_at_ = env_.now();
 }
 
@@ -71,9 +71,6 @@ void Alerter::review_backlog() {
   const auto recorded = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
   if (auto rules = rules_to_hold(log_, recorded, sources_.rules))
     evaluation_->hold(std::move(*rules));
-  if (std::exchange(reviewed_id_, recorded.last_id()) != recorded.last_id()) {
-    is_owners_newest_ = log_.owners_newest(recorded.last_id());
-  }
 }
 
 void Alerter::work() {
@@ -110,7 +107,7 @@ bool Alerter::is_needed(const wire::Alerting& recorded) {
   const auto is_behind = [&](const auto& destination) {
     return delivery_in(recorded, destination.second).through() < recorded.last_id();
   };
-  return !sources_.rules.by_view().empty() ||
+  return !sources_.rules.by_view().empty() || recorder_.has_duties() ||
          std::ranges::any_of(sources_.catalog.starting_with(kDestinationPrefix), is_behind);
 }
 
@@ -130,12 +127,9 @@ void Alerter::record(wire::Alerting next, UnixNanos now) {
   std::deque<Evaluation::Outcome>& outcomes = evaluation_->outcomes();
   std::map<std::string, wire::RuleState> states;
   std::vector<wire::Alert> alerts;
-  const std::uint64_t now_us = now.time_since_epoch() / 1us;
   for (std::size_t bytes = 0; !outcomes.empty() && bytes < kMostBytesAtOnce; outcomes.pop_front()) {
     Evaluation::Outcome& outcome = outcomes.front();
     for (wire::Alert& alert : outcome.alerts) {
-      next.set_last_id(std::max(next.last_id() + 1, now_us));
-      alert.set_id(next.last_id());
       alert.set_rule(outcome.rule);
       bytes += alerts.emplace_back(std::move(alert)).ByteSizeLong();
     }
@@ -151,16 +145,8 @@ void Alerter::record(wire::Alerting next, UnixNanos now) {
     const bool exists = sources_.catalog.find(kRulePrefix + rule) != nullptr;
     if (exists) add_write(change, kRuleStatePrefix + rule, &state);
   }
-  log_.append(std::move(alerts), change);
   sender_.report(sources_.catalog, next);
-  if (!is_owners_newest_) is_owners_newest_ = log_.owners_newest(next.last_id());
-  if (is_owners_newest_) {
-    const auto is_needed = [&](const wire::Alert& alert) {
-      return (*is_owners_newest_)(alert) || is_owed(alert, next) ||
-             (!alert.to().empty() && lasts(alert, sources_.catalog));
-    };
-    next.set_dropped_through(std::max(next.dropped_through(), log_.make_room(is_needed, change)));
-  }
+  recorder_.record(std::move(alerts), now, true, next, change);
   commit(std::move(change), next);
 }
 

@@ -6,6 +6,7 @@
 
 #include "client/catalog_client.hpp"
 #include "risk/evaluation.hpp"
+#include "risk/recorder.hpp"
 #include "risk/sender.hpp"
 #include "runtime/cluster_clock.hpp"
 
@@ -63,6 +64,7 @@ class Alerter {
   AlertLog& log_;
   /// Ids never fall, so one from a wrong clock would misdate all later alerts.
   ClusterClock clock_;
+  Recorder recorder_;
   Sender sender_;
   /// The entry's revision, and when we first saw it. The holder knows only its own.
   std::uint64_t revision_ = 0;
@@ -70,8 +72,6 @@ class Alerter {
   /// When the entry was last written, or there were no rules.
   Instant alive_at_;
   std::uint64_t alive_revision_ = 0;
-  std::optional<AlertLog::Filter> is_owners_newest_;
-  std::uint64_t reviewed_id_ = 0;
   /// We have all the changes to the catalog that came before the seal of this version.
   Version sealed_;
   std::optional<Evaluation> evaluation_;

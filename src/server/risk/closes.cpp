@@ -18,11 +18,13 @@ constexpr seconds kShortestClose = 20min;
 /// A longer step has no time of day to speak of.
 constexpr seconds kLongestStep = 15min;
 
-Version last_move_in(const wire::Result& result) {
-  if (result.closed()) {
-    return to_version(result.before_night() != 0 ? result.before_night() : result.follows());
-  }
-  return to_version(result.version() - std::int64_t{result.unmoved_steps()} * result.step_s());
+Version last_move_in(const wire::Result& result, std::int64_t max_gap) {
+  const std::int64_t step = result.step_s();
+  if (!result.closed()) return to_version(result.version() - result.unmoved_steps() * step);
+  // It repeats an earlier window. A few instruments may have gone on trading since.
+  const std::int64_t open = result.before_night() != 0 ? result.before_night() : result.follows();
+  if (result.version() - open <= (max_gap + 1) * step) return to_version(open);
+  return to_version(result.version() - (result.no_quotes() ? max_gap * step : 0));
 }
 
 bool is_weekend(Version time) {
@@ -74,7 +76,7 @@ std::optional<Closes::Finding> Closes::latest(const wire::Settings& settings, Ve
   finding_.reset();
   queries_.push_back(archive_.newest_result(
       settings.views(0).name(), newest,
-      [this](const wire::Result& result) { stop_ = last_move_in(result); },
+      [this, max_gap = settings.max_gap()](const wire::Result& result) { stop_ = last_move_in(result, max_gap); },
       [this, settings](const std::optional<Error>& error) {
         if (error || stop_.time_since_epoch() < days{kDaysAgo.back()}) {
           finding_.emplace();
@@ -88,15 +90,16 @@ std::optional<Closes::Finding> Closes::latest(const wire::Settings& settings, Ve
 void Closes::read_days(const wire::Settings& settings) {
   const seconds step = wire::step_of(settings);
   const std::string& view = settings.views(0).name();
+  const std::int64_t max_gap = settings.max_gap();
   days_.assign(kDaysAgo.size(), {});
   unanswered_ = 2 * std::ssize(kDaysAgo);
   for (std::size_t at = 0; at < days_.size(); ++at) {
     EarlierDay& day = days_[at];
     day.ago = days{kDaysAgo.at(at)};
     // Results go on for max_gap steps after the last quote.
-    const Version after = stop_ - day.ago + leeway(step) + (settings.max_gap() + 2) * step;
+    const Version after = stop_ - day.ago + leeway(step) + (max_gap + 2) * step;
     queries_.push_back(archive_.newest_result(
-        view, after, [&day](const wire::Result& result) { day.last_move = last_move_in(result); },
+        view, after, [&day, max_gap](const wire::Result& result) { day.last_move = last_move_in(result, max_gap); },
         count_down(step)));
     queries_.push_back(archive_.first_result(
         view, after + 1s,

@@ -1,6 +1,6 @@
 #include "risk/firing.hpp"
 
-#include "risk/rules.hpp"
+#include "risk/outages.hpp"
 
 namespace comove::risk {
 
@@ -10,7 +10,7 @@ Firing::Round Firing::due(const Catalog& catalog, UnixNanos now, std::size_t mos
   for (auto next = alerts_.upper_bound(repeated_through_);
        next != alerts_.end() && round.notices.size() < most; ++next) {
     const auto& [alert, until] = next->second;
-    const bool has_ended = now >= until && !lasts(alert, catalog);
+    const bool has_ended = now >= until && !still_holds(alert, catalog);
     round.notices.push_back({&alert, has_ended ? now : now + kLease});
     if (has_ended) round.ended.push_back(alert.id());
     round.through = alert.id();

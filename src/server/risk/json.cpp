@@ -1,6 +1,5 @@
 #include "risk/json.hpp"
 
-#include <absl/time/time.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -12,7 +11,6 @@
 #include "base/error.hpp"
 #include "base/quote.hpp"
 #include "base/text.hpp"
-#include "documents/documents.hpp"
 #include "documents/request_body.hpp"
 #include "risk/post.hpp"
 #include "screen/json.hpp"
@@ -26,9 +24,7 @@ using screen::array_of;
 
 /// These are in the order of their enums.
 constexpr auto kWhens = std::to_array<std::string_view>({"share", "loss", "move", "event"});
-constexpr auto kAlertKinds = std::to_array<std::string_view>(
-    {"share", "loss", "move", "formed", "grew", "broke_up", "interrupted", "resumed"});
-constexpr auto kEventKinds = std::span(kAlertKinds).subspan(wire::Alert::FORMED, 3);
+constexpr auto kEventKinds = std::to_array<std::string_view>({"formed", "grew", "broke_up"});
 constexpr auto kDestinationKinds = std::to_array<std::string_view>({"webhook", "alertmanager"});
 
 constexpr double kLargestValue = 1e15;
@@ -87,40 +83,6 @@ void read_limit(const RequestBody& body, wire::Rule& rule) {
   }
 }
 
-std::string time_of(absl::Time time, std::string_view seconds = "%S") {
-  return absl::FormatTime(fmt::format("%FT%R:{}Z", seconds), time, absl::UTCTimeZone());
-}
-
-std::string text_of(const wire::Alert& alert) {
-  const std::int64_t more = std::int64_t{alert.size()} - alert.sample_size();
-  const std::string group =
-      fmt::format("#{} ({}{})", alert.group(), fmt::join(alert.sample(), ", "),
-                  more > 0 ? fmt::format(" and {} more", more) : "");
-  const std::string_view book = documents::name_of(alert.book());
-  const double value = alert.value();
-  const char* const against = alert.market_neutral() ? " against the market" : "";
-  switch (alert.kind()) {
-    case wire::Alert::SHARE:
-      return fmt::format("{} holds {:.1f}% of {}", group, 100 * value, book);
-    case wire::Alert::SENSITIVITY:
-      return fmt::format("{} loses {:.2f} if {} {}{} by one standard deviation", book,
-                         std::abs(value), group, value > 0 ? "falls" : "rises", against);
-    case wire::Alert::MOVE:
-      return fmt::format("{} {}{} by {:.1f} standard deviations", group,
-                         value > 0 ? "rose" : "fell", against, std::abs(value));
-    case wire::Alert::INTERRUPTED:
-      return fmt::format("the rule may miss alerts from {} on: {}",
-                         time_of(absl::FromUnixSeconds(alert.version())), alert.reason());
-    case wire::Alert::RESUMED:
-      return fmt::format("the rule is checked again, after an interruption from {}",
-                         time_of(absl::FromUnixSeconds(alert.since())));
-    case wire::Alert::BROKE_UP:
-      return group + " broke up";
-    default:
-      return fmt::format("{} {}", group, kAlertKinds.at(alert.kind()));
-  }
-}
-
 }  // namespace
 
 BookBody parse_book(std::string_view text) {
@@ -172,7 +134,7 @@ json::object describe_rule(const wire::Rule& rule) {
   json::object fields{{"when", kWhens.at(rule.when())}, {"view", rule.view()}};
   if (!rule.book().empty()) fields["book"] = rule.book();
   if (rule.when() == wire::Rule::EVENT) {
-    fields["events"] = array_of(rule.events(), [](int kind) { return kAlertKinds.at(kind); });
+    fields["events"] = array_of(rule.events(), [](int kind) { return kEventKinds.at(kind - wire::Alert::FORMED); });
   } else {
     fields["above"] = rule.above();
   }
@@ -205,35 +167,5 @@ wire::Destination parse_destination(std::string_view text) {
 }
 
 std::string_view name_of(wire::Destination::Kind kind) { return kDestinationKinds.at(kind); }
-
-json::object describe_alert(const wire::Alert& alert) {
-  json::object fields;
-  if (alert.id() != 0) {
-    fields["id"] = alert.id();
-    fields["time"] = time_of(absl::FromUnixMicros(static_cast<std::int64_t>(alert.id())), "%E3S");
-    fields["rule"] = documents::name_of(alert.rule());
-    fields["owner"] = alert.owner();
-  }
-  fields["kind"] = kAlertKinds.at(alert.kind());
-  fields["view"] = alert.view();
-  fields["version"] = alert.version();
-  if (!alert.book().empty()) fields["book"] = alert.book();
-  if (alert.kind() == wire::Alert::INTERRUPTED) {
-    fields["reason"] = alert.reason();
-  } else if (alert.kind() == wire::Alert::RESUMED) {
-    fields["since"] = alert.since();
-  } else {
-    fields["group"] = alert.group();
-    fields["size"] = alert.size();
-    fields["sample"] = array_of(alert.sample());
-  }
-  if (alert.kind() < wire::Alert::FORMED) {
-    fields["value"] = screen::rounded(alert.value(), 6);
-    fields["above"] = alert.above();
-    fields["other_groups"] = array_of(alert.other_groups());
-  }
-  fields["text"] = text_of(alert);
-  return fields;
-}
 
 }  // namespace comove::risk

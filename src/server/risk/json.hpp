@@ -1,4 +1,4 @@
-// Books, rules, alerts and destinations in JSON. See docs/books-and-alerts.md. Each parser throws
+// Books, rules and destinations in JSON. See docs/books-and-alerts.md. Each parser throws
 // Error, naming the field, unless the text is such a body.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "risk/alert_json.hpp"
 #include "risk/book.hpp"
 
 namespace comove::risk {
@@ -26,8 +27,5 @@ boost::json::object describe_rule(const wire::Rule& rule);
 
 wire::Destination parse_destination(std::string_view text);
 std::string_view name_of(wire::Destination::Kind kind);
-
-/// One without an id has no id, time, rule or owner.
-boost::json::object describe_alert(const wire::Alert& alert);
 
 }  // namespace comove::risk

@@ -10,7 +10,7 @@
 #include <memory>
 
 #include "base/error.hpp"
-#include "risk/json.hpp"
+#include "risk/alert_json.hpp"
 #include "screen/json.hpp"
 
 namespace comove::risk {
@@ -72,12 +72,11 @@ std::string signing_key(std::string_view secret) {
   return key;
 }
 
-Post webhook_post(const wire::Destination& destination, std::span<const wire::Alert* const> alerts,
+Post webhook_post(const wire::Destination& destination, std::span<const wire::Alert> alerts,
                   std::string_view cluster, UnixNanos now) {
-  const auto convert = [](const wire::Alert* alert) { return describe_alert(*alert); };
   const std::string body = screen::compact(
-      json::object{{"cluster", cluster}, {"alerts", screen::array_of(alerts, convert)}});
-  const std::string id = fmt::format("alerts_{}_{}", alerts.front()->id(), alerts.back()->id());
+      json::object{{"cluster", cluster}, {"alerts", screen::array_of(alerts, describe_alert)}});
+  const std::string id = fmt::format("alerts_{}_{}", alerts.front().id(), alerts.back().id());
   const auto second = now.time_since_epoch() / 1s;
   const std::string text = fmt::format("{}.{}.{}", id, second, body);
   std::string signatures = signature(destination.secret(), text);

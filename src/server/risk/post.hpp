@@ -22,7 +22,7 @@ struct Post {
 
 /// What gives a webhook these alerts, signed as Standard Webhooks says. The same alerts always have
 /// the same `webhook-id`.
-Post webhook_post(const wire::Destination& destination, std::span<const wire::Alert* const> alerts,
+Post webhook_post(const wire::Destination& destination, std::span<const wire::Alert> alerts,
                   std::string_view cluster, UnixNanos now);
 
 /// The key that a webhook's secret stands for. Throws Error if it only looks like an encoded one.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "risk/outages.hpp"
+
 namespace comove::risk {
 namespace {
 
@@ -116,8 +118,9 @@ void Sender::send_to(Route& route, const wire::CatalogEntry& entry, const Catalo
   } else if (is_alertmanager) {
     page(route, destination, *alerts, std::move(repeats), now);
   } else {
-    post(route, webhook_post(destination, *alerts, cluster_, now), alerts->size(),
-         [&route, last = alerts->back()->id()] { route.through = last; });
+    const std::vector<wire::Alert> batch = log_.whole(*alerts, kMostBytesInOnePost);
+    post(route, webhook_post(destination, batch, cluster_, now), batch.size(),
+         [&route, last = batch.back().id()] { route.through = last; });
   }
 }
 
@@ -129,9 +132,9 @@ std::optional<Firing> Sender::recall(const wire::Alerting::Delivery& delivery,
     return UnixNanos{1us * static_cast<std::int64_t>(alert.id())} + Firing::kLeastLife;
   };
   const auto alerts = log_.after(0, SIZE_MAX, [&](const wire::Alert& alert) {
-    return alert.id() <= delivery.through() && alert.kind() != wire::Alert::RESUMED &&
+    return alert.id() <= delivery.through() && !is_an_end(alert) &&
            std::ranges::count(alert.to(), delivery.destination()) > 0 &&
-           (now < least_end(alert) + Firing::kLeastLife || lasts(alert, catalog));
+           (now < least_end(alert) + Firing::kLeastLife || still_holds(alert, catalog));
   });
   if (!alerts) return std::nullopt;
   Firing firing;
@@ -139,13 +142,13 @@ std::optional<Firing> Sender::recall(const wire::Alerting::Delivery& delivery,
   return firing;
 }
 
-/// Alertmanager is not sent `resumed`: the interruption ends instead.
+/// Alertmanager is not sent `resumed` or `ended`: the alert is resolved instead.
 void Sender::page(Route& route, const wire::Destination& destination,
                   const AlertLog::Alerts& alerts, Firing::Round repeats, UnixNanos now) {
   std::vector<Notice> notices = std::exchange(repeats.notices, {});
   std::vector<wire::Alert> fresh;
   for (const wire::Alert* alert : alerts) {
-    if (alert->kind() == wire::Alert::RESUMED) continue;
+    if (is_an_end(*alert)) continue;
     notices.push_back({alert, now + Firing::kLease});
     fresh.push_back(*alert);
   }

@@ -42,6 +42,7 @@ std::optional<Revisions> rules_to_hold(AlertLog& log, const wire::Alerting& aler
 class Sender {
  public:
   static constexpr std::size_t kMostInOnePost = 256;
+  static constexpr std::size_t kMostBytesInOnePost = 512 << 10;
   static constexpr Duration kShortestPause = 100ms;
   static constexpr Duration kLongestPause = 2s;
   static constexpr Duration kLongestPauseForOverload = 30s;

@@ -1,13 +1,9 @@
 #include "http/risk/risk_api.hpp"
 
-#include <limits>
 #include <utility>
 
 namespace comove::http {
 namespace {
-
-constexpr std::size_t kUsualAlerts = 200;
-constexpr std::size_t kMostAlerts = 5000;
 
 risk::Aliases aliases_in(const history::Names& names) {
   risk::Aliases aliases;
@@ -22,7 +18,8 @@ risk::Aliases aliases_in(const history::Names& names) {
 RiskApi::RiskApi(Env& env, const Cluster& cluster, const NodeSpec& spec,
                  const publisher::Outlook& publisher, users::Registry& registry,
                  history::History& history)
-    : publisher_(publisher),
+    : env_(env),
+      publisher_(publisher),
       registry_(registry),
       history_(history),
       service_(env, cluster, spec, aliases_in(history.names()), [this] { jobs_.wake(); }),
@@ -45,9 +42,9 @@ bool RiskApi::handle(Route route, const Request& request, const Target& target,
   } else if (route == Route::kDestinations) {
     read(asker, [=, this] { return get_destinations(who, {}); });
   } else if (route == Route::kAlerts) {
-    const auto after = target.number("after", 0, std::numeric_limits<std::int64_t>::max());
-    const std::size_t limit = target.number("limit", 1, kMostAlerts).value_or(kUsualAlerts);
-    read(asker, [=, this] { return list_alerts(who, after, limit); });
+    list_alerts(target, asker);
+  } else if (route == Route::kInbox) {
+    handle_inbox(request, target, asker);
   } else {
     return false;
   }

@@ -63,13 +63,16 @@ class RiskApi {
   Step put_rule(const Call& call, wire::Rule rule);
   /// Gives the rule the ids of its view and book, unless it names what the caller cannot have.
   std::optional<Response> resolve(const users::Caller& who, wire::Rule& rule);
-  Step list_alerts(const users::Caller& who, std::optional<std::int64_t> after, std::size_t limit);
+
+  void list_alerts(const Target& target, const Asker& asker);
+  void handle_inbox(const Request& request, const Target& target, const Asker& asker);
 
   void handle_destination(const Request& request, const Call& call, const Asker& asker);
   /// The one of that key, or else all.
   Step get_destinations(const users::Caller& who, const std::string& key);
   Step put_destination(const Call& call, wire::Destination destination);
 
+  Env& env_;
   const publisher::Outlook& publisher_;
   users::Registry& registry_;
   history::History& history_;

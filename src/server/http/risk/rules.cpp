@@ -1,4 +1,4 @@
-// The part of RiskApi that is about rules and their alerts.
+// The part of RiskApi that is about rules.
 #include <algorithm>
 #include <utility>
 
@@ -138,25 +138,6 @@ Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
   if (std::optional<Response> refusal = refuse_growth(catalog(), wanted)) return *refusal;
   return Jobs::Commit{std::move(change),
                       fmt::format("{} rule {}", is_new ? "created" : "changed", call.id), answer};
-}
-
-Jobs::Step RiskApi::list_alerts(const users::Caller& who, std::optional<std::int64_t> after,
-                                std::size_t limit) {
-  risk::AlertLog& log = service_.alerts();
-  const std::optional<std::uint64_t> dropped = log.dropped_through(who.name, service_.alerting());
-  if (!dropped) return Jobs::Wait{};
-  const auto is_callers = [&](const wire::Alert& alert) {
-    return alert.owner() == who.name && alert.id() > *dropped;
-  };
-  const auto alerts = after ? log.after(*after, limit, is_callers) : log.newest(limit, is_callers);
-  if (!alerts) return Jobs::Wait{};
-  json::object fields;
-  fields["alerts"] =
-      screen::array_of(*alerts, [](const auto* it) { return risk::describe_alert(*it); });
-  // The newest id of all would tell when others have had an alert.
-  fields["last"] = alerts->empty() ? after.value_or(0) : alerts->back()->id();
-  fields["dropped_through"] = *dropped;
-  return json_response(screen::compact(fields));
 }
 
 }  // namespace comove::http
