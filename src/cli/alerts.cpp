@@ -6,7 +6,7 @@
 #include <memory>
 #include <set>
 
-#include "cli/amount.hpp"
+#include "base/money.hpp"
 #include "cli/collection.hpp"
 #include "cli/commands.hpp"
 #include "cli/version_flag.hpp"
@@ -143,7 +143,7 @@ void print_report(const json::object& report) {
   constexpr std::size_t kNames = 6;
   const auto plain = [](const json::value& name) { return std::string{name.as_string()}; };
   const auto money = [](const json::value& thing, std::string_view field) {
-    return whole_amount(thing.at(field).to_number<double>());
+    return money_text(thing.at(field).to_number<double>());
   };
   fmt::print("From {} to {}\n", time_of(report.at("from")), time_of(report.at("to")));
   for (const json::value& note : report.at("notes").as_array()) fmt::print("Note: {}\n", plain(note));

@@ -45,8 +45,8 @@ bool may_have_history(const screen::Message& stale) {
 }
 
 std::string text_of(const boost::json::object& alert) {
-  const std::string origin =
-      alert.contains("rule") ? cell_of(alert, "rule") + " in " + cell_of(alert, "view") + ": " : "";
+  const std::string rule = cell_of(alert, "rule");
+  const std::string origin = rule.empty() ? "" : rule + " in " + cell_of(alert, "view") + ": ";
   return fmt::format("{}  {}{}", cell_of(alert, "time"), origin, cell_of(alert, "text"));
 }
 

@@ -54,8 +54,8 @@ def inbox_of(cluster):
 
 
 def pageable(inbox):
-    """Alertmanager is told the end of an interruption instead of `resumed`."""
-    return [alert for alert in inbox if alert["kind"] != "resumed"]
+    """Alertmanager is told that an alert is resolved instead of `resumed` or `ended`."""
+    return [alert for alert in inbox if alert["kind"] not in ("resumed", "ended")]
 
 
 def put_all(cluster, kind, bodies):
@@ -163,15 +163,17 @@ def check(record):
         if alert["kind"] == "interrupted":
             doubts[alert["rule"], alert["version"]] = math.inf
         elif alert["kind"] == "resumed":
+            doubts = {key: until for key, until in doubts.items()
+                      if key[0] != alert["rule"] or until != math.inf}
             doubts[alert["rule"], alert["since"]] = alert["version"]
-        else:
+        elif alert["kind"] != "ended":
             for group in (alert["group"], *alert["other_groups"]):
                 assert (alert["rule"], group) not in raised, f"under two ids: {alert}"
                 assert due.get((alert["rule"], group), math.inf) <= alert["version"], "invented"
                 raised[alert["rule"], group] = alert["version"]
     for cause, version in due.items():
         assert cause in raised or version > record.last, f"lost: {cause}"
-        is_told = any(rule == cause[0] and since <= version < until
+        is_told = any(rule in (cause[0], "") and since <= version < until
                       for (rule, since), until in doubts.items())
         assert raised.get(cause, version) == version or is_told, f"late without a word: {cause}"
 

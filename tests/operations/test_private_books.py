@@ -48,6 +48,15 @@ def test_a_private_book_or_rule_is_like_none(cluster):
     assert answers("own") == answers("none")
     assert [bob("GET", f"/v1/{kind}")[1][kind] for kind in ("books", "rules")] == [[], []]
     assert bob("GET", "/v1/alerts")[1] == {"alerts": [], "last": 0, "dropped_through": 0}
+    (alert,) = alerts(ann, "share")
+    for mark in {"ids": [alert["id"]]}, {"through": alert["id"]}:
+        answer = bob("PATCH", "/v1/inbox", mark | {"state": "acknowledged"})
+        assert answer == (200, {"count": 0, "open": 0})
+    assert [it["state"] for it in ann("GET", "/v1/inbox?kind=share")[1]["alerts"]] == ["open"]
+    assert ann("PATCH", "/v1/inbox", {"state": "acknowledged", "ids": [alert["id"]]})[0] == 200
+    assert audited(cluster, what="marked 1 alerts as acknowledged")
+    assert bob("GET", "/v1/inbox?rule=own@user:ann")[1] == {
+        "alerts": [], "count": 0, "open": 0, "next": None, "last": 0, "dropped_through": 0}
     assert (exposed(ann), exposed(bob)) == (["own@user:ann"], [])
 
     officer = user(cluster, "officer", "read,create,read_all_books")

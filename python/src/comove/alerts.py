@@ -25,11 +25,11 @@ class Alert:
     id: int
     time: str
     kind: str
+    rule: str
     owner: str
+    view: str
     version: int
     text: str
-    rule: str | None = None
-    view: str | None = None
     book: str | None = None
     group: int | None = None
     size: int | None = None

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/money.hpp"
 #include "documents/documents.hpp"
 #include "screen/json.hpp"
 
@@ -44,11 +45,8 @@ std::string time_of(std::int64_t version) { return time_of(absl::FromUnixSeconds
 
 /// Its size, such as 353,120 or 12.50.
 std::string money(double amount) {
-  constexpr int kGroup = 3;
-  if (std::abs(amount) < 999.995) return fmt::format("{:.2f}", std::abs(amount));
-  std::string text = fmt::format("{:.0f}", std::abs(amount));
-  for (auto at = std::ssize(text) - kGroup; at > 0; at -= kGroup) text.insert(at, ",");
-  return text;
+  const double size = std::abs(amount);
+  return size < 100 ? fmt::format("{:.2f}", size) : money_text(size);
 }
 
 std::string group_in(const Alert& alert) {
@@ -147,11 +145,11 @@ json::object describe_alert(const Alert& alert) {
   if (alert.id() != 0) {
     fields["id"] = alert.id();
     fields["time"] = time_of(absl::FromUnixMicros(static_cast<std::int64_t>(alert.id())), "%E3S");
-    if (!alert.rule().empty()) fields["rule"] = documents::name_of(alert.rule());
+    fields["rule"] = documents::name_of(alert.rule());
     fields["owner"] = alert.owner();
   }
   fields["kind"] = name_of(alert.kind());
-  if (!alert.view().empty()) fields["view"] = alert.view();
+  fields["view"] = alert.view();
   fields["version"] = alert.version();
   if (!alert.book().empty()) fields["book"] = alert.book();
   switch (alert.kind()) {

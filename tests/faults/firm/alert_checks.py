@@ -1,8 +1,8 @@
 """Alerts are recorded once, delivered under one id, true, and raised when due or else excused."""
 
+import re
 from collections import Counter
 from datetime import datetime
-from itertools import groupby
 
 from faults.firm.market import WINDOW, Window
 
@@ -38,7 +38,7 @@ def check(checks):
     paged = {each for note in notes["paged"] for each in note["ids"]}
     for alert in final:
         hold("alerted: passes through Alertmanager",
-             (alert["id"] in paged) == (alert["kind"] != "resumed"), alert)
+             (alert["id"] in paged) == (alert["kind"] not in ("resumed", "ended")), alert)
         checks.seen[f"alerts: {alert['kind']} {alert.get('reason', '')}".strip()] += 1
 
     def repeats(alerts):
@@ -54,7 +54,7 @@ def check(checks):
             hold("alerted: under one id", count == 1, key)
     for key, writes in list(checks.writes.items()):
         if key.startswith("rules/") and "noise" not in key:
-            own = [alert for alert in final if f"rules/{alert['rule']}" == key]
+            own = [alert for alert in final if alert["rule"] in ("", key.removeprefix("rules/"))]
             _check_rule(checks, key, writes[0]["body"], own)
 
 
@@ -77,10 +77,11 @@ def _values(checks, rule, version, group):
 
 def _check_rule(checks, name, rule, alerts):
     hold = checks.hold
-    told = [(a["kind"][0], a["version"]) for a in alerts if a["kind"] in ("interrupted", "resumed")]
-    # A further reason is told with the same version.
-    pauses = "".join(kind for (kind, _), _ in groupby(told))
-    hold("alerted: each interruption ends", pauses == "ir" * (len(pauses) // 2), name, pauses)
+    # An outage's notice names no rule. One interruption may be told again, and ends once.
+    for rule_named in {alert["rule"] for alert in alerts}:
+        pauses = "".join(a["kind"][0] for a in alerts
+                         if a["rule"] == rule_named and a["kind"] in ("interrupted", "resumed"))
+        hold("alerted: each interruption ends", re.fullmatch("(i+r)*", pauses), name, pauses)
     excused = {version for alert in alerts if alert["kind"] == "resumed"
                for version in range(alert["since"], alert["version"])}
     fired = {(alert["version"], group): alert for alert in alerts if alert["kind"] == rule["when"]

@@ -32,12 +32,14 @@ double value_of(const wire::Rule& rule, const wire::Group& group, const risk::Va
 struct Raised {
   Raised(const AlertHistory& history, const std::string& rule) {
     for (const wire::Alert& alert : history.recorded) {
-      if (alert.rule() != rule) continue;
+      const bool is_of_outage =
+          alert.rule().empty() && alert.owner() == history.rules.at(rule).first.owner();
+      if (alert.rule() != rule && !is_of_outage) continue;
       if (alert.kind() == wire::Alert::INTERRUPTED) {
         interruptions.emplace_back(alert.version(), INT64_MAX);
       } else if (alert.kind() == wire::Alert::RESUMED) {
         if (!interruptions.empty()) interruptions.back().second = alert.version();
-      } else {
+      } else if (alert.kind() != wire::Alert::ENDED) {
         groups.emplace(alert.version(), alert.group());
         for (const std::uint64_t group : alert.other_groups())
           groups.emplace(alert.version(), group);

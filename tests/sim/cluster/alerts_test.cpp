@@ -104,7 +104,7 @@ TEST(Alerts, OfAFloodingRuleGoOnWithoutItsDestinationAndThoseOfOtherOwnersNeverS
   firm.write(risk::kRulePrefix + "0", &rule);
   firm.world.run_for(3s);
   EXPECT_THAT(firm.seen.taken["sound"],
-              Contains(HasSubstr(R"("rule":"0","owner":"","kind":"share")")));
+              Contains(HasSubstr(R"("rule":"0","owner":"0","kind":"share")")));
   EXPECT_THAT(firm.seen.taken["sound"], Not(Contains(HasSubstr("undelivered"))));
 }
 

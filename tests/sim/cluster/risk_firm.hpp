@@ -144,6 +144,8 @@ struct RiskFirm {
     for (int number = 0; number < 60; ++number) {
       // Only the first view's window is long enough for moves.
       const bool is_share = number % 6 != 3;
+      // An outage is told to each owner, so the audit can then tell which rule it excuses.
+      rule.set_owner(std::to_string(number));
       rule.set_view(std::array{"default", "neutral", "list"}.at(number % 3));
       rule.set_is_of_list(rule.view() == "list");
       rule.set_when(is_share ? wire::Rule::SHARE : wire::Rule::MOVE);
@@ -233,7 +235,7 @@ struct RiskFirm {
         [&] {
           const auto all = reader.alerts().after(0, SIZE_MAX, [](auto&) { return true; });
           for (const wire::Alert* alert : all.value_or(risk::AlertLog::Alerts{}))
-            seen.recorded.push_back(*alert);
+            seen.recorded.push_back(reader.alerts().whole(*alert));
           return all.has_value();
         },
         5s));

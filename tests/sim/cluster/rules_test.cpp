@@ -90,7 +90,10 @@ class Rules : public testing::Test {
   std::vector<wire::Alert> alerts_of(const std::string& rule) {
     risk::AlertLog& log = firm_.services[2]->alerts();
     std::optional<risk::AlertLog::Alerts> found;
-    const auto is_own = [&](const wire::Alert& alert) { return alert.rule() == rule; };
+    const auto is_own = [&](const wire::Alert& alert) {
+      const bool is_of_outage = alert.rule().empty() && alert.owner() == "user:bob";
+      return (alert.rule() == rule || is_of_outage) && alert.kind() != wire::Alert::ENDED;
+    };
     world_.run_until([&] { return (found = log.after(0, SIZE_MAX, is_own)).has_value(); }, 5s);
     std::vector<wire::Alert> alerts;
     for (const wire::Alert* alert : found.value()) alerts.push_back(*alert);

@@ -1,0 +1,1 @@
+comove_test(inbox comove::risk)
