@@ -3,13 +3,14 @@
 
 import { circlesOf } from "../model/circles.js";
 import { RECENT_STEPS, heirOf, ofEachCrowd, recentRises } from "../model/crowds.js";
+import { startOfDay } from "../model/format.js";
 import { followersRemark, isOffLive } from "../model/status.js";
 import { Inquiry } from "./inquiry.js";
 
 /** @import { Picture } from "../model/circles.js" */
 /** @import { Scene } from "../model/status.js" */
 /** @import { Api } from "./api.js" */
-/** @import { Ranking, RankingAsked } from "./risk-api.js" */
+/** @import { Gains, GainsAsked, Ranking, RankingAsked } from "./risk-api.js" */
 /** @import { Company, Spells } from "./types.js" */
 /** @import { Cluster, Followers, GroupEvent, Related, Result, Subject } from "./types.js" */
 
@@ -25,6 +26,8 @@ export class Inquiries {
   related;
   /** @type {Inquiry<RankingAsked, Ranking>} Of the books that the cluster keeps. */
   ranking;
+  /** @type {Inquiry<GainsAsked, Gains>} Of the open book. */
+  book;
   /** @type {Inquiry<Company, Spells>} */
   lastSpell;
   /** @type {Inquiry<number | undefined, {members: string[]}[]>} Of a list view's definition. */
@@ -68,7 +71,12 @@ export class Inquiries {
       changed,
     );
     this.ranking = new Inquiry(
-      ({ view, version }, asked) => api.risk.ranking(view, version, asked, RANKED_BOOKS),
+      (result, asked) => readRanking(api, result, asked),
+      PAUSE_MS,
+      changed,
+    );
+    this.book = new Inquiry(
+      ({ view, version }, asked) => api.risk.gains({ ...asked, view, to: version }),
       PAUSE_MS,
       changed,
     );
@@ -94,6 +102,7 @@ export class Inquiries {
     const all = [
       this.related,
       this.ranking,
+      this.book,
       this.lastSpell,
       this.preview,
       this.#liveFollowers,
@@ -148,6 +157,22 @@ export class Inquiries {
       remark: followersRemark(followers),
     };
   }
+}
+
+/**
+ * With each book's gain that day, as far as that can be read.
+ * @param {Api} api
+ * @param {Result} result
+ * @param {RankingAsked} asked
+ * @returns {Promise<Ranking>}
+ */
+async function readRanking(api, { view, version }, asked) {
+  const ranking = await api.risk.ranking(view, version, asked, RANKED_BOOKS);
+  if (ranking.books.length === 0) return ranking;
+  const book = ranking.books.map(({ id }) => id);
+  const day = { from: startOfDay(version), to: version };
+  const gains = await api.risk.gains({ view, ...day, book, names: 0 }).catch(() => undefined);
+  return { ...ranking, gains };
 }
 
 /**
