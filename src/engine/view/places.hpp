@@ -33,6 +33,8 @@ struct Place {
   Jumps gaps;
   /// In trading time, all changes of price in the versions passed over since this one.
   Jumps passed_over;
+  /// As usual::scale_of() its step, or 0 if it has none.
+  std::uint32_t scale = 0;
 };
 
 /// A window's places, oldest first. Copies share one array, in which a later window only adds its

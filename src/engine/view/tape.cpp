@@ -43,6 +43,7 @@ std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   head->set_after_hours(step.after_hours());
   head->set_rules(step.rules());
   head->set_first_group_id(step.first_group_id());
+  if (step.has_usual()) *head->mutable_usual() = step.usual();
   head->set_factors_from(step.factors_from());
   return head;
 }
@@ -147,6 +148,7 @@ WindowPtr Tape::open(int view_index) {
   const std::size_t before = std::min(view.left.size(), given_ - std::min(given_, own));
   window.before_.assign(view.left.end() - static_cast<std::ptrdiff_t>(before), view.left.end());
   describe_feed(window, own);
+  window.past_ = past_;
   window.id_ = identify(window);
   return std::make_shared<Window>(std::move(window));
 }

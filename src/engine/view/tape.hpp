@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "view/columns.hpp"
@@ -38,6 +39,10 @@ class Tape {
   /// Takes a step as push() does, but makes no window, and does no work for a view until open() has
   /// been asked for it. This is the quick way to reach a version, or to follow only some views.
   void absorb(const wire::Step& step);
+
+  /// For the windows that are made from now on, lists' included. No graph depends on it.
+  void set_past(usual::PastPtr past) { past_ = std::move(past); }
+  const usual::PastPtr& past() const { return past_; }
 
   /// Does ahead what it can of the next push(), for a caller that waits for it. It may be left out.
   void prepare();
@@ -144,6 +149,7 @@ class Tape {
   bool all_quiet_ = true;
   /// TapeEntry::market of the step that is being taken.
   std::optional<std::int64_t> market_;
+  usual::PastPtr past_;
 };
 
 }  // namespace comove

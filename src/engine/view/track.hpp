@@ -30,6 +30,8 @@ struct TapeEntry {
   std::uint32_t gaps_left_out = 0;
   /// Place::market, if `returns` are of only a part of the market.
   std::optional<std::int64_t> market;
+  /// As in Place.
+  std::uint32_t scale = 0;
   /// What the factors leave of `returns`. It is 0 where they are, so it need hold no column.
   SlicePtr residuals = Slice::zero();
 };

@@ -18,6 +18,11 @@
 
 namespace comove {
 
+namespace usual {
+class Past;
+using PastPtr = std::shared_ptr<const Past>;
+}  // namespace usual
+
 /// Who holds each slot at one version. A slot is a vertex of the graph.
 struct Symbols {
   /// Empty for a vacant slot.
@@ -149,6 +154,9 @@ class Window {
   /// The step's lines, each with the late quotes that affect this window.
   std::span<const wire::LineReport> lines() const { return lines_; }
 
+  /// The market days before its own, or null. See Tape::set_past().
+  const usual::PastPtr& past() const { return past_; }
+
   /// Whether a ListTape made it.
   bool is_of_list() const { return is_of_list_; }
   /// The places before it that the tape has, oldest first. Only for a list's window that follows no
@@ -187,6 +195,7 @@ class Window {
   bool is_of_list_ = false;
   std::vector<Place> before_;
   std::vector<Vertex> unknown_;
+  usual::PastPtr past_;
 };
 
 }  // namespace comove
