@@ -8,7 +8,7 @@ include(cmake/Targets.cmake)
 
 # A library may link only those before it.
 comove_layer(foundation base wire catalog runtime cluster system)
-comove_layer(engine universe market graph view measure figures search groups arena events round
+comove_layer(engine universe usual market graph view measure figures search groups arena events round
   lists exposure)
 comove_layer(input files generator)
 comove_layer(clients client kafka feeding screen crowd replay)

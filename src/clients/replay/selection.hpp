@@ -29,6 +29,8 @@ struct Selection {
   bool has_every_mover = false;
   /// If not 0, windows before `from` are given too: at least those of this many places.
   std::uint32_t lead_in = 0;
+  /// Whether the market days before `from` are read too, for Window::past().
+  bool recalls_past = false;
   /// If set, it is shown the whole market before each window of a market-neutral list.
   std::function<void(const Tape&, const wire::View&)> on_market;
 

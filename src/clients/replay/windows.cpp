@@ -15,6 +15,7 @@
 #include "market/reslotter.hpp"
 #include "market/stepper.hpp"
 #include "system/system_env.hpp"
+#include "usual/memory.hpp"
 #include "view/list_tape.hpp"
 #include "wire/settings.hpp"
 
@@ -75,6 +76,8 @@ class Selector {
     return version < selection_.to;
   }
 
+  usual::Memory& memory() { return memory_; }
+
   void require_found() const {
     if (beyond_reach_) {
       const std::string reason = fmt::format(
@@ -102,6 +105,8 @@ class Selector {
  private:
   void push(wire::Step& step, const PriceTable* book) {
     const wire::Settings settings = selection_.applied_to(step.settings());
+    memory_.add(step);
+    tape_.set_past(memory_.past());
     if (reslotter_) {
       wire::Settings for_slots = settings;
       if (selection_.has_every_mover) for_slots.set_min_moves(1);
@@ -139,6 +144,7 @@ class Selector {
   const EachWindow& each_;
   bool is_refitted_ = false;
   std::optional<Reslotter> reslotter_;
+  usual::Memory memory_;
   Tape tape_;
   std::optional<ListTape> list_;
   std::optional<MarketReturns> market_;
@@ -269,10 +275,26 @@ class LogReader {
         return false;
       });
     }
-    if (start) read_steps(*start, [&](wire::Step& step) { return selector.take(step); });
+    if (!start) return;
+    if (selection.recalls_past) recall_before(*start, selector.memory());
+    read_steps(*start, [&](wire::Step& step) { return selector.take(step); });
   }
 
  private:
+  void recall_before(Version start, usual::Memory& memory) {
+    read_steps(start, [&](const wire::Step& step) {
+      memory.add(step);
+      return false;
+    });
+    while (const std::optional<usual::Memory::Lack> lack = memory.lack()) {
+      await_query(env_, [&](Archive::Done done) {
+        return archive_.steps(
+            lack->from, lack->to, [&](wire::Step& step) { memory.recall(step); }, std::move(done));
+      });
+      memory.finish(*lack);
+    }
+  }
+
   wire::Step first_step(Version from) {
     wire::Step found;
     await_query(env_, [&](Archive::Done done) {

@@ -42,7 +42,10 @@ std::optional<wire::Step> SourceStepper::next() {
     const std::optional<Version> version = book_.first_open();
     const bool at_end = reached_ == UnixNanos::max();
     if (version && (at_end || *version <= std::chrono::floor<std::chrono::seconds>(reached_))) {
-      return book_.seal(*version);
+      wire::Step step = book_.seal(*version);
+      clock_.stamp(step);
+      clock_.add(step);
+      return step;
     }
     if (at_end) return std::nullopt;
     read_some();

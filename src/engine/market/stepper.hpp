@@ -8,6 +8,7 @@
 #include "base/quote_source.hpp"
 #include "comove/record.pb.h"
 #include "market/price_table.hpp"
+#include "usual/clock.hpp"
 #include "wire/format.hpp"
 
 namespace comove {
@@ -29,6 +30,7 @@ class SourceStepper {
 
   QuoteSource& source_;
   PriceTable book_;
+  usual::Clock clock_;
   SymbolMap numbers_;
   std::span<const Quote> unread_;  ///< The rest of the source's last block.
   std::vector<Quote> renumbered_;

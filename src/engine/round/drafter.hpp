@@ -6,6 +6,7 @@
 #include "events/trend.hpp"
 #include "figures/hindsight.hpp"
 #include "figures/name_order.hpp"
+#include "figures/usual_correlation.hpp"
 #include "groups/naming.hpp"
 #include "measure/slot_series.hpp"
 #include "round/result.hpp"
@@ -61,6 +62,7 @@ class Drafter {
 
   Hindsight hindsight_;
   NameOrder order_;
+  UsualCorrelations usual_;
   /// The rest is from this result, with the holders that `order_` knows.
   ResultPtr previous_;
   /// The next result, with the groups that it watches and those that had lapsed. Null once it is

@@ -56,18 +56,7 @@ std::uint64_t hash_bitmap(std::uint64_t key, const std::uint64_t* keys,
   return hash;
 }
 
-/// The constant keeps leading zeros from vanishing, since mix(0) is 0.
-constexpr std::uint64_t fold(std::uint64_t hash, std::uint64_t next) {
-  return mix(hash + next + 0x9e3779b97f4a7c15);
-}
-
 }  // namespace
-
-std::uint64_t symbol_key(std::string_view symbol) {
-  std::uint64_t key = 0;
-  for (const unsigned char byte : symbol) key = fold(key, byte);
-  return key;
-}
 
 std::uint64_t hash_row(EdgeSetReader& reader, const Symbols& symbols) {
   const std::uint64_t key = symbols.keys[reader.row()];
@@ -126,17 +115,17 @@ std::uint64_t digest(const Window& window, std::uint64_t graph_hash) {
   std::uint64_t hash = 0;
   for (const Window* part : {window.earlier().get(), &window}) {
     if (part == nullptr) continue;
-    for (const Place& place : part->places()) hash = fold(hash, place.hash);
+    for (const Place& place : part->places()) hash = fold_hash(hash, place.hash);
   }
-  return fold(hash, graph_hash);
+  return fold_hash(hash, graph_hash);
 }
 
 std::uint64_t identify(const Window& window) {
   for (const Place& place : window.places()) hwy::Prefetch(place.step_returns.get());
   std::uint64_t hash = digest(window, window.symbols().hash);
-  for (const Place& place : window.places()) hash = fold(hash, place.step_returns->hash());
-  hash = fold(hash, symbol_key(window.view().SerializeAsString()));
-  return fold(hash, window.settings().min_moves());
+  for (const Place& place : window.places()) hash = fold_hash(hash, place.step_returns->hash());
+  hash = fold_hash(hash, symbol_key(window.view().SerializeAsString()));
+  return fold_hash(hash, window.settings().min_moves());
 }
 
 }  // namespace comove

@@ -4,14 +4,13 @@
 #include <string_view>
 
 #include "base/random.hpp"
+#include "base/symbol_key.hpp"
 #include "graph/edge_set.hpp"
 #include "view/window.hpp"
 
 /// A digest identifies a window's returns and its graph. It depends on symbols, but not on their
 /// order, on how the graph was cut into stripes or on the version. It is not cryptographic.
 namespace comove {
-
-std::uint64_t symbol_key(std::string_view symbol);
 
 /// From the keys of its two ends.
 constexpr std::uint64_t hash_edge(std::uint64_t a, std::uint64_t b) { return mix(a + b); }

@@ -57,6 +57,7 @@ WindowPtr ListTape::follow(const Tape& tape, const wire::View& view, MarketRetur
   window.before_ = std::move(before);
   window.is_of_list_ = true;
   window.unknown_ = unknown_;
+  window.past_ = tape.past_;
   tape.describe_feed(window, std::max(entries_.size(), count_spanned()));
   return std::make_shared<Window>(std::move(window));
 }
@@ -206,6 +207,7 @@ void ListTape::take(const Tape& tape, std::size_t at, SlicePtr part, MarketRetur
                       .returns = std::move(part),
                       .gaps = add_jumps({}, std::move(changes)),
                       .market = market != nullptr ? market->at(tape, at) : 0,
+                      .scale = entry.scale,
                       .residuals = is_residual_ ? part_of(*entry.residuals) : Slice::zero()});
   ++position_;
   if (recent_) recent_->slide(entries_, entries_.size() - 1, keys_);
@@ -234,6 +236,8 @@ std::shared_ptr<const wire::Step> ListTape::narrow_step(const Tape& tape,
   step->set_first_group_id(whole.first_group_id());
   step->set_factors_from(whole.factors_from());
   step->set_after_hours(whole.after_hours());
+  // The figures of a list need no more than this.
+  if (whole.usual().days() > 0) step->mutable_usual()->set_days(whole.usual().days());
   *step->mutable_missing_lines() = whole.missing_lines();
   step->set_instruments(market_columns_.size() - unknown_.size());
   *step->mutable_settings() = whole.settings();

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/quote.hpp"
 #include "base/random.hpp"
+#include "usual/scale.hpp"
 #include "view/digest.hpp"
 #include "view/moves.hpp"
 #include "view/vectorised.hpp"
@@ -340,6 +341,7 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
             .returns = std::move(slice),
             .gaps = add_jumps({}, gaps_of(step)),
             .market = market_,
+            .scale = usual::scale_of(step),
             .residuals = make_residuals(step)});
   }
   entries_.back().gaps_left_out += step.gaps_left_out();

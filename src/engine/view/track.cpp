@@ -227,6 +227,7 @@ Place Track::make_place(const std::deque<TapeEntry>& entries, std::size_t at,
   Place place{entry.version, entry.returns, entry.returns};
   place.gaps = entry.gaps;
   place.passed_over = entry.passed_over;
+  place.scale = entry.scale;
   if (shape_.residual) {
     place.returns = entry.residuals;
   } else if (shape_.horizon > 1 || entry.returns->largest() > shape_.limit) {

@@ -139,6 +139,8 @@ void add_middle(const wire::Result& result, std::string& text) {
     if (result.robust()) fields.add("robust", true);
     if (result.emerging()) fields.add("emerging", true);
   }
+  if (result.move_days() != 0) fields.add("move_days", result.move_days());
+  if (result.usual_days() != 0) fields.add("usual_days", result.usual_days());
   if (!result.notice().empty()) fields.add_text("notice", result.notice());
 }
 
@@ -232,6 +234,9 @@ screen::Listing listing_of(const wire::Result& result) {
       fields.add("since", group.since());
       add_members();
       fields.add("mean_correlation", rounded(group.mean_correlation(), 4));
+      if (group.has_usual_correlation_e3()) {
+        fields.add("usual_correlation", rounded(group.usual_correlation_e3() / 1000.0, 3));
+      }
       fields.add("return_bp", rounded(group.return_bp(), 2));
       if (group.has_move_sd()) fields.add("move_sd", rounded(group.move_sd(), 2));
       fields.add_texts("quiet", group.quiet());

@@ -28,6 +28,7 @@ class FollowedTape {
   /// Goes on from a tape that is whole.
   void go_back(const Tape& tape) { tape_ = tape; }
 
+  void set_past(usual::PastPtr past) { tape_.set_past(std::move(past)); }
   void prepare() { tape_.prepare(); }
 
   const Tape& tape() const { return tape_; }

@@ -12,12 +12,18 @@ constexpr Duration kTapeDelay = 400ms;
 }  // namespace
 
 void StepsAhead::restart() {
+  if (untaken_) usual_.add(*untaken_);
   give_up_ahead();
-  clear();
+  drop_steps();
   handlers_.on_restart();
 }
 
 void StepsAhead::clear() {
+  drop_steps();
+  usual_.forget();
+}
+
+void StepsAhead::drop_steps() {
   ahead_.reset();
   committed_ = Tape::with_lead_in();
   untaken_.reset();
@@ -34,7 +40,10 @@ void StepsAhead::take(const wire::Step& step, bool more) {
     give_up_ahead();
     handlers_.on_step(step, more);
   }
-  if (more) return committed_.absorb(step);
+  if (more) {
+    usual_.add(step);
+    return committed_.absorb(step);
+  }
   untaken_ = step;
   catching_up_ = env_.after(kTapeDelay, [this] { catch_up(); });
 }
@@ -51,7 +60,10 @@ void StepsAhead::take_ahead(const wire::Step& step) {
 
 void StepsAhead::catch_up() {
   catching_up_.reset();
-  if (const auto step = std::exchange(untaken_, std::nullopt)) committed_.absorb(*step);
+  if (const auto step = std::exchange(untaken_, std::nullopt)) {
+ usual_.add(*step);
+ committed_.absorb(*step);
+}
 }
 
 void StepsAhead::give_up_ahead() {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/log_witness.hpp"
+#include "client/usual_keeper.hpp"
 #include "runtime/env.hpp"
 #include "view/tape.hpp"
 
@@ -27,7 +28,8 @@ class StepsAhead {
     std::function<void()> on_committed;
   };
 
-  StepsAhead(Env& env, Handlers handlers) : env_(env), handlers_(std::move(handlers)) {}
+  StepsAhead(Env& env, const Cluster& cluster, const std::string& name, Handlers handlers)
+ : env_(env), handlers_(std::move(handlers)), usual_(env, cluster, name) {}
 
   /// These three are for the LogFollower's handlers.
   void restart();
@@ -37,10 +39,14 @@ class StepsAhead {
   /// Forgets all steps, and calls no handler.
   void clear();
 
+  /// For on_step: the market days before that step's.
+  usual::PastPtr past_of(const wire::Step& step) { return usual_.past_of(step); }
+
   /// Whether the step of that version was given ahead, and is not settled yet.
   bool is_ahead(Version version) const { return ahead_ && ahead_->version == count(version); }
 
  private:
+  void drop_steps();
   void catch_up();
   void give_up_ahead();
 
@@ -51,6 +57,7 @@ class StepsAhead {
   /// The newest committed step, until the tape takes it. It waits while results are being made.
   std::optional<wire::Step> untaken_;
   Handle catching_up_;
+  UsualKeeper usual_;
 };
 
 }  // namespace comove

@@ -40,6 +40,7 @@ Ledger::Ledger(std::string_view checkpoint) {
   results_ = ResultTable(state);
   turns_ = TurnTable(state);
   late_ = LateTable(state);
+  clock_ = usual::Clock(state.usual());
   settings_serial_ = state.settings_serial();
   void_cursors_ = state.void_cursors();
   gaps_ = GapTable{state.gaps()};
@@ -62,6 +63,7 @@ std::string Ledger::checkpoint() const {
   results_.save(state);
   turns_.save(state);
   late_.save(state);
+  state.set_usual(clock_.save());
   state.set_settings_serial(settings_serial_);
   state.set_void_cursors(void_cursors_);
   *state.mutable_gaps() = gaps_.state();
@@ -169,6 +171,8 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
   wire::Step step = keeper_.stepper().book().seal(version, slot_limit, trail);
   sealed_ = version;
   step.set_in_turn(in_turn);
+  if (format_ >= 7) clock_.stamp(step);
+  clock_.add(step);
   turns_.add(step);
   note_gaps(step);
   step.mutable_missed()->Add(missing_lines.begin(), missing_lines.end());
@@ -231,6 +235,7 @@ void Ledger::note_seal(wire::Step step, std::uint32_t format) {
   turns_.add(step);
   note_gaps(step);
   lists_.add(step);
+  clock_.add(step);
   if (format < 4) return lines_.seal(step);
   late_.add(step);
   note_misses(step);

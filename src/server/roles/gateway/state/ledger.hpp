@@ -21,6 +21,7 @@
 #include "roles/gateway/state/result_table.hpp"
 #include "roles/gateway/state/turn_table.hpp"
 #include "roles/gateway/twins/twin_table.hpp"
+#include "usual/clock.hpp"
 
 namespace comove {
 
@@ -125,6 +126,7 @@ class Ledger {
   TurnTable turns_;
   GapTable gaps_;
   LateTable late_;
+  usual::Clock clock_;
   SiteTable site_;
   std::map<std::string, wire::LineClaims> claims_;
   Catalog catalog_;
