@@ -23,6 +23,7 @@ std::vector<double> time_of_day_weights(const Window& window);
 /// steps. Of the earlier places, those that are `idle` do not count. Empty if too few do.
 /// The values are first multiplied by their `weights`, if there are any.
 std::optional<double> recent_move(std::span<const double> series, std::size_t horizon,
-                                  const std::vector<bool>& idle, std::span<const double> weights = {});
+                                  const std::vector<bool>& idle,
+                                  std::span<const double> weights = {});
 
 }  // namespace comove

@@ -47,8 +47,10 @@ Basis make_basis(const usual::PastPtr& past, std::size_t horizon, std::int64_t s
   if (market.empty()) return basis;
   const double mean = std::accumulate(market.begin(), market.end(), 0.0) / std::ssize(market);
   for (double& x : market) x -= mean;
-  const double length = std::sqrt(std::inner_product(market.begin(), market.end(), market.begin(), 0.0));
-  for (const double x : market) basis.market.push_back(length > 0 ? static_cast<float>(x / length) : 0);
+  const double length =
+      std::sqrt(std::inner_product(market.begin(), market.end(), market.begin(), 0.0));
+  for (const double x : market)
+    basis.market.push_back(length > 0 ? static_cast<float>(x / length) : 0);
   basis.market.resize(padded(market.size()));
   return basis;
 }
@@ -145,7 +147,8 @@ void UsualCorrelations::state(const Window& window, std::span<const Clique> grou
       keys.resize(kMostUsualMembers);
     }
     std::ranges::sort(keys);
-    const std::uint64_t kind = 4 * view.horizon() + (view.robust() ? 2 : 0) + (view.market_neutral() ? 1 : 0);
+    const std::uint64_t kind =
+        4 * view.horizon() + (view.robust() ? 2 : 0) + (view.market_neutral() ? 1 : 0);
     const std::uint64_t hash = std::accumulate(keys.begin(), keys.end(), mix(kind), fold_hash);
     if (const auto found = std::ranges::find(known_, hash, &Known::hash); found != known_.end()) {
       std::rotate(found, found + 1, known_.end());

@@ -61,9 +61,9 @@ void StepsAhead::take_ahead(const wire::Step& step) {
 void StepsAhead::catch_up() {
   catching_up_.reset();
   if (const auto step = std::exchange(untaken_, std::nullopt)) {
- usual_.add(*step);
- committed_.absorb(*step);
-}
+    usual_.add(*step);
+    committed_.absorb(*step);
+  }
 }
 
 void StepsAhead::give_up_ahead() {

@@ -29,7 +29,7 @@ class StepsAhead {
   };
 
   StepsAhead(Env& env, const Cluster& cluster, const std::string& name, Handlers handlers)
- : env_(env), handlers_(std::move(handlers)), usual_(env, cluster, name) {}
+      : env_(env), handlers_(std::move(handlers)), usual_(env, cluster, name) {}
 
   /// These three are for the LogFollower's handlers.
   void restart();
