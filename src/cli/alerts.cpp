@@ -55,8 +55,9 @@ TableRow alert_row(const json::object& alert) {
     text = fmt::format("{} in burst {}, last: {}", burst->at("count").as_int64(),
                        cell_of(alert, "burst"), text);
   }
-  return {cell_of(alert, "id"), time_of(alert.at("version")), cell_of(alert, "state"),
-          end,                  cell_of(alert, "rule"),       text};
+  return {cell_of(alert, "id"),    time_of(alert.at("version")),
+          cell_of(alert, "state"), end,
+          cell_of(alert, "rule"),  text};
 }
 
 void print_alerts(const json::array& alerts) {
@@ -146,7 +147,8 @@ void print_report(const json::object& report) {
     return money_text(thing.at(field).to_number<double>());
   };
   fmt::print("From {} to {}\n", time_of(report.at("from")), time_of(report.at("to")));
-  for (const json::value& note : report.at("notes").as_array()) fmt::print("Note: {}\n", plain(note));
+  for (const json::value& note : report.at("notes").as_array())
+    fmt::print("Note: {}\n", plain(note));
   fmt::print("\nAlerts\n");
   print_alerts(report.at("alerts").as_array());
 
@@ -175,7 +177,8 @@ void print_report(const json::object& report) {
   for (const json::value& each : report.at("events").as_array()) {
     const json::object& event = each.as_object();
     rows.push_back({time_of(event.at("version")), cell_of(event, "id"), cell_of(event, "kind"),
-                    cell_of(event, "size"), first_of(event.at("sample").as_array(), kNames, plain)});
+                    cell_of(event, "size"),
+                    first_of(event.at("sample").as_array(), kNames, plain)});
   }
   fmt::print("\nEvents\n");
   print_table(rows);

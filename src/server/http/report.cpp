@@ -58,9 +58,9 @@ class Report : public std::enable_shared_from_this<Report> {
         span_(span),
         inquire_(std::move(inquire)),
         respond_(std::move(respond)),
-        fields_{{"from", span.from}, {"to", span.to},       {"view", view_},
+        fields_{{"from", span.from},  {"to", span.to},           {"view", view_},
                 {"version", nullptr}, {"groups", json::array{}}, {"events", json::array{}},
-                {"total", nullptr},  {"books", json::array{}},  {"notes", json::array{}}} {}
+                {"total", nullptr},   {"books", json::array{}},  {"notes", json::array{}}} {}
 
   void begin() {
     ask("/v1/inbox", {{"from", text(span_.from + 1)}, {"to", text(span_.to)}, {"limit", "5000"}},
@@ -82,7 +82,8 @@ class Report : public std::enable_shared_from_this<Report> {
     for (const auto& [name, value] : query) {
       if (!value.empty()) target.params().append({name, value});
     }
-    inquire_(std::string{target.buffer()}, [self = shared_from_this(), lacking, take](Response got) {
+    inquire_(std::string{target.buffer()}, [self = shared_from_this(), lacking,
+                                            take](Response got) {
       if (got.result() != Status::ok && (got.result() != Status::not_found || lacking.empty())) {
         return self->respond_(std::move(got));
       }

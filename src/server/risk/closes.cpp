@@ -76,7 +76,9 @@ std::optional<Closes::Finding> Closes::latest(const wire::Settings& settings, Ve
   finding_.reset();
   queries_.push_back(archive_.newest_result(
       settings.views(0).name(), newest,
-      [this, max_gap = settings.max_gap()](const wire::Result& result) { stop_ = last_move_in(result, max_gap); },
+      [this, max_gap = settings.max_gap()](const wire::Result& result) {
+        stop_ = last_move_in(result, max_gap);
+      },
       [this, settings](const std::optional<Error>& error) {
         if (error || stop_.time_since_epoch() < days{kDaysAgo.back()}) {
           finding_.emplace();
@@ -99,7 +101,10 @@ void Closes::read_days(const wire::Settings& settings) {
     // Results go on for max_gap steps after the last quote.
     const Version after = stop_ - day.ago + leeway(step) + (max_gap + 2) * step;
     queries_.push_back(archive_.newest_result(
-        view, after, [&day, max_gap](const wire::Result& result) { day.last_move = last_move_in(result, max_gap); },
+        view, after,
+        [&day, max_gap](const wire::Result& result) {
+          day.last_move = last_move_in(result, max_gap);
+        },
         count_down(step)));
     queries_.push_back(archive_.first_result(
         view, after + 1s,

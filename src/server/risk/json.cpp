@@ -134,7 +134,8 @@ json::object describe_rule(const wire::Rule& rule) {
   json::object fields{{"when", kWhens.at(rule.when())}, {"view", rule.view()}};
   if (!rule.book().empty()) fields["book"] = rule.book();
   if (rule.when() == wire::Rule::EVENT) {
-    fields["events"] = array_of(rule.events(), [](int kind) { return kEventKinds.at(kind - wire::Alert::FORMED); });
+    fields["events"] = array_of(
+        rule.events(), [](int kind) { return kEventKinds.at(kind - wire::Alert::FORMED); });
   } else {
     fields["above"] = rule.above();
   }

@@ -16,10 +16,10 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
       on_news_(std::move(on_news)),
       transport_(std::move(transport)),
       catalog_(env, cluster, self.name,
-               {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey, kOutagePrefix, prefix_of(KeyKind::kInbox),
-                kDestinationPrefix, lists::kViewPrefix, kHeldPrefix, prefix_of(KeyKind::kFence),
-                users::kTokenPrefix, users::kEndedPrefix, kSignInPrefix,
-                std::string{Catalog::kRestoredKey}},
+               {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
+                kOutagePrefix, prefix_of(KeyKind::kInbox), kDestinationPrefix, lists::kViewPrefix,
+                kHeldPrefix, prefix_of(KeyKind::kFence), users::kTokenPrefix, users::kEndedPrefix,
+                kSignInPrefix, std::string{Catalog::kRestoredKey}},
                std::bind_front(&Service::take, this)) {}
 
 Service::Parts::Parts(Service& service)

@@ -68,7 +68,8 @@ TEST(OutageSabotage, OneThatIsNeverToldIsCaught) {
   TwoOwners firm(1, [](wire::CatalogChange& change) {
     for (wire::CatalogEntry& entry : *change.mutable_writes()) {
       if (!entry.key().starts_with(risk::kAlertPrefix)) continue;
-      std::string& bytes = *(entry.value().empty() ? entry.mutable_attachment() : entry.mutable_value());
+      std::string& bytes =
+          *(entry.value().empty() ? entry.mutable_attachment() : entry.mutable_value());
       wire::AlertPage page;
       page.ParseFromString(bytes);
       for (wire::Alert& alert : *page.mutable_alerts()) {

@@ -205,9 +205,10 @@ void RiskApi::list_alerts(const Target& target, const Asker& asker) {
 void RiskApi::handle_inbox(const Request& request, const Target& target, const Asker& asker) {
   const Call call{request, asker.who, KeyKind::kInbox, kMarksName};
   Inbox::Filter asked = filter_in(target, asker.who);
-  const Paging paging{target.choice("grouped", "false", "true"),
-                      static_cast<std::uint64_t>(target.number("before", 0, kLastId).value_or(kLastId)),
-                      limit_in(target)};
+  const Paging paging{
+      target.choice("grouped", "false", "true"),
+      static_cast<std::uint64_t>(target.number("before", 0, kLastId).value_or(kLastId)),
+      limit_in(target)};
   std::optional<Marking> marking;
   if (!only_reads(request)) {
     for (const char* name : {"grouped", "before", "limit"}) {
