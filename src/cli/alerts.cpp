@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 
+#include "base/error.hpp"
 #include "base/money.hpp"
 #include "cli/collection.hpp"
 #include "cli/commands.hpp"

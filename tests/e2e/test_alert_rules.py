@@ -70,7 +70,7 @@ def test_rules_on_a_list_view_give_the_figures_of_its_results(cluster):
     put(cluster, "views/desk", {"symbols": ENERGY + BANKS})
     put(cluster, "rules/loss", {"view": "desk", "when": "loss", "book": "alpha", "above": 2000})
     put(cluster, "rules/move", {"view": "desk", "when": "move", "above": 0.1, "symbols": ["GS"]})
-    loss = wait_for(lambda: inbox(cluster, "loss", "loss"))[0]
+    loss = wait_for(lambda: inbox(cluster, "loss", "sensitivity"))[0]
     path = f"/v1/results/{loss['version']}/groups/{loss['group']}/exposure?view=desk"
     books = {book["name"]: book for book in get(cluster, path)["books"]}
     assert loss["value"] == pytest.approx(books["alpha"]["gain_per_sd"])

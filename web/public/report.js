@@ -56,7 +56,9 @@ async function load() {
   if (!day.validity.valid) return;
   const asked = wanted();
   setText(part(document.body, "span"), "Reading…");
-  const report = await api.risk.report(asked).finally(() => setText(part(document.body, "span"), ""));
+  const report = await api.risk
+    .report(asked)
+    .finally(() => setText(part(document.body, "span"), ""));
   if (!day.validity.valid || JSON.stringify(asked) !== JSON.stringify(wanted())) return;
   history.replaceState(null, "", `?day=${day.value}`);
   const span = `${moment(report.from, 0)} to ${moment(report.to, report.from)} ${zone(report.to)}`;
@@ -83,5 +85,7 @@ restoreZone();
 day.onchange = view.onchange = () => loading.soon();
 byId("print").onclick = () => print();
 byId("download").onclick = () =>
-  complaining(async () => save(await api.risk.reportCsv(wanted()), `comove-report-${day.value}.csv`));
+  complaining(async () =>
+    save(await api.risk.reportCsv(wanted()), `comove-report-${day.value}.csv`),
+  );
 loading.now();

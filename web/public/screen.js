@@ -391,7 +391,11 @@ export class Screen {
   #bindBooks(editor) {
     byId("rank-by").onchange = () => this.draw();
     byId("close-book").onclick = () => this.#navigation.go({ book: undefined });
-    onItem(part(byId("ranking"), "ranks"), "click", (book) => book && this.#navigation.go({ book }));
+    onItem(
+      part(byId("ranking"), "ranks"),
+      "click",
+      (book) => book && this.#navigation.go({ book }),
+    );
     onItem(part(byId("book"), "by-group"), "click", (id) => this.#choose(Number(id)));
     onItem(part(byId("book"), "by-name"), "click", (asked) => this.#learn({ asked }));
     return bindRiskDesk({

@@ -139,10 +139,8 @@ class Alerts(Client):
         several = alerts if isinstance(alerts, Iterable) else [alerts]
         ids = sorted({each.id if isinstance(each, Alert) else int(each) for each in several})
         with self._publishers() as publishers:
-            return sum(
-                publishers.change("PATCH", "inbox", change | {"ids": ids[at:at + PAGE]}, {})["count"]
-                for at in range(0, len(ids), PAGE)
-            )
+            bodies = [change | {"ids": ids[at:at + PAGE]} for at in range(0, len(ids), PAGE)]
+            return sum(publishers.change("PATCH", "inbox", body, {})["count"] for body in bodies)
 
 
 def alert_of(document: Document) -> Alert:

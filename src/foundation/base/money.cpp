@@ -8,9 +8,13 @@ namespace comove {
 
 std::string money_text(double amount) {
   const double whole = std::round(amount);
-  std::string text = fmt::format("{:.0f}", std::abs(whole));
-  for (std::ptrdiff_t at = std::ssize(text) - 3; at > 0; at -= 3) text.insert(at, ",");
-  return whole < 0 ? "-" + text : text;
+  const std::string digits = fmt::format("{:.0f}", std::abs(whole));
+  std::string text = whole < 0 ? "-" : "";
+  for (std::size_t at = 0; at < digits.size(); ++at) {
+    if (at > 0 && (digits.size() - at) % 3 == 0) text += ',';
+    text += digits[at];
+  }
+  return text;
 }
 
 }  // namespace comove

@@ -12,20 +12,14 @@ using std::chrono::days;
 using std::chrono::seconds;
 
 constexpr std::array kDaysAgo{1, 2, 3, 4, 5, 6, 7, 14};
-/// A closing auction, or the last stragglers, may take this much longer than on another day.
-constexpr seconds kLongestOverrun = 15min;
 constexpr seconds kShortestClose = 20min;
 /// A longer step has no time of day to speak of.
 constexpr seconds kLongestStep = 15min;
 
-Version last_move_in(const wire::Result& result, std::int64_t max_gap) {
-  const std::int64_t step = result.step_s();
-  if (!result.closed()) return to_version(result.version() - result.unmoved_steps() * step);
-  // It repeats an earlier window. A few instruments may have gone on trading since.
-  const std::int64_t open = result.before_night() != 0 ? result.before_night() : result.follows();
-  if (result.version() - open <= (max_gap + 1) * step) return to_version(open);
-  return to_version(result.version() - (result.no_quotes() ? max_gap * step : 0));
-}
+/// How many of the newest steps are searched for the last move.
+constexpr std::int64_t kMostStillSteps = 32;
+
+bool has_moves(const wire::Step& step) { return !step.has_usual() || step.usual().size() != 0; }
 
 bool is_weekend(Version time) {
   const std::chrono::sys_days day{std::chrono::floor<days>(time.time_since_epoch())};
@@ -44,11 +38,10 @@ std::optional<Version> usual_opening(Version stop, std::span<const EarlierDay> e
   std::size_t trading = 0;
   bool trades_at_weekends = false;
   for (const EarlierDay& day : earlier) {
-    const Version then = stop - day.ago;
-    const seconds length = day.next - then;
-    if (day.last_move > then + leeway(step)) {
+    const seconds length = day.next - (stop - day.ago);
+    if (day.went_on) {
       ++trading;
-    } else if (day.last_move >= then - kLongestOverrun && length >= kShortestClose) {
+    } else if (day.was_open && length >= kShortestClose) {
       daily.push_back(length % days{1});
       if (day.ago % days{7} == days{0}) weekly.push_back(length);
       trades_at_weekends |= is_weekend(day.next + kIntoSession);
@@ -72,45 +65,43 @@ std::optional<Closes::Finding> Closes::latest(const wire::Settings& settings, Ve
   queries_.clear();
   asked_at_ = env_.now();
   newest_ = newest;
-  stop_ = {};
+  stop_ = newest;
   finding_.reset();
-  queries_.push_back(archive_.newest_result(
-      settings.views(0).name(), newest,
-      [this, max_gap = settings.max_gap()](const wire::Result& result) {
-        stop_ = last_move_in(result, max_gap);
-      },
-      [this, settings](const std::optional<Error>& error) {
-        if (error || stop_.time_since_epoch() < days{kDaysAgo.back()}) {
-          finding_.emplace();
-        } else {
-          read_days(settings);
-        }
-      }));
+  const seconds step = wire::step_of(settings);
+  // While a producer runs, steps go on for this long after its last quote.
+  const seconds tail = (settings.max_gap() + 1) * step;
+  const auto take = [this](const wire::Step& each) {
+    if (has_moves(each)) stop_ = to_version(each.version());
+  };
+  const auto read_days = [this, step, tail](const std::optional<Error>& error) {
+    if (error || stop_.time_since_epoch() <= days{kDaysAgo.back() + 1}) {
+      finding_.emplace();
+      return;
+    }
+    days_.clear();
+    for (const int ago : kDaysAgo) days_.push_back({days{ago}});
+    unanswered_ = 0;
+    for (EarlierDay& day : days_) read_day(day, step, tail);
+  };
+  const Version from = newest - std::min(tail, kMostStillSteps * step);
+  queries_.push_back(archive_.steps(from, newest, take, read_days, false));
   return std::nullopt;
 }
 
-void Closes::read_days(const wire::Settings& settings) {
-  const seconds step = wire::step_of(settings);
-  const std::string& view = settings.views(0).name();
-  const std::int64_t max_gap = settings.max_gap();
-  days_.assign(kDaysAgo.size(), {});
-  unanswered_ = 2 * std::ssize(kDaysAgo);
-  for (std::size_t at = 0; at < days_.size(); ++at) {
-    EarlierDay& day = days_[at];
-    day.ago = days{kDaysAgo.at(at)};
-    // Results go on for max_gap steps after the last quote.
-    const Version after = stop_ - day.ago + leeway(step) + (max_gap + 2) * step;
-    queries_.push_back(archive_.newest_result(
-        view, after,
-        [&day, max_gap](const wire::Result& result) {
-          day.last_move = last_move_in(result, max_gap);
-        },
-        count_down(step)));
-    queries_.push_back(archive_.first_result(
-        view, after + 1s,
-        [&day](const wire::Result& result) { day.next = to_version(result.version()); },
-        count_down(step)));
-  }
+void Closes::read_day(EarlierDay& day, seconds step, seconds tail) {
+  const Version then = stop_ - day.ago;
+  const Version limit = then + leeway(step);
+  const auto read = [&](Version from, std::function<void(Version, bool)> take) {
+    ++unanswered_;
+    const auto each = [take = std::move(take)](const wire::Step& first) {
+      take(to_version(first.version()), has_moves(first));
+    };
+    queries_.push_back(archive_.first_step(from, each, count_down(step)));
+  };
+  read(then - kLongestOverrun, [&day, limit](Version at, bool) { day.was_open = at <= limit; });
+  read(limit + 1s,
+       [&day, then](Version at, bool moves) { day.went_on = moves && at < then + kShortestClose; });
+  read(limit + tail + 1s, [&day](Version at, bool) { day.next = at; });
 }
 
 Archive::Done Closes::count_down(seconds step) {

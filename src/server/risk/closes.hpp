@@ -12,14 +12,20 @@
 
 namespace comove::risk {
 
-/// What the log has around the time of a stop, on an earlier day.
+/// What the log's steps say of the time of a stop, on an earlier day. Results would not do, since
+/// some are never computed.
 struct EarlierDay {
   std::chrono::days ago{};
-  /// The last version with a price move up to shortly after that time, or 0.
-  Version last_move;
-  /// The first result after that, or 0.
+  /// There were quotes within kLongestOverrun before that time.
+  bool was_open = false;
+  /// Prices still moved after that time and the leeway.
+  bool went_on = false;
+  /// The first version with quotes, after those that only follow the last quote before then.
   Version next;
 };
+
+/// A closing auction, or the last stragglers, may take this much longer than on another day.
+inline constexpr std::chrono::seconds kLongestOverrun = 15min;
 
 /// How much earlier than usual a market may close, or later open.
 inline std::chrono::seconds leeway(std::chrono::seconds step) { return 1min + step; }
@@ -33,7 +39,7 @@ std::optional<Version> usual_opening(Version stop, std::span<const EarlierDay> d
 class Closes {
  public:
   /// A log that takes longer says nothing, so the owners are told.
-  static constexpr Duration kPatience = 2s;
+  static constexpr Duration kPatience = 5s;
 
   struct Finding {
     Version stop;
@@ -42,7 +48,7 @@ class Closes {
   };
 
   Closes(Env& env, const Cluster& cluster, std::string_view name)
-      : env_(env), archive_(env, cluster, name, kPatience, Archive::Results::kGroupsFirst) {}
+      : env_(env), archive_(env, cluster, name, kPatience) {}
 
   /// `newest` is the last version that has been sealed. Empty while the log is being read: ask
   /// again.
@@ -50,9 +56,9 @@ class Closes {
 
  private:
   /// One answer serves all the rules that a stop interrupts.
-  static constexpr Duration kLifetime = 10s;
+  static constexpr Duration kLifetime = 15s;
 
-  void read_days(const wire::Settings& settings);
+  void read_day(EarlierDay& day, std::chrono::seconds step, std::chrono::seconds tail);
   Archive::Done count_down(std::chrono::seconds step);
 
   Env& env_;

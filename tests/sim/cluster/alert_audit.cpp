@@ -33,7 +33,7 @@ struct Raised {
   Raised(const AlertHistory& history, const std::string& rule) {
     for (const wire::Alert& alert : history.recorded) {
       const bool is_of_outage =
-          alert.rule().empty() && alert.owner() == history.rules.at(rule).first.owner();
+          alert.rule().empty() && alert.owner() == history.rules.at(rule).terms.owner();
       if (alert.rule() != rule && !is_of_outage) continue;
       if (alert.kind() == wire::Alert::INTERRUPTED) {
         interruptions.emplace_back(alert.version(), INT64_MAX);

@@ -26,10 +26,12 @@ std::optional<Version> opening(Version stop, const IsOpen& is_open, Version firs
   first = std::max(first, stop - days{20});
   std::vector<EarlierDay> earlier;
   for (const int ago : {1, 2, 3, 4, 5, 6, 7, 14}) {
-    const Version after = stop - days{ago} + 14min;
+    const Version then = stop - days{ago};
     EarlierDay& day = earlier.emplace_back(EarlierDay{days{ago}});
     for (Version time = first; time <= stop && day.next == Version{}; time += 1min) {
-      if (is_open(time)) (time <= after ? day.last_move : day.next) = time;
+      if (!is_open(time) || time < then - 15min) continue;
+      if (time < then + 20min) (time <= then + 2min ? day.was_open : day.went_on) = true;
+      if (time > then + 13min) day.next = time;
     }
   }
   return usual_opening(stop, earlier, 60s);

@@ -18,7 +18,8 @@ let user;
  */
 export function writeAddress(how, place, { views }) {
   const search = formatPlace(place);
-  const isPublic = !user || (!place.book && views.some(({ name, id }) => !id && name === place.view));
+  const isPublic =
+    !user || (!place.book && views.some(({ name, id }) => !id && name === place.view));
   history[how](isPublic ? null : { user, search }, "", search);
 }
 

@@ -75,11 +75,7 @@ export class Inquiries {
       PAUSE_MS,
       changed,
     );
-    this.book = new Inquiry(
-      ({ view, version }, asked) => api.risk.gains({ ...asked, view, to: version }),
-      PAUSE_MS,
-      changed,
-    );
+    this.book = new Inquiry((result, asked) => readGains(api, result, asked), PAUSE_MS, changed);
     this.lastSpell = new Inquiry(
       ({ view }, company) => api.lastSpell(view, company),
       PAUSE_MS,
@@ -159,6 +155,11 @@ export class Inquiries {
   }
 }
 
+/** @type {(api: Api, result: Result, asked: GainsAsked) => Promise<Gains>} */
+const readGains = (api, { view, version }, { isPast, ...asked }) =>
+  // Publishers keep the newest gains at hand, and read the log for any others.
+  api.risk.gains({ ...asked, view, ...(isPast && { to: version }) });
+
 /**
  * With each book's gain that day, as far as that can be read.
  * @param {Api} api
@@ -166,12 +167,13 @@ export class Inquiries {
  * @param {RankingAsked} asked
  * @returns {Promise<Ranking>}
  */
-async function readRanking(api, { view, version }, asked) {
+async function readRanking(api, result, asked) {
+  const { view, version } = result;
   const ranking = await api.risk.ranking(view, version, asked, RANKED_BOOKS);
   if (ranking.books.length === 0) return ranking;
   const book = ranking.books.map(({ id }) => id);
-  const day = { from: startOfDay(version), to: version };
-  const gains = await api.risk.gains({ view, ...day, book, names: 0 }).catch(() => undefined);
+  const day = { book, names: 0, from: startOfDay(version), isPast: asked.positions === "then" };
+  const gains = await readGains(api, result, day).catch(() => undefined);
   return { ...ranking, gains };
 }
 

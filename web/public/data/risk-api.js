@@ -43,7 +43,7 @@
 
 /**
  * @typedef {{alerts: RuleAlert[], count: number, open: number, next: number | null,
- *   last: number}} InboxPage
+ *   last: number, closed_until?: number}} InboxPage
  */
 
 /**
@@ -53,7 +53,10 @@
  *   series?: [number, number][]}} BookGain
  */
 
-/** @typedef {{book: string[], from: number, every?: number, names?: number}} GainsAsked */
+/**
+ * @typedef {{book: string[], from: number, isPast: boolean, every?: number,
+ *   names?: number}} GainsAsked
+ */
 /** @typedef {{from: number, to: number, total: {gain: number}, books: BookGain[]}} Gains */
 
 /**

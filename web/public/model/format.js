@@ -1,7 +1,10 @@
 // Numbers and times as people read them.
 
 const WHOLE = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
-const CENTS = new Intl.NumberFormat("en-US", { maximumFractionDigits: 2, minimumFractionDigits: 2 });
+const CENTS = new Intl.NumberFormat("en-US", {
+  maximumFractionDigits: 2,
+  minimumFractionDigits: 2,
+});
 const COMPACT = new Intl.NumberFormat("en-US", {
   notation: "compact",
   minimumSignificantDigits: 3,

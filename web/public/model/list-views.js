@@ -54,7 +54,9 @@ export function withChanges(opened, wanted, current) {
   /** @type {(definition: Definition, share: string) => boolean} */
   const names = ({ shares }, share) =>
     shares.some((one) => one.replace(/^manage:/, "") === share.replace(/^manage:/, ""));
-  const changed = [...NUMBERS, ...FLAGS].filter((field) => (wanted[field] || 0) !== (opened[field] || 0));
+  const changed = [...NUMBERS, ...FLAGS].filter(
+    (field) => (wanted[field] || 0) !== (opened[field] || 0),
+  );
   return {
     ...current,
     ...Object.fromEntries(changed.map((field) => [field, wanted[field]])),

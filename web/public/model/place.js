@@ -23,7 +23,14 @@ export const LINKED_ID_LENGTH = 6;
  * @returns {Place & {problem?: string}} With a problem if the address cannot be followed.
  */
 export function parsePlace(query, { id, views }) {
-  const { view, at, group, since, book, cluster = id } = Object.fromEntries(new URLSearchParams(query));
+  const {
+    view,
+    at,
+    group,
+    since,
+    book,
+    cluster = id,
+  } = Object.fromEntries(new URLSearchParams(query));
   const place = { view: view || views[0].name };
   const isNumber = (/** @type {string} */ text) => /^\d{1,15}$/.test(text);
   let problem;

@@ -27,7 +27,9 @@ export function sidesText(group, symbols) {
 export function moveText({ falling, rising_bp, falling_bp, return_bp }) {
   if (!falling) return signed(return_bp);
   const whole = (/** @type {number} */ size) => size.toFixed(0);
-  return [rising_bp, falling_bp].map((bp) => (bp === undefined ? "–" : signed(bp, whole))).join(" / ");
+  return [rising_bp, falling_bp]
+    .map((bp) => (bp === undefined ? "–" : signed(bp, whole)))
+    .join(" / ");
 }
 
 /**

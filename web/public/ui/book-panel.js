@@ -25,7 +25,7 @@ export function showBook(inquiry, { result, history = false, pending }, place, c
   if (!document.hidden) {
     const from = startOfDay(asked?.version ?? 0);
     const every = POINT_SECONDS * Math.ceil(cluster.step / POINT_SECONDS);
-    inquiry.follow(asked, history, { book: [place.book ?? ""], from, every });
+    inquiry.follow(asked, history, { book: [place.book ?? ""], from, every, isPast: history });
   }
   root.hidden = place.book === undefined;
   const outcome = asked ? inquiry.outcome : null;

@@ -116,7 +116,10 @@ export class GroupTable {
       "sector-name": sectors[0] ?? "",
       "sector-share": sectors.length > 0 ? percent(share(sectors[0])) : "",
       found: found.join(" "),
-      sample: sidesText(group, symbols.filter((other) => group.falling || !found.includes(other))),
+      sample: sidesText(
+        group,
+        symbols.filter((other) => group.falling || !found.includes(other)),
+      ),
     });
     setAttributes(part(row, "found"), { title: found.join(" ") });
     setAttributes(part(row, "sector"), {
@@ -144,7 +147,10 @@ function showHeadings(result) {
   setAttributes(byId("usual-heading"), {
     title: `The mean correlation of the same names, by ${basisOf(usual_days)}`,
   });
-  setAttributes(byId("groups"), { "data-usual": !!usual_days && !residual, "data-sides": residual });
+  setAttributes(byId("groups"), {
+    "data-usual": !!usual_days && !residual,
+    "data-sides": residual,
+  });
 }
 
 /**

@@ -98,7 +98,12 @@ export class Inbox {
     this.#isAsked = false;
     try {
       const { api } = this.#host.source();
-      const page = await api.risk.inbox({ ...filter, grouped, limit: PAGE, ...(before && { before }) });
+      const page = await api.risk.inbox({
+        ...filter,
+        grouped,
+        limit: PAGE,
+        ...(before && { before }),
+      });
       this.#problem = "";
       if (pages !== this.#pages) return;
       if (page.alerts.length === 0 && before) return this.#turnTo(pages.slice(0, -1));
@@ -116,7 +121,11 @@ export class Inbox {
   #list(shown) {
     const { filter, page } = (this.#shown = shown);
     const number = this.#pages.length > 0 || page.next ? ` Page ${this.#pages.length + 1}.` : "";
+    const opens = page.closed_until && moment(page.closed_until, Date.now() / 1000);
     setTexts(this.#dialog, {
+      closed: opens
+        ? `The market has closed as usual. You are told unless it opens by ${opens}.`
+        : "",
       summary: `${counted(page.count, "alert")} here, and ${whole(page.open)} open in all.${number}`,
       all: `${filter.burst ? "This burst's" : "All"} ${whole(page.count)}:`,
     });

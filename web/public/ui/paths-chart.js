@@ -40,7 +40,11 @@ export class PathsChart {
     [this.#low, this.#high] = [axis[0], axis[axis.length - 1]];
     reconcile(part(this.#root, "lines"), shown, String, (path, symbol, index) => {
       const colour = directory.colour(directory.get(symbol).sector);
-      setAttributes(path, { d: this.#line(paths[index]), "data-colour": colour, "data-side": sideOf(symbol) });
+      setAttributes(path, {
+        d: this.#line(paths[index]),
+        "data-colour": colour,
+        "data-side": sideOf(symbol),
+      });
     });
     setAttributes(part(this.#root, "mean"), { d: sideOf(shown[0]) ? "" : this.#line(mean) });
     reconcile(part(this.#root, "levels"), axis.reverse(), String, (level, value) => {

@@ -34,10 +34,15 @@ export function showReport(report, cluster) {
   });
 
   const open = alerts.filter(({ state }) => state === "open").length;
-  fill("alerts", `${counted(alerts.length, "alert")}, ${whole(open)} open`, alerts, (row, alert) => {
-    link(row, clock(alert.version), placeOf(alert));
-    setTexts(row, { text: alert.text, rule: alert.rule, end: endOf(alert), state: alert.state });
-  });
+  fill(
+    "alerts",
+    `${counted(alerts.length, "alert")}, ${whole(open)} open`,
+    alerts,
+    (row, alert) => {
+      link(row, clock(alert.version), placeOf(alert));
+      setTexts(row, { text: alert.text, rule: alert.rule, end: endOf(alert), state: alert.state });
+    },
+  );
 
   const last = version ? `${counted(groups.length, "group")} at ${clock(version)}` : "No groups";
   fill("groups", last, groups, (row, group) => {

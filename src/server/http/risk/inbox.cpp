@@ -230,6 +230,9 @@ void RiskApi::handle_inbox(const Request& request, const Target& target, const A
     if (marking) return mark(inbox, filter, *marking, call.key);
     json::object fields = describe_page(inbox, filter, paging, log);
     fields["last"] = own->empty() ? 0 : own->back()->id();
+    const auto outage =
+        risk::value_in<wire::Outage>(catalog().find(risk::kOutagePrefix + call.who.name));
+    if (outage.opens() != 0) fields["closed_until"] = outage.opens();
     fields["dropped_through"] = log.dropped_through(call.who.name, alerting).value();
     return json_response(screen::compact(fields));
   };
