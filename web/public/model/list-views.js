@@ -12,11 +12,10 @@
  * @property {boolean} market_neutral
  * @property {boolean} robust
  * @property {boolean} emerging
- * @property {boolean} [residual]
  */
 
 export const NUMBERS = /** @type {const} */ (["threshold", "window", "horizon"]);
-export const FLAGS = /** @type {const} */ (["market_neutral", "robust", "emerging", "residual"]);
+export const FLAGS = /** @type {const} */ (["market_neutral", "robust", "emerging"]);
 
 /** @type {Definition} */
 export const BLANK = {
@@ -54,9 +53,7 @@ export function withChanges(opened, wanted, current) {
   /** @type {(definition: Definition, share: string) => boolean} */
   const names = ({ shares }, share) =>
     shares.some((one) => one.replace(/^manage:/, "") === share.replace(/^manage:/, ""));
-  const changed = [...NUMBERS, ...FLAGS].filter(
-    (field) => (wanted[field] || 0) !== (opened[field] || 0),
-  );
+  const changed = [...NUMBERS, ...FLAGS].filter((field) => wanted[field] !== opened[field]);
   return {
     ...current,
     ...Object.fromEntries(changed.map((field) => [field, wanted[field]])),
