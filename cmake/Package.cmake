@@ -16,10 +16,11 @@ set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "adduser, tzdata")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA
   ${PROJECT_SOURCE_DIR}/packaging/debian/postinst ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)
 
+set(boost libboost${Boost_VERSION_MAJOR}.${Boost_VERSION_MINOR})
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libcomove-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ feed client, with CMake config files.")
-string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev libboost1.81-dev libfmt-dev
+string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev ${boost}-dev libfmt-dev
   libhwy-dev libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev libzstd-dev
   pkgconf)
 
@@ -38,7 +39,7 @@ install(FILES ${raft_root}/share/doc/libraft-dev/copyright DESTINATION ${doc_dir
   RENAME libraft COMPONENT runtime)
 install(FILES ${rdkafka_root}/copyright DESTINATION ${doc_dir}/notices RENAME librdkafka
   COMPONENT runtime)
-foreach(library libabsl libboost1.81 libcli11 libfmt libhwy libprotobuf libspdlog libtomlplusplus
+foreach(library libabsl ${boost} libcli11 libfmt libhwy libprotobuf libspdlog libtomlplusplus
     libxxhash)
   install(FILES /usr/share/doc/${library}-dev/copyright DESTINATION ${doc_dir}/notices
     RENAME ${library} COMPONENT runtime)

@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 
+#include "base/control_groups.hpp"
 #include "base/error.hpp"
 #include "cli/catalog_session.hpp"
 #include "cli/commands.hpp"
@@ -225,7 +226,7 @@ void run_agent(const Options& options) {
   SystemEnv env(file.credentials);
   wire::Capacity capacity;
   capacity.set_cores(env.cores());
-  capacity.set_memory_gb(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) / 1'000'000'000);
+  capacity.set_memory_gb(usable_memory() / 1'000'000'000);
   std::string saved = std::filesystem::exists(options.out) ? read_small_file(options.out) : "";
   const machines::Agent agent(env, file, options.host, capacity, [&](const Assignment& assignment) {
     if (assignment.SerializeAsString() == saved) return;

@@ -1,12 +1,8 @@
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
-
 #include <csignal>
-#include <cstdio>
 #include <exception>
 
 #include "cli/commands.hpp"
+#include "cli/logging.hpp"
 #include "cli/output.hpp"
 
 int main(int argc, char** argv) try {
@@ -14,9 +10,7 @@ int main(int argc, char** argv) try {
   // under way, so one that comes sooner must not be lost.
   std::signal(SIGINT, SIG_DFL);
 
-  // Standard output is for answers alone.
-  spdlog::set_default_logger(spdlog::stderr_color_mt("comove"));
-  spdlog::cfg::load_env_levels();
+  comove::cli::start_logging();
 
   CLI::App app{"Finds the groups of instruments that move together, every second.", "comove"};
   app.set_version_flag("--version", COMOVE_VERSION);
@@ -69,6 +63,6 @@ int main(int argc, char** argv) try {
   comove::cli::flush_output();
   return status;
 } catch (const std::exception& error) {
-  std::fprintf(stderr, "comove: %s\n", error.what());
+  comove::cli::report_failure(error.what());
   return 1;
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <future>
@@ -10,6 +11,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/control_groups.hpp"
 #include "base/error.hpp"
 #include "base/trace.hpp"
 #include "cli/commands.hpp"
@@ -18,6 +20,7 @@
 #include "http/server.hpp"
 #include "machines/agent.hpp"
 #include "monitoring/monitor_server.hpp"
+#include "monitoring/readiness.hpp"
 #include "node/double_watch.hpp"
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
@@ -38,6 +41,7 @@ constexpr Duration kLeaveTimeout = 1s;
 struct Options {
   std::string cluster;
   std::string name;
+  std::string host;
   std::string data;
   std::string assignment;
   double busy_mb_s = 32;
@@ -109,9 +113,30 @@ Handle watch_for_double(Env& env, const Cluster& cluster, const NodeSpec& spec, 
   });
 }
 
+Handle tell_of_start(Env& env, const Reception& reception) {
+  const auto notice = std::make_shared<StartNotice>();
+  if (!notice->is_due()) return {};
+  return env.every(200ms, [notice, &reception] {
+    if (notice->is_due()) notice->consider(std::array{reception.status()});
+  });
+}
+
+/// The file may declare more memory than a container or a service has been given.
+void heed_memory_limit(Cluster& cluster, const std::string& host) {
+  const auto limit = memory_limit();
+  if (!limit) return;
+  const auto allowed_gb = static_cast<unsigned>(std::max<std::uint64_t>(*limit / 1'000'000'000, 1));
+  unsigned& declared_gb = cluster.machines.memory_gb.try_emplace(host, allowed_gb).first->second;
+  if (declared_gb <= allowed_gb) return;
+  spdlog::warn("the cluster file gives {} {} GB of memory, but its control group allows {} GB",
+               host, declared_gb, allowed_gb);
+  declared_gb = allowed_gb;
+}
+
 void run(const Options& options, const Cluster& file, bool& is_double) {
-  const Cluster whole =
+  Cluster whole =
       machines::with_assigned_nodes(file, machines::load_assignment(options.assignment));
+  heed_memory_limit(whole, whole.node(options.name).address.host);
   const Cluster cluster = whole.at_site(whole.node(options.name).site);
   require_node_credentials(cluster);
   const NodeSpec& spec = cluster.node(options.name);
@@ -119,9 +144,7 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
   prepare_process();
 
   PrometheusMetrics metrics(spec);
-  if (const auto expiry = find_expiry(cluster.credentials)) {
-    metrics.set("certificate_expiry_time_seconds", expiry->time_since_epoch() / 1.0s);
-  }
+  metrics.state_build(COMOVE_VERSION);
   SystemEnv env(cluster.credentials, options.data, &metrics);
   // Before the role starts its threads, which inherit this.
   if (spec.role == RoleKind::kGateway) {
@@ -142,9 +165,16 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
   Reception reception(env, cluster, spec, *role, identity);
   users::Registry& registry = reception.registry();
   registry.keep_audit_in(env.disk(), "unsent-audit");
-  const Handle monitor = serve_monitor(
-      env, cluster, spec, metrics, [&] { return reception.status(); },
-      [&] { registry.audit({}, users::Event::kRefusal, "GET /metrics"); });
+  const auto status = [&] {
+    if (const auto expiry = reception.expiry()) {
+      metrics.set("certificate_expiry_time_seconds", expiry->time_since_epoch() / 1.0s);
+    }
+    return reception.status();
+  };
+  const Handle monitor = serve_monitor(env, cluster, spec, metrics, status, [&] {
+    registry.audit({}, users::Event::kRefusal, "GET /metrics");
+  });
+  const Handle notice = tell_of_start(env, reception);
   std::optional<http::Server> screens;
   if (auto* publisher = dynamic_cast<Publisher*>(role.get())) {
     screens.emplace(env, cluster, spec, *publisher, http::Limits{}, &env.disk());
@@ -166,8 +196,13 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
   env.run();
 }
 
-void keep_running(const Options& options) {
+void keep_running(Options options) {
   const Cluster file = load_cluster(options.cluster);
+  if (options.name.empty()) {
+    const std::vector<NodeSpec> nodes = nodes_on(file, options.host);
+    if (nodes.size() > 1) throw Error("{} has {} nodes; give --name", options.host, nodes.size());
+    options.name = nodes.front().name;
+  }
   if (!options.trace.empty()) {
     trace::start((options.trace / fmt::format("{}.{}.trace", options.name, ::getpid())).c_str());
   }
@@ -187,7 +222,9 @@ void add_node(CLI::App& app) {
   auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("node", "Run one node of a cluster");
   command.add_option("--cluster", options->cluster, "The cluster file")->required();
-  command.add_option("--name", options->name, "The node, such as gateway-1")->required();
+  CLI::App& which = *command.add_option_group("The node")->require_option(1);
+  which.add_option("--name", options->name, "Its name, such as gateway-1");
+  which.add_option("--host", options->host, "Its host, if that has no other node");
   command.add_option("--data", options->data, "The node's own folder")->required();
   // `up` gives this to a node that the cluster file does not list.
   command.add_option("--assignment", options->assignment)->group("");

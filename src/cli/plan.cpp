@@ -14,6 +14,7 @@
 #include "cluster/credentials.hpp"
 #include "cluster/footprint.hpp"
 #include "cluster/hosts_file.hpp"
+#include "cluster/pods.hpp"
 #include "cluster/site_layout.hpp"
 #include "cluster/survival.hpp"
 
@@ -23,6 +24,7 @@ namespace {
 struct Options {
   std::string hosts;
   std::string out = "cluster.toml";
+  std::string kubernetes;
   unsigned cores = 4;
   Demand demand;
   std::uint32_t fan_out = Tuning{}.fan_out;
@@ -93,7 +95,23 @@ void print_next_steps(const Cluster& cluster, const std::string& file) {
              screen_url(cluster, *cluster.with_role(RoleKind::kPublisher).front()));
 }
 
-void run(const Options& options) {
+void save_for_kubernetes(Cluster& cluster, const Options& options) {
+  std::vector<std::string> names = move_into_pods(cluster, options.kubernetes, options.demand);
+  names.insert(names.end(), options.aliases.begin(), options.aliases.end());
+  cluster.credentials = create_credentials(names, options.valid_days);
+  save_new_cluster(cluster, options.out);
+  print_roles(cluster);
+  unsigned memory_gb = 0;
+  for (const auto& [pod, gb] : cluster.machines.memory_gb) memory_gb += gb;
+  fmt::print("\nEach node is a pod, and together they ask for {} GB of memory.\n", memory_gb);
+  fmt::print("Wrote {} and the credentials beside it. Give it to the Helm chart with\n",
+             options.out);
+  fmt::print("  --set-file cluster={}\n", options.out);
+}
+
+void run(Options options) {
+  // Kubernetes restarts pods unasked, and three gateways allow no restart while one is down.
+  if (!options.kubernetes.empty()) options.demand.gateways = options.demand.gateways.value_or(5);
   const std::vector<Machine> machines = read_hosts(options.hosts, options.cores);
   Cluster cluster = new_cluster();
   options.flags.apply_to(cluster);
@@ -105,6 +123,7 @@ void run(const Options& options) {
 
   std::vector<std::string> hosts = options.aliases;
   std::ranges::for_each(hosts, require_host);
+  if (!options.kubernetes.empty()) return save_for_kubernetes(cluster, options);
   for (const Machine& machine : machines) hosts.push_back(machine.host);
   if (options.secure || !std::ranges::all_of(hosts, is_loopback)) {
     cluster.credentials = create_credentials(hosts, options.valid_days);
@@ -139,6 +158,8 @@ void add_plan(CLI::App& app) {
       ->check(CLI::Range(1U, kMaxCores));
   command.add_option("--port", demand.port, "The screen's port; the rest are just above [7400]")
       ->check(CLI::Range(1, 65'535));
+  command.add_option("--kubernetes", options->kubernetes, "Make each node a pod of the Helm chart")
+      ->type_name("NAME.NAMESPACE");
   options->flags.add_to(*command.add_option_group("Settings"));
 
   CLI::App& size = *command.add_option_group("Size");

@@ -15,6 +15,7 @@
 #include "generator/describe.hpp"
 #include "generator/generator.hpp"
 #include "machines/assignment.hpp"
+#include "monitoring/readiness.hpp"
 #include "runtime/dialer.hpp"
 #include "supervisor/host_share.hpp"
 #include "system/system_env.hpp"
@@ -207,6 +208,23 @@ std::vector<Supervisor::Program> assigned_programs(const Cluster& cluster, const
   return programs;
 }
 
+void ask_if_started(Cluster cluster, const Options& options, std::vector<NodeSpec> nodes,
+                    StartNotice& notice) {
+  const auto assignment = machines::load_assignment(assignment_file(cluster, options));
+  std::erase_if(nodes,
+                [&](const NodeSpec& node) { return machines::is_drained(assignment, node); });
+  if (nodes.empty()) return notice.consider({});
+  cluster.nodes = std::move(nodes);
+  SystemEnv env(cluster.credentials);
+  const Survey survey(env, cluster, 1s, [&](const std::vector<NodeReport>& reports) {
+    std::vector<wire::NodeStatus> statuses(reports.size());
+    std::ranges::transform(reports, statuses.begin(), &NodeReport::status);
+    if (std::ranges::all_of(reports, &NodeReport::answered)) notice.consider(statuses);
+    env.stop();
+  });
+  env.run();
+}
+
 void announce(const Cluster& cluster, const Options& options, const fs::path& file,
               const std::vector<NodeSpec>& nodes) {
   if (nodes.empty()) {
@@ -263,7 +281,11 @@ void run(const Options& options) {
   Supervisor supervisor(std::move(programs), assigned);
   announce(cluster, options, file, nodes);
   std::fflush(stdout);
-  supervisor.run();
+  StartNotice notice;
+  supervisor.run([&] {
+    if (notice.is_due()) ask_if_started(cluster, options, nodes, notice);
+    return !notice.is_due();
+  });
 }
 
 }  // namespace

@@ -6,7 +6,8 @@
 #include <climits>
 #include <cstdint>
 #include <fstream>
-#include <string>
+
+#include "base/control_groups.hpp"
 
 namespace comove {
 namespace {
@@ -30,19 +31,8 @@ unsigned read_quota(const fs::path& group) {
 
 std::optional<unsigned> quota_cores(const fs::path& root) {
   unsigned tightest = kNoQuota;
-  std::ifstream groups(root / "proc/self/cgroup");
-  // Each line is ID:CONTROLLERS:PATH, and version 2 names no controllers.
-  for (std::string id, controllers, path; std::getline(groups, id, ':') &&
-                                          std::getline(groups, controllers, ':') &&
-                                          std::getline(groups, path);) {
-    const bool limits_cpu = (',' + controllers + ',').find(",cpu,") != std::string::npos;
-    if (!controllers.empty() && !limits_cpu) continue;
-    // A container sees its own group at the top, so the walk starts there.
-    fs::path group = root / "sys/fs/cgroup" / (limits_cpu ? "cpu" : "");
+  for (const fs::path& group : control_groups("cpu", root)) {
     tightest = std::min(tightest, read_quota(group));
-    for (const fs::path& part : fs::path(path).relative_path()) {
-      tightest = std::min(tightest, read_quota(group /= part));
-    }
   }
   return tightest == kNoQuota ? std::nullopt : std::optional(tightest);
 }

@@ -1,3 +1,6 @@
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -83,10 +86,18 @@ void read_tuning(TomlSection section, Tuning& tuning) {
   section.refuse_unknown_keys();
 }
 
+/// Containers get their secrets in a read-only mount of memory, which only they can see. Its files
+/// are open to all users by default.
+bool is_mounted_secret(const fs::path& path) {
+  struct statfs mount {};
+  return ::statfs(path.c_str(), &mount) == 0 && mount.f_type == TMPFS_MAGIC &&
+         (mount.f_flags & ST_RDONLY) != 0;
+}
+
 std::string read_credential(const file_keys::Credential& credential, const fs::path& path) {
   if (credential.key != "authority" && ::access(path.c_str(), R_OK) != 0) return {};
   std::string text = read_small_file(path);
-  if (credential.secret &&
+  if (credential.secret && !is_mounted_secret(path) &&
       (fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
     throw Error("{0} is open to every user; run: chmod o= {0}", path.string());
   }
@@ -109,6 +120,7 @@ void read_credentials(TomlSection section, const fs::path& folder, Credentials& 
     if (!file) continue;
     credentials.*credential.text = section.checking(
         credential.key, [&] { return read_credential(credential, folder / *file); });
+    if (credential.source != nullptr) credentials.*credential.source = fs::absolute(folder / *file);
   }
   if (const auto file = section.text("sign_on")) credentials.sign_on_file = folder / *file;
   section.refuse_unknown_keys();

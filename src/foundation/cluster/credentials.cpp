@@ -22,7 +22,6 @@ constexpr std::size_t kTokenBytes = 24;
 constexpr long kBackdatedS = 3600;
 
 using Key = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
-using Certificate = std::unique_ptr<X509, decltype(&X509_free)>;
 
 /// OpenSSL fails with a null pointer or 0.
 template <typename Result>
@@ -83,17 +82,6 @@ std::string to_pem(const auto& write, const auto&... arguments) {
   return {text, bytes};
 }
 
-std::vector<Certificate> read_certificates(const std::string& pem) {
-  const std::unique_ptr<BIO, decltype(&BIO_free)> text{check(BIO_new_mem_buf(pem.c_str(), -1)),
-                                                       BIO_free};
-  std::vector<Certificate> found;
-  while (X509* next = PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr)) {
-    found.emplace_back(next, X509_free);
-  }
-  ERR_clear_error();  // The end of the text is reported as an error.
-  return found;
-}
-
 UnixNanos time_of(const ASN1_TIME* time) {
   std::tm parts{};
   check(ASN1_TIME_to_tm(time, &parts));
@@ -106,6 +94,17 @@ UnixNanos expiry_of(const Certificate& certificate) {
 }
 
 }  // namespace
+
+std::vector<Certificate> read_certificates(const std::string& pem) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text{check(BIO_new_mem_buf(pem.c_str(), -1)),
+                                                       BIO_free};
+  std::vector<Certificate> found;
+  while (X509* next = PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr)) {
+    found.emplace_back(next, X509_free);
+  }
+  ERR_clear_error();  // The end of the text is reported as an error.
+  return found;
+}
 
 Credentials create_credentials(const std::vector<std::string>& hosts, int days) {
   const Key authority_key = make_key();

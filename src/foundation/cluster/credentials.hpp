@@ -3,6 +3,7 @@
 #include <openssl/types.h>
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,6 +18,10 @@ namespace comove {
 inline constexpr int kMaxCertificateDays = 825;
 /// How the name of each authority that create_credentials() makes begins.
 inline constexpr std::string_view kOwnAuthorityPrefix = "comove authority ";
+
+using Certificate = std::unique_ptr<X509, void (*)(X509*)>;
+
+std::vector<Certificate> read_certificates(const std::string& pem);
 
 /// Three random tokens, a new authority, and one certificate from it that names every host and
 /// lasts `days`, less a second, from an hour ago. The authority's key is discarded, so it can vouch

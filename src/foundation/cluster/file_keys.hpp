@@ -49,12 +49,17 @@ struct Credential {
   std::string_view file;
   std::string Credentials::*text;
   bool secret;
+  /// Where its path is kept, if a renewed file counts at once.
+  std::string Credentials::*source = nullptr;
 };
 
 inline constexpr std::array kCredentials{
-    Credential{"authority", "credentials/authority.pem", &Credentials::authority, false},
-    Credential{"certificate", "credentials/node.pem", &Credentials::certificate, false},
-    Credential{"private_key", "credentials/node.key", &Credentials::private_key, true},
+    Credential{"authority", "credentials/authority.pem", &Credentials::authority, false,
+               &Credentials::authority_file},
+    Credential{"certificate", "credentials/node.pem", &Credentials::certificate, false,
+               &Credentials::certificate_file},
+    Credential{"private_key", "credentials/node.key", &Credentials::private_key, true,
+               &Credentials::private_key_file},
     Credential{"node_token", "credentials/node.token", &Credentials::node_token, true},
     Credential{"feed_token", "credentials/feed.token", &Credentials::feed_token, true},
     Credential{"view_token", "credentials/view.token", &Credentials::view_token, true},

@@ -17,6 +17,7 @@
 #include "system/folder_disk.hpp"
 #include "system/link_threads.hpp"
 #include "system/pulse_thread.hpp"
+#include "system/renewed_tls.hpp"
 #include "system/steady_now.hpp"
 #include "system/tcp_link.hpp"
 #include "system/tcp_listener.hpp"
@@ -28,6 +29,7 @@ namespace comove {
 namespace asio = boost::asio;
 
 struct SystemEnv::Parts {
+  std::optional<Renewals> renewals;
   // Before `io`, whose unfinished handlers own the streams that use them.
   std::optional<asio::ssl::context> client_tls;
   std::optional<asio::ssl::context> server_tls;
@@ -47,24 +49,22 @@ struct SystemEnv::Parts {
 };
 
 SystemEnv::SystemEnv(const Credentials& credentials, const std::filesystem::path& data,
-                     Metrics* metrics) try
+                     Metrics* metrics)
     : parts_(std::make_unique<Parts>()) {
   static const auto of_process = std::make_shared<GatewayAddresses>();
   gateway_addresses = of_process;
   if (metrics != nullptr) parts_->metrics = metrics;
   if (!data.empty()) parts_->disk = open_folder(data);
+  Renewals& renewals = parts_->renewals.emplace(credentials);
   if (credentials.secured()) {
     auto& tls = parts_->client_tls.emplace(asio::ssl::context::tlsv13_client);
-    tls.add_certificate_authority(asio::buffer(credentials.authority));
+    trust_current_authorities(tls.native_handle(), renewals);
     tls.set_verify_mode(asio::ssl::verify_peer);
   }
   if (!credentials.private_key.empty()) {
     auto& tls = parts_->server_tls.emplace(asio::ssl::context::tlsv13_server);
-    tls.use_certificate_chain(asio::buffer(credentials.certificate));
-    tls.use_private_key(asio::buffer(credentials.private_key), asio::ssl::context::pem);
+    show_current_certificate(tls.native_handle(), renewals);
   }
-} catch (const boost::system::system_error& error) {
-  throw Error("cannot use the cluster's certificate or key: {}", error.code().message());
 }
 
 SystemEnv::~SystemEnv() = default;

@@ -1,1 +1,2 @@
-comove_library(monitoring PUBLIC comove::system PkgConfig::prometheus PRIVATE Boost::json)
+comove_library(monitoring PUBLIC comove::system PkgConfig::prometheus PRIVATE Boost::json
+  PkgConfig::systemd)

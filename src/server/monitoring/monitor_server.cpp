@@ -11,6 +11,7 @@
 #include <deque>
 #include <optional>
 
+#include "monitoring/readiness.hpp"
 #include "system/own_host.hpp"
 #include "system/tcp_listener.hpp"
 
@@ -117,7 +118,7 @@ class Server {
     if (path == "/healthz") return respond(http::status::ok, "ok\n");
     if (path == "/readyz") {
       const wire::NodeStatus status = status_();
-      return respond(status.ready() ? http::status::ok : http::status::service_unavailable,
+      return respond(can_serve(status) ? http::status::ok : http::status::service_unavailable,
                      status.state() + '\n');
     }
     if (path != "/metrics") {

@@ -16,7 +16,7 @@ inline constexpr Duration kMonitorTimeout = 5s;
 /// node's own thread, so a stuck node fails its health check. The references outlive the handle.
 ///
 ///     GET /healthz   200
-///     GET /readyz    200 if the node is doing its job, else 503; the body is its state
+///     GET /readyz    200 if the node can serve, else 503; the body is its state
 ///     GET /metrics   Prometheus text
 ///
 /// In a secured cluster the port speaks TLS, and /metrics needs the view token as a bearer token.

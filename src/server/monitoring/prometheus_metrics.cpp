@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/control_groups.hpp"
 #include "monitoring/series.hpp"
 #include "monitoring/slow_nodes.hpp"
 
@@ -97,6 +98,18 @@ PrometheusMetrics::PrometheusMetrics(const NodeSpec& node)
   }
 }
 
+void PrometheusMetrics::state_build(const std::string& release) {
+  prometheus::BuildGauge()
+      .Name("comove_build_info")
+      .Help(std::string(help_for("build_info")))
+      .Labels(labels_)
+      .Register(registry_)
+      .Add({{"release", release},
+            {"format", std::to_string(wire::own_formats().newest)},
+            {"compiler", __VERSION__}})
+      .Set(1);
+}
+
 void PrometheusMetrics::add(std::string_view name, double amount) {
   find_or_make(
       counters_, name,
@@ -147,6 +160,7 @@ std::string PrometheusMetrics::scrape(const wire::NodeStatus& status) {
   if (status.has_vitals()) set("still_ratio", status.vitals().still());
   if (!status.voters().empty()) set("usual_sync_seconds", status.vitals().sync_s());
   set("resident_bytes", resident_bytes());
+  set("memory_limit_bytes", static_cast<double>(usable_memory()));
   std::error_code unknown;
   const std::uintmax_t free_bytes = std::filesystem::space(status.data(), unknown).available;
   if (!unknown) set("disk_free_bytes", static_cast<double>(free_bytes));

@@ -19,6 +19,9 @@ class PrometheusMetrics final : public Metrics {
  public:
   explicit PrometheusMetrics(const NodeSpec& node);
 
+  /// Adds the series that names the program's build.
+  void state_build(const std::string& release);
+
   void add(std::string_view name, double amount) override;
   void set(std::string_view name, double value) override;
   void time(std::string_view stage, Duration taken) override;

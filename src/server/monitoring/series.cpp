@@ -74,6 +74,8 @@ constexpr auto kGauges = std::to_array<Series>({
     {"peer_absences", "How often another gateway fell silent in the last minute"},
     {"peer_clock_offset_seconds", "How far another gateway's clock is ahead of this one's"},
     {"resident_bytes", "The memory that the process holds"},
+    {"memory_limit_bytes", "The machine's memory, or its control group's limit if that is less"},
+    {"build_info", "Always 1. Its labels give the program's release, newest format and compiler"},
     {"disk_free_bytes", "Free space on the disk of the node's folder"},
     {"start_time_seconds", "When the process started, in Unix time"},
     {"certificate_expiry_time_seconds", "When the node's certificate expires, in Unix time"},

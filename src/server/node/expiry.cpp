@@ -21,6 +21,7 @@ void describe_expiry(UnixNanos expiry, UnixNanos now, wire::NodeStatus& status) 
   status.set_detail(status.detail().empty() ? warning : warning + "; " + status.detail());
   if (now <= expiry) return;
   status.set_ready(false);
+  status.set_follows_log(false);
   status.set_state("certificate expired");
 }
 

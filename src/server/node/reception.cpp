@@ -23,7 +23,7 @@ Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Rol
       is_gateway_(spec.role == RoleKind::kGateway),
       registry_(env, cluster, spec.name),
       identity_(std::move(identity)),
-      expiry_(find_expiry(cluster.credentials)) {
+      renewals_(cluster.credentials) {
   identity_.set_name(spec.name);
   wire::state_formats(cluster.formats, identity_);
   if (spec.role != RoleKind::kSearcher) stillness_.emplace(env);
@@ -41,7 +41,8 @@ Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Rol
 }
 
 void Reception::warn_of_expiry() const {
-  const std::string warning = expiry_ ? expiry_warning(*expiry_, env_.wall_clock()) : "";
+  const auto end = expiry();
+  const std::string warning = end ? expiry_warning(*end, env_.wall_clock()) : "";
   if (!warning.empty()) spdlog::warn("{}", warning);
 }
 
@@ -50,7 +51,7 @@ wire::NodeStatus Reception::status() const {
   if (stillness_) status.mutable_vitals()->set_still(stillness_->share());
   role_.describe(status);
   if (const auto roster = role_.roster()) *status.mutable_roster() = *roster;
-  if (expiry_) describe_expiry(*expiry_, env_.wall_clock(), status);
+  if (const auto end = expiry()) describe_expiry(*end, env_.wall_clock(), status);
   return status;
 }
 

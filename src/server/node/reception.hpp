@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "cluster/cluster.hpp"
+#include "cluster/renewals.hpp"
 #include "node/client_limit.hpp"
 #include "runtime/env.hpp"
 #include "runtime/role.hpp"
@@ -37,6 +38,8 @@ class Reception {
             wire::NodeStatus identity = {});
 
   wire::NodeStatus status() const;
+  /// Of the certificate, if there is one.
+  std::optional<UnixNanos> expiry() const { return renewals_.current()->expiry; }
   users::Registry& registry() { return registry_; }
 
  private:
@@ -62,8 +65,7 @@ class Reception {
   bool is_gateway_;
   users::Registry registry_;
   wire::NodeStatus identity_;
-  /// Of the certificate, if there is one.
-  std::optional<UnixNanos> expiry_;
+  Renewals renewals_;
   Handle expiry_reminder_;
   /// Searchers have none: they come in hundreds, and no screen waits for one.
   std::optional<Stillness> stillness_;

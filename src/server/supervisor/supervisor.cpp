@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 #include <set>
 
@@ -28,6 +29,7 @@ std::string describe_end(int status) {
   // A group of its own keeps Ctrl-C from reaching it out of turn. That puts it in the terminal's
   // background, from where it must still be able to log.
   ::setpgid(0, 0);
+  ::unsetenv("NOTIFY_SOCKET");  // The supervisor speaks for them all to systemd.
   std::signal(SIGTTOU, SIG_IGN);
   sigset_t none;
   ::sigemptyset(&none);
@@ -57,7 +59,11 @@ Supervisor::Supervisor(std::vector<Program> programs,
   ::sigprocmask(SIG_BLOCK, &signals_, nullptr);
 }
 
-void Supervisor::run() {
+void Supervisor::run(const std::function<bool()>& poll) {
+  while (poll && !stopping_) {
+    wait_until(std::min(start_due(), now() + kReviewPeriod));
+    if (!stopping_ && poll()) break;
+  }
   while (!stopping_) wait_until(start_due());
   spdlog::info("stopping");
   std::set<int> stages;

@@ -44,7 +44,8 @@ class Supervisor {
                       std::function<std::vector<Program>()> changing = {});
 
   /// Returns once SIGINT, SIGTERM or a terminal's SIGHUP has arrived and every program has ended.
-  void run();
+  /// Meanwhile `poll` is called every kReviewPeriod, until it returns true.
+  void run(const std::function<bool()>& poll = {});
 
  private:
   struct Child {

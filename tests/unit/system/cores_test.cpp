@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/control_groups.hpp"
 #include "cluster/credentials.hpp"
 #include "cluster/small_file.hpp"
 
@@ -36,6 +37,17 @@ TEST_F(Quota, AContainerUnderVersionOneSeesItsGroupAtTheTop) {
   EXPECT_EQ(quota_cores(root), std::nullopt);
   write("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "200000\n");
   EXPECT_EQ(quota_cores(root), 2);
+}
+
+TEST_F(Quota, MemoryHasTheTightestLimitOfEitherVersion) {
+  write("proc/self/cgroup", "5:memory:/docker/4f1c\n0::/pods/one\n");
+  write("sys/fs/cgroup/memory/memory.limit_in_bytes", "9223372036854771712\n");
+  write("sys/fs/cgroup/pods/one/memory.max", "max\n");
+  EXPECT_EQ(memory_limit(root), std::nullopt);
+  write("sys/fs/cgroup/pods/memory.max", "4000000000\n");
+  EXPECT_EQ(memory_limit(root), 4'000'000'000);
+  write("sys/fs/cgroup/memory/memory.limit_in_bytes", "2147483648\n");
+  EXPECT_EQ(memory_limit(root), 2'147'483'648);
 }
 
 }  // namespace
