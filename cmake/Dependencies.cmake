@@ -32,6 +32,20 @@ target_include_directories(rdkafka INTERFACE ${rdkafka_root}/include)
 target_link_libraries(rdkafka INTERFACE PkgConfig::rdkafka_needs PkgConfig::zstd CURL::libcurl
   OpenSSL::SSL Threads::Threads)
 
+# scripts/fetch-arrow builds it, for Parquet. It is linked statically too.
+set(arrow_root ${PROJECT_SOURCE_DIR}/.deps/arrow)
+if(NOT EXISTS ${arrow_root}/copyright)
+  message(FATAL_ERROR "Arrow is missing: run scripts/fetch-arrow")
+endif()
+pkg_check_modules(arrow_needs REQUIRED IMPORTED_TARGET libbrotlidec libbrotlienc liblz4 snappy zlib)
+find_library(THRIFT libthrift.a REQUIRED)
+add_library(arrow INTERFACE IMPORTED)
+target_include_directories(arrow INTERFACE ${arrow_root}/include)
+target_link_libraries(arrow INTERFACE ${arrow_root}/lib/libparquet.a ${arrow_root}/lib/libarrow.a
+  ${THRIFT} PkgConfig::arrow_needs PkgConfig::zstd Threads::Threads)
+# Most of it is never called.
+target_link_options(arrow INTERFACE LINKER:--gc-sections)
+
 # scripts/fetch-libraft unpacks the one version that src/server/log is written against.
 set(raft_root ${PROJECT_SOURCE_DIR}/.deps/libraft/usr)
 set(asserts OFF)

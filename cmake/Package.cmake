@@ -39,7 +39,8 @@ install(FILES ${raft_root}/share/doc/libraft-dev/copyright DESTINATION ${doc_dir
   RENAME libraft COMPONENT runtime)
 install(FILES ${rdkafka_root}/copyright DESTINATION ${doc_dir}/notices RENAME librdkafka
   COMPONENT runtime)
-foreach(library libabsl ${boost} libcli11 libfmt libhwy libprotobuf libspdlog libtomlplusplus
+install(FILES ${arrow_root}/copyright DESTINATION ${doc_dir}/notices RENAME arrow COMPONENT runtime)
+foreach(library libthrift libabsl ${boost} libcli11 libfmt libhwy libprotobuf libspdlog libtomlplusplus
     libxxhash)
   install(FILES /usr/share/doc/${library}-dev/copyright DESTINATION ${doc_dir}/notices
     RENAME ${library} COMPONENT runtime)

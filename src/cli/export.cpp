@@ -11,6 +11,7 @@
 #include "base/csv.hpp"
 #include "cli/commands.hpp"
 #include "cli/export_events.hpp"
+#include "cli/table_output.hpp"
 #include "cli/version_flag.hpp"
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
@@ -183,6 +184,7 @@ struct Options {
   std::string cluster;
   std::string site;
   std::string symbols;
+  std::string out;
   Wanted wanted;
 };
 
@@ -227,7 +229,7 @@ bool print_opening(const std::list<OpenLog>& logs) {
                           split.shares(), split.per(), may_repeat ? "?" : "");
     }
   }
-  std::cout << "ts,symbol,bid,ask,version" << (rows.empty() ? "\n" : ",split\n") << rows;
+  write_rows(fmt::format("ts,symbol,bid,ask,version{}\n{}", rows.empty() ? "" : ",split", rows));
   return !rows.empty();
 }
 
@@ -257,7 +259,8 @@ bool print_log(SystemEnv& env, OpenLog& log, std::int64_t first_version,
   return sure.has_left_out();
 }
 
-void export_quotes(Options options) {
+/// Returns why quotes may be lacking, or empty text.
+std::string print_quotes(Options options) {
   Wanted& wanted = options.wanted;
   if (wanted.from > wanted.to) throw Error("--from {} is after --to {}", wanted.from, wanted.to);
   for (const auto& symbol : parse_symbol_list(options.symbols).symbols)
@@ -291,12 +294,17 @@ void export_quotes(Options options) {
     shortfall = fmt::format("site {} is not linked", log.site);
   }
   ties.finish();
-  if (!std::cout.flush()) throw Error("cannot write to standard output");
   for (const Site& site : cluster.sites) sites.erase(line_of_site(site.name));
   for (const auto& [line, versions] : sites) {
     spdlog::warn("the quotes behind {} are left out: {} does not list that site", line,
                  options.cluster);
   }
+  return shortfall;
+}
+
+void export_quotes(const Options& options) {
+  std::string shortfall;
+  print_table(options.out, [&] { shortfall = print_quotes(options); });
   if (!shortfall.empty()) throw Error("the export may lack quotes: {}", shortfall);
 }
 
@@ -307,13 +315,14 @@ void add_export(CLI::App& app) {
       *app.add_subcommand("export", "Write quotes, results, events, a graph or correlations");
   command.require_subcommand(1);
   const auto options = std::make_shared<Options>();
-  CLI::App& quotes = *command.add_subcommand("quotes", "The log's quotes, in its order, as CSV");
+  CLI::App& quotes = *command.add_subcommand("quotes", "The log's quotes, in its order");
   quotes.add_option("--cluster", options->cluster, "The cluster file")->required();
   quotes.add_option("--site", options->site, "Only this site's [the main log's, then each site's]");
   quotes.add_option("--from", options->wanted.from, "The first version that they counted for")
       ->transform(second_or_time());
   quotes.add_option("--to", options->wanted.to, "The last")->transform(second_or_time());
   quotes.add_option("--symbols", options->symbols, "Only theirs")->type_name("A,B,...");
+  add_out_flag(quotes, options->out);
   quotes.callback([options] { export_quotes(*options); });
   add_event_export(command);
   add_window_exports(command);

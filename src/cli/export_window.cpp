@@ -1,9 +1,9 @@
 #include <iostream>
 #include <memory>
 
-#include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/past_flags.hpp"
+#include "cli/table_output.hpp"
 #include "cli/version_flag.hpp"
 #include "replay/export.hpp"
 
@@ -15,6 +15,7 @@ struct Options {
   std::int64_t version = 0;
   std::vector<std::string> symbols;
   double least = -1;
+  std::string out = "-";
 };
 
 CLI::App& add_kind(CLI::App& parent, const std::string& name, const std::string& help,
@@ -27,8 +28,9 @@ CLI::App& add_kind(CLI::App& parent, const std::string& name, const std::string&
   options->past.add_list_to(command);
   command.callback([options, write] {
     const Version version = to_version(options->version);
-    options->past.read(version, version, LogReturns::kStored, write);
-    if (!std::cout.flush()) throw Error("cannot write to standard output");
+    options->past.read(version, version, LogReturns::kStored, [&](const WindowPtr& window) {
+      print_table(options->out, [&] { write(window); });
+    });
   });
   return command;
 }
@@ -40,7 +42,7 @@ void add_window_exports(CLI::App& parent) {
   add_kind(parent, "graph", "One version's graph, as DIMACS", options,
            [](const WindowPtr& window) { export_graph(std::cout, window); });
   CLI::App& correlations =
-      add_kind(parent, "correlations", "One version's correlations, as CSV", options,
+      add_kind(parent, "correlations", "One version's correlations", options,
                [options](const WindowPtr& window) {
                  export_correlations(std::cout, *window, options->symbols, options->least);
                });
@@ -49,6 +51,7 @@ void add_window_exports(CLI::App& parent) {
       ->type_name("A,B,...")
       ->delimiter(',')
       ->allow_extra_args(false);
+  add_out_flag(correlations, options->out);
   correlations.add_option("--min", options->least, "Only correlations of at least this")
       ->check(CLI::Range(-1.0, 1.0));
 }

@@ -173,7 +173,9 @@ void add_gen(CLI::App& app) {
   command.add_option("--seed", flags->seed, "The same seed gives the same market")
       ->capture_default_str();
   CLI::Option* cluster = flags->send.add_to(command);
-  command.add_option("--out", flags->out, "A .csv file, perhaps with .gz, .xz or .zst, or -")
+  command
+      .add_option("--out", flags->out,
+                  "A .parquet file, a .csv file, perhaps with .gz, .xz or .zst, or -")
       ->excludes(cluster);
   command.add_option("--truth", flags->truth, "Write the planted groups here, as JSON lines");
   command.add_option("--names", flags->names, "Write the names and sectors here, as CSV");

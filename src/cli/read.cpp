@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/read_flags.hpp"
+#include "cli/table_output.hpp"
 #include "client/result_watch.hpp"
 #include "client/split_sender.hpp"
 #include "cluster/cluster_file.hpp"
@@ -30,6 +31,7 @@ struct Options {
   std::optional<std::uint32_t> max_gap;
   std::optional<double> max_spread;
   bool packed = false;
+  std::string out;
   std::string cluster;
   std::string line = "default";
   ReadOptions read;
@@ -89,7 +91,7 @@ void read(Options& options) {
   if (options.packed) {
     write_packed(*quotes);
   } else {
-    write_quote_file("-", *quotes);
+    write_quote_file(options.out, *quotes);
   }
   fmt::print(stderr, "{}", to_string(quotes->report()));
 }
@@ -107,8 +109,10 @@ void add_read(CLI::App& app) {
   command.add_option("--max-gap", options->max_gap, "The setting that jumps are judged by");
   command.add_option("--max-spread", options->max_spread, "The setting that spreads are judged by")
       ->check(CLI::Range(0.0, 100.0));
-  command.add_flag("--packed", options->packed,
-                   "Print the binary form that the Python client takes");
+  add_out_flag(command, options->out);
+  command
+      .add_flag("--packed", options->packed, "Print the binary form that the Python client takes")
+      ->excludes("--out");
   command.add_option("--cluster", options->cluster, "Announce splits there, and scale no price")
       ->needs("--packed");
   command.add_option("--line", options->line, "The line that will send the quotes [default]")

@@ -34,6 +34,13 @@ void ScratchFile::read(std::uint64_t offset, std::span<std::byte> bytes) {
   check(std::fread(bytes.data(), 1, bytes.size(), file_.get()) == bytes.size());
 }
 
+int ScratchFile::share() {
+  check(std::fflush(file_.get()) == 0);
+  const int descriptor = dup(fileno(file_.get()));
+  check(descriptor >= 0);
+  return descriptor;
+}
+
 void ScratchFile::check(bool succeeded) const {
   if (succeeded) return;
   throw Error("{}: cannot {} there: {}; set TMPDIR to another folder{}", folder_.string(), purpose_,

@@ -21,6 +21,8 @@ class ScratchFile {
   /// All appends come before the first read.
   void append(std::span<const std::byte> bytes);
   void read(std::uint64_t offset, std::span<std::byte> bytes);
+  /// Another descriptor of the file, which the caller closes.
+  int share();
 
  private:
   void check(bool succeeded) const;

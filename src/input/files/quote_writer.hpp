@@ -7,8 +7,8 @@
 
 namespace comove {
 
-/// Writes all of `source` as a plain quote file, compressed if the name ends in .gz, .xz or .zst.
-/// "-" is standard output. Returns the number of quotes. Throws Error.
+/// Writes all of `source` as a plain quote file, of the kind that create_table() makes. Returns the
+/// number of quotes. Throws Error.
 std::uint64_t write_quote_file(const std::filesystem::path& path, QuoteSource& source);
 
 }  // namespace comove

@@ -16,6 +16,7 @@
 #include "files/bytes/archive_end.hpp"
 #include "files/bytes/gunzip.hpp"
 #include "files/bytes/unzstd.hpp"
+#include "files/parquet/parquet_text.hpp"
 
 namespace comove {
 namespace {
@@ -115,6 +116,7 @@ class Input::Layer {
  public:
   explicit Layer(const fs::path& path) : name_(path == "-" ? "standard input" : path.string()) {
     if (file_.emplace(path, name_).seek(0, SEEK_CUR) == 0) {
+      if (path != "-") path_ = path;
       archive_read_set_seek_callback(archive_.get(), &seek_file);
     }
     open();
@@ -157,7 +159,10 @@ class Input::Layer {
   bool is_innermost() const { return is_plain() && !decompressor_; }
   bool is_plain() const { return plain_; }
   const std::string& name() const { return name_; }
-  std::uint64_t bytes_read() const { return archive_filter_bytes(archive_.get(), -1); }
+  std::uint64_t bytes_read() const {
+    if (!is_read_in_place_) return archive_filter_bytes(archive_.get(), -1);
+    return static_cast<std::uint64_t>(decompressor_->share_read().value_or(0) * file_bytes_);
+  }
 
  private:
   void open() {
@@ -181,6 +186,10 @@ class Input::Layer {
       decompressor_ = std::make_unique<Gunzip>(name_, source);
     } else if (Unzstd::recognises(peeked_)) {
       decompressor_ = std::make_unique<Unzstd>(name_, source);
+    } else if (is_parquet(peeked_)) {
+      is_read_in_place_ = !path_.empty() && archive_filter_count(archive_.get()) == 1;
+      if (is_read_in_place_) file_bytes_ = static_cast<double>(fs::file_size(path_));
+      decompressor_ = is_read_in_place_ ? open_parquet(name_, path_) : open_parquet(name_, source);
     }
   }
 
@@ -314,6 +323,10 @@ class Input::Layer {
   /// Its bytes come from one of these.
   std::optional<StoredFile> file_;
   Layer* outer_ = nullptr;
+  /// Of a file that can be opened again, as Parquet's reader does.
+  fs::path path_;
+  bool is_read_in_place_ = false;
+  double file_bytes_ = 0;
   /// How far they have been read, and where the last of them that is not 0 ends.
   std::int64_t position_ = 0;
   std::int64_t filled_until_ = 0;

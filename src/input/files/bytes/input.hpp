@@ -12,7 +12,8 @@
 namespace comove {
 
 /// The bytes of a file, of each file in an archive (tar, zip, 7z) or of each file below a folder,
-/// decompressed (gzip, bzip2, xz, zstd, lz4) whatever their names. "-" is standard input.
+/// decompressed (gzip, bzip2, xz, zstd, lz4) whatever their names. Parquet comes as CSV. "-" is
+/// standard input.
 ///
 /// A folder's files come in name order, an archive's in stored order. Links in a folder are
 /// followed. Every failure is an Error that names the file.

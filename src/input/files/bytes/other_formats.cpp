@@ -15,7 +15,7 @@ struct Signature {
 
 constexpr auto kCapture = "is a capture of packets, which is not read; decode its quotes to CSV"sv;
 constexpr std::array kSignatures{
-    Signature{"PAR1", "is Parquet; export it as CSV, or give its DataFrame to the Python client"},
+    Signature{"PAR1", "is Parquet, which is read only as a whole file and not as a stream"},
     Signature{"ARROW1", "is Arrow; export it as CSV, or give its DataFrame to the Python client"},
     Signature{"\x89HDF", "is HDF5; export it as CSV, or give its DataFrame to the Python client"},
     Signature{"Obj\1", "is Avro; export it as CSV or JSON lines"},

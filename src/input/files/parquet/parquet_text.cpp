@@ -1,0 +1,147 @@
+#include "files/parquet/parquet_text.hpp"
+
+#include <arrow/array.h>
+#include <arrow/io/file.h>
+#include <arrow/record_batch.h>
+#include <parquet/arrow/reader.h>
+#include <parquet/file_reader.h>
+#include <parquet/metadata.h>
+
+#include <algorithm>
+#include <deque>
+#include <future>
+#include <span>
+
+#include "base/cores.hpp"
+#include "base/scratch_file.hpp"
+#include "files/parquet/cells.hpp"
+#include "files/parquet/outcome.hpp"
+#include "files/parquet/table_shape.hpp"
+
+namespace comove {
+namespace {
+
+using parquet_files::check;
+using parquet_files::take;
+using Batch = std::shared_ptr<arrow::RecordBatch>;
+
+constexpr int kCellsInABatch = 1 << 17;
+constexpr unsigned kMostBatchesAhead = 8;
+
+class ParquetText final : public Decompressor {
+ public:
+  ParquetText(const std::string& name, arrow::Result<std::shared_ptr<arrow::io::ReadableFile>> file)
+      : name_(name),
+        failure_(name + ": cannot be read as Parquet, and may be damaged or cut short") {
+    parquet::ReaderProperties stored;
+    stored.set_page_checksum_verification(true);
+    // Otherwise a whole group of rows is held, which may be the whole file.
+    stored.enable_buffered_stream();
+    parquet::arrow::FileReaderBuilder builder;
+    check(builder.Open(take(std::move(file), name), stored), failure_);
+    const auto metadata = builder.raw_reader()->metadata();
+    parquet::ArrowReaderProperties decoded(true);
+    decoded.set_pre_buffer(false);
+    decoded.set_batch_size(std::max(kCellsInABatch / std::max(metadata->num_columns(), 1), 64));
+    decoded.set_use_threads(count_cores() > kMostBatchesAhead && metadata->num_columns() < 64);
+    file_ = take(builder.properties(decoded)->Build(), failure_);
+    // A table's _metadata only lists the rows of its other files.
+    if (metadata->num_rows() == 0 || metadata->num_columns() == 0 ||
+        !metadata->RowGroup(0)->ColumnChunk(0)->file_path().empty()) {
+      return;
+    }
+    rows_ = metadata->num_rows();
+    batches_ = take(file_->GetRecordBatchReader(), failure_);
+    shape_ = parquet_files::shape_of(*batches_->schema(), name);
+    if (shape_.columns.empty()) throw Error("{}: has only nested columns; flatten them", name);
+  }
+
+  std::string_view read() override {
+    if (!batches_) return {};
+    if (!last_decoded_.valid()) {
+      for (unsigned i = std::min(count_cores(), kMostBatchesAhead); i > 0; --i) start_batch();
+      return shape_.headings;
+    }
+    std::int64_t rows = 0;
+    std::tie(text_, rows) = ahead_.front().get();
+    ahead_.pop_front();
+    rows_read_ += rows;
+    start_batch();
+    if (rows == 0 && rows_read_ != rows_) throw Error("{}: rows are missing", failure_);
+    return text_;
+  }
+
+  std::optional<double> share_read() const override {
+    return rows_ == 0 ? 1 : static_cast<double>(rows_read_) / static_cast<double>(rows_);
+  }
+
+ private:
+  /// Batches are decoded in turn, and written out side by side.
+  void start_batch() {
+    std::packaged_task<Batch()> decode([this, before = last_decoded_]() mutable -> Batch {
+      if (before.valid() && !std::exchange(before, {}).get()) return nullptr;
+      return take(batches_->Next(), failure_);
+    });
+    last_decoded_ = decode.get_future();
+    ahead_.push_back(std::async(
+        std::launch::async, [this, decode = std::move(decode), batch = last_decoded_]() mutable {
+          decode();
+          return batch.get() ? std::pair(text_of(*batch.get()), batch.get()->num_rows())
+                             : std::pair(std::string(), std::int64_t{0});
+        }));
+  }
+
+  std::string text_of(const arrow::RecordBatch& batch) const try {
+    check(batch.ValidateFull(), "it is damaged");
+    std::vector<std::pair<const arrow::Array*, parquet_files::CellWriter>> columns;
+    for (const int place : shape_.columns) {
+      const arrow::Array& column = *batch.columns()[place];
+      columns.emplace_back(&column, parquet_files::cells_of(column, batch.column_name(place)));
+    }
+    std::string text;
+    text.reserve(std::size_t{16} * kCellsInABatch);
+    for (std::int64_t row = 0; row < batch.num_rows(); ++row) {
+      for (const auto& [column, write] : columns) {
+        if (column->IsValid(row)) write(text, row);
+        text += ',';
+      }
+      text.pop_back();
+      text += shape_.row_end;
+    }
+    return text;
+  } catch (const Error& error) {
+    throw Error("{}: {}", name_, error.what());
+  }
+
+  std::string name_;
+  std::string failure_;
+  std::unique_ptr<parquet::arrow::FileReader> file_;
+  std::unique_ptr<arrow::RecordBatchReader> batches_;
+  parquet_files::TableShape shape_;
+  std::int64_t rows_ = 0;
+  std::int64_t rows_read_ = 0;
+  std::string text_;
+  std::shared_future<Batch> last_decoded_;
+  /// Last, since their threads use the rest.
+  std::deque<std::future<std::pair<std::string, std::int64_t>>> ahead_;
+};
+
+}  // namespace
+
+bool is_parquet(std::string_view start) { return start.starts_with("PAR1\x15"); }
+
+std::unique_ptr<Decompressor> open_parquet(const std::string& name,
+                                           const std::filesystem::path& file) {
+  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(file.string()));
+}
+
+std::unique_ptr<Decompressor> open_parquet(const std::string& name,
+                                           const std::function<std::string_view()>& source) {
+  ScratchFile copy("unpack Parquet");
+  for (std::string_view bytes = source(); !bytes.empty(); bytes = source()) {
+    copy.append(std::as_bytes(std::span(bytes)));
+  }
+  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(copy.share()));
+}
+
+}  // namespace comove
