@@ -5,7 +5,9 @@ include(GNUInstallDirs)
 set(doc_dir ${CMAKE_INSTALL_DATADIR}/doc/comove)
 install(TARGETS comove COMPONENT runtime)
 install(FILES packaging/comove.service DESTINATION lib/systemd/system COMPONENT runtime)
-install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/comove COMPONENT runtime)
+install(FILES packaging/alerts.yml packaging/dashboard.json
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/comove COMPONENT runtime)
+install(DIRECTORY packaging/helm DESTINATION ${CMAKE_INSTALL_DATADIR}/comove COMPONENT runtime)
 install(DIRECTORY docs spec DESTINATION ${doc_dir} COMPONENT runtime)
 install(FILES README.md DESTINATION ${doc_dir} COMPONENT runtime)
 

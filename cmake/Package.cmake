@@ -10,7 +10,7 @@ set(CPACK_STRIP_FILES ON)
 
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_NAME comove)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The comove program, its systemd unit and its alert rules.")
+set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The comove program, its systemd unit, alert rules and dashboard.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "adduser, tzdata")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA
@@ -34,17 +34,21 @@ install(FILES ${debian_docs} CHANGELOG.md DESTINATION ${doc_dir} COMPONENT runti
 install(FILES ${debian_docs} DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/libcomove-dev
   COMPONENT development)
 
-# The notices of the libraries whose code is inside the program, as Debian ships them.
-install(FILES ${raft_root}/share/doc/libraft-dev/copyright DESTINATION ${doc_dir}/notices
-  RENAME libraft COMPONENT runtime)
-install(FILES ${rdkafka_root}/copyright DESTINATION ${doc_dir}/notices RENAME librdkafka
-  COMPONENT runtime)
-install(FILES ${arrow_root}/copyright DESTINATION ${doc_dir}/notices RENAME arrow COMPONENT runtime)
-foreach(library libthrift libabsl ${boost} libcli11 libfmt libhwy libprotobuf libspdlog libtomlplusplus
-    libxxhash)
-  install(FILES /usr/share/doc/${library}-dev/copyright DESTINATION ${doc_dir}/notices
-    RENAME ${library} COMPONENT runtime)
+# The notices of the libraries whose code is inside the program, as Debian ships them. The container
+# image takes only these.
+function(comove_install_notice library file)
+  foreach(component runtime notices)
+    install(FILES ${file} DESTINATION ${doc_dir}/notices RENAME ${library} COMPONENT ${component})
+  endforeach()
+endfunction()
+comove_install_notice(libraft ${raft_root}/share/doc/libraft-dev/copyright)
+comove_install_notice(librdkafka ${rdkafka_root}/copyright)
+comove_install_notice(arrow ${arrow_root}/copyright)
+comove_install_notice(d3-dsv ${DSV_NOTICE})
+foreach(library libabsl ${boost} libcli11 libfmt libhwy libprotobuf libspdlog libthrift
+    libtomlplusplus libxxhash)
+  comove_install_notice(${library} /usr/share/doc/${library}-dev/copyright)
 endforeach()
-install(FILES ${DSV_NOTICE} DESTINATION ${doc_dir}/notices RENAME d3-dsv COMPONENT runtime)
 
+set(CPACK_COMPONENTS_ALL runtime development)
 include(CPack)
