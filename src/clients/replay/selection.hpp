@@ -29,6 +29,8 @@ struct Selection {
   bool has_every_mover = false;
   /// If not 0, windows before `from` are given too: at least those of this many places.
   std::uint32_t lead_in = 0;
+  /// Whether the market days before `from` are read too, for Window::past().
+  bool recalls_past = false;
   /// If set, it is shown the whole market before each window of a market-neutral list.
   std::function<void(const Tape&, const wire::View&)> on_market;
 
@@ -41,6 +43,9 @@ struct Selection {
   std::optional<std::uint32_t> horizon;
   std::optional<bool> robust;
   std::optional<bool> emerging;
+  std::optional<bool> residual;
+  /// A packed table of factors, which replaces the recorded or fitted ones. Empty for none.
+  std::string factors;
   /// The view's own window if it has one, and otherwise the cluster's.
   std::optional<std::uint32_t> window;
   std::optional<bool> trading_time;
@@ -49,7 +54,9 @@ struct Selection {
   std::optional<std::uint32_t> min_size;
 
   /// Whether a recorded step's slots, and how far back it reaches, may not suit these settings.
-  bool changes_reach() const { return horizon || emerging || window || trading_time || min_moves; }
+  bool changes_reach() const {
+    return horizon || emerging || residual || window || trading_time || min_moves;
+  }
 
   /// Throws Error if the result is invalid.
   wire::Settings applied_to(wire::Settings settings) const;
