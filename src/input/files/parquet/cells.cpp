@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 #include <arrow/array.h>
+#include <arrow/scalar.h>
 #include <arrow/type_traits.h>
 #include <arrow/util/decimal.h>
 #include <arrow/visit_type_inline.h>

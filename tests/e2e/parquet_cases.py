@@ -1,0 +1,190 @@
+"""Parquet against pyarrow, both ways. test_parquet.py runs these in a Python that has it."""
+
+import datetime
+import os
+import subprocess
+import zipfile
+from decimal import Decimal
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from support import BINARY, LocalCluster, comove, json_lines, wait_for
+
+START = 1_773_153_000_000_000_000
+
+
+def read(path, *flags):
+    return comove("read", path, *flags).stdout
+
+
+def ticks(rows=1000, symbols=("XOM", "BRK/B", 'A, "B"', "É")):
+    random = np.random.default_rng(1)
+    bid = np.round(100 + random.normal(0, 0.01, rows).cumsum(), 4)
+    return pd.DataFrame({
+        "time": pd.to_datetime(START + np.arange(rows) * 12_345_679, utc=True),
+        "symbol": random.choice(symbols, rows), "bid": bid, "ask": np.round(bid + 0.01, 4),
+        "size": random.integers(1, 100, rows)})
+
+
+def bars():
+    days = pd.bdate_range("2026-02-02", periods=60, name="Date")
+    moves = np.random.default_rng(2).normal(0, 0.01, (60, 3))
+    frame = pd.DataFrame(np.round(50 * np.exp(moves.cumsum(0)), 2), days, ["XOM", "CVX", "COP"])
+    frame.iloc[5, 1] = np.nan
+    return frame
+
+
+def with_fields(frame):
+    return pd.concat({"Close": frame, "Volume": frame * 0 + 7}, axis=1, names=["Price", "Ticker"])
+
+
+FRAMES = {
+    "ticks": ticks,
+    "more than a batch": lambda: ticks(150_000),
+    "in a zone": lambda: ticks().assign(time=lambda f: f.time.dt.tz_convert("America/New_York")),
+    "with no zone": lambda: ticks().assign(time=lambda f: f.time.dt.tz_localize(None)),
+    "in milliseconds": lambda: ticks().assign(time=lambda f: f.time.dt.as_unit("ms")),
+    "as numbers": lambda: ticks().assign(time=lambda f: f.time.astype("int64")),
+    "categories": lambda: ticks().astype({"symbol": "category"}),
+    "short floats": lambda: ticks().astype({"bid": "float32", "ask": "float32"}),
+    "indexed": lambda: ticks().set_index(["time", "symbol"]),
+    "filtered": lambda: ticks().query("size > 50"),
+    "newest first": lambda: ticks()[::-1],
+    "wide": bars,
+    "wide with no name": lambda: bars().rename_axis(None),
+    "midnights in a zone": lambda: bars().tz_localize("Asia/Tokyo"),
+    "two levels": lambda: with_fields(bars()),
+}
+
+
+@pytest.mark.parametrize("name", FRAMES)
+def test_a_frame_is_read_as_its_csv_is(name, tmp_path):
+    frame = FRAMES[name]()
+    frame.to_parquet(tmp_path / "quotes.parquet")
+    frame.to_csv(tmp_path / "quotes.csv", index=not isinstance(frame.index, pd.RangeIndex))
+    step = ["--step", 86400 if len(frame) == 60 else 1]
+    wanted = read(tmp_path / "quotes.csv", *step)
+    assert wanted.count("\n") > 100
+    assert read(tmp_path / "quotes.parquet", *step) == wanted
+
+
+@pytest.mark.parametrize("options", [
+    *({"compression": each} for each in ("none", "snappy", "gzip", "brotli", "lz4", "zstd")),
+    {"row_group_size": 7}, {"data_page_version": "2.0"}, {"use_deprecated_int96_timestamps": True},
+    {"store_schema": False}], ids=str)
+def test_each_way_of_storing_gives_the_same(options, tmp_path):
+    ticks().to_csv(tmp_path / "quotes.csv", index=False)
+    pq.write_table(pa.table(ticks()), tmp_path / "quotes", **options)
+    assert read(tmp_path / "quotes") == read(tmp_path / "quotes.csv")
+
+
+@pytest.mark.parametrize("kind", [pa.decimal128(18, 9), pa.decimal128(38, 18), pa.decimal64(18, 9),
+                                  pa.decimal256(50, 12), pa.string()], ids=str)
+def test_decimals_and_nanoseconds_are_exact(kind, tmp_path):
+    prices = pa.array([Decimal("123456789.123456789"), Decimal("123456789.123456791")]).cast(kind)
+    pq.write_table(pa.table({
+        "date": [datetime.date(2026, 3, 10)] * 2, "time": pa.array([1, 999], pa.time64("ns")),
+        "symbol": ["A", "A"], "book": [[1], [2]], "open": [True, False], "bid": prices,
+        "ask": prices}), tmp_path / "quotes.parquet")
+    assert read(tmp_path / "quotes.parquet").split()[1:] == [
+        "1773100800000000001,A,123456789.123456789,123456789.123456789",
+        "1773100800000000999,A,123456789.123456791,123456789.123456791"]
+
+
+def test_a_partitioned_table_a_zip_and_a_pipe(tmp_path):
+    frame = ticks()
+    frame.to_parquet(tmp_path / "one.parquet")
+    wanted = read(tmp_path / "one.parquet")
+    pieces = []
+    pq.write_to_dataset(pa.table(frame), tmp_path / "table", ["symbol"], metadata_collector=pieces)
+    pq.write_metadata(pa.table(frame.drop(columns="symbol")).schema, tmp_path / "table/_metadata",
+                      metadata_collector=pieces)
+    (tmp_path / "table/_SUCCESS").touch()
+    assert read(tmp_path / "table") == wanted
+    with zipfile.ZipFile(tmp_path / "all.zip", "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.write(tmp_path / "one.parquet", "one.parquet")
+    assert read(tmp_path / "all.zip") == wanted
+    piped = subprocess.run([BINARY, "read", "-"], input=(tmp_path / "one.parquet").read_bytes(),
+                           capture_output=True)
+    assert piped.stdout.decode() == wanted
+
+
+def test_a_schema_and_the_checks_are_those_of_csv(tmp_path):
+    frame = bars()
+    frame.to_parquet(tmp_path / "bars.parquet")
+    comove("describe", tmp_path / "bars.parquet", "--step", 86400, "--out", tmp_path / "bars.toml")
+    flags = ["--step", 86400, "--schema", tmp_path / "bars.toml"]
+    assert read(tmp_path / "bars.parquet", *flags) == read(tmp_path / "bars.parquet", *flags[:2])
+    frame.iloc[30:, 0] /= 4
+    frame.to_parquet(tmp_path / "bars.parquet")
+    refused = comove("read", tmp_path / "bars.parquet", *flags, check=False)
+    assert refused.returncode == 1 and "XOM" in refused.stderr and "--splits" in refused.stderr
+
+
+def test_damage_is_refused(tmp_path):
+    file = tmp_path / "quotes.parquet"
+    pq.write_table(pa.table(ticks()), file, compression="none", write_page_checksum=True)
+    sound = file.read_bytes()
+    for damaged in (sound[:-9], sound[:500] + bytes([sound[500] ^ 1]) + sound[501:]):
+        file.write_bytes(damaged)
+        refused = comove("read", file, check=False)
+        assert (refused.returncode, refused.stdout) == (1, "")
+        assert "may be damaged or cut short" in refused.stderr
+
+
+def test_what_comove_writes_pyarrow_reads_exactly(tmp_path):
+    rows = [f"{START + 1},\"'=SUM(A1)\",123456789.123456789,123456789.5",
+            f'{START + 2},"A, B",0.000000000,2', f"{START + 3},007,1,1.01"]
+    plain = "ts,symbol,bid,ask\n" + "\n".join(rows) + "\n"
+    (tmp_path / "quotes.csv").write_text(plain)
+    read(tmp_path / "quotes.csv", "--out", tmp_path / "quotes.parquet")
+    table = pq.read_table(tmp_path / "quotes.parquet", page_checksum_verification=True)
+    assert table["ts"].type == pa.timestamp("ns", "UTC")
+    assert table["ts"].cast("int64").to_pylist() == [START + 1, START + 2, START + 3]
+    assert table["symbol"].to_pylist() == ["=SUM(A1)", "A, B", "007"]
+    assert table["bid"].to_pylist() == [Decimal("123456789.123456789"), 0, 1]
+    assert read(tmp_path / "quotes.parquet") == read(tmp_path / "quotes.csv") == plain
+
+
+def test_a_full_disk_is_told(tmp_path):
+    ticks().to_parquet(tmp_path / "quotes.parquet")
+    os.symlink("/dev/full", tmp_path / "full.parquet")
+    failed = comove("export", "correlations", tmp_path / "quotes.parquet", "--version",
+                    START // 10**9 + 10, "--out", tmp_path / "full.parquet", check=False)
+    assert failed.returncode == 1 and "full.parquet: cannot be written" in failed.stderr
+
+
+def test_it_is_fed_once_exported_and_replayed_with_the_same_digests(tmp_path):
+    made, exported = tmp_path / "made.parquet", tmp_path / "exported.parquet"
+    comove("gen", "--instruments", 50, "--rate", 500, "--seconds", 90, "--history", 0,
+           "--start", START // 10**9,
+           "--out", made)
+    quotes = pq.read_metadata(made).num_rows
+
+    def digests(file):
+        return [(each["version"], each["digest"])
+                for each in json_lines(comove("replay", file, "--json").stdout) if "digest" in each]
+
+    wanted = digests(made)
+    with LocalCluster(tmp_path / "data", "--searchers", 0) as cluster:
+        for _ in range(2):
+            cluster.run("feed", made)
+        cluster.run("split", "NOBODY", "2:1", "--at", "2026-03-11T00:00Z")
+        wait_for(lambda: cluster.run("export", "results", check=False).stdout)
+        cluster.run("export", "quotes", "--out", exported)
+        (tmp_path / "exported.csv").write_text(cluster.run("export", "quotes").stdout)
+        pairs = ["export", "correlations", "--version", wanted[60][0]]
+        cluster.run(*pairs, "--out", tmp_path / "pairs.parquet")
+        (tmp_path / "pairs.csv").write_text(cluster.run(*pairs).stdout)
+    table = pq.read_table(exported)
+    assert table.column_names == ["ts", "symbol", "bid", "ask", "version", "split"]
+    assert table.num_rows == quotes + 1
+    assert read(exported, "--jumps=keep") == read(tmp_path / "exported.csv", "--jumps=keep")
+    assert len(wanted) > 80 and digests(exported)[:len(wanted)] == wanted
+    pd.testing.assert_frame_equal(
+        pd.read_parquet(tmp_path / "pairs.parquet"), check_exact=True,
+        right=pd.read_csv(tmp_path / "pairs.csv", float_precision="round_trip", na_filter=False))
