@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -10,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from support import BINARY
+from support.fetched import fetched
 from support.planned import PlannedCluster
 from support.python_client import install_python_client
 
@@ -32,7 +32,4 @@ def secured(tmp_path):
 @pytest.fixture(scope="session")
 def arrow_python():
     """A Python with current pandas and pyarrow."""
-    if shutil.which("micromamba") is None:
-        pytest.skip("pyarrow comes from conda-forge, which needs micromamba")
-    script = Path(__file__).parents[2] / "scripts" / "fetch"
-    return subprocess.check_output([script, "pandas"], text=True).strip() + "/python"
+    return str(fetched("pandas") / "python")

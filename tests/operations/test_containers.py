@@ -54,6 +54,23 @@ def test_the_image_runs_the_main_job_without_root_on_a_read_only_root(image, tmp
     assert up.returncode == 0
 
 
+def test_a_node_heeds_a_limit_on_memory_that_is_under_the_files(image, tmp_path):
+    (tmp_path / "hosts").write_text("127.0.0.1 4 16\n")
+    comove("plan", "--hosts", tmp_path / "hosts", "--out", tmp_path / "cluster.toml")
+    tmp_path.chmod(0o777)
+    (tmp_path / "groups/memory").mkdir(parents=True)
+    for file in ("memory.max", "memory/memory.limit_in_bytes"):
+        (tmp_path / "groups" / file).write_text("2147483648\n")
+    mounts = [(tmp_path, "/data", "rw"), (tmp_path / "groups", "/sys/fs/cgroup", "ro")]
+    with own_network():
+        node = image.start(["node", "--cluster=/data/cluster.toml", "--name=judge-1",
+                            "--data=/data/judge"], mounts, stderr=subprocess.PIPE)
+        said = node.stderr.readline()
+        node.kill()
+        node.wait()
+    assert "gives 127.0.0.1 16 GB of memory, but its control group allows 2 GB" in said
+
+
 def test_the_image_knows_time_zones(image):
     reader = image.start(["read", "-", "--zone=Asia/Tokyo"], stdin=subprocess.PIPE,
                          stdout=subprocess.PIPE)

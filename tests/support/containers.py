@@ -35,7 +35,7 @@ class Image:
             (self.root / folder).mkdir(exist_ok=True)
         for source, target, mode in mounts:
             point = self.root / target.lstrip("/")
-            point.mkdir(exist_ok=True) if source.is_dir() else point.touch()
+            point.mkdir(parents=True, exist_ok=True) if source.is_dir() else point.touch()
             script.append(f"mount --bind -o {mode} {source} {point}")
         command = self.process["args"]
         if arguments is not None:

@@ -7,9 +7,9 @@ import subprocess
 from pathlib import Path
 
 from support.cluster import reserve_ports, wait_for
+from support.fetched import fetched
 
 KEYS = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "testtest"}
-FETCH = Path(__file__).parents[2] / "scripts" / "fetch"
 
 
 class Minio:
@@ -17,7 +17,7 @@ class Minio:
 
     def __init__(self, folder):
         self.folder = Path(folder)
-        self._programs = Path(subprocess.check_output([FETCH, "minio"], text=True).strip())
+        self._programs = fetched("minio")
         self.port, self._reservation = reserve_ports()
         self.url = f"http://127.0.0.1:{self.port}/bucket"
 
