@@ -8,6 +8,7 @@
 #include <set>
 #include <span>
 
+#include "catalog/list_edit.hpp"
 #include "catalog/list_view.hpp"
 #include "sim/cluster/oracle.hpp"
 
@@ -38,6 +39,7 @@ void check_absences(const wire::ListResult& result, const Lives& lives, Names& b
 Lives for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
   Catalog catalog;
   Lives lives;
+  std::map<std::string, lists::EditBase> bases;
   /// By version and key: the definition at the seal, or else the first before the next seal.
   std::map<std::int64_t, std::map<std::string, lists::Definition>> due;
   for (const wire::Record& record : log.records) {
@@ -61,7 +63,12 @@ Lives for_each_result(const LogCopy& log, Names& breaches, const Visit& visit) {
     }
     wire::ListBatch batch;
     if (!batch.ParseFromString(record.lists())) breaches.emplace_back("a batch is malformed");
-    for (const wire::ListResult& stored : batch.results()) {
+    for (wire::ListResult& stored : *batch.mutable_results()) {
+      if ((!stored.edit().empty() && !lists::may_be_edit(stored)) ||
+          !bases[stored.view()].expand(stored)) {
+        breaches.push_back(fmt::format("view {}: an edit of what its run lacks", stored.view()));
+        continue;
+      }
       const lists::Definition list = due[stored.version()][lists::kViewPrefix + stored.view()];
       if (!list || list->definition() != stored.definition()) {
         breaches.push_back(fmt::format("view {}: a definition not in force", stored.view()));

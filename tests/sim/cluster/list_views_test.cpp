@@ -322,9 +322,11 @@ std::vector<std::string> sabotage(const std::string& whom,
   const bool is_for_screens = whom == "publisher";
   if (is_for_screens) firm.add_screens();
   firm.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
-    if (!to.starts_with(whom) || !message.has_lists()) return true;
+    if (!message.has_lists()) return true;
     wire::ListMessage inner = lists::list_message(message);
-    if (!inner.has_proposed() && !inner.has_committed()) return true;
+    inner.clear_takes_edits();  // Only a whole result can be spoilt unnoticed.
+    message.set_lists(inner.SerializeAsString());
+    if (!to.starts_with(whom) || (!inner.has_proposed() && !inner.has_committed())) return true;
     wire::ListBatch& batch =
         *(inner.has_proposed() ? inner.mutable_proposed() : inner.mutable_committed());
     for (wire::ListResult& result : *batch.mutable_results()) {

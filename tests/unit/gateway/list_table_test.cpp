@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.hpp"
+#include "catalog/list_edit.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -54,6 +55,30 @@ struct Books : testing::Test {
   Catalog catalog;
   ListTable book;
 };
+
+TEST_F(Books, TakeAnEditOnlyOfTheLastResultAndWithinItsRun) {
+  define("a");
+  lists::EditBase base;
+  int edits = 0;
+  for (std::int64_t version = 100; version < 100 + 2 * lists::kRunSeconds; seal(++version)) {
+    wire::ListResult whole = proposal("a", version);
+    base.edit(whole);
+    EXPECT_EQ(book.takes(whole), whole.edit().empty()) << "it is one or the other";
+    wire::ListResult edit = whole;
+    whole.clear_edit();
+    edit.clear_packed();
+    edit.set_edit("any");
+    edit.set_base_check(book.chain("a").check());
+    const bool starts_run = version == 100 || version == lists::start_of_run("a", version);
+    EXPECT_EQ(book.takes(edit), !starts_run);
+    edits += starts_run ? 0 : 1;
+    edit.set_base_check(edit.base_check() + 1);
+    EXPECT_FALSE(book.takes(edit));
+    EXPECT_TRUE(book.takes(whole));
+    commit(whole);
+  }
+  EXPECT_GE(edits, 2 * lists::kRunSeconds - 3);
+}
 
 TEST_F(Books, HaveNoNewsOfOtherEntriesOfTheCatalog) {
   const auto is_news = [&](const std::string& prefix) {

@@ -7,6 +7,7 @@
 
 #include "admission/list_admission.hpp"
 #include "base/trace.hpp"
+#include "catalog/list_edit.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/lists/list_queries.hpp"
 
@@ -54,6 +55,9 @@ int Leader::propose(wire::ListBatch& proposals, int first) {
     trace::mark(trace::Point::kListLogged);
     result.clear_sealed_at_ns();
     result.clear_fingerprint();
+    result.clear_base_check();
+    // No edit can follow a result without it.
+    if (appender_.format() < lists::kFirstFormatWithEdits) result.clear_check();
     teller.explain(result);
     bytes += result.ByteSizeLong();
     streams.at(ListTable::stream_number(result.view())).push_back(&result);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "catalog/list_edit.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::list_queries {
@@ -71,7 +72,8 @@ class Reading {
     from_ = first_possible(from, query_, ledger_.lists());
     to_ = to;
     if (from_ > to_ || to_ == 0) return finish();
-    read_from(ListTable::first_key(from_));
+    base_ = {};
+    read_from(ListTable::first_key(looks_ahead_ ? from_ : lists::start_of_run(query_.view(), from_)));
   }
 
   void read_from(std::int64_t key) {
@@ -101,8 +103,10 @@ class Reading {
   bool take(wire::ListBatch& batch) {
     from_ = std::max(from_, batch.open_from());
     for (wire::ListResult& result : *batch.mutable_results()) {
-      if (result.view() != query_.view() || result.version() < from_) continue;
+      if (result.view() != query_.view()) continue;
       if (result.version() > to_) return false;
+      // An edit is gone with the start of its run.
+      if (!(looks_ahead_ || base_.expand(result)) || result.version() < from_) continue;
       if (!found_.empty() &&
           (bytes_ > kPageBytes || result.definition() != found_[0].result.definition())) {
         page_.set_next(result.version());
@@ -175,6 +179,7 @@ class Reading {
   bool looks_ahead_ = false;
   int reads_ = 0;
   std::size_t bytes_ = 0;
+  lists::EditBase base_;
   std::vector<Found> found_;
   wire::Page page_;
   Handle reading_;
@@ -243,7 +248,7 @@ bool starts_late(const wire::Query& query, const log::ReplicatedLog& log, const 
   const std::int64_t from = query.kind() == wire::Query::RESULTS
                                 ? first_possible(query.from(), query, ledger.lists())
                                 : std::min(query.to(), known_until(query, ledger));
-  return ListTable::first_key(from) <
+  return ListTable::first_key(lists::start_of_run(query.view(), from)) <
          log.first_key(ListTable::stream_of(query.view())).value_or(kLastKey);
 }
 

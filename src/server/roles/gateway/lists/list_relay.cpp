@@ -43,7 +43,7 @@ void ListRelay::Follower::take(const wire::ListFollow& request) {
   } else if (held_from_) {
     const std::int64_t from = std::max(*std::exchange(held_from_, {}), request.has_before());
     for (const std::string& view : views_) {
-      if (relay_.topics_.at(view).key >= from) owe_greeting(view);
+      if (relay_.topics_.at(view).key >= from) owe_greeting(view, from);
     }
   }
   relay_.was_current_ = relay_.is_current_();
@@ -59,8 +59,9 @@ void ListRelay::Follower::stop(const std::string& view) {
   }
 }
 
-void ListRelay::Follower::owe_greeting(const std::string& view) {
-  std::ranges::find(relay_.topics_.at(view).readers, this, &Reader::follower)->is_greeted = false;
+void ListRelay::Follower::owe_greeting(const std::string& view, std::int64_t has_before) {
+  Reader& reader = *std::ranges::find(relay_.topics_.at(view).readers, this, &Reader::follower);
+  if (std::exchange(reader.is_greeted, false)) reader.has_before = has_before;
   ungreeted_.insert(view);
 }
 
@@ -75,8 +76,9 @@ void ListRelay::Follower::greet() {
     reader.is_greeted = true;
     const lists::Definition list = relay_.committed_.definition(view);
     if (list && topic.definition == list->definition()) {
+      if (topic.previous_key >= reader.has_before) topic.fold();
       bytes +=
-          topic.last.size() + (reader.definition == topic.definition ? 0 : list->ByteSizeLong());
+          topic.last().size() + (reader.definition == topic.definition ? 0 : list->ByteSizeLong());
       relay_.queue(view, topic, reader);
       continue;
     }
@@ -117,6 +119,18 @@ void ListRelay::Follower::report() {
   flush(std::move(rest));
 }
 
+void ListRelay::Topic::fold() {
+  if (last_at == 0) return;
+  wire::ListMessage message;
+  invariant(message.ParseFromString(run), "a run of results parses");
+  auto& results = *message.mutable_committed()->mutable_results();
+  lists::EditBase base;
+  for (wire::ListResult& result : results) base.expand(result);
+  results.DeleteSubrange(0, results.size() - 1);
+  message.SerializeToString(&run);
+  last_at = 0;
+}
+
 void ListRelay::publish(const std::string& serialized) {
   invariant(record_.ParseFromString(serialized), "a batch of results parses");
   trace::mark(trace::Point::kListCommitted, record_.results_size());
@@ -125,17 +139,21 @@ void ListRelay::publish(const std::string& serialized) {
   auto& borrowed = *single_.mutable_committed()->mutable_results();
   for (wire::ListResult& result : *record_.mutable_results()) {
     Topic& topic = topics_[result.view()];
+    if (result.edit().empty()) topic.run.clear();
+    topic.last_at = topic.run.size();
     borrowed.UnsafeArenaAddAllocated(&result);
-    single_.SerializeToString(&topic.last);
+    single_.AppendToString(&topic.run);
     borrowed.UnsafeArenaReleaseLast();
     topic.definition = result.definition();
     topic.decided_at_ns = record_.decided_at_ns();
-    topic.key = committed_.key();
+    topic.previous_key = std::exchange(topic.key, committed_.key());
+    newest_version_ = std::max(newest_version_, result.version());
     if (!is_source) continue;
     for (Reader& reader : topic.readers) {
       if (reader.is_greeted && !reader.follower->held_from_) queue(result.view(), topic, reader);
     }
   }
+  if (first_version_ == 0) first_version_ = newest_version_;
   if (flushing_) return;
   flushing_ = env_.after(0s, [this] {
     flushing_.reset();
@@ -154,7 +172,7 @@ void ListRelay::queue(const std::string& view, const Topic& topic, Reader& reade
     follower.flush();
   }
   follower.decided_at_ns_ = topic.decided_at_ns;
-  follower.unsent_ += topic.last;
+  follower.unsent_ += topic.last();
   if (before == topic.definition) return;
   wire::ListMessage message;
   *message.mutable_committed()->add_definitions() = *committed_.definition(view, topic.definition);
@@ -171,6 +189,7 @@ void ListRelay::greet_soon() {
 
 void ListRelay::restart() {
   was_current_ = false;
+  first_version_ = newest_version_ = 0;
   for (auto& [view, topic] : topics_) {
     topic = {.readers = std::move(topic.readers)};
     for (Reader& reader : topic.readers) reader = {reader.follower};

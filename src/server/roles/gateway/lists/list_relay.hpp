@@ -9,13 +9,15 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/list_edit.hpp"
 #include "roles/gateway/lists/list_table.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
 
 /// Passes the committed results of list views on to those who follow them, and never unpacks one. A
-/// result is encoded once, and then only copied for each follower that it is due to.
+/// result is encoded once, and then only copied for each follower that it is due to. An edit is made
+/// whole only for one who may lack what it edits.
 class ListRelay {
  public:
   static constexpr std::size_t kMaxFollowed = 4 * lists::kMaxViews;
@@ -35,7 +37,7 @@ class ListRelay {
     friend ListRelay;
 
     void stop(const std::string& view);
-    void owe_greeting(const std::string& view);
+    void owe_greeting(const std::string& view, std::int64_t has_before);
     void greet();
     void flush(wire::ListMessage rest = {});
     void report();
@@ -63,6 +65,10 @@ class ListRelay {
   /// The ledger has been replaced by a checkpoint.
   void restart();
   void set_leading(bool leads) { leads_ = leads; }
+  /// Whether it has passed on a run of every view, and so can make the next edits whole.
+  bool has_bases() const {
+    return first_version_ != 0 && newest_version_ - first_version_ >= lists::kRunSeconds;
+  }
   /// Call it every few milliseconds.
   void tick();
 
@@ -70,16 +76,25 @@ class ListRelay {
   struct Reader {
     Follower* follower = nullptr;
     std::uint64_t definition = 0;  ///< The last that it was sent.
+    std::int64_t has_before = 0;   ///< Until it is greeted: it has the results before this key.
     bool is_greeted = false;
   };
 
   struct Topic {
+    std::string_view last() const { return std::string_view(run).substr(last_at); }
+    /// Makes the last result whole, and forgets those before it.
+    void fold();
+
     std::vector<Reader> readers;
-    /// The view's last result since this gateway started, as an encoded ListMessage, or empty.
-    std::string last;
+    /// The view's results since this gateway started, from the last whole one on, as encoded
+    /// ListMessages.
+    std::string run;
+    std::size_t last_at = 0;
     std::uint64_t definition = 0;
     std::int64_t decided_at_ns = 0;
+    /// Of the last result, and of the one before.
     std::int64_t key = 0;
+    std::int64_t previous_key = 0;
   };
 
   void queue(const std::string& view, const Topic& topic, Reader& reader) const;
@@ -94,6 +109,9 @@ class ListRelay {
   /// Of the views that are in force or followed.
   NameMap<Topic> topics_;
   std::uint64_t revision_ = 0;
+  /// Of the results that it has passed on.
+  std::int64_t first_version_ = 0;
+  std::int64_t newest_version_ = 0;
   /// These two are kept for the sake of their memory.
   wire::ListBatch record_;
   wire::ListMessage single_;

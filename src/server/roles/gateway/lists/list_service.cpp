@@ -32,6 +32,7 @@ void ListService::receive(Caller& caller, wire::ListMessage& message) {
   if (message.has_proposed()) return take(caller, message);
   if (!wire::is_name(message.pulse().judge())) throw Error("a judge's pulse has its name");
   placer_.value().take(message, env_.now());
+  caller.is_judge = true;
   tell_term(caller, message.pulsed_at_ns());
 }
 
@@ -42,6 +43,7 @@ void ListService::take(Caller& caller, wire::ListMessage& message) {
     knows_more |= result.follows() > book.chain(result.view()).last();
     if (book.takes(result) && std::cmp_less(proposals_.results_size(), 4 * lists::kMaxViews)) {
       placer_.value().take(message.judge(), result, env_.now());
+      tell_soon(result);
       proposals_.add_results()->Swap(&result);
     }
   }
@@ -51,6 +53,24 @@ void ListService::take(Caller& caller, wire::ListMessage& message) {
     caller.link->send(lists::encode(answer));
   }
   log_soon();
+}
+
+/// A judge that had to wait for the commit would meanwhile work out the same results again.
+void ListService::tell_soon(const wire::ListResult& taken) {
+  if (taken.version() < untold_.version()) return;
+  if (taken.version() > untold_.version()) untold_.clear_views();
+  untold_.set_version(taken.version());
+  untold_.add_views(lists::stable_hash(taken.view()));
+  if (telling_) return;
+  telling_ = env_.after(kTellPeriod, [this] {
+    telling_.reset();
+    wire::ListMessage message;
+    message.mutable_logged()->Swap(&untold_);
+    const wire::Frame frame = lists::encode(message);
+    for (const Caller& caller : callers_) {
+      if (caller.is_judge) caller.link->send(frame);
+    }
+  });
 }
 
 void ListService::log_soon() {
@@ -82,6 +102,9 @@ void ListService::forward(wire::ListMessage& message) {
 void ListService::tell_term(const Caller& caller, std::int64_t pulsed_at_ns) const {
   wire::ListMessage message;
   message.set_term(term_);
+  // A follower who cannot be given an edit's base would have to read each result from the log.
+  message.set_takes_edits(leader_->ledger().format() >= lists::kFirstFormatWithEdits &&
+                          relay_.has_bases());
   message.set_pulsed_at_ns(pulsed_at_ns);
   caller.link->send(lists::encode(message));
 }
@@ -91,6 +114,8 @@ void ListService::set_leader(Leader* leader, std::uint64_t term) {
   term_ = term;
   to_leader_.reset();
   drop_proposals();
+  untold_.Clear();
+  telling_.reset();
   relay_.set_leading(leader != nullptr);
   placer_.reset();
   if (leader == nullptr) return;

@@ -23,6 +23,8 @@ class ListService {
   static constexpr std::size_t kMaxBacklogBytes = 2 * Catalog::kMaxBytes;
   /// Proposals are logged together, at most this often.
   static constexpr Duration kBatchPeriod = 1ms;
+  /// Judges are told this often which results have come.
+  static constexpr Duration kTellPeriod = 4ms;
 
   struct Handlers {
     /// Null if no other gateway is known to lead.
@@ -57,10 +59,12 @@ class ListService {
 
     std::unique_ptr<Link> link;
     ListRelay::Follower follower;
+    bool is_judge = false;
   };
 
   void receive(Caller& caller, wire::ListMessage& message);
   void take(Caller& caller, wire::ListMessage& message);
+  void tell_soon(const wire::ListResult& taken);
   void log_soon();
   void log_proposals();
   void drop_proposals();
@@ -81,6 +85,9 @@ class ListService {
   int next_proposal_ = 0;  ///< Those before it have been dealt with.
   Instant logged_at_;
   Handle logging_;
+  /// Of the newest version.
+  wire::ListLogged untold_;
+  Handle telling_;
 
   /// It is dialled when first needed, and kept for the term.
   std::unique_ptr<Dialer> to_leader_;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "catalog/list_edit.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -25,6 +26,16 @@ void remove_former(wire::CatalogChange& change, std::string_view view, std::int6
   wire::CatalogEntry& entry = *change.add_writes();
   entry.set_key(lists::former_key(view, until));
   entry.set_removed(true);
+}
+
+/// Whether it is whole, or else an edit of the very bytes that the view's last result has.
+bool is_readable(const wire::ListResult& proposal, const ListTable::Chain& chain) {
+  if (proposal.packed().empty() == proposal.edit().empty() ||
+      proposal.packed().size() + proposal.edit().size() > lists::kMaxPackedBytes) {
+    return false;
+  }
+  return proposal.edit().empty() || (chain.check() != 0 && proposal.base_check() == chain.check() &&
+                                     lists::may_be_edit(proposal));
 }
 
 }  // namespace
@@ -174,6 +185,7 @@ void ListTable::add_batch(const std::string& serialized) {
     if (chain.first() == 0) chain.set_first(result.version());
     chain.set_last(result.version());
     chain.set_next_group_id(result.next_group_id());
+    chain.set_check(result.check());
     chain.clear_absences();
   }
 }
@@ -322,8 +334,8 @@ bool ListTable::takes(const wire::ListResult& proposal) const {
   return (list ? is_by(list->definition(), list->fingerprint())
                : known.is_under_way && is_by(known.definition, known.fingerprint)) &&
          proposal.follows() == known.chain.last() && proposal.version() > proposal.follows() &&
-         has_seal(proposal.version(), proposal.sealed_at_ns()) && !proposal.packed().empty() &&
-         proposal.packed().size() <= lists::kMaxPackedBytes;
+         has_seal(proposal.version(), proposal.sealed_at_ns()) &&
+         is_readable(proposal, known.chain);
 }
 
 std::size_t ListTable::lag() const {

@@ -51,6 +51,7 @@ class PlacedViews {
   struct Draft {
     ListWorker::Draft made;
     Instant due_at;
+    int offers = 0;
   };
 
   struct Open {
@@ -64,8 +65,9 @@ class PlacedViews {
     lists::Formers formers;
     /// The log's last result, or only its version and next id. Null until that is known.
     ResultPtr last;
-    /// Gives it whole, if it is at hand but has not been unpacked.
-    std::function<wire::Result()> read_last;
+    /// As in ListWorker::Order.
+    std::shared_ptr<const wire::ListResult> stored;
+    lists::Definition stored_list;
     bool is_standby = false;
     ListWorker* worker = nullptr;
     /// `last` is still being read. A result that followed it now would give its groups new ids.
@@ -88,6 +90,7 @@ class PlacedViews {
   void take_result(const wire::Result& result);
   void do_without_last(const std::string& name);
   void take_drafts(std::vector<ListWorker::Draft>& drafts);
+  void take_logged(const wire::ListLogged& logged);
   void take_leader(std::uint64_t term, Instant pulsed_at);
   static void start_from_last(const std::string& name, View& view);
   static void go_on(const std::string& name, View& view);
