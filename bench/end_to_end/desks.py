@@ -30,6 +30,7 @@ KINDS: list[tuple[int, Json]] = [
     (5, {"emerging": True}),
 ]
 PATIENCE_S = 5
+CALLERS = 8
 
 
 class Api:
@@ -128,9 +129,10 @@ class Desks:
         self.first_result_ms.append(1e3 * (time.monotonic() - start))
 
     def create_at_once(self, views: list[tuple[str, Json]]) -> None:
-        for name, body in views:
-            self.put(name, body)
-            self.names.append(name)
+        with ThreadPoolExecutor(CALLERS) as pool:
+            for made in [pool.submit(self.put, *view) for view in views]:
+                made.result()
+        self.names += [name for name, _ in views]
         if views:
             self.api.ask(f"/v1/latest?view={self.names[-1]}")
 

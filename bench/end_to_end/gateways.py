@@ -3,25 +3,48 @@
     python3 bench/end_to_end/gateways.py --views 4000 --books 20000 --trades 5000
 
 Other flags go to bench_gateways. It prints one line of JSON: the time from a result's proposal to
-its followers, that of a trade, and each gateway's processor ms in a second, the leader's first.
+its followers, that of a trade and of a quote's receipt, and each gateway's processor ms, messages
+and bytes in a second, the leader's first.
 """
 
 import argparse
 import contextlib
 import json
+import re
+import signal
+import ssl
 import subprocess
 import tempfile
 import time
+import tomllib
+import urllib.request
 from pathlib import Path
 
 from commands import BINARY, Comove, Json, running
 
 
-def processor_ms(pid: int) -> tuple[float, float]:
+COUNTERS = "sent_messages", "received_messages", "sent_bytes"
+
+
+def processor_ms(pid: int) -> Json:
     """Of its loop, and of all its threads."""
     used = {int(task.name): int((task / "schedstat").read_text().split()[0]) / 1e6
             for task in Path(f"/proc/{pid}/task").iterdir()}
-    return used[pid], sum(used.values())
+    return {"loop_ms": used[pid], "process_ms": sum(used.values())}
+
+
+def counters_of(node: Json, cluster: Path) -> Json:
+    credentials = tomllib.loads(cluster.read_text()).get("credentials")
+    request = urllib.request.Request(
+        f"http{'s' if credentials else ''}://{node['host']}:{node['metrics_port']}/metrics")
+    tls = None
+    if credentials:
+        token = (cluster.parent / credentials["view_token"]).read_text().strip()
+        request.add_header("Authorization", f"Bearer {token}")
+        tls = ssl.create_default_context(cafile=cluster.parent / credentials["authority"])
+    with urllib.request.urlopen(request, context=tls) as page:
+        figures = dict(re.findall(r"^comove_(\w+)_total\S* (\S+)", page.read().decode(), re.M))
+    return {name: float(figures[name]) for name in COUNTERS}
 
 
 def gateways_of(comove: Comove) -> list[Json]:
@@ -55,20 +78,28 @@ def main() -> None:
             stack.callback(process.kill)
             pids[name] = process.pid
         comove.run("gateways", "found", "--wait", 60)
-        stack.enter_context(running(comove.command("gen", *options.gen.split())))
+        gen = stack.enter_context(running(comove.command("gen", "--json", *options.gen.split())))
         flags = ["--cluster", str(comove.cluster), "--seconds", str(options.seconds), *rest]
         load = stack.enter_context(running([str(options.load), *flags]))
         assert load.stdout and load.stdout.readline(), "the load did not start"
         if options.perf:
             perf = f"perf record -q -e cpu-clock -F 5000 -k realtime -o {options.perf} -p"
             stack.enter_context(running([*perf.split(), ",".join(map(str, pids.values()))]))
-        before = {name: processor_ms(pid) for name, pid in pids.items()}
+        nodes = gateways_of(comove)
+
+        def read() -> dict[str, Json]:
+            return {node["name"]: processor_ms(pids[node["name"]]) | counters_of(node, comove.cluster)
+                    for node in nodes}
+
+        before = read()
         time.sleep(options.seconds)
-        after = {name: processor_ms(pid) for name, pid in pids.items()}
+        after = read()
         report = json.loads(load.stdout.readline())
         names = [it["name"] for it in sorted(gateways_of(comove), key=lambda it: not it["leader"])]
-    for place, key in enumerate(("loop_ms", "process_ms")):
-        report[key] = [round((after[n][place] - before[n][place]) / options.seconds) for n in names]
+        gen.send_signal(signal.SIGINT)
+        report["feed"] = json.loads(gen.communicate()[0])
+    for key in after[names[0]]:
+        report[key] = [round((after[n][key] - before[n][key]) / options.seconds) for n in names]
     print(json.dumps(report | {"leader_pid": pids[names[0]]}))
 
 

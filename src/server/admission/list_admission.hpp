@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "admission/census.hpp"
 #include "base/time.hpp"
 #include "catalog/list_view.hpp"
 
@@ -33,9 +34,15 @@ struct Refusal {
 ///
 /// Its conditions are that this view and the room are as in `catalog`, so on a CONFLICT decide
 /// again. Once it is made, its first result is at latest that of the step after the entry's
-/// `sealed`. An empty owner, as in an open cluster, is bound only by the cluster's room.
+/// `sealed`. An empty owner, as in an open cluster, is bound only by the cluster's room. A
+/// `census` that is kept from call to call saves time.
 std::variant<wire::CatalogChange, Refusal> admit(wire::ListView wanted, const Catalog& catalog,
-                                                 const wire::Settings& settings, UnixNanos now);
+                                                 const wire::Settings& settings, UnixNanos now, Census* census = nullptr);
+
+/// For the leader, whose catalog is never behind: lifts a change's condition on the room if the view
+/// still passes the limits. So changes of different views do not conflict. `time_ns` is set.
+void admit_again(wire::CatalogChange& change, const Catalog& catalog,
+                 const wire::Settings& settings, Census& census);
 
 /// The change that drops the view, on condition that it is as in `catalog`.
 wire::CatalogChange drop(const std::string& name, const Catalog& catalog);

@@ -66,8 +66,7 @@ void Jobs::start(Job job) {
 
 void Jobs::line_up(Ref job) {
   if (job->call) {
-    // Each change of a view is conditional on the room that the last left.
-    job->turn = job->call->kind == KeyKind::kView ? lists::kViewPrefix : job->call->key;
+    job->turn = job->call->key;
     std::deque<Ref>& line = turns_[job->turn];
     line.push_back(job);
     if (line.size() > 1) return;

@@ -38,7 +38,7 @@ class Jobs {
   static constexpr std::size_t kMostWaitingOfOne = 1024;
   /// A job counts once more for each this many bytes of its body.
   static constexpr std::size_t kBodyBytes = 16 << 10;
-  /// Changes of views count this many times, since they all take turns.
+  /// Changes of views count this many times, since each is weighed against all views.
   static constexpr std::size_t kViewWeight = 8;
   static constexpr Duration kPatience = 15s;
 

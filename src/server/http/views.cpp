@@ -185,7 +185,7 @@ Jobs::Step Views::put(const Call& call, const ViewBody& body) {
                                        found->id, wanted.shares().empty() ? "" : ", shared with ",
                                        fmt::join(wanted.shares(), ", "));
   auto verdict =
-      lists::admit(std::move(wanted), catalog_->copy(), *publisher_.settings(), registry_.now());
+      lists::admit(std::move(wanted), catalog_->copy(), *publisher_.settings(), registry_.now(), &census_);
   auto* admitted = std::get_if<wire::CatalogChange>(&verdict);
   // It may be a repeat, whose first try has itself spoiled the condition.
   if (admitted != nullptr && admitted->writes().empty()) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "admission/census.hpp"
 #include "catalog/list_view.hpp"
 #include "client/catalog_client.hpp"
 #include "http/jobs.hpp"
@@ -65,6 +66,7 @@ class Views {
   users::Registry& registry_;
   /// By id.
   std::map<std::string, lists::Definition, std::less<>> views_;
+  lists::Census census_;
   std::optional<CatalogClient> catalog_;
   std::optional<Jobs> jobs_;
 };

@@ -155,6 +155,55 @@ TEST(Admission, TwoPublishersCannotBothGiveAwayTheSameRoom) {
   EXPECT_FALSE(firm.make(std::get<wire::CatalogChange>(second)));
 }
 
+/// How many of these changes are made, if all are decided at once and the leader then has its say.
+int make_at_once(Firm& firm, int views, int size, const std::string& owner) {
+  std::vector<wire::CatalogChange> changes;
+  changes.reserve(views);
+  for (int view = 0; view < views; ++view) {
+    const wire::ListView list = list_of(fmt::format("{}{}", owner, view), size, owner);
+    changes.push_back(std::get<0>(admit(list, firm.catalog, firm.settings, firm.now)));
+  }
+  Census census;
+  int made = 0;
+  for (wire::CatalogChange& change : changes) {
+    change.set_time_ns(count(firm.now));
+    admit_again(change, firm.catalog, firm.settings, census);
+    made += firm.make(change) ? 1 : 0;
+  }
+  return made;
+}
+
+TEST(Admission, TheLeaderLetsChangesPassEachOtherUpToTheSameLimits) {
+  for (const auto& [owner, limit] : {std::pair{"", "room"}, {"ann", "owner_cost"}}) {
+    Firm firm({"a"});
+    const int fitting = Firm({"a"}).fill(limit, owner);
+    EXPECT_EQ(make_at_once(firm, fitting + 10, 2000, owner), fitting);
+  }
+  Firm firm;
+  EXPECT_EQ(make_at_once(firm, 150, 10, "ann"), 120);
+}
+
+TEST(Admission, AKeptCensusIsAsAFreshOne) {
+  Firm firm;
+  Census kept;
+  const auto figures = [&](Census& census) {
+    std::vector<std::tuple<std::string, std::string, double, std::size_t>> all;
+    for (const Census::View& view : census.take(firm.catalog, firm.settings)) {
+      all.emplace_back(view.key, view.owner, view.load.time_us, view.bytes);
+    }
+    return all;
+  };
+  for (int turn = 0; turn < 60; ++turn) {
+    const std::string name = fmt::format("v{}", turn * 7 % 11);
+    turn % 4 == 3 ? void(firm.make(drop(name, firm.catalog)))
+                  : void(firm.put(list_of(name, 10 + turn, turn % 2 == 0 ? "ann" : "")));
+    if (turn % 20 == 10) firm.settings.set_window(100 + turn);
+    Census fresh;
+    EXPECT_EQ(figures(kept), figures(fresh));
+  }
+  EXPECT_GT(figures(kept).size(), 5);
+}
+
 TEST(Admission, BoundsEachOwnersRateOfChange) {
   Firm firm;
   int changes = 0;

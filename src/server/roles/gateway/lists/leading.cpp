@@ -77,8 +77,9 @@ int Leader::propose(wire::ListBatch& proposals, int first) {
   return next;
 }
 
-/// Its sender then gets a conflict, and decides again.
-void Leader::void_if_outdated(wire::CatalogChange& change) const {
+/// If it is outdated, its sender gets a conflict, and decides again.
+void Leader::review_views(wire::CatalogChange& change) {
+  lists::admit_again(change, ledger_.catalog(), ledger_.settings(), census_);
   if (!lists::is_outdated(change, ledger_.settings())) return;
   change.add_conditions()->set_revision(1);  // No entry has an empty key.
 }
