@@ -1,5 +1,5 @@
 // Loads gateways as a large firm's judges, publishers and traders would, without their own work:
-// each result is the same filler. bench/end_to_end/gateways.py runs it.
+// each result is filler, of which a part is new. bench/end_to_end/gateways.py runs it.
 
 #include <fmt/format.h>
 
@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "catalog/book_entry.hpp"
+#include "catalog/list_edit.hpp"
 #include "client/catalog_client.hpp"
 #include "client/list_follower.hpp"
 #include "client/log_follower.hpp"
@@ -25,7 +26,9 @@ namespace {
 struct Options {
   std::string cluster;
   int views = 4000;
-  int result_bytes = 900;
+  int result_bytes = 1700;
+  int new_bytes = 400;
+  bool edits = true;
   int spread_ms = 40;
   int judges = 6;
   int publishers = 6;
@@ -35,7 +38,7 @@ struct Options {
   int seconds = 15;
 };
 
-constexpr Duration kWarmUp = 4s;
+constexpr Duration kWarmUp = 4s + 1s * lists::kRunSeconds;
 constexpr int kFirstNumber = 10'000;
 
 std::string view_name(int number) {
@@ -101,6 +104,8 @@ class Judge {
         name_(fmt::format("judge-{}", rank + 1)),
         rank_(rank),
         last_(firm.options.views),
+        drafts_(firm.options.views),
+        bases_(firm.options.views),
         results_(env, firm.cluster, name_,
                  {.on_result = [](const wire::Result&) {},
                   .judges_age = false,
@@ -120,11 +125,6 @@ class Judge {
         results_.follow(view_name(view));
       }
     }
-    wire::PackedResult packed;
-    packed.mutable_rest()->set_step_s(1);
-    packed.mutable_rest()->set_notice(std::string(firm.options.result_bytes, 'r'));
-    packed.add_positions(0);
-    draft_.set_packed(packed.SerializeAsString());
   }
 
  private:
@@ -139,9 +139,34 @@ class Judge {
   }
 
   void take(const wire::Step& step) {
-    draft_.set_version(step.version());
-    draft_.set_sealed_at_ns(step.sealed_at_ns());
+    sealed_at_ns_ = step.sealed_at_ns();
+    version_ = step.version();
     propose(rank_, env_.now());
+    drafting_ = env_.after(500ms, [this] { draft(version_ + 1); });
+  }
+
+  /// Ahead of the close, since a real judge has a crew for this.
+  void draft(std::int64_t version) {
+    const Options& options = firm_.options;
+    wire::PackedResult packed;
+    packed.mutable_rest()->set_step_s(1);
+    packed.mutable_rest()->set_notice(std::string(options.result_bytes - options.new_bytes, 'r'));
+    packed.add_positions(0);
+    for (int view = rank_; view < options.views; view += options.judges) {
+      packed.mutable_rest()->clear_spells();
+      for (int i = 0; i < options.new_bytes / 4; ++i) packed.mutable_rest()->add_spells(random_() >> 36);
+      const wire::ListView& list = *firm_.definitions[view];
+      wire::ListResult& result = drafts_[view] = {};
+      result.set_view(list.view().name());
+      result.set_definition(list.definition());
+      result.set_fingerprint(list.fingerprint());
+      result.set_version(version);
+      result.set_follows(last_[view]);
+      result.set_packed(packed.SerializeAsString());
+      bases_[view].edit(result);
+      const bool is_edit = !result.edit().empty() && options.edits && results_.leader_takes_edits();
+      is_edit ? result.clear_packed() : result.clear_edit();
+    }
   }
 
   void propose(int view, Instant began) {
@@ -149,12 +174,9 @@ class Judge {
     const double share = (env_.now() - began + 1ms) / (options.spread_ms * 1.0ms);
     wire::ListMessage message;
     for (; view < std::min(share, 1.0) * options.views; view += options.judges) {
-      const wire::ListView& list = *firm_.definitions[view];
-      wire::ListResult& result = *message.mutable_proposed()->add_results() = draft_;
-      result.set_view(list.view().name());
-      result.set_definition(list.definition());
-      result.set_fingerprint(list.fingerprint());
-      result.set_follows(last_[view]);
+      if (drafts_[view].version() != version_) continue;
+      drafts_[view].set_sealed_at_ns(sealed_at_ns_);
+      message.mutable_proposed()->add_results()->Swap(&drafts_[view]);
       firm_.proposed_at[view] = env_.now();
     }
     if (message.has_proposed()) results_.send(message);
@@ -166,10 +188,15 @@ class Judge {
   std::string name_;
   int rank_;
   std::vector<std::int64_t> last_;
-  wire::ListResult draft_;
+  std::vector<wire::ListResult> drafts_;
+  std::vector<lists::EditBase> bases_;
+  std::mt19937_64 random_;
+  std::int64_t version_ = 0;
+  std::int64_t sealed_at_ns_ = 0;
   ListFollower results_;
   LogFollower steps_;
   Handle pulsing_;
+  Handle drafting_;
   Handle proposing_;
 };
 
@@ -308,6 +335,8 @@ int main(int argc, char** argv) try {
   app.add_option("--cluster", options.cluster)->required();
   app.add_option("--views", options.views);
   app.add_option("--result-bytes", options.result_bytes);
+  app.add_option("--new-bytes", options.new_bytes, "Of those, in each version");
+  app.add_flag("--edits,!--no-edits", options.edits);
   app.add_option("--spread-ms", options.spread_ms, "In which the judges propose all results");
   app.add_option("--judges", options.judges);
   app.add_option("--publishers", options.publishers);

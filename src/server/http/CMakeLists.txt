@@ -1,5 +1,5 @@
-comove_library(http PUBLIC comove::history comove::publisher comove::risk comove::system comove::users
-                    PRIVATE comove::admission)
+comove_library(http PUBLIC comove::admission comove::history comove::publisher comove::risk
+                    comove::system comove::users)
 
 # The screen parses CSV with d3-dsv. Its copy, which git ignores, starts with the licence notice.
 find_file(DSV_MODULE d3-dsv/src/dsv.js PATHS /usr/share/nodejs REQUIRED)
