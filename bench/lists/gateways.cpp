@@ -154,7 +154,8 @@ class Judge {
     packed.add_positions(0);
     for (int view = rank_; view < options.views; view += options.judges) {
       packed.mutable_rest()->clear_spells();
-      for (int i = 0; i < options.new_bytes / 4; ++i) packed.mutable_rest()->add_spells(random_() >> 36);
+      for (int i = 0; i < options.new_bytes / 4; ++i)
+        packed.mutable_rest()->add_spells(random_() >> 36);
       const wire::ListView& list = *firm_.definitions[view];
       wire::ListResult& result = drafts_[view] = {};
       result.set_view(list.view().name());

@@ -43,6 +43,7 @@ Track::Shape Track::Shape::of(const wire::View& view, const wire::Settings& sett
           .horizon = view.horizon(),
           .market_neutral = view.market_neutral(),
           .robust = view.robust(),
+          .residual = view.residual(),
           .limit = clamp_of(settings)};
 }
 
@@ -176,6 +177,7 @@ Window Track::window(std::shared_ptr<const wire::Step> step, int view_index,
   count_moves(uncounted_);
   count_moments(united(uncounted_, cap_watch_.outdated(window_.caps_)));
   uncounted_.clear();
+  if (sums_ && shape_.residual) sums_->clear_means();
   if (sums_) window_.sums_ = std::make_shared<SlotSums>(*std::exchange(sums_, std::nullopt));
   ahead_.reset();
   return window_;
@@ -226,7 +228,10 @@ Place Track::make_place(const std::deque<TapeEntry>& entries, std::size_t at,
   Place place{entry.version, entry.returns, entry.returns};
   place.gaps = entry.gaps;
   place.passed_over = entry.passed_over;
-  if (shape_.horizon > 1 || entry.returns->largest() > shape_.limit) {
+  place.scale = entry.scale;
+  if (shape_.residual) {
+    place.returns = entry.residuals;
+  } else if (shape_.horizon > 1 || entry.returns->largest() > shape_.limit) {
     if (shape_.horizon == 1) totals_.clear();
     totals_.resize(keys.size());
     add_to_totals(*entry.returns, 1);

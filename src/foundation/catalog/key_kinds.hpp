@@ -20,9 +20,15 @@ enum class KeyKind : std::uint8_t {
   kBook,
   kHeldBook,
   kReplacedBook,
+  kTrades,
+  kTradeStream,
+  kRuleShard,
+  kChecker,
   kRule,
   kRuleState,
   kSignIn,
+  kInbox,
+  kOutage,
   kAlerts,
   kAlerting,
   kDestination,
@@ -38,6 +44,7 @@ enum class KeyKind : std::uint8_t {
   kArchive,
   kFormat,
   kGroupIds,
+  kFactors,
   kRestored,
 };
 

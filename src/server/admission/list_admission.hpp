@@ -37,10 +37,11 @@ struct Refusal {
 /// `sealed`. An empty owner, as in an open cluster, is bound only by the cluster's room. A
 /// `census` that is kept from call to call saves time.
 std::variant<wire::CatalogChange, Refusal> admit(wire::ListView wanted, const Catalog& catalog,
-                                                 const wire::Settings& settings, UnixNanos now, Census* census = nullptr);
+                                                 const wire::Settings& settings, UnixNanos now,
+                                                 Census* census = nullptr);
 
-/// For the leader, whose catalog is never behind: lifts a change's condition on the room if the view
-/// still passes the limits. So changes of different views do not conflict. `time_ns` is set.
+/// For the leader, whose catalog is never behind: lifts a change's condition on the room if the
+/// view still passes the limits. So changes of different views do not conflict. `time_ns` is set.
 void admit_again(wire::CatalogChange& change, const Catalog& catalog,
                  const wire::Settings& settings, Census& census);
 

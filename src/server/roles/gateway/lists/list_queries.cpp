@@ -73,7 +73,8 @@ class Reading {
     to_ = to;
     if (from_ > to_ || to_ == 0) return finish();
     base_ = {};
-    read_from(ListTable::first_key(looks_ahead_ ? from_ : lists::start_of_run(query_.view(), from_)));
+    read_from(
+        ListTable::first_key(looks_ahead_ ? from_ : lists::start_of_run(query_.view(), from_)));
   }
 
   void read_from(std::int64_t key) {

@@ -16,8 +16,8 @@
 namespace comove {
 
 /// Passes the committed results of list views on to those who follow them, and never unpacks one. A
-/// result is encoded once, and then only copied for each follower that it is due to. An edit is made
-/// whole only for one who may lack what it edits.
+/// result is encoded once, and then only copied for each follower that it is due to. An edit is
+/// made whole only for one who may lack what it edits.
 class ListRelay {
  public:
   static constexpr std::size_t kMaxFollowed = 4 * lists::kMaxViews;
