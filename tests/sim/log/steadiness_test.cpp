@@ -78,6 +78,15 @@ TEST_P(Steadiness, ALeaderThatStallsHandsOverBetweenClosesAndStaysAway) {
   EXPECT_THAT(phases, testing::ElementsAre(testing::AllOf(testing::Ge(300ms), testing::Le(850ms))));
 }
 
+TEST_P(Steadiness, ALeaderThatStallsALittleIsNamedButStays) {
+  const std::size_t first = leader;
+  for (int stall = 0; stall < 120; ++stall) {
+    cluster.machine(first).pause(7ms);
+    ASSERT_FALSE(moves_within(100ms));
+  }
+  EXPECT_THAT(symptoms(), testing::ElementsAre(std::pair{first, kStalls.name}));
+}
+
 TEST_P(Steadiness, ALeaderWithASlowDiskHandsOver) {
   afflict(Ailment::kSlowDisk, leader);
   EXPECT_TRUE(moves_within(3s));
