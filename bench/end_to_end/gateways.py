@@ -88,8 +88,8 @@ def main() -> None:
         nodes = gateways_of(comove)
 
         def read() -> dict[str, Json]:
-            return {node["name"]: processor_ms(pids[node["name"]]) | counters_of(node, comove.cluster)
-                    for node in nodes}
+            return {it["name"]: processor_ms(pids[it["name"]]) | counters_of(it, comove.cluster)
+                    for it in nodes}
 
         before = read()
         time.sleep(options.seconds)
