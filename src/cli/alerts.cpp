@@ -1,4 +1,5 @@
 // The commands for the inbox, and for a day's report.
+#include <absl/time/clock.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
 

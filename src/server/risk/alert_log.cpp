@@ -44,9 +44,10 @@ void add_to(wire::AlertPage& page, wire::Alert alert) {
 void write_pages(wire::AlertPage open, std::vector<wire::Alert> alerts, const std::string& mark,
                  wire::CatalogChange& change) {
   for (wire::Alert& alert : alerts) {
+    const bool is_last = &alert == &alerts.back();
     add_to(open, std::move(alert));
     const bool is_full = open.alerts_size() >= AlertLog::kPageAlerts;
-    if (!is_full && &alert != &alerts.back()) continue;
+    if (!is_full && !is_last) continue;
     wire::CatalogEntry& entry = add_write(change, key_of(open.alerts(0).id()) + mark, &open);
     if (is_full || entry.value().size() > kMostOpenBytes) {
       entry.mutable_attachment()->swap(*entry.mutable_value());

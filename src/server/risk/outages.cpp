@@ -128,8 +128,9 @@ void Outages::fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft
   std::map<std::string, bool> latest;
   std::vector<wire::Alert> others;
   for (wire::Alert& alert : alerts) {
-    if (alert.kind() == wire::Alert::INTERRUPTED &&
-        (latest[alert.rule()] = is_of_outage(alert.reason()))) {
+    const bool interrupts = alert.kind() == wire::Alert::INTERRUPTED;
+    if (interrupts) latest[alert.rule()] = is_of_outage(alert.reason());
+    if (interrupts && latest[alert.rule()]) {
       note_interruption(alert, now, entry_of(alert.owner(), draft));
     } else if (alert.kind() == wire::Alert::RESUMED &&
                (latest.contains(alert.rule()) ? latest[alert.rule()]
