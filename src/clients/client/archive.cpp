@@ -250,9 +250,14 @@ Handle Archive::catalog_changes(Each<wire::Record> each, Done done) {
 
 Handle Archive::catalog_entries(const std::vector<std::pair<std::uint64_t, std::string>>& places,
                                 Each<wire::Record> each, Done done) {
-  const Version key = to_version(static_cast<std::int64_t>(places.front().first));
-  return start_changes(make_query(wire::Query::CATALOG_CHANGES, key, key, places.front().second),
-                       std::move(each), std::move(done));
+  const auto key = [](const auto& it) { return to_version(static_cast<std::int64_t>(it.first)); };
+  wire::Query query =
+      make_query(wire::Query::CATALOG_CHANGES, key(places.front()), key(places.back()), {});
+  for (const auto& [revision, name] : places) {
+    query.add_revisions(revision);
+    query.add_keys(name);
+  }
+  return start_changes(std::move(query), std::move(each), std::move(done));
 }
 
 Handle Archive::start_changes(wire::Query query, Each<wire::Record> each, Done done) {

@@ -41,6 +41,7 @@ Dialer::Handlers CatalogClient::add_gateway(std::size_t rank) {
 void CatalogClient::follow(std::size_t rank) {
   wire::CatalogMessage message;
   message.mutable_follow()->mutable_prefixes()->Add(prefixes_.begin(), prefixes_.end());
+  message.mutable_follow()->set_wants_seals(on_seal_ != nullptr);
   // A lone gateway may have lost its end since the last link, and given revisions anew.
   if (dialers_.keepers() == 1) is_doubted_ = true;
   if (!is_doubted_) {
@@ -71,6 +72,10 @@ void CatalogClient::receive(std::size_t rank, const wire::CatalogUpdate& update)
   if (!update.is_whole()) {
     if (is_lacking(gateway)) follow(rank);
   } else if (can_take(update)) {
+    if (has_copy() && (is_doubted_ || log_ != update.log())) {
+      ++rewinds_;
+      sealed_ = {};
+    }
     is_doubted_ = false;
     log_ = update.log();
     take(update);
@@ -98,6 +103,10 @@ void CatalogClient::receive(std::size_t rank, const wire::CatalogNews& news) {
     if (copy_.outcome_of(outcome.id()) == nullptr) *update.add_outcomes() = outcome;
   }
   take(update);
+  if (on_seal_ && news.sealed() > count(sealed_)) {
+    sealed_ = to_version(news.sealed());
+    on_seal_();
+  }
 }
 
 void CatalogClient::take(const wire::CatalogUpdate& update) {
@@ -127,6 +136,7 @@ bool CatalogClient::can_take(const wire::CatalogUpdate& update) const {
 Handle CatalogClient::change(wire::CatalogChange change,
                              std::function<void(const wire::CatalogOutcome&)> done) {
   change.set_id(env_.entropy());
+  change.set_remembered(Catalog::kOutcomes);
   Catalog::validate(change);
   return start({.change = std::move(change), .done = std::move(done)});
 }

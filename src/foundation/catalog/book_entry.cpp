@@ -10,7 +10,8 @@ std::string replaced_key(std::string_view key) {
   return prefix_of(KeyKind::kReplacedBook).append(key);
 }
 
-void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogChange& change) {
+void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogChange& change,
+ wire::FormerBook past) {
   wire::Book before;
   before.ParseFromString(former.value());
   const std::uint64_t last = before.number();
@@ -25,13 +26,18 @@ void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogCh
   }
   wire::Book::Earlier& newest = *book.add_earlier();
   newest.set_number(last);
-  newest.set_sealed(former.sealed());
+  newest.set_sealed(sealed_of(former, before));
   book.set_made_at(before.made_at());
+  const auto& trades = past.trades();
+  book.set_trades(trades.size());
+  book.set_through(trades.empty() ? revision_of(former, before) : trades.rbegin()->revision());
+  book.set_sealed(trades.empty() ? newest.sealed() : trades.rbegin()->sealed());
 
   wire::CatalogEntry& replaced = *change.add_writes();
   replaced.set_key(replaced_key(former.key()));
   replaced.set_removed(true);
-  replaced.set_attachment(former.SerializeAsString());
+  past.set_entry(former.SerializeAsString());
+  replaced.set_attachment(past.SerializeAsString());
 }
 
 }  // namespace comove::risk

@@ -15,10 +15,21 @@ inline const std::string kBookPrefix = prefix_of(KeyKind::kBook);
 /// The change that replaces the book with that key has the former entry attached under this one.
 std::string replaced_key(std::string_view key);
 
-/// Makes `book` the revision after the one in `former`, which `change` then keeps in the log.
-void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogChange& change);
+/// Makes `book` the entry after `former`, which `change` then keeps in the log, with the trades in
+/// `past`. It stands for the book as the last of those left it, so later trades still count.
+void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogChange& change,
+             wire::FormerBook past = {});
 
-/// It tells a book from an earlier or later one of its name. `book` is the entry's value.
+/// The last change of the catalog that an entry has taken in, and the version sealed before that.
+/// `book` is the entry's value.
+inline std::uint64_t revision_of(const wire::CatalogEntry& entry, const wire::Book& book) {
+  return book.through() != 0 ? book.through() : entry.revision();
+}
+inline std::int64_t sealed_of(const wire::CatalogEntry& entry, const wire::Book& book) {
+  return book.through() != 0 ? book.sealed() : entry.sealed();
+}
+
+/// It tells a book from an earlier or later one of its name.
 inline std::uint64_t created_in(const wire::CatalogEntry& entry, const wire::Book& book) {
   return book.created_in() != 0 ? book.created_in() : entry.revision();
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "admission/list_admission.hpp"
+#include "http/pooled_change.hpp"
 
 namespace comove::http {
 namespace {
@@ -48,6 +49,11 @@ void Jobs::change(Asker asker, Call call, Attempt attempt) {
   start({std::move(asker), std::move(attempt), std::move(call), weight});
 }
 
+void Jobs::pool(Asker asker, Call call, Attempt attempt, bool takes_turns) {
+  const std::size_t weight = 1 + call.body_bytes / kBodyBytes;
+  start({std::move(asker), std::move(attempt), std::move(call), weight, true, takes_turns});
+}
+
 void Jobs::start(Job job) {
   const auto own = weights_.find(job.asker.who.name);
   if (weight_ >= kMostWaiting || (own != weights_.end() && own->second >= kMostWaitingOfOne)) {
@@ -59,13 +65,19 @@ void Jobs::start(Job job) {
   weight_ += job.weight;
   weights_[job.asker.who.name] += job.weight;
   job.deadline = env_.now() + kPatience;
-  when_current([this, ref = jobs_.insert(jobs_.end(), std::move(job))](bool is_current) {
-    is_current ? line_up(ref) : finish(ref, cut_off());
+  const auto ref = jobs_.insert(jobs_.end(), std::move(job));
+  ref->is_pooled && publisher_.has_quorum() ? line_up(ref) : confirm_for(ref, &Jobs::line_up);
+}
+
+void Jobs::confirm_for(Ref job, void (Jobs::*next)(Ref)) {
+  when_current([this, job, next](bool is_current) {
+    job->is_confirmed = true;
+    is_current ? (this->*next)(job) : finish(job, cut_off());
   });
 }
 
 void Jobs::line_up(Ref job) {
-  if (job->call) {
+  if (job->call && job->takes_turns) {
     // Each change of a view is conditional on the room that the last left.
     job->turn = job->call->kind == KeyKind::kView ? lists::kViewPrefix : job->call->key;
     std::deque<Ref>& line = turns_[job->turn];
@@ -76,11 +88,17 @@ void Jobs::line_up(Ref job) {
 }
 
 void Jobs::make_ready(Ref job) {
+  if (job->is_pooled) {
+    pool_.push_back(job);
+    return drain_soon();
+  }
   ready_.push_back(job);
   if (running_) return;
   running_ = env_.after(0s, [this] {
     const Handle own = std::move(running_);
-    for (const Ref each : std::exchange(ready_, {})) run(each);
+    for (const Ref each : std::exchange(ready_, {})) {
+      if (std::optional<Commit> change = run(each)) commit(each, std::move(*change));
+    }
   });
 }
 
@@ -89,18 +107,26 @@ void Jobs::wake() {
   for (const Ref job : std::exchange(waiting_, {})) make_ready(job);
 }
 
-void Jobs::run(Ref job) {
+std::optional<Jobs::Commit> Jobs::run(Ref job) {
+  Step step;
   try {
-    if (std::optional<Response> obstacle = obstacle_to(*job)) return finish(job, obstacle);
-    Step step = job->attempt();
-    if (auto* response = std::get_if<Response>(&step)) return finish(job, std::move(*response));
-    if (auto* change = std::get_if<Commit>(&step)) return commit(job, std::move(*change));
-    if (std::holds_alternative<HandedOn>(step)) return finish(job, std::nullopt);
+    std::optional<Response> obstacle = obstacle_to(*job);
+    step = obstacle ? Step{std::move(*obstacle)} : job->attempt();
+  } catch (const Error& error) {
+    step = error_response(Status::bad_request, error.what());
+  }
+  if (auto* change = std::get_if<Commit>(&step)) return std::move(*change);
+  if (auto* response = std::get_if<Response>(&step)) {
+    job->is_confirmed ? finish(job, std::move(*response)) : confirm_for(job, &Jobs::make_ready);
+  } else if (std::holds_alternative<HandedOn>(step)) {
+    finish(job, std::nullopt);
+  } else if (std::get<Wait>(step).is_pause) {
+    make_ready(job);
+  } else {
     waiting_.push_back(job);
     if (!retrying_) retrying_ = env_.after(kRetryPeriod, [this] { wake(); });
-  } catch (const Error& error) {
-    finish(job, error_response(Status::bad_request, error.what()));
   }
+  return std::nullopt;
 }
 
 std::optional<Response> Jobs::obstacle_to(const Job& job) const {
@@ -136,7 +162,6 @@ bool Jobs::fence(const Call& call, Commit& commit) const {
 }
 
 void Jobs::commit(Ref job, Commit commit) {
-  using Outcome = wire::CatalogOutcome;
   const bool is_overtaken = fence(job->call.value(), commit);
   if (!commit.what.empty()) {
     if (is_overtaken) return finish(job, overtaken());
@@ -146,18 +171,59 @@ void Jobs::commit(Ref job, Commit commit) {
     return finish(job, limit_response(Status::payload_too_large, "stored_bytes",
                                       "this is too long to store; use fewer or shorter symbols"));
   }
-  auto done = [this, job, answer = std::move(commit.answer)](const Outcome& outcome) {
-    job->committing.reset();
-    if (outcome.verdict() == Outcome::CONFLICT) return make_ready(job);
-    if (outcome.verdict() == Outcome::FULL) return finish(job, catalog_full(job->call->noun()));
-    if (outcome.verdict() != Outcome::MADE) return finish(job, undecided());
-    wire::CatalogEntry stamp;
-    stamp.set_revision(outcome.revision());
-    stamp.set_sealed(outcome.sealed());
-    stamp.set_written_ns(outcome.time_ns());
-    finish(job, answer(stamp));
+  wire::CatalogChange change = std::move(commit.change);
+  job->committing = catalog_.change(
+      std::move(change), [this, job, commit = std::move(commit)](const wire::CatalogOutcome& it) {
+        job->committing.reset();
+        conclude(job, commit, it);
+      });
+}
+
+void Jobs::drain_soon() {
+  if (draining_ || pool_.empty()) return;
+  const Instant now = env_.now();
+  draining_ = env_.after(std::max(drained_at_ + kPoolPeriod, now) - now, [this] { drain(); });
+}
+
+void Jobs::drain() {
+  PooledChange pooled;
+  std::vector<std::pair<Ref, Commit>> members;
+  for (auto left = pool_.size(); left > 0 && pooled.bytes() < kPoolBytes; --left) {
+    const Ref job = pool_.front();
+    pool_.pop_front();
+    std::optional<Commit> commit = run(job);
+    if (!commit) continue;
+    if (fence(job->call.value(), *commit) && !commit->what.empty()) {
+      finish(job, overtaken());
+      continue;
+    }
+    pooled.add(std::move(commit->change), job->asker.who, commit->what, commit->things);
+    members.emplace_back(job, std::move(*commit));
+  }
+  draining_.reset();
+  if (members.empty()) return drain_soon();
+  drained_at_ = pooled.bytes() < kPoolBytes ? env_.now() : Instant::min();
+  auto done = [this, members = std::move(members)](const wire::CatalogOutcome& outcome) {
+    const std::deque<Ref> later = std::exchange(pool_, {});
+    for (const auto& [job, commit] : members) conclude(job, commit, outcome);
+    pool_.insert(pool_.end(), later.begin(), later.end());
+    if (outcome.verdict() == wire::CatalogOutcome::CONFLICT) drained_at_ = Instant::min();
+    draining_.reset();
+    drain_soon();
   };
-  job->committing = catalog_.change(std::move(commit.change), std::move(done));
+  draining_ = catalog_.change(pooled.finish(env_, registry_), std::move(done));
+}
+
+void Jobs::conclude(Ref job, const Commit& commit, const wire::CatalogOutcome& outcome) {
+  using Outcome = wire::CatalogOutcome;
+  if (outcome.verdict() == Outcome::CONFLICT) return make_ready(job);
+  if (outcome.verdict() == Outcome::FULL) return finish(job, catalog_full(job->call->noun()));
+  if (outcome.verdict() != Outcome::MADE) return finish(job, undecided());
+  wire::CatalogEntry stamp;
+  stamp.set_revision(outcome.revision());
+  stamp.set_sealed(outcome.sealed());
+  stamp.set_written_ns(outcome.time_ns());
+  finish(job, commit.answer(stamp));
 }
 
 void Jobs::finish(Ref job, std::optional<Response> response) {

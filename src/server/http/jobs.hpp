@@ -41,9 +41,14 @@ class Jobs {
   /// Changes of views count this many times, since they all take turns.
   static constexpr std::size_t kViewWeight = 8;
   static constexpr Duration kPatience = 15s;
+  /// Pooled changes go to the log at most this often, unless they are over so many bytes.
+  static constexpr Duration kPoolPeriod = 20ms;
+  static constexpr std::size_t kPoolBytes = 256 << 10;
 
-  /// Something that it needs is being read.
-  struct Wait {};
+  /// Something that it needs is being read, or it has only paused to let other work in.
+  struct Wait {
+    bool is_pause = false;
+  };
   /// Something else will answer.
   struct HandedOn {};
   struct Commit {
@@ -52,6 +57,8 @@ class Jobs {
     std::string what;
     /// Gets an entry with the revision, time and `sealed` of those that were written.
     std::function<Response(const wire::CatalogEntry& stamp)> answer;
+    /// Of a pooled change: the things that `what` was done to. One caller's share a line.
+    std::vector<std::string> things;
   };
   using Step = std::variant<Wait, HandedOn, Response, Commit>;
   /// It is called again after a wait or a conflict. An Error from it is answered with 400.
@@ -71,6 +78,11 @@ class Jobs {
   void read(Asker asker, Attempt attempt);
   /// Only these attempts may give a Commit.
   void change(Asker asker, Call call, Attempt attempt);
+  /// The same for small changes that come in crowds. Those that wait are drawn up together, and
+  /// made as one. Their conditions must cover all that they rest on, since only a refusal waits
+  /// until the copy is known to be current. What they write under a bare prefix is joined into one
+  /// new entry. Unless it `takes_turns`, it may be made together with others of the call's key.
+  void pool(Asker asker, Call call, Attempt attempt, bool takes_turns);
 
   /// Soon tries those that wait again.
   void wake();
@@ -81,6 +93,9 @@ class Jobs {
     Attempt attempt;
     std::optional<Call> call;
     std::size_t weight = 1;
+    bool is_pooled = false;
+    bool takes_turns = true;
+    bool is_confirmed = false;
     Instant deadline;
     /// Jobs with the same one run in order. It is empty until this one is among them.
     std::string turn;
@@ -92,11 +107,16 @@ class Jobs {
   void start(Job job);
   void line_up(Ref job);
   void make_ready(Ref job);
-  void run(Ref job);
+  void confirm_for(Ref job, void (Jobs::*next)(Ref));
+  /// Returns the job's change, unless it is over or waits.
+  std::optional<Commit> run(Ref job);
   std::optional<Response> obstacle_to(const Job& job) const;
   /// Returns whether a later request may have come after the call's Seen-Revision.
   bool fence(const Call& call, Commit& commit) const;
   void commit(Ref job, Commit commit);
+  void drain_soon();
+  void drain();
+  void conclude(Ref job, const Commit& commit, const wire::CatalogOutcome& outcome);
   void finish(Ref job, std::optional<Response> response);
 
   Env& env_;
@@ -119,6 +139,10 @@ class Jobs {
   std::vector<Ref> waiting_;
   Handle running_;
   Handle retrying_;
+  std::deque<Ref> pool_;
+  /// The wait for the pool's next change, and then that change.
+  Handle draining_;
+  Instant drained_at_ = Instant::min();
 };
 
 }  // namespace comove::http

@@ -1,12 +1,13 @@
 #include "risk/attachments.hpp"
 
-#include "comove/catalog.pb.h"
+#include <algorithm>
 
 namespace comove::risk {
 namespace {
 
 /// Gateways decline a reader's further queries.
-constexpr std::size_t kReadsAtOnce = 4;
+constexpr std::size_t kQueriesAtOnce = 4;
+constexpr std::size_t kMostInAQuery = 128;
 
 }  // namespace
 
@@ -14,28 +15,59 @@ void Attachments::read(std::uint64_t revision, const std::string& key, Take take
   const auto [found, is_new] = readings_.try_emplace({revision, key}, Reading{std::move(take)});
   Reading& reading = found->second;
   if (is_new) reading.turn = waiting_.insert(waiting_.begin(), found->first);
-  if (!reading.query) waiting_.splice(waiting_.begin(), waiting_, reading.turn);
-  start_more();
+  if (reading.turn) waiting_.splice(waiting_.begin(), waiting_, *reading.turn);
+  start_soon();
 }
 
-void Attachments::start_more() {
-  for (; !waiting_.empty() && readings_.size() - waiting_.size() < kReadsAtOnce;
-       waiting_.pop_front()) {
-    const Place& place = waiting_.front();
-    Reading& reading = readings_.at(place);
-    const auto keep = [&reading, key = place.second](wire::Record& record) {
-      wire::CatalogChange change;
-      if (!change.ParseFromString(record.catalog())) return;
-      for (wire::CatalogEntry& entry : *change.mutable_writes()) {
-        if (entry.key() == key) reading.bytes = std::move(*entry.mutable_attachment());
+void Attachments::start_soon() {
+  if (starting_ || waiting_.empty() || batches_.size() == kQueriesAtOnce) return;
+  starting_ = env_.after(0s, [this] {
+    starting_.reset();
+    while (!waiting_.empty() && batches_.size() < kQueriesAtOnce) {
+      start(batches_.emplace(batches_.end()));
+    }
+  });
+}
+
+void Attachments::start(std::list<Batch>::iterator batch) {
+  std::vector<Place>& places = batch->places;
+  for (; !waiting_.empty() && places.size() < kMostInAQuery; waiting_.pop_front()) {
+    readings_.at(places.emplace_back(std::move(waiting_.front()))).turn.reset();
+  }
+  std::ranges::sort(places);
+  const auto take = [this, batch](const wire::Record& record) {
+    wire::CatalogChange change;
+    if (change.ParseFromString(record.catalog())) hand_over(*batch, change.seen() + 1, change);
+  };
+  const auto done = [this, batch](const std::optional<Error>& error) {
+    Batch over = std::move(*batch);
+    batches_.erase(batch);
+    wire::CatalogChange none;
+    if (!error) hand_over(over, UINT64_MAX, none);
+    // A change that cannot be read must not take the later ones with it each time.
+    for (std::size_t at = over.taken; at < over.places.size(); ++at) {
+      const Place& place = over.places[at];
+      if (place.first == over.places[over.taken].first) {
+        readings_.erase(place);
+      } else {
+        readings_.at(place).turn = waiting_.insert(waiting_.end(), place);
       }
-    };
-    const auto done = [this, place](const std::optional<Error>& error) {
-      Reading over = std::move(readings_.extract(place).mapped());
-      start_more();
-      if (!error) over.take(std::move(over.bytes));
-    };
-    reading.query = archive_.catalog_entries({place}, keep, done);
+    }
+    start_soon();
+  };
+  batch->query = archive_.catalog_entries(places, take, done);
+}
+
+void Attachments::hand_over(Batch& batch, std::uint64_t revision, wire::CatalogChange& change) {
+  auto& writes = *change.mutable_writes();
+  while (batch.taken < batch.places.size() && batch.places[batch.taken].first <= revision) {
+    const Place& place = batch.places[batch.taken++];
+    const auto entry = std::ranges::find(writes, place.second, &wire::CatalogEntry::key);
+    std::optional<std::string> bytes;
+    if (place.first == revision && entry != writes.end()) {
+      bytes = std::move(*entry->mutable_attachment());
+    }
+    readings_.extract(place).mapped().take(std::move(bytes));
   }
 }
 

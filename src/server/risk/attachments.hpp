@@ -7,19 +7,21 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "client/archive.hpp"
+#include "comove/catalog.pb.h"
 
 namespace comove::risk {
 
-/// Reads the attachments of the catalog's changes from the log, a few at a time.
+/// Reads the attachments of the catalog's changes from the log, many with each query.
 class Attachments {
  public:
   /// Gets nothing if the log no longer has it.
   using Take = std::function<void(std::optional<std::string> bytes)>;
 
   Attachments(Env& env, const Cluster& cluster, std::string_view name)
-      : archive_(env, cluster, name) {}
+      : env_(env), archive_(env, cluster, name) {}
 
   /// Reads that of the entry with that key, unless it has been asked for already. The
   /// last that was asked for goes first. If no gateway answers, `take` is not called: ask again.
@@ -29,17 +31,27 @@ class Attachments {
   using Place = std::pair<std::uint64_t, std::string>;
   struct Reading {
     Take take;
-    /// Its place in `waiting_`, until it has a query.
-    std::list<Place>::iterator turn;
+    /// Its place in `waiting_`, until it is in a batch.
+    std::optional<std::list<Place>::iterator> turn;
+  };
+  struct Batch {
+    /// They rise. So many of the first have been handed over.
+    std::vector<Place> places;
+    std::size_t taken = 0;
     Handle query;
-    std::optional<std::string> bytes;
   };
 
-  void start_more();
+  void start_soon();
+  void start(std::list<Batch>::iterator batch);
+  /// Hands over those of the batch up to that revision, which `change` is of.
+  void hand_over(Batch& batch, std::uint64_t revision, wire::CatalogChange& change);
 
+  Env& env_;
   Archive archive_;
   std::map<Place, Reading> readings_;
   std::list<Place> waiting_;
+  std::list<Batch> batches_;
+  Handle starting_;
 };
 
 }  // namespace comove::risk

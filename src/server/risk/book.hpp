@@ -3,9 +3,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +17,8 @@
 #include "users/rights.hpp"
 
 namespace comove::risk {
+
+inline const std::string kTradesPrefix = prefix_of(KeyKind::kTrades);
 
 /// Other names for instruments.
 class Aliases {
@@ -32,17 +36,49 @@ class Aliases {
 /// By symbol. 0 stands for no position.
 using Values = std::map<std::string, double, std::less<>>;
 
+/// Under the instruments' own symbols. Throws Error if two of the names mean one instrument.
+Values by_symbol(const Values& given, const Aliases& aliases);
+wire::Positions pack(const Values& values);
+
+/// Calls `visit(symbol, value)`.
+void for_each_position(const wire::Positions& positions, const auto& visit) {
+  std::string_view rest = positions.symbols();
+  for (const double value : positions.values()) {
+    const std::string_view symbol = rest.substr(0, rest.find('\n'));
+    rest.remove_prefix(std::min(symbol.size() + 1, rest.size()));
+    visit(symbol, value);
+  }
+}
+
+/// About what they take when they are stored.
+inline std::size_t bytes_of(const wire::Positions& positions) {
+  return positions.symbols().size() + sizeof(double) * positions.values_size();
+}
+
 /// What the catalog has, or had, of one revision.
 struct BookHead {
   explicit BookHead(wire::CatalogEntry stored);
 
   std::string_view id() const { return std::string_view(entry.key()).substr(kBookPrefix.size()); }
-  users::Thing thing() const;
+  const users::Thing& thing() const { return thing_; }
+  /// Not another that has had its name.
+  bool is_same_book(const BookHead& other) const {
+    return created_in(entry, book) == created_in(other.entry, other.book);
+  }
   /// Whether the book was made before any later version was shown.
   bool existed_at(Version version) const;
+  /// For one who may read it: its gains are theirs to see for the versions after this.
+  Version counts_after(const users::Caller& who) const;
 
   wire::CatalogEntry entry;
   wire::Book book;
+  /// The catalog's revision that last changed the book, and the version that was sealed before it.
+  /// Trades move these, and leave the entry as it is.
+  std::uint64_t revision;
+  std::int64_t sealed;
+
+ private:
+  users::Thing thing_;
 };
 using HeadPtr = std::shared_ptr<const BookHead>;
 using BasePtr = std::shared_ptr<const wire::Positions>;
@@ -50,14 +86,34 @@ using BasePtr = std::shared_ptr<const wire::Positions>;
 /// Null unless these bytes are the head's attachment.
 BasePtr base_of(const BookHead& head, const std::string& attachment);
 
-/// One revision with its positions, whose symbols point into the other two.
+/// New values for some of a book's positions, which apply after `sealed`.
+struct Trade {
+  std::uint64_t revision = 0;
+  std::int64_t sealed = 0;
+  BasePtr positions;
+};
+/// Oldest first.
+using Trades = std::span<const Trade>;
+
+/// One revision with its positions, whose symbols it keeps.
 struct Revision {
-  /// `attachment` is the head's.
-  Revision(HeadPtr of, BasePtr attachment, const Aliases& aliases);
+  /// `base` is the head's attachment.
+  Revision(HeadPtr of, const wire::Positions& base, const Aliases& aliases);
+  /// The positions of `before`, with the trades made.
+  Revision(HeadPtr of, const Revision& before, Trades trades, const Aliases& aliases);
+  Revision(Revision&&) = default;
+
+  /// As bytes_of().
+  std::size_t bytes() const { return symbols_.size() + (1 + sizeof(double)) * positions.size(); }
 
   HeadPtr head;
-  BasePtr base;
   Positions positions;
+
+ private:
+  /// `changes` are in the order in which they were made.
+  void set(const Positions& before, Positions changes);
+
+  std::vector<char> symbols_;
 };
 using RevisionPtr = std::shared_ptr<const Revision>;
 
@@ -68,13 +124,18 @@ struct Draft {
   wire::CatalogChange change;
 };
 
-/// The revision of the book `id` that follows `former`, which is null for a new book. It has the
-/// positions of `kept`, which is null or else `former`'s, with those `given` in their place.
-/// `shown` is the newest version that screens have. Throws Error if two of those name one
-/// instrument.
+/// The revision of the book `id` that follows `former`, which is null for a new book, and the
+/// `trades` since. It has the positions of `kept`, which is null or else the book after those, with
+/// those `given` in their place. `shown` is the newest version that screens have. Throws Error as
+/// by_symbol() does.
 Draft draft_revision(std::string_view id, const users::Thing& thing, const BookHead* former,
                      const Revision* kept, const Values& given, const Aliases& aliases,
-                     Version shown = {});
+                     Version shown = {}, Trades trades = {});
+
+/// The change by which a book's entry takes in its next trades. `after` is the book after them, or
+/// null if its positions are lost. Later trades do not void it.
+wire::CatalogChange fold(const BookHead& head, Trades trades, const Revision* after,
+                         const Aliases& aliases);
 
 /// The revision to look at next for the one that applied at `version`. Null if it is `head` itself.
 const wire::Book::Earlier* step_back(const BookHead& head, Version version);

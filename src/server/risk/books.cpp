@@ -1,12 +1,12 @@
+// The part of Books that follows the catalog.
 #include "risk/books.hpp"
+
+#include <algorithm>
 
 namespace comove::risk {
 namespace {
 
 constexpr Duration kTidyPeriod = 1s;
-/// How long what has been read stays unused. Whole revisions are large, and soon made again.
-constexpr Duration kKeepTime = 20s;
-constexpr Duration kBuiltKeepTime = 2s;
 
 }  // namespace
 
@@ -18,99 +18,169 @@ Books::Books(Env& env, Attachments& attachments, const Aliases& aliases,
       on_read_(std::move(on_read)),
       timer_(env.every(kTidyPeriod, [this] { tidy_up(); })) {}
 
-void Books::take(std::string_view key, const wire::CatalogEntry* entry) {
-  const std::string id{key.substr(kBookPrefix.size())};
-  if (entry == nullptr) {
+void Books::take(const Catalog& catalog, const std::vector<std::string>& keys) {
+  // An entry that takes trades in is matched against them, so they come first and go last.
+  for (const std::string& key : keys) {
+    const wire::CatalogEntry* entry = key.starts_with(kTradesPrefix) ? catalog.find(key) : nullptr;
+    if (entry != nullptr) add_batch(*entry);
+  }
+  for (const std::string& key : keys) {
+    if (key.starts_with(kBookPrefix)) take_head(key.substr(kBookPrefix.size()), catalog.find(key));
+  }
+  for (const std::string& key : keys) {
+    if (key.starts_with(kTradesPrefix) && catalog.find(key) == nullptr) remove_batch(key);
+  }
+}
+
+void Books::add_batch(const wire::CatalogEntry& entry) {
+  remove_batch(entry.key());
+  // A restored log may give a revision again.
+  if (const auto other = batches_.find(entry.revision()); other != batches_.end()) {
+    remove_batch(std::string{other->second.key});
+  }
+  const auto trades = std::make_shared<wire::Trades>();
+  trades->ParseFromString(entry.value());
+  for (const wire::Trades::OfBook& own : trades->books()) {
+    Book& book = books_[own.book()];
+    book.trades.insert(
+        std::ranges::upper_bound(book.trades, entry.revision(), {}, &Trade::revision),
+        {entry.revision(), entry.sealed(), BasePtr{trades, &own.positions()}});
+    book.traded_bytes += bytes_of(own.positions());
+  }
+  batches_[entry.revision()] = {entry.key(), entry.value().size(), env_.now(), trades};
+  batch_revisions_[entry.key()] = entry.revision();
+  batches_bytes_ += entry.value().size();
+}
+
+void Books::remove_batch(const std::string& key) {
+  const auto revision = batch_revisions_.extract(key);
+  if (!revision) return;
+  const Batch batch = std::move(batches_.extract(revision.mapped()).mapped());
+  batches_bytes_ -= batch.bytes;
+  for (const wire::Trades::OfBook& own : batch.trades->books()) {
+    const auto found = books_.find(own.book());
+    Book& book = found->second;
+    book.trades.erase(
+        std::ranges::lower_bound(book.trades, revision.mapped(), {}, &Trade::revision));
+    book.traded_bytes -= bytes_of(own.positions());
+    if (!book.head && book.trades.empty()) books_.erase(found);
+  }
+}
+
+void Books::take_head(const std::string& id, const wire::CatalogEntry* entry) {
+  Book& book = books_[id];
+  const HeadPtr head = entry != nullptr ? std::make_shared<const BookHead>(*entry) : nullptr;
+  const HeadPtr former = book.head;
+  const bool is_same = former && head && head->is_same_book(*former);
+  if (is_same) keep_former(book, head);
+  if (!is_same) book.built.clear();
+  book.head = head;
+
+  const auto circle = [](const BookHead& of) {
+    return Circle{of.book.owner(), of.thing().shares};
+  };
+  const bool has_moved = !is_same || circle(*former) != circle(*head);
+  access_changes_ += has_moved ? 1 : 0;
+  if (former) tally(*former, false);
+  if (former && has_moved) {
+    const auto own = circles_.find(circle(*former));
+    own->second.erase(id);
+    if (own->second.empty()) circles_.erase(own);
+  }
+  if (!head) {
     heads_.erase(id);
+    if (book.trades.empty()) books_.erase(id);
     return;
   }
-  const auto head = std::make_shared<const BookHead>(*entry);
-  const HeadPtr former = std::exchange(heads_[id], head);
-  const auto& earlier = head->book.earlier();
-  if (former && !earlier.empty() && earlier.rbegin()->number() == former->book.number()) {
-    formers_[{entry->key(), entry->revision(), former->entry.sealed()}] = {former, env_.now()};
+  heads_[id] = head;
+  tally(*head, true);
+  if (has_moved) circles_[circle(*head)].insert(id);
+  const auto expected = expected_.extract(id);
+  if (expected && expected.mapped().value->head->entry.value() == entry->value()) {
+    keep(book, std::make_shared<Revision>(head, *expected.mapped().value, Trades{}, aliases_));
   }
-  build(head);
+}
+
+/// Rules are about to ask for it, and we have all that the log would give.
+void Books::keep_former(Book& book, const HeadPtr& next) {
+  const auto& earlier = next->book.earlier();
+  if (earlier.empty() || earlier.rbegin()->number() != book.head->book.number()) return;
+  const Trades since = present(book).trades;
+  const Trades taken{since.begin(),
+                     std::ranges::upper_bound(since, next->revision, {}, &Trade::revision)};
+  if (taken.size() != next->book.trades()) return;
+  formers_[{next->entry.key(), next->entry.revision(), book.head->sealed}] = {
+      {book.head, {taken.begin(), taken.end()}}, env_.now()};
+
+  // An entry that has only taken in trades needs no reading either.
+  if (next->book.through() == 0 || book.built.empty()) return;
+  const Kept<RevisionPtr> newest = book.built.back();
+  const std::uint64_t known = newest.value->head->revision;
+  if (known < book.head->revision || known >= next->revision) return;
+  const Trades rest{std::ranges::upper_bound(taken, known, {}, &Trade::revision), taken.end()};
+  book.built.push_back(
+      {std::make_shared<Revision>(next, *newest.value, rest, aliases_), newest.used_at});
+}
+
+void Books::tally(const BookHead& head, bool is_added) {
+  Count& own = owners_[head.book.owner()];
+  for (Count* each : {&all_, &own}) {
+    each->books = is_added ? each->books + 1 : each->books - 1;
+    each->positions =
+        is_added ? each->positions + head.book.size() : each->positions - head.book.size();
+  }
+  if (own.books == 0) owners_.erase(head.book.owner());
+}
+
+Books::Count Books::count_of(const std::string& owner) const {
+  const auto found = owners_.find(owner);
+  return found != owners_.end() ? found->second : Count{};
 }
 
 HeadPtr Books::find(const users::Caller& who, std::string_view id) const {
-  const auto found = heads_.find(id);
-  const bool is_known =
-      found != heads_.end() && users::may(who, users::Action::kRead, found->second->thing());
-  return is_known ? found->second : nullptr;
+  const auto found = books_.find(absl::string_view{id.data(), id.size()});
+  const bool is_known = found != books_.end() && found->second.head &&
+                        users::may(who, users::Action::kRead, found->second.head->thing());
+  return is_known ? found->second.head : nullptr;
 }
 
-Books::Found Books::at(HeadPtr head, Version version) {
-  while (const wire::Book::Earlier* earlier = step_back(*head, version)) {
-    const std::uint64_t revision =
-        earlier->replaced_in() != 0 ? earlier->replaced_in() : head->entry.revision();
-    const std::tuple key{head->entry.key(), revision, earlier->sealed()};
-    const auto found = formers_.find(key);
-    if (found == formers_.end()) {
-      const auto take = [this, key](const std::optional<std::string>& bytes) {
-        wire::CatalogEntry entry;
-        const bool is_sound =
-            bytes && entry.ParseFromString(*bytes) && entry.key() == std::get<0>(key);
-        formers_[key] = {is_sound ? std::make_shared<BookHead>(entry) : nullptr, env_.now()};
-        on_read_();
-      };
-      attachments_.read(revision, replaced_key(head->entry.key()), take);
-      return {.is_coming = true};
-    }
-    if (!found->second.value) return {};
-    found->second.used_at = env_.now();
-    head = found->second.value;
+std::vector<HeadPtr> Books::readable(const users::Caller& who) const {
+  std::vector<const std::set<std::string>*> open;
+  for (const auto& [circle, ids] : circles_) {
+    const users::Thing thing{users::Thing::Kind::kBook, circle.first, circle.second};
+    if (users::may(who, users::Action::kRead, thing)) open.push_back(&ids);
   }
-  return build(head);
-}
-
-Books::Found Books::shown_to(const users::Caller& who, const HeadPtr& head, Version version) {
-  Found then = at(head, version);
-  const bool is_hidden =
-      then.revision && !users::may(who, users::Action::kRead, then.revision->head->thing());
-  return is_hidden ? build(head) : then;
-}
-
-Books::Found Books::build(const HeadPtr& head) {
-  const std::tuple own{head->entry.revision(), head->entry.written_ns(), head->entry.key()};
-  if (const auto found = built_.find(own); found != built_.end()) {
-    found->second.used_at = env_.now();
-    return {found->second.value};
+  std::vector<HeadPtr> heads;
+  if (open.size() == circles_.size()) {
+    for (const auto& [id, head] : heads_) heads.push_back(head);
+    return heads;
   }
-  const std::pair key{head->entry.key(), head->book.base()};
-  if (key.second == 0) bases_[key] = {std::make_shared<wire::Positions>()};
-  const auto base = bases_.find(key);
-  if (base == bases_.end()) {
-    const auto take = [this, key, head](const std::optional<std::string>& bytes) {
-      bases_[key] = {bytes ? base_of(*head, *bytes) : nullptr, env_.now()};
-      build(head);
-      on_read_();
-    };
-    attachments_.read(head->entry.attached_in(), head->entry.key(), take);
-    return {.is_coming = true};
+  for (const std::set<std::string>* ids : open) {
+    for (const std::string& id : *ids) heads.push_back(books_.at(id).head);
   }
-  if (!base->second.value) return {};
-  const auto revision = std::make_shared<const Revision>(head, base->second.value, aliases_);
-  built_[own] = {revision, env_.now()};
-  return {revision};
+  std::ranges::sort(heads, {}, &BookHead::id);
+  return heads;
 }
 
-void Books::expect(const Revision& revision) {
-  bases_[{revision.head->entry.key(), revision.head->book.base()}] = {revision.base, env_.now()};
+Books::Stretch Books::present(const Book& book) {
+  return {book.head,
+          {std::ranges::upper_bound(book.trades, book.head->revision, {}, &Trade::revision),
+           book.trades.end()}};
 }
 
-void Books::tidy_up() {
-  const Instant now = env_.now();
-  for (const auto& [id, head] : heads_) build(head);
-  for (auto& [key, base] : bases_) {
-    if (base.value.use_count() > 1) base.used_at = now;
-  }
-  const auto drop_unused = [&](auto& kept, Duration time) {
-    std::erase_if(kept, [&](const auto& each) { return now - each.second.used_at > time; });
-  };
-  drop_unused(built_, kBuiltKeepTime);
-  drop_unused(bases_, kKeepTime);
-  drop_unused(formers_, kKeepTime);
+Trades Books::trades_in(std::string_view id) const {
+  const auto found = books_.find(absl::string_view{id.data(), id.size()});
+  return found != books_.end() && found->second.head ? present(found->second).trades : Trades{};
+}
+
+std::size_t Books::traded_bytes(std::string_view id) const {
+  const auto found = books_.find(absl::string_view{id.data(), id.size()});
+  return found != books_.end() ? found->second.traded_bytes : 0;
+}
+
+std::uint64_t Books::revision_of(const BookHead& head) const {
+  const Trades trades = trades_in(head.id());
+  return trades.empty() ? head.revision : trades.back().revision;
 }
 
 }  // namespace comove::risk

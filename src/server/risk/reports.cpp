@@ -24,8 +24,8 @@ json::object heading(const BookHead& head, std::chrono::seconds step) {
   return {{"name", documents::name_of(head.id())},
           {"id", head.id()},
           {"owner", head.book.owner()},
-          {"revision", head.entry.revision()},
-          {"first_version", head.entry.sealed() != 0 ? head.entry.sealed() + step.count() : 0}};
+          {"revision", head.revision},
+          {"first_version", head.sealed != 0 ? head.sealed + step.count() : 0}};
 }
 
 json::object describe_unmatched(const Stake& stake) {

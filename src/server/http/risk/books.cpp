@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "http/risk/book_limits.hpp"
 #include "http/risk/risk_api.hpp"
 #include "risk/reports.hpp"
 #include "screen/encode.hpp"
@@ -17,61 +18,17 @@ namespace json = boost::json;
 using risk::RevisionPtr;
 using users::Action;
 
-constexpr std::size_t kMostPositionsOfOne = 50'000;
 constexpr std::size_t kMostShares = 32;
-/// One owner may have half of each.
-constexpr std::size_t kMostBooks = 5000;
-constexpr std::size_t kMostPositions = 5'000'000;
 /// How many of a request's books are being read from the log at once.
-constexpr std::size_t kReadAhead = 8;
-
-Response lost(std::string_view id, Version version) {
-  if (version == Version::max()) {
-    return error_response(
-        Status::service_unavailable,
-        fmt::format(
-            "no gateway has the positions of book {}; try again, or put it anew, or drop it", id));
-  }
-  return error_response(
-      Status::not_found,
-      fmt::format("the log no longer has book {} as it was at version {}", id, count(version)),
-      "deleted");
-}
+constexpr std::size_t kReadAhead = 1024;
+/// A request that has worked through so many positions lets other work in.
+constexpr std::size_t kPositionsInASlice = 100'000;
 
 json::object describe_lost(const users::Caller& who, const risk::BookHead& head) {
   return {{"name", documents::name_of(head.id())},
           {"id", head.id()},
-          {"revision", head.entry.revision()},
+          {"revision", head.revision},
           {"may_manage", users::may(who, Action::kManage, head.thing())}};
-}
-
-/// A change that adds nothing is never refused.
-std::optional<Response> refuse_growth(const risk::Books::Heads& heads, const wire::Book& wanted,
-                                      const risk::BookHead* former) {
-  if (wanted.size() > kMostPositionsOfOne) {
-    return limit_response(Status::payload_too_large, "positions",
-                          fmt::format("a book has at most {} positions", kMostPositionsOfOne));
-  }
-  if (former != nullptr && wanted.size() <= former->book.size()) return std::nullopt;
-  for (const bool of_owner : {true, false}) {
-    std::size_t books = 1;
-    std::size_t positions = wanted.size();
-    for (const auto& [id, head] : heads) {
-      if (head.get() == former || (of_owner && head->book.owner() != wanted.owner())) continue;
-      ++books;
-      positions += head->book.size();
-    }
-    const std::size_t parts = of_owner ? 2 : 1;
-    const auto refuse = [&](std::string_view what, std::size_t most) {
-      return limit_response(
-          Status::too_many_requests, fmt::format("{}_{}", of_owner ? "owner" : "all", what),
-          fmt::format("{} may have {} {}; delete some books",
-                      of_owner ? "one owner" : "the cluster", most / parts, what));
-    };
-    if (former == nullptr && books > kMostBooks / parts) return refuse("books", kMostBooks);
-    if (positions > kMostPositions / parts) return refuse("positions", kMostPositions);
-  }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -126,13 +83,14 @@ Jobs::Step RiskApi::get_book(const Call& call, Version version) {
   if (!revision) return lost(call.id, version);
   json::object fields = describe(call.who, *revision->head, revision->positions, head->thing());
   fields["positions"] = risk::describe_positions(revision->positions);
-  return tagged(fields, revision->head->entry.revision());
+  return tagged(fields, revision->head->revision);
 }
 
 Jobs::Step RiskApi::get_revision(const Call& call) {
   const risk::HeadPtr head = service_.books().find(call.who, call.id);
   if (!head) return no_such("book", call.name);
-  return tagged({{"id", call.id}, {"revision", head->entry.revision()}}, head->entry.revision());
+  const std::uint64_t revision = service_.books().revision_of(*head);
+  return tagged({{"id", call.id}, {"revision", revision}}, revision);
 }
 
 Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bool is_patch) {
@@ -142,32 +100,39 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   users::Thing thing =
       former ? former->thing() : users::Thing{users::Thing::Kind::kBook, call.who.name};
   const auto [present, is_coming] = former ? books.at(former) : risk::Books::Found{};
-  const bool is_as_expected = call.preconditions.hold(former ? former->entry.revision() : 0);
+  const bool is_as_expected = call.preconditions.hold(former ? books.revision_of(*former) : 0);
   // Positions that are to be replaced may never come.
   if ((is_coming && (is_patch || !is_as_expected)) || service_.market().is_filling())
     return Jobs::Wait{};
   if (is_patch && !present) return lost(call.id, Version::max());
+  // The change carries the trades since the last, so too many must be folded first.
+  if (books.traded_bytes(call.id) > risk::Folder::kMostBytesOfOne * 2) return Jobs::Wait{};
 
   if (body.shares) thing.shares = *body.shares;
   risk::Draft draft =
       risk::draft_revision(call.id, thing, former.get(), is_patch ? present.get() : nullptr,
                            body.positions.value_or(risk::Values{}), books.aliases(),
-                           publisher_.newest_whole(service_.market().settings().views(0).name()));
+                           publisher_.newest_whole(service_.market().settings().views(0).name()), books.trades_in(call.id));
   const RevisionPtr wanted = draft.revision;
   // It may be a repeat, whose first try has itself spoiled the condition.
   const wire::CatalogEntry* held = catalog().held_of(call.key);
   if (present && present->positions == wanted->positions &&
       thing.shares == former->thing().shares && (held == nullptr || !body.shares)) {
-    return Jobs::as_it_is(
-        tagged(describe(call.who, *former, present->positions, thing), former->entry.revision()));
+    Jobs::Commit same = Jobs::as_it_is(
+        tagged(describe(call.who, *present->head, present->positions, thing), present->head->revision));
+    // It is so only until the next trade.
+    same.change.mutable_conditions()->Swap(draft.change.mutable_conditions());
+    return same;
   }
   if (!is_as_expected) return changed("book", call.name);
-  if (auto refusal = refuse_growth(books.heads(), wanted->head->book, former.get()))
+  if (auto refusal = refuse_growth(books, thing.owner, former.get(), wanted->positions.size(),
+                                   wanted->bytes(), present.get())) {
     return *refusal;
+  }
 
   // Shares that a restore holds outlast a change of positions, and end when shares are stated.
   if (held != nullptr) (*draft.change.add_writes() = *held).set_removed(body.shares.has_value());
-  books.expect(*wanted);
+  books.expect(wanted);
   const auto answer = [=, this, who = call.who](wire::CatalogEntry entry) {
     entry.MergeFrom(wanted->head->entry);
     return tagged(describe(who, risk::BookHead(entry), wanted->positions, thing), entry.revision(),
@@ -181,38 +146,49 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
 void RiskApi::gather(const Asker& asker, Version version,
                      const std::function<bool(const risk::BookHead&)>& filter,
                      const std::function<Step(std::vector<RevisionPtr>, json::array)>& then) {
-  read(asker,
-       [=, this, who = asker.who, heads = std::vector<risk::HeadPtr>{},
-        found = std::vector<RevisionPtr>{}]() mutable -> Step {
-         risk::Books& books = service_.books();
-         if (heads.empty()) {
-           for (const auto& [id, head] : books.heads()) {
-             if (users::may(who, Action::kRead, head->thing()) && head->existed_at(version) &&
-                 filter(*head)) {
-               heads.push_back(head);
-             }
-           }
-           found.resize(heads.size());
-         }
-         if (heads.empty()) return then({}, {});
-         json::array unread;
-         std::size_t coming = 0;
-         for (std::size_t at = 0; at < heads.size() && coming < kReadAhead; ++at) {
-           // It may have been unshared while others were being read.
-           if (!books.find(who, heads[at]->id())) {
-             found[at] = nullptr;
-             continue;
-           }
-           if (found[at]) continue;
-           const auto [revision, is_coming] = books.shown_to(who, heads[at], version);
-           if (!revision && !is_coming) unread.push_back(describe_lost(who, *heads[at]));
-           found[at] = revision;
-           coming += is_coming ? 1 : 0;
-         }
-         if (coming > 0 || service_.market().is_filling()) return Jobs::Wait{};
-         std::erase(found, nullptr);
-         return then(std::move(found), std::move(unread));
-       });
+  struct Gathering {
+    std::vector<risk::HeadPtr> heads;
+    std::vector<RevisionPtr> found;
+    /// The places of those that have yet to be found, or known to be lost. The last goes first.
+    std::vector<std::size_t> open;
+  };
+  const auto state = std::make_shared<Gathering>();
+  read(asker, [=, this, who = asker.who]() -> Step {
+    auto& [heads, found, open] = *state;
+    risk::Books& books = service_.books();
+    if (heads.empty()) {
+      heads = books.readable(who);
+      std::erase_if(heads, [&](const auto& it) { return !it->existed_at(version) || !filter(*it); });
+      found.resize(heads.size());
+      for (std::size_t at = heads.size(); at > 0; --at) open.push_back(at - 1);
+    }
+    if (heads.empty()) return then({}, {});
+    std::vector<std::size_t> coming;
+    std::size_t work = 0;
+    for (; !open.empty() && coming.size() < kReadAhead && work < kPositionsInASlice;
+         open.pop_back()) {
+      const auto [revision, is_coming] = books.shown_to(who, heads[open.back()], version);
+      if (is_coming) coming.push_back(open.back());
+      found[open.back()] = revision;
+      work += revision ? revision->positions.size() : 0;
+    }
+    open.insert(open.end(), coming.rbegin(), coming.rend());
+    if (!open.empty() || service_.market().is_filling()) {
+      return Jobs::Wait{.is_pause = work >= kPositionsInASlice};
+    }
+    json::array unread;
+    for (std::size_t at = 0; at < heads.size(); ++at) {
+      // It may have been unshared while others were being read.
+      const risk::HeadPtr now = books.find(who, heads[at]->id());
+      if (!now || !now->is_same_book(*heads[at])) {
+        found[at] = nullptr;
+      } else if (!found[at]) {
+        unread.push_back(describe_lost(who, *now));
+      }
+    }
+    std::erase(found, nullptr);
+    return then(std::move(found), std::move(unread));
+  });
 }
 
 void RiskApi::list_books(const Target& target, const Asker& asker) {

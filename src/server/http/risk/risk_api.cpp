@@ -34,6 +34,8 @@ bool RiskApi::handle(Route route, const Request& request, const Target& target,
   const auto call = [&](KeyKind kind) { return Call{request, who, kind, name_in(target)}; };
   if (route == Route::kBook) {
     handle_book(request, target, call(KeyKind::kBook), asker);
+  } else if (route == Route::kTrades) {
+    handle_trades(request, asker);
   } else if (route == Route::kRule) {
     handle_rule(request, call(KeyKind::kRule), asker);
   } else if (route == Route::kDestination) {

@@ -10,6 +10,7 @@
 #include "http/routes.hpp"
 #include "risk/json.hpp"
 #include "risk/service.hpp"
+#include "risk/trades_body.hpp"
 
 namespace comove::http {
 
@@ -57,6 +58,11 @@ class RiskApi {
   void gather(const Asker& asker, Version version,
               const std::function<bool(const risk::BookHead&)>& filter,
               const std::function<Step(std::vector<risk::RevisionPtr>, boost::json::array)>& then);
+
+  void handle_trades(const Request& request, const Asker& asker);
+  Step trade(const Call& call, const risk::TradesBody& body);
+  /// Returns what to do instead, unless the book has room for these positions.
+  std::optional<Step> make_sure_of_room(const risk::HeadPtr& head, const wire::Positions& given);
 
   void handle_rule(const Request& request, const Call& call, const Asker& asker);
   Step list_rules(const users::Caller& who);

@@ -60,6 +60,7 @@ void CatalogService::follow(Caller& caller, const wire::CatalogFollow& request) 
                               Audience{{request.prefixes().begin(), request.prefixes().end()}});
   caller.waiting = request;
   caller.greeted = false;
+  caller.wants_seals = request.wants_seals();
   greet(caller);
 }
 
@@ -128,7 +129,7 @@ void CatalogService::tell_those_due() {
     const bool has_entries = caller.untold_bytes > 0;
     const Instant due =
         has_entries ? caller.told_entries_at + kEntriesPeriod : caller.told_at + kRevisionPeriod;
-    if (due <= now || !caller.untold.outcomes().empty()) {
+    if (due <= now || !caller.untold.outcomes().empty() || lacks_seal(caller)) {
       tell(caller);
     } else if (has_entries) {
       tell_by(due);
@@ -138,18 +139,26 @@ void CatalogService::tell_those_due() {
 
 void CatalogService::hurry() {
   for (Caller& caller : callers_) {
-    if (caller.greeted && caller.untold_bytes > 0) tell(caller);
+    if (caller.greeted && (caller.untold_bytes > 0 || caller.wants_seals)) tell(caller);
   }
+}
+
+bool CatalogService::lacks_seal(const Caller& caller) const {
+  return caller.wants_seals && caller.told_sealed != handlers_.sealed();
 }
 
 void CatalogService::tell(Caller& caller) {
   wire::CatalogNews& news = caller.untold;
-  if (news.after() == committed_.revision() && news.outcomes().empty()) return;
+  if (news.after() == committed_.revision() && news.outcomes().empty() && !lacks_seal(caller)) {
+    return;
+  }
   if (caller.link->backlog_bytes() > std::max(kMaxBacklogBytes, 2 * committed_.bytes())) {
     return fall_behind(caller);
   }
   news.set_log(log_.identity());
   news.set_revision(committed_.revision());
+  caller.told_sealed = handlers_.sealed();
+  news.set_sealed(count(caller.told_sealed));
   wire::CatalogMessage message;
   message.mutable_news()->Swap(&news);
   caller.link->send(wire::encode(message));
@@ -184,6 +193,7 @@ void CatalogService::greet(Caller& caller) {
   caller.link->send(wire::encode(message));
   caller.waiting.reset();
   caller.greeted = true;
+  caller.told_sealed = {};
   caller.untold = {};
   caller.untold.set_after(committed_.revision());
   caller.untold_bytes = 0;

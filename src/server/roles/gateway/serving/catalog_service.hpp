@@ -35,6 +35,8 @@ class CatalogService {
     std::function<std::unique_ptr<Dialer>(Dialer::Handlers)> dial_leader;
     /// Whether this gateway has caught up with a leader.
     std::function<bool()> is_current;
+    /// The newest version whose seal has been applied.
+    std::function<Version()> sealed;
   };
 
   /// The references outlive this.
@@ -74,6 +76,8 @@ class CatalogService {
     /// What it has, from its Follow until it is greeted.
     std::optional<wire::CatalogFollow> waiting;
     bool greeted = false;
+    bool wants_seals = false;
+    Version told_sealed;
     wire::CatalogNews untold;
     std::size_t untold_bytes = 0;
     Instant told_at = Instant::min();
@@ -86,6 +90,7 @@ class CatalogService {
   void follow(Caller& caller, const wire::CatalogFollow& request);
   void take(Caller& caller, const wire::CatalogMessage& message);
   void greet(Caller& caller);
+  bool lacks_seal(const Caller& caller) const;
   void tell(Caller& caller);
   void tell_those_due();
   void tell_by(Instant time);

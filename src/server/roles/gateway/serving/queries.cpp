@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "catalog/audit.hpp"
 #include "roles/gateway/lists/list_queries.hpp"
+#include "roles/gateway/serving/entry_reader.hpp"
 #include "roles/gateway/state/past_names.hpp"
 #include "wire/result.hpp"
 
@@ -283,9 +284,8 @@ bool is_private(const log::Record& stored) {
   return record.has_catalog() || record.has_lists() || record.has_past_definition();
 }
 
-/// Only a node may ask for other keys than those of the audit trail, since they may be private.
-/// Each change gives its time, and as `seen` the revision before it, so a reader can tell what is
-/// missing. One with no time ends them.
+/// The changes' parts of the audit trail. Each gives its time, and as `seen` the revision before
+/// it, so a reader can tell what is missing. One with no time ends them.
 Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
                        const Reply& reply) {
   const auto put = [](const wire::CatalogChange& change, wire::Page& page) {
@@ -293,15 +293,15 @@ Handle catalog_changes(const wire::Query& query, log::ReplicatedLog& log, const 
     record.set_catalog(change.SerializeAsString());
     page.add_records(record.SerializeAsString());
   };
-  const std::string prefix{query.with_private() && !query.view().empty() ? query.view()
-                                                                         : kAuditPrefix};
-  const auto add = [put, prefix](log::Record& stored, wire::Page& page) {
+  // Only a node may ask for other keys, since they may be private.
+  if (query.with_private() && !query.keys().empty()) return read_entries(query, log, reply);
+  const auto add = [put](log::Record& stored, wire::Page& page) {
     page.set_next(stored.key + 1);
     wire::CatalogChange change;
     wire::CatalogChange wanted;
     invariant(change.ParseFromString(parse(stored).catalog()), "a change to the catalog parses");
     for (const wire::CatalogEntry& entry : change.writes()) {
-      if (entry.key().starts_with(prefix)) *wanted.add_writes() = entry;
+      if (entry.key().starts_with(kAuditPrefix)) *wanted.add_writes() = entry;
     }
     wanted.set_seen(stored.key - 1);
     wanted.set_time_ns(std::max<std::int64_t>(change.time_ns(), 1));

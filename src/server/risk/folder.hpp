@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "client/catalog_client.hpp"
+#include "risk/books.hpp"
+
+namespace comove::risk {
+
+/// Keeps the catalog's trades few. It has the entries of some books take the oldest in, and removes
+/// batches that are in all their books. That changes no answer, and several may do it at once.
+class Folder {
+ public:
+  /// The newest trades stay as they came, up to these bounds. The more that are folded together,
+  /// the less each costs, but every checkpoint holds them meanwhile.
+  static constexpr std::size_t kKeptBytes = 4 << 20;
+  static constexpr std::size_t kKeptBatches = 4096;
+  static constexpr Duration kKeptTime = 1min;
+  /// A book that has more than this is folded at once.
+  static constexpr std::size_t kMostBytesOfOne = 128 << 10;
+
+  struct Duties {
+    /// Whether the book of that id is ours to fold.
+    std::function<bool(std::string_view id)> folds;
+    std::function<bool()> removes;
+  };
+
+  /// The references outlive this.
+  Folder(Env& env, CatalogClient& catalog, Books& books, Duties duties);
+
+ private:
+  void work();
+  /// Adds the book's fold to the change, unless its positions are being read.
+  void add_fold(const HeadPtr& head, wire::CatalogChange& change);
+
+  Env& env_;
+  CatalogClient& catalog_;
+  Books& books_;
+  Duties duties_;
+  Handle committing_;
+  Handle timer_;
+};
+
+}  // namespace comove::risk
