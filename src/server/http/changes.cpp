@@ -25,11 +25,6 @@ void require_name(std::string_view kind, std::string_view name) {
   }
 }
 
-Response only_readable(std::string_view kind, std::string_view name) {
-  return error_response(Status::forbidden,
-                        fmt::format("you may read {} {}, but not change it", kind, name));
-}
-
 users::Thing thing_in(const Call& call, const wire::CatalogEntry& entry) {
   if (call.kind == KeyKind::kBook) return risk::BookHead(entry).thing();
   if (call.kind == KeyKind::kView) {
@@ -141,6 +136,11 @@ Response no_such(std::string_view kind, std::string_view name) {
   return error_response(Status::not_found,
                         fmt::format("there is no {0} {1}; /v1/{0}s lists them", kind, name),
                         fmt::format("no such {}", kind));
+}
+
+Response only_readable(std::string_view kind, std::string_view name) {
+  return error_response(Status::forbidden,
+                        fmt::format("you may read {} {}, but not change it", kind, name));
 }
 
 Response no_such_view(std::string_view view) {

@@ -80,6 +80,7 @@ Response changed(std::string_view kind, std::string_view name);
 Response overtaken();
 /// `kind` is such as "book".
 Response no_such(std::string_view kind, std::string_view name);
+Response only_readable(std::string_view kind, std::string_view name);
 Response no_such_view(std::string_view view);
 Response too_often(std::string_view limit, std::string_view reason);
 Response undecided();

@@ -46,6 +46,7 @@ void Books::add_batch(const wire::CatalogEntry& entry) {
         std::ranges::upper_bound(book.trades, entry.revision(), {}, &Trade::revision),
         {entry.revision(), entry.sealed(), BasePtr{trades, &own.positions()}});
     book.traded_bytes += bytes_of(own.positions());
+    if (book.traded_bytes > kBusyBytes) busy_.insert(own.book());
   }
   batches_[entry.revision()] = {entry.key(), entry.value().size(), env_.now(), trades};
   batch_revisions_[entry.key()] = entry.revision();
@@ -63,6 +64,7 @@ void Books::remove_batch(const std::string& key) {
     book.trades.erase(
         std::ranges::lower_bound(book.trades, revision.mapped(), {}, &Trade::revision));
     book.traded_bytes -= bytes_of(own.positions());
+    if (book.traded_bytes <= kBusyBytes) busy_.erase(own.book());
     if (!book.head && book.trades.empty()) books_.erase(found);
   }
 }
@@ -137,11 +139,19 @@ Books::Count Books::count_of(const std::string& owner) const {
   return found != owners_.end() ? found->second : Count{};
 }
 
-HeadPtr Books::find(const users::Caller& who, std::string_view id) const {
+const Books::Book* Books::book_named(std::string_view id) const {
   const auto found = books_.find(absl::string_view{id.data(), id.size()});
-  const bool is_known = found != books_.end() && found->second.head &&
-                        users::may(who, users::Action::kRead, found->second.head->thing());
-  return is_known ? found->second.head : nullptr;
+  return found != books_.end() && found->second.head ? &found->second : nullptr;
+}
+
+HeadPtr Books::head_of(std::string_view id) const {
+  const Book* book = book_named(id);
+  return book != nullptr ? book->head : nullptr;
+}
+
+HeadPtr Books::find(const users::Caller& who, std::string_view id) const {
+  HeadPtr head = head_of(id);
+  return head && users::may(who, users::Action::kRead, head->thing()) ? head : nullptr;
 }
 
 std::vector<HeadPtr> Books::readable(const users::Caller& who) const {
@@ -169,13 +179,19 @@ Books::Stretch Books::present(const Book& book) {
 }
 
 Trades Books::trades_in(std::string_view id) const {
-  const auto found = books_.find(absl::string_view{id.data(), id.size()});
-  return found != books_.end() && found->second.head ? present(found->second).trades : Trades{};
+  const Book* book = book_named(id);
+  return book != nullptr ? present(*book).trades : Trades{};
 }
 
 std::size_t Books::traded_bytes(std::string_view id) const {
-  const auto found = books_.find(absl::string_view{id.data(), id.size()});
-  return found != books_.end() ? found->second.traded_bytes : 0;
+  const Book* book = book_named(id);
+  if (book == nullptr) return 0;
+  std::size_t bytes = book->traded_bytes;
+  for (const Trade& trade : book->trades) {
+    if (trade.revision > book->head->revision) break;
+    bytes -= bytes_of(*trade.positions);
+  }
+  return bytes;
 }
 
 std::uint64_t Books::revision_of(const BookHead& head) const {

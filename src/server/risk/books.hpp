@@ -26,6 +26,8 @@ class Books {
  public:
   using Heads = std::map<std::string, HeadPtr, std::less<>>;
 
+  static constexpr std::size_t kBusyBytes = 128 << 10;
+
   struct Found {
     /// Null while it is being read, and if the log no longer has it.
     RevisionPtr revision;
@@ -73,6 +75,8 @@ class Books {
   const Aliases& aliases() const { return aliases_; }
   /// By id.
   const Heads& heads() const { return heads_; }
+  /// Null if there is none.
+  HeadPtr head_of(std::string_view id) const;
   /// Null unless there is such a book, and the caller may read it.
   HeadPtr find(const users::Caller& who, std::string_view id) const;
   /// All such, in the order of their ids.
@@ -84,8 +88,10 @@ class Books {
 
   /// Those that the present entry has not taken in. They are valid until the catalog changes.
   Trades trades_in(std::string_view id) const;
-  /// As bytes_of(). It may also count some that the entry has lately taken in.
+  /// Of those, as bytes_of().
   std::size_t traded_bytes(std::string_view id) const;
+  /// The ids of the books for which that may be over kBusyBytes.
+  const std::set<std::string>& busy() const { return busy_; }
   /// The book's present revision, with those trades.
   std::uint64_t revision_of(const BookHead& head) const;
   /// By revision.
@@ -94,7 +100,9 @@ class Books {
 
   /// The revision of a present book that applied at `version`.
   Found at(const HeadPtr& head, Version version = Version::max());
-  /// The same, but the present revision stands in for one that was not shared with the caller.
+  /// Starts to read the book's present positions. Returns whether nothing is left to read.
+  bool fetch(const HeadPtr& head);
+  /// As at(), but the present revision stands in for one that was not shared with the caller.
   Found shown_to(const users::Caller& who, const HeadPtr& head, Version version);
   /// The present entry's positions after these, which are the first of trades_in().
   Found after(const HeadPtr& head, Trades trades);
@@ -143,11 +151,14 @@ class Books {
 
   /// Null if the book has been deleted.
   Book* book_of(const BookHead& head);
+  const Book* book_named(std::string_view id) const;
   static Stretch present(const Book& book);
   Stretch former(const BookHead& head, const wire::Book::Earlier& earlier);
   /// Adds this stretch, and then those back to number `floor` that may bear on the versions.
   void collect(const Stretch& stretch, std::uint64_t floor, Version from, Version to,
                std::vector<Stretch>& stretches);
+  /// Null while it is being read.
+  const BasePtr* base(const HeadPtr& head);
   Found build(Book& book, const HeadPtr& head, Trades trades);
   void keep(Book& book, RevisionPtr revision);
   void tidy_up();
@@ -165,6 +176,7 @@ class Books {
   std::map<std::uint64_t, Batch> batches_;
   absl::flat_hash_map<std::string, std::uint64_t> batch_revisions_;
   std::size_t batches_bytes_ = 0;
+  std::set<std::string> busy_;
   /// The ids of those that have positions in memory.
   std::set<std::string> loaded_;
   /// By the book's key and the attachment's hash.

@@ -50,7 +50,7 @@ Books::Stretch Books::former(const BookHead& head, const wire::Book::Earlier& ea
       earlier.replaced_in() != 0 ? earlier.replaced_in() : head.entry.revision();
   const std::tuple key{head.entry.key(), revision, earlier.sealed()};
   if (const auto found = formers_.find(key); found != formers_.end()) {
-    found->second.used_at = env_.now();
+    if (found->second.value.head) found->second.used_at = env_.now();
     return {found->second.value.head, found->second.value.trades};
   }
   const auto take = [this, key](const std::optional<std::string>& bytes) {
@@ -153,6 +153,30 @@ Books::Changes Books::changes(const HeadPtr& head, Version from, Version to,
   return found;
 }
 
+const BasePtr* Books::base(const HeadPtr& head) {
+  static const BasePtr kEmpty = std::make_shared<wire::Positions>();
+  if (head->book.base() == 0) return &kEmpty;
+  const std::pair key{head->entry.key(), head->book.base()};
+  if (const auto found = bases_.find(key); found != bases_.end()) {
+    if (found->second.value) found->second.used_at = env_.now();
+    return &found->second.value;
+  }
+  const auto take = [this, key, head](const std::optional<std::string>& bytes) {
+    bases_[key] = {bytes ? base_of(*head, *bytes) : nullptr, env_.now()};
+    on_read_();
+  };
+  attachments_.read(head->entry.attached_in(), head->entry.key(), take);
+  return nullptr;
+}
+
+bool Books::fetch(const HeadPtr& head) {
+  const Book* book = book_of(*head);
+  if (book == nullptr) return true;
+  const bool is_built =
+      !book->built.empty() && book->built.back().value->head->revision >= book->head->revision;
+  return is_built || base(book->head) != nullptr;
+}
+
 Books::Found Books::build(Book& book, const HeadPtr& head, Trades trades) {
   const std::uint64_t wanted = trades.empty() ? head->revision : trades.back().revision;
   const auto later = std::ranges::upper_bound(
@@ -162,20 +186,9 @@ Books::Found Books::build(Book& book, const HeadPtr& head, Trades trades) {
     later[-1].used_at = env_.now();
     start = later[-1].value;
   } else {
-    const std::pair key{head->entry.key(), head->book.base()};
-    if (key.second == 0) bases_[key] = {std::make_shared<wire::Positions>()};
-    const auto base = bases_.find(key);
-    if (base == bases_.end()) {
-      const auto take = [this, key, head](const std::optional<std::string>& bytes) {
-        bases_[key] = {bytes ? base_of(*head, *bytes) : nullptr, env_.now()};
-        on_read_();
-      };
-      attachments_.read(head->entry.attached_in(), head->entry.key(), take);
-      return {.is_coming = true};
-    }
-    if (!base->second.value) return {};
-    base->second.used_at = env_.now();
-    start = std::make_shared<Revision>(head, *base->second.value, aliases_);
+    const BasePtr* stored = base(head);
+    if (stored == nullptr || !*stored) return {.is_coming = stored == nullptr};
+    start = std::make_shared<Revision>(head, **stored, aliases_);
     if (trades.empty()) keep(book, start);
   }
   const BookHead& known = *start->head;

@@ -35,7 +35,7 @@ void Folder::work() {
     if (duties_.folds(head->id()) && seen.insert(head).second) due.push_back(head);
   };
   for (const std::string& id : books_.busy()) {
-    if (const HeadPtr head = books_.head_of(id); head && !books_.trades_in(id).empty()) note(head);
+    if (books_.traded_bytes(id) > Books::kBusyBytes) note(books_.head_of(id));
   }
   std::size_t bytes = books_.batches_bytes();
   std::size_t batches = books_.batches().size();
@@ -60,7 +60,7 @@ void Folder::work() {
   bool has_more = looked_at >= kMostLookedAt;
   for (const HeadPtr& head : due) {
     // The rest are asked for all the same, so that they are read together.
-    books_.after(head, {});
+    books_.fetch(head);
     has_more |= change.ByteSizeLong() >= kChangeBytes;
     if (change.ByteSizeLong() < kChangeBytes) add_fold(head, change);
   }
@@ -76,7 +76,7 @@ void Folder::add_fold(const HeadPtr& head, wire::CatalogChange& change) {
   // One batch may have several for the book, and those go together.
   std::size_t size = 0;
   for (std::size_t bytes = 0; size < trades.size(); ++size) {
-    if (bytes > kMostBytesOfOne && trades[size].revision != trades[size - 1].revision) break;
+    if (bytes > Books::kBusyBytes && trades[size].revision != trades[size - 1].revision) break;
     bytes += bytes_of(*trades[size].positions);
   }
   trades = trades.first(size);
@@ -87,7 +87,7 @@ void Folder::add_fold(const HeadPtr& head, wire::CatalogChange& change) {
   if (const wire::CatalogEntry* held = catalog_.copy().held_of(head->entry.key())) {
     *own.add_writes() = *held;
   }
-  if (own.ByteSizeLong() + 2 * kChangeBytes + kMostLookedAt * 32 > Catalog::kMaxChangeBytes) return;
+  if (own.ByteSizeLong() + change.ByteSizeLong() > Catalog::kMaxChangeBytes - kChangeBytes) return;
   change.MergeFrom(own);
 }
 

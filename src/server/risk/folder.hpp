@@ -15,12 +15,10 @@ namespace comove::risk {
 class Folder {
  public:
   /// The newest trades stay as they came, up to these bounds. The more that are folded together,
-  /// the less each costs, but every checkpoint holds them meanwhile.
+  /// the less each costs, but every checkpoint holds them meanwhile. A busy book's go at once.
   static constexpr std::size_t kKeptBytes = 4 << 20;
   static constexpr std::size_t kKeptBatches = 4096;
   static constexpr Duration kKeptTime = 1min;
-  /// A book that has more than this is folded at once.
-  static constexpr std::size_t kMostBytesOfOne = 128 << 10;
 
   struct Duties {
     /// Whether the book of that id is ours to fold.

@@ -128,11 +128,16 @@ BookBody parse_book(std::string_view text) {
                          R"({"positions":{"XOM":1250000}})");
   BookBody book{.shares = body.texts("shares")};
   if (book.shares) std::ranges::for_each(*book.shares, users::require_share);
-  const json::value* positions = body.find("positions");
-  if (positions == nullptr) return book;
-  if (!positions->is_object()) throw Error("positions must map each symbol to its value");
-  book.positions.emplace();
-  for (const auto& position : positions->get_object()) {
+  if (const json::value* positions = body.find("positions")) {
+    book.positions = parse_positions(*positions);
+  }
+  return book;
+}
+
+Values parse_positions(const json::value& positions) {
+  if (!positions.is_object()) throw Error("positions must map each symbol to its value");
+  Values values;
+  for (const auto& position : positions.get_object()) {
     const std::string_view symbol = position.key();
     require_symbol(symbol);
     json::error_code error;
@@ -140,9 +145,9 @@ BookBody parse_book(std::string_view text) {
     if (error || std::abs(value) > kLargestValue) {
       throw Error("the value of {} must be a number, of up to {} in size", symbol, kLargestValue);
     }
-    book.positions->emplace(symbol, value);
+    values.emplace(symbol, value);
   }
-  return book;
+  return values;
 }
 
 wire::Rule parse_rule(std::string_view text, const std::string& book) {

@@ -18,6 +18,7 @@ struct BookBody {
 };
 
 BookBody parse_book(std::string_view text);
+Values parse_positions(const boost::json::value& positions);
 
 /// Its view and book are as the user wrote them, and it has no owner. `book` is the default.
 wire::Rule parse_rule(std::string_view text, const std::string& book = {});

@@ -19,7 +19,7 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
                {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
                 kDestinationPrefix, lists::kViewPrefix, kHeldPrefix, prefix_of(KeyKind::kFence),
                 users::kTokenPrefix, users::kEndedPrefix, kSignInPrefix,
-                std::string{Catalog::kRestoredKey}},
+                std::string{Catalog::kRestoredKey}, kTradesPrefix, prefix_of(KeyKind::kTradeStream)},
                std::bind_front(&Service::take, this)) {}
 
 Service::Parts::Parts(Service& service)
@@ -30,7 +30,9 @@ Service::Parts::Parts(Service& service)
              {.on_news = [&service] { service.tell_news(); },
               .on_rewind = [this] { alerter.start_again(); }}),
       alerter(service.env_, service.cluster_, service.self_, service.catalog_,
-              {service.catalog_.copy(), rules, books, market}, alerts, service.transport_) {}
+              {service.catalog_.copy(), rules, books, market}, alerts, service.transport_),
+      folder(service.env_, service.catalog_, books,
+             {.folds = [](std::string_view) { return true; }, .removes = [] { return true; }}) {}
 
 Service::Parts& Service::parts() {
   if (!parts_) parts_.emplace(*this);
@@ -38,10 +40,16 @@ Service::Parts& Service::parts() {
 }
 
 void Service::take(const std::vector<std::string>& keys) {
+  if (std::exchange(rewinds_, catalog_.rewinds()) != catalog_.rewinds() && parts_) {
+    parts_->books.forget_positions();
+  }
+  const auto is_of_books = [](const std::string& key) {
+    return key.starts_with(kBookPrefix) || key.starts_with(kTradesPrefix);
+  };
+  if (std::ranges::any_of(keys, is_of_books)) parts().books.take(catalog_.copy(), keys);
   bool has_new_rules = false;
   for (const std::string& key : keys) {
     const wire::CatalogEntry* entry = catalog_.copy().find(key);
-    if (key.starts_with(kBookPrefix)) parts().books.take(key, entry);
     if (key.starts_with(kAlertPrefix)) parts().alerts.take(key, entry);
     if (key.starts_with(kSignInPrefix)) parts().rules.take_sign_in(key, entry);
     if (key.starts_with(kRulePrefix)) {

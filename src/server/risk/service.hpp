@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "risk/alerter.hpp"
+#include "risk/folder.hpp"
 
 namespace comove::risk {
 
@@ -54,6 +55,7 @@ class Service {
     Rules rules;
     LiveMarket market;
     Alerter alerter;
+    Folder folder;
   };
 
   Parts& parts();
@@ -67,6 +69,7 @@ class Service {
   std::function<void()> on_news_;
   Transport transport_;
   CatalogClient catalog_;
+  std::uint64_t rewinds_ = 0;
   std::optional<Parts> parts_;
   std::list<Handle> sign_ons_;
 };

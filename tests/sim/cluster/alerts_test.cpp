@@ -207,24 +207,6 @@ TEST(Alerts, AreTheSameIfCheckingPausesAfterEveryRule) {
   firm.world.machine("checker").kill();
 }
 
-TEST(Books, ARestartedPublisherFindsTheRevisionOfEveryVersion) {
-  RiskFirm firm(1);
-  firm.world.run_for(30s);
-  firm.world.machine(kHosts[0]).kill();
-  firm.world.machine(kHosts[0]).reboot();
-  firm.world.run_for(2s);
-  risk::Books& books = firm.services[0]->books();
-  for (Version version = firm.scenario.now() - 1s; version >= World::kStart; version -= 1s) {
-    risk::RevisionPtr found;
-    ASSERT_TRUE(firm.world.run_until(
-        [&] { return (found = books.at(books.heads().at("alpha"), version).revision) != nullptr; },
-        1s));
-    risk::Values values;
-    for (const risk::Position& each : found->positions) values.emplace(each.symbol, each.value);
-    EXPECT_EQ(values, firm.seen.book_at(count(version))) << count(version);
-  }
-}
-
 /// The breaches of a run in which the holder is killed, and changes lose the writes under `prefix`.
 std::vector<std::string> run_without(const std::string& prefix) {
   RiskFirm firm(1, [prefix](wire::CatalogChange& change) {

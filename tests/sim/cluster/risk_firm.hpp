@@ -5,6 +5,7 @@
 #include "risk/service.hpp"
 #include "screen/json.hpp"
 #include "sim/cluster/alert_audit.hpp"
+#include "sim/cluster/dealer.hpp"
 #include "sim/cluster/harness.hpp"
 #include "sim/cluster/list_desks.hpp"
 #include "users/entries.hpp"
@@ -18,9 +19,9 @@ class Trader {
  public:
   Trader(Env& env, const Cluster& cluster, Random& random, AlertHistory& seen)
       : catalog(env, cluster, "trader", {""}, std::bind_front(&Trader::take, this)),
-        random_(random),
+        alpha_(env, cluster, catalog, random, {"alpha"}, kInstruments),
         seen_(seen),
-        timer_(env.every(300ms, [this] { trade(); })) {}
+        timer_(env.every(300ms, [this] { alpha_.trade(); })) {}
 
   CatalogClient catalog;
 
@@ -28,43 +29,19 @@ class Trader {
   void take(const std::vector<std::string>& keys) {
     EXPECT_GE(catalog.copy().revision(), revision_);
     revision_ = catalog.copy().revision();
+    if (alpha_.take(keys)) seen_.book = alpha_.past["alpha"];
     for (const std::string& key : keys) {
       const wire::CatalogEntry* entry = catalog.copy().find(key);
       if (key.starts_with(risk::kRulePrefix) && entry != nullptr) {
         const risk::Rule rule(*entry, {});
         seen_.rules[key.substr(risk::kRulePrefix.size())] = {rule.terms, count(rule.after)};
-      } else if (key == risk::kBookPrefix + "alpha") {
-        const auto& [base, values] = drafts_.at(entry->value());
-        present_.emplace(std::make_shared<risk::BookHead>(*entry), base, risk::Aliases{});
-        values_ = seen_.book[entry->sealed()] = values;
       }
     }
   }
 
-  void trade() {
-    if (busy_ || !catalog.has_copy()) return;
-    // A new symbol each time makes the changes fold into a new attachment now and then.
-    risk::Values changes{{fmt::format("NEW{}", drafts_.size()), 1}};
-    for (int trade = 0; trade < 3; ++trade) {
-      changes[fmt::format("S{}", random_.below(kInstruments))] =
-          random_.chance(0.4) ? 0 : static_cast<double>(random_.below(2000)) - 1000;
-    }
-    const risk::Revision* kept = present_ ? &*present_ : nullptr;
-    const risk::Draft draft =
-        risk::draft_revision("alpha", {}, kept ? kept->head.get() : nullptr, kept, changes, {});
-    changes.insert(values_.begin(), values_.end());
-    std::erase_if(changes, [](const auto& each) { return each.second == 0; });
-    drafts_[draft.revision->head->entry.value()] = {draft.revision->base, changes};
-    busy_ = catalog.change(draft.change, [this](const auto&) { busy_.reset(); });
-  }
-
-  Random& random_;
+  Dealer alpha_;
   AlertHistory& seen_;
-  std::map<std::string, std::pair<risk::BasePtr, risk::Values>> drafts_;
-  std::optional<risk::Revision> present_;
-  risk::Values values_;
   std::uint64_t revision_ = 0;
-  Handle busy_;
   Handle timer_;
 };
 

@@ -106,7 +106,7 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
     return Jobs::Wait{};
   if (is_patch && !present) return lost(call.id, Version::max());
   // The change carries the trades since the last, so too many must be folded first.
-  if (books.traded_bytes(call.id) > risk::Folder::kMostBytesOfOne * 2) return Jobs::Wait{};
+  if (books.traded_bytes(call.id) > 2 * risk::Books::kBusyBytes) return Jobs::Wait{};
 
   if (body.shares) thing.shares = *body.shares;
   risk::Draft draft =

@@ -3,7 +3,7 @@
 #include <memory>
 #include <utility>
 
-#include "documents/documents.hpp"
+#include "http/access.hpp"
 #include "http/risk/book_limits.hpp"
 #include "http/risk/risk_api.hpp"
 #include "screen/json.hpp"
@@ -16,7 +16,7 @@ constexpr std::size_t kMostBatchBytes = 256 << 10;
 /// Trades wait while more than this have yet to be folded, in all or in their book.
 constexpr std::size_t kMostUnfoldedBytes = 4 * risk::Folder::kKeptBytes;
 constexpr std::size_t kMostUnfoldedBatches = 4 * risk::Folder::kKeptBatches;
-constexpr std::size_t kMostUnfoldedOfOne = 2 * risk::Folder::kMostBytesOfOne;
+constexpr std::size_t kMostUnfoldedOfOne = 2 * risk::Books::kBusyBytes;
 /// Of a caller's streams, so many that were last used are remembered, for so long.
 constexpr std::size_t kStreamsOfOne = 256;
 constexpr Duration kStreamLife = 24h;
@@ -132,8 +132,7 @@ std::optional<Jobs::Step> RiskApi::make_sure_of_room(const risk::HeadPtr& head,
   if (!present) return lost(head->id(), Version::max());
   const risk::Trade own{.positions = std::make_shared<const wire::Positions>(given)};
   const risk::Revision next(head, *present, {&own, 1}, books.aliases());
-  return refuse_growth(books, owner, head.get(), next.positions.size(), next.bytes(),
-                       present.get());
+  return refuse_growth(books, owner, head.get(), next.positions.size(), next.bytes(), present.get());
 }
 
 }  // namespace comove::http
