@@ -123,3 +123,23 @@ def test_calls_stay_on_one_connection_to_the_publisher_that_answers(cluster):
 
             wait_for(finds_without_dialling)
         assert pickle.loads(pickle.dumps(views)).find() == views.find()
+
+
+def test_trades_go_in_batches_and_from_a_stream(cluster):
+    books = comove.Books(cluster.file)
+    for name in ("one", "two"):
+        books.put(name, HELD)
+    traded = books.trade({"one": {"NA": 0}, "two": pandas.Series({"CVX": 2})})
+    assert books.get("two").revision == traded.revision
+
+    def trades():
+        yield from (("one", f"S{number % 1500}", number) for number in range(4500))
+        yield from [("absent", "XOM", 1), ("two", "XOM", numpy.int64(3))]
+
+    with pytest.warns(UserWarning, match="trades in absent"):
+        assert books.follow(trades()) == 1
+    newest = {f"S{number}": 3000 + number for number in range(1500)}
+    assert books.get("one").positions == {"XOM": HELD["XOM"]} | newest
+    with pytest.raises(ValueError, match="give 0"):
+        books.follow([("two", "JPM", 4), ("two", "JPM", float("nan"))])
+    assert books.get("two").positions == HELD | {"CVX": 2, "XOM": 3, "JPM": 4}

@@ -1,16 +1,15 @@
-#include <absl/strings/match.h>
-#include <absl/strings/str_join.h>
-#include <absl/strings/str_split.h>
-
 #include <cmath>
+#include <exception>
 #include <memory>
+#include <mutex>
+#include <thread>
 
 #include "base/error.hpp"
 #include "cli/amount.hpp"
 #include "cli/collection.hpp"
 #include "cli/commands.hpp"
 #include "cli/positions_file.hpp"
-#include "cli/saved_text.hpp"
+#include "cli/trade_stream.hpp"
 #include "cli/version_flag.hpp"
 #include "screen/json.hpp"
 
@@ -18,6 +17,9 @@ namespace comove::cli {
 namespace {
 
 namespace json = boost::json;
+
+constexpr std::size_t kLoadingThreads = 24;
+constexpr std::size_t kBooksForAThread = 16;
 
 struct Options {
   std::string name;
@@ -96,14 +98,6 @@ void put(const Options& options, Publishers& publishers) {
   report(overwrite(publishers, "PUT", path_of("book", options.name), body), options);
 }
 
-/// "Crédit (EU)" becomes Credit-EU, as on the screen. A label with no such name stays as it is.
-std::string name_for(const std::string& label) {
-  const std::string plain = in_ascii(label);
-  if (absl::StrContains(plain, '?')) return label;
-  const auto marks = absl::ByAnyChar(R"( !"#$%&'()*+,/:;<=>@[\]^`{|}~)");
-  return absl::StrJoin(absl::StrSplit(plain, marks, absl::SkipEmpty()), "-");
-}
-
 /// By the names that the cluster will know them by.
 std::map<std::string, PositionValues> named_books(const Options& options) {
   std::map<std::string, PositionValues> books;
@@ -116,10 +110,37 @@ std::map<std::string, PositionValues> named_books(const Options& options) {
   return books;
 }
 
-void load(const Options& options, Publishers& publishers) {
-  for (const auto& [name, values] : named_books(options)) {
-    report(overwrite(publishers, "PUT", path_of("book", name), body_of(values, options)), options);
-  }
+void load(const Options& options, const Cluster& cluster) {
+  const std::map<std::string, PositionValues> books = named_books(options);
+  std::mutex mutex;
+  auto next = books.begin();
+  std::exception_ptr failure;
+  const auto work = [&] {
+    std::unique_lock lock(mutex);
+    try {
+      Publishers publishers{cluster};
+      std::string seen;
+      while (next != books.end() && !failure) {
+        const auto& [name, values] = *next++;
+        lock.unlock();
+        const Publishers::Request request{.method = "PUT",
+                                          .path = path_of("book", name),
+                                          .body = screen::compact(body_of(values, options))};
+        const Publishers::Answer answer = send_in_order(publishers, request, &seen);
+        lock.lock();
+        report(answer.value(), options);
+      }
+    } catch (const Error&) {
+      if (!lock) lock.lock();
+      if (!failure) failure = std::current_exception();
+    }
+  };
+  // A few books are reported in order.
+  std::vector<std::jthread> threads(std::min(books.size() / kBooksForAThread, kLoadingThreads));
+  for (std::jthread& thread : threads) thread = std::jthread(work);
+  work();
+  threads.clear();
+  if (failure) std::rethrow_exception(failure);
 }
 
 void print_file(const Options& options) {
@@ -214,8 +235,10 @@ void add_books(CLI::App& app) {
            {"book", "positions", "net", "gross", "unmatched", "shares"}, book_row);
   CLI::App* showing = add("show", "A book's positions", show);
   CLI::App* putting = add("put", "Create or replace a book, from a file", put);
-  CLI::App* loading = add("load", "Create or replace each book that a file names", load);
+  CLI::App* loading = add("load", "Create or replace each book that a file names",
+                          [](const Options& given, Publishers& to) { load(given, to.cluster()); });
   CLI::App* changing = add("change", "Set some positions, and keep the rest", change);
+  add_follow(command);
   CLI::App* ranking = add("exposure", "Rank the books by what a group costs them", exposure);
   CLI::App* reading = command.add_subcommand("read", "Print how a file is read, and send nothing");
   add_drop(command, "book", "Delete a book, with its past revisions");

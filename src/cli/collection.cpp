@@ -1,5 +1,8 @@
 #include "cli/collection.hpp"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -8,6 +11,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "cli/saved_text.hpp"
 #include "cluster/cluster_file.hpp"
 #include "screen/json.hpp"
 #include "users/shares.hpp"
@@ -40,11 +44,24 @@ std::string path_of(std::string_view kind, const std::string& name) {
   return fmt::format("/v1/{}s/{}", kind, name);
 }
 
-Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request) {
+std::string name_for(const std::string& label) {
+  const std::string plain = in_ascii(label);
+  if (absl::StrContains(plain, '?')) return label;
+  const auto marks = absl::ByAnyChar(R"( !"#$%&'()*+,/:;<=>@[\]^`{|}~)");
+  return absl::StrJoin(absl::StrSplit(plain, marks, absl::SkipEmpty()), "-");
+}
+
+Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request,
+                                 std::string* seen) {
+  std::string own;
+  std::string& revision = seen != nullptr ? *seen : own;
   for (int races = 0;; ++races) {
-    const Publishers::Answer listing =
-        publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}});
-    request.headers["Seen-Revision"] = cell_of(listing.value(), "revision");
+    if (races > 0 || revision.empty()) {
+      const Publishers::Answer listing =
+          publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}});
+      revision = cell_of(listing.value(), "revision");
+    }
+    request.headers["Seen-Revision"] = revision;
     Publishers::Answer answer = publishers.ask(request);
     if (answer.status != kChanged || answer.body["cause"] != "overtaken") return answer;
     if (races == kMaxRaces) throw Error("{}", answer.reason);
@@ -55,6 +72,8 @@ json::object overwrite(Publishers& publishers, const std::string& method, const 
                        const json::object& body) {
   Publishers::Request request{.method = method, .path = path};
   if (!body.empty()) request.body = screen::compact(body);
+  // A busy book is never still as it was read.
+  if (path.starts_with("/v1/books/")) return send_in_order(publishers, request).value();
   for (int races = 0;; ++races) {
     const Publishers::Answer present = look_up(publishers, path);
     if (present.status == kNotFound && method == "DELETE") {

@@ -14,8 +14,13 @@ namespace comove::cli {
 /// Such as /v1/books/alpha for the `kind` book. Throws Error for a bad name.
 std::string path_of(std::string_view kind, const std::string& name);
 
+/// "Crédit (EU)" becomes Credit-EU, as on the screen. A label with no such name stays as it is.
+std::string name_for(const std::string& label);
+
 /// Sends a PUT or DELETE that is void if it arrives after a later request for the same thing.
-Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request);
+/// Requests for different things save time by sharing `seen`, which starts empty.
+Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request request,
+                                 std::string* seen = nullptr);
 
 /// Changes what is at `path`, on the condition that it is still as it was just read. So a copy of
 /// the request that a paused publisher takes later cannot undo a newer change.

@@ -47,6 +47,8 @@ class Publishers {
   /// `cluster` outlives this.
   explicit Publishers(const Cluster& cluster);
 
+  const Cluster& cluster() const { return cluster_; }
+
   /// Tries the publishers in turn, while they are silent or busy, for up to 20 s.
   Answer ask(const Request& request);
   /// Asks only the one that was asked last.

@@ -105,3 +105,17 @@ def test_only_an_operator_names_a_destination_or_sees_its_address(cluster):
         assert shown["name"] == "pager" and "url" not in shown
         assert eve("DELETE", "/v1/destinations/pager")[0] == 403
         assert operator("DELETE", "/v1/destinations/pager")[0] == 204
+
+
+def test_trades_need_the_right_to_manage_each_book_and_are_audited(cluster):
+    owner, other = user(cluster, "tia"), user(cluster, "uma")
+    for name, shares in (("hidden", []), ("shown", ["user:uma"]), ("lent", ["manage:user:uma"])):
+        assert owner("PUT", f"/v1/books/{name}", BOOK | {"shares": shares})[0] == 201
+
+    def trade(name):
+        return other("POST", "/v1/trades", {"books": {f"{name}@user:tia": {"XOM": 1}}})[0]
+
+    assert [trade(name) for name in ("absent", "hidden", "shown", "lent")] == [404, 404, 403, 200]
+    assert owner("GET", "/v1/books/shown")[1]["positions"] == BOOK["positions"]
+    assert owner("GET", "/v1/books/lent")[1]["positions"] == {"XOM": 1}
+    assert audited(cluster, who="user:uma", what="traded in")["what"] == "traded in lent@user:tia"

@@ -13,6 +13,7 @@ from comove.quote_frames import FrameError, feed_frames, replay, send_frame
 from comove.result_frames import fetch_events, fetch_groups, fetch_spells
 from comove.rules import Alert, Rule, Rules
 from comove.subscriber import subscribe, subscribe_async, subscribe_many, subscribe_many_async
+from comove.trades import Traded
 from comove.values import Price
 from comove.views import ListView, Views
 
@@ -44,6 +45,7 @@ __all__ = [
     "Stake",
     "Stale",
     "Totals",
+    "Traded",
     "Unmatched",
     "Views",
     "feed_frames",

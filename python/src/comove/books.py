@@ -1,8 +1,10 @@
 """Books: positions that the cluster keeps, and their exposure to a group."""
 
+import contextlib
 import os
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Literal, TypeVar, cast
 from urllib.parse import quote
@@ -13,10 +15,12 @@ from comove.messages import known_fields
 from comove.positions import Table, Values, checked, is_table, read_table
 from comove.program import Program
 from comove.publishers import Document
+from comove.trades import Stream, Traded
 
 Shares = str | Iterable[str] | None
 """All who may read a book. None leaves them as they are."""
 T = TypeVar("T")
+LOADING_THREADS = 16
 
 
 @dataclass(frozen=True)
@@ -91,7 +95,7 @@ class Books(Client):
 
     def __init__(self, cluster: Cluster | str | os.PathLike[str]) -> None:
         super().__init__(cluster)
-        self._revisions: dict[str, int] = {}
+        self._streams: list[Stream] = []
 
     def find(self, *, mine: bool = False) -> list[Book]:
         """Those that you may read."""
@@ -124,18 +128,37 @@ class Books(Client):
     ) -> list[Book]:
         """Creates or replaces each book that a column of the table names."""
         bodies, sharing = read_table(table, binary, flags | {"all": True}), _sharing(shares)
-        return [self._send("PUT", name, body | sharing) for name, body in bodies.items()]
+
+        def put(name: str) -> Book:
+            return self._send("PUT", name, bodies[name] | sharing, among_many=True)
+
+        pool = ThreadPoolExecutor(LOADING_THREADS)
+        try:
+            return list(pool.map(put, bodies))
+        finally:
+            pool.shutdown(cancel_futures=True)
 
     def change(self, name: str, positions: Values | None = None, *, shares: Shares = None) -> Book:
         """Sets these positions to their new values, and keeps the rest. 0 removes one."""
         body: Document = {"positions": {} if positions is None else checked(positions)}
         return self._send("PATCH", name, body | _sharing(shares))
 
+    def trade(self, books: Mapping[str, Values]) -> Traded:
+        """As `change`, for up to 10,000 positions in any books, all or none. It is far cheaper."""
+        values = {name: checked(positions) for name, positions in books.items()}
+        with self._publishers() as publishers, self._stream() as stream:
+            return stream.send(publishers, values)
+
+    def follow(self, trades: Iterable[tuple[str, str, float]]) -> int:
+        """Sets each (book, symbol, value) as it comes, in batches, until `trades` ends. It waits
+        out an outage. It warns of trades that are refused, goes on, and returns their number."""
+        with self._publishers() as publishers, self._stream() as stream:
+            return stream.follow(publishers, trades)
+
     def drop(self, name: str) -> None:
         """Dropping a book that is not there does nothing."""
-        self._revisions.pop(name, None)
         with self._publishers() as publishers:
-            publishers.overwrite("DELETE", _path(name), None)
+            publishers.change("DELETE", _path(name), None, {})
 
     def exposure(
         self, version: int, group: int, *, view: str | None = None,
@@ -152,11 +175,22 @@ class Books(Client):
         answer["books"] = [_made(BookExposure, each) for each in answer["books"]]
         return Exposure(**known_fields(Exposure, answer))
 
-    def _send(self, method: str, name: str, body: Document) -> Book:
+    def _send(self, method: str, name: str, body: Document, among_many: bool = False) -> Book:
         with self._publishers() as publishers:
-            answer = publishers.overwrite(method, _path(name), body, self._revisions.get(name, 0))
-        self._revisions[name] = answer["revision"]
-        return _made(Book, answer)
+            return _made(Book, publishers.change(method, _path(name), body, {},
+                                                 among_many=among_many))
+
+    @contextlib.contextmanager
+    def _stream(self) -> Iterator[Stream]:
+        """Calls in a row get the same one, and calls at the same time each their own."""
+        try:
+            stream = self._streams.pop()
+        except IndexError:
+            stream = Stream()
+        try:
+            yield stream
+        finally:
+            self._streams.append(stream)
 
 
 def _path(name: str) -> str:

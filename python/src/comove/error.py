@@ -9,10 +9,13 @@ class Refused(Error):
     """A publisher has turned a request down. docs/api.md lists the causes."""
 
     def __init__(
-        self, reason: str, status: int = 0, cause: str = "", may_pass: bool = False
+        self, reason: str, status: int = 0, cause: str = "", may_pass: bool = False,
+        book: str = "",
     ) -> None:
         super().__init__(reason)
         self.status = status
         self.cause = cause
         self.may_pass = may_pass
         """The publisher is busy or stale, or a restore holds the token."""
+        self.book = book
+        """Of a batch of trades: the one that it is refused for, if any."""

@@ -40,41 +40,44 @@ class Publishers:
             for host, port in cluster.publishers
         ])
         self._connection = next(self._turns)
+        self._seen = ""
 
     def get(self, path: str, query: Document) -> Document:
         return self._ask("GET", path, query, None, {})
 
     def post(self, path: str, body: Document) -> Document:
-        """For a question that is too long for a query."""
+        """The request must be safe to repeat."""
         return self._ask("POST", path, {}, json.dumps(body), {})
 
     def change(
-        self, method: str, path: str, body: Document | None, headers: dict[str, str]
+        self, method: str, path: str, body: Document | None, headers: dict[str, str],
+        *, among_many: bool = False,
     ) -> Document:
-        """The change must be safe to repeat. It is void if it arrives after a later one."""
+        """The change must be safe to repeat. It is void if it arrives after a later one.
+        `among_many` saves a request if the last changes were of other things."""
         # A number may be one of NumPy's.
         text = None if body is None else json.dumps(body, default=lambda number: number.item())
         races = 0
         while True:
-            seen = {"Seen-Revision": str(self.get("views", {"limit": 1})["revision"])}
+            if races or not among_many or not self._seen:
+                self._seen = str(self.get("views", {"limit": 1})["revision"])
+            seen = {"Seen-Revision": self._seen}
             try:
                 return self._ask(method, path, {}, text, headers | seen)
             except Refused as refusal:
                 if refusal.cause != "overtaken" or (races := races + 1) > MAX_OVERWRITES:
                     raise
 
-    def overwrite(
-        self, method: str, path: str, body: Document | None, revision: int = 0
-    ) -> Document:
+    def overwrite(self, method: str, path: str, body: Document | None) -> Document:
         """Changes what is at `path`, on the condition that it is as it was last seen. So a copy
-        that a paused publisher takes later cannot undo a newer change. A right guess at the
-        `revision` saves a request."""
-        races, brief = 0, {"brief": "true"} if path.startswith("books/") else {}
+        that a paused publisher takes later cannot undo a newer change."""
+        races = 0
         while True:
+            revision = 0
             try:
-                revision = revision or self.get(path, brief)["revision"]
+                revision = self.get(path, {})["revision"]
             except Refused as refusal:
-                if refusal.status != 404 or method == "PATCH":
+                if refusal.status != 404:
                     raise
             # A drop of nothing is sent too, since it voids earlier requests that are on their way.
             creates = not revision and method == "PUT"
@@ -84,7 +87,6 @@ class Publishers:
             except Refused as refusal:
                 if refusal.cause != "changed" or (races := races + 1) > MAX_OVERWRITES:
                     raise
-                revision = 0
 
     def _ask(
         self, method: str, path: str, query: Document, body: str | None, headers: dict[str, str]
@@ -101,7 +103,8 @@ class Publishers:
                     return answer
                 is_final = response.status < 500 and "Retry-After" not in response.headers
                 trouble: Error = Refused(f"{place}: {answer.get('reason', response.reason)}",
-                                         response.status, answer.get("cause", ""), not is_final)
+                                         response.status, answer.get("cause", ""), not is_final,
+                                         answer.get("book", ""))
             except (OSError, ValueError, http.client.HTTPException) as error:
                 trouble = Error(f"{place}: {error}")
                 is_final = isinstance(error, ssl.SSLCertVerificationError)

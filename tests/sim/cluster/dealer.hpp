@@ -70,7 +70,8 @@ class Dealer {
 
   risk::Values draw() {
     // A new symbol each time makes the changes fold into a new attachment now and then.
-    risk::Values values{{fmt::format("NEW{}", ++serial_ % 100), static_cast<double>(serial_ % 2 + 1)}};
+    ++serial_;
+    risk::Values values{{fmt::format("NEW{}", serial_ % 100), 1 + serial_ / 1024.0}};
     for (int trade = 0; trade < 3; ++trade) {
       values[fmt::format("S{}", random_.below(instruments_))] =
           random_.chance(0.4) ? 0 : static_cast<double>(random_.below(2000)) - 1000;

@@ -53,9 +53,11 @@ struct Shop {
     make(risk::draft_revision("alpha", {}, nullptr, nullptr, values, {}).change);
   }
 
-  std::size_t positions() const {
-    const risk::RevisionPtr book =
-        service->books().at(service->books().heads().at("alpha")).revision;
+  std::size_t positions() {
+    risk::Books& books = service->books();
+    const risk::HeadPtr head = books.heads().at("alpha");
+    rig.world.run_until([&] { return books.fetch(head); }, 3s);
+    const risk::RevisionPtr book = books.at(head).revision;
     return book ? book->positions.size() : 0;
   }
 

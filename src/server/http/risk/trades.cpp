@@ -1,5 +1,6 @@
 // The part of RiskApi that takes batches of trades.
 #include <algorithm>
+#include <boost/json/parse.hpp>
 #include <memory>
 #include <utility>
 
@@ -31,6 +32,13 @@ void make_room_for_stream(const Catalog& catalog, const Call& call, wire::Catalo
   for (std::size_t at = kStreamsOfOne - 1; at < own.size(); ++at) {
     risk::add_write(change, own[at]->key(), nullptr);
   }
+}
+
+/// So that a client can send the other books' trades again without it.
+Response naming(const std::string& book, Response refusal) {
+  boost::json::object fields = boost::json::parse(refusal.body()).as_object();
+  fields["book"] = book;
+  return json_response(screen::compact(fields), refusal.result());
 }
 
 Response answer_of(const wire::CatalogEntry& stamp, std::chrono::seconds step) {
@@ -85,14 +93,15 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
   for (const wire::Trades::OfBook& given : body.trades.books()) {
     const std::string id = id_meant(call.who, given.book());
     const risk::HeadPtr head = books.find(call.who, id);
-    if (!head) return no_such("book", given.book());
-    if (!users::may(call.who, users::Action::kManage, head->thing())) {
-      return only_readable("book", given.book());
+    std::optional<Step> obstacle =
+        !head ? no_such("book", given.book())
+        : !users::may(call.who, users::Action::kManage, head->thing())
+            ? only_readable("book", given.book())
+            : make_sure_of_room(head, given.positions());
+    if (auto* refusal = obstacle ? std::get_if<Response>(&*obstacle) : nullptr) {
+      return naming(given.book(), std::move(*refusal));
     }
-    if (std::optional<Step> obstacle = make_sure_of_room(head, given.positions())) {
-      if (!std::holds_alternative<Jobs::Wait>(*obstacle)) return std::move(*obstacle);
-      wait = std::move(obstacle);
-    }
+    if (obstacle) wait = std::move(obstacle);
     wire::CatalogChange::Condition& unchanged = *commit.change.add_conditions();
     unchanged.set_key(head->entry.key());
     unchanged.set_revision(head->entry.revision());

@@ -1,0 +1,91 @@
+#include "cli/growing_lines.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include "base/error.hpp"
+#include "base/time.hpp"
+
+namespace comove::cli {
+namespace {
+
+constexpr std::chrono::milliseconds kPause = 10ms;
+constexpr std::size_t kLongestLine = 4096;
+constexpr std::size_t kRememberedBytes = 64;
+/// A pipe that is never empty is left after this much.
+constexpr std::size_t kMostPipeBytes = 4 << 20;
+
+[[noreturn]] void fail(const std::string& path) {
+  throw Error("cannot read {}: {}", path, std::generic_category().message(errno));
+}
+
+}  // namespace
+
+GrowingLines::GrowingLines(std::string path, bool ends)
+    : path_(std::move(path)), ends_(ends || path_ == "-") {
+  open();
+}
+
+GrowingLines::~GrowingLines() { ::close(file_); }
+
+void GrowingLines::open() {
+  const int file = path_ == "-" ? ::dup(STDIN_FILENO) : ::open(path_.c_str(), O_RDONLY | O_CLOEXEC);
+  struct stat status {};
+  if (file < 0 || ::fstat(file, &status) != 0) fail(path_);
+  if (file_ >= 0) ::close(file_);
+  file_ = file;
+  is_regular_ = S_ISREG(status.st_mode);
+  rest_.clear();
+  last_.clear();
+  offset_ = 0;
+  lines_ = 0;
+}
+
+bool GrowingLines::has_started_anew() const {
+  std::string found(last_.size(), '\0');
+  const ssize_t size = ::pread(file_, found.data(), found.size(), offset_ - std::ssize(last_));
+  if (size != std::ssize(last_) || found != last_) return true;
+  struct stat own {};
+  struct stat named {};
+  // What is left of a file that has been moved away comes first.
+  return ::fstat(file_, &own) == 0 && ::stat(path_.c_str(), &named) == 0 &&
+         own.st_size == offset_ && (own.st_ino != named.st_ino || own.st_dev != named.st_dev);
+}
+
+bool GrowingLines::read(const std::function<void(std::string_view, std::size_t)>& take) {
+  if (is_regular_ && !ends_ && has_started_anew()) open();
+  std::array<char, 64 << 10> buffer{};
+  for (std::size_t total = 0; is_regular_ || total < kMostPipeBytes;) {
+    pollfd wanted{.fd = file_, .events = POLLIN};
+    if (::poll(&wanted, 1, total == 0 ? static_cast<int>(kPause.count()) : 0) <= 0) break;
+    const ssize_t size = ::read(file_, buffer.data(), buffer.size());
+    if (size < 0) fail(path_);
+    if (size == 0 && (ends_ || !is_regular_)) return false;
+    if (size == 0 && total == 0) std::this_thread::sleep_for(kPause);
+    if (size == 0) break;
+    const std::string_view bytes(buffer.data(), size);
+    total += bytes.size();
+    offset_ += size;
+    last_ = bytes.substr(bytes.size() - std::min(bytes.size(), kRememberedBytes));
+    rest_ += bytes;
+    std::size_t start = 0;
+    for (std::size_t end = 0; (end = rest_.find('\n', start)) != std::string::npos;) {
+      take(std::string_view{rest_}.substr(start, end - start), ++lines_);
+      start = end + 1;
+    }
+    rest_.erase(0, start);
+    if (rest_.size() > kLongestLine) throw Error("line {} of {} has no end", lines_ + 1, path_);
+  }
+  return true;
+}
+
+}  // namespace comove::cli

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+namespace comove::cli {
+
+/// The whole lines of a pipe, or of a file that is still being written. A file that is replaced or
+/// cut short is read again from its start. Each call throws Error if it cannot read.
+class GrowingLines {
+ public:
+  /// "-" is standard input. With `ends`, a file is read only as far as it goes.
+  GrowingLines(std::string path, bool ends);
+  GrowingLines(GrowingLines&&) = delete;
+  ~GrowingLines();
+
+  /// Waits a moment for lines, and gives all that are there, with their numbers. Returns false at
+  /// the end.
+  bool read(const std::function<void(std::string_view line, std::size_t number)>& take);
+
+  /// What has come of the next line.
+  const std::string& rest() const { return rest_; }
+
+ private:
+  void open();
+  bool has_started_anew() const;
+
+  std::string path_;
+  bool ends_;
+  int file_ = -1;
+  bool is_regular_ = false;
+  std::string rest_;
+  /// How far the file has been read, and its last bytes before there.
+  off_t offset_ = 0;
+  std::string last_;
+  std::size_t lines_ = 0;
+};
+
+}  // namespace comove::cli
