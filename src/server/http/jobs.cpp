@@ -78,8 +78,7 @@ void Jobs::confirm_for(Ref job, void (Jobs::*next)(Ref)) {
 
 void Jobs::line_up(Ref job) {
   if (job->call && job->takes_turns) {
-    // Each change of a view is conditional on the room that the last left.
-    job->turn = job->call->kind == KeyKind::kView ? lists::kViewPrefix : job->call->key;
+    job->turn = job->call->key;
     std::deque<Ref>& line = turns_[job->turn];
     line.push_back(job);
     if (line.size() > 1) return;
