@@ -11,7 +11,7 @@ std::string replaced_key(std::string_view key) {
 }
 
 void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogChange& change,
- wire::FormerBook past) {
+             wire::FormerBook past) {
   wire::Book before;
   before.ParseFromString(former.value());
   const std::uint64_t last = before.number();

@@ -66,7 +66,7 @@ void Jobs::start(Job job) {
   weights_[job.asker.who.name] += job.weight;
   job.deadline = env_.now() + kPatience;
   const auto ref = jobs_.insert(jobs_.end(), std::move(job));
-  ref->is_pooled && publisher_.has_quorum() ? line_up(ref) : confirm_for(ref, &Jobs::line_up);
+  ref->is_pooled&& publisher_.has_quorum() ? line_up(ref) : confirm_for(ref, &Jobs::line_up);
 }
 
 void Jobs::confirm_for(Ref job, void (Jobs::*next)(Ref)) {

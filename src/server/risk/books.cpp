@@ -78,9 +78,7 @@ void Books::take_head(const std::string& id, const wire::CatalogEntry* entry) {
   if (!is_same) book.built.clear();
   book.head = head;
 
-  const auto circle = [](const BookHead& of) {
-    return Circle{of.book.owner(), of.thing().shares};
-  };
+  const auto circle = [](const BookHead& of) { return Circle{of.book.owner(), of.thing().shares}; };
   const bool has_moved = !is_same || circle(*former) != circle(*head);
   access_changes_ += has_moved ? 1 : 0;
   if (former) tally(*former, false);

@@ -209,8 +209,8 @@ void Books::keep(Book& book, RevisionPtr revision) {
   auto& built = book.built;
   if (built.empty()) loaded_.emplace(revision->head->id());
   if (built.size() >= kMostBuilt) {
-    built.erase(std::ranges::min_element(built.begin(), built.end() - 1, {},
-                                         &Kept<RevisionPtr>::used_at));
+    built.erase(
+        std::ranges::min_element(built.begin(), built.end() - 1, {}, &Kept<RevisionPtr>::used_at));
   }
   const auto place = std::ranges::upper_bound(
       built, revision->head->revision, {}, [](const auto& it) { return it.value->head->revision; });
@@ -239,7 +239,9 @@ void Books::tidy_up() {
     built.erase(std::remove_if(built.begin(), built.end(), is_unused), built.end());
     return built.empty();
   });
-  const auto is_unused = [&](const auto& each) { return now - each.second.used_at > kReadKeepTime; };
+  const auto is_unused = [&](const auto& each) {
+    return now - each.second.used_at > kReadKeepTime;
+  };
   absl::erase_if(bases_, is_unused);
   absl::erase_if(formers_, is_unused);
   absl::erase_if(expected_, is_unused);

@@ -15,12 +15,13 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
       aliases_(std::move(aliases)),
       on_news_(std::move(on_news)),
       transport_(std::move(transport)),
-      catalog_(env, cluster, self.name,
-               {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
-                kDestinationPrefix, lists::kViewPrefix, kHeldPrefix, prefix_of(KeyKind::kFence),
-                users::kTokenPrefix, users::kEndedPrefix, kSignInPrefix,
-                std::string{Catalog::kRestoredKey}, kTradesPrefix, prefix_of(KeyKind::kTradeStream)},
-               std::bind_front(&Service::take, this)) {}
+      catalog_(
+          env, cluster, self.name,
+          {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
+           kDestinationPrefix, lists::kViewPrefix, kHeldPrefix, prefix_of(KeyKind::kFence),
+           users::kTokenPrefix, users::kEndedPrefix, kSignInPrefix,
+           std::string{Catalog::kRestoredKey}, kTradesPrefix, prefix_of(KeyKind::kTradeStream)},
+          std::bind_front(&Service::take, this)) {}
 
 Service::Parts::Parts(Service& service)
     : attachments(service.env_, service.cluster_, service.self_.name),

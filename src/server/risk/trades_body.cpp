@@ -26,9 +26,10 @@ TradesBody parse_trades(std::string_view text, const Aliases& aliases) {
     if (body.stream.empty() || body.stream == kNoStream || sequence == nullptr ||
         !sequence->is_int64() || sequence->get_int64() < 1 ||
         sequence->get_int64() > kLastSequence) {
-      throw Error("stream and sequence go together: a name other than {}, and a whole number from "
-                  "1 that rises with each batch",
-                  kNoStream);
+      throw Error(
+          "stream and sequence go together: a name other than {}, and a whole number from "
+          "1 that rises with each batch",
+          kNoStream);
     }
     body.sequence = sequence->get_int64();
   }

@@ -104,8 +104,8 @@ class Dealer {
       own.set_book(id);
       *own.mutable_positions() = risk::pack(sent.values[id] = draw());
     }
-    const wire::CatalogEntry& entry =
-        risk::add_write(change, fmt::format("{}{:x}", risk::kTradesPrefix, random_.below(1ULL << 60)), &trades);
+    const wire::CatalogEntry& entry = risk::add_write(
+        change, fmt::format("{}{:x}", risk::kTradesPrefix, random_.below(1ULL << 60)), &trades);
     sent_[entry.key() + entry.value()] = std::move(sent);
     return change;
   }

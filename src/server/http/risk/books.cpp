@@ -112,14 +112,15 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   risk::Draft draft =
       risk::draft_revision(call.id, thing, former.get(), is_patch ? present.get() : nullptr,
                            body.positions.value_or(risk::Values{}), books.aliases(),
-                           publisher_.newest_whole(service_.market().settings().views(0).name()), books.trades_in(call.id));
+                           publisher_.newest_whole(service_.market().settings().views(0).name()),
+                           books.trades_in(call.id));
   const RevisionPtr wanted = draft.revision;
   // It may be a repeat, whose first try has itself spoiled the condition.
   const wire::CatalogEntry* held = catalog().held_of(call.key);
   if (present && present->positions == wanted->positions &&
       thing.shares == former->thing().shares && (held == nullptr || !body.shares)) {
-    Jobs::Commit same = Jobs::as_it_is(
-        tagged(describe(call.who, *present->head, present->positions, thing), present->head->revision));
+    Jobs::Commit same = Jobs::as_it_is(tagged(
+        describe(call.who, *present->head, present->positions, thing), present->head->revision));
     // It is so only until the next trade.
     same.change.mutable_conditions()->Swap(draft.change.mutable_conditions());
     return same;
@@ -158,7 +159,8 @@ void RiskApi::gather(const Asker& asker, Version version,
     risk::Books& books = service_.books();
     if (heads.empty()) {
       heads = books.readable(who);
-      std::erase_if(heads, [&](const auto& it) { return !it->existed_at(version) || !filter(*it); });
+      std::erase_if(heads,
+                    [&](const auto& it) { return !it->existed_at(version) || !filter(*it); });
       found.resize(heads.size());
       for (std::size_t at = heads.size(); at > 0; --at) open.push_back(at - 1);
     }

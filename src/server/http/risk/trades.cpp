@@ -85,19 +85,17 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
   if (books.batches_bytes() > kMostUnfoldedBytes || books.batches().size() > kMostUnfoldedBatches) {
     return Jobs::Wait{};
   }
-  Jobs::Commit commit{.what = "traded in", .answer = [step](const auto& stamp) {
-                        return answer_of(stamp, step);
-                      }};
+  Jobs::Commit commit{.what = "traded in",
+                      .answer = [step](const auto& stamp) { return answer_of(stamp, step); }};
   wire::Trades trades;
   std::optional<Step> wait;
   for (const wire::Trades::OfBook& given : body.trades.books()) {
     const std::string id = id_meant(call.who, given.book());
     const risk::HeadPtr head = books.find(call.who, id);
-    std::optional<Step> obstacle =
-        !head ? no_such("book", given.book())
-        : !users::may(call.who, users::Action::kManage, head->thing())
-            ? only_readable("book", given.book())
-            : make_sure_of_room(head, given.positions());
+    std::optional<Step> obstacle = !head ? no_such("book", given.book())
+                                   : !users::may(call.who, users::Action::kManage, head->thing())
+                                       ? only_readable("book", given.book())
+                                       : make_sure_of_room(head, given.positions());
     if (auto* refusal = obstacle ? std::get_if<Response>(&*obstacle) : nullptr) {
       return naming(given.book(), std::move(*refusal));
     }
@@ -141,7 +139,8 @@ std::optional<Jobs::Step> RiskApi::make_sure_of_room(const risk::HeadPtr& head,
   if (!present) return lost(head->id(), Version::max());
   const risk::Trade own{.positions = std::make_shared<const wire::Positions>(given)};
   const risk::Revision next(head, *present, {&own, 1}, books.aliases());
-  return refuse_growth(books, owner, head.get(), next.positions.size(), next.bytes(), present.get());
+  return refuse_growth(books, owner, head.get(), next.positions.size(), next.bytes(),
+                       present.get());
 }
 
 }  // namespace comove::http
