@@ -533,6 +533,37 @@ paths:
                   books: { type: array, items: { $ref: "#/components/schemas/Book" } }
                   lost: { $ref: "#/components/schemas/LostBooks" }
         default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: trade
+      summary: Replace some positions of many books, all or none
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [books]
+              properties:
+                books:
+                  description: By book and then by symbol, the new values.
+                  type: object
+                  additionalProperties: { type: object, additionalProperties: { type: [number, "null"] } }
+                stream: { type: string, description: A name of the sender's choosing. It goes with sequence. }
+                sequence: { type: integer, minimum: 1, description: It rises with each batch of the stream. }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  revision: { type: integer }
+                  first_version: { $ref: "#/components/schemas/Version" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/books/{name}:
     parameters:
       - { name: name, in: path, required: true, schema: { type: string } }
@@ -590,38 +621,6 @@ paths:
         - $ref: "#/components/parameters/seen_revision"
       responses:
         "204": { description: There is none now. }
-        default: { $ref: "#/components/responses/Error" }
-  /v1/trades:
-    post:
-      operationId: trade
-      summary: Replace some positions of many books, all or none
-      parameters:
-        - $ref: "#/components/parameters/cluster"
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [books]
-              properties:
-                books:
-                  description: By book and then by symbol, the new values.
-                  type: object
-                  additionalProperties: { type: object, additionalProperties: { type: [number, "null"] } }
-                stream: { type: string, description: A name of the sender's choosing. It goes with sequence. }
-                sequence: { type: integer, minimum: 1, description: It rises with each batch of the stream. }
-      responses:
-        "2XX":
-          description: Success.
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  revision: { type: integer }
-                  first_version: { $ref: "#/components/schemas/Version" }
         default: { $ref: "#/components/responses/Error" }
   /v1/rules:
     get:

@@ -85,13 +85,14 @@ def test_several_traders_lose_no_change(cluster):
 
 
 def test_a_late_copy_of_a_trade_cannot_undo_the_next(cluster, monkeypatch):
-    books, sent, change = comove.Books(cluster.file), [], Publishers.change
+    books, sent, ask = comove.Books(cluster.file), [], Publishers._ask
     books.put("late", {"KO": 1})
-    monkeypatch.setattr(Publishers, "change", lambda *call: sent.append(call) or change(*call))
+    monkeypatch.setattr(Publishers, "_ask", lambda *call: sent.append(call) or ask(*call))
     books.change("late", {"KO": 2})
     books.change("late", {"KO": 3})
-    with contextlib.closing(sent[0][0]), pytest.raises(comove.Refused):
-        change(*sent[0])
+    first = next(call for call in sent if call[1] == "PATCH")
+    with contextlib.closing(first[0]), pytest.raises(comove.Refused):
+        ask(*first)
     assert books.get("late").positions == {"KO": 3}
 
 

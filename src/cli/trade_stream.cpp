@@ -87,7 +87,7 @@ class TradeStream {
     while (!books.empty()) {
       const json::object body{{"books", books}, {"stream", name_}, {"sequence", ++sequence_}};
       const Publishers::Answer answer =
-          publishers_.ask({.method = "POST", .path = "/v1/trades", .body = screen::compact(body)});
+          publishers_.ask({.method = "PATCH", .path = "/v1/books", .body = screen::compact(body)});
       if (const std::string book = cell_of(answer.body, "book"); !book.empty()) {
         spdlog::warn("left out trades in {}: {}", book, answer.reason);
         left_out_ += books.at(book).as_object().size();

@@ -237,7 +237,7 @@ def test_many_books_are_loaded_over_one_connection(cluster, tmp_path):
                                                          f"= {server.server_address[1]}\n"))
         books = write(tmp_path, "Book,Symbol,Value\na,XOM,1\nb,CVX,2")
         comove("books", "load", books, "--cluster", file)
-    assert len(callers) == 6 and len(set(callers)) == 1
+    assert len(callers) == 3 and len(set(callers)) == 1
     assert seen == [str(json.loads(book)["revision"])] * 2
 
 

@@ -25,7 +25,7 @@ def put(cluster, *names):
 
 
 def trade(cluster, books, publisher=0, **place):
-    return ask(cluster, "POST", "/v1/trades", {"books": books} | place, publisher)[:2]
+    return ask(cluster, "PATCH", "/v1/books", {"books": books} | place, publisher)[:2]
 
 
 def held(cluster, name, query=""):
@@ -118,7 +118,7 @@ def test_a_book_cannot_be_traded_past_its_limit_and_its_folds_keep_all(cluster):
     ({"books": {"a": {str(n): 1 for n in range(10_001)}}}, 413, "10000 positions"),
 ])
 def test_a_bad_batch_is_refused(cluster, body, status, words):
-    answer = ask(cluster, "POST", "/v1/trades", body)
+    answer = ask(cluster, "PATCH", "/v1/books", body)
     assert answer[0] == status and words in answer[1]["reason"]
 
 

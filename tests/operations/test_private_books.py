@@ -113,7 +113,7 @@ def test_trades_need_the_right_to_manage_each_book_and_are_audited(cluster):
         assert owner("PUT", f"/v1/books/{name}", BOOK | {"shares": shares})[0] == 201
 
     def trade(name):
-        return other("POST", "/v1/trades", {"books": {f"{name}@user:tia": {"XOM": 1}}})[0]
+        return other("PATCH", "/v1/books", {"books": {f"{name}@user:tia": {"XOM": 1}}})[0]
 
     assert [trade(name) for name in ("absent", "hidden", "shown", "lent")] == [404, 404, 403, 200]
     assert owner("GET", "/v1/books/shown")[1]["positions"] == BOOK["positions"]

@@ -46,8 +46,12 @@ class Publishers:
         return self._ask("GET", path, query, None, {})
 
     def post(self, path: str, body: Document) -> Document:
-        """The request must be safe to repeat."""
+        """For a question that is too long for a query."""
         return self._ask("POST", path, {}, json.dumps(body), {})
+
+    def patch(self, path: str, body: Document) -> Document:
+        """For a change whose body says where it stands among others."""
+        return self._ask("PATCH", path, {}, json.dumps(body), {})
 
     def change(
         self, method: str, path: str, body: Document | None, headers: dict[str, str],

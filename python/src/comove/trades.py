@@ -36,7 +36,7 @@ class Stream:
         self._sequence += 1
         # A forked process has a copy of this object.
         place = {"stream": f"{self._name}-{os.getpid()}", "sequence": self._sequence}
-        answer = publishers.post("trades", {"books": books} | place)
+        answer = publishers.patch("books", {"books": books} | place)
         return Traded(answer["revision"], answer["first_version"])
 
     def follow(self, publishers: Publishers, trades: Iterable[tuple[str, str, float]]) -> int:

@@ -41,7 +41,6 @@ constexpr auto kRoutes = std::to_array<RouteEntry>({
      "view groups_first by limit positions"},
     {Route::kBooks, kRead, "/v1/books", "mine"},
     {Route::kBook, kRead, "/v1/books/*", "version brief"},
-    {Route::kTrades, kRead, "/v1/trades", ""},
     {Route::kRules, kRead, "/v1/rules", ""},
     {Route::kRule, kRead, "/v1/rules/*", ""},
     {Route::kAlerts, kRead, "/v1/alerts", "after limit"},
@@ -85,8 +84,9 @@ const RouteEntry* entry_of(const Target& target) {
 }  // namespace
 
 std::string_view methods_of(const Target& target) {
+  if (target.path() == "/v1/books") return "GET, HEAD, PATCH";
   if (target.path() == "/v1/session") return "GET, HEAD, POST, DELETE";
-  if (target.path() == "/v1/symbol-list" || target.path() == "/v1/trades") return "POST";
+  if (target.path() == "/v1/symbol-list") return "POST";
   if (name_in(target).empty()) return "GET, HEAD";
   return target.path().starts_with("/v1/books/") ? "GET, HEAD, PUT, PATCH, DELETE"
                                                  : "GET, HEAD, PUT, DELETE";

@@ -38,7 +38,6 @@ enum class Route {
   kBooks,
   kPnl,
   kBook,
-  kTrades,
   kRules,
   kRule,
   kAlerts,

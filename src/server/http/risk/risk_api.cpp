@@ -34,7 +34,8 @@ bool RiskApi::handle(Route route, const Request& request, const Target& target,
   const auto call = [&](KeyKind kind) { return Call{request, who, kind, name_in(target)}; };
   if (route == Route::kBook) {
     handle_book(request, target, call(KeyKind::kBook), asker);
-  } else if (route == Route::kTrades) {
+  } else if (route == Route::kBooks && !only_reads(request)) {
+    if (!target.text("mine").empty()) throw Error("mine goes with a GET");
     handle_trades(request, asker);
   } else if (route == Route::kRule) {
     handle_rule(request, call(KeyKind::kRule), asker);
