@@ -44,7 +44,7 @@ class Stream:
         try:
             while values := list(waiting.take().items()):
                 for start in range(0, len(values), BATCH_SIZE):
-                    refused += self._insist(publishers, values[start : start + BATCH_SIZE])
+                    refused += self._insist(publishers, values[start:start + BATCH_SIZE])
         finally:
             waiting.stop()
         return refused
