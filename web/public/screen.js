@@ -13,9 +13,10 @@ import { isAnothers, labelOf } from "./model/list-views.js";
 import { holds, whereIs } from "./model/members.js";
 import { anyCase } from "./model/spelling.js";
 import { AlertsPanel } from "./ui/alerts-panel.js";
+import { showBook } from "./ui/book-panel.js";
 import { showCrowds } from "./ui/crowd-bell.js";
 import { withdrawNotifications } from "./ui/desktop.js";
-import { byId, onItem, setAttributes } from "./ui/dom.js";
+import { byId, onItem, part, setAttributes } from "./ui/dom.js";
 import { EventList } from "./ui/event-list.js";
 import { showFooter } from "./ui/footer.js";
 import { GroupPanel } from "./ui/group-panel.js";
@@ -236,6 +237,7 @@ export class Screen {
     this.#group.show(study, scene, place.group, context);
     this.#lastTogether.show(inquiries.lastSpell, study.findings);
     showRanking(inquiries.ranking, scene, watch.hasBooks ? place.group : undefined, cluster);
+    showBook(inquiries.book, scene, place, cluster);
     this.#desk.inbox.show();
     this.#events.show(events, scene, cluster.step, view);
     this.#search.show(scene, context);
@@ -332,6 +334,7 @@ export class Screen {
     this.#desk.books.renew();
     const ranked = inquiries.ranking.outcome?.answer?.books ?? [];
     if (ranked.some(({ id }) => isAnothers(id, cluster))) inquiries.ranking.renew();
+    if (isAnothers(this.#navigation.place.book ?? "", cluster)) inquiries.book.renew();
   }
 
   /** @param {string} view A list view that this user may no longer read. */
@@ -387,6 +390,14 @@ export class Screen {
   /** @param {ListEditor} editor */
   #bindBooks(editor) {
     byId("rank-by").onchange = () => this.draw();
+    byId("close-book").onclick = () => this.#navigation.go({ book: undefined });
+    onItem(
+      part(byId("ranking"), "ranks"),
+      "click",
+      (book) => book && this.#navigation.go({ book }),
+    );
+    onItem(part(byId("book"), "by-group"), "click", (id) => this.#choose(Number(id)));
+    onItem(part(byId("book"), "by-name"), "click", (asked) => this.#learn({ asked }));
     return bindRiskDesk({
       source: () => {
         const [{ books, holdings }, { desktop }] = [this.#positions, this.#alerts.preferences];

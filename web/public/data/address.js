@@ -1,7 +1,7 @@
 // The page's address, and its entries in the tab's history.
 //
-// Those entries outlast a sign-out, and a page cannot delete them. So one that names a list view says
-// whose it is, and shows its place to nobody else.
+// Those entries outlast a sign-out, and a page cannot delete them. So one that names a list view or a
+// book says whose it is, and shows its place to nobody else.
 
 import { formatPlace } from "../model/place.js";
 
@@ -18,7 +18,8 @@ let user;
  */
 export function writeAddress(how, place, { views }) {
   const search = formatPlace(place);
-  const isPublic = !user || views.some(({ name, id }) => !id && name === place.view);
+  const isPublic =
+    !user || (!place.book && views.some(({ name, id }) => !id && name === place.view));
   history[how](isPublic ? null : { user, search }, "", search);
 }
 

@@ -207,7 +207,12 @@ export class Api {
    * @param {number} version
    */
   csv(view, version) {
-    return this.#request(`/v1/results/${version}`, { view, format: "csv", groups_first: "true" });
+    return this.table(`/v1/results/${version}`, { view, groups_first: "true" });
+  }
+
+  /** @type {(path: string, query: Query) => Promise<Blob>} */
+  table(path, query) {
+    return this.#request(path, { ...query, format: "csv" });
   }
 
   /**
@@ -336,6 +341,11 @@ export class Api {
     return JSON.parse(await (await this.#change(path, change)).text());
   }
 
+  /** @type {(path: string, query: Query, body: object) => Promise<void>} */
+  async patch(path, query, body) {
+    await this.#change(path, { method: "PATCH", body: JSON.stringify(body) }, query);
+  }
+
   /** @type {(path: string, revision: number) => Promise<void>} */
   async drop(path, revision) {
     await this.#change(path, { method: "DELETE", headers: { "If-Match": `"${revision}"` } });
@@ -344,13 +354,14 @@ export class Api {
   /**
    * @param {string} path
    * @param {Change} change It is void if it arrives after a later request for the same thing.
+   * @param {Query} query
    */
-  async #change(path, change) {
+  async #change(path, change, query = {}) {
     for (let races = 0; ; races += 1) {
       const { revision } = await this.json("/v1/views", { limit: 1 });
       const headers = { ...change.headers, "Seen-Revision": String(revision) };
       try {
-        return await this.#request(path, {}, { ...change, headers });
+        return await this.#request(path, query, { ...change, headers });
       } catch (error) {
         const isOvertaken = error instanceof Refusal && error.code === "overtaken";
         if (!isOvertaken || races === MAX_RACES) throw error;

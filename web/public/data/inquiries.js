@@ -3,13 +3,14 @@
 
 import { circlesOf } from "../model/circles.js";
 import { RECENT_STEPS, heirOf, ofEachCrowd, recentRises } from "../model/crowds.js";
+import { startOfDay } from "../model/format.js";
 import { followersRemark, isOffLive } from "../model/status.js";
 import { Inquiry } from "./inquiry.js";
 
 /** @import { Picture } from "../model/circles.js" */
 /** @import { Scene } from "../model/status.js" */
 /** @import { Api } from "./api.js" */
-/** @import { Ranking, RankingAsked } from "./risk-api.js" */
+/** @import { Gains, GainsAsked, Ranking, RankingAsked } from "./risk-api.js" */
 /** @import { Company, Spells } from "./types.js" */
 /** @import { Cluster, Followers, GroupEvent, Related, Result, Subject } from "./types.js" */
 
@@ -25,6 +26,8 @@ export class Inquiries {
   related;
   /** @type {Inquiry<RankingAsked, Ranking>} Of the books that the cluster keeps. */
   ranking;
+  /** @type {Inquiry<GainsAsked, Gains>} Of the open book. */
+  book;
   /** @type {Inquiry<Company, Spells>} */
   lastSpell;
   /** @type {Inquiry<number | undefined, {members: string[]}[]>} Of a list view's definition. */
@@ -68,10 +71,11 @@ export class Inquiries {
       changed,
     );
     this.ranking = new Inquiry(
-      ({ view, version }, asked) => api.risk.ranking(view, version, asked, RANKED_BOOKS),
+      (result, asked) => readRanking(api, result, asked),
       PAUSE_MS,
       changed,
     );
+    this.book = new Inquiry((result, asked) => readGains(api, result, asked), PAUSE_MS, changed);
     this.lastSpell = new Inquiry(
       ({ view }, company) => api.lastSpell(view, company),
       PAUSE_MS,
@@ -94,6 +98,7 @@ export class Inquiries {
     const all = [
       this.related,
       this.ranking,
+      this.book,
       this.lastSpell,
       this.preview,
       this.#liveFollowers,
@@ -148,6 +153,28 @@ export class Inquiries {
       remark: followersRemark(followers),
     };
   }
+}
+
+/** @type {(api: Api, result: Result, asked: GainsAsked) => Promise<Gains>} */
+const readGains = (api, { view, version }, { isPast, ...asked }) =>
+  // Publishers keep the newest gains at hand, and read the log for any others.
+  api.risk.gains({ ...asked, view, ...(isPast && { to: version }) });
+
+/**
+ * With each book's gain that day, as far as that can be read.
+ * @param {Api} api
+ * @param {Result} result
+ * @param {RankingAsked} asked
+ * @returns {Promise<Ranking>}
+ */
+async function readRanking(api, result, asked) {
+  const { view, version } = result;
+  const ranking = await api.risk.ranking(view, version, asked, RANKED_BOOKS);
+  if (ranking.books.length === 0) return ranking;
+  const book = ranking.books.map(({ id }) => id);
+  const day = { book, names: 0, from: startOfDay(version), isPast: asked.positions === "then" };
+  const gains = await readGains(api, result, day).catch(() => undefined);
+  return { ...ranking, gains };
 }
 
 /**

@@ -41,6 +41,8 @@ export class Navigation {
   #group;
   /** @type {number | undefined} That group's first version, once it is known. */
   #since;
+  /** @type {string | undefined} */
+  #book;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #addressTimer;
   #isClosed = false;
@@ -85,7 +87,7 @@ export class Navigation {
   /** @returns {Place} */
   get place() {
     const at = this.#mode === "past" ? this.#past?.version : undefined;
-    return { view: this.live.view, at, group: this.#group, since: this.#since };
+    return { view: this.live.view, at, group: this.#group, since: this.#since, book: this.#book };
   }
 
   /**
@@ -153,7 +155,8 @@ export class Navigation {
    * @param {Side} [side]
    * @param {Scene} [meanwhile]
    */
-  #enter({ view, at, group, since }, side, meanwhile) {
+  #enter({ view, at, group, since, book }, side, meanwhile) {
+    this.#book = book;
     if (at === undefined || view !== this.live.view) this.#leavePast("live");
     if (view !== this.live.view) {
       this.live.close();

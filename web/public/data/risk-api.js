@@ -1,7 +1,8 @@
 // The requests about the books that the cluster keeps, and about rules and their alerts.
 // docs/books-and-alerts.md describes the fields.
 
-/** @import { Api } from "./api.js" */
+/** @import { Api, Query } from "./api.js" */
+/** @import { Group, GroupEvent } from "./types.js" */
 
 /** @typedef {{name: string, id: string, revision: number}} Entry */
 /** @typedef {{size: number, gross: number, symbols?: string[]}} Unmatched */
@@ -15,26 +16,53 @@
 
 /**
  * @typedef {{net: number, gross: number, share: number, gain_per_sd: number, book_gross: number,
- *   unmatched: Unmatched}} Risk
+ *   unmatched: Unmatched, sides?: {long: number, short: number}[]}} Risk
  */
 
 /** @typedef {{group: number, by: string, positions: "then" | "now"}} RankingAsked */
 
 /**
  * @typedef {{period: number, window: number, sd_bp: number, count: number, total: Risk,
- *   books: (Entry & Risk)[], lost: LostBook[]}} Ranking
+ *   usual_days?: number, books: (Entry & Risk)[], lost: LostBook[], gains?: Gains}} Ranking
  */
 
 /**
  * @typedef {{when: string, view: string, to: string[], above?: number, book?: string,
- *   symbols?: string[], events?: string[]}} Terms
+ *   symbols?: string[], events?: string[], steps?: number, deviations?: number,
+ *   size?: number}} Terms
  */
 
 /** @typedef {Entry & Terms & {unmatched?: string[], fault?: string}} Rule */
 
 /**
  * @typedef {{id: number, kind: string, rule: string, view: string, version: number, text: string,
- *   group?: number, other_groups?: number[]}} RuleAlert
+ *   book?: string, group?: number, other_groups?: number[], value?: number, usual_days?: number,
+ *   state: string, until?: number, lasts: boolean, ended?: number, burst: number,
+ *   together?: {count: number, open: number, books: number, from: number}}} RuleAlert
+ */
+
+/**
+ * @typedef {{alerts: RuleAlert[], count: number, open: number, next: number | null,
+ *   last: number, closed_until?: number}} InboxPage
+ */
+
+/**
+ * @typedef {{id: string, gain: number, overnight: number, net: number, gross: number,
+ *   names: {symbol: string, gain: number, value: number}[],
+ *   groups: {id: number, sample: string[], gain: number, net: number}[],
+ *   series?: [number, number][]}} BookGain
+ */
+
+/**
+ * @typedef {{book: string[], from: number, isPast: boolean, every?: number,
+ *   names?: number}} GainsAsked
+ */
+/** @typedef {{from: number, to: number, total: {gain: number}, books: BookGain[]}} Gains */
+
+/**
+ * @typedef {{from: number, to: number, view: string, version: number | null, alerts: RuleAlert[],
+ *   total: {gain: number} | null, books: BookGain[], groups: Group[], events: GroupEvent[],
+ *   notes: string[]}} Report
  */
 
 export class RiskApi {
@@ -90,13 +118,29 @@ export class RiskApi {
     return (await this.#api.json("/v1/destinations")).destinations;
   }
 
-  /**
-   * @param {number} limit
-   * @param {number} [after] Without it, the newest.
-   * @returns {Promise<RuleAlert[]>} Oldest first.
-   */
-  async alerts(limit, after) {
-    return (await this.#api.json("/v1/alerts", { limit, ...(after && { after }) })).alerts;
+  /** @type {(asked: Query) => Promise<Gains>} */
+  gains(asked) {
+    return this.#api.json("/v1/pnl", asked);
+  }
+
+  /** @type {(query: Query) => Promise<InboxPage>} */
+  inbox(query) {
+    return this.#api.json("/v1/inbox", query);
+  }
+
+  /** @type {(filter: Query, change: object) => Promise<void>} */
+  mark(filter, change) {
+    return this.#api.patch("/v1/inbox", filter, change);
+  }
+
+  /** @type {(day: Query) => Promise<Report>} */
+  report(day) {
+    return this.#api.json("/v1/report", day);
+  }
+
+  /** @type {(day: Query) => Promise<Blob>} */
+  reportCsv(day) {
+    return this.#api.table("/v1/report", day);
   }
 }
 

@@ -1,18 +1,19 @@
 import { reasonOf } from "./api.js";
 import { Paced } from "./paced.js";
 
-/** @import { RiskApi, RuleAlert } from "./risk-api.js" */
+/** @import { InboxPage, RiskApi } from "./risk-api.js" */
 
 const PAUSE_MS = 2000;
 /** Most users have no rule, and their screens ask only this often whether that is still so. */
 const IDLE_MS = 30_000;
-export const MAX_ALERTS = 200;
+/** Of the bursts that come together, only the newest go to the desktop. */
+const NEWEST = { state: "open", grouped: "true", limit: 5 };
 
-/** Keeps asking for the user's alerts, and learns whether they may read any book. */
+/** Keeps asking for the user's open alerts, and learns whether they may read any book. */
 export class RiskWatch {
   hasBooks = false;
-  /** @type {RuleAlert[] | undefined} The newest first. Undefined until they have been read. */
-  alerts;
+  /** @type {InboxPage | undefined} Undefined until it has been read. */
+  newest;
   /** Why the last attempt failed, or "". */
   problem = "";
   #hasRules = false;
@@ -31,7 +32,7 @@ export class RiskWatch {
     this.renew();
   }
 
-  /** For when books or rules may have been made, or alerts lost. */
+  /** For when books or rules may have been made, or alerts marked or lost. */
   renew() {
     this.#askedAt = -Infinity;
     this.#loading.now();
@@ -44,10 +45,10 @@ export class RiskWatch {
   async #load() {
     this.#loading.soon();
     const isDue = performance.now() > this.#askedAt + IDLE_MS || this.problem !== "";
-    if (!isDue && !this.#hasRules) return;
+    if (!isDue && !this.#hasRules && !this.newest?.last) return;
     if (isDue) this.#askedAt = performance.now();
     try {
-      await this.#readAlerts(isDue);
+      this.newest = await this.#api.inbox(NEWEST);
       if (isDue) this.#hasRules ||= (await this.#api.rules()).length > 0;
       this.problem = "";
     } catch (error) {
@@ -55,13 +56,5 @@ export class RiskWatch {
     }
     if (isDue) this.hasBooks ||= (await this.#api.books().catch(() => [])).length > 0;
     this.#changed();
-  }
-
-  /** @param {boolean} anew */
-  async #readAlerts(anew) {
-    const known = anew ? [] : (this.alerts ?? []);
-    let news = await this.#api.alerts(MAX_ALERTS, known[0]?.id);
-    if (known.length > 0 && news.length === MAX_ALERTS) news = await this.#api.alerts(MAX_ALERTS);
-    if (anew || news.length > 0) this.alerts = [...news.reverse(), ...known].slice(0, MAX_ALERTS);
   }
 }

@@ -23,6 +23,7 @@
  * @property {boolean} market_neutral
  * @property {boolean} robust
  * @property {boolean} emerging
+ * @property {boolean} [residual]
  * @property {boolean} [break_ups] False if it raises no `broke_up`.
  * @property {string} [id] Only a list view has this, `definition` and `size`.
  * @property {number} [definition]
@@ -50,7 +51,11 @@
  * @property {number} since
  * @property {string[]} members
  * @property {number} mean_correlation
+ * @property {number} [usual_correlation] Of the same names, over the earlier days.
  * @property {number} return_bp
+ * @property {string[]} [falling] Only in a residual view. The other members are the rising side.
+ * @property {number} [rising_bp] Absent for an empty side, as is the next.
+ * @property {number} [falling_bp]
  * @property {number} [move_sd] Its move over the last few periods, in its own deviations.
  * @property {string[]} quiet
  * @property {number} [rests_on] The version of one step without which it would not hold.
@@ -86,6 +91,9 @@
  * @property {boolean} [market_neutral]
  * @property {boolean} [robust]
  * @property {boolean} [emerging]
+ * @property {boolean} [residual]
+ * @property {number} [usual_days] How many earlier days the usual correlations rest on.
+ * @property {number} [move_days] The same for `move_sd`.
  * @property {Record<string, number>} late_quotes By line.
  * @property {{name: string, lag_ms: number}[]} lines
  * @property {string[]} silent_lines

@@ -1,6 +1,10 @@
 // Numbers and times as people read them.
 
 const WHOLE = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
+const CENTS = new Intl.NumberFormat("en-US", {
+  maximumFractionDigits: 2,
+  minimumFractionDigits: 2,
+});
 const COMPACT = new Intl.NumberFormat("en-US", {
   notation: "compact",
   minimumSignificantDigits: 3,
@@ -77,6 +81,10 @@ export function parseInputTime(text) {
   return correct(correct(wanted));
 }
 
+/** @param {number} version Gives the midnight before it. One at midnight ends the day before. */
+export const startOfDay = (version) =>
+  Math.max(0, parseInputTime(`${inputTime(version - 1).slice(0, 10)}T00:00`));
+
 /** @param {number} seconds */
 export function duration(seconds) {
   const minutes = Math.floor(seconds / 60);
@@ -137,6 +145,9 @@ export function percentOver(share, limit) {
 
 /** @param {number} value */
 export const money = (value) => (Math.abs(value) < 1000 ? WHOLE : COMPACT).format(value);
+
+/** @param {number} value Money, to the cent. */
+export const exact = (value) => CENTS.format(value).replace("-", "−");
 
 /**
  * @param {number} value

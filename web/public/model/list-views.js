@@ -12,10 +12,11 @@
  * @property {boolean} market_neutral
  * @property {boolean} robust
  * @property {boolean} emerging
+ * @property {boolean} [residual]
  */
 
 export const NUMBERS = /** @type {const} */ (["threshold", "window", "horizon"]);
-export const FLAGS = /** @type {const} */ (["market_neutral", "robust", "emerging"]);
+export const FLAGS = /** @type {const} */ (["market_neutral", "robust", "emerging", "residual"]);
 
 /** @type {Definition} */
 export const BLANK = {
@@ -53,7 +54,9 @@ export function withChanges(opened, wanted, current) {
   /** @type {(definition: Definition, share: string) => boolean} */
   const names = ({ shares }, share) =>
     shares.some((one) => one.replace(/^manage:/, "") === share.replace(/^manage:/, ""));
-  const changed = [...NUMBERS, ...FLAGS].filter((field) => wanted[field] !== opened[field]);
+  const changed = [...NUMBERS, ...FLAGS].filter(
+    (field) => (wanted[field] || 0) !== (opened[field] || 0),
+  );
   return {
     ...current,
     ...Object.fromEntries(changed.map((field) => [field, wanted[field]])),

@@ -6,6 +6,7 @@
  * @property {number} [at] The version, in history.
  * @property {number} [group] The id of the open group.
  * @property {number} [since] That group's first version. Another that gets its id has another.
+ * @property {string} [book] The id of the open book.
  * @property {string} [cluster] The start of the cluster's id, in a link that was copied.
  */
 
@@ -22,7 +23,14 @@ export const LINKED_ID_LENGTH = 6;
  * @returns {Place & {problem?: string}} With a problem if the address cannot be followed.
  */
 export function parsePlace(query, { id, views }) {
-  const { view, at, group, since, cluster = id } = Object.fromEntries(new URLSearchParams(query));
+  const {
+    view,
+    at,
+    group,
+    since,
+    book,
+    cluster = id,
+  } = Object.fromEntries(new URLSearchParams(query));
   const place = { view: view || views[0].name };
   const isNumber = (/** @type {string} */ text) => /^\d{1,15}$/.test(text);
   let problem;
@@ -37,12 +45,13 @@ export function parsePlace(query, { id, views }) {
   }
   if (problem) return { ...place, problem };
   const numbers = Object.entries({ at, group, since }).filter(([, text]) => text);
-  return { ...place, ...Object.fromEntries(numbers.map(([name, text]) => [name, Number(text)])) };
+  const given = Object.fromEntries(numbers.map(([name, text]) => [name, Number(text)]));
+  return { ...place, ...given, ...(book && { book }) };
 }
 
 /** @param {Place} place */
-export function formatPlace({ view, at, group, since, cluster }) {
-  const given = Object.entries({ view, at, group, since, cluster }).filter(
+export function formatPlace({ view, at, group, since, book, cluster }) {
+  const given = Object.entries({ view, at, group, since, book, cluster }).filter(
     ([, v]) => v !== undefined,
   );
   return `?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}`;

@@ -1,6 +1,6 @@
 // Rules in words, and positions as a book that the cluster can keep.
 
-import { whole } from "./format.js";
+import { counted, whole } from "./format.js";
 import { labelOf } from "./list-views.js";
 
 /** @import { Rule, Unmatched } from "../data/risk-api.js" */
@@ -12,12 +12,16 @@ export const tidy = (value) => Number(value.toPrecision(12));
 /** @type {(rule: Rule, cluster: {user?: string}) => string} */
 export function describeRule(rule, cluster) {
   const { when, view, to, above = 0, book, symbols, events, unmatched = [] } = rule;
+  const { steps = 0, deviations, size } = rule;
   const label = book && labelOf(book, cluster);
+  const lost = deviations === undefined ? whole(above) : `${deviations} deviations`;
   const watched = [symbols?.join(", "), label && `a name of ${label}`].filter(Boolean);
   const group = watched.length > 0 ? `A group with ${watched.join(" or ")}` : "A group";
   const cause = {
-    share: `A group holds over ${tidy(100 * above)}% of ${label}`,
-    loss: `${label} loses over ${whole(above)} if a group moves one deviation`,
+    pnl: `${label || "Any book"} loses over ${lost} in ${counted(steps, "step")}`,
+    share: `A group holds over ${tidy(100 * above)}% of ${label || "any book"}`,
+    sensitivity: `One deviation of a group moves ${label || "any book"} by over ${whole(above)}`,
+    crowd: `${group} is new, with ${size} or more members`,
     move: `${group} moves over ${above} deviations`,
     event: `${group} ${events?.join(" or ").replace("_", " ")}`,
   }[when];

@@ -13,9 +13,11 @@ export function describeView(view, cluster, window = view.window) {
   const span = (/** @type {number} */ steps) => period(steps * cluster.step);
   return [
     view.emerging ? "New crowds: names that moved together" : "Names that moved together",
+    view.residual && " or against each other",
     view.size !== undefined && ` among ${whole(view.size)} listed`,
     ` over ${span(window)}`,
     view.emerging && `, and not in the ${span(cluster.window)} before`,
+    view.residual && ", with common factors taken out",
     view.market_neutral && ", with the market's move taken out",
     view.robust && `${view.market_neutral ? " and" : ", with"} outsized moves capped`,
   ]
@@ -30,9 +32,10 @@ export function describeView(view, cluster, window = view.window) {
  * @param {Result} result
  * @returns {View | undefined}
  */
-export function viewAt(view, { definition, horizon, market_neutral, robust, emerging }) {
+export function viewAt(view, result) {
+  const { definition, horizon, market_neutral, robust, emerging, residual } = result;
   if (view.definition !== definition) return undefined;
   if (horizon === undefined) return definition === undefined ? undefined : view;
   const flags = { market_neutral: !!market_neutral, robust: !!robust, emerging: !!emerging };
-  return { ...view, horizon, ...flags };
+  return { ...view, horizon, ...flags, residual };
 }

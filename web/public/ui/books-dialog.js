@@ -1,8 +1,9 @@
-import { counted, money, percentOver, signed, whole } from "../model/format.js";
+import { counted, percentOver, whole } from "../model/format.js";
 import { labelOf } from "../model/list-views.js";
 import { unmatchedShare } from "../model/rules.js";
 import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 import { attempt, offerDelete } from "./forms.js";
+import { showMoney } from "./money.js";
 
 /** @import { LostBook, SavedBook } from "../data/risk-api.js" */
 /** @import { Host } from "./risk-desk.js" */
@@ -75,6 +76,10 @@ export class BooksDialog {
     setText(part(row, "name"), labelOf(id, cluster));
     if ("gross" in book) showFigures(row, book);
     else setTexts(row, { size: "Lost", net: "–", gross: "–", lacking: "–" });
+    part(row, "open").onclick = () => {
+      this.#dialog.close();
+      this.#host.visit({ book: id });
+    };
     part(row, "add-rule").onclick = () => {
       this.#dialog.close();
       this.#addRule(id);
@@ -96,10 +101,9 @@ export class BooksDialog {
 function showFigures(row, { size, net, gross, unmatched, shares }) {
   setTexts(row, {
     size: whole(size),
-    net: signed(net, money),
-    gross: money(gross),
     lacking: unmatched.size > 0 ? percentOver(unmatchedShare(unmatched, gross), 0) : "–",
   });
+  showMoney(row, { net, gross });
   setAttributes(part(row, "name"), { title: `Shared with ${shares.join(", ") || "nobody"}` });
   setAttributes(part(row, "lacking"), { title: unmatched.symbols?.join(", ") ?? "" });
 }

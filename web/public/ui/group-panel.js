@@ -1,5 +1,6 @@
-import { clock, counted, moment, period, signed, whole } from "../model/format.js";
+import { clock, counted, moment, period, whole } from "../model/format.js";
 import { causeText } from "../model/gaps.js";
+import { moveText, sideIn, unsigned } from "../model/sides.js";
 import { byId, part, setAttributes, setText, setTexts } from "./dom.js";
 import { HeatMap } from "./heat-map.js";
 import { MemberList } from "./member-list.js";
@@ -91,8 +92,10 @@ export class GroupPanel {
       const [charted, size] = [detail.shown.length, group.members.length];
       const sample = `${charted} of ${whole(size)}, and the median of all`;
       setText(byId("charted"), charted < size ? sample : "");
-      this.#paths.show(detail, context.directory);
-      this.#heat.show(detail, result.threshold, context.directory, soughtIn(detail.shown, context));
+      this.#paths.show(detail, context.directory, sideIn(group));
+      const sizes = { ...detail, correlations: unsigned(group, detail) };
+      setText(byId("heat-title"), group.falling ? "Size of correlation" : "Correlation");
+      this.#heat.show(sizes, result.threshold, context.directory, soughtIn(detail.shown, context));
     }
     this.#members.show(findings, context, history);
     showTurnover(findings);
@@ -119,10 +122,11 @@ function soughtIn(members, { asked, symbol }) {
 
 /** @param {Findings} findings */
 function summary({ group }) {
+  const usual = group.usual_correlation?.toFixed(2);
   return [
     counted(group.members.length, "member"),
-    `corr. ${group.mean_correlation.toFixed(2)}`,
-    `${signed(group.return_bp)} bp`,
+    `corr. ${group.mean_correlation.toFixed(2)}${usual ? `, usually ${usual}` : ""}`,
+    `${moveText(group)} bp`,
   ].join(" · ");
 }
 

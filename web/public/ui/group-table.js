@@ -1,6 +1,8 @@
-import { duration, money, percent, period, signed, whole } from "../model/format.js";
+import { duration, percent, period, signed, whole } from "../model/format.js";
+import { basisOf } from "../model/inbox.js";
 import { holds } from "../model/members.js";
 import { area } from "../model/plot.js";
+import { moveText, sidesText } from "../model/sides.js";
 import { SIZE_STEPS } from "../model/sizes.js";
 import { keepPlaces, steadyOrder, underPointer } from "../model/steady.js";
 import {
@@ -13,9 +15,10 @@ import {
   setText,
   setTexts,
 } from "./dom.js";
+import { showMoney } from "./money.js";
 import { showDoubt } from "./rests-on.js";
 
-/** @import { Group } from "../data/types.js" */
+/** @import { Group, Result } from "../data/types.js" */
 /** @import { Scene } from "../model/status.js" */
 /** @import { Context } from "./context.js" */
 
@@ -25,6 +28,8 @@ import { showDoubt } from "./rests-on.js";
 const SYMBOLS_IN_ROW = 40;
 /** A move of this many deviations is marked. */
 const SHARP_MOVE = 4;
+/** So is a correlation this far above the usual. */
+const UNUSUAL_RISE = 0.2;
 
 /** The list of groups. Live rows keep their places, and history is in exact rank. */
 export class GroupTable {
@@ -68,7 +73,7 @@ export class GroupTable {
     const digits = String(Math.max(0, ...this.order)).length;
     this.#rows.closest("main")?.style.setProperty("--id-digits", String(digits));
     byId("no-groups").hidden = !result || groups.size > 0;
-    showMoveHeading(!!result?.market_neutral);
+    showHeadings(result);
     if (result) setText(byId("size-span"), `Last ${period(SIZE_STEPS * result.step)}`);
   }
 
@@ -97,7 +102,8 @@ export class GroupTable {
    * @param {Scene} scene
    * @param {Context} context
    */
-  #showMembers(row, { members }, { history }, { directory, watched, keyOf }) {
+  #showMembers(row, group, { history }, { directory, watched, keyOf }) {
+    const { members } = group;
     const before = history ? undefined : this.#orders.get(row);
     const counts = directory.sectors(members);
     const sectors = steadyOrder(before?.sectors ?? [], counts);
@@ -110,7 +116,10 @@ export class GroupTable {
       "sector-name": sectors[0] ?? "",
       "sector-share": sectors.length > 0 ? percent(share(sectors[0])) : "",
       found: found.join(" "),
-      sample: symbols.filter((other) => !found.includes(other)).join(" "),
+      sample: sidesText(
+        group,
+        symbols.filter((other) => group.falling || !found.includes(other)),
+      ),
     });
     setAttributes(part(row, "found"), { title: found.join(" ") });
     setAttributes(part(row, "sector"), {
@@ -124,12 +133,23 @@ export class GroupTable {
   }
 }
 
-/** @param {boolean} isNeutral A group may then gain on the market while all its members fall. */
-function showMoveHeading(isNeutral) {
-  const move = isNeutral ? "move against the market" : "move";
+/** @param {Result | undefined} result */
+function showHeadings(result) {
+  const { market_neutral: isNeutral, residual = false, usual_days, move_days } = result ?? {};
+  // In a neutral view a group may gain on the market while all its members fall.
+  let move = isNeutral ? "move against the market" : "move";
+  if (residual) move = "rising side's move against the falling side";
   setText(byId("jump-heading"), isNeutral ? "Vs mkt" : "Now, sd");
   setAttributes(byId("jump-heading"), {
-    title: `Its ${move} over the last one to three periods, in its own standard deviations`,
+    title: `Its ${move} over the last one to three periods, in its own standard deviations, by ${basisOf(move_days)}`,
+  });
+  setText(byId("move-heading"), residual ? "▲ / ▼, bp" : "Move, bp");
+  setAttributes(byId("usual-heading"), {
+    title: `The mean correlation of the same names, by ${basisOf(usual_days)}`,
+  });
+  setAttributes(byId("groups"), {
+    "data-usual": !!usual_days && !residual,
+    "data-sides": residual,
   });
 }
 
@@ -146,14 +166,17 @@ function showFigures(row, group, { result, sizes }, { book }) {
     size: whole(group.members.length),
     age: duration((result?.version ?? group.since) - group.since),
     correlation: group.mean_correlation.toFixed(2),
-    move: signed(group.return_bp),
+    usual: group.usual_correlation?.toFixed(2) ?? "–",
+    move: moveText(group),
     jump: group.move_sd === undefined ? "–" : signed(group.move_sd),
-    net: exposure?.held ? signed(exposure.net, money) : "–",
-    gross: exposure?.held ? money(exposure.gross) : "–",
     quiet: group.quiet.length > 0 ? `${group.quiet.length} quiet` : "",
   });
   showDoubt(row, group);
-  setAttributes(part(row, "move"), { "data-sign": Math.sign(group.return_bp) });
+  const held = exposure?.held ? exposure : undefined;
+  showMoney(row, { net: held?.net, gross: held?.gross });
+  const rise = group.mean_correlation - (group.usual_correlation ?? 1);
+  setAttributes(part(row, "correlation"), { "data-sharp": rise > UNUSUAL_RISE });
+  setAttributes(part(row, "move"), { "data-sign": group.falling ? 0 : Math.sign(group.return_bp) });
   setAttributes(part(row, "jump"), { "data-sharp": Math.abs(group.move_sd ?? 0) >= SHARP_MOVE });
   const series = sizes.of(group.id);
   const known = series.map((size) => size ?? 0);

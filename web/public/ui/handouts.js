@@ -11,16 +11,21 @@ import { toast } from "./toast.js";
 /** By then the browser has read the file. */
 const SAVING_MS = 8000;
 
+/** @type {(content: Blob, name: string) => void} */
+export function save(content, name) {
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(content);
+  link.download = name;
+  link.click();
+  setTimeout(() => URL.revokeObjectURL(link.href), SAVING_MS);
+}
+
 /** @param {{api: Api, navigation: Navigation}} source */
 export async function download({ api, navigation }) {
   const { result, pending } = navigation.scene;
   if (!result || pending !== undefined) return toast("There is no result to download yet.");
   try {
-    const link = document.createElement("a");
-    link.href = URL.createObjectURL(await api.csv(result.view, result.version));
-    link.download = `comove-${result.view}-${result.version}.csv`;
-    link.click();
-    setTimeout(() => URL.revokeObjectURL(link.href), SAVING_MS);
+    save(await api.csv(result.view, result.version), `comove-${result.view}-${result.version}.csv`);
   } catch (error) {
     toast(`The download failed: ${reasonOf(error)}.`);
   }

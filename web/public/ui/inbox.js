@@ -1,103 +1,223 @@
-import { MAX_ALERTS } from "../data/risk-watch.js";
-import { counted, moment } from "../model/format.js";
-import { labelOf } from "../model/list-views.js";
+import { reasonOf } from "../data/api.js";
+import { Paced } from "../data/paced.js";
+import { counted, exact, moment, parseInputTime, whole } from "../model/format.js";
+import { burstOf, endOf, originOf, placeOf } from "../model/inbox.js";
 import { notify } from "./desktop.js";
 import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
-import { store, stored } from "./storage.js";
+import { attempt } from "./forms.js";
 
-/** @import { RuleAlert } from "../data/risk-api.js" */
+/** @import { Query } from "../data/api.js" */
+/** @import { InboxPage, RuleAlert } from "../data/risk-api.js" */
 /** @import { Host } from "./risk-desk.js" */
 
-/** Of those that come together, only the newest go to the desktop. */
-const MAX_ON_DESKTOP = 5;
+const PAGE = 50;
+const TYPING_PAUSE_MS = 200;
+const MOST_ON_BADGE = 999;
+const FILTERS = ["state", "kind", "rule", "book", "from", "to"];
 
-/** The alerts of the user's rules. The browser keeps only the id of the newest that was seen. */
+/** The alerts of the user's rules. What has been done about them is kept by the cluster. */
 export class Inbox {
   #dialog = /** @type {HTMLDialogElement} */ (byId("inbox"));
+  #entries = part(this.#dialog, "entries");
   #button = byId("show-inbox");
-  /** @type {RuleAlert[] | undefined} */
-  #alerts;
-  /** @type {Record<string, number>} The newest id that was seen, by its key in the storage. */
-  #seen = {};
+  #loading = new Paced(() => this.#load(), TYPING_PAUSE_MS);
+  /** @type {InboxPage | undefined} The last that the watch has read. */
+  #newest;
+  /** @type {{filter: Query, page: InboxPage} | undefined} What is on show. */
+  #shown;
+  /** @type {number[]} The `before` of each page after the first, up to the one that is wanted. */
+  #pages = [];
+  /** @type {number | undefined} The one that has been opened. */
+  #burst;
+  /** Whether the user has asked for the next reading. Otherwise no row moves under the pointer. */
+  #isAsked = false;
+  #problem = "";
   #host;
 
   /** @param {Host} host */
   constructor(host) {
     this.#host = host;
     this.#button.onclick = () => {
-      this.#list();
       this.#dialog.showModal();
+      this.#turnTo([]);
       host.source().watch.renew();
     };
-    this.#dialog.onclose = () => {
-      if (this.#unread.length === 0) return;
-      this.#seen[this.#key] = this.#unread[0].id;
-      store(this.#key, String(this.#seen[this.#key]));
-      this.show();
+    byId("inbox-filters").oninput = () => this.#turnTo([]);
+    // Enter would otherwise close the dialog.
+    byId("inbox-filters").onkeydown = ({ key }) => key !== "Enter";
+    byId("inbox-newer").onclick = () => this.#turnTo(this.#pages.slice(0, -1));
+    byId("inbox-older").onclick = () => {
+      const next = this.#shown?.page.next;
+      if (next && next !== this.#pages.at(-1)) this.#turnTo([...this.#pages, next]);
     };
+    byId("inbox-leave-burst").onclick = () => this.#openBurst(undefined);
+    this.#offerMarks(byId("inbox-all"), () => [{}, { through: this.#shown?.page.last }]);
   }
 
   show() {
-    const { alerts, problem } = this.#host.source().watch;
-    const before = this.#alerts;
-    this.#alerts = alerts;
-    if (alerts !== before && this.#dialog.open) this.#list();
-    if (alerts !== before && before) this.#notify(before[0]?.id ?? 0);
-    const count = this.#unread.length;
-    const badge = count === MAX_ALERTS ? `${count}+` : count || (problem && "?");
+    const { newest, problem } = this.#host.source().watch;
+    const before = this.#newest;
+    this.#newest = newest;
+    if (newest !== before && this.#dialog.open) this.#loading.soon();
+    if (newest !== before && before) this.#notify(before.last);
+    const open = newest?.open ?? 0;
+    const badge = open > MOST_ON_BADGE ? `${MOST_ON_BADGE}+` : open || (problem && "?");
     setText(part(this.#button, "badge"), String(badge));
-    const newest = alerts?.length === MAX_ALERTS ? "The newest " : "";
-    setTexts(this.#dialog, {
-      summary: alerts ? `${newest}${counted(alerts.length, "alert")}.` : "",
-      error: problem && `Newer alerts cannot be read: ${problem}.`,
+    const trouble = problem || this.#problem;
+    setText(part(this.#dialog, "caution"), trouble && `Newer alerts cannot be read: ${trouble}.`);
+  }
+
+  /** @returns {Query} */
+  get #filter() {
+    const given = FILTERS.flatMap((name) => {
+      const text = field(name).value.trim();
+      if (!text || field(name).type !== "datetime-local") return text ? [[name, text]] : [];
+      // The box has no seconds, so the end is that of its minute.
+      const second = parseInputTime(text) + (name === "to" ? 59 : 0);
+      return second >= 0 ? [[name, second]] : [];
     });
+    return { ...Object.fromEntries(given), ...(this.#burst && { burst: this.#burst }) };
   }
 
-  get #key() {
-    const { id, user = "" } = this.#host.source().cluster;
-    return `comove-inbox ${id} ${user}`;
+  /** @param {number[]} pages */
+  #turnTo(pages) {
+    [this.#pages, this.#isAsked] = [pages, true];
+    this.#loading.now();
   }
 
-  get #unread() {
-    const seen = Math.max(this.#seen[this.#key] ?? 0, Number(stored(this.#key)) || 0);
-    return (this.#alerts ?? []).filter(({ id }) => id > seen);
+  /** @param {number | undefined} burst */
+  #openBurst(burst) {
+    this.#burst = burst;
+    this.#turnTo([]);
   }
 
-  /** @param {RuleAlert} alert */
-  #origin({ rule, view, other_groups: others = [] }) {
-    const also = others.length > 0 ? `, also #${others.join(", #")}` : "";
-    return `Rule ${rule}, in the view ${labelOf(view, this.#host.source().cluster)}${also}`;
+  async #load() {
+    const [filter, pages, isAsked] = [this.#filter, this.#pages, this.#isAsked];
+    const grouped = String(field("grouped").checked && !this.#burst);
+    const before = pages.at(-1);
+    this.#isAsked = false;
+    try {
+      const { api } = this.#host.source();
+      const page = await api.risk.inbox({
+        ...filter,
+        grouped,
+        limit: PAGE,
+        ...(before && { before }),
+      });
+      this.#problem = "";
+      if (pages !== this.#pages) return;
+      if (page.alerts.length === 0 && before) return this.#turnTo(pages.slice(0, -1));
+      if (page.count === 0 && this.#burst) return this.#openBurst(undefined);
+      const isHeld = !isAsked && this.#dialog.querySelector("li:hover, #inbox-all:hover");
+      if (!isHeld) this.#list({ filter, page });
+    } catch (error) {
+      this.#problem = reasonOf(error);
+      this.#isAsked ||= isAsked;
+    }
+    this.show();
   }
 
-  #list() {
-    const unread = new Set(this.#unread);
+  /** @param {{filter: Query, page: InboxPage}} shown */
+  #list(shown) {
+    const { filter, page } = (this.#shown = shown);
+    const number = this.#pages.length > 0 || page.next ? ` Page ${this.#pages.length + 1}.` : "";
+    const opens = page.closed_until && moment(page.closed_until, Date.now() / 1000);
+    setTexts(this.#dialog, {
+      closed: opens
+        ? `The market has closed as usual. You are told unless it opens by ${opens}.`
+        : "",
+      summary: `${counted(page.count, "alert")} here, and ${whole(page.open)} open in all.${number}`,
+      all: `${filter.burst ? "This burst's" : "All"} ${whole(page.count)}:`,
+    });
+    byId("inbox-all").hidden = page.count === 0;
+    byId("inbox-leave-burst").hidden = !filter.burst;
+    field("newer").disabled = this.#pages.length === 0;
+    field("older").disabled = page.next === null;
+    setAttributes(byId("inbox-all"), { "data-state": String(filter.state ?? "") });
     reconcile(
-      part(this.#dialog, "entries"),
-      this.#alerts ?? [],
+      this.#entries,
+      page.alerts,
       ({ id }) => id,
-      (item, alert) => {
-        const time = moment(alert.version, Date.now() / 1000);
-        setTexts(item, { time, text: alert.text, origin: this.#origin(alert) });
-        setAttributes(item, { "data-unread": unread.has(alert), "data-kind": alert.kind });
-        item.onclick = () => this.#visit(alert);
-      },
+      (row, alert) => this.#showRow(row, alert),
     );
+  }
+
+  /** @type {(row: HTMLElement, alert: RuleAlert) => void} */
+  #showRow(row, alert) {
+    const { id, kind, state, until, burst, together, value } = alert;
+    const now = Date.now() / 1000;
+    const isBurst = burstOf(alert, now) !== "";
+    setTexts(row, {
+      time: moment(alert.version, now),
+      text: alert.text,
+      origin: originOf(alert, this.#host.source().cluster),
+      end: endOf(alert),
+      until: until ? `snoozed until ${moment(until, now)}` : "",
+      burst: burstOf(alert, now),
+    });
+    const isMoney = ["pnl", "sensitivity"].includes(kind) && value !== undefined;
+    setAttributes(part(row, "text"), { title: isMoney ? exact(value) : "" });
+    const isOpen = isBurst && (together?.open ?? 0) > 0;
+    setAttributes(row, {
+      "data-state": isOpen ? "open" : state,
+      "data-kind": kind,
+      "data-lasts": alert.lasts,
+    });
+    part(row, "visit").onclick = () => this.#visit(alert);
+    part(row, "burst").onclick = () => this.#openBurst(burst);
+    this.#offerMarks(row, () => (isBurst ? [{ burst }, { through: id }] : [{}, { ids: [id] }]));
+  }
+
+  /**
+   * Only alerts that were there when the list was read are marked.
+   * @param {HTMLElement} parent
+   * @param {() => [Query, object]} which What narrows the filter, and the part of the body.
+   */
+  #offerMarks(parent, which) {
+    const states = { acknowledge: "acknowledged", snooze: "snoozed", reopen: "open" };
+    for (const [name, state] of Object.entries(states)) {
+      // A second click would fall on the row that has taken this one's place.
+      part(parent, name).onclick = ({ detail }) => detail > 1 || this.#mark(state, ...which());
+    }
+  }
+
+  /** @type {(state: string, narrower: Query, which: object) => void} */
+  #mark(state, narrower, which) {
+    const { api, watch } = this.#host.source();
+    const until = Math.round(Date.now() / 1000) + Number(field("snooze").value);
+    const body = { state, ...which, ...(state === "snoozed" && { until }) };
+    attempt(this.#dialog, async () => {
+      await api.risk.mark({ ...this.#shown?.filter, ...narrower }, body);
+      this.#turnTo([...this.#pages]);
+      watch.renew();
+    });
   }
 
   /** @param {number} after */
   #notify(after) {
-    if (!this.#host.source().desktop) return;
-    for (const alert of this.#unread.filter(({ id }) => id > after).slice(0, MAX_ON_DESKTOP)) {
-      const options = { body: this.#origin(alert), tag: String(alert.id) };
-      notify(alert, options, () => this.#visit(alert));
+    const { desktop, cluster } = this.#host.source();
+    if (!desktop) return;
+    for (const alert of this.#newest?.alerts.filter(({ id }) => id > after) ?? []) {
+      const body = burstOf(alert, Date.now() / 1000) || originOf(alert, cluster);
+      notify(alert, { body, tag: String(alert.burst) }, () => this.#revisit(alert));
     }
   }
 
+  /** @param {RuleAlert} alert A notification may outlast a restore that has lost it. */
+  async #revisit(alert) {
+    const { api } = this.#host.source();
+    const page = await api.risk.inbox({ before: alert.id + 1, limit: 1 }).catch(() => null);
+    if (page?.alerts[0]?.id === alert.id) this.#visit(alert);
+  }
+
   /** @param {RuleAlert} alert */
-  #visit({ id, view, version, group }) {
+  #visit(alert) {
+    const place = placeOf(alert);
     this.#dialog.close();
-    // A notification may outlast a restore that has lost its alert.
-    const isKept = this.#alerts?.some((alert) => alert.id === id);
-    if (group !== undefined && isKept) this.#host.visit({ view, at: version, group });
+    if (place) this.#host.visit(place);
+    else byId("show-rules").click();
   }
 }
+
+/** @param {string} name */
+const field = (name) => /** @type {HTMLInputElement} */ (byId(`inbox-${name}`));

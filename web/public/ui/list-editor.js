@@ -25,6 +25,7 @@ const MAX_RACES = 5;
 /** A publisher takes a body of 3 MiB. */
 const MAX_FILE_BYTES = 2 << 20;
 const TYPING_PAUSE_MS = 150;
+const NOT_WITH_RESIDUAL = ["market_neutral", "robust", "emerging", "horizon"];
 
 /** The dialog that creates, changes, shares and drops a list view. It sends only what it shows. */
 export class ListEditor {
@@ -68,6 +69,11 @@ export class ListEditor {
     field("emerging").onchange = () => {
       field("market_neutral").checked = field("robust").checked = field("emerging").checked;
     };
+    field("residual").onchange = () => {
+      for (const name of NOT_WITH_RESIDUAL) Object.assign(field(name), { checked: false });
+      for (const name of NUMBERS) field(name).value = "";
+      showExclusions();
+    };
   }
 
   /**
@@ -91,7 +97,8 @@ export class ListEditor {
     this.#unclearFile = undefined;
     field("shares").value = definition.shares.join("\n");
     for (const name of NUMBERS) field(name).value = String(definition[name] ?? "");
-    for (const name of FLAGS) field(name).checked = definition[name];
+    for (const name of FLAGS) field(name).checked = !!definition[name];
+    showExclusions();
     for (const name of /** @type {const} */ (["threshold", "window"])) {
       field(name).placeholder = view?.inherited.includes(name)
         ? `${view[name]}, inherited`
@@ -245,6 +252,7 @@ export class ListEditor {
       market_neutral: field("market_neutral").checked,
       robust: field("robust").checked,
       emerging: field("emerging").checked,
+      residual: field("residual").checked || undefined,
     };
   }
 
@@ -293,6 +301,10 @@ export class ListEditor {
   #complain(text) {
     setText(part(this.#dialog, "error"), text);
   }
+}
+
+function showExclusions() {
+  for (const name of NOT_WITH_RESIDUAL) field(name).disabled = field("residual").checked;
 }
 
 /** @param {string} name */

@@ -1,4 +1,5 @@
-import { money, signed } from "../model/format.js";
+import { exact, money, signed } from "../model/format.js";
+import { RISING, sideIn } from "../model/sides.js";
 import { underPointer } from "../model/steady.js";
 import {
   byId,
@@ -29,6 +30,8 @@ export class MemberList {
   /** @type {Context | undefined} */
   #context;
   #subject = "";
+  /** @type {(symbol: string) => string} */
+  #sideOf = () => "";
 
   /**
    * @param {(symbol: string) => void} point Told whose row is under the pointer, or "".
@@ -49,7 +52,9 @@ export class MemberList {
    */
   show({ result, group, turnover }, context, history) {
     const stake = (/** @type {string} */ symbol) => context.book?.exposure([symbol]).gross ?? 0;
-    const ranked = [...group.members].sort((a, b) => stake(b) - stake(a));
+    this.#sideOf = sideIn(group);
+    const rises = (/** @type {string} */ symbol) => Number(this.#sideOf(symbol) === RISING);
+    const ranked = [...group.members].sort((a, b) => rises(b) - rises(a) || stake(b) - stake(a));
     const subject = [result.view, group.id, context.symbol].join();
     // A row that is about to be clicked must not move.
     const pointed = subject === this.#subject && !history ? pointedIn(this.#rows) : undefined;
@@ -99,8 +104,10 @@ export class MemberList {
         "data-colour": directory.colour(sector),
         title: [symbol, name, sector].filter(Boolean).join(", "),
         "data-tag": tag,
+        "data-side": tag === "left" ? "" : this.#sideOf(symbol),
         "aria-current": symbol === found,
       });
+      setAttributes(part(row, "value"), { title: held?.gross ? exact(held.net) : "" });
       row.style.top = `${(first + at) * ROW_REM}rem`;
     });
   }

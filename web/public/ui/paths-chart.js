@@ -28,8 +28,9 @@ export class PathsChart {
   /**
    * @param {GroupDetail} detail
    * @param {Directory} directory
+   * @param {(symbol: string) => string} sideOf Two sides have no median, and a colour each.
    */
-  show(detail, directory) {
+  show(detail, directory, sideOf) {
     const { shown, paths_bp: paths, mean_path_bp: mean, times } = detail;
     const axis = ticks(
       Math.min(...mean, ...paths.map((path) => Math.min(...path))),
@@ -39,9 +40,13 @@ export class PathsChart {
     [this.#low, this.#high] = [axis[0], axis[axis.length - 1]];
     reconcile(part(this.#root, "lines"), shown, String, (path, symbol, index) => {
       const colour = directory.colour(directory.get(symbol).sector);
-      setAttributes(path, { d: this.#line(paths[index]), "data-colour": colour });
+      setAttributes(path, {
+        d: this.#line(paths[index]),
+        "data-colour": colour,
+        "data-side": sideOf(symbol),
+      });
     });
-    setAttributes(part(this.#root, "mean"), { d: this.#line(mean) });
+    setAttributes(part(this.#root, "mean"), { d: sideOf(shown[0]) ? "" : this.#line(mean) });
     reconcile(part(this.#root, "levels"), axis.reverse(), String, (level, value) => {
       setAttributes(level, { "data-label": signed(value, String) });
     });

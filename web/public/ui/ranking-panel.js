@@ -1,9 +1,10 @@
-import { clock, counted, money, percent, percentOver, period } from "../model/format.js";
-import { signed, whole } from "../model/format.js";
+import { clock, counted, percent, percentOver, period, whole } from "../model/format.js";
 import { causeText } from "../model/gaps.js";
+import { basisOf, isUnsure } from "../model/inbox.js";
 import { labelOf } from "../model/list-views.js";
 import { unmatchedShare } from "../model/rules.js";
 import { byId, part, reconcile, setAttributes, setTexts } from "./dom.js";
+import { showGains, showMoney } from "./money.js";
 
 /** @import { Inquiry } from "../data/inquiry.js" */
 /** @import { Ranking, RankingAsked, Risk } from "../data/risk-api.js" */
@@ -42,34 +43,42 @@ export function showRanking(inquiry, { result, history = false, pending }, group
     note: outcome ? `as of ${clock(outcome.result.version)}` : "",
     remark,
   });
-  const rows = (ranking?.books ?? []).map((book) => ({ ...book, name: labelOf(book.id, cluster) }));
+  const gains = new Map(ranking?.gains?.books.map(({ id, gain }) => [id, gain]));
+  const rows = (ranking?.books ?? []).map((book) => {
+    return { ...book, name: labelOf(book.id, cluster), today: gains.get(book.id) };
+  });
   if (ranking && ranking.count > 1) {
-    rows.unshift({ ...ranking.total, id: "", revision: 0, name: `All ${whole(ranking.count)}` });
+    const today = gains.size === ranking.count ? ranking.gains?.total.gain : undefined;
+    const name = `All ${whole(ranking.count)}`;
+    rows.unshift({ ...ranking.total, id: "", revision: 0, name, today });
   }
+  setAttributes(root, { "data-sides": !!result?.residual });
   reconcile(part(root, "ranks"), rows, ({ id }) => id, showRow);
 }
 
 /** @type {(ranking: Ranking, isPast: boolean) => string} */
-function explain({ sd_bp, period: seconds, count, books, lost }, isPast) {
+function explain({ sd_bp, period: seconds, count, books, lost, usual_days }, isPast) {
   if (count + lost.length === 0) return isPast ? "No book existed then." : "You may read no book.";
   const then = isPast ? "The books are as they were then. " : "";
   const cut = count > books.length ? ` These are the first ${books.length} books.` : "";
   const ids = lost.map(({ id }) => id).join(", ");
   const lack = ids && `Left out, as their positions are lost: ${ids}. `;
-  return `${lack}${then}One deviation is ${sd_bp.toFixed(1)} bp over ${period(seconds)}.${cut}`;
+  const basis = isUnsure(usual_days) ? `, by ${basisOf(usual_days)}` : "";
+  const deviation = `One deviation is ${sd_bp.toFixed(1)} bp over ${period(seconds)}${basis}.`;
+  return `${lack}${then}${deviation}${cut}`;
 }
 
-/** @type {(row: HTMLElement, risk: Risk & {name: string}) => void} */
-function showRow(row, { name, net, gross, share, gain_per_sd, book_gross, unmatched }) {
+/** @type {(row: HTMLElement, risk: Risk & {name: string, today?: number}) => void} */
+function showRow(row, risk) {
+  const { name, today, net, gross, share, gain_per_sd, book_gross, unmatched, sides = [] } = risk;
   setTexts(row, {
     name,
-    net: signed(net, money),
-    gross: money(gross),
     share: percent(share),
-    gain: signed(-gain_per_sd, money),
     lacking: unmatched.size > 0 ? percentOver(unmatchedShare(unmatched, book_gross), 0) : "–",
   });
-  setAttributes(part(row, "gain"), { "data-sign": Math.sign(-gain_per_sd) });
+  const [rising, falling] = sides.map(({ long, short }) => long - Math.abs(short));
+  showMoney(row, { net, gross, rising, falling });
+  showGains(row, { today, gain: -gain_per_sd, unwind: gain_per_sd });
   const title = `${counted(unmatched.size, "position")}, gross ${whole(unmatched.gross)}`;
   setAttributes(part(row, "lacking"), { title });
 }

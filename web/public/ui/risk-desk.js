@@ -1,5 +1,6 @@
 // Joins the dialogs for the cluster's books, rules and alerts.
 
+import { inputTime } from "../model/format.js";
 import { BookSaver } from "./book-saver.js";
 import { BooksDialog } from "./books-dialog.js";
 import { byId } from "./dom.js";
@@ -37,6 +38,12 @@ export function bindRiskDesk(host) {
   };
   leadsOn("show-books", () => books.open());
   leadsOn("show-rules", () => rules.open());
+  leadsOn("show-report", () => {
+    const { navigation, cluster } = host.source();
+    const { view, at = Date.now() / 1000 } = navigation.place;
+    const id = cluster.views.find(({ name }) => name === view)?.id ?? view;
+    open(`report.html?${new URLSearchParams({ day: inputTime(at).slice(0, 10), view: id })}`);
+  });
   leadsOn("go-to-rules", () => rules.open());
   const save = async () => (await host.completePositions()) && saver.open();
   leadsOn("add-book", save);

@@ -10,7 +10,18 @@ import { attempt, offerDelete } from "./forms.js";
 
 const EVENTS = ["formed", "grew", "broke_up"];
 /** @type {Record<string, string>} */
-const UNITS = { share: "% of the book's gross", loss: "in money", move: "in deviations" };
+const UNITS = {
+  pnl: "money lost",
+  pnl_deviations: "in deviations for the time of day",
+  share: "% of the book's gross",
+  sensitivity: "in money",
+  move: "in deviations",
+  crowd: "the fewest members",
+};
+/** The field of a rule that has its limit, if that is not `above`. */
+/** @type {Record<string, "deviations" | "size">} */
+const LIMITS = { pnl_deviations: "deviations", crowd: "size" };
+const USUAL_STEPS = 30;
 
 /** The list of the user's rules, and the form for one. */
 export class RulesDialog {
@@ -58,14 +69,16 @@ export class RulesDialog {
   edit(rule) {
     const { api, cluster, navigation } = this.#host.source();
     const shown = cluster.views.find(({ name }) => name === navigation.place.view);
-    const { book = "", view = shown?.id ?? navigation.place.view, to = [], above } = rule;
-    const { when = book ? "share" : "move" } = rule;
+    const { book = "", view = shown?.id ?? navigation.place.view, to = [] } = rule;
+    const when = rule.deviations ? "pnl_deviations" : (rule.when ?? (book ? "share" : "move"));
+    const above = rule[LIMITS[when] ?? "above"];
     const label = (/** @type {string} */ id) => labelOf(id, cluster) || "None";
     setText(part(this.#editor, "title"), rule.id ? `Rule ${rule.name}` : "New rule");
     byId("rule-name-label").hidden = !!rule.id;
     field("name").value = rule.name ?? "";
     field("when").value = when;
     field("above").value = String(above && when === "share" ? tidy(100 * above) : (above ?? ""));
+    field("steps").value = String(rule.steps ?? USUAL_STEPS);
     field("symbols").value = formatList(rule.symbols ?? []);
     const views = cluster.views.map(({ id, name }) => id ?? name);
     offer("view", views, view, label);
@@ -94,11 +107,12 @@ export class RulesDialog {
     const { api, context } = this.#host.source();
     const [when, above] = [field("when").value, field("above").valueAsNumber];
     /** @type {Terms} */
-    const terms = { when, view: field("view").value, to: ticked("to") };
+    const terms = { when: when.split("_")[0], view: field("view").value, to: ticked("to") };
     if (field("book").value) terms.book = field("book").value;
     if (when === "event") terms.events = ticked("events");
-    else terms.above = when === "share" ? tidy(above / 100) : above;
-    const typed = needsBook() ? [] : await api.readList(field("symbols").value);
+    else terms[LIMITS[when] ?? "above"] = when === "share" ? tidy(above / 100) : above;
+    if (terms.when === "pnl") terms.steps = field("steps").valueAsNumber;
+    const typed = isAboutBooks() ? [] : await api.readList(field("symbols").value);
     const { symbols } = spellList(typed, listed, context);
     if (symbols.length > 0) terms.symbols = symbols;
     try {
@@ -116,16 +130,19 @@ export class RulesDialog {
 /** @param {string} name */
 const field = (name) => /** @type {HTMLInputElement} */ (byId(`rule-${name}`));
 
-const needsBook = () => ["share", "loss"].includes(field("when").value);
+const isAboutBooks = () => /^(pnl|share|sensitivity)/.test(field("when").value);
 
 function showFields() {
   const when = field("when").value;
   setText(field("unit"), UNITS[when] ?? "");
-  setText(field("book-text"), needsBook() ? "Book" : "Only groups with a name of this book");
+  setText(field("book-text"), isAboutBooks() ? "Book" : "Only groups with a name of this book");
   field("above").disabled = field("above-label").hidden = when === "event";
   field("above").max = when === "share" ? "99.999" : "";
   field("events").hidden = when !== "event";
-  field("book").required = field("symbols-label").hidden = needsBook();
+  field("above").step = when === "crowd" ? "1" : "any";
+  field("steps").disabled = field("steps-label").hidden = !when.startsWith("pnl");
+  field("symbols-label").hidden = isAboutBooks();
+  setText(field("book").children[0], isAboutBooks() ? "Each book that you may read" : "None");
   field("to-label").hidden = field("to").children.length === 0;
 }
 

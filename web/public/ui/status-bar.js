@@ -1,6 +1,7 @@
 // The header's state, clock and views, and the strip of notices below it.
 
 import { clock, counted, period, whole, zone } from "../model/format.js";
+import { basisOf, isUnsure } from "../model/inbox.js";
 import { labelOf } from "../model/list-views.js";
 import { lacksGraph, noticesOf, stateOf } from "../model/status.js";
 import { describeView, viewAt } from "../model/views.js";
@@ -95,6 +96,7 @@ function facts(result, view, cluster, edges) {
     then ? describeView(then, cluster, result.window) : other,
     `correlation ≥ ${result.threshold}`,
     then && `${period(then.horizon * result.step)} returns`,
+    isUnsure(result.usual_days) && `usual by ${basisOf(result.usual_days)}`,
     result.definition ? result.groups.length > 0 && proof : counted(result.searchers, "searcher"),
     result.definition && `definition ${result.definition}`,
     `version ${result.version}`,

@@ -51,14 +51,23 @@ export class TimeControls {
   }
 }
 
+const zones = () => new Set(["UTC", ...Intl.supportedValuesOf("timeZone")]);
+
+/** Returns the zone that the user has chosen, or "". */
+export function restoreZone() {
+  const chosen = stored(ZONE_KEY) ?? "";
+  const name = zones().has(chosen) ? chosen : "";
+  setZone(name);
+  return name;
+}
+
 /** @param {() => void} rezoned */
 function offerZones(rezoned) {
   const select = /** @type {HTMLSelectElement} */ (byId("time-zone"));
-  for (const name of new Set(["UTC", ...Intl.supportedValuesOf("timeZone")])) {
+  for (const name of zones()) {
     select.add(new Option(name.replaceAll("_", " "), name));
   }
-  select.value = stored(ZONE_KEY) ?? "";
-  setZone(select.value);
+  select.value = restoreZone();
   select.onchange = () => {
     store(ZONE_KEY, select.value);
     setZone(select.value);

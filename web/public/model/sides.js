@@ -1,0 +1,41 @@
+// The two sides of a residual view's group: the names that rise against their factors, and those
+// that fall.
+
+import { signed } from "./format.js";
+
+/** @import { Group } from "../data/types.js" */
+
+export const [RISING, FALLING] = ["▲", "▼"];
+
+/** @type {(group: Group) => (symbol: string) => string} Gives "" in a group without sides. */
+export function sideIn({ falling }) {
+  const fallen = new Set(falling);
+  return (symbol) => (!falling ? "" : fallen.has(symbol) ? FALLING : RISING);
+}
+
+/** @type {(group: Group, symbols: string[]) => string} Such as "▲ A B  ▼ C". */
+export function sidesText(group, symbols) {
+  if (!group.falling) return symbols.join(" ");
+  const sideOf = sideIn(group);
+  return [RISING, FALLING]
+    .map((side) => [side, ...symbols.filter((symbol) => sideOf(symbol) === side)])
+    .flatMap((words) => (words.length > 1 ? words.join(" ") : []))
+    .join("  ");
+}
+
+/** @param {Group} group Gives each side's median move in basis points, or else the group's. */
+export function moveText({ falling, rising_bp, falling_bp, return_bp }) {
+  if (!falling) return signed(return_bp);
+  const whole = (/** @type {number} */ size) => size.toFixed(0);
+  return [rising_bp, falling_bp]
+    .map((bp) => (bp === undefined ? "–" : signed(bp, whole)))
+    .join(" / ");
+}
+
+/**
+ * Its correlations as if the falling side had the opposite moves, so that all are positive.
+ * @param {Group} group
+ * @param {{shown: string[], correlations: number[][]}} detail
+ */
+export const unsigned = ({ falling }, { correlations }) =>
+  falling ? correlations.map((row) => row.map(Math.abs)) : correlations;
