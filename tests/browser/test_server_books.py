@@ -35,13 +35,6 @@ def put_book(market, name, positions):
     assert ask(market, "PUT", f"/v1/books/{name}", {"positions": positions})[0] in (200, 201)
 
 
-def click(page, selector):
-    ready = """const it = document.querySelector(arguments[0]);
-               return it?.checkVisibility() && !it.closest("[aria-busy]")"""
-    wait_for(lambda: page.run(ready, selector))
-    page.element(selector).click()
-
-
 def test_only_a_ticked_book_leaves_the_tab_and_only_when_it_is_sent(page, market):
     def sent():
         requests = [it["request"] for _, it in page.traffic() if "request" in it]
@@ -51,14 +44,14 @@ def test_only_a_ticked_book_leaves_the_tab_and_only_when_it_is_sent(page, market
     page.offer_positions("Book,Symbol,Value\nOil desk,xom,1234567\nOil desk,BP LN Equity,-5\n"
                          "Secret,WFC,7654321\n")
     page.choose("unmatched", "Count")
-    click(page, "#use-and-save")
-    click(page, "#book-saver tr:nth-child(3) [type=checkbox]")
+    page.click("#use-and-save")
+    page.click("#book-saver tr:nth-child(3) [type=checkbox]")
     assert "1234567" not in sent()
     put_book(market, "Oil-desk", {"KO": 2000})
-    click(page, "#book-send")
+    page.click("#book-send")
     page.await_text("#book-saver", "Replaces one of 2.00K")
     assert get(market, "/v1/books/Oil-desk")["positions"] == {"KO": 2000}
-    click(page, "#book-send")
+    page.click("#book-send")
     page.await_text("#saved-books .entries", "1.23M")
     assert "1234567" in (text := sent()) and "7654321" not in text and "Secret" not in text
     assert [book["name"] for book in get(market, "/v1/books")["books"]] == ["Oil-desk"]
@@ -91,8 +84,8 @@ def test_a_rule_is_made_alerts_and_is_changed_and_deleted(page, market):
     put_book(market, "odd", {MARKUP: 9, "KO": 1})
     page.open(market)
     page.press("b")
-    click(page, "#saved-books .add-rule")
-    click(page, "#rule-name")
+    page.click("#saved-books .add-rule")
+    page.click("#rule-name")
     page.press("crowded")
     page.element("#rule-above").send_keys("57", Keys.ENTER)
     page.await_text("#rules", "A group holds over 57% of odd, in the view default")
@@ -100,27 +93,25 @@ def test_a_rule_is_made_alerts_and_is_changed_and_deleted(page, market):
     page.press(Keys.ESCAPE)
 
     wait_for(lambda: page.text("#show-inbox .badge").isdigit())
-    click(page, "#show-inbox")
-    page.await_text("#inbox [data-unread=true][data-kind=share] .text", MARKUP)
-    click(page, "#inbox [data-kind=share] button")
+    page.click("#show-inbox")
+    page.await_text("#inbox [data-state=open][data-kind=share] .text", MARKUP)
+    page.click("#inbox [data-kind=share] .visit")
     wait_for(lambda: page.state() == "history")
     page.await_text("#members", MARKUP)
-    page.driver.refresh()
-    page.await_text("#inbox .summary", "alert")
+    page.await_text("#book .title", "Book odd")
     page.press("i")
-    assert page.texts("#inbox [data-unread=false][data-kind=share]")
 
-    click(page, "#show-rules")
-    click(page, "#rules .edit")
+    page.click("#show-rules")
+    page.click("#rules .edit")
     wait_for(page.element("#rule-when").is_displayed)
     assert page.element("#rule-above").get_attribute("value") == "57"
     Select(page.element("#rule-when")).select_by_value("event")
-    click(page, "#rule-events [value=grew]")
+    page.click("#rule-events [value=grew]")
     page.element("#rule-symbols").send_keys("xom jpm")
-    click(page, "#rule-save")
+    page.click("#rule-save")
     page.await_text("#rules", "A group with JPM, XOM or a name of odd broke up or formed")
     for _ in range(2):
-        click(page, "#rules .drop")
+        page.click("#rules .drop")
     page.await_text("#rules .summary", "0 rules")
 
 
@@ -128,14 +119,14 @@ def test_a_book_gives_a_list_view_and_is_deleted(page, market):
     put_book(market, "banks", dict.fromkeys([*BANKS, "KO"], 1))
     page.open(market)
     page.press("b")
-    click(page, "#saved-books .add-list")
-    click(page, "#list-save")
+    page.click("#saved-books .add-list")
+    page.click("#list-save")
     page.await_text("#facts", "among 6 listed")
     wait_for(lambda: page.texts(".ranks .share") == ["83%"])
     assert get(market, "/v1/views/banks")["symbols"] == sorted([*BANKS, "KO"])
-    click(page, "#show-books")
+    page.click("#show-books")
     for _ in range(2):
-        click(page, "#saved-books .drop")
+        page.click("#saved-books .drop")
     wait_for(lambda: get(market, "/v1/books")["books"] == [])
 
 
@@ -144,10 +135,10 @@ def test_a_book_whose_positions_are_lost_is_named_and_can_be_deleted(page, marke
     page.open(market)
     page.run(LOSE_POSITIONS)
     page.await_text("#ranking .remark", "positions are lost: alpha.")
-    click(page, "#show-books")
+    page.click("#show-books")
     page.await_text("#saved-books .entries", "Lost")
     for _ in range(2):
-        click(page, "#saved-books .drop")
+        page.click("#saved-books .drop")
     wait_for(lambda: get(market, "/v1/books")["books"] == [])
 
 
@@ -158,9 +149,9 @@ def test_a_saved_book_keeps_the_positions_that_no_instrument_matches(page, marke
     if is_in_use:
         page.use_positions()
         page.press("b")
-    click(page, "#add-book" if is_in_use else "#use-and-save")
+    page.click("#add-book" if is_in_use else "#use-and-save")
     page.await_text("#book-saver .caution", "gross 850 (85%): BP LN")
-    click(page, "#book-send")
+    page.click("#book-send")
     page.await_text("#saved-books .lacking", "85%")
     assert get(market, "/v1/books/book")["positions"] == {"XOM": 100, "KO": 50, "BP LN": -850}
 
@@ -172,8 +163,8 @@ def test_a_rule_whose_book_is_deleted_says_so(page, market):
     assert ask(market, "DELETE", "/v1/books/gone")[0] == 204
     wait_for(lambda: get(market, "/v1/rules/r").get("fault") == "no such book")
     page.open(market)
-    click(page, "#show-inbox")
-    click(page, "#show-rules")
+    page.click("#show-inbox")
+    page.click("#show-rules")
     page.await_text("#rules .fault", "its book was deleted")
 
 
@@ -185,7 +176,7 @@ def test_a_double_click_deletes_nothing_and_escape_closes_after_a_deletion(page,
     ActionChains(page.driver).double_click(page.element("#saved-books .drop")).perform()
     assert page.text("#saved-books:not([aria-busy]) .drop") == "Really delete"
     assert get(market, "/v1/books/alpha")["size"] == 1
-    click(page, "#saved-books .drop")
+    page.click("#saved-books .drop")
     page.await_text("#saved-books .summary", "0 books")
     page.press(Keys.ESCAPE)
     assert not page.element("#saved-books").is_displayed()

@@ -134,6 +134,25 @@ def test_marks_outlast_the_publisher_that_took_them_and_the_leader(cluster):
     assert ids(json_lines(shown)) == every[::2]
 
 
+def test_a_lasting_breach_is_one_alert_with_all_its_members_and_an_end(running):
+    with Webhook() as hook:
+        wait_for(lambda: (result := running.latest()) and not result["late"])
+        put(running, "destinations/hook", {"kind": "webhook", "url": hook.url, "secret": "s" * 16})
+        put(running, "books/moving", {"positions": {"XOM": 9}})
+        rule = {"when": "sensitivity", "book": "moving", "above": 0, "to": ["hook"]}
+        put(running, "rules/moving", rule)
+        (alert,) = wait_for(lambda: get(running, "/v1/inbox?rule=moving&lasts=true")["alerts"])
+        assert alert["members"] == ENERGY and "ended" not in alert
+        put(running, "books/moving", {"positions": {"JPM": 9}})
+        time.sleep(2)
+        flat = ask(running, "PUT", "/v1/books/moving", {"positions": {"NONE": 1}})[1]
+        (end,) = wait_for(lambda: [it for it in hook.alerts() if it["kind"] == "ended"])
+    assert (end["rule"], end["book"], end["since"]) == ("moving", "moving", alert["version"])
+    assert end["version"] >= flat["first_version"]
+    assert get(running, "/v1/inbox?rule=moving")["alerts"] == [
+        alert | {"lasts": False, "ended": end["version"]}]
+
+
 def feed_with_past(cluster, longer_s):
     """Two earlier days, which go on for that much longer than today's 20 live seconds."""
     path = write_prices(cluster.folder / "days.csv", (ENERGY, BANKS), seconds=100 + longer_s)

@@ -123,6 +123,13 @@ class Page:
     def element(self, selector):
         return self.driver.find_element(By.CSS_SELECTOR, selector)
 
+    def click(self, selector):
+        """Once it is on show, in a dialog that is not busy."""
+        ready = """const it = document.querySelector(arguments[0]);
+                   return it?.checkVisibility() && !it.closest("[aria-busy]")"""
+        wait_for(lambda: self.run(ready, selector))
+        self.element(selector).click()
+
     def press(self, *keys):
         ActionChains(self.driver).send_keys(*keys).perform()
 

@@ -12,7 +12,7 @@
  * @property {boolean} market_neutral
  * @property {boolean} robust
  * @property {boolean} emerging
- * @property {boolean} [residual]
+ * @property {boolean} residual
  */
 
 export const NUMBERS = /** @type {const} */ (["threshold", "window", "horizon"]);
@@ -26,6 +26,7 @@ export const BLANK = {
   market_neutral: false,
   robust: false,
   emerging: false,
+  residual: false,
 };
 
 /**
@@ -35,7 +36,7 @@ export const BLANK = {
 export function definitionOf(view) {
   const own = [...NUMBERS, ...FLAGS].filter((field) => !view.inherited.includes(field));
   const { symbols = [], shares } = view;
-  return { ...BLANK, symbols, shares, ...Object.fromEntries(own.map((one) => [one, view[one]])) };
+  return { ...BLANK, symbols, shares, ...Object.fromEntries(own.map((one) => [one, view[one] ?? false])) };
 }
 
 /**
@@ -55,7 +56,7 @@ export function withChanges(opened, wanted, current) {
   const names = ({ shares }, share) =>
     shares.some((one) => one.replace(/^manage:/, "") === share.replace(/^manage:/, ""));
   const changed = [...NUMBERS, ...FLAGS].filter(
-    (field) => (wanted[field] || 0) !== (opened[field] || 0),
+    (field) => wanted[field] !== opened[field],
   );
   return {
     ...current,

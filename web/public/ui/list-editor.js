@@ -97,7 +97,7 @@ export class ListEditor {
     this.#unclearFile = undefined;
     field("shares").value = definition.shares.join("\n");
     for (const name of NUMBERS) field(name).value = String(definition[name] ?? "");
-    for (const name of FLAGS) field(name).checked = !!definition[name];
+    for (const name of FLAGS) field(name).checked = definition[name];
     showExclusions();
     for (const name of /** @type {const} */ (["threshold", "window"])) {
       field(name).placeholder = view?.inherited.includes(name)
@@ -252,7 +252,7 @@ export class ListEditor {
       market_neutral: field("market_neutral").checked,
       robust: field("robust").checked,
       emerging: field("emerging").checked,
-      residual: field("residual").checked || undefined,
+      residual: field("residual").checked,
     };
   }
 
