@@ -6,14 +6,15 @@
 #include <numeric>
 #include <utility>
 
+#include "figures/recent_move.hpp"
 #include "view/digest.hpp"
 #include "view/fit.hpp"
 #include "wire/members.hpp"
+#include "wire/sides.hpp"
 
 namespace comove::risk {
 namespace {
 
-constexpr double kReturnUnit = 1e-7;
 /// What a fit leaves of a series is rounding if its square is below this share of the series'.
 constexpr double kRounding = 1e-20;
 
@@ -37,10 +38,30 @@ void remove_fit(std::vector<double>& series, const std::vector<double>& market) 
   for (std::size_t t = 0; t < series.size(); ++t) series[t] -= beta * market[t];
 }
 
+/// The deviation that the periods would have at the time of day of the last. Empty if the market is
+/// closed then, or was in nearly all.
+std::optional<double> deviation_now(std::span<const double> periods,
+                                    std::span<const std::uint32_t> scales, std::size_t horizon) {
+  double squares = 0;
+  double usual = 0;
+  std::size_t open = 0;
+  for (std::size_t t = 0; t < periods.size(); ++t) {
+    const auto until = scales.first(scales.size() - periods.size() + t + 1);
+    usual = 0;
+    for (const double scale : until.last(std::min(horizon, until.size()))) usual += scale * scale;
+    if (usual == 0) continue;
+    squares += periods[t] * periods[t] / usual;
+    ++open;
+  }
+  if (usual == 0 || open < kPeriodsForAMove) return std::nullopt;
+  return std::sqrt(usual * squares / static_cast<double>(open - 1));
+}
+
+/// The members of a falling side count as shorts.
 PositionsPtr unit_of_each(const wire::Group& group) {
   Positions members;
   for (const std::string_view name : wire::members_of(group)) {
-    members.push_back({symbol_key(name), 1});
+    members.push_back({symbol_key(name), wire::is_falling(group, members.size()) ? -1.0 : 1.0});
   }
   std::ranges::sort(members, {}, &Position::key);
   return std::make_shared<const Positions>(std::move(members));
@@ -102,13 +123,25 @@ std::vector<Stake> GroupRisks::stakes(const Positions& positions) {
   return stakes;
 }
 
+std::array<Side, 2> GroupRisks::sides(std::size_t rank, const Positions& positions) const {
+  std::array<Side, 2> sides;
+  const wire::Group& group = result_->groups(static_cast<int>(rank));
+  for (std::size_t at = 0; const std::string_view name : wire::members_of(group)) {
+    Side& side = sides.at(wire::is_falling(group, at++) ? 1 : 0);
+    for (const Position& held : std::ranges::equal_range(positions, symbol_key(name), {}, &Position::key)) {
+      (held.value > 0 ? side.longs : side.shorts) += held.value;
+    }
+  }
+  return sides;
+}
+
 double GroupRisks::gain_per_sd(std::size_t rank, std::span<const double> gains) {
   return dot(factor(rank).weights, gains);
 }
 
 const GroupRisks::Factor& GroupRisks::factor(std::size_t rank) {
   if (factors_[rank]) return *factors_[rank];
-  Factor& factor = factors_[rank].emplace(Factor{0, std::vector<double>(history_->length())});
+  Factor& factor = factors_[rank].emplace(Factor{.weights = std::vector<double>(history_->length())});
   const wire::Group& group = result_->groups(static_cast<int>(rank));
   const std::size_t length = std::min<std::size_t>(result_->window(), history_->length());
   const std::size_t horizon = result_->horizon();
@@ -122,9 +155,13 @@ const GroupRisks::Factor& GroupRisks::factor(std::size_t rank) {
   if (squares <= kRounding * before) return factor;
 
   const auto freedom = static_cast<double>(length - 1);
-  factor.sd = kReturnUnit * std::sqrt(squares / freedom) / wire::size_of(group);
-  // The covariance with the group's series over its standard deviation, step by step.
-  const double scale = kReturnUnit / std::sqrt(squares * freedom);
+  const double of_window = std::sqrt(squares / freedom);
+  const std::optional<double> now =
+      history_->usual_days() > 0 ? deviation_now(series, history_->scales(), horizon) : std::nullopt;
+  const double unit = kReturnUnit / wire::size_of(group);
+  factor.deviation = {unit * now.value_or(of_window), unit * of_window, now ? history_->usual_days() : 0};
+  // The beta to the group's series times its deviation, step by step.
+  const double scale = kReturnUnit * now.value_or(of_window) / squares;
   for (std::size_t t = 0; t < length; ++t) {
     const auto until = std::span(factor.weights).first(history_->length() - length + t + 1);
     for (double& weight : until.last(std::min(horizon, until.size()))) weight += scale * series[t];

@@ -1,6 +1,7 @@
 // What a book has at stake in the groups of a result. See docs/books-and-alerts.md.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "comove/result.pb.h"
@@ -19,6 +20,20 @@ struct Stake {
   double share_of(const Stake& whole) const { return whole.gross > 0 ? gross / whole.gross : 0; }
 };
 
+/// The sums of the long and of the short positions in one side of a group.
+struct Side {
+  double longs = 0;
+  double shorts = 0;
+};
+
+/// The standard deviation of a group's return over its view's period, as a fraction.
+struct Deviation {
+  /// At this time of day, if `usual_days` is not 0, and otherwise as the next.
+  double now = 0;
+  double of_window = 0;
+  std::uint32_t usual_days = 0;
+};
+
 Stake total_of(const Positions& positions);
 
 /// Those whose instruments the market does not have. With no history, that is all.
@@ -28,7 +43,7 @@ Positions unmatched(const Positions& positions, const ReturnHistory* history);
 class GroupRisks {
  public:
   /// The result is borrowed until the next. `history` is of its version, or else null, and then
-  /// sd() and gain_per_sd() may not be asked.
+  /// deviation() and gain_per_sd() may not be asked.
   void move_to(const wire::Result& result, HistoryPtr history);
 
   /// Of the group that has this instrument.
@@ -37,8 +52,10 @@ class GroupRisks {
   /// By rank, the positions in each group's members. Last come all the positions together.
   std::vector<Stake> stakes(const Positions& positions);
 
-  /// The standard deviation of the group's return over the view's period, as a fraction.
-  double sd(std::size_t rank) { return factor(rank).sd; }
+  /// The rising side, and then the falling one.
+  std::array<Side, 2> sides(std::size_t rank, const Positions& positions) const;
+
+  const Deviation& deviation(std::size_t rank) { return factor(rank).deviation; }
 
   /// `gains` are a book's GainSeries.
   double gain_per_sd(std::size_t rank, std::span<const double> gains);
@@ -49,7 +66,7 @@ class GroupRisks {
 
  private:
   struct Factor {
-    double sd = 0;
+    Deviation deviation;
     /// By place of the history: what a gain there adds to gain_per_sd().
     std::vector<double> weights;
   };

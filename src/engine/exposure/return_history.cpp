@@ -8,21 +8,6 @@
 namespace comove::risk {
 namespace {
 
-/// What has to be added to `from` to give `to`.
-Positions difference(const Positions& from, const Positions& to) {
-  Positions changes;
-  auto old = from.begin();
-  for (const Position& position : to) {
-    for (; old != from.end() && old->key < position.key; ++old) {
-      changes.push_back({old->key, -old->value});
-    }
-    const double before = old != from.end() && old->key == position.key ? old++->value : 0;
-    if (before != position.value) changes.push_back({position.key, position.value - before});
-  }
-  for (; old != from.end(); ++old) changes.push_back({old->key, -old->value});
-  return changes;
-}
-
 double clamped_sum(const Slice& slice, std::int32_t limit) {
   if (slice.largest() <= limit) return static_cast<double>(slice.market());
   double sum = 0;
@@ -32,9 +17,19 @@ double clamped_sum(const Slice& slice, std::int32_t limit) {
 
 }  // namespace
 
-ReturnHistory::ReturnHistory(const Tape& tape, const ReturnHistory* earlier)
-    : version_(tape.version()), limit_(Track::Shape::of({}, tape.settings()).limit) {
-  for (const TapeEntry& entry : tape.entries()) slices_.push_back(entry.returns);
+ReturnHistory::ReturnHistory(const Tape& tape, const ReturnHistory* earlier,
+                             const RecentMoves& moves)
+    : version_(tape.version()),
+      limit_(Track::Shape::of({}, tape.settings()).limit),
+      usual_days_(tape.step().usual().days()),
+      past_(tape.past()),
+      moves_reach_(moves.reach()),
+      moves_(moves.steps().begin(), moves.steps().end()) {
+  for (const TapeEntry& entry : tape.entries()) {
+    versions_.push_back(entry.version);
+    slices_.push_back(entry.returns);
+    scales_.push_back(entry.scale);
+  }
   if (earlier != nullptr) {
     const auto known = earlier->market().last(overlap(*earlier));
     market_.assign(known.begin(), known.end());
@@ -55,6 +50,14 @@ ReturnHistory::ReturnHistory(const Tape& tape, const ReturnHistory* earlier)
     if (index.keys[column] != 0) index.columns.emplace(index.keys[column], Column{column});
   }
   index_ = std::make_shared<const Index>(std::move(index));
+}
+
+std::size_t ReturnHistory::places_until(Version version) const {
+  return std::ranges::upper_bound(versions_, version) - versions_.begin();
+}
+
+std::span<const MovesPtr> ReturnHistory::moves_after(Version version) const {
+  return {std::ranges::upper_bound(moves_, version, {}, &StepMoves::version), moves_.end()};
 }
 
 std::size_t ReturnHistory::overlap(const ReturnHistory& earlier) const {

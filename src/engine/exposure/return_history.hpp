@@ -6,36 +6,30 @@
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include "base/time.hpp"
+#include "exposure/market_moves.hpp"
+#include "exposure/positions.hpp"
 #include "view/slice.hpp"
 
 namespace comove {
 class Tape;
+namespace usual {
+class Past;
 }
+}  // namespace comove
 
 namespace comove::risk {
-
-struct Position {
-  /// The symbol_key() of its instrument.
-  std::uint64_t key = 0;
-  double value = 0;
-  std::string_view symbol;
-
-  bool operator==(const Position&) const = default;
-};
-/// In rising order of key. Through aliases, several may have the same.
-using Positions = std::vector<Position>;
-using PositionsPtr = std::shared_ptr<const Positions>;
 
 /// Every instrument's clamped one-step returns, as far back as a Tape had them at one version. It
 /// shares the tape's slices, and never changes.
 class ReturnHistory {
  public:
-  /// The tape has a step. `earlier`, if given, only saves work.
-  explicit ReturnHistory(const Tape& tape, const ReturnHistory* earlier = nullptr);
+  /// The tape has a step. `earlier`, if given, only saves work. Rules on gains need `moves`, which
+  /// have had the tape's steps.
+  explicit ReturnHistory(const Tape& tape, const ReturnHistory* earlier = nullptr,
+                         const RecentMoves& moves = {});
 
   Version version() const { return version_; }
   std::size_t length() const { return slices_.size(); }
@@ -43,6 +37,20 @@ class ReturnHistory {
 
   /// By place, the sum of all returns.
   std::span<const double> market() const { return market_; }
+
+  /// How many of its places are of that version or an earlier one.
+  std::size_t places_until(Version version) const;
+
+  /// By place, the market's usual size of a return at that time of day, or 0 while it was closed.
+  std::span<const std::uint32_t> scales() const { return scales_; }
+  /// How many earlier days the last of those rests on.
+  std::uint32_t usual_days() const { return usual_days_; }
+  /// The returns of those days. It may be null.
+  const std::shared_ptr<const usual::Past>& past() const { return past_; }
+
+  /// As in RecentMoves.
+  std::size_t moves_reach() const { return moves_reach_; }
+  std::span<const MovesPtr> moves_after(Version version) const;
 
   /// How many of its first places are the last of `earlier`.
   std::size_t overlap(const ReturnHistory& earlier) const;
@@ -64,8 +72,14 @@ class ReturnHistory {
 
   Version version_;
   std::int32_t limit_;
+  std::vector<Version> versions_;
   std::vector<SlicePtr> slices_;
   std::vector<double> market_;
+  std::vector<std::uint32_t> scales_;
+  std::uint32_t usual_days_;
+  std::shared_ptr<const usual::Past> past_;
+  std::size_t moves_reach_;
+  std::vector<MovesPtr> moves_;
   std::shared_ptr<const Index> index_;
 };
 using HistoryPtr = std::shared_ptr<const ReturnHistory>;

@@ -5,20 +5,27 @@
 #include <functional>
 #include <ranges>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "events/detector.hpp"
 #include "figures/recent_move.hpp"
+#include "view/digest.hpp"
 #include "wire/members.hpp"
 
 namespace comove::risk {
 namespace {
 
 constexpr int kMostWatchedGroups = 32;
+/// An alert on a loss names so many instruments.
+constexpr std::size_t kMostBlamed = 10;
+/// Less than this is rounding.
+constexpr double kLeastMoney = 0.005;
+/// An event comes at most this many results after the listing that it tells of.
+constexpr std::size_t kListingsKept = 2 * events::kEventLookbackSteps;
 
 bool watches(const wire::Rule& rule) {
-  const bool is_about_book = rule.when() == wire::Rule::SHARE || rule.when() == wire::Rule::SENSITIVITY;
-  return !is_about_book && (!rule.symbols().empty() || !rule.book().empty());
+  return !is_about_book(rule) && (!rule.symbols().empty() || !rule.book().empty());
 }
 
 /// A large group that rests on one step is a crash, which is just what rules are for.
@@ -31,27 +38,15 @@ wire::Alert::Kind kind_of(const events::Event& event) {
   return event.kind == events::Event::Kind::kGrew ? wire::Alert::GREW : wire::Alert::BROKE_UP;
 }
 
-/// Notes which groups are over the limit at this result. Returns those for which that is news.
-std::set<std::uint64_t> note_causes(std::set<std::uint64_t> over, const wire::Result& result,
-                                    wire::RuleState& state) {
-  auto& causes = *state.mutable_causes();
-  const auto has_rearmed = [&](const wire::RuleState::Cause& cause) {
-    return cause.ended() != 0 && result.version() - cause.ended() >= kRearmSteps * result.step_s();
-  };
-  causes.erase(std::remove_if(causes.begin(), causes.end(), has_rearmed), causes.end());
-  for (wire::RuleState::Cause& cause : causes) {
-    if (over.erase(cause.group()) > 0) {
-      cause.clear_ended();
-    } else if (cause.ended() == 0) {
-      cause.set_ended(result.version());
-    }
-  }
-  for (const std::uint64_t group : over) {
-    wire::RuleState::Cause& cause = *state.add_causes();
-    cause.set_group(group);
-    cause.set_since(result.version());
-  }
-  return over;
+std::string joined(const wire::Group& group) {
+  std::string names;
+  for (const std::string_view name : wire::members_of(group)) names.append(name).push_back('\n');
+  return names;
+}
+
+RecentGains::Need need_of(const wire::Rule& rule, Version version, std::chrono::seconds step,
+                          Version counts_after) {
+  return {std::clamp(counts_after, version - rule.steps() * step, version), rule.in_deviations()};
 }
 
 }  // namespace
@@ -67,26 +62,52 @@ wire::Alert alert_of(const wire::Rule& rule, wire::Alert::Kind kind, Version ver
   return alert;
 }
 
-bool is_window_too_short(const wire::Rule& rule, const wire::Result& result) {
+bool is_about_book(const wire::Rule& rule) {
+  return rule.when() == wire::Rule::SHARE || needs_history(rule);
+}
+
+bool needs_history(const wire::Rule& rule) {
+  return rule.when() == wire::Rule::SENSITIVITY || rule.when() == wire::Rule::PNL;
+}
+
+bool is_window_too_short(const wire::Rule& rule, const wire::Result& result,
+                         const ReturnHistory* history) {
+  if (rule.when() == wire::Rule::PNL) return history != nullptr && rule.steps() > history->moves_reach();
   return rule.when() == wire::Rule::MOVE && result.window() < kPeriodsForAMove * result.horizon();
 }
 
 void RuleChecker::move_to(const wire::Result& result, std::span<const events::Event> events,
                           HistoryPtr history) {
+  const Version last = std::exchange(version_, to_version(result.version()));
+  absl::erase_if(gains_, [&](const auto& each) { return each.second.at() < last; });
   result_ = &result;
   events_ = events;
   history_ = std::move(history);
   groups_.move_to(result, history_);
+  members_.assign(result.groups_size(), {});
   former_books_ = std::exchange(books_, {});
+}
+
+std::optional<Version> RuleChecker::past_needed(const wire::Rule& rule,
+                                                const ReturnHistory& history,
+                                                std::chrono::seconds step,
+                                                Version counts_after) const {
+  if (rule.when() != wire::Rule::PNL) return std::nullopt;
+  const RecentGains::Need need = need_of(rule, history.version(), step, counts_after);
+  const auto known = gains_.find(rule.book());
+  return known != gains_.end() ? known->second.past_needed(history, need) : need.after;
 }
 
 std::vector<wire::Alert> RuleChecker::check(const wire::Rule& rule,
                                             std::span<const std::uint64_t> watched,
-                                            const PositionsPtr& book, wire::RuleState& state) {
+                                            const CheckedBook& book, wire::RuleState& state) {
+  // Money is lost in a closed market too, as by the first prices of a morning.
+  if (rule.when() == wire::Rule::PNL) return check_gain(rule, book, state);
   if (result_->closed()) return {};
-  const std::vector<bool> groups = concerned(rule, watched, book);
-  return rule.when() == wire::Rule::EVENT ? check_events(rule, groups, state)
-                                          : check_limit(rule, groups, book, state);
+  const std::vector<bool> groups = concerned(rule, watched, book.positions);
+  if (rule.when() == wire::Rule::EVENT) return check_events(rule, groups, state);
+  if (rule.when() == wire::Rule::CROWD) return check_crowds(rule, groups, state);
+  return check_limit(rule, groups, book.positions, state);
 }
 
 std::vector<bool> RuleChecker::concerned(const wire::Rule& rule,
@@ -120,48 +141,184 @@ std::vector<double> RuleChecker::values(const wire::Rule& rule, const PositionsP
   return values;
 }
 
-std::vector<wire::Alert> RuleChecker::check_limit(const wire::Rule& rule,
-                                                  const std::vector<bool>& concerned,
-                                                  const PositionsPtr& book,
-                                                  wire::RuleState& state) {
-  const std::vector<double> value = values(rule, book);
-  std::vector<int> ranks;
-  std::set<std::uint64_t> over;
-  for (int rank = 0; rank < result_->groups_size(); ++rank) {
-    const wire::Group& group = result_->groups(rank);
-    if (concerned[rank] && !may_be_misprint(group) && std::abs(value[rank]) > rule.above()) {
-      ranks.push_back(rank);
-      over.insert(group.id());
+Breach RuleChecker::breach_by(int rank) {
+  const wire::Group& group = result_->groups(rank);
+  std::vector<std::uint32_t>& members = members_[rank];
+  if (members.empty()) {
+    for (const std::string_view name : wire::members_of(group)) {
+      members.push_back(static_cast<std::uint32_t>(symbol_key(name)));
     }
+    std::ranges::sort(members);
   }
-  const std::set<std::uint64_t> news = note_causes(std::move(over), *result_, state);
-  std::erase_if(ranks, [&](int rank) { return !news.contains(result_->groups(rank).id()); });
-  if (ranks.empty()) return {};
-
-  std::ranges::stable_sort(ranks, std::greater{}, [&](int rank) { return std::abs(value[rank]); });
-  const wire::Group& worst = result_->groups(ranks.front());
-  const wire::Alert::Kind kind = rule.when() == wire::Rule::SHARE  ? wire::Alert::SHARE
-                                 : rule.when() == wire::Rule::SENSITIVITY ? wire::Alert::SENSITIVITY
-                                                                   : wire::Alert::MOVE;
-  wire::Alert alert = alert_of(rule, kind, to_version(result_->version()));
-  alert.set_group(worst.id());
-  alert.set_size(wire::size_of(worst));
-  for (const auto& name :
-       worst.members() | std::views::take(events::GroupOutline::kSampleMembers)) {
-    alert.add_sample(name);
-  }
-  alert.set_value(value[ranks.front()]);
-  alert.set_above(rule.above());
-  alert.set_market_neutral(result_->market_neutral());
-  for (const int rank : std::span(ranks).subspan(1)) {
-    alert.add_other_groups(result_->groups(rank).id());
-  }
-  return {alert};
+  return {group.id(), members, members};
 }
 
-std::vector<wire::Alert> RuleChecker::check_events(const wire::Rule& rule,
-                                                   const std::vector<bool>& concerned,
-                                                   wire::RuleState& state) const {
+std::uint32_t RuleChecker::largest_position(int rank, const Positions& book) {
+  const auto size = [&](const Position& position) {
+    return groups_.rank_of(position.key) == rank ? std::abs(position.value) : 0;
+  };
+  return static_cast<std::uint32_t>(std::ranges::max(book, {}, size).key);
+}
+
+wire::Alert RuleChecker::alert_on(const wire::Rule& rule, wire::Alert::Kind kind, int rank) const {
+  const wire::Group& group = result_->groups(rank);
+  wire::Alert alert = alert_of(rule, kind, version_);
+  alert.set_group(group.id());
+  alert.set_size(wire::size_of(group));
+  for (const auto& name :
+       group.members() | std::views::take(events::GroupOutline::kSampleMembers)) {
+    alert.add_sample(name);
+  }
+  alert.set_members(joined(group));
+  alert.set_market_neutral(result_->market_neutral());
+  return alert;
+}
+
+RuleChecker::Alerts RuleChecker::end_causes(const wire::Rule& rule, wire::RuleState& state) const {
+  Alerts alerts;
+  for (const Ending& ending : rearm(state, result_->version(), result_->step_s())) {
+    wire::Alert& end =
+        alerts.emplace_back(alert_of(rule, wire::Alert::ENDED, to_version(ending.ended)));
+    end.set_since(ending.since);
+    end.set_group(ending.group);
+  }
+  return alerts;
+}
+
+RuleChecker::Alerts RuleChecker::check_limit(const wire::Rule& rule,
+                                             const std::vector<bool>& concerned,
+                                             const PositionsPtr& book, wire::RuleState& state) {
+  const std::vector<double> value = values(rule, book);
+  std::vector<int> ranks;
+  for (int rank = 0; rank < result_->groups_size(); ++rank) {
+    if (concerned[rank] && !may_be_misprint(result_->groups(rank)) &&
+        std::abs(value[rank]) > rule.above()) {
+      ranks.push_back(rank);
+    }
+  }
+  std::ranges::stable_sort(ranks, std::greater{}, [&](int rank) { return std::abs(value[rank]); });
+  std::vector<Breach> breaches;
+  std::vector<std::uint32_t> largest(ranks.size());
+  for (std::size_t at = 0; at < ranks.size(); ++at) {
+    Breach& breach = breaches.emplace_back(breach_by(ranks[at]));
+    // A share goes where its position does, and every position counts in a sensitivity.
+    if (rule.when() == wire::Rule::SENSITIVITY) breach.names = {};
+    if (rule.when() != wire::Rule::SHARE) continue;
+    largest[at] = largest_position(ranks[at], *book);
+    breach.names = {&largest[at], 1};
+  }
+  Alerts alerts = end_causes(rule, state);
+  const std::vector<std::size_t> news = note_breaches(state, breaches, result_->version());
+  if (news.empty()) return alerts;
+
+  const int worst = ranks[news.front()];
+  const wire::Alert::Kind kind = rule.when() == wire::Rule::SHARE  ? wire::Alert::SHARE
+                                 : rule.when() == wire::Rule::MOVE ? wire::Alert::MOVE
+                                                                   : wire::Alert::SENSITIVITY;
+  wire::Alert& alert = alerts.emplace_back(alert_on(rule, kind, worst));
+  alert.set_value(value[worst]);
+  alert.set_above(rule.above());
+  alert.set_lasting(true);
+  if (kind == wire::Alert::MOVE) alert.set_usual_days(result_->move_days());
+  if (kind == wire::Alert::SENSITIVITY) alert.set_usual_days(groups_.deviation(worst).usual_days);
+  for (const std::size_t at : std::span(news).subspan(1)) alert.add_other_groups(breaches[at].group);
+  return alerts;
+}
+
+RuleChecker::Alerts RuleChecker::check_crowds(const wire::Rule& rule,
+                                              const std::vector<bool>& concerned,
+                                              wire::RuleState& state) {
+  std::vector<int> ranks;
+  std::vector<Breach> breaches;
+  for (int rank = 0; rank < result_->groups_size(); ++rank) {
+    const wire::Group& group = result_->groups(rank);
+    if (concerned[rank] && !events::is_doubtful(group) &&
+        std::cmp_greater_equal(wire::size_of(group), rule.size())) {
+      ranks.push_back(rank);
+      breaches.push_back(breach_by(rank));
+    }
+  }
+  rearm(state, result_->version(), result_->step_s());
+  Alerts alerts;
+  for (const std::size_t at : note_breaches(state, breaches, result_->version())) {
+    alerts.emplace_back(alert_on(rule, wire::Alert::CROWD, ranks[at])).set_above(rule.size());
+  }
+  return alerts;
+}
+
+RuleChecker::Alerts RuleChecker::check_gain(const wire::Rule& rule, const CheckedBook& book,
+                                            wire::RuleState& state) {
+  const std::chrono::seconds step{result_->step_s()};
+  const RecentGains::Need need = need_of(rule, version_, step, book.counts_after);
+  if (need.after == version_) return {};
+  RecentGains& gains = gains_[rule.book()];
+  gains.follow(history_, need, book.positions, book.past);
+
+  // No version of a night may have been checked, and yet the loss has left the rule's steps in it.
+  const Version left = history_->moves_after(need.after).back()->last_change + rule.steps() * step;
+  for (wire::RuleState::Cause& cause : *state.mutable_causes()) {
+    if (cause.ended() == 0 && left + kRearmSteps * step <= version_) cause.set_ended(count(left));
+  }
+  std::optional<RecentGains::Measured> found = RecentGains::Measured{gains.gain(need.after), 1};
+  if (rule.in_deviations()) found = gains.measure(need.after);
+  const bool is_over = found && -found->gain > std::max(rule.above() * found->deviation, kLeastMoney);
+  const Breach breach;
+  Alerts alerts = end_causes(rule, state);
+  if (note_breaches(state, {&breach, is_over ? 1U : 0U}, result_->version()).empty()) return alerts;
+
+  wire::Alert& alert = alerts.emplace_back(alert_of(rule, wire::Alert::PNL, version_));
+  alert.set_value(found->gain);
+  alert.set_above(rule.above());
+  alert.set_steps(rule.steps());
+  alert.set_lasting(true);
+  if (rule.in_deviations()) {
+    alert.set_deviations(found->gain / found->deviation);
+    alert.set_usual_days(found->usual_days);
+  }
+  blame(gains.names(need.after, !rule.in_deviations()), alert);
+  return alerts;
+}
+
+void RuleChecker::blame(std::vector<RecentGains::Name> names, wire::Alert& alert) {
+  std::ranges::sort(names, {}, [](const auto& name) { return std::tie(name.gain, name.symbol); });
+  std::vector<double> by_rank(result_->groups_size());
+  for (const auto& [key, symbol, gain] : names) {
+    if (const auto rank = groups_.rank_of(key)) by_rank[*rank] += gain;
+    if (gain > -kLeastMoney || std::cmp_equal(alert.member_gains_size(), kMostBlamed)) continue;
+    alert.mutable_members()->append(symbol).push_back('\n');
+    alert.add_member_gains(gain);
+    if (alert.sample_size() < events::GroupOutline::kSampleMembers) alert.add_sample(std::string{symbol});
+  }
+  const auto worst = std::ranges::min_element(by_rank);
+  if (worst == by_rank.end() || *worst > -kLeastMoney) return;
+  const wire::Group& group = result_->groups(static_cast<int>(worst - by_rank.begin()));
+  alert.set_group(group.id());
+  alert.set_size(wire::size_of(group));
+  alert.set_group_gain(*worst);
+}
+
+void RuleChecker::remember_members() {
+  if (std::exchange(listed_until_, version_) == version_) return;
+  for (const wire::Group& group : result_->groups()) {
+    if (!group.has_trend()) continue;
+    Listings& listings = listings_[group.id()];
+    listings.last = version_;
+    std::string members = joined(group);
+    if (!listings.members.empty() && listings.members.rbegin()->second == members) continue;
+    listings.members[version_] = std::move(members);
+    if (listings.members.size() > kListingsKept) listings.members.erase(listings.members.begin());
+  }
+  if (listings_.size() <= kListingsKept) return;
+  std::vector<Version> lasts;
+  for (const auto& [id, listings] : listings_) lasts.push_back(listings.last);
+  std::ranges::nth_element(lasts, lasts.begin() + kListingsKept / 4);
+  std::erase_if(listings_, [&](const auto& it) { return it.second.last < lasts[kListingsKept / 4]; });
+}
+
+RuleChecker::Alerts RuleChecker::check_events(const wire::Rule& rule,
+                                              const std::vector<bool>& concerned,
+                                              wire::RuleState& state) {
+  remember_members();
   auto& remembered = *state.mutable_watched();
   std::set<std::uint64_t> listed;
   for (int rank = 0; rank < result_->groups_size() && watches(rule); ++rank) {
@@ -185,6 +342,10 @@ std::vector<wire::Alert> RuleChecker::check_events(const wire::Rule& rule,
     if (const auto& members = event.group.members) {
       alert.mutable_sample()->Add(members->sample.begin(), members->sample.end());
     }
+    const auto listings = listings_.find(event.group.id);
+    if (listings == listings_.end()) continue;
+    const auto later = listings->second.members.upper_bound(event.listed_at);
+    if (later != listings->second.members.begin()) alert.set_members(std::prev(later)->second);
   }
   return alerts;
 }

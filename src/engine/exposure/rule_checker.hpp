@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 #include <span>
 #include <string>
@@ -7,49 +9,98 @@
 
 #include "comove/risk.pb.h"
 #include "events/outline.hpp"
+#include "exposure/causes.hpp"
 #include "exposure/exposure.hpp"
+#include "exposure/recent_gains.hpp"
 
 namespace comove::risk {
-
-/// A cause must be gone for this many steps before it fires again, as groups' edges flicker.
-inline constexpr std::int64_t kRearmSteps = 30;
 
 /// An alert of that rule, with no id.
 wire::Alert alert_of(const wire::Rule& rule, wire::Alert::Kind kind, Version version);
 
-/// Whether the rule could never fire in a view like that of the result.
-bool is_window_too_short(const wire::Rule& rule, const wire::Result& result);
+/// Whether what the rule limits is a figure of a book.
+bool is_about_book(const wire::Rule& rule);
+/// Whether it stands for one such rule on each book that its owner may read.
+inline bool covers_each_book(const wire::Rule& rule) {
+  return is_about_book(rule) && rule.book().empty();
+}
+/// Whether it cannot be checked without the market's returns.
+bool needs_history(const wire::Rule& rule);
 
-/// Checks rules against the results of one view. What it finds depends only on the result, the book
-/// and the rule's state, so another checker can go on from any of those states.
+/// Whether the rule could never fire in a view like that of the result. `history` may be null.
+bool is_window_too_short(const wire::Rule& rule, const wire::Result& result,
+                         const ReturnHistory* history);
+
+/// A rule's book at the version that is checked.
+struct CheckedBook {
+  /// Null if the rule names none.
+  PositionsPtr positions;
+  /// The rest is for a rule on gains. Only the versions after this one count.
+  Version counts_after;
+  /// From the version that past_needed() has named. Null if it named none, or the book has not
+  /// changed since.
+  const BookPast* past = nullptr;
+};
+
+/// Checks rules against the results of one view. What it finds depends only on the results, the
+/// market, the book and the rule's state, so another checker can go on from any of those states.
 class RuleChecker {
  public:
-  /// As GroupRisks::move_to(). The events are borrowed too. A rule on loss needs the history.
+  /// As GroupRisks::move_to(). The events are borrowed too.
   void move_to(const wire::Result& result, std::span<const events::Event> events,
                HistoryPtr history);
 
-  /// `watched` are the keys of the rule's symbols. `book` is null if the rule names none.
+  /// The version from which the rule's book must be known, for its check at the history's.
+  std::optional<Version> past_needed(const wire::Rule& rule, const ReturnHistory& history,
+                                     std::chrono::seconds step, Version counts_after) const;
+
+  /// `watched` are the keys of the rule's symbols.
   std::vector<wire::Alert> check(const wire::Rule& rule, std::span<const std::uint64_t> watched,
-                                 const PositionsPtr& book, wire::RuleState& state);
+                                 const CheckedBook& book, wire::RuleState& state);
 
  private:
+  using Alerts = std::vector<wire::Alert>;
+
   /// By rank, whether the rule is about the group.
   std::vector<bool> concerned(const wire::Rule& rule, std::span<const std::uint64_t> watched,
                               const PositionsPtr& book);
   /// By rank, what the rule sets a limit to.
   std::vector<double> values(const wire::Rule& rule, const PositionsPtr& book);
-  std::vector<wire::Alert> check_limit(const wire::Rule& rule, const std::vector<bool>& concerned,
-                                       const PositionsPtr& book, wire::RuleState& state);
-  std::vector<wire::Alert> check_events(const wire::Rule& rule, const std::vector<bool>& concerned,
-                                        wire::RuleState& state) const;
+  /// The group of that rank, with all its members for names.
+  Breach breach_by(int rank);
+  std::uint32_t largest_position(int rank, const Positions& book);
+  wire::Alert alert_on(const wire::Rule& rule, wire::Alert::Kind kind, int rank) const;
+  Alerts end_causes(const wire::Rule& rule, wire::RuleState& state) const;
+
+  Alerts check_limit(const wire::Rule& rule, const std::vector<bool>& concerned,
+                     const PositionsPtr& book, wire::RuleState& state);
+  Alerts check_crowds(const wire::Rule& rule, const std::vector<bool>& concerned,
+                      wire::RuleState& state);
+  Alerts check_gain(const wire::Rule& rule, const CheckedBook& book, wire::RuleState& state);
+  void blame(std::vector<RecentGains::Name> names, wire::Alert& alert);
+  Alerts check_events(const wire::Rule& rule, const std::vector<bool>& concerned,
+                      wire::RuleState& state);
+  void remember_members();
 
   const wire::Result* result_ = nullptr;
+  Version version_;
   std::span<const events::Event> events_;
   HistoryPtr history_;
   GroupRisks groups_;
+  /// By rank, as Breach::members. Each is empty until it is needed.
+  std::vector<std::vector<std::uint32_t>> members_;
   /// By id, the books that this result has needed, and those that only the last one has.
   std::map<std::string, GainSeries> books_;
   std::map<std::string, GainSeries> former_books_;
+  /// By the id of their book.
+  absl::node_hash_map<std::string, RecentGains> gains_;
+  /// For events, which may tell of an earlier listing: a group's members from each version on.
+  struct Listings {
+    std::map<Version, std::string> members;
+    Version last;
+  };
+  std::map<std::uint64_t, Listings> listings_;
+  Version listed_until_;
 };
 
 }  // namespace comove::risk

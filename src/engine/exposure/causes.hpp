@@ -1,0 +1,40 @@
+// What a rule remembers of its breaches, so that a lasting one is one alert.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "comove/risk.pb.h"
+
+namespace comove::risk {
+
+/// A cause must be gone for this many steps before it fires again, as groups' edges flicker.
+inline constexpr std::int64_t kRearmSteps = 30;
+
+/// Something that is over a rule's limit at one version.
+struct Breach {
+  std::uint64_t group = 0;
+  /// The low halves of its members' symbol keys, sorted.
+  std::span<const std::uint32_t> members;
+  /// What a cause is to remember of them. With none, any later breach carries that cause on.
+  std::span<const std::uint32_t> names;
+};
+
+/// An alert whose causes are all gone.
+struct Ending {
+  std::int64_t since = 0;
+  std::uint64_t group = 0;
+  /// The first version at which none held.
+  std::int64_t ended = 0;
+};
+
+/// Forgets the causes that have been gone for long enough, and gives the alerts that end with them.
+std::vector<Ending> rearm(wire::RuleState& state, std::int64_t version, std::int64_t step_s);
+
+/// Notes what is over the limit at that version. Returns the places of those that are news: they
+/// are no remembered group, and lack half of each one's names.
+std::vector<std::size_t> note_breaches(wire::RuleState& state, std::span<const Breach> breaches,
+                                       std::int64_t version);
+
+}  // namespace comove::risk

@@ -1,0 +1,190 @@
+#include "exposure/recent_gains.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <ranges>
+#include <utility>
+
+#include "usual/past.hpp"
+
+namespace comove::risk {
+namespace {
+
+/// A deviation rests on at least this many steps.
+constexpr std::size_t kLeastSteps = 20;
+
+std::optional<double> deviation_of(std::span<const double> series) {
+  if (series.size() < kLeastSteps) return std::nullopt;
+  const auto length = static_cast<double>(series.size());
+  const double mean = std::reduce(series.begin(), series.end()) / length;
+  double squares = 0;
+  for (const double x : series) squares += (x - mean) * (x - mean);
+  return std::sqrt(squares / length);
+}
+
+/// Adds the sum of the instrument's changes in those steps, times the position's value.
+void add_gain(const Position& position, std::span<const MovesPtr> steps, bool with_gaps,
+              absl::flat_hash_map<std::uint64_t, RecentGains::Name>& names) {
+  const Numbering* numbering = nullptr;
+  std::uint32_t number = 0;
+  std::string_view symbol;
+  std::int64_t sum = 0;
+  for (const MovesPtr& moves : steps) {
+    if (std::exchange(numbering, moves->numbering.get()) != moves->numbering.get()) {
+      number = numbering->of(position.key);
+      if (number != 0) symbol = numbering->symbols[number];
+    }
+    const Change change = moves->changes[number];
+    sum += change.size() - (with_gaps ? 0 : change.gap());
+  }
+  if (sum == 0) return;
+  names.try_emplace(position.key, RecentGains::Name{position.key, symbol}).first->second.gain +=
+      kReturnUnit * position.value * static_cast<double>(sum);
+}
+
+}  // namespace
+
+bool RecentGains::has(const ReturnHistory& history, const Need& need) const {
+  if (!history_ || need.after < since_ || at_ < need.after || at_ > history.version()) return false;
+  return (has_deviations_ || !need.deviations) &&
+         (!has_deviations_ || history.past() == history_->past());
+}
+
+std::optional<Version> RecentGains::past_needed(const ReturnHistory& history,
+                                                const Need& need) const {
+  if (!has(history, need)) return need.after;
+  return history.moves_after(at_).size() > 1 ? std::optional{at_} : std::nullopt;
+}
+
+void RecentGains::follow(const HistoryPtr& history, const Need& need, const PositionsPtr& positions,
+                         const BookPast* past) {
+  if (!has(*history, need)) {
+    RecentGains fresh;
+    fresh.since_ = fresh.at_ = need.after;
+    fresh.span_ = span_;
+    fresh.has_deviations_ = has_deviations_ || need.deviations;
+    *this = std::move(fresh);
+  }
+  history_ = history;
+  span_ = std::max(span_, history->version() - need.after);
+
+  PositionsPtr held = past != nullptr ? past->positions : positions;
+  std::span<const Trade> trades = past != nullptr ? past->trades : std::span<const Trade>{};
+  for (const MovesPtr& moves : history->moves_after(at_)) {
+    const auto is_due = [&](const Trade& trade) { return trade.after < moves->version; };
+    const std::size_t due = std::ranges::partition_point(trades, is_due) - trades.begin();
+    if (moves->version == history->version()) {
+      held = positions;
+    } else if (due > 0) {
+      held = std::make_shared<const Positions>(traded(*held, trades.first(due)));
+    }
+    trades = trades.subspan(due);
+    take(*moves, held);
+  }
+  at_ = history->version();
+  since_ = std::max(since_, at_ - span_);
+  while (!steps_.empty() && steps_.front().version <= since_) steps_.pop_front();
+}
+
+void RecentGains::take(const StepMoves& moves, const PositionsPtr& positions) {
+  Step& step = steps_.emplace_back(Step{moves.version});
+  const PositionsPtr former = std::exchange(positions_, positions);
+  if (former && former != positions) step.changes = difference(*former, *positions);
+  look_up(moves.numbering, !former || !step.changes.empty());
+  if (has_deviations_ && history_->past()) {
+    if (!former || !step.changes.empty()) weigh(step.changes);
+    step.variance = std::pow(unit_deviation_.value_or(0) * moves.scale, 2);
+  }
+  double gain = 0;
+  double of_gaps = 0;
+  for (std::size_t i = 0; i < values_.size(); ++i) {
+    const Change change = moves.changes[numbers_[i]];
+    gain += values_[i] * change.size();
+    of_gaps += values_[i] * change.gap();
+  }
+  step.gain = gain;
+  step.of_gaps = of_gaps;
+}
+
+void RecentGains::look_up(const std::shared_ptr<const Numbering>& numbering, bool has_traded) {
+  if (!has_traded && numbering == numbering_) return;
+  if (has_traded || numbering->lineage != numbering_->lineage) {
+    numbers_.assign(positions_->size(), 0);
+    values_.resize(positions_->size());
+    std::ranges::transform(*positions_, values_.begin(), &Position::value);
+  }
+  for (std::size_t i = 0; i < numbers_.size(); ++i) {
+    if (numbers_[i] == 0) numbers_[i] = numbering->of((*positions_)[i].key);
+  }
+  numbering_ = numbering;
+}
+
+void RecentGains::weigh(const Positions& changes) {
+  const usual::Past& past = *history_->past();
+  std::vector<double> gains = std::exchange(past_gains_, {});
+  // Sums that are only ever added to would keep some rounding of what has been sold.
+  const bool is_anew = gains.empty() || 2 * changes.size() >= positions_->size();
+  if (is_anew) gains.assign(past.samples().size(), 0);
+  for (const Position& each : is_anew ? *positions_ : changes) past.add(each.key, each.value, gains);
+  if (!changes.empty()) past_gains_ = gains;
+  for (std::size_t i = 0; i < gains.size(); ++i) gains[i] /= past.samples()[i].scale;
+  unit_deviation_ = deviation_of(gains);
+}
+
+double RecentGains::gain(Version after) const {
+  double sum = 0;
+  for (auto step = steps_.rbegin(); step != steps_.rend() && step->version > after; ++step) {
+    sum += step->gain;
+  }
+  return kReturnUnit * sum;
+}
+
+std::optional<RecentGains::Measured> RecentGains::measure(Version after) {
+  const std::span<const MovesPtr> moves = history_->moves_after(after);
+  if (moves.empty() || history_->scales().back() == 0) return std::nullopt;
+  if (!unit_deviation_ || moves.back()->days == 0) return measure_by_window(after);
+  double gain = 0;
+  double variance = 0;
+  for (auto step = steps_.rbegin(); step != steps_.rend() && step->version > after; ++step) {
+    if (step->variance > 0) gain += step->gain - step->of_gaps;
+    variance += step->variance;
+  }
+  if (variance == 0) return std::nullopt;
+  return Measured{kReturnUnit * gain, kReturnUnit * std::sqrt(variance),
+                  std::min(moves.back()->days, history_->past()->days())};
+}
+
+std::optional<RecentGains::Measured> RecentGains::measure_by_window(Version after) {
+  const std::span<const double> gains = window_gains_.follow(history_, positions_);
+  const std::size_t first = history_->places_until(after);
+  std::vector<double> before;
+  for (std::size_t place = 0; place < first; ++place) {
+    if (history_->scales()[place] > 0) before.push_back(gains[place]);
+  }
+  const auto own = std::ranges::count_if(history_->scales().subspan(first), std::identity{});
+  const double deviation = deviation_of(before).value_or(0) * std::sqrt(static_cast<double>(own));
+  if (deviation == 0) return std::nullopt;
+  double gain = 0;
+  for (auto step = steps_.rbegin(); step != steps_.rend() && step->version > after; ++step) {
+    gain += step->gain - step->of_gaps;
+  }
+  return Measured{kReturnUnit * gain, kReturnUnit * deviation};
+}
+
+std::vector<RecentGains::Name> RecentGains::names(Version after, bool with_gaps) const {
+  const std::span<const MovesPtr> moves = history_->moves_after(after);
+  absl::flat_hash_map<std::uint64_t, Name> by_key;
+  for (const Position& position : *positions_) add_gain(position, moves, with_gaps, by_key);
+  // What was added later was not held in the steps before.
+  for (const Step& step : steps_) {
+    const auto earlier = moves.first(moves.size() - history_->moves_after(std::max(after, step.version - 1s)).size());
+    for (const Position& change : step.changes) {
+      add_gain({change.key, -change.value}, earlier, with_gaps, by_key);
+    }
+  }
+  const auto all = std::views::values(by_key);
+  return {all.begin(), all.end()};
+}
+
+}  // namespace comove::risk
