@@ -33,7 +33,11 @@ class PastFlags {
   /// See Selection::lead_in.
   void lead_in(std::uint32_t places) { selection_.lead_in = places; }
 
-  void show_tape(const std::function<void(const Tape&)>& on_tape) { selection_.on_tape = on_tape; }
+  void show_market(const decltype(Selection::on_step)& on_step,
+                   const decltype(Selection::on_tape)& on_tape) {
+    selection_.on_step = on_step;
+    selection_.on_tape = on_tape;
+  }
 
   bool reads_cluster() const { return !cluster_.empty(); }
 

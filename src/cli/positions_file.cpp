@@ -438,8 +438,13 @@ void PositionFlags::add_to(CLI::App& command) {
 
 std::map<std::string, PositionValues> read_books(const std::string& path,
                                                  const PositionFlags& flags) {
+  return parse_books(read_saved_text(path), path, flags);
+}
+
+std::map<std::string, PositionValues> parse_books(const std::string& saved, const std::string& path,
+                                                  const PositionFlags& flags) {
   const std::string text = absl::StrReplaceAll(
-      read_saved_text(path), {{"\ufeff", ""}, {"\u00a0", " "}, {"\r\n", "\n"}, {"\r", "\n"}});
+      saved, {{"\ufeff", ""}, {"\u00a0", " "}, {"\r\n", "\n"}, {"\r", "\n"}});
   try {
     if (!trimmed(text).starts_with('{')) return positions::Reader{text, flags}.books();
     const auto values = risk::parse_book(text).positions;

@@ -35,6 +35,10 @@ using PositionValues = std::map<std::string, double>;
 std::map<std::string, PositionValues> read_books(const std::string& path,
                                                  const PositionFlags& flags);
 
+/// The same for what has been read from that path.
+std::map<std::string, PositionValues> parse_books(const std::string& saved, const std::string& path,
+                                                  const PositionFlags& flags);
+
 /// The same for a file that must hold one book.
 PositionValues read_book(const std::string& path, const PositionFlags& flags);
 

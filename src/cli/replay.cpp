@@ -31,7 +31,7 @@ struct Options {
   bool json = false;
   bool events = false;
   std::string rule;
-  std::string book;
+  std::string books;
   bool stored_returns = false;
   double effort = 1;
   // Beyond a few threads, the search is the slowest stage.
@@ -44,8 +44,9 @@ class Printer {
  public:
   explicit Printer(Options& options) : options_(options) {
     if (options.rule.empty()) return;
-    trial_.emplace(options.rule, options.book);
-    options.past.show_tape([this](const Tape& tape) { trial_->take(tape); });
+    trial_.emplace(options.rule, options.books);
+    const auto take = [this](const auto& step_or_tape) { trial_->take(step_or_tape); };
+    options.past.show_market(take, take);
   }
 
   /// The first result is not the view's first, so some after it cannot tell their events.
@@ -148,7 +149,7 @@ void add_replay(CLI::App& app) {
   command.add_option("--rule", options->rule, "Print only the alerts that this rule would raise")
       ->type_name("JSON")
       ->excludes("--events");
-  command.add_option("--book", options->book, "The rule's book, as the JSON of a PUT")
+  command.add_option("--books,--book", options->books, "Try it on each book of a book,symbol,value file")
       ->type_name("FILE")
       ->needs("--rule");
   command

@@ -1,53 +1,129 @@
 #include "cli/rule_trial.hpp"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "base/error.hpp"
-#include "cluster/small_file.hpp"
+#include "cli/amount.hpp"
+#include "cli/positions_file.hpp"
+#include "cli/saved_text.hpp"
+#include "risk/alert_json.hpp"
 #include "risk/json.hpp"
 #include "screen/json.hpp"
 #include "view/digest.hpp"
 
 namespace comove::cli {
+namespace {
 
-RuleTrial::RuleTrial(const std::string& rule, const std::string& book_file)
-    : rule_(risk::parse_rule(rule, std::filesystem::path(book_file).stem().string())) {
-  if (!rule_.view().empty()) throw Error("leave view out of --rule, and choose it with --view");
-  if (!rule_.book().empty() && book_file.empty()) {
-    throw Error("give the positions of book {} in a file, with --book", rule_.book());
+using NamedBooks = std::map<std::string, PositionValues>;
+
+/// Nothing in a file with just these three columns is a title or a total, so every row counts.
+/// Empty for any other file.
+std::optional<NamedBooks> read_plain(const std::string& text, const std::string& path) {
+  const Row lines = rows_of(std::string{absl::StripPrefix(text, "\ufeff")});
+  if (lines.empty()) return std::nullopt;
+  const Cells headings = cells_of(absl::AsciiStrToLower(std::string{trimmed(lines[0])}), ",");
+  const auto column = [&](std::string_view name) {
+    return static_cast<std::size_t>(std::ranges::find(headings, name) - headings.begin());
+  };
+  const std::size_t book = column("book");
+  const std::size_t symbol = column("symbol");
+  const std::size_t value = column("value");
+  if (headings.size() != 3 || std::max({book, symbol, value}) == 3) return std::nullopt;
+  NamedBooks books;
+  for (std::size_t line = 1; line < lines.size(); ++line) {
+    if (trimmed(lines[line]).empty()) continue;
+    const Cells cells = cells_of(trimmed(lines[line]), ",");
+    const auto amount = cells.size() == 3 ? Amount{cells[value]}.value('.') : std::nullopt;
+    if (!amount || cells[book].empty() || cells[symbol].empty()) {
+      throw Error("{}: line {} is not a book, a symbol and a value", path, line + 1);
+    }
+    books[cells[book]][cells[symbol]] += *amount;
   }
+  return books;
+}
+
+NamedBooks books_in(const std::string& path) {
+  const std::string text = read_saved_text(path);
+  PositionFlags flags;
+  flags.no_totals = true;
+  std::optional<NamedBooks> books = read_plain(text, path);
+  if (!books) books = parse_books(text, path, flags);
+  if (books->empty()) throw Error("{} has no positions", path);
+  return *std::move(books);
+}
+
+risk::PositionsPtr positions_of(PositionValues values) {
+  const auto kept = std::make_shared<std::pair<PositionValues, risk::Positions>>();
+  kept->first = std::move(values);
+  for (const auto& [symbol, value] : kept->first) {
+    if (value != 0) kept->second.push_back({symbol_key(symbol), value, symbol});
+  }
+  std::ranges::sort(kept->second, {}, &risk::Position::key);
+  return {kept, &kept->second};
+}
+
+}  // namespace
+
+RuleTrial::RuleTrial(const std::string& rule, const std::string& books_file)
+    : rule_(risk::parse_rule(rule)) {
+  if (!rule_.view().empty()) throw Error("leave view out of --rule, and choose it with --view");
   for (const std::string& symbol : rule_.symbols()) watched_.push_back(symbol_key(symbol));
-  if (book_file.empty()) return;
-  const auto positions = risk::parse_book(read_small_file(book_file)).positions;
-  if (!positions) throw Error("{} has no positions", book_file);
-  const auto revision = risk::draft_revision({}, {}, nullptr, nullptr, *positions, {}).revision;
-  book_ = {revision, &revision->positions};
+  if (books_file.empty()) {
+    if (risk::is_about_book(rule_) || !rule_.book().empty()) {
+      throw Error("this rule needs positions; give a file of book,symbol,value with --books");
+    }
+    subjects_.push_back({rule_});
+    return;
+  }
+  for (auto& [name, values] : books_in(books_file)) {
+    if (!name.empty() && !rule_.book().empty() && name != rule_.book()) continue;
+    Subject& subject = subjects_.emplace_back(Subject{rule_, {positions_of(std::move(values))}});
+    if (!rule_.book().empty()) continue;
+    subject.rule.set_book(name.empty() ? std::filesystem::path(books_file).stem().string() : name);
+  }
+  if (subjects_.empty()) throw Error("{} has no book {}", books_file, rule_.book());
+}
+
+void RuleTrial::take(const wire::Step& step) {
+  if (rule_.when() == wire::Rule::PNL) moves_.take(step);
 }
 
 void RuleTrial::take(const Tape& tape) {
-  if (rule_.when() != wire::Rule::SENSITIVITY) return;
+  if (!risk::needs_history(rule_)) return;
   const risk::ReturnHistory* last = histories_.empty() ? nullptr : histories_.back().get();
-  histories_.push_back(std::make_shared<risk::ReturnHistory>(tape, last));
+  histories_.push_back(std::make_shared<risk::ReturnHistory>(tape, last, moves_));
 }
 
 std::string RuleTrial::check(const wire::Result& result, std::span<const events::Event> events,
                              bool json) {
   std::erase_if(histories_,
                 [&](const auto& it) { return count(it->version()) < result.version(); });
-  if (risk::is_window_too_short(rule_, result)) {
+  const risk::HistoryPtr history = histories_.empty() ? nullptr : histories_.front();
+  if (risk::is_window_too_short(rule_, result, history.get())) {
+    if (history) throw Error("the rule has more steps than the window; give a longer --window");
     throw Error("this window is too short for moves; lengthen it, or shorten the horizon");
   }
-  rule_.set_view(result.view());
-  checker_.move_to(result, events, histories_.empty() ? nullptr : histories_.front());
+  checker_.move_to(result, events, history);
   std::string lines;
-  for (const wire::Alert& alert : checker_.check(rule_, watched_, book_, state_)) {
-    const boost::json::object fields = risk::describe_alert(alert);
-    lines += json ? screen::compact(fields)
-                  : fmt::format("{:%FT%T}Z  {}", fmt::gmtime(std::time_t{alert.version()}),
-                                std::string_view{fields.at("text").get_string()});
-    lines += '\n';
+  for (auto& [rule, book, state] : subjects_) {
+    if (rule.view().empty()) rule.set_view(result.view());
+    for (const wire::Alert& alert : checker_.check(rule, watched_, book, state)) {
+      if (alert.kind() == wire::Alert::ENDED) continue;
+      boost::json::object fields = risk::describe_alert(alert);
+      fields.emplace("book", nullptr);
+      const bool names_book = risk::is_about_book(rule) || rule.book().empty();
+      lines += json ? screen::compact(fields)
+                    : fmt::format("{:%FT%T}Z  {}{}", fmt::gmtime(std::time_t{alert.version()}),
+                                  names_book ? "" : rule.book() + ": ",
+                                  std::string_view{fields.at("text").get_string()});
+      lines += '\n';
+    }
   }
   return lines;
 }

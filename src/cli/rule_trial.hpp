@@ -8,25 +8,32 @@
 
 namespace comove::cli {
 
-/// Checks one rule against the results of a replay.
+/// Checks one rule against the results of a replay, for each of some books.
 class RuleTrial {
  public:
-  /// `book_file` is empty, or holds the body of a book's PUT. Throws Error for a bad one or rule.
-  RuleTrial(const std::string& rule, const std::string& book_file);
+  /// `books_file` is empty, or a file of positions. Throws Error for a bad one or rule.
+  RuleTrial(const std::string& rule, const std::string& books_file);
 
-  /// Takes the tape at each version, some time before its result.
+  /// Takes each step, and then the tape if that version is to have a result.
+  void take(const wire::Step& step);
   void take(const Tape& tape);
 
   /// A line for each alert.
   std::string check(const wire::Result& result, std::span<const events::Event> events, bool json);
 
  private:
+  struct Subject {
+    wire::Rule rule;
+    risk::CheckedBook book;
+    wire::RuleState state;
+  };
+
   wire::Rule rule_;
   std::vector<std::uint64_t> watched_;
-  risk::PositionsPtr book_;
+  std::vector<Subject> subjects_;
+  risk::RecentMoves moves_;
   std::deque<risk::HistoryPtr> histories_;
   risk::RuleChecker checker_;
-  wire::RuleState state_;
 };
 
 }  // namespace comove::cli

@@ -12,6 +12,9 @@
 namespace comove {
 
 class Tape;
+namespace wire {
+class Step;
+}
 
 /// Which windows of a file or a log to look at, and how.
 struct Selection {
@@ -34,6 +37,8 @@ struct Selection {
   /// If set, it is shown the whole market before each window of a market-neutral list.
   std::function<void(const Tape&, const wire::View&)> on_market;
 
+  /// If set, it is shown each step that the tape has taken.
+  std::function<void(const wire::Step&)> on_step;
   /// If set, it is shown the whole market's tape just before each window is given.
   std::function<void(const Tape&)> on_tape;
 

@@ -56,6 +56,7 @@ class Selector {
       return false;
     }
     push(step, book);
+    if (selection_.on_step) selection_.on_step(step);
     const bool is_selected = version >= selection_.from;
     if (!is_selected) before_ = version;
     if (!tape_.is_whole()) {

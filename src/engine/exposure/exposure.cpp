@@ -157,9 +157,9 @@ const GroupRisks::Factor& GroupRisks::factor(std::size_t rank) {
   const auto freedom = static_cast<double>(length - 1);
   const double of_window = std::sqrt(squares / freedom);
   const std::optional<double> now =
-      history_->usual_days() > 0 ? deviation_now(series, history_->scales(), horizon) : std::nullopt;
+      result_->move_days() > 0 ? deviation_now(series, history_->scales(), horizon) : std::nullopt;
   const double unit = kReturnUnit / wire::size_of(group);
-  factor.deviation = {unit * now.value_or(of_window), unit * of_window, now ? history_->usual_days() : 0};
+  factor.deviation = {unit * now.value_or(of_window), unit * of_window, now ? result_->move_days() : 0};
   // The beta to the group's series times its deviation, step by step.
   const double scale = kReturnUnit * now.value_or(of_window) / squares;
   for (std::size_t t = 0; t < length; ++t) {

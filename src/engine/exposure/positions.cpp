@@ -18,7 +18,7 @@ Positions difference(const Positions& from, const Positions& to) {
   return changes;
 }
 
-Positions traded(Positions positions, std::span<const Trade> trades) {
+Positions traded(Positions positions, std::span<const NewValue> trades) {
   Positions newest;
   for (auto trade = trades.rbegin(); trade != trades.rend(); ++trade) {
     newest.push_back({trade->key, trade->value});

@@ -23,7 +23,7 @@ using Positions = std::vector<Position>;
 using PositionsPtr = std::shared_ptr<const Positions>;
 
 /// A position's new value, which counts for the versions after `after`.
-struct Trade {
+struct NewValue {
   Version after;
   std::uint64_t key = 0;
   double value = 0;
@@ -33,6 +33,6 @@ struct Trade {
 Positions difference(const Positions& from, const Positions& to);
 
 /// The positions once those trades are made, in that order. New ones have no symbols.
-Positions traded(Positions positions, std::span<const Trade> trades);
+Positions traded(Positions positions, std::span<const NewValue> trades);
 
 }  // namespace comove::risk

@@ -70,9 +70,9 @@ void RecentGains::follow(const HistoryPtr& history, const Need& need, const Posi
   span_ = std::max(span_, history->version() - need.after);
 
   PositionsPtr held = past != nullptr ? past->positions : positions;
-  std::span<const Trade> trades = past != nullptr ? past->trades : std::span<const Trade>{};
+  std::span<const NewValue> trades = past != nullptr ? past->trades : std::span<const NewValue>{};
   for (const MovesPtr& moves : history->moves_after(at_)) {
-    const auto is_due = [&](const Trade& trade) { return trade.after < moves->version; };
+    const auto is_due = [&](const NewValue& trade) { return trade.after < moves->version; };
     const std::size_t due = std::ranges::partition_point(trades, is_due) - trades.begin();
     if (moves->version == history->version()) {
       held = positions;

@@ -17,7 +17,7 @@ namespace comove::risk {
 /// A book from some version on: the positions that it had then, and its later trades in order.
 struct BookPast {
   PositionsPtr positions;
-  std::vector<Trade> trades;
+  std::vector<NewValue> trades;
 };
 
 /// Follows one book step by step, with one pass over its positions for each. What it tells depends

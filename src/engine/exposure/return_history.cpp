@@ -21,7 +21,6 @@ ReturnHistory::ReturnHistory(const Tape& tape, const ReturnHistory* earlier,
                              const RecentMoves& moves)
     : version_(tape.version()),
       limit_(Track::Shape::of({}, tape.settings()).limit),
-      usual_days_(tape.step().usual().days()),
       past_(tape.past()),
       moves_reach_(moves.reach()),
       moves_(moves.steps().begin(), moves.steps().end()) {

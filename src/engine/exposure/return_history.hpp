@@ -43,9 +43,7 @@ class ReturnHistory {
 
   /// By place, the market's usual size of a return at that time of day, or 0 while it was closed.
   std::span<const std::uint32_t> scales() const { return scales_; }
-  /// How many earlier days the last of those rests on.
-  std::uint32_t usual_days() const { return usual_days_; }
-  /// The returns of those days. It may be null.
+  /// The returns of the earlier days. It may be null.
   const std::shared_ptr<const usual::Past>& past() const { return past_; }
 
   /// As in RecentMoves.
@@ -76,7 +74,6 @@ class ReturnHistory {
   std::vector<SlicePtr> slices_;
   std::vector<double> market_;
   std::vector<std::uint32_t> scales_;
-  std::uint32_t usual_days_;
   std::shared_ptr<const usual::Past> past_;
   std::size_t moves_reach_;
   std::vector<MovesPtr> moves_;

@@ -39,16 +39,22 @@ struct Exposure {
   Stake all;
   Stake unmatched;
   double gain_per_sd = 0;
+  /// Only if the group has two.
+  std::optional<std::array<Side, 2>> sides;
 
   void add(const Exposure& other) {
     members.add(other.members);
     all.add(other.all);
     unmatched.add(other.unmatched);
     gain_per_sd += other.gain_per_sd;
+    for (std::size_t at = 0; sides && other.sides && at < sides->size(); ++at) {
+      sides->at(at).longs += other.sides->at(at).longs;
+      sides->at(at).shorts += other.sides->at(at).shorts;
+    }
   }
 
   double size_by(Ranking ranking) const {
-    if (ranking == Ranking::kLoss) return std::abs(gain_per_sd);
+    if (ranking == Ranking::kSensitivity) return std::abs(gain_per_sd);
     if (ranking == Ranking::kNet) return std::abs(members.net);
     return ranking == Ranking::kGross ? members.gross : members.share_of(all);
   }
@@ -58,6 +64,11 @@ struct Exposure {
     fields["gross"] = figure(members.gross);
     fields["share"] = figure(members.share_of(all));
     fields["gain_per_sd"] = figure(gain_per_sd);
+    if (sides) {
+      fields["sides"] = screen::array_of(*sides, [](const Side& side) {
+        return json::object{{"long", figure(side.longs)}, {"short", figure(side.shorts)}};
+      });
+    }
     fields["book_gross"] = figure(all.gross);
     fields["unmatched"] = describe_unmatched(unmatched);
     return fields;
@@ -91,11 +102,11 @@ json::object describe_positions(Positions positions) {
 }
 
 Ranking parse_ranking(std::string_view word) {
-  if (word.empty() || word == "loss") return Ranking::kLoss;
+  if (word.empty() || word == "sensitivity") return Ranking::kSensitivity;
   if (word == "net") return Ranking::kNet;
   if (word == "gross") return Ranking::kGross;
   if (word == "share") return Ranking::kShare;
-  throw Error("by must be loss, net, gross or share, not {}", word);
+  throw Error("by must be sensitivity, net, gross or share, not {}", word);
 }
 
 json::object describe_exposure(const wire::Result& result, std::size_t rank,
@@ -106,11 +117,13 @@ json::object describe_exposure(const wire::Result& result, std::size_t rank,
   const auto unit_gains = groups.unit_gains_per_sd(rank);
   std::vector<Exposure> exposures;
   Exposure total;
+  if (result.residual()) total.sides.emplace();
   for (const RevisionPtr& book : books) {
     Exposure& exposure = exposures.emplace_back(Exposure{book->head.get()});
     const std::vector<Stake> stakes = groups.stakes(book->positions);
     exposure.members = stakes[rank];
     exposure.all = stakes.back();
+    if (result.residual()) exposure.sides = groups.sides(rank, book->positions);
     for (const Position& position : book->positions) {
       if (const auto found = unit_gains.find(position.key); found != unit_gains.end()) {
         exposure.gain_per_sd += position.value * found->second;
@@ -130,7 +143,9 @@ json::object describe_exposure(const wire::Result& result, std::size_t rank,
                       {"size", group.members_size()},
                       {"period", result.horizon() * result.step_s()},
                       {"window", result.window()},
-                      {"sd_bp", figure(1e4 * groups.sd(rank))},
+                      {"sd_bp", figure(1e4 * groups.deviation(rank).now)},
+                      {"window_sd_bp", figure(1e4 * groups.deviation(rank).of_window)},
+                      {"usual_days", groups.deviation(rank).usual_days},
                       {"count", exposures.size()}};
   fields["total"] = total.added_to({});
   fields["books"] = screen::array_of(exposures | std::views::take(limit), [&](const Exposure& it) {

@@ -17,7 +17,7 @@ boost::json::object describe_book(const BookHead& head, const Positions& positio
                                   const ReturnHistory* history, std::chrono::seconds step);
 boost::json::object describe_positions(Positions positions);
 
-enum class Ranking { kLoss, kNet, kGross, kShare };
+enum class Ranking { kSensitivity, kNet, kGross, kShare };
 
 /// Empty text is the default. Throws Error, listing the words, for any other.
 Ranking parse_ranking(std::string_view word);
