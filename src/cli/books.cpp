@@ -195,7 +195,7 @@ void add_exposure_flags(CLI::App& command, Options& options) {
   command.add_option("--group", options.group, "The group's id [the largest]");
   command.add_option("--symbol", options.symbol, "One of its members")->excludes("--group");
   add("view", "Its view [the first]");
-  add("by", "Rank by loss, net, gross or share [loss]");
+  add("by", "Rank by sensitivity, net, gross or share [sensitivity]");
   add("limit", "How many books to show [20]");
   add("positions", "Those of then, or of now [then with --at, else now]");
 }

@@ -52,11 +52,19 @@ class Put {
   CLI::App& sub_;
 };
 
+std::string condition_of(const json::object& rule) {
+  if (rule.contains("events")) return cell_of(rule, "events");
+  if (rule.contains("size")) return "crowd of " + cell_of(rule, "size");
+  const std::string limit = rule.contains("deviations") ? cell_of(rule, "deviations") + " deviations"
+                                                        : cell_of(rule, "above");
+  const std::string steps = rule.contains("steps") ? " in " + cell_of(rule, "steps") + " steps" : "";
+  return cell_of(rule, "when") + " above " + limit + steps;
+}
+
 TableRow rule_row(const json::object& rule) {
   return {cell_of(rule, "id"),
           cell_of(rule, "view"),
-          rule.contains("events") ? cell_of(rule, "events")
-                                  : cell_of(rule, "when") + " above " + cell_of(rule, "above"),
+          condition_of(rule),
           cell_of(rule, "book"),
           cell_of(rule, "to"),
           cell_of(rule, "symbols")};
@@ -77,10 +85,15 @@ void add_rules(CLI::App& app) {
   add_list(command, "rule", "Your rules", {"rule", "view", "when", "book", "to", "symbols"},
            rule_row);
   Put put{command, "rule", "Create or replace a rule"};
-  put.add_text("--when", "when", "share, loss, move or event")->required();
+  put.add_text("--when", "when", "pnl, share, sensitivity, move, crowd or event")->required();
   put.add<double>("--above", "above", "The limit: a fraction, money or standard deviations",
                   std::identity{});
-  put.add_text("--book", "book", "The book to check, or whose names to watch");
+  put.add<double>("--deviations", "deviations", "For pnl: a limit in deviations, and not in money",
+                  std::identity{});
+  put.add<int>("--steps", "steps", "For pnl: the steps that count [30, or 10 with --deviations]",
+               std::identity{});
+  put.add<int>("--size", "size", "For crowd: the fewest members", std::identity{});
+  put.add_text("--book", "book", "The book to check [each that you may read], or whose names to watch");
   put.add_text("--view", "view", "The view [the first]");
   put.add<std::string>(
       "--symbols", "symbols", "Only groups with one of these",

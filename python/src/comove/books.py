@@ -139,7 +139,8 @@ class Books(Client):
 
     def exposure(
         self, version: int, group: int, *, view: str | None = None,
-        by: Literal["loss", "net", "gross", "share"] = "loss", limit: int | None = None,
+        by: Literal["sensitivity", "net", "gross", "share"] = "sensitivity",
+        limit: int | None = None,
         positions: Literal["then", "now"] = "then",
     ) -> Exposure:
         """Ranks the books that you may read, for the group of that id."""

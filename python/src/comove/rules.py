@@ -33,6 +33,9 @@ class Rule:
     to: list[str]
     book: str | None = None
     above: float | None = None
+    deviations: float | None = None
+    steps: int | None = None
+    size: int | None = None
     symbols: list[str] | None = None
     events: list[str] | None = None
     unmatched: list[str] = field(default_factory=list)
@@ -71,14 +74,15 @@ class Rules(Client):
             return _rule(publishers.get(_path(name), {}))
 
     def put(
-        self, name: str, when: Literal["share", "loss", "move", "event"], *,
-        above: float | None = None, book: str | None = None, view: str | None = None,
+        self, name: str, when: Literal["pnl", "share", "sensitivity", "move", "crowd", "event"], *,
+        above: float | None = None, deviations: float | None = None, steps: int | None = None,
+        size: int | None = None, book: str | None = None, view: str | None = None,
         symbols: Symbols | None = None, events: str | Iterable[str] | None = None,
         to: str | Iterable[str] | None = None,
     ) -> Rule:
         """Creates or replaces a rule."""
         fields = {"when": when, "above": above, "book": book, "view": view, "to": _words(to),
-                  "events": _words(events)}
+                  "events": _words(events), "deviations": deviations, "steps": steps, "size": size}
         body: Document = {key: value for key, value in fields.items() if value is not None}
         with self._publishers() as publishers:
             if symbols is not None:

@@ -69,7 +69,7 @@ bool Evaluation::advance(Version sealed, UnixNanos now, Duration slice) {
       const bool can_wait = env_.now() < std::max(arrival.at, began_at_) + kPatience;
       // A new definition may answer a version that was sealed before it.
       if (arrival.result.definition() > sources_.catalog.revision()) break;
-      if (version > sealed || (can_wait && lacks_inputs(rules, version))) break;
+      if (version > sealed || (can_wait && lacks_inputs(view, rules, version))) break;
       if (!check_all(view, rules, arrival, env_.now() + kSlicesOfAResult * slice)) return false;
       if (env_.now() >= pause_at) return false;
     }
@@ -84,21 +84,30 @@ bool Evaluation::has_results_after(Version sealed) const {
   });
 }
 
-bool Evaluation::lacks_inputs(const Rules::OfView& rules, Version version) {
+bool Evaluation::lacks_inputs(const View& view, const Rules::OfView& rules, Version version) {
   const HistoryPtr newest = sources_.market.newest();
   bool lacks = false;
   for (const auto& [id, rule] : rules) {
     if (version <= rule.after) continue;
-    if (rule.terms.when() == wire::Rule::SENSITIVITY && (!newest || newest->version() < version)) {
+    if (needs_history(rule.terms) && (!newest || newest->version() < version)) {
       return true;
     }
     // Every book is asked for, so that all are read together.
     const auto head = sources_.books.heads().find(rule.terms.book());
     if (head != sources_.books.heads().end()) {
       lacks |= sources_.books.at(head->second, version).is_coming;
+      lacks |= past_of(view, rule.terms, head->second, rule.maker, version).is_coming;
     }
   }
   return lacks;
+}
+
+FoundPast Evaluation::past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
+                              const users::Caller& reader, Version version) const {
+  const HistoryPtr history = terms.when() == wire::Rule::PNL ? sources_.market.history_at(version) : nullptr;
+  const auto since =
+      history ? view.checker.past_needed(terms, *history, step_, counts_after(*head, reader)) : std::nullopt;
+  return since ? find_past(sources_.books, head, *since, version) : FoundPast{};
 }
 
 bool Evaluation::check_all(View& view, const Rules::OfView& rules,
@@ -124,12 +133,13 @@ bool Evaluation::check_all(View& view, const Rules::OfView& rules,
     const Rights rights = rights_of(subject);
     if (!rights.obstacle.empty()) {
       stop(subject, rights.obstacle);
-    } else if (is_window_too_short(subject.rule.terms, result)) {
+    } else if (is_window_too_short(subject.rule.terms, result, history.get())) {
       stop(subject, "window too short");
     } else {
       if (missed > subject.covered()) interrupt(subject, "skipped");
       const std::string_view obstacle = check(subject, rights, arrival);
-      if (obstacle == kBookUnreadable && !sources_.books.at(rights.book, version).is_coming) {
+      if (obstacle == kBookUnreadable && !sources_.books.at(rights.book, version).is_coming &&
+          !past_of(view, subject.rule.terms, rights.book, rights.reader, version).is_coming) {
         stop(subject, obstacle);
       } else if (!obstacle.empty()) {
         interrupt(subject, obstacle);
@@ -193,11 +203,12 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
   if (restore != nullptr && version <= to_time(restore->written_ns())) return "restored";
   if (arrival.result.no_quotes()) return "no quotes";
   if (to_time(arrival.result.sealed_at_ns()) > version + kBackfillAge) return "backfill";
-  if ((terms.when() == wire::Rule::SENSITIVITY && !sources_.market.history_at(version)) ||
+  if ((needs_history(terms) && !sources_.market.history_at(version)) ||
       (terms.when() == wire::Rule::EVENT && !arrival.events)) {
     return "skipped";
   }
-  PositionsPtr book;
+  CheckedBook book;
+  FoundPast found;
   if (rights.book) {
     const RevisionPtr revision = sources_.books.at(rights.book, version).revision;
     if (!revision) return kBookUnreadable;
@@ -205,7 +216,9 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
         !users::may(rights.reader, users::Action::kRead, revision->head->thing())) {
       return kNoSuchBook;
     }
-    book = {revision, &revision->positions};
+    found = past_of(view, terms, rights.book, rights.reader, version);
+    if (found.is_coming || found.is_lost) return kBookUnreadable;
+    book = {{revision, &revision->positions}, counts_after(*rights.book, rights.reader), found.past.get()};
   }
 
   wire::RuleState& state = memory.state;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "exposure/rule_checker.hpp"
+#include "risk/book_past.hpp"
 #include "risk/books.hpp"
 #include "risk/live_market.hpp"
 
@@ -113,7 +114,10 @@ class Evaluation {
 
   View& view_of(const std::string& id);
   Subject subject_of(View& view, const Rules::OfView::value_type& rule) const;
-  bool lacks_inputs(const Rules::OfView& rules, Version version);
+  bool lacks_inputs(const View& view, const Rules::OfView& rules, Version version);
+  /// What a rule on gains needs of its book before that version.
+  FoundPast past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
+                    const users::Caller& reader, Version version) const;
   /// Returns false if it has paused. Each call checks at least one rule.
   bool check_all(View& view, const Rules::OfView& rules, const LiveMarket::Arrival& arrival,
                  Instant pause_at);

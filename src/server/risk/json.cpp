@@ -14,6 +14,7 @@
 #include "base/text.hpp"
 #include "documents/documents.hpp"
 #include "documents/request_body.hpp"
+#include "exposure/rule_checker.hpp"
 #include "risk/post.hpp"
 #include "screen/json.hpp"
 
@@ -25,7 +26,7 @@ using documents::RequestBody;
 using screen::array_of;
 
 /// These are in the order of their enums.
-constexpr auto kWhens = std::to_array<std::string_view>({"share", "loss", "move", "event"});
+constexpr auto kWhens = std::to_array<std::string_view>({"share", "sensitivity", "move", "event", "pnl", "crowd"});
 constexpr auto kAlertKinds = std::to_array<std::string_view>(
     {"share", "loss", "move", "formed", "grew", "broke_up", "interrupted", "resumed"});
 constexpr auto kEventKinds = std::span(kAlertKinds).subspan(wire::Alert::FORMED, 3);
@@ -33,6 +34,9 @@ constexpr auto kDestinationKinds = std::to_array<std::string_view>({"webhook", "
 
 constexpr double kLargestValue = 1e15;
 constexpr std::size_t kMostWatched = 256;
+/// The steps of a rule on gains that states none.
+constexpr std::uint32_t kStepsForMoney = 30;
+constexpr std::uint32_t kStepsForDeviations = 10;
 constexpr std::size_t kShortestSecret = 16;
 constexpr std::size_t kLongestText = 2048;
 
@@ -64,7 +68,6 @@ std::vector<std::string> distinct(std::optional<std::vector<std::string>> given)
 }
 
 void read_events(const RequestBody& body, wire::Rule& rule) {
-  if (body.find("above") != nullptr) throw Error("a rule on events has no limit; leave out above");
   const std::vector<std::string> all(kEventKinds.begin(), kEventKinds.end());
   for (const std::string& kind : distinct(body.texts("events").value_or(all))) {
     const int place = place_among(kEventKinds, kind, "each of events");
@@ -73,18 +76,52 @@ void read_events(const RequestBody& body, wire::Rule& rule) {
   if (rule.events().empty()) throw Error("events is empty; leave it out to take them all");
 }
 
+/// Refuses the fields that belong to other kinds of rule.
+void refuse_others(const RequestBody& body, const wire::Rule& rule) {
+  const auto refuse = [&](std::string_view field, bool is_taken) {
+    if (is_taken || body.find(field) == nullptr) return;
+    throw Error("a rule on {} takes no {}; leave that out", kWhens.at(rule.when()), field);
+  };
+  refuse("above", rule.when() != wire::Rule::EVENT && rule.when() != wire::Rule::CROWD);
+  refuse("events", rule.when() == wire::Rule::EVENT);
+  refuse("steps", rule.when() == wire::Rule::PNL);
+  refuse("deviations", rule.when() == wire::Rule::PNL);
+  refuse("size", rule.when() == wire::Rule::CROWD);
+  refuse("symbols", !is_about_book(rule));
+}
+
+std::uint32_t count_in(const RequestBody& body, std::string_view field, std::uint32_t least,
+                       std::uint32_t most) {
+  const json::value* given = body.find(field);
+  const double number = given != nullptr && given->is_number() ? given->to_number<double>() : -1;
+  if (number < least || number > most || number != std::floor(number)) {
+    throw Error("{} must be a whole number from {} to {}", field, least, most);
+  }
+  return static_cast<std::uint32_t>(number);
+}
+
 void read_limit(const RequestBody& body, wire::Rule& rule) {
-  if (body.find("events") != nullptr) throw Error(R"(events goes only with "when":"event")");
-  const json::value* above = body.find("above");
+  const std::string_view field = rule.in_deviations() ? "deviations" : "above";
+  const json::value* above = body.find(field);
   if (above == nullptr || !above->is_number() || above->to_number<double>() < 0 ||
       above->to_number<double>() > kLargestValue) {
-    throw Error("above must be a number from 0 to {}; it limits a size, in either direction",
-                kLargestValue);
+    throw Error("{} must be a number from 0 to {}; it limits {}", field, kLargestValue,
+                rule.when() == wire::Rule::PNL ? "what is lost" : "a size, in either direction");
   }
   rule.set_above(above->to_number<double>());
   if (rule.when() == wire::Rule::SHARE && rule.above() >= 1) {
     throw Error("no share is above {}; give a fraction, such as 0.25", rule.above());
   }
+}
+
+void read_loss(const RequestBody& body, wire::Rule& rule) {
+  rule.set_in_deviations(body.find("deviations") != nullptr);
+  if (rule.in_deviations() == (body.find("above") != nullptr)) {
+    throw Error("a rule on pnl takes either above, for money lost, or deviations");
+  }
+  read_limit(body, rule);
+  rule.set_steps(rule.in_deviations() ? kStepsForDeviations : kStepsForMoney);
+  if (body.find("steps") != nullptr) rule.set_steps(count_in(body, "steps", 1, RecentMoves::kMostSteps));
 }
 
 std::string time_of(absl::Time time, std::string_view seconds = "%S") {
@@ -145,14 +182,16 @@ BookBody parse_book(std::string_view text) {
   return book;
 }
 
-wire::Rule parse_rule(std::string_view text, const std::string& book) {
+wire::Rule parse_rule(std::string_view text) {
   const RequestBody body(text, "a rule",
-                         {"when", "view", "book", "above", "symbols", "events", "to"},
+                         {"when", "view", "book", "above", "deviations", "steps", "size", "symbols", "events", "to"},
                          R"({"when":"move","above":4})");
   wire::Rule rule;
   rule.set_when(static_cast<wire::Rule::When>(place_among(kWhens, body.text("when"), "when")));
   rule.set_view(body.text("view"));
-  rule.set_book(body.find("book") != nullptr ? body.text("book") : book);
+  rule.set_book(body.text("book"));
+  if (body.find("book") != nullptr && rule.book().empty()) throw Error("book is empty; name one, or leave it out");
+  refuse_others(body, rule);
   for (const std::string& name : distinct(body.texts("to"))) rule.add_to(name);
   const std::vector<std::string> symbols = distinct(body.texts("symbols"));
   if (body.find("symbols") != nullptr && (symbols.empty() || symbols.size() > kMostWatched)) {
@@ -160,10 +199,14 @@ wire::Rule parse_rule(std::string_view text, const std::string& book) {
   }
   std::ranges::for_each(symbols, require_symbol);
   rule.mutable_symbols()->Add(symbols.begin(), symbols.end());
-  rule.when() == wire::Rule::EVENT ? read_events(body, rule) : read_limit(body, rule);
-  if ((rule.when() == wire::Rule::SHARE || rule.when() == wire::Rule::SENSITIVITY) &&
-      (rule.book().empty() || !symbols.empty())) {
-    throw Error("a rule on {} needs a book, and takes no symbols", kWhens.at(rule.when()));
+  if (rule.when() == wire::Rule::EVENT) {
+    read_events(body, rule);
+  } else if (rule.when() == wire::Rule::CROWD) {
+    rule.set_size(count_in(body, "size", 2, kMaxInstruments));
+  } else if (rule.when() == wire::Rule::PNL) {
+    read_loss(body, rule);
+  } else {
+    read_limit(body, rule);
   }
   return rule;
 }
@@ -173,9 +216,12 @@ json::object describe_rule(const wire::Rule& rule) {
   if (!rule.book().empty()) fields["book"] = rule.book();
   if (rule.when() == wire::Rule::EVENT) {
     fields["events"] = array_of(rule.events(), [](int kind) { return kAlertKinds.at(kind); });
+  } else if (rule.when() == wire::Rule::CROWD) {
+    fields["size"] = rule.size();
   } else {
-    fields["above"] = rule.above();
+    fields[rule.in_deviations() ? "deviations" : "above"] = rule.above();
   }
+  if (rule.when() == wire::Rule::PNL) fields["steps"] = rule.steps();
   if (!rule.symbols().empty()) fields["symbols"] = array_of(rule.symbols());
   fields["to"] = array_of(rule.to());
   return fields;

@@ -19,8 +19,8 @@ struct BookBody {
 
 BookBody parse_book(std::string_view text);
 
-/// Its view and book are as the user wrote them, and it has no owner. `book` is the default.
-wire::Rule parse_rule(std::string_view text, const std::string& book = {});
+/// Its view and book are as the user wrote them, and it has no owner.
+wire::Rule parse_rule(std::string_view text);
 /// The fields that parse_rule() takes.
 boost::json::object describe_rule(const wire::Rule& rule);
 

@@ -16,6 +16,7 @@ constexpr std::uint32_t kRecentListResults = 16;
 LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name, Handlers handlers)
     : env_(env),
       handlers_(std::move(handlers)),
+      usual_(env, cluster, name),
       log_(env, cluster, name, log_handlers(), kMostKept + events::kEventLookbackSteps),
       lists_(env, cluster, name,
              {.on_result = [this](const wire::Result& result) { take(result); },
@@ -25,7 +26,7 @@ LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name
 
 LogFollower::Handlers LiveMarket::log_handlers() {
   LogFollower::Handlers handlers{
-      .on_restart = [this] { tape_ = {}; },
+      .on_restart = [this] { tape_ = {}; moves_ = {}; },
       .on_step = [this](const wire::Step& step, bool more) { take(step, more); },
       .on_settings =
           [this](const wire::Settings& settings) {
@@ -82,9 +83,11 @@ void LiveMarket::trim(const std::function<Version(const std::string&)>& needless
 }
 
 void LiveMarket::take(const wire::Step& step, bool more) {
+  tape_.set_past(usual_.add(step));
   tape_.absorb(step);
+  moves_.take(step);
   if (more && !tape_.is_whole()) return;
-  histories_.push_back(std::make_shared<ReturnHistory>(tape_, newest().get()));
+  histories_.push_back(std::make_shared<ReturnHistory>(tape_, newest().get(), moves_));
   if (histories_.size() > kMostKept) histories_.pop_front();
   handlers_.on_news();
 }
@@ -101,6 +104,8 @@ void LiveMarket::take(const wire::Result& result) {
 
 void LiveMarket::rewind() {
   tape_ = {};
+  moves_ = {};
+  usual_.forget();
   histories_.clear();
   for (auto& [id, view] : views_) view = {.is_list = view.is_list};
   lists_.start_afresh();

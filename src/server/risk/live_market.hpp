@@ -10,6 +10,7 @@
 
 #include "client/list_follower.hpp"
 #include "client/log_follower.hpp"
+#include "client/usual_keeper.hpp"
 #include "events/recent.hpp"
 #include "risk/rules.hpp"
 #include "view/tape.hpp"
@@ -46,6 +47,8 @@ class LiveMarket {
   /// Null if there is none.
   HistoryPtr newest() const { return histories_.empty() ? nullptr : histories_.back(); }
   HistoryPtr history_at(Version version) const;
+  /// The market days before the present one.
+  UsualKeeper& usual() { return usual_; }
 
   /// Follows the list views that these rules name, and no others.
   void follow(const Rules& rules);
@@ -72,6 +75,8 @@ class LiveMarket {
   Handlers handlers_;
   std::chrono::seconds step_{};
   Tape tape_;
+  RecentMoves moves_;
+  UsualKeeper usual_;
   std::deque<HistoryPtr> histories_;
   std::map<std::string, View> views_;
   LogFollower log_;
