@@ -1,0 +1,159 @@
+"""Usage: PYTHONPATH=tests python3 bench/alerts/score.py COMOVE DATA [2023|2022] [FLAG...]
+
+Scores the rules `move` and `pnl` on recorded minute bars, and checks each `pnl` alert against
+tests/reference. DATA is the folder that docs/performance.md describes. Flags go to `comove replay`.
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+
+from reference import gains
+
+STEP = 60
+BOOKS = 300
+GROSS = 2e8
+NEUTRAL = ["--market-neutral", "--threshold", "0.4"]
+
+
+@dataclass
+class Market:
+    path: Path
+    returns: pd.DataFrame
+    gaps: pd.DataFrame
+    sectors: pd.Series
+    first_scored_day: int
+
+    @property
+    def days(self) -> np.ndarray:
+        return pd.factorize(self.returns.index // gains.DAY)[0]
+
+    def minutes(self, versions: pd.Index) -> np.ndarray:
+        """Since the opening bell."""
+        times = pd.to_datetime(versions, unit="s", utc=True).tz_convert("America/New_York")
+        return np.asarray(times.hour * 60 + times.minute - 570)
+
+
+def read_market(data: Path, year: str) -> Market:
+    folder = data / f"us_1min_{year}"
+    (path,) = folder.glob("close_wide.csv.*")
+    prices = pd.read_csv(path, index_col=0)
+    prices.index = pd.to_datetime(prices.index, utc=True).astype("int64") // 10**9 + STEP
+    names = pd.read_csv(folder / ("names.csv" if year == "2023" else "spx.csv"), index_col=0)
+    sectors = names.rename(columns=str.lower).sector.dropna()
+    return Market(path, *gains.changes(prices, STEP), sectors, 5 if year == "2023" else 1)
+
+
+def make_books(market: Market, seed: int) -> pd.DataFrame:
+    """Long and short, within a sector, by volatility, or at random, and hedged by the first day."""
+    draw = np.random.default_rng(seed)
+    first = market.returns[market.days == 0]
+    liquid = first.columns[(first != 0).mean() > 0.6].intersection(market.sectors.index)
+    index = first[liquid].mean(axis=1)
+    betas = first[liquid].T @ index / (index @ index)
+    calmness = -first[liquid].std().rank(pct=True)
+    sectors = [list(it) for it in liquid.groupby(market.sectors[liquid]).values() if len(it) >= 18]
+    books = {}
+    for number in range(BOOKS):
+        style = ("sector", "sector", "calm", "few", "many")[number % 5]
+        pool = pd.Index(sectors[draw.integers(len(sectors))]) if style == "sector" else liquid
+        order = draw.normal(size=len(pool)) + (5 * calmness[pool].values if style == "calm" else 0)
+        size = min({"sector": 12, "many": 100}.get(style, 30), len(pool) // 2)
+        ranked = pool[np.argsort(order)]
+        longs, shorts = (pd.Series(draw.lognormal(0, 0.5, size), names)
+                         for names in (ranked[-size:], ranked[:size]))
+        book = pd.concat([longs / (longs @ betas[longs.index]),
+                          -shorts / (shorts @ betas[shorts.index])])
+        books[f"{style}{number}"] = (GROSS * book / book.abs().sum()).round()
+    return pd.DataFrame(books).reindex(market.returns.columns).fillna(0)
+
+
+def replay(comove: str, market: Market, rule: dict, flags: list[str]) -> pd.DataFrame:
+    command = [comove, "replay", market.path, "--step", str(STEP), "--rule", json.dumps(rule)]
+    done = subprocess.run([*command, "--json", *flags], capture_output=True, text=True, check=True)
+    return pd.DataFrame(map(json.loads, done.stdout.splitlines()))
+
+
+def score_moves(market: Market, alerts: pd.DataFrame) -> dict:
+    scored = market.returns.index[market.days >= market.first_scored_day]
+    early = market.minutes(pd.Index(alerts.version)) <= 30
+    is_scored = alerts.version >= scored[0]
+    return {
+        "alerts a day": is_scored.sum() / (market.days.max() + 1 - market.first_scored_day),
+        "in the first half hour": early[is_scored].mean(),
+        "the same over all days": early.mean(),
+    }
+
+
+def caught(market: Market, books: pd.DataFrame, alerts: pd.DataFrame, minute: int) -> float:
+    """The share of each book's three worst half hours, of those that begin after that minute."""
+    versions = market.returns.index
+    is_scored = (market.days >= market.first_scored_day) & (market.minutes(versions) >= minute + 30)
+    half_hours = gains.in_last(market.returns @ books, 1800)[is_scored]
+    hits = []
+    for book, losses in half_hours.items():
+        own = alerts.version[alerts.book == book]
+        for _ in range(3):
+            end = losses.idxmin()
+            hits.append(own.between(end - 1799, end).any())
+            losses = losses[abs(losses.index - end) > 3600]
+    return float(np.mean(hits))
+
+
+def score_losses(market: Market, books: pd.DataFrame, alerts: pd.DataFrame) -> dict:
+    first = market.returns.index[market.days >= market.first_scored_day][0]
+    days = market.days.max() + 1
+    return {
+        "alerts a book a day":
+            (alerts.version >= first).sum() / BOOKS / (days - market.first_scored_day),
+        "the same over all days": len(alerts) / BOOKS / days,
+        "worst half hours caught after 10:30": caught(market, books, alerts, 60),
+        "at any time": caught(market, books, alerts, 0),
+    }
+
+
+def compare(alerts: pd.DataFrame, field: str, figures: pd.DataFrame, limit: float) -> dict:
+    """With the reference's figures, from the version on at which it has any."""
+    alerts = alerts[alerts.version >= figures.first_valid_index()]
+    given = list(zip(alerts.version, alerts.book))
+    expected = gains.alerts(figures < -limit, STEP)
+    return {
+        "alerts": len(given),
+        "that only one has": len(set(given) ^ set(expected)),
+        "largest difference": np.abs(alerts[field] - [figures.at[it] for it in given]).max(),
+    }
+
+
+def report(title: str, figures: dict) -> None:
+    print(f"{title}:", ", ".join(f"{name} {value:.4g}" for name, value in figures.items()), flush=True)
+
+
+def main(comove: str, data: str, year: str = "2023", *flags: str) -> None:
+    market = read_market(Path(data), year)
+    for view, own in ("plain", []), ("neutral", NEUTRAL):
+        alerts = replay(comove, market, {"when": "move", "above": 4}, [*flags, *own])
+        report(f"move above 4, {view}", score_moves(market, alerts))
+
+    books = make_books(market, seed=int(year))
+    with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
+        rows = books.T.stack().rename_axis(["book", "symbol"]).rename("value")
+        rows[rows != 0].to_csv(file.name)
+        with_books = [*flags, "--books", file.name]
+        unusual = replay(comove, market, {"when": "pnl", "steps": 10, "deviations": 3}, with_books)
+        large = replay(comove, market, {"when": "pnl", "steps": 30, "above": 7e5}, with_books)
+    report("pnl at 3 deviations", score_losses(market, books, unusual))
+    expected = gains.deviations(market.returns, books, 10 * STEP)
+    report("  against numpy", compare(unusual, "deviations", expected, 3))
+    report("pnl above 700,000", score_losses(market, books, large))
+    expected = gains.in_last((market.returns + market.gaps) @ books, 30 * STEP)
+    report("  against numpy", compare(large, "value", expected, 7e5))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

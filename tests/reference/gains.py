@@ -1,0 +1,64 @@
+"""A book's gains and the rules on them, as spec/arithmetic.md defines them.
+
+Tables have a row for each version. Their days begin at one time, and lie within one UTC date.
+"""
+
+import numpy as np
+import pandas as pd
+
+DAY = 86_400
+REARM_STEPS = 30
+
+
+def changes(prices: pd.DataFrame, step: int, max_gap: int = 10) -> tuple[pd.DataFrame, ...]:
+    """One-step returns and gaps, as fractions. A price is stamped one step before its version."""
+    before = prices.ffill().shift()
+    stamps = prices.notna().mul(prices.index - step, axis=0).where(prices.notna()).ffill().shift()
+    sizes = (2e7 * (prices - before) / (prices + before)).round().fillna(0) / 1e7
+    is_recent = stamps.ge(prices.index - max_gap * step, axis=0)
+    return sizes.where(is_recent, 0), sizes.where(~is_recent, 0)
+
+
+def held(versions: pd.Index, symbols: pd.Index, trades: dict[int, dict]) -> pd.DataFrame:
+    """`trades` has new values, by the first version that they count for."""
+    values = pd.DataFrame.from_dict(trades, orient="index", dtype=float).sort_index().ffill()
+    return values.reindex(versions, method="ffill").reindex(columns=symbols).fillna(0)
+
+
+def in_last(table: pd.DataFrame, seconds: int) -> pd.DataFrame:
+    """Each row with those of less than so many seconds before it."""
+    total = np.vstack([np.zeros(table.shape[1]), table.cumsum()])
+    first = table.index.searchsorted(table.index - seconds, side="right")
+    return pd.DataFrame(total[1:] - total[first], table.index, table.columns)
+
+
+def scales(returns: pd.DataFrame) -> pd.Series:
+    """The usual size of a return at each version of minute bars, or on the first day its own."""
+    sizes = returns.clip(-0.1, 0.1).abs().mean(axis=1)
+    days, times = np.divmod(sizes.index, DAY)
+    table = sizes.where(sizes > 0).set_axis([days, times]).unstack()
+    usual = table.rolling(5, min_periods=1).median().shift().fillna(table).stack()
+    return usual.reindex(zip(days, times)).set_axis(sizes.index).where(sizes > 0, 0)
+
+
+def deviations(returns: pd.DataFrame, books: pd.DataFrame, seconds: int) -> pd.DataFrame:
+    """Each book's gain over so many seconds, in deviations. `books` has a column for each."""
+    scale, days = scales(returns), returns.index // DAY
+    scaled = (returns.clip(-0.1, 0.1) @ books).div(scale, axis=0)
+    variances = pd.DataFrame(0.0, returns.index, books.columns)
+    for number, day in enumerate(days.unique()):
+        earlier = days.isin(days.unique()[max(0, number - 5):number]) & (scale > 0)
+        if number > 0:
+            variances[days == day] = np.outer(scale[days == day] ** 2, scaled[earlier].var(ddof=0))
+    variances = in_last(variances, seconds)
+    return in_last(returns @ books, seconds) / np.sqrt(variances.where(variances > 1e-3))
+
+
+def alerts(is_over: pd.DataFrame, step: int) -> list[tuple[int, str]]:
+    """The versions and books at which a breach begins."""
+    found = []
+    for book in is_over:
+        versions = is_over.index[is_over[book]]
+        is_news = np.diff(versions, prepend=0) > REARM_STEPS * step
+        found += [(int(version), book) for version in versions[is_news]]
+    return sorted(found)
