@@ -27,7 +27,7 @@ class Market:
     path: Path
     returns: pd.DataFrame
     gaps: pd.DataFrame
-    sectors: pd.Series
+    names: pd.DataFrame
     first_scored_day: int
 
     @property
@@ -46,30 +46,35 @@ def read_market(data: Path, year: str) -> Market:
     prices = pd.read_csv(path, index_col=0)
     prices.index = pd.to_datetime(prices.index, utc=True).astype("int64") // 10**9 + STEP
     names = pd.read_csv(folder / ("names.csv" if year == "2023" else "spx.csv"), index_col=0)
-    sectors = names.rename(columns=str.lower).sector.dropna()
-    return Market(path, *gains.changes(prices, STEP), sectors, 5 if year == "2023" else 1)
+    names = names.rename(columns=str.lower).dropna(subset="sector")
+    return Market(path, *gains.changes(prices, STEP), names, 5 if year == "2023" else 1)
 
 
 def make_books(market: Market, seed: int) -> pd.DataFrame:
-    """Long and short, within a sector, by volatility, or at random, and hedged by the first day."""
+    """Five styles, each hedged with the index by the betas of the first three days."""
     draw = np.random.default_rng(seed)
-    first = market.returns[market.days == 0]
-    liquid = first.columns[(first != 0).mean() > 0.6].intersection(market.sectors.index)
-    index = first[liquid].mean(axis=1)
-    betas = first[liquid].T @ index / (index @ index)
-    calmness = -first[liquid].std().rank(pct=True)
-    sectors = [list(it) for it in liquid.groupby(market.sectors[liquid]).values() if len(it) >= 18]
+    first = market.returns[market.days < 3]
+    index = "SPX" if "SPX" in first else "SPY"
+    betas = first.T @ first[index] / (first[index] @ first[index])
+    liquid = first.columns[(first != 0).mean() > 0.6].intersection(market.names.index)
+    facts = market.names.loc[liquid]
+    if "vol" not in facts:
+        facts = facts.assign(vol=first.std(), ytd=first.sum(), momentum=first.sum())
+    ranks = facts[["vol", "ytd", "momentum"]].rank()
+    ranks = ((ranks - ranks.mean()) / ranks.std()).fillna(0)
+    tilts = {"momentum": ranks.ytd, "lowvol": -ranks.vol, "hedged": ranks.momentum / 2}
+    sectors = [names for names in liquid.groupby(facts.sector).values() if len(names) >= 18]
     books = {}
     for number in range(BOOKS):
-        style = ("sector", "sector", "calm", "few", "many")[number % 5]
-        pool = pd.Index(sectors[draw.integers(len(sectors))]) if style == "sector" else liquid
-        order = draw.normal(size=len(pool)) + (5 * calmness[pool].values if style == "calm" else 0)
-        size = min({"sector": 12, "many": 100}.get(style, 30), len(pool) // 2)
-        ranked = pool[np.argsort(order)]
+        style = ("sector", "sector", "momentum", "lowvol", "hedged", "statarb")[number % 6]
+        pool = sectors[draw.integers(len(sectors))] if style == "sector" else liquid
+        tilt = tilts[style][pool].values if style in tilts else 0
+        ranked = pool[np.argsort(tilt + 0.7 * draw.normal(size=len(pool)))]
+        size = min({"sector": 12, "statarb": 100}.get(style, 30), len(pool) // 2)
         longs, shorts = (pd.Series(draw.lognormal(0, 0.5, size), names)
                          for names in (ranked[-size:], ranked[:size]))
-        book = pd.concat([longs / (longs @ betas[longs.index]),
-                          -shorts / (shorts @ betas[shorts.index])])
+        book = pd.concat([longs / longs.sum(), -shorts / shorts.sum() * (style != "hedged")])
+        book[index] = -(book @ betas[book.index])
         books[f"{style}{number}"] = (GROSS * book / book.abs().sum()).round()
     return pd.DataFrame(books).reindex(market.returns.columns).fillna(0)
 

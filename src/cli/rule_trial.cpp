@@ -1,7 +1,7 @@
 #include "cli/rule_trial.hpp"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/strip.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
 
 #include <algorithm>
@@ -25,7 +25,7 @@ using NamedBooks = std::map<std::string, PositionValues>;
 /// Nothing in a file with just these three columns is a title or a total, so every row counts.
 /// Empty for any other file.
 std::optional<NamedBooks> read_plain(const std::string& text, const std::string& path) {
-  const Row lines = rows_of(std::string{absl::StripPrefix(text, "\ufeff")});
+  const Row lines = rows_of(absl::StrReplaceAll(text, {{"\ufeff", ""}, {"\r", ""}}));
   if (lines.empty()) return std::nullopt;
   const Cells headings = cells_of(absl::AsciiStrToLower(std::string{trimmed(lines[0])}), ",");
   const auto column = [&](std::string_view name) {

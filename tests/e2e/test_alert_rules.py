@@ -68,12 +68,12 @@ def test_no_rule_is_made_for_a_destination_that_is_dropped_at_that_moment(cluste
 
 def test_rules_on_a_list_view_give_the_figures_of_its_results(cluster):
     put(cluster, "views/desk", {"symbols": ENERGY + BANKS})
-    put(cluster, "rules/loss", {"view": "desk", "when": "loss", "book": "alpha", "above": 2000})
+    put(cluster, "rules/sensitivity", {"view": "desk", "when": "sensitivity", "book": "alpha", "above": 2000})
     put(cluster, "rules/move", {"view": "desk", "when": "move", "above": 0.1, "symbols": ["GS"]})
-    loss = wait_for(lambda: inbox(cluster, "loss", "loss"))[0]
-    path = f"/v1/results/{loss['version']}/groups/{loss['group']}/exposure?view=desk"
+    alert = wait_for(lambda: inbox(cluster, "sensitivity", "sensitivity"))[0]
+    path = f"/v1/results/{alert['version']}/groups/{alert['group']}/exposure?view=desk"
     books = {book["name"]: book for book in get(cluster, path)["books"]}
-    assert loss["value"] == pytest.approx(books["alpha"]["gain_per_sd"])
+    assert alert["value"] == pytest.approx(books["alpha"]["gain_per_sd"])
     move = wait_for(lambda: inbox(cluster, "move", "move"))[0]
     groups = get(cluster, f"/v1/results/{move['version']}?view=desk")["groups"]
     (banks,) = [group for group in groups if "GS" in group["members"]]
@@ -208,7 +208,7 @@ def test_an_unsent_alert_outlives_the_publisher_that_recorded_it(cluster):
     [
         ("rules", {"above": 1}, 400, "when must be one of"),
         ("rules", CROWDED | {"above": 25}, 400, "such as 0.25"),
-        ("rules", {"when": "loss", "above": 1}, 400, "needs a book"),
+        ("rules", {"when": "pnl", "above": 1, "symbols": ["XOM"]}, 400, "takes no symbols"),
         ("rules", {"when": "move", "above": -4}, 400, "either direction"),
         ("rules", {"when": "event", "events": ["died"]}, 400, "formed, grew, broke_up"),
         ("rules", CROWDED | {"book": "none"}, 404, "no book none"),

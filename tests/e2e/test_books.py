@@ -109,8 +109,8 @@ def test_a_groups_move_equals_the_reference(cluster):
 def test_books_are_ranked_and_the_total_is_of_all(cluster):
     path = f"/v1/results/{LAST}/groups/{result_at(cluster, LAST)['groups'][0]['id']}/exposure"
     whole = get(cluster, path)
-    for by in ("loss", "net", "gross", "share"):
-        key = by.replace("loss", "gain_per_sd")
+    for by in ("sensitivity", "net", "gross", "share"):
+        key = by.replace("sensitivity", "gain_per_sd")
         top = get(cluster, f"{path}?by={by}&limit=3")
         assert top["books"] == sorted(whole["books"], key=lambda book: -abs(book[key]))[:3]
         assert (top["total"], top["count"]) == (whole["total"], len(whole["books"]))
@@ -215,7 +215,7 @@ def test_a_bad_book_is_refused(cluster, body, status, words):
     assert given == status and words in error["reason"]
 
 
-def test_a_replayed_rule_on_loss_counts_a_hedge_outside_the_list(tmp_path):
+def test_a_replayed_rule_on_sensitivity_counts_a_hedge_outside_the_list(tmp_path):
     positions = {"S001": 1e6, "S040": 3e6}
     (tmp_path / "alpha.json").write_text(json.dumps({"positions": positions}))
     replay = ["replay", write_quotes(tmp_path / "quotes.csv", PRICES), "--window", 60, "--json"]
@@ -225,7 +225,7 @@ def test_a_replayed_rule_on_loss_counts_a_hedge_outside_the_list(tmp_path):
         returns, members = RETURNS.loc[: result["version"]], result["groups"][0]["members"]
         gains[result["version"]] = exposure(returns, members, positions, 60)["gain_per_sd"]
     worst = min(gains, key=gains.get)
-    rule = json.dumps({"when": "loss", "above": -gains[worst] - 1e-3})
-    (alert,) = json_lines(comove(*replay, "--rule", rule, "--book", tmp_path / "alpha.json").stdout)
+    rule = json.dumps({"when": "sensitivity", "above": -gains[worst] - 1e-3})
+    (alert,) = json_lines(comove(*replay, "--rule", rule, "--books", tmp_path / "alpha.json").stdout)
     assert (alert["version"], alert["value"]) == (worst, pytest.approx(gains[worst]))
-    assert worst > FIRST and alert["text"].startswith("alpha loses")
+    assert worst > FIRST and alert["text"].startswith("alpha is sensitive")

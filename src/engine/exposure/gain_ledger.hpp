@@ -79,7 +79,7 @@ class GainLedger {
   /// Forgets the accounts that nobody else has.
   void sweep();
 
-  /// Takes over the accounts of a ledger that has had the same last step.
+  /// Takes over the accounts of a ledger that has come as far.
   void absorb(GainLedger& other);
 
   Sums sums(Account& account);

@@ -1,6 +1,6 @@
 """Alerts are recorded once, delivered under one id, true, and raised when due or else excused."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from datetime import datetime
 from itertools import groupby
 
@@ -71,7 +71,7 @@ def _values(checks, rule, version, group):
     else:
         window = Window(checks.as_stored, version - checks.market.first,
                         {"symbols": group["members"][:2], "threshold": 1, "window": WINDOW})
-        values = [window.loss(group["members"], book) for book in books]
+        values = [window.sensitivity(group["members"], book) for book in books]
     return min(values), max(values)
 
 
@@ -85,12 +85,13 @@ def _check_rule(checks, name, rule, alerts):
                for version in range(alert["since"], alert["version"])}
     fired = {(alert["version"], group): alert for alert in alerts if alert["kind"] == rule["when"]
              for group in [alert["group"], *alert["other_groups"]]}
-    maybe_over, surely_over = {}, {}
+    maybe_over, surely_over, members = {}, {}, defaultdict(set)
     for version in range(checks.first, checks.last + 1):
         result = checks.history.get((rule["view"], version))
         hold("a rule that was not checked says so", result or version in excused, name, version)
         if version in excused:  # Nobody saw a group go under the limit.
             maybe_over |= {each: version for each, at in maybe_over.items() if at == version - 1}
+        now_over = []
         for group in result["groups"] if result else ():
             least, most = _values(checks, rule, version, group)
             alert = fired.pop((version, group["id"]), None)
@@ -102,12 +103,19 @@ def _check_rule(checks, name, rule, alerts):
                      and least * 0.99 <= value <= most * 1.01, alert, least, most)
                 hold("alerted: not again before it rearms",
                      version - surely_over.get(group["id"], 0) >= REARM_STEPS, alert)
-            if is_over and version - maybe_over.get(group["id"], checks.first) > REARM_STEPS + 1:
+            # Another group may have begun the breach: one with the same names, or for a
+            # sensitivity any.
+            kin = [at for each, at in maybe_over.items() if (
+                rule["when"] == "sensitivity" or each == group["id"]
+                or not members[each].isdisjoint(group["members"]))]
+            if is_over and version - max(kin, default=checks.first) > REARM_STEPS + 1:
                 hold("alerted: raised when due", alert, name, version, group["id"], least)
             if most > rule["above"] * 0.99:
-                maybe_over[group["id"]] = version
-            if alert or is_over:
+                now_over.append(group["id"])
+                members[group["id"]].update(group["members"])
+            if alert or (is_over and version - surely_over.get(group["id"], 0) < REARM_STEPS):
                 surely_over[group["id"]] = version
+        maybe_over |= dict.fromkeys(now_over, version)
     for (version, _), alert in fired.items():
         hold("alerted: about a group that was shown",
              not checks.first <= version <= checks.last, alert)

@@ -133,7 +133,7 @@ class Window:
 
         return search((1 << len(near)) - 1, size)
 
-    def loss(self, members, positions):
+    def sensitivity(self, members, positions):
         series = (self.all - self.all.mean(0)) * 1e-7
         group = series[:, [PLACE[member] for member in members]].mean(1)
         book = sum(series[:, PLACE[name]] * value for name, value in positions.items()

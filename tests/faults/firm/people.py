@@ -35,7 +35,7 @@ def _rules():
     for view in "default", "list0":
         for book in BOOKS:
             yield f"share-{book}-{view}", dict(when="share", book=book, above=0.25, view=view)
-        yield f"loss-{view}", dict(when="loss", book="book1", above=900, view=view)
+        yield f"sensitivity-{view}", dict(when="sensitivity", book="book1", above=900, view=view)
         yield f"move-{view}", dict(when="move", above=3, view=view)
 
 
