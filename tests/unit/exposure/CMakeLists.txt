@@ -1,0 +1,1 @@
+comove_test(exposure comove::exposure)

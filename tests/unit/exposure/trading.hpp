@@ -1,0 +1,130 @@
+// A random market and a book that trades in it, with every gain worked out the plain way.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/random.hpp"
+#include "comove/step.pb.h"
+#include "exposure/positions.hpp"
+#include "view/digest.hpp"
+#include "wire/settings.hpp"
+
+namespace comove::risk {
+
+struct Trading {
+  static constexpr int kSlots = 20;
+  static constexpr int kNames = 30;
+  static constexpr std::int64_t kStart = 6000;
+
+  struct Moment {
+    wire::Step step;
+    /// The holder of each slot.
+    std::vector<std::string> holders;
+    std::map<std::uint64_t, std::int32_t> returns;
+    std::map<std::uint64_t, std::int32_t> gaps;
+    /// Those since the step before, and the book after them.
+    std::vector<NewValue> trades;
+    PositionsPtr positions;
+
+    Version version() const { return to_version(step.version()); }
+
+    /// As the first of a chain.
+    wire::Step named() const {
+      wire::Step first = step;
+      first.clear_reassigned();
+      first.mutable_new_symbols()->Assign(holders.begin(), holders.end());
+      return first;
+    }
+  };
+
+  /// Slots change hands, versions are skipped, and now and then junk comes in a flood.
+  Trading(std::uint64_t seed, int steps) : random(seed) {
+    for (int name = 0; name < kNames; ++name) names.push_back(fmt::format("S{}", name));
+    std::int64_t version = 0;
+    for (int at = 0; at < steps; ++at) {
+      Moment& moment = moments.emplace_back();
+      moment.step.set_previous(version);
+      version = std::max(version, kStart) + (random.chance(0.1) ? 1 + random.below(40) : 1);
+      moment.step.set_version(version);
+      *moment.step.mutable_settings() = wire::default_settings();
+      move(moment);
+      trade(moment);
+    }
+    moments.front().step = moments.front().named();
+  }
+
+  /// By key, of the steps after one version and up to another.
+  std::map<std::uint64_t, double> gains(Version after, Version until, bool of_returns = true) const {
+    std::map<std::uint64_t, double> sums;
+    for (const Moment& moment : moments) {
+      if (moment.version() <= after || moment.version() > until) continue;
+      for (const auto& [key, value, symbol] : *moment.positions) {
+        if (of_returns && moment.returns.contains(key)) sums[key] += value * moment.returns.at(key) / 1e7;
+        if (moment.gaps.contains(key)) sums[key] += value * moment.gaps.at(key) / 1e7;
+      }
+    }
+    return sums;
+  }
+
+  double gain(Version after, Version until, bool of_returns = true) const {
+    double sum = 0;
+    for (const auto& [key, each] : gains(after, until, of_returns)) sum += each;
+    return sum;
+  }
+
+  void move(Moment& moment) {
+    wire::Step& step = moment.step;
+    const std::size_t slot = random.below(kSlots);
+    std::swap(names[slot], names[kSlots + random.below(kNames - kSlots)]);
+    step.add_reassigned()->set_slot(slot);
+    step.mutable_reassigned(0)->set_symbol(names[slot]);
+    moment.holders.assign(names.begin(), names.begin() + kSlots);
+    for (int at = 0; const std::string& name : names) {
+      const auto size = static_cast<std::int32_t>(random.below(6'000'000)) - 3'000'000;
+      const bool is_gap = random.chance(0.1);
+      const bool moves = !is_gap && random.chance(0.7);
+      if (is_gap) {
+        step.add_gap_symbols(name);
+        step.add_gap_returns(moment.gaps[symbol_key(name)] = size);
+      }
+      if (moves) moment.returns[symbol_key(name)] = size;
+      if (at++ < kSlots) {
+        step.add_returns(moves ? size : 0);
+      } else if (moves) {
+        step.add_unslotted_symbols(name);
+        step.add_unslotted_returns(size);
+      }
+    }
+    for (int junk = random.chance(0.02) ? 5000 : 0; junk > 0; --junk) {
+      step.add_gap_symbols(fmt::format("J{}", random()));
+      step.add_gap_returns(1);
+    }
+  }
+
+  void trade(Moment& moment) {
+    const bool is_first = moments.size() == 1;
+    for (auto left = is_first ? 20 : random.below(2) * random.below(4); left > 0; --left) {
+      const std::uint64_t key = symbol_key(fmt::format("S{}", random.below(kNames + 2)));
+      values[key] = random.chance(0.3) ? 0 : 2e4 * random.unit() - 1e4;
+      moment.trades.push_back({moment.version() - 1s, key, values[key]});
+    }
+    Positions positions;
+    for (const auto& [key, value] : values) {
+      if (value != 0) positions.push_back({key, value});
+    }
+    moment.positions = moment.trades.empty() ? moments.rbegin()[1].positions
+                                             : std::make_shared<const Positions>(positions);
+  }
+
+  Random random;
+  std::vector<std::string> names;
+  std::map<std::uint64_t, double> values;
+  std::vector<Moment> moments;
+};
+
+}  // namespace comove::risk
