@@ -31,7 +31,7 @@ class RuleTrial {
   wire::Rule rule_;
   std::vector<std::uint64_t> watched_;
   std::vector<Subject> subjects_;
-  risk::RecentMoves moves_;
+  risk::LastMoves moves_;
   std::deque<risk::HistoryPtr> histories_;
   risk::RuleChecker checker_;
 };

@@ -80,7 +80,7 @@ std::uint32_t MoveReader::number(const std::string& symbol) {
   return next;
 }
 
-void RecentMoves::take(const wire::Step& step) {
+void LastMoves::take(const wire::Step& step) {
   if (!steps_.empty() && count(steps_.back()->version) != step.previous()) steps_.clear();
   steps_.push_back(reader_.take(step));
   reach_ = std::min<std::size_t>(wire::reach(step.settings()), kMostSteps);

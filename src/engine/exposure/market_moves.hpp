@@ -91,7 +91,7 @@ class MoveReader {
 };
 
 /// The moves of the steps within the cluster's reach.
-class RecentMoves {
+class LastMoves {
  public:
   /// A longer reach does not count.
   static constexpr std::size_t kMostSteps = 3600;

@@ -29,7 +29,7 @@ class ReturnHistory {
   /// The tape has a step. `earlier`, if given, only saves work. Rules on gains need `moves`, which
   /// have had the tape's steps.
   explicit ReturnHistory(const Tape& tape, const ReturnHistory* earlier = nullptr,
-                         const RecentMoves& moves = {});
+                         const LastMoves& moves = {});
 
   Version version() const { return version_; }
   std::size_t length() const { return slices_.size(); }
@@ -46,7 +46,7 @@ class ReturnHistory {
   /// The returns of the earlier days. It may be null.
   const std::shared_ptr<const usual::Past>& past() const { return past_; }
 
-  /// As in RecentMoves.
+  /// As in LastMoves.
   std::size_t moves_reach() const { return moves_reach_; }
   std::span<const MovesPtr> moves_after(Version version) const;
 

@@ -121,7 +121,7 @@ void read_loss(const RequestBody& body, wire::Rule& rule) {
   }
   read_limit(body, rule);
   rule.set_steps(rule.in_deviations() ? kStepsForDeviations : kStepsForMoney);
-  if (body.find("steps") != nullptr) rule.set_steps(count_in(body, "steps", 1, RecentMoves::kMostSteps));
+  if (body.find("steps") != nullptr) rule.set_steps(count_in(body, "steps", 1, LastMoves::kMostSteps));
 }
 
 std::string time_of(absl::Time time, std::string_view seconds = "%S") {

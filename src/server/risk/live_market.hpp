@@ -75,7 +75,7 @@ class LiveMarket {
   Handlers handlers_;
   std::chrono::seconds step_{};
   Tape tape_;
-  RecentMoves moves_;
+  LastMoves moves_;
   UsualKeeper usual_;
   std::deque<HistoryPtr> histories_;
   std::map<std::string, View> views_;

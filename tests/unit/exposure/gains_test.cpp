@@ -82,7 +82,7 @@ TEST(RecentGains, EqualThePlainSumsThroughTradesSkipsAndFreshStarts) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     Trading trading(seed, 200);
     Tape tape;
-    RecentMoves moves;
+    LastMoves moves;
     RecentGains gains;
     int pasts = 0;
     for (const Trading::Moment& moment : trading.moments) {
