@@ -10,16 +10,17 @@ set(CPACK_STRIP_FILES ON)
 
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_NAME comove)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The comove program, its systemd unit and its alert rules.")
+set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The comove program, its systemd unit, alert rules and dashboard.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "adduser, tzdata")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA
   ${PROJECT_SOURCE_DIR}/packaging/debian/postinst ${PROJECT_SOURCE_DIR}/packaging/debian/prerm)
 
+set(boost libboost${Boost_VERSION_MAJOR}.${Boost_VERSION_MINOR})
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libcomove-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ feed client, with CMake config files.")
-string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev libboost1.81-dev libfmt-dev
+string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev ${boost}-dev libfmt-dev
   libhwy-dev libprotobuf-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev libzstd-dev
   pkgconf)
 
@@ -33,16 +34,21 @@ install(FILES ${debian_docs} CHANGELOG.md DESTINATION ${doc_dir} COMPONENT runti
 install(FILES ${debian_docs} DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/libcomove-dev
   COMPONENT development)
 
-# The notices of the libraries whose code is inside the program, as Debian ships them.
-install(FILES ${raft_root}/share/doc/libraft-dev/copyright DESTINATION ${doc_dir}/notices
-  RENAME libraft COMPONENT runtime)
-install(FILES ${rdkafka_root}/copyright DESTINATION ${doc_dir}/notices RENAME librdkafka
-  COMPONENT runtime)
-foreach(library libabsl libboost1.81 libcli11 libfmt libhwy libprotobuf libspdlog libtomlplusplus
-    libxxhash)
-  install(FILES /usr/share/doc/${library}-dev/copyright DESTINATION ${doc_dir}/notices
-    RENAME ${library} COMPONENT runtime)
+# The notices of the libraries whose code is inside the program, as Debian ships them. The container
+# image takes only these.
+function(comove_install_notice library file)
+  foreach(component runtime notices)
+    install(FILES ${file} DESTINATION ${doc_dir}/notices RENAME ${library} COMPONENT ${component})
+  endforeach()
+endfunction()
+comove_install_notice(libraft ${raft_root}/share/doc/libraft-dev/copyright)
+comove_install_notice(librdkafka ${rdkafka_root}/copyright)
+comove_install_notice(arrow ${arrow_root}/copyright)
+comove_install_notice(d3-dsv ${DSV_NOTICE})
+foreach(library libabsl ${boost} libcli11 libfmt libhwy libprotobuf libspdlog libthrift
+    libtomlplusplus libxxhash)
+  comove_install_notice(${library} /usr/share/doc/${library}-dev/copyright)
 endforeach()
-install(FILES ${DSV_NOTICE} DESTINATION ${doc_dir}/notices RENAME d3-dsv COMPONENT runtime)
 
+set(CPACK_COMPONENTS_ALL runtime development)
 include(CPack)

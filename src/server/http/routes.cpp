@@ -84,6 +84,7 @@ const RouteEntry* entry_of(const Target& target) {
 }  // namespace
 
 std::string_view methods_of(const Target& target) {
+  if (target.path() == "/v1/books") return "GET, HEAD, PATCH";
   if (target.path() == "/v1/session") return "GET, HEAD, POST, DELETE";
   if (target.path() == "/v1/symbol-list") return "POST";
   if (name_in(target).empty()) return "GET, HEAD";
