@@ -14,3 +14,8 @@ Session 1.
 What is left: after the last producer has died, `status` exits with 0, as it does at night. It cannot tell the two apart. `--expect ready` and `ComoveScreensStale` do not try to.
 
 `drain` had the same blind spot. With no feed it looked at no other publisher. It now needs one that answers and reaches the log.
+
+## Later
+
+Session 2 made `status` fail whenever screens get no results, at night too, and told scripts to wait with `--expect up`. In session 3 many scripts of fixed bugs turned out to wait with plain `--wait`, as 0.7.0's manual says, and could no longer start.
+So the strict answer is now that of a plain `status`, and `--wait` keeps the rule above.

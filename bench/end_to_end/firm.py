@@ -220,7 +220,7 @@ def main() -> None:
         gen += ["--start", start, "--history", HISTORY_S, "--names", folder / "names.csv"]
         gen += ["--crash", "--crash-at", crash_at] if "crash" in options.phases else []
         with running(comove.command(*gen, *options.gen.split())) as feed:
-            comove.run("status", "--wait", 180)
+            comove.run("status", "--wait", 180, "--expect", "results")
             comove.run("status", "--expect", "ready", "--wait", 180)
             desks = Desks(Api(comove.cluster), folder / "names.csv", options.seed)
             day = Day(comove, desks, options)

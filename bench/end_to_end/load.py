@@ -65,7 +65,7 @@ def measure(comove: Comove, options: argparse.Namespace, folder: Path) -> dict[s
             feeds.append(stack.enter_context(running(producer.command(*gen, *part, *truth))))
         comove.run("watch", "--count", 1)
 
-        nodes = comove.json("status", "--wait", 60)
+        nodes = comove.json("status", "--wait", 60, "--expect", "results")
         if options.after:
             # In mid-second, so that the time to start `screens` cannot shift the windows.
             time.sleep((0.4 - time.time()) % 1)

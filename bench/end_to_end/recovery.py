@@ -37,7 +37,7 @@ def fed_cluster(options: argparse.Namespace, stack: contextlib.ExitStack, *flags
     market = "--profile", options.profile, "--seed", options.seed, "--start", int(time.time()) + 1
     for part, line in enumerate(lines):
         nodes.spawn("gen", *market, line, f"--part={part + 1}/{options.lines}")
-    nodes.comove.run("status", "--wait", PATIENCE_S)
+    nodes.comove.run("status", "--wait", PATIENCE_S, "--expect", "results")
     nodes.comove.run("status", "--expect", "ready", "--wait", PATIENCE_S)
     return nodes
 

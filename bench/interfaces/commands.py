@@ -102,7 +102,7 @@ def measure(size: Size, folder: Path) -> dict[str, float]:
         command("`solve --target 10` on that graph", "solve", graph, "--target", 10)
         with subprocess.Popen([BINARY, "gen", "--profile", size.profile, "--cluster", file],
                               stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as market:
-            run("status", *cluster, "--wait", 60)
+            run("status", *cluster, "--wait", 60, "--expect", "results")
             time.sleep(3)
             command("`watch`, to the first result", "watch", *cluster, "--count", 1)
             with timed("Python `subscribe`, to the first result"):

@@ -21,7 +21,7 @@ struct Options {
   bool json = false;
   bool all = false;
   double wait_s = 0;
-  std::string expect = "results";
+  std::string expect;
 };
 
 bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& reports,
@@ -37,10 +37,13 @@ bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& repor
   if (!alert_trouble(reports).empty()) return false;
   // A user's deleted book must not stop a rolling restart.
   if (expect == "ready") return are_all_ready(reports);
+  if (expect == "due" && screens == Screens::kIdle) return true;
   return screens == Screens::kResults && stopped_rules(reports).empty();
 }
 
-void run(const Options& options) {
+void run(Options options) {
+  // Whoever waits for a start has yet to start the feed.
+  if (options.expect.empty()) options.expect = options.wait_s > 0 ? "due" : "results";
   const auto deadline = std::chrono::steady_clock::now() + options.wait_s * 1s;
   const auto may_retry = [&] {
     if (std::chrono::steady_clock::now() >= deadline) return false;
@@ -77,8 +80,8 @@ void add_status(CLI::App& app) {
       ->check(CLI::Range(0.0, 86'400.0));
   command
       .add_option("--expect", options->expect,
-                  "Require only that it takes quotes, or also that every node is up, or ready")
-      ->check(CLI::IsMember({"quotes", "results", "up", "ready"}));
+                  "What to require [results; with --wait, those that are due]")
+      ->check(CLI::IsMember({"quotes", "due", "results", "up", "ready"}));
   command.callback([options] { run(*options); });
 }
 

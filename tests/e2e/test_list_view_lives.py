@@ -169,7 +169,7 @@ def test_status_counts_the_lists_that_get_no_result_and_names_none(tmp_path):
         with frozen(cluster.nodes("judge")):
             wait_for(lambda: "lists (1)" in cluster.run("status", check=False).stdout)
             assert "secret" not in cluster.run("status", "--json", check=False).stdout
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "results")
 
 
 def test_a_starting_publisher_accepts_a_stream_of_several_views(tmp_path):

@@ -58,7 +58,7 @@ def test_screens_get_timely_results(tmp_path: Path, producer: str, error_s: int)
             "python": [sys.executable, "-c", PYTHON_PRODUCER, cluster.file],
         }[producer]
         with running(command, error_s, tmp_path, PYTHONPATH=str(client)):
-            cluster.run("status", "--wait", 60)
+            cluster.run("status", "--wait", 60, "--expect", "results")
             await_named(cluster, error_s)
             wait_for(lambda: lag_ms(cluster) < 2000)
 

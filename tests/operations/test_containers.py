@@ -229,8 +229,8 @@ def test_the_chart_is_founded_and_upgraded_and_skips_no_version(image, tmp_path)
                                       sets.values()))
             rolled = time.time()
             wait_for(lambda: any(each["version"] > rolled for each in shown()))
-            status = kubelet.execute(client, "status", "--wait=60", "--json", INSIDE,
-                                     stdout=subprocess.PIPE)
+            status = kubelet.execute(client, "status", "--wait=60", "--expect=results", "--json",
+                                     INSIDE, stdout=subprocess.PIPE)
             nodes = json_lines(status.communicate()[0])
             assert status.returncode == 0 and len(nodes) == len(pods)
         assert feed.returncode == 0

@@ -30,7 +30,7 @@ def demo(tmp_path):
 def test_the_demo_shows_groups_and_leaves_nothing_however_often_it_is_interrupted(demo, tmp_path):
     started = int(time.time())
     [file] = wait_for(lambda: list(tmp_path.glob("demo-data/*/cluster.toml")))
-    comove("status", "--cluster", file, "--wait", 60)
+    comove("status", "--cluster", file, "--wait", 60, "--expect", "results")
 
     def live_results():
         """The demo's history has results too, and its first windows are empty."""

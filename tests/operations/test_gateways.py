@@ -55,7 +55,7 @@ class Load:
             [sys.executable, "-c", PYTHON_PRODUCER, cluster.folder / "old.toml"], text=True,
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, env={**os.environ, "PYTHONPATH": site},
         ))
-        cluster.run("status", "--wait", 120)
+        cluster.run("status", "--wait", 120, "--expect", "results")
         cluster.run("status", "--wait", 120, "--expect", "ready")
         with self.record.open("w") as out:
             cluster.spawn("watch", "--json", stdout=out)
@@ -170,7 +170,7 @@ def test_a_gateway_of_a_site_is_replaced_and_the_site_grows(tmp_path):
     with PlannedCluster(tmp_path, "--site", "east") as cluster:
         founders = hosts(cluster)
         cluster.spawn("gen", "--instruments", 200, "--history", 30, "--line", "east")
-        cluster.run("status", "--wait", 120)
+        cluster.run("status", "--wait", 120, "--expect", "results")
         cluster.run("status", "--wait", 120, "--expect", "ready")
         kept = at_site()
         change(cluster, "replace", "east-gateway-2", SPARES[0], hosts=SPARES[:1])

@@ -21,7 +21,7 @@ ROOT = Path(__file__).parents[2]
 def cluster(tmp_path_factory):
     with PlannedCluster(tmp_path_factory.mktemp("planned"), "--threshold", 0.4) as running:
         running.spawn("gen", "--profile", "desk", "--seed", 1)
-        running.run("status", "--wait", 120)
+        running.run("status", "--wait", 120, "--expect", "results")
         running.run("status", "--wait", 120, "--expect", "ready")
         yield running
 

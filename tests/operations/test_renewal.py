@@ -24,7 +24,7 @@ def all_show(nodes, authority):
 def test_nodes_and_a_running_producer_take_a_new_authority_and_certificate(tmp_path):
     with PlannedCluster(tmp_path / "old", "--searchers", 1, "--valid-days", 10) as cluster:
         feed = cluster.spawn("gen", "--instruments", 300, "--rate", 5000)
-        cluster.run("status", "--wait", 120)
+        cluster.run("status", "--wait", 120, "--expect", "results")
         nodes = cluster.nodes()
         assert all("expires within 10 days" in node["detail"] for node in nodes)
         comove("plan", "--hosts", cluster.folder / "hosts", "--secure", "--out",
@@ -48,5 +48,5 @@ def test_nodes_and_a_running_producer_take_a_new_authority_and_certificate(tmp_p
         cluster.stop_machine(leader["host"])
         cluster.start_machine(leader["host"])
         cluster.run("status", "--wait", 120, "--expect", "ready")
-        cluster.run("status", "--wait", 120)
+        cluster.run("status", "--wait", 120, "--expect", "results")
         assert feed.poll() is None

@@ -38,7 +38,7 @@ def test_status_fails_while_versions_are_sealed_and_get_no_result(tmp_path):
         assert cluster.node(cluster.leader())["stalled_views"] == ["default"]
         cluster.run("status", "--expect", "quotes")
         cluster.start_nodes("judge-1")
-        cluster.run("status", "--wait", 60)
+        cluster.run("status", "--wait", 60, "--expect", "results")
 
 
 def test_status_fails_while_a_feed_is_connected_and_every_screen_is_stale(tmp_path: Path) -> None:
@@ -47,10 +47,12 @@ def test_status_fails_while_a_feed_is_connected_and_every_screen_is_stale(tmp_pa
         feed = cluster.spawn("feed", quotes, "--follow", "--line", "stuck")
         wait_for(lambda: "screens get NO RESULTS" in cluster.run("status", check=False).stdout)
         assert cluster.run("status", check=False).returncode == 1
+        assert cluster.run("status", "--wait", 0.1, check=False).returncode == 1
         cluster.run("status", "--expect", "quotes")
         feed.kill()
         wait_for(lambda: "until a feed sends" in cluster.run("status", check=False).stdout)
         assert cluster.run("status", check=False).returncode == 1
+        cluster.run("status", "--wait", 60)
 
 
 def test_a_restart_can_be_checked_in_a_quiet_night(tmp_path: Path) -> None:

@@ -27,7 +27,7 @@ def test_machines_are_lost_added_and_drained_with_no_edit_and_no_restart(tmp_pat
         text = cluster.file.read_text()
         cluster.spawn("gen", "--instruments", 100, "--history", 30)
         wait_for(lambda: cluster.run("machines", "patience", 2, check=False).returncode == 0)
-        cluster.run("status", "--wait", 120)
+        cluster.run("status", "--wait", 120, "--expect", "results")
         cluster.run("status", "--wait", 120, "--expect", "ready")
         planned = {node["name"]: node for node in cluster.nodes() if "." not in node["name"]}
         lost, drained = planned["judge-1"]["host"], planned["judge-2"]["host"]
