@@ -507,13 +507,36 @@ paths:
         - $ref: "#/components/parameters/cluster"
         - $ref: "#/components/parameters/view"
         - $ref: "#/components/parameters/groups_first"
-        - { name: by, in: query, schema: { enum: [loss, net, gross, share] } }
+        - { name: by, in: query, schema: { enum: [sensitivity, net, gross, share] } }
         - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 5000 } }
         - { name: positions, in: query, schema: { enum: [then, now] } }
       responses:
         "2XX":
           description: Success.
           content: { application/json: { schema: { $ref: "#/components/schemas/Exposure" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/pnl:
+    get:
+      operationId: pnl
+      summary: What the caller's books have gained, the worst first
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/groups_first"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/format"
+        - { name: book, in: query, schema: { type: array, items: { type: string }, maxItems: 100 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 100000, default: 100 } }
+        - { name: names, in: query, schema: { type: integer, minimum: 0, maximum: 100000, default: 10 } }
+        - { name: every, in: query, schema: { type: integer, minimum: 60, maximum: 86400, multipleOf: 60 } }
+        - { name: positions, in: query, schema: { enum: [then, now] } }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Gains" } }
+            text/csv: { schema: { type: string } }
         default: { $ref: "#/components/responses/Error" }
   /v1/books:
     get:
@@ -1188,6 +1211,54 @@ components:
         gain_per_sd: { type: number }
         book_gross: { type: number }
         unmatched: { $ref: "#/components/schemas/Unmatched" }
+        sides:
+          type: array
+          description: Only in a residual view. The rising side is first.
+          items: { type: object, properties: { long: { type: number }, short: { type: number } } }
+    Gain:
+      type: object
+      properties:
+        gain: { type: number, description: Below 0 it is a loss. }
+        overnight: { type: number }
+        net: { type: number }
+        gross: { type: number }
+    BookGain:
+      type: object
+      allOf: [{ $ref: "#/components/schemas/Gain" }]
+      properties:
+        name: { type: string }
+        id: { type: string }
+        owner: { type: string }
+        from: { $ref: "#/components/schemas/Version" }
+        unmatched: { $ref: "#/components/schemas/Unmatched" }
+        names:
+          type: array
+          items: { type: object, properties: { symbol: { type: string }, gain: { type: number }, value: { type: number } } }
+        groups:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: integer }
+              size: { type: integer }
+              sample: { $ref: "#/components/schemas/Names" }
+              gain: { type: number }
+              net: { type: number }
+              gross: { type: number }
+              share: { type: number }
+        series: { type: array, description: Pairs of a version and the gain so far., items: { type: array, items: { type: number } } }
+    Gains:
+      type: object
+      properties:
+        from: { $ref: "#/components/schemas/Version" }
+        to: { $ref: "#/components/schemas/Version" }
+        step: { type: integer }
+        view: { type: string }
+        groups_at: { $ref: "#/components/schemas/Version" }
+        count: { type: integer }
+        total: { $ref: "#/components/schemas/Gain" }
+        books: { type: array, items: { $ref: "#/components/schemas/BookGain" } }
+        lost: { $ref: "#/components/schemas/LostBooks" }
     Exposure:
       type: object
       properties:
@@ -1198,6 +1269,8 @@ components:
         period: { type: integer }
         window: { type: integer }
         sd_bp: { type: number }
+        window_sd_bp: { type: number }
+        usual_days: { type: integer }
         count: { type: integer }
         total: { $ref: "#/components/schemas/Stake" }
         lost: { $ref: "#/components/schemas/LostBooks" }
@@ -1205,10 +1278,13 @@ components:
     RuleBody:
       type: object
       properties:
-        when: { enum: [share, loss, move, event] }
+        when: { enum: [pnl, share, sensitivity, move, crowd, event] }
         view: { type: string }
         book: { type: string }
         above: { type: number }
+        deviations: { type: number }
+        steps: { type: integer }
+        size: { type: integer }
         symbols: { $ref: "#/components/schemas/Names" }
         events: { type: array, items: { enum: [formed, grew, broke_up] } }
         to: { $ref: "#/components/schemas/Names" }

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "cli/amount.hpp"
+#include "cli/book_gains.hpp"
 #include "cli/collection.hpp"
 #include "cli/commands.hpp"
 #include "cli/positions_file.hpp"
@@ -191,16 +192,28 @@ void exposure(const Options& options, Publishers& publishers) {
       publishers.ask({.path = exposure_path(options, publishers), .query = query}).value();
   warn_of_lost(answer);
   if (options.json) return fmt::print("{}\n", screen::compact(answer));
-  fmt::print("#{} of {} has {} members at version {}. One deviation is {:.2f} bp over {} s.\n",
+  fmt::print("#{} of {} has {} members at version {}. One deviation is {:.2f} bp over {} s, {}.\n",
              cell_of(answer, "id"), cell_of(answer, "view"), cell_of(answer, "size"),
              cell_of(answer, "version"), answer.at("sd_bp").to_number<double>(),
-             cell_of(answer, "period"));
-  std::vector<TableRow> rows{{"book", "net", "gross", "share", "gain if it rises", "unmatched"}};
+             cell_of(answer, "period"),
+             answer.at("usual_days") == 0 ? "by the window"
+                                          : "at this time of day, by " + cell_of(answer, "usual_days") + " days");
+  auto gains = gains_beside(answer, options.version.empty(), query["view"], publishers);
+  std::vector<TableRow> rows{{"book", "net", "gross", "share", "gain if it rises", "unmatched", "gain today", "on the group"}};
   const auto add = [&](const std::string& name, const json::value& book) {
     rows.push_back({name, money_in(book, "net"), money_in(book, "gross"),
                     percent(number_in(book, "share")), money_in(book, "gain_per_sd"),
                     unmatched_share(book.as_object(), "book_gross")});
+    std::ranges::copy(gains.try_emplace(name, 2).first->second, std::back_inserter(rows.back()));
+    if (const json::value* sides = book.as_object().if_contains("sides")) {
+      for (const json::value& side : sides->as_array()) {
+        rows.back().push_back(money_in(side, "long") + " / " + money_in(side, "short"));
+      }
+    }
   };
+  if (answer.at("total").as_object().contains("sides")) {
+    rows[0].insert(rows[0].end(), {"rising: long / short", "falling: long / short"});
+  }
   for (const json::value& book : answer.at("books").as_array()) {
     add(cell_of(book.as_object(), "id"), book);
   }
@@ -241,6 +254,7 @@ void add_books(CLI::App& app) {
   add_follow(command);
   CLI::App* ranking = add("exposure", "Rank the books by what a group costs them", exposure);
   CLI::App* reading = command.add_subcommand("read", "Print how a file is read, and send nothing");
+  add_pnl(command);
   add_drop(command, "book", "Delete a book, with its past revisions");
 
   for (CLI::App* sub : {showing, putting, changing}) {

@@ -149,6 +149,7 @@ Publishers::Answer Publishers::ask_once(const Request& request) {
   target.params().append({"cluster", cluster_.id});
   for (const auto& [name, value] : request.query) target.params().append({name, value});
   for (const std::string& symbol : request.symbols) target.params().append({"symbol", symbol});
+  for (const std::string& book : request.books) target.params().append({"book", book});
   web::request<web::string_body> message{web::string_to_verb(request.method), target.buffer(), 11,
                                          request.body};
   message.set(web::field::host, screen::url_authority(addresses_[current_]));

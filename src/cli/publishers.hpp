@@ -26,8 +26,9 @@ class Publishers {
     std::map<std::string, std::string> query;
     std::map<std::string, std::string> headers;
     std::string body;
-    /// Each goes into the query as a `symbol`.
+    /// Each goes into the query as a `symbol`, or as a `book`.
     std::vector<std::string> symbols;
+    std::vector<std::string> books;
   };
 
   struct Answer {

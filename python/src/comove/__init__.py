@@ -5,6 +5,7 @@ from comove.cluster import Address, Cluster
 from comove.error import Error, Refused
 from comove.feed import Feed
 from comove.follower import follow
+from comove.gains import BookGain, Gains
 from comove.messages import (
     Event, Graph, Group, Groups, LineLag, Message, Restored, Result, Skipped, Stale,
 )
@@ -22,6 +23,7 @@ __all__ = [
     "Alert",
     "Book",
     "BookExposure",
+    "BookGain",
     "Books",
     "Cluster",
     "Error",
@@ -29,6 +31,7 @@ __all__ = [
     "Exposure",
     "Feed",
     "FrameError",
+    "Gains",
     "Graph",
     "Group",
     "Groups",

@@ -11,6 +11,7 @@ from urllib.parse import quote
 
 from comove.client import Client
 from comove.cluster import Cluster
+from comove.gains import Gains, gains_in
 from comove.messages import known_fields
 from comove.positions import Table, Values, checked, is_table, read_table
 from comove.program import Program
@@ -60,6 +61,8 @@ class Stake:
     gain_per_sd: float
     book_gross: float
     unmatched: Unmatched
+    sides: list[dict[str, float]] | None
+    """In a residual view, the `long` and `short` sums in the rising side and in the falling one."""
 
 
 @dataclass(frozen=True)
@@ -79,6 +82,8 @@ class Exposure:
     period: int
     window: int
     sd_bp: float
+    window_sd_bp: float
+    usual_days: int
     count: int
     total: Stake
     books: list[BookExposure]
@@ -176,6 +181,23 @@ class Books(Client):
         answer["books"] = [_made(BookExposure, each) for each in answer["books"]]
         return Exposure(**known_fields(Exposure, answer))
 
+    def pnl(
+        self, books: str | Iterable[str] | None = None, *, start: int | None = None,
+        end: int | None = None, view: str | None = None, limit: int = 100_000, names: int = 10,
+        every: int | None = None, positions: Literal["then", "now"] = "then",
+    ) -> Gains:
+        """What those books, or all that you may read, have gained after the version `start` and up
+        to `end`. Those are by default midnight UTC and the newest."""
+        query = {"from": start, "to": end, "view": view, "limit": limit, "names": names,
+                 "every": every, "positions": positions}
+        named = [books] if isinstance(books, str) else None if books is None else [*books]
+        if named == []:
+            raise ValueError("books is empty; give None for all")
+        with self._publishers() as publishers:
+            answer = publishers.get(
+                "pnl", {key: it for key, it in (query | {"book": named}).items() if it is not None})
+        return gains_in(answer, _warn_of_lost(answer))
+
     def _send(self, method: str, name: str, body: Document, among_many: bool = False) -> Book:
         with self._publishers() as publishers:
             return _made(Book, publishers.change(method, _path(name), body, {},
@@ -212,4 +234,4 @@ def _warn_of_lost(answer: Document) -> list[str]:
 
 def _made(kind: type[T], document: Document) -> T:
     unmatched = Unmatched(**known_fields(Unmatched, document["unmatched"]))
-    return kind(**known_fields(kind, document | {"unmatched": unmatched}))
+    return kind(**known_fields(kind, {"sides": None} | document | {"unmatched": unmatched}))

@@ -514,6 +514,10 @@ void Api::route_history(const Target& target, const Subject& subject, const Call
     return route_related(target, subject, caller);
   }
   const Format format = target.choice("format", "json", "csv") ? Format::kCsv : Format::kJson;
+  if (route == Route::kPnl) {
+    return risk_.pnl(target, subject, {caller.who, caller.respond, caller.is_waiting},
+                     reply_to(caller, format, "comove-pnl"));
+  }
   if (route == Route::kResults) {
     const auto range = range_of(target, subject, kUsualResultSteps, History::kMaxResultSteps);
     const auto name = fmt::format("comove-{}-{}-{}", documents::name_of(subject.view),

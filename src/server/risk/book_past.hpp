@@ -17,7 +17,4 @@ struct FoundPast {
 /// A present book at the versions after `since`, up to `until`.
 FoundPast find_past(Books& books, const HeadPtr& head, Version since, Version until);
 
-/// The caller may learn what the book has gained in the versions after this one.
-Version counts_after(const BookHead& head, const users::Caller& who);
-
 }  // namespace comove::risk

@@ -40,6 +40,12 @@ Service::Parts& Service::parts() {
   return *parts_;
 }
 
+Gains& Service::gains() {
+  const auto newest = [this] { return market().newest() ? market().newest()->version() : Version{}; };
+  if (!gains_) gains_.emplace(env_, cluster_, self_.name, catalog_, books(), newest, on_news_);
+  return *gains_;
+}
+
 void Service::take(const std::vector<std::string>& keys) {
   if (std::exchange(rewinds_, catalog_.rewinds()) != catalog_.rewinds() && parts_) {
     parts_->books.forget_positions();
@@ -63,6 +69,7 @@ void Service::take(const std::vector<std::string>& keys) {
 
 void Service::tell_news() {
   parts_->alerter.wake();
+  if (gains_) gains_->wake();
   on_news_();
 }
 

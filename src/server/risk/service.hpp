@@ -9,6 +9,7 @@
 
 #include "risk/alerter.hpp"
 #include "risk/folder.hpp"
+#include "risk/gains.hpp"
 
 namespace comove::risk {
 
@@ -35,6 +36,7 @@ class Service {
   Books& books() { return parts().books; }
   AlertLog& alerts() { return parts().alerts; }
   const LiveMarket& market() { return parts().market; }
+  Gains& gains();
   wire::Alerting alerting() const {
     return value_in<wire::Alerting>(catalog_.copy().find(kAlertingKey));
   }
@@ -71,6 +73,7 @@ class Service {
   CatalogClient catalog_;
   std::uint64_t rewinds_ = 0;
   std::optional<Parts> parts_;
+  std::optional<Gains> gains_;
   std::list<Handle> sign_ons_;
 };
 

@@ -26,6 +26,8 @@ class RiskApi {
   bool handle(Route route, const Request& request, const Target& target, const Asker& asker);
   void exposure(const Target& target, const history::Subject& subject, Version version,
                 std::uint64_t group, const Asker& asker, const history::Reply& reply);
+  void pnl(const Target& target, const history::Subject& subject, const Asker& asker,
+           const history::Reply& reply);
 
   risk::Service& service() { return service_; }
 
@@ -63,6 +65,12 @@ class RiskApi {
   Step trade(const Call& call, const risk::TradesBody& body);
   /// Returns what to do instead, unless the book has room for these positions.
   std::optional<Step> make_sure_of_room(const risk::HeadPtr& head, const wire::Positions& given);
+
+  struct GainRequest;
+  Step answer_gains(const std::shared_ptr<GainRequest>& request, const history::Reply& reply);
+  std::optional<Response> choose_books(GainRequest& request);
+  /// Returns false while the view's groups are being read.
+  bool find_groups(GainRequest& request);
 
   void handle_rule(const Request& request, const Call& call, const Asker& asker);
   Step list_rules(const users::Caller& who);

@@ -1,0 +1,190 @@
+"""Books' gains and losses, on real processes, against an independent calculation."""
+
+import csv
+import json
+
+import pandas as pd
+import pytest
+
+from reference import gains
+from reference.exposure import exposure
+from support import LocalCluster, json_lines, wait_for
+from support.api import ask, get
+from support.made_days import MINUTES, STEP, draw_books, trading_days, write_books
+from support.made_market import write_quotes
+from support.small_market import BANKS, ENERGY, start_feed
+
+PRICES = trading_days(3)
+RETURNS, GAPS = gains.changes(PRICES, STEP)
+VERSIONS = [int(version) for version in PRICES.index]
+LAST, MIDNIGHT = VERSIONS[-1], VERSIONS[-1] // gains.DAY * gains.DAY
+# The books trade before each of these rows. One is a morning's first.
+CUTS = [0, 50, MINUTES, 2 * MINUTES + 30, 2 * MINUTES + 31]
+TRADES = {VERSIONS[cut]: draw_books(PRICES.columns, 6, cut) for cut in CUTS}
+
+
+def held(book):
+    trades = {first: dict(books[book][books[book] != 0]) | {"S001": books[book]["S001"]}
+              for first, books in TRADES.items()}
+    return gains.held(PRICES.index, PRICES.columns, trades)
+
+
+def by_name(book, since, until, moves=RETURNS + GAPS):
+    return (held(book) * moves).loc[since + 1:until]
+
+
+def put(cluster, path, body, method="PUT"):
+    status, answer, _ = ask(cluster, method, f"/v1/{path}", body)
+    assert status in (200, 201), answer
+    return answer
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """It is asked all along, so that its sums move on with the feed."""
+    folder = tmp_path_factory.mktemp("gains")
+    quoted = PRICES.set_axis(PRICES.index - STEP)
+    quoted.iloc[2 * MINUTES:, 5] /= 4
+    split = quoted.index[2 * MINUTES] - 3600
+    (folder / "splits.csv").write_text(f"symbol,date,ratio\nS005,{split},4:1\n")
+    flags = ["--searchers", 1, "--step", STEP, "--window", 60, "--min-moves", 5]
+    with LocalCluster(folder / "cluster", *flags) as running:
+        wait_for(lambda: running.get("/v1/cluster")[0] == 200)
+        for cut, end in zip(CUTS, [*CUTS[1:], len(VERSIONS)]):
+            for name, book in TRADES[VERSIONS[cut]].items():
+                values = {symbol: int(it) for symbol, it in book.items() if it or symbol == "S001"}
+                put(running, f"books/{name}", {"positions": values}, "PATCH" if cut else "PUT")
+            path = write_quotes(folder / f"part-{cut}.csv", quoted[cut:end])
+            running.run("feed", path, "--splits", folder / "splits.csv")
+            wait_for(lambda at=end: running.get(f"/v1/results/{VERSIONS[at - 1]}")[0] == 200)
+            get(running, f"/v1/pnl?from={VERSIONS[0]}&book=book-01")
+            get(running, "/v1/pnl")
+        yield running
+
+
+def check(answer, since, until):
+    assert (answer["from"], answer["to"]) == (since, until) and answer["books"]
+    assert answer["books"] == sorted(answer["books"], key=lambda book: book["gain"])
+    for book in answer["books"]:
+        expected = by_name(book["name"], since, until)
+        assert book["gain"] == pytest.approx(expected.sum().sum(), abs=0.3)
+        night = by_name(book["name"], since, until, GAPS).sum().sum()
+        assert book["overnight"] == pytest.approx(night, abs=0.3)
+        assert book["gross"] == held(book["name"]).loc[until].abs().sum()
+        largest = expected.sum().sort_values(key=lambda it: -it.abs())[:10]
+        assert {it["symbol"]: it["gain"] for it in book["names"]} == pytest.approx(dict(largest), abs=0.3)
+        for version, gain in book.get("series", []):
+            assert gain == pytest.approx(expected.loc[:version].sum().sum(), abs=0.3)
+
+
+def test_the_day_so_far_has_its_trades_its_night_and_no_loss_from_a_split(cluster):
+    answer = get(cluster, "/v1/pnl?every=600")
+    check(answer, MIDNIGHT, LAST)
+    assert any(held(book["name"]).at[LAST, "S005"] for book in answer["books"])
+    assert all(book["overnight"] and len(book["series"]) == 12 for book in answer["books"])
+    assert answer["total"]["gain"] == pytest.approx(sum(it["gain"] for it in answer["books"]), abs=0.05)
+    assert get(cluster, "/v1/pnl?limit=2")["total"] == answer["total"]
+
+
+def test_groups_have_what_their_members_gained(cluster):
+    listed = {it["id"]: it["members"] for it in get(cluster, f"/v1/results/{LAST}")["groups"]}
+    for book in get(cluster, "/v1/pnl")["books"]:
+        assert book["groups"]
+        for group in book["groups"]:
+            members = listed[group["id"]]
+            gain = by_name(book["name"], MIDNIGHT, LAST)[members].sum().sum()
+            assert group["gain"] == pytest.approx(gain, abs=0.3)
+            assert group["net"] == held(book["name"]).loc[LAST, members].sum()
+
+
+def test_exposure_goes_by_the_time_of_day(cluster):
+    group = get(cluster, f"/v1/results/{LAST}")["groups"][0]
+    answer = get(cluster, f"/v1/results/{LAST}/groups/{group['id']}/exposure")
+    series, scales = RETURNS[group["members"]].mean(axis=1)[-60:], gains.scales(RETURNS)[-60:]
+    sd = scales[LAST] * (((series - series.mean()) / scales) ** 2).sum() ** 0.5 / 59**0.5
+    assert (answer["usual_days"], answer["sd_bp"]) == (2, pytest.approx(1e4 * sd, rel=1e-4))
+    for book in answer["books"]:
+        plain = exposure(RETURNS, group["members"], dict(held(book["name"]).loc[LAST]), 60)
+        assert answer["window_sd_bp"] == pytest.approx(plain["sd_bp"], rel=1e-4)
+        expected = plain["gain_per_sd"] * 1e4 * sd / plain["sd_bp"]
+        assert book["gain_per_sd"] == pytest.approx(expected, rel=1e-3)
+
+
+def test_any_past_range_is_right_also_after_a_restart(cluster):
+    for _ in range(2):
+        check(get(cluster, f"/v1/pnl?from={VERSIONS[0]}&book=book-01&book=book-02"), VERSIONS[0], LAST)
+        for since, until in (VERSIONS[20], VERSIONS[200]), (VERSIONS[49], VERSIONS[50]):
+            check(get(cluster, f"/v1/pnl?from={since}&to={until + 7}&every=3600"), since, until)
+        cluster.stop()
+        cluster.start()
+        wait_for(lambda: cluster.get("/v1/pnl")[0] == 200)
+
+
+def test_a_new_book_counts_from_now_unless_its_positions_are_tried_on_the_past(cluster):
+    put(cluster, "books/late", {"positions": {"S003": 1e6, "NONE": -5}})
+    (book,) = get(cluster, "/v1/pnl?book=late")["books"]
+    assert (book["from"], book["gain"], book["gross"]) == (LAST, 0, 1_000_005)
+    assert book["unmatched"] == {"size": 1, "gross": 5}
+    assert get(cluster, f"/v1/pnl?book=late&to={VERSIONS[-2]}")["books"] == []
+    (book,) = get(cluster, "/v1/pnl?book=late&positions=now")["books"]
+    assert book["gain"] == pytest.approx(1e6 * (RETURNS + GAPS).S003.loc[MIDNIGHT:].sum(), abs=0.3)
+    ask(cluster, "DELETE", "/v1/books/late")
+
+
+def test_the_command_and_the_csv_have_the_same_figures(cluster):
+    answer = get(cluster, "/v1/pnl")
+    worst = answer["books"][0]
+    assert json.loads(cluster.run("books", "pnl", "--json").stdout) == answer
+    shown = cluster.run("books", "pnl", worst["name"], "--every", 1800).stdout
+    assert f"{worst['gain']:,.0f}" in shown and worst["names"][0]["symbol"] in shown
+    assert f"{worst['gain']:,.0f}" in cluster.run("books", "exposure").stdout
+    rows = list(csv.DictReader(ask(cluster, "GET", "/v1/pnl?format=csv")[1].lstrip("\ufeff").splitlines()))
+    assert [(it["book"], float(it["gain"])) for it in rows] == [
+        (it["name"], it["gain"]) for it in answer["books"]]
+
+
+@pytest.mark.parametrize("query, status, words", [
+    ("book=none", 404, "no book none"),
+    ("every=90", 400, "multiple of 60"),
+    (f"from={LAST}&to={LAST - 600}", 400, "after to"),
+    ("from=1", 400, "366 days"),
+    (f"from={VERSIONS[0]}&every=60", 400, "2000 points"),
+])
+def test_a_bad_question_is_refused(cluster, query, status, words):
+    given, error, _ = ask(cluster, "GET", f"/v1/pnl?{query}")
+    assert given == status and words in error["reason"]
+
+
+def test_live_alerts_equal_the_replays_and_the_apis_figures(tmp_path):
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--window", 60) as cluster:
+        wait_for(lambda: cluster.get("/v1/cluster")[0] == 200)
+        books = pd.DataFrame({"long": 1e6, "short": -1e6}, [*ENERGY, *BANKS])
+        for name, book in books.items():
+            put(cluster, f"books/{name}", {"positions": dict(book)})
+        put(cluster, "books/busy", {"positions": {"XOM": 1e6}})
+        start_feed(cluster)
+        wait_for(cluster.latest)
+
+        def alerts(*names):
+            found = get(cluster, "/v1/alerts?after=0&limit=5000")["alerts"]
+            return [it for it in found if it["kind"] == "pnl" and it["rule"] in names]
+
+        rule = {"when": "pnl", "steps": 5, "above": 0}
+        for name in books:
+            put(cluster, f"rules/{name}", rule | {"book": name})
+        first = wait_for(lambda: alerts(*books))[0]
+        flags = ["--rule", json.dumps(rule), "--books", write_books(tmp_path / "books.csv", books)]
+        span = ["--from", first["version"], "--to", first["version"], "--json"]
+        (replayed,) = json_lines(cluster.run("replay", *flags, *span).stdout)
+        assert (replayed["value"], replayed["members"]) == (first["value"], first["members"])
+
+        for number in range(3):
+            traded = put(cluster, "books/busy", {"positions": {BANKS[number]: -3e6}}, "PATCH")
+            wait_for(lambda it=traded: cluster.latest()["version"] >= it["first_version"])
+        put(cluster, "rules/busy", rule | {"book": "busy"})
+        alert = wait_for(lambda: alerts("busy"))[0]
+        span = f"from={alert['version'] - 5}&to={alert['version']}"
+        book = get(cluster, f"/v1/pnl?book=busy&{span}")["books"][0]
+        assert alert["value"] == pytest.approx(book["gain"], abs=0.01)
+        lost = {it["symbol"]: it["gain"] for it in book["names"] if it["gain"] < 0}
+        assert dict(zip(alert["members"], alert["member_gains"])) == pytest.approx(lost, abs=0.01)
