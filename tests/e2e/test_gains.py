@@ -138,7 +138,7 @@ def test_the_command_and_the_csv_have_the_same_figures(cluster):
     shown = cluster.run("books", "pnl", worst["name"], "--every", 1800).stdout
     assert f"{worst['gain']:,.0f}" in shown and worst["names"][0]["symbol"] in shown
     assert f"{worst['gain']:,.0f}" in cluster.run("books", "exposure").stdout
-    rows = list(csv.DictReader(ask(cluster, "GET", "/v1/pnl?format=csv")[1].lstrip("\ufeff").splitlines()))
+    rows = list(csv.DictReader(cluster.get("/v1/pnl?format=csv")[1].lstrip("\ufeff").splitlines()))
     assert [(it["book"], float(it["gain"])) for it in rows] == [
         (it["name"], it["gain"]) for it in answer["books"]]
 
