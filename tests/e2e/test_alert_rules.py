@@ -68,9 +68,9 @@ def test_no_rule_is_made_for_a_destination_that_is_dropped_at_that_moment(cluste
 
 def test_rules_on_a_list_view_give_the_figures_of_its_results(cluster):
     put(cluster, "views/desk", {"symbols": ENERGY + BANKS})
-    put(cluster, "rules/sensitivity", {"view": "desk", "when": "sensitivity", "book": "alpha", "above": 2000})
+    put(cluster, "rules/touchy", CROWDED | {"view": "desk", "when": "sensitivity", "above": 2000})
     put(cluster, "rules/move", {"view": "desk", "when": "move", "above": 0.1, "symbols": ["GS"]})
-    alert = wait_for(lambda: inbox(cluster, "sensitivity", "sensitivity"))[0]
+    alert = wait_for(lambda: inbox(cluster, "touchy", "sensitivity"))[0]
     path = f"/v1/results/{alert['version']}/groups/{alert['group']}/exposure?view=desk"
     books = {book["name"]: book for book in get(cluster, path)["books"]}
     assert alert["value"] == pytest.approx(books["alpha"]["gain_per_sd"])
