@@ -207,6 +207,7 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
       (terms.when() == wire::Rule::EVENT && !arrival.events)) {
     return "skipped";
   }
+  if (is_about_book(terms) && !rights.book) return kNoSuchBook;
   CheckedBook book;
   FoundPast found;
   if (rights.book) {

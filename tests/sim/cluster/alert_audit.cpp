@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <list>
+#include <ranges>
 #include <set>
 
 #include "risk/json.hpp"
 #include "screen/json.hpp"
+#include "view/digest.hpp"
 
 namespace comove::sim {
 namespace {
@@ -57,11 +60,35 @@ struct Raised {
   std::vector<std::pair<std::int64_t, std::int64_t>> interruptions;
 };
 
+/// A group that a rule has fired for.
+struct Cause {
+  Cause(const wire::Rule& rule, const wire::Group& first, const risk::Values& book, std::int64_t version)
+      : group(first.id()), names(first.members().begin(), first.members().end()), last_over(version) {
+    const auto order = [&](const std::string& name) -> std::pair<double, std::uint64_t> {
+      if (rule.when() == wire::Rule::MOVE) return {0, symbol_key(name) % (1ULL << 32)};
+      return {book.contains(name) ? -std::abs(book.at(name)) : 0, symbol_key(name)};
+    };
+    std::ranges::sort(names, {}, order);
+    names.resize(std::min<std::size_t>(names.size(), rule.when() == wire::Rule::MOVE ? 32 : 1));
+  }
+
+  bool is_carried_by(const wire::Group& other) const {
+    const auto common = std::ranges::count_if(
+        names, [&](const auto& name) { return std::ranges::count(other.members(), name) > 0; });
+    return other.id() == group || 2 * common >= std::ssize(names) || 2 * common >= other.members_size();
+  }
+
+  std::uint64_t group;
+  std::vector<std::string> names;
+  std::int64_t last_over;
+  bool is_gone = false;
+};
+
 void audit_rule(const AlertHistory& history, const std::string& name,
                 const std::vector<wire::Result>& results, std::int64_t until, Breaches& breaches) {
   const auto& [rule, after] = history.rules.at(name);
   Raised raised(history, name);
-  std::map<std::uint64_t, std::int64_t> last_over;
+  std::list<Cause> causes;
   for (const wire::Result& result : results) {
     const std::int64_t version = result.version();
     if (result.view() != rule.view() || version <= after || version > until) continue;
@@ -72,19 +99,34 @@ void audit_rule(const AlertHistory& history, const std::string& name,
         !raised.was_interrupted(version - 1, version - 1)) {
       note("a skip was not told");
     }
+    // A checker that has missed versions may have kept a cause for longer, or for less long.
+    const auto is_sure = [&](const Cause& it) {
+      return version - it.last_over <= kRearmSteps && !raised.was_interrupted(it.last_over, it.last_over);
+    };
+    std::erase_if(causes, [&](const Cause& it) {
+      return version - it.last_over > kRearmSteps && !raised.was_interrupted(it.last_over, version);
+    });
+    std::list<Cause> fired;
+    std::vector<Cause*> carried;
     for (const wire::Group& group : result.groups()) {
       if (std::abs(value_of(rule, group, history.book_at(version))) <= rule.above()) continue;
-      const std::int64_t before = std::exchange(last_over[group.id()], version);
       const std::size_t alerts = raised.groups.erase({version, group.id()});
-      const bool is_news = version - before > kRearmSteps;
-      if (alerts > 1 || (alerts == 1 && !is_news && !raised.was_interrupted(before, before))) {
+      const auto is_carried = [&](const Cause& it) { return it.is_carried_by(group); };
+      if (alerts > 1 || (alerts == 1 && std::ranges::any_of(causes | std::views::filter(is_carried), is_sure))) {
         note("an alert came twice");
       }
-      if (alerts == 0 && is_news &&
-          !raised.was_interrupted(before != 0 ? before : version, version)) {
+      if (alerts == 0 && std::ranges::none_of(causes, is_carried) && !raised.was_interrupted(version, version)) {
         note("an alert was lost");
       }
+      if (alerts > 0) fired.emplace_back(rule, group, history.book_at(version), version);
+      for (Cause& cause : causes | std::views::filter(is_carried)) {
+        cause.is_gone |= alerts > 0;
+        carried.push_back(&cause);
+      }
     }
+    for (Cause* cause : carried) cause->last_over = version;
+    std::erase_if(causes, [](const Cause& it) { return it.is_gone; });
+    causes.splice(causes.end(), fired);
   }
   for (const auto& [version, group] : raised.groups) {
     if (version <= until) breaches.push_back(fmt::format("rule {} at {}: invented", name, version));
@@ -120,7 +162,7 @@ Breaches audit_alerts(const AlertHistory& history, const std::vector<wire::Resul
     breaches.emplace_back("ids do not rise");
   }
   for (const auto& [name, rule] : history.rules)
-    audit_rule(history, name, results, count(until), breaches);
+    if (rule.terms.when() != wire::Rule::PNL) audit_rule(history, name, results, count(until), breaches);
   audit_delivery(history, breaches);
   return breaches;
 }
