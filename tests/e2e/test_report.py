@@ -22,9 +22,9 @@ def cluster(tmp_path_factory):
         wait_for(lambda: (result := running.latest()) and not result["late"])
         for name, positions in BOOKS.items():
             assert ask(running, "PUT", f"/v1/books/{name}", {"positions": positions})[0] == 201
-        for name, rule in ("held", {"when": "share", "above": 0.5}), (
-                "lost", {"when": "pnl", "steps": 1, "above": 1}):
-            assert ask(running, "PUT", f"/v1/rules/{name}", rule)[0] == 201
+            for rule in {"when": "share", "above": 0.5}, {"when": "pnl", "steps": 1, "above": 1}:
+                path = f"/v1/rules/{rule['when']}{name}"
+                assert ask(running, "PUT", path, rule | {"book": name})[0] == 201
         wait_for(lambda: get(running, "/v1/inbox?kind=share,pnl")["count"] >= 4)
         yield running
 

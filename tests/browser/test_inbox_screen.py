@@ -32,7 +32,7 @@ def running(tmp_path_factory):
         wait_for(lambda: (result := cluster.latest()) and not result["late"])
         for name in BOOKS:
             put(cluster, f"books/{name}", {"positions": {MARKUP: 1234567.89, "XOM": -1000}})
-        put(cluster, "rules/all", {"when": "share", "above": 0.5})
+            put(cluster, f"rules/{name}", {"when": "share", "book": name, "above": 0.5})
         wait_for(lambda: books_in(cluster, "open") == set(BOOKS))
         yield cluster
 
@@ -104,7 +104,7 @@ def test_the_ranking_has_each_books_gain_and_leads_to_its_causes(page, cluster):
     page.visit(cluster, f"?at={version}")
     wait_for(lambda: page.texts(".ranks .today")[1:] and page.texts(".ranks .today")[1] != "–")
     name = page.texts(".ranks .name")[1]
-    midnight = page.run("return new Date(1000 * arguments[0] - 1).setHours(0, 0, 0, 0) / 1000", version)
+    midnight = page.run(f"return new Date({1000 * version - 1}).setHours(0, 0, 0, 0) / 1000")
     (book,) = get(cluster, f"/v1/pnl?book={name}&from={midnight}&to={version}")["books"]
     today = page.element(".ranks tr:nth-child(2) .today").get_attribute("title")
     assert number(today) == pytest.approx(book["gain"], abs=0.0051)
