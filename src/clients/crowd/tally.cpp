@@ -85,6 +85,7 @@ void Tally::merge(const Tally& other) {
   latency_.merge(other.latency_);
   whole_latency_.merge(other.whole_latency_);
   link_waits_.merge(other.link_waits_);
+  add_outage(other.longest_outage_);
   delivery_.merge(other.delivery_);
   spread_.merge(other.spread_);
   for (std::size_t stage = 0; stage < kStages.size(); ++stage) {
@@ -153,6 +154,7 @@ std::string Tally::to_json(std::uint64_t screens, Duration clock_error) const {
                           {"graphs_missing", graphs_missing_},
                           {"links_made", link_waits_.samples()},
                           {"longest_link_wait_ms", at(link_waits_, 1, link_waits_.samples())},
+                          {"longest_outage_ms", longest_outage_ / 1ms},
                           {"failed_dials", closed_ - disconnects_},
                           {"disconnects", disconnects_},
                           {"moves", moves_},

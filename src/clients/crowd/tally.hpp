@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -47,6 +48,8 @@ class Tally {
   void add_move() { ++moves_; }
   /// Counts how long a screen was without one of its links, at its start or after a disconnect.
   void add_link(Duration wait) { link_waits_.add(to_millis(wait)); }
+  /// The same for a time without any link.
+  void add_outage(Duration wait) { longest_outage_ = std::max(longest_outage_, wait); }
   /// `other` is of the same view.
   void merge(const Tally& other);
   /// Adds all that the `screens` of another view have received.
@@ -72,6 +75,7 @@ class Tally {
   Histogram latency_;
   Histogram whole_latency_;
   Histogram link_waits_;
+  Duration longest_outage_{};
   /// The part of the first after the result was decided.
   Histogram delivery_;
   Histogram spread_;

@@ -29,7 +29,14 @@ constexpr int kIdleChecks = Merger::kMaxSilence / kCheckPeriod - 1;
 /// crowd does not come back in waves.
 constexpr Duration kRetryPause = 200ms;
 
-Client::Options checked(Client::Options options) {
+/// A dial that has had no answer for this many checks no longer holds up the other links.
+constexpr int kTurnChecks = 2;
+
+bool is_list_view(const Cluster& cluster, const std::string& view) {
+  return !view.empty() && wire::find_view(cluster.settings, view) == nullptr;
+}
+
+Client::Options checked(const Cluster& cluster, Client::Options options) {
   if (options.publishers.empty()) {
     throw Error("the cluster file lists no publisher");
   }
@@ -37,6 +44,15 @@ Client::Options checked(Client::Options options) {
     throw Error("\"{}\" is not the name of a view", options.view);
   }
   options.links = std::clamp<std::size_t>(options.links, 1, options.publishers.size());
+  if (is_list_view(cluster, options.view)) {
+    const std::vector<Address> all = std::exchange(options.publishers, {});
+    std::vector<std::string> addresses(all.size());
+    std::ranges::transform(all, addresses.begin(), url_authority);
+    for (const std::size_t place : order_for(options.view, addresses)) {
+      options.publishers.push_back(all[place]);
+    }
+    options.first = 0;
+  }
   return options;
 }
 
@@ -81,7 +97,10 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
   void start() {
     resolve(stream_.get_executor(), address_, then([this](const auto& endpoints) {
               asio::async_connect(stream_.next_layer().socket(), endpoints,
-                                  then([this](const auto&) { secure(); }));
+                                  then([this](const auto&) {
+                                    has_connected_ = true;
+                                    if (client_.note_answer(link_)) secure();
+                                  }));
             }));
   }
 
@@ -95,6 +114,13 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
 
   /// Call at each check. Says whether nothing has come for kIdleChecks of them.
   bool note_check() { return ++idle_checks_ >= kIdleChecks; }
+
+  bool has_connected() const { return has_connected_; }
+  bool is_queued() const {
+    return stream_.next_layer().is_queued() && client_.cluster_.credentials.secured();
+  }
+  /// Whether the attempt may yet succeed soon, or in its turn.
+  bool is_promising() const { return is_queued() || idle_checks_ < kTurnChecks; }
 
   bool can_probe() const { return stream_.is_open() && !probing_; }
 
@@ -156,6 +182,7 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
   beast::websocket::response_type response_;
   beast::flat_buffer buffer_;
   int idle_checks_ = 0;
+  bool has_connected_ = false;
   bool probing_ = false;
   bool closed_ = false;
 };
@@ -171,19 +198,17 @@ std::vector<Address> publisher_addresses(const Cluster& cluster) {
 Client::Client(SystemEnv& env, const Cluster& cluster, Options options, Handlers handlers)
     : env_(env),
       cluster_(cluster),
-      options_(checked(std::move(options))),
+      options_(checked(cluster, std::move(options))),
       handlers_(std::move(handlers)),
       zones_(zones_of(cluster, options_.publishers)),
-      slots_(options_.links),
-      merger_(wire::step_of(cluster.settings), options_.links, env.now(), options_.after,
+      slots_(std::clamp<std::size_t>(2, options_.links, zones_.size())),
+      merger_(wire::step_of(cluster.settings), slots_.size(), env.now(), options_.after,
               options_.view),
       timer_(env.every(kCheckPeriod, [this] { check(); })) {
-  std::vector<std::size_t> taken;
+  const std::vector<std::size_t> homes = first_choices(zones_, options_.first, options_.links);
   for (std::size_t link = 0; link < slots_.size(); ++link) {
-    slots_[link].publisher =
-        link == 0 ? options_.first % zones_.size() : next_publisher(zones_, taken.back(), taken, 0);
-    taken.push_back(slots_[link].publisher);
-    dial(link);
+    slots_[link].publisher = slots_[link].home = homes[number_of(link)];
+    link < options_.links ? dial_in_turn(link) : put_aside(link);
   }
 }
 
@@ -193,6 +218,76 @@ Client::~Client() {
       slot.connection->close();
     }
   }
+}
+
+void Client::dial_in_turn(std::size_t link) {
+  const auto is_calling = [](const Slot& other) {
+    return other.connection && other.connection->is_promising();
+  };
+  slots_[link].is_held =
+      std::ranges::none_of(slots_, &Slot::is_up) && std::ranges::any_of(slots_, is_calling);
+  if (!slots_[link].is_held) dial(link);
+}
+
+void Client::dial_held() {
+  for (std::size_t link = 0; link < slots_.size(); ++link) {
+    if (slots_[link].is_held) dial_in_turn(link);
+  }
+}
+
+/// After an outage, screens would otherwise stay with whichever publisher was back first.
+bool Client::note_answer(std::size_t link) {
+  const auto is_away = [](const Slot& each) { return each.publisher != each.home; };
+  Slot& slot = slots_[link];
+  const bool starts_afresh =
+      std::exchange(slot.is_adrift, false) && is_away(slot) &&
+      std::ranges::none_of(slots_, [&](const Slot& other) {
+        return &other != &slot && other.connection && is_away(other);
+      });
+  if (!starts_afresh) return true;
+  std::exchange(slot.connection, nullptr)->close();
+  for (std::size_t each = 0; each < slots_.size(); ++each) {
+    Slot& other = slots_[each];
+    if (other.connection || other.is_unused) continue;
+    other = {.publisher = other.home,
+             .home = other.home,
+             .retry = env_.after(retry_pause(), [this, each] { dial_in_turn(each); })};
+  }
+  return false;
+}
+
+Duration Client::retry_pause() {
+  return kRetryPause + Duration(env_.entropy() % kRetryPause.count());
+}
+
+void Client::set_up(std::size_t link, bool is_up) {
+  const auto is_number_up = [&] {
+    return slots_.size() > options_.links ? std::ranges::any_of(slots_, &Slot::is_up)
+                                          : slots_[link].is_up;
+  };
+  const bool was_up = is_number_up();
+  slots_[link].is_up = is_up;
+  if (was_up != is_number_up() && handlers_.on_link) handlers_.on_link(number_of(link), is_up);
+}
+
+bool Client::is_trying_two() const {
+  return slots_.size() > options_.links && std::ranges::none_of(slots_, &Slot::is_unused);
+}
+
+void Client::try_second() {
+  const std::size_t link = slots_[0].is_unused ? 0 : 1;
+  const std::vector<std::size_t> taken = taken_beside(link);
+  slots_[link].is_unused = false;
+  slots_[link].publisher = next_publisher(zones_, taken.front(), taken, 0);
+  dial(link);
+}
+
+void Client::put_aside(std::size_t link) {
+  Slot& slot = slots_[link];
+  if (slot.connection) slot.connection->close();
+  set_up(link, false);
+  slot = {.home = slot.home, .is_unused = true};
+  merger_.put_aside(link);
 }
 
 void Client::dial(std::size_t link) {
@@ -208,7 +303,7 @@ void Client::dial(std::size_t link) {
   if (const auto graphs = merger_.graphs_covered()) {
     target.params().append({"graphs_after", std::to_string(count(*graphs))});
   }
-  if (link > 0) target.params().append({"spare", "true"});
+  if (number_of(link) > 0) target.params().append({"spare", "true"});
   Slot& slot = slots_[link];
   merger_.dialing(link, read_clock());
   slot.connection = std::make_shared<Connection>(*this, link, options_.publishers[slot.publisher],
@@ -226,12 +321,15 @@ void Client::receive(std::size_t link, std::string_view text) {
   notice_pause();
   Slot& slot = slots_[link];
   slot.failures = 0;
-  if (!std::exchange(slot.is_up, true) && handlers_.on_link) handlers_.on_link(link, true);
+  if (!slot.is_up) {
+    set_up(link, true);
+    dial_held();
+  }
   failed_.clear();
   refusal_.reset();
   const bool is_settings = message.type != Message::Type::kResult && !message.view.empty();
   if (handlers_.on_arrival && !is_settings) {
-    handlers_.on_arrival(link, options_.publishers[slot.publisher], text, message);
+    handlers_.on_arrival(number_of(link), options_.publishers[slot.publisher], text, message);
   }
   const Instant judged = read_clock();
   const std::vector<std::string> move_to = std::move(message.move_to);
@@ -240,12 +338,13 @@ void Client::receive(std::size_t link, std::string_view text) {
     if (shown.type == Message::Type::kResult) {
       shown.age += read_clock() - judged;
       shown.late = shown.age > kLateAfter;
+      if (is_trying_two()) put_aside(1 - link);
     }
     handlers_.on_message(shown);
   }
   if (merger_.is_astray(link)) {
     drop(link, "another view is its first");
-  } else if (!move_to.empty() && merger_.may_leave(link, judged)) {
+  } else if (!move_to.empty() && !is_trying_two() && merger_.may_leave(link, judged)) {
     move(link, move_to);
   }
 }
@@ -253,7 +352,7 @@ void Client::receive(std::size_t link, std::string_view text) {
 std::vector<std::size_t> Client::taken_beside(std::size_t link) const {
   std::vector<std::size_t> taken;
   for (const Slot& other : slots_) {
-    if (&other != &slots_[link]) taken.push_back(other.publisher);
+    if (&other != &slots_[link] && !other.is_unused) taken.push_back(other.publisher);
   }
   return taken;
 }
@@ -274,10 +373,12 @@ void Client::move(std::size_t link, const std::vector<std::string>& addresses) {
 }
 
 void Client::drop(std::size_t link, std::string_view reason, bool refused) {
+  if (is_trying_two()) return put_aside(link);
   Slot& slot = slots_[link];
+  const bool was_listening = slot.connection->has_connected();
   std::exchange(slot.connection, nullptr)->close();
   merger_.closed(link);
-  if (std::exchange(slot.is_up, false) && handlers_.on_link) handlers_.on_link(link, false);
+  set_up(link, false);
   const std::size_t publishers = options_.publishers.size();
   const Address& failed = options_.publishers[slot.publisher];
   failed_.insert(slot.publisher);
@@ -285,9 +386,10 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
     refusal_ = {failed, std::string{reason}};
   }
   slot.publisher = next_publisher(zones_, slot.publisher, taken_beside(link), ++slot.failures);
-  const bool all_tried = slot.failures > publishers - slots_.size();
-  const Duration pause = kRetryPause + Duration(env_.entropy() % kRetryPause.count());
-  slot.retry = env_.after(all_tried ? pause : 0s, [this, link] { dial(link); });
+  const bool all_tried = slot.failures > publishers - options_.links;
+  slot.is_adrift = all_tried && !was_listening;
+  slot.retry = env_.after(all_tried ? retry_pause() : 0s, [this, link] { dial_in_turn(link); });
+  dial_held();
   if (!handlers_.on_close) {
     return;
   }
@@ -318,11 +420,12 @@ void Client::notice_pause() {
 void Client::check() {
   notice_pause();
   const Instant now = read_clock();
-  const bool has_spare = options_.publishers.size() > slots_.size();
+  const bool has_spare = options_.publishers.size() > options_.links;
   for (std::size_t link = 0; link < slots_.size(); ++link) {
     if (!slots_[link].connection) {
       continue;
     }
+    if (slots_[link].connection->is_queued()) merger_.queued(link);
     if (slots_[link].connection->note_check() && merger_.is_silent(link, now)) {
       drop(link, "it went silent");
     } else if (has_spare && merger_.should_move(link, now)) {
@@ -330,6 +433,12 @@ void Client::check() {
     } else {
       probe(link);
     }
+  }
+  dial_held();
+  if (const auto last = merger_.overdue_after(now);
+      last && slots_.size() > options_.links && !is_trying_two() &&
+      std::ranges::any_of(slots_, &Slot::is_up) && std::exchange(tried_after_, last) != last) {
+    try_second();
   }
   if (const auto stale = merger_.check(now)) {
     handlers_.on_message(*stale);

@@ -33,10 +33,12 @@ class Client {
     /// Empty for the view that is the cluster's first when we first hear from it.
     std::string view;
     std::optional<Version> after;
-    /// Tried in turn, starting with number `first`. The links keep to different zones.
+    /// Tried in turn, starting with number `first`, or for a list view as order_for() has them. The
+    /// links keep to different zones.
     std::vector<Address> publishers;
     std::size_t first = 0;
-    /// How many publishers to listen to at once. With two, losing one costs no time at all.
+    /// How many publishers to listen to at once. With two, losing one costs no time at all. With
+    /// one, another is tried beside it when a result is overdue, and the quicker is kept.
     std::size_t links = 2;
     /// Whether to ask for the lean stream. The handlers get full lists of members either way.
     bool lean = true;
@@ -77,13 +79,34 @@ class Client {
   class Connection;
   struct Slot {
     std::size_t publisher = 0;
+    /// Its first choice.
+    std::size_t home = 0;
     std::size_t failures = 0;
     bool is_up = false;
+    /// It has found no publisher listening, so where it is now is chance.
+    bool is_adrift = false;
+    /// It is to dial once no other link is calling.
+    bool is_held = false;
+    /// A screen with one link has a second slot, which is mostly unused.
+    bool is_unused = false;
     std::shared_ptr<Connection> connection;
     Handle retry;
   };
 
+  /// While no link is up they call one at a time, so all screens of a crowd get one link first.
+  void dial_in_turn(std::size_t link);
+  void dial_held();
   void dial(std::size_t link);
+  /// Its publisher listens. False if the link starts afresh instead.
+  bool note_answer(std::size_t link);
+  void set_up(std::size_t link, bool is_up);
+  /// The link's number for the handlers and the publisher.
+  std::size_t number_of(std::size_t link) const { return link % options_.links; }
+  /// Whether a screen with one link is trying a second.
+  bool is_trying_two() const;
+  void try_second();
+  void put_aside(std::size_t link);
+  Duration retry_pause();
   void receive(std::size_t link, std::string_view text);
   void drop(std::size_t link, std::string_view reason, bool refused = false);
   void move(std::size_t link, const std::vector<std::string>& addresses);
@@ -107,6 +130,8 @@ class Client {
   std::set<std::size_t> failed_;
   std::optional<std::pair<Address, std::string>> refusal_;
   Merger merger_;
+  /// The result after which a second link was last tried.
+  std::optional<Version> tried_after_;
   WallLead wall_lead_{env_};
   Duration unseen_pauses_{};
   Instant ran_at_ = env_.now();

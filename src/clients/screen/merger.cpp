@@ -225,9 +225,14 @@ bool Merger::is_silent(std::size_t link, Instant now) const {
   return now - links_.at(link).heard > links_.at(link).patience;
 }
 
+std::optional<Version> Merger::overdue_after(Instant now) const {
+  if (stale_ || last_result_ == Version{} || now < fresh_until_ - kStaleMargin + kOverdue) return {};
+  return last_result_;
+}
+
 bool Merger::may_leave(std::size_t link, Instant now) const {
   return std::ranges::all_of(links_, [&](const LinkState& other) {
-    return &other == &links_.at(link) ||
+    return &other == &links_.at(link) || other.is_unused ||
            (other.open && !other.stale && now - other.heard <= kHeartbeatPeriod);
   });
 }

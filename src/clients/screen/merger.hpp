@@ -27,6 +27,8 @@ class Merger {
   /// Each attempt that times out doubles the next one's time, up to this. Otherwise a crowd whose
   /// handshakes queue for longer than the limit would give up and queue again for ever.
   static constexpr Duration kMaxDialTime = 24s;
+  /// A result is overdue from this long after the time at which the last would have had it come.
+  static constexpr Duration kOverdue = 250ms;
   static constexpr Duration kProbePeriod = 5s;
   /// How long we stay with a publisher that has been stale from the start.
   static constexpr Duration kStalePatience = 5s;
@@ -47,6 +49,8 @@ class Merger {
   /// Call before each attempt to connect, and closed() when the attempt or connection ends.
   void dialing(std::size_t link, Instant now);
   void closed(std::size_t link);
+  /// The link is closed, and the screen does without it until it is dialled again.
+  void put_aside(std::size_t link) { links_.at(link) = {.is_unused = true}; }
 
   /// What to show now: results, skips and graphs, and perhaps a stale message. Ages are corrected.
   /// Graphs are shown once and in order, each after its result.
@@ -63,7 +67,13 @@ class Merger {
   /// Whether to send a probe on this link now. The caller must do so if it says yes.
   bool take_probe(std::size_t link, Instant now);
 
+  /// The link's publisher has said that the attempt is in its queue, so it gets kMaxDialTime.
+  void queued(std::size_t link) { links_.at(link).patience = kMaxDialTime; }
+
   bool is_silent(std::size_t link, Instant now) const;
+
+  /// The last result, if the next is overdue and nobody has said why.
+  std::optional<Version> overdue_after(Instant now) const;
 
   /// Whether the link carries another view. It is not listened to, and must be dialled anew.
   bool is_astray(std::size_t link) const { return links_.at(link).astray; }
@@ -82,6 +92,7 @@ class Merger {
     bool open = false;
     bool had_result = false;
     bool astray = false;
+    bool is_unused = false;
     /// The publisher's reason, while it says that it is stale.
     std::optional<std::string> stale;
     std::optional<Instant> probed;

@@ -1,9 +1,45 @@
 #include "screen/rotation.hpp"
 
 #include <algorithm>
-#include <vector>
+#include <cstdint>
+#include <functional>
+#include <numeric>
 
 namespace comove::screen {
+namespace {
+
+constexpr std::uint32_t kFnvBasis = 2166136261;
+
+/// FNV-1a, which any client can have in a line.
+std::uint32_t hash_of(std::string_view text, std::uint32_t hash = kFnvBasis) {
+  for (const char each : text) hash = (hash ^ static_cast<unsigned char>(each)) * 16777619;
+  return hash;
+}
+
+}  // namespace
+
+std::vector<std::size_t> order_for(std::string_view view, std::span<const std::string> addresses) {
+  const std::string_view name = view.substr(0, view.find('@'));
+  std::vector<std::uint32_t> ranks;
+  ranks.reserve(addresses.size());
+  for (const std::string& address : addresses) {
+    // Names and addresses that differ only at their ends would otherwise be ranked alike.
+    ranks.push_back(hash_of(name, hash_of(address, hash_of(name, hash_of(address)))));
+  }
+  std::vector<std::size_t> order(addresses.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::less{}, [&](std::size_t place) { return ranks[place]; });
+  return order;
+}
+
+std::vector<std::size_t> first_choices(std::span<const std::string> zones, std::size_t first,
+                                       std::size_t links) {
+  std::vector<std::size_t> taken{first % zones.size()};
+  while (taken.size() < std::min(links, zones.size())) {
+    taken.push_back(next_publisher(zones, taken.back(), taken, 0));
+  }
+  return taken;
+}
 
 std::size_t next_publisher(std::span<const std::string> zones, std::size_t last,
                            std::span<const std::size_t> taken, std::size_t failures) {

@@ -182,12 +182,16 @@ Transport::Progress Transport::receive(asio::mutable_buffer into) {
   if (is_exhausted_) return {.wait = Socket::wait_read};
   const ssize_t bytes = ::recv(socket_.native_handle(), into.data(), into.size(), MSG_DONTWAIT);
   is_exhausted_ = std::cmp_less(bytes, into.size());
-  if (bytes > 0) return {.bytes = static_cast<std::size_t>(bytes)};
+  if (bytes > 0) {
+    received_bytes_ += bytes;
+    return {.bytes = static_cast<std::size_t>(bytes)};
+  }
   if (bytes == 0) return {asio::error::eof};
   return errno == EAGAIN ? Progress{.wait = Socket::wait_read} : Progress{last_error()};
 }
 
 Transport::Progress Transport::send(std::string_view bytes) {
+  if (std::exchange(omits_byte_, false)) bytes.remove_prefix(1);
   if (unsent_.empty()) {
     const ssize_t sent =
         ::send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);

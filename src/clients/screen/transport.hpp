@@ -35,6 +35,10 @@ class Transport {
   using Status = boost::system::error_code;
   using executor_type = Socket::executor_type;
 
+  /// Every answer to a TLS hello starts with this byte. A publisher sends it ahead to a caller that
+  /// must wait for its handshake, which then knows that it has been heard.
+  static constexpr char kFirstAnswerByte = 0x16;
+
   /// With a context it is encrypted, and the side that answers unless call() follows.
   Transport(Socket socket, boost::asio::ssl::context* context);
   Transport(Transport&&) = delete;
@@ -42,6 +46,11 @@ class Transport {
 
   /// Makes this the side that dials, and that checks the other's certificate for `host`.
   void call(const std::string& host);
+
+  /// On the side that answers, before the handshake: kFirstAnswerByte has been sent already.
+  void omit_first_byte() { omits_byte_ = true; }
+  /// Whether a single byte has come so far.
+  bool is_queued() const { return received_bytes_ == 1; }
 
   /// With these, a transport that was made plain goes on where another has ended its handshake.
   Session take_session() { return std::move(tls_); }
@@ -169,6 +178,8 @@ class Transport {
   std::function<boost::asio::steady_timer*()> gate_;
   /// The last read emptied the socket, so another would be in vain until it is readable.
   bool is_exhausted_ = false;
+  bool omits_byte_ = false;
+  std::size_t received_bytes_ = 0;
   /// Bytes for the socket. Then comes the rest of the message, which has yet to be encrypted.
   std::string unsent_;
   std::string front_;

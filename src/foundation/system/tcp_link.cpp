@@ -46,9 +46,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void dial(const Address& address, bool is_node) {
     peer = to_string(address);
-    if (tls_) tls_->call(address.host, is_node);
-    resolve(socket_.get_executor(), address, unless_failed([this](const auto& endpoints) {
-              asio::async_connect(socket_, endpoints, unless_failed([this](auto&&) { start(); }));
+    const auto call = [this, host = address.host, is_node](auto&&) {
+      if (tls_) tls_->call(host, is_node || asks_for_status());
+      start();
+    };
+    resolve(socket_.get_executor(), address, unless_failed([this, call](const auto& endpoints) {
+              asio::async_connect(socket_, endpoints, unless_failed(call));
             }));
   }
 
@@ -142,6 +145,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void soon(auto action) {
     asio::post(socket_.get_executor(), [self = shared_from_this(), action] { action(); });
+  }
+
+  /// Such a caller is greeted as soon as a node, so that a crowd of readers can be looked into.
+  bool asks_for_status() const {
+    wire::Message first;
+    return !outbox_.empty() &&
+           first.ParseFromString(outbox_.front()->substr(sizeof(std::uint32_t))) &&
+           first.hello().purpose() == wire::Hello::STATUS;
   }
 
   void start() {

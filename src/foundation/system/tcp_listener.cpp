@@ -18,7 +18,7 @@ using asio::ip::tcp;
 
 /// Further callers stay in the kernel's queue, but for one in each turn. It is half of the
 /// strangers that a node keeps, or those that a caller has overtaken would push it out of these.
-constexpr std::size_t kMaxWaiting = 512;
+constexpr std::size_t kMaxWaiting = 4096;
 constexpr int kSortedPerTurn = 64;
 
 tcp::endpoint endpoint_of(const Address& address) {

@@ -1,5 +1,6 @@
 #include "http/caller.hpp"
 
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <utility>
@@ -19,6 +20,11 @@ Caller::Caller(Socket accepted, const boost::asio::ip::tcp& protocol,
 Caller::~Caller() {
   place_.reset();
   if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+void Caller::reassure() {
+  is_reassured_ = ::send(descriptor_, &screen::Transport::kFirstAnswerByte, 1,
+                         MSG_DONTWAIT | MSG_NOSIGNAL) == 1;
 }
 
 std::optional<Caller::Socket> Caller::lend(const Socket::executor_type& executor) {

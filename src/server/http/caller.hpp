@@ -21,6 +21,10 @@ class Caller {
 
   bool is_there() const { return Presence{descriptor_}.is_there(); }
 
+  /// Tells it that it is waiting for its handshake, by the first byte of our answer.
+  void reassure();
+  bool is_reassured() const { return is_reassured_; }
+
   /// Its socket, on that executor. Empty if it cannot be served.
   std::optional<Socket> lend(const Socket::executor_type& executor);
   /// Takes the socket back, with the session of its handshake. False if it has closed.
@@ -32,6 +36,7 @@ class Caller {
  private:
   boost::asio::ip::tcp protocol_;
   int descriptor_ = -1;
+  bool is_reassured_ = false;
   screen::Transport::Session session_;
   Handle place_;
 };

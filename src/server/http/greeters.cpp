@@ -18,6 +18,9 @@ namespace asio = boost::asio;
 
 /// A third of an ordinary thread's share of a busy core.
 constexpr int kNiceness = 5;
+/// Behind this many, a caller is told that it has been heard. It might otherwise give up, and then
+/// call again at the end of another queue.
+constexpr std::size_t kShortQueue = 64;
 
 }  // namespace
 
@@ -32,6 +35,7 @@ class Greeters::Greeting : public std::enable_shared_from_this<Greeting> {
         transport_(std::move(socket), &tls) {}
 
   void start(Duration patience) {
+    if (caller_->is_reassured()) transport_.omit_first_byte();
     timer_.expires_after(patience);
     timer_.async_wait([self = shared_from_this()](auto) {
       self->caller_.reset();
@@ -69,6 +73,7 @@ Greeters::~Greeters() { io_.stop(); }
 
 void Greeters::greet(std::shared_ptr<Caller> caller, Then then) {
   const std::scoped_lock lock{mutex_};
+  if (waiting_.size() >= kShortQueue) caller->reassure();
   waiting_.emplace_back(std::move(caller), std::move(then));
   if (beginners_ == threads_.size()) return;
   ++beginners_;

@@ -26,12 +26,14 @@ Subscription::Subscription(Wish wish, const Bulletin& bulletin, Instant now)
       awaits_first_settings_(!bulletin.settings && !wish_.watch) {
   if (wish_.form == Form::kGroupsFirst) cursor_.graphs_covered = wish_.graphs_after;
   ++counts_->screens;
+  if (wish_.watch) ++wish_.watch->screens;
   if (wish_.heartbeats) ++counts_->connections;
   attach(bulletin, list_in(bulletin).get());
 }
 
 Subscription::~Subscription() {
   --counts_->screens;
+  if (wish_.watch) --wish_.watch->screens;
   if (wish_.heartbeats) --counts_->connections;
 }
 
@@ -44,7 +46,7 @@ void Subscription::probe(std::string_view text) {
 
 std::optional<Outgoing> Subscription::advise(const Advice& advice) {
   if (serial_ == 0 || std::exchange(advice_heard_, advice.number) == advice.number) return {};
-  std::optional<std::string> text = advice.message_for(serial_);
+  std::optional<std::string> text = advice.message_for(serial_, wish_.is_tagged ? nullptr : wish_.watch.get());
   if (!text) return {};
   return Outgoing{std::move(*text)};
 }

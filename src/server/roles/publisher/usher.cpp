@@ -6,8 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include "screen/address.hpp"
-
 namespace comove::publisher {
 namespace {
 
@@ -17,27 +15,35 @@ constexpr Duration kMaxSilence = 3 * Usher::kPeriod;
 constexpr Duration kSettlingTime = 2s;
 /// A publisher with more than its share of the connections is crowded from kCrowded times those of
 /// the emptiest, down to kEven times, each with kSlack more.
-constexpr double kCrowded = 1.5;
+constexpr double kCrowded = 1.3;
 constexpr double kEven = 1.1;
 constexpr double kSlack = 50;
 /// Each takes a handshake of about 2 ms elsewhere.
 constexpr double kMovesAtOnce = 250;
 constexpr std::size_t kMaxBacklogBytes = 4096;
+/// Shared hosts often steal less, and a screen's second link hides that.
+constexpr float kTooStill = 0.15F;
 
 /// Whether a screen would clearly gain by a move.
 bool is_clearly_quicker(const wire::NodeStatus& other, const wire::NodeStatus& own) {
   const auto waits_longer = [](const wire::NodeStatus& a, const wire::NodeStatus& b) {
-    constexpr Duration kNoticeable = 25ms;
+    constexpr Duration kNoticeable = 50ms;
     return a.delay_us() * 1us > 2 * (b.delay_us() * 1us) + kNoticeable;
   };
   if (waits_longer(other, own)) return false;
-  return waits_longer(own, other) || is_clearly_steadier(other.vitals(), own.vitals());
+  return waits_longer(own, other) ||
+         (own.vitals().still() >= kTooStill && is_clearly_steadier(other.vitals(), own.vitals()));
 }
 
 }  // namespace
 
 Usher::Usher(Env& env, const Cluster& cluster, const NodeSpec& spec, Bulletin& state)
-    : env_(env), cluster_(cluster), spec_(spec), state_(state), members_(1) {}
+    : env_(env),
+      cluster_(cluster),
+      spec_(spec),
+      state_(state),
+      homes_(std::make_shared<const Homes>(cluster, spec.name)),
+      members_(1) {}
 
 void Usher::accept(std::unique_ptr<Link> link) {
   const auto listener = listeners_.insert(listeners_.end(), std::move(link));
@@ -51,12 +57,13 @@ void Usher::note_delay(Duration delay) {
 }
 
 void Usher::call_others() {
-  for (const NodeSpec* node : cluster_.with_role(RoleKind::kPublisher)) {
-    if (node->name == spec_.name) continue;
+  const auto nodes = cluster_.with_role(RoleKind::kPublisher);
+  for (std::size_t place = 0; place < nodes.size(); ++place) {
+    if (place == homes_->own()) continue;
     Member& member = members_.emplace_back();
-    member.address = screen::url_authority({node->address.host, node->http_port});
+    member.place = place;
     member.dialer.emplace(
-        env_, std::vector{node->address}, cluster_.hello(spec_.name, wire::Hello::REPORT),
+        env_, std::vector{nodes[place]->address}, cluster_.hello(spec_.name, wire::Hello::REPORT),
         Dialer::Handlers{
             .on_message = [this, &member](wire::Message& told) { take(member, told.status()); },
             .on_close = [this, &member](std::string_view) { take(member, {}); }});
@@ -67,7 +74,7 @@ void Usher::take(Member& member, wire::NodeStatus load) {
   const Instant now = member.heard_at = env_.now();
   if (member.load.ready() && !load.ready()) {
     if (member.failed_at && now < *member.failed_at + kProbation) {
-      member.trusted_from = now + kProbation;
+      member.trusted_from = std::max(member.trusted_from, now + kProbation);
     }
     member.failed_at = now;
   }
@@ -88,8 +95,14 @@ void Usher::judge(Member& member) {
   if (!member.load.ready() || quicker == 0 || (3 * quicker < 2 * ready && quicker + 1 < ready)) {
     return member.slow_since.reset();
   }
-  if (!member.slow_since) member.slow_since = env_.now();
-  if (env_.now() >= *member.slow_since + kSlowFor) member.trusted_from = env_.now() + kProbation;
+  const Instant now = env_.now();
+  if (!member.slow_since) member.slow_since = now;
+  if (now < *member.slow_since + kSlowFor) return;
+  if (now >= member.trusted_from + kLongestProbation) member.probation = {};
+  if (now >= member.trusted_from || member.probation == 0s) {
+    member.probation = std::clamp(2 * member.probation, kProbation, kLongestProbation);
+  }
+  member.trusted_from = now + member.probation;
 }
 
 bool Usher::is_fit(const Member& member) const {
@@ -108,7 +121,8 @@ void Usher::tick(bool is_ready) {
   load.set_ready(is_ready);
   load.set_streams(state_.counts->connections);
   // One pause is no reason to move, however long. So it counts only while there are further ones.
-  const float still = std::min(stillness_->share(), stillness_->share({2 * kPeriod}));
+  const float still = std::min(stillness_->share({kVitalsSpan, kVitalsSpan / 2}),
+                               stillness_->share({kVitalsSpan / 2}));
   load.mutable_vitals()->set_still(still);
   if (std::vector delays(delays_.begin(), delays_.end()); !delays.empty()) {
     std::ranges::sort(delays);
@@ -152,13 +166,31 @@ std::shared_ptr<const Advice> Usher::advise() {
 
   // What we know is a second old, and others send screens too. So half the way is enough.
   const double moves = std::min(kMovesAtOnce, is_slow ? held : (held - share) / 2);
-  Advice advice{.number = ++rounds_, .share = moves / held};
+  const auto advice = std::make_shared<Advice>();
+  advice->number = ++rounds_;
+  advice->homes = homes_;
+  is_slow ? advice->shares.fill(moves / held) : apportion(*advice, moves, held);
   for (const Member* other : others) {
     // A screen can go only where its other connection is not, so a slow publisher names them all.
     const double room = std::max(share - other->load.streams(), is_slow ? 1.0 : 0.0);
-    if (room > 0) advice.places.push_back({other->address, room});
+    if (room > 0) advice->places.push_back({other->place, room});
   }
-  return advice.places.empty() ? nullptr : std::make_shared<const Advice>(std::move(advice));
+  return advice->places.empty() ? nullptr : advice;
+}
+
+/// It goes by what the last advice has seen. Some cannot go where there is room, so each kind
+/// leaves a part of the moves to the next.
+void Usher::apportion(Advice& advice, double moves, double held) const {
+  constexpr double kLeastLeft = 0.1;
+  if (!state_.advice) {
+    advice.shares = {moves / held, moves / held, 0};
+    return;
+  }
+  for (std::size_t kind = 0; kind < Advice::kKinds; ++kind) {
+    const double seen = state_.advice->seen.at(kind);
+    advice.shares.at(kind) = std::min(1.0, moves / std::max(seen, 1.0));
+    moves = std::max(moves - seen, moves * kLeastLeft);
+  }
 }
 
 }  // namespace comove::publisher

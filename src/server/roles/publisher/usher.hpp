@@ -23,9 +23,11 @@ namespace comove::publisher {
 class Usher {
  public:
   static constexpr Duration kPeriod = 1s;
-  /// How long a publisher is slow before its screens move, and well before any come back.
-  static constexpr Duration kSlowFor = 3s;
+  /// How long a publisher is slow before its screens move, and well before any come back. The
+  /// second doubles each time that it is slow again, until it has been well for the longest.
+  static constexpr Duration kSlowFor = 8s;
   static constexpr Duration kProbation = 60s;
+  static constexpr Duration kLongestProbation = 32 * kProbation;
 
   /// It changes the advice of `state`. The references outlive it.
   Usher(Env& env, const Cluster& cluster, const NodeSpec& spec, Bulletin& state);
@@ -42,8 +44,8 @@ class Usher {
  private:
   /// The others, and this one too.
   struct Member {
-    /// As screens call it.
-    std::string address;
+    /// As Homes numbers them.
+    std::size_t place = 0;
     /// Not `ready` while it is unheard.
     wire::NodeStatus load;
     Instant heard_at;
@@ -51,6 +53,8 @@ class Usher {
     std::optional<Instant> failed_at;
     /// It is sent no screens before then.
     Instant trusted_from;
+    /// The last that it was given for being slow, or 0.
+    Duration probation{};
     std::optional<Dialer> dialer;
   };
 
@@ -59,11 +63,14 @@ class Usher {
   void judge(Member& member);
   bool is_fit(const Member& member) const;
   std::shared_ptr<const Advice> advise();
+  /// Sets the advice's shares, so that about this many of the `held` connections go.
+  void apportion(Advice& advice, double moves, double held) const;
 
   Env& env_;
   const Cluster& cluster_;
   const NodeSpec& spec_;
   Bulletin& state_;
+  std::shared_ptr<const Homes> homes_;
   /// Made once anyone wants to know.
   std::optional<Stillness> stillness_;
   std::deque<Duration> delays_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <functional>
 #include <map>
@@ -26,6 +27,8 @@ struct Watch {
   std::size_t slot = 0;
   Instant since;
   mutable LiveTopic topic;
+  /// How many subscriptions it has.
+  mutable std::atomic<std::size_t> screens = 0;
 };
 using WatchPtr = std::shared_ptr<const Watch>;
 
