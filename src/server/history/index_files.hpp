@@ -1,38 +1,16 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "comove/spells.pb.h"
 #include "history/history.hpp"
+#include "history/volumes.hpp"
 
 namespace comove::history {
-
-/// The index has files for each view and each period of this many steps.
-inline constexpr int kPeriodSteps = 1024;
-
-inline Version period_of(Version version, std::chrono::seconds step) {
-  return wire::floor_version(version, kPeriodSteps * step);
-}
-
-/// One view's files of the index, as they stand for one search.
-struct ViewFiles {
-  /// Null if there is no disk.
-  Disk* disk = nullptr;
-  std::string view;
-  /// Seeds each file's checksum. So one of another format, view, cluster or history of the log
-  /// looks damaged, and is made again.
-  std::string seed;
-  wire::IndexPlace place;
-  /// Retention has touched the periods that start before this, so they have no files.
-  Version whole_from = Version::max();
-
-  /// These block. The first gives false if there is no such file, or `read` does or throws Error.
-  bool load(Version period, std::string_view kind, const std::function<bool(File&)>& read) const;
-  void save(Version period, std::string_view kind, std::string_view bytes) const;
-};
 
 /// The folder of the index, which is only a cache of what the log's results say.
 class IndexFiles {
@@ -44,8 +22,20 @@ class IndexFiles {
   void open(const Subject& subject, const std::function<void(const ViewFiles&)>& opened,
             const Reply& failed);
 
-  /// Calls `index` each minute for each of the cluster's own views, with its last whole period and
-  /// all since.
+  /// Calls `done` once the log has been asked whether it still has what the files were made from.
+  /// Until the next pause of the loop, files_of() then holds for all that was heard before this call,
+  /// unless epoch() has grown since that was heard.
+  void check(Archive::Done done);
+  /// They do not know what retention has deleted.
+  ViewFiles files_of(const std::string& view, std::chrono::seconds step);
+  /// Grows whenever the log may have lost its tail.
+  std::uint64_t epoch() { return history_.rewinds() + (archive_ ? archive_->changes_of_history() : 0); }
+
+  /// Null without a disk.
+  Volumes* volumes() { return volumes_ ? &*volumes_ : nullptr; }
+
+  /// Calls `index` every few seconds for each of the cluster's own views that has new results, with
+  /// those and the whole period before them.
   [[nodiscard]] Handle keep_up(std::function<void(const Range&)> index);
 
  private:
@@ -58,9 +48,12 @@ class IndexFiles {
   const Cluster& cluster_;
   const publisher::Outlook& publisher_;
   History& history_;
-  Disk* disk_;
+  std::optional<Volumes> volumes_;
   std::string name_;
   wire::IndexPlace place_;
+  std::uint64_t checks_ = 0;
+  /// For the check that is under way, and for the next.
+  std::vector<Archive::Done> checking_;
   std::vector<Archive::Done> waiting_;
   /// Made for the first search.
   std::optional<Archive> archive_;

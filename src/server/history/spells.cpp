@@ -3,46 +3,35 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <ranges>
 #include <utility>
 
-#include "comove/spells.pb.h"
+#include "base/error.hpp"
 #include "log/storage/blocks.hpp"
 
 namespace comove::history {
 namespace {
 
-constexpr int kShards = 64;
-constexpr std::size_t kMaxTableBytes = 8 << 10;
+/// A search reads one shard for each symbol. It holds about this many numbers.
+constexpr std::size_t kShardNumbers = 1024;
+constexpr std::size_t kMaxShards = 64;
+/// Enough for the table, unless the period has many gaps.
+constexpr std::size_t kUsualTableBytes = 512;
 
-int shard_of(const std::string& symbol) {
-  return static_cast<int>(XXH3_64bits(symbol.data(), symbol.size()) % kShards);
+std::size_t shard_of(const std::string& symbol, std::size_t shards) {
+  return XXH3_64bits(symbol.data(), symbol.size()) % shards;
 }
 
-Shared find_spells(const Company& company, const std::vector<Version>& versions,
-                   const auto& stays_of) {
-  // By group and result: how many of the company have come, less those that have gone.
-  std::map<std::pair<std::uint64_t, std::size_t>, int> changes;
-  for (const std::string& symbol : company.symbols) {
-    const std::vector<std::uint64_t> stays = stays_of(symbol);
-    for (std::size_t i = 0; i + 2 < stays.size(); i += 3) {
-      ++changes[{stays[i], stays[i + 1]}];
-      --changes[{stays[i], stays[i + 2]}];
-    }
-  }
-  if (versions.empty()) return {};
-  Shared shared{versions.front(), versions.back()};
-  for (int present = 0; const auto& [where, change] : changes) {
-    const bool was_met = std::cmp_greater_equal(present, company.at_least);
-    present += change;
-    const bool is_met = std::cmp_greater_equal(present, company.at_least);
-    if (is_met && !was_met) shared.spells.push_back({where.first, versions.at(where.second)});
-    if (was_met && !is_met) shared.spells.back().to = versions.at(where.second - 1);
-  }
-  std::ranges::sort(shared.spells, {}, &Spell::from);
-  return shared;
+bool is_wanted(const std::string& symbol, Period::Symbols symbols) {
+  return symbols.empty() || std::ranges::count(symbols, symbol) > 0;
+}
+
+void add_stays(wire::SpellShard& shard, const std::string& name,
+               const std::vector<std::uint64_t>& stays) {
+  wire::SpellShard::Symbol& symbol = *shard.add_symbols();
+  symbol.set_name(name);
+  symbol.mutable_numbers()->Assign(stays.begin(), stays.end());
 }
 
 }  // namespace
@@ -62,23 +51,78 @@ void Period::add(const wire::Result& result) {
 }
 
 Shared Period::find(const Company& company) const {
-  return find_spells(company, versions_, [this](const std::string& symbol) {
+  if (versions_.empty()) return {};
+  // By group and result: how many of the company have come, less those that have gone.
+  std::map<std::pair<std::uint64_t, std::size_t>, int> changes;
+  for (const std::string& symbol : company.symbols) {
     const auto found = stays_.find(symbol);
-    return found != stays_.end() ? found->second : std::vector<std::uint64_t>{};
-  });
+    if (found == stays_.end()) continue;
+    const std::vector<std::uint64_t>& stays = found->second;
+    for (std::size_t i = 0; i < stays.size(); i += 3) {
+      ++changes[{stays[i], stays[i + 1]}];
+      --changes[{stays[i], stays[i + 2]}];
+    }
+  }
+  Shared shared{versions_.front(), versions_.back()};
+  for (int present = 0; const auto& [where, change] : changes) {
+    const bool was_met = std::cmp_greater_equal(present, company.at_least);
+    present += change;
+    const bool is_met = std::cmp_greater_equal(present, company.at_least);
+    if (is_met && !was_met) shared.spells.push_back({where.first, versions_.at(where.second)});
+    if (was_met && !is_met) shared.spells.back().to = versions_.at(where.second - 1);
+  }
+  std::ranges::sort(shared.spells, {}, &Spell::from);
+  return shared;
+}
+
+void Period::put_strides(Strides& strides) const {
+  for (Version before{}; const Version version : versions_) {
+    const std::int64_t stride = (version - std::exchange(before, version)).count();
+    if (strides.empty() || strides[strides.size() - 2] != stride) {
+      strides.Add(stride);
+      strides.Add(0);
+    }
+    ++*strides.rbegin();
+  }
+}
+
+void Period::take_strides(const Strides& strides) {
+  constexpr std::int64_t kLongestStride = std::int64_t{1} << 40;
+  Version version{};
+  for (int i = 0; i + 1 < strides.size(); i += 2) {
+    if (strides[i] <= 0 || strides[i] > kLongestStride ||
+        strides[i + 1] > kPeriodSteps - std::ssize(versions_)) {
+      throw Error("a period of the index has impossible versions");
+    }
+    for (int more = 0; more < strides[i + 1]; ++more) {
+      versions_.push_back(version += std::chrono::seconds{strides[i]});
+    }
+  }
+}
+
+void Period::take_stays(const wire::SpellShard& shard, Symbols symbols) {
+  for (const wire::SpellShard::Symbol& symbol : shard.symbols()) {
+    if (!is_wanted(symbol.name(), symbols)) continue;
+    const auto& numbers = symbol.numbers();
+    for (int i = 0; i < numbers.size(); i += 3) {
+      if (i + 2 >= numbers.size() || numbers[i + 1] >= numbers[i + 2] ||
+          numbers[i + 2] > versions_.size()) {
+        throw Error("a period of the index has an impossible stay");
+      }
+    }
+    stays_[symbol.name()].assign(numbers.begin(), numbers.end());
+  }
 }
 
 std::string Period::encode(std::string_view seed) const {
-  std::array<wire::SpellShard, kShards> shards;
+  std::size_t numbers = 0;
+  for (const auto& [name, stays] : stays_) numbers += stays.size();
+  std::vector<wire::SpellShard> shards(std::min(numbers / kShardNumbers + 1, kMaxShards));
   for (const auto& [name, stays] : stays_) {
-    wire::SpellShard::Symbol& symbol = *shards.at(shard_of(name)).add_symbols();
-    symbol.set_name(name);
-    symbol.mutable_numbers()->Assign(stays.begin(), stays.end());
+    add_stays(shards[shard_of(name, shards.size())], name, stays);
   }
   wire::SpellTable table;
-  for (Version before{}; const Version version : versions_) {
-    table.add_versions((version - std::exchange(before, version)).count());
-  }
+  put_strides(*table.mutable_strides());
   std::string blocks;
   for (const wire::SpellShard& shard : shards) {
     log::put_block(blocks, shard, seed);
@@ -89,29 +133,41 @@ std::string Period::encode(std::string_view seed) const {
   return head + blocks;
 }
 
-std::optional<Shared> find_in(File& file, std::string_view seed, const Company& company) {
-  const std::string head = file.read(0, kMaxTableBytes);
-  std::string_view rest = head;
+std::optional<Period> Period::read(const Volumes::Reader& read, std::string_view seed,
+                                   Symbols symbols) {
+  std::string head = read(0, kUsualTableBytes);
+  const std::size_t head_bytes = log::stated_block_bytes(head);
+  if (head_bytes > head.size()) head = read(0, head_bytes);
   wire::SpellTable table;
-  if (!log::take_block(rest, table, seed)) return {};
-  std::vector<Version> versions;
-  for (std::int64_t version = 0; const std::int64_t more : table.versions()) {
-    version += more;
-    versions.push_back(to_version(version));
+  if (std::string_view bytes = head; !log::take_block(bytes, table, seed)) return {};
+  Period period;
+  period.take_strides(table.strides());
+  const auto& ends = table.shard_ends();
+  std::vector<bool> is_needed(ends.size(), symbols.empty());
+  for (const std::string& symbol : symbols) is_needed[shard_of(symbol, ends.size())] = true;
+  wire::SpellShard shard;
+  for (int place = 0; place < ends.size(); ++place) {
+    if (!is_needed[place]) continue;
+    const std::uint64_t start = place == 0 ? 0 : ends[place - 1];
+    const std::string block = read(head_bytes + start, ends[place] - start);
+    if (std::string_view bytes = block; !log::take_block(bytes, shard, seed)) return {};
+    period.take_stays(shard, symbols);
   }
-  bool is_sound = true;
-  Shared shared = find_spells(company, versions, [&](const std::string& name) {
-    const int place = shard_of(name);
-    const std::uint64_t start = place == 0 ? 0 : table.shard_ends(place - 1);
-    const std::string block =
-        file.read(head.size() - rest.size() + start, table.shard_ends(place) - start);
-    wire::SpellShard shard;
-    if (std::string_view bytes = block; !log::take_block(bytes, shard, seed)) is_sound = false;
-    const auto found = std::ranges::find(shard.symbols(), name, &wire::SpellShard::Symbol::name);
-    if (found == shard.symbols().end()) return std::vector<std::uint64_t>{};
-    return std::vector<std::uint64_t>(found->numbers().begin(), found->numbers().end());
-  });
-  return is_sound ? std::optional(std::move(shared)) : std::nullopt;
+  return period;
+}
+
+void Period::describe(wire::SpellPeriod& sent, Symbols symbols) const {
+  put_strides(*sent.mutable_strides());
+  for (const auto& [name, stays] : stays_) {
+    if (is_wanted(name, symbols)) add_stays(*sent.mutable_stays(), name, stays);
+  }
+}
+
+Period Period::of(const wire::SpellPeriod& sent) {
+  Period period;
+  period.take_strides(sent.strides());
+  period.take_stays(sent.stays(), {});
+  return period;
 }
 
 void SpellList::add_earlier(const Shared& period, Version from, Version to) {

@@ -5,12 +5,14 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/time.hpp"
 #include "comove/result.pb.h"
-#include "runtime/disk.hpp"
+#include "comove/spells.pb.h"
+#include "history/volumes.hpp"
 
 namespace comove::history {
 
@@ -40,20 +42,32 @@ struct Shared {
 /// Each symbol's stays in groups, over some of a view's results.
 class Period {
  public:
+  /// Only their stays are wanted, unless there are none.
+  using Symbols = std::span<const std::string>;
+
+  /// From those parts of an encoded one that it needs. Empty if they are damaged or have another
+  /// seed. Blocks.
+  static std::optional<Period> read(const Volumes::Reader& read, std::string_view seed, Symbols symbols);
+  /// Throws Error if it is malformed.
+  static Period of(const wire::SpellPeriod& sent);
+
   /// Takes them in order.
   void add(const wire::Result& result);
   Shared find(const Company& company) const;
   std::string encode(std::string_view seed) const;
+  void describe(wire::SpellPeriod& sent, Symbols symbols) const;
 
  private:
+  using Strides = google::protobuf::RepeatedField<std::int64_t>;
+
+  void put_strides(Strides& strides) const;
+  void take_strides(const Strides& strides);
+  void take_stays(const wire::SpellShard& shard, Symbols symbols);
+
   std::vector<Version> versions_;
   /// As a SpellShard has them.
   absl::flat_hash_map<std::string, std::vector<std::uint64_t>> stays_;
 };
-
-/// As Period::find(), from those parts of an encoded period that it needs. Empty if the file is
-/// damaged or has another seed. Blocks.
-std::optional<Shared> find_in(File& file, std::string_view seed, const Company& company);
 
 /// Puts together what periods have of a range. It takes each that has results, the newest first.
 class SpellList {

@@ -1,0 +1,152 @@
+#include "history/shelf.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace comove::history {
+namespace {
+
+constexpr std::string_view kKind = "spells";
+constexpr std::size_t kMaxBegun = 256;
+/// An answer ends after either.
+constexpr int kAnswerPeriods = 512;
+constexpr std::size_t kAnswerBytes = 1 << 20;
+
+}  // namespace
+
+void Draft::add(const wire::Result& result) {
+  const Version version = to_version(result.version());
+  if (version < next) return;
+  period.add(result);
+  next = version + 1s;
+}
+
+void Shelf::enter(std::uint64_t epoch) {
+  if (std::exchange(epoch_, epoch) != epoch) forget_all();
+}
+
+void Shelf::forget_all() {
+  live_.clear();
+  completed_.clear();
+  begun_.clear();
+}
+
+std::optional<Period> Shelf::load(const ViewFiles& files, Version period, Period::Symbols symbols) {
+  std::optional<Period> found;
+  files.load(period, kKind, [&](const Volumes::Reader& read) {
+    found = Period::read(read, files.seed_of(period), symbols);
+    return found.has_value();
+  });
+  return found;
+}
+
+void Shelf::save(const ViewFiles& files, const Draft& draft) {
+  if (!load(files, draft.from, {})) {
+    files.save(draft.from, kKind, draft.period.encode(files.seed_of(draft.from)));
+  }
+  begun_.erase({files.view, draft.from});
+}
+
+std::shared_ptr<Draft> Shelf::find_draft(const std::string& view, Version period) const {
+  const auto begun = begun_.find({view, period});
+  std::shared_ptr<Draft> found = begun != begun_.end() ? begun->second : nullptr;
+  const auto live = live_.find(view);
+  const bool is_live = live != live_.end() && live->second->from == period &&
+                       (!found || live->second->next >= found->next);
+  return is_live ? live->second : found;
+}
+
+std::shared_ptr<Draft> Shelf::begin_draft(const std::string& view, Version period) {
+  if (auto found = find_draft(view, period)) return found;
+  if (begun_.size() >= kMaxBegun) begun_.clear();
+  return begun_[{view, period}] = std::make_shared<Draft>(Draft{period});
+}
+
+void Shelf::hear(const std::string& view, const wire::Result& result, std::chrono::seconds step) {
+  const Version period = period_of(to_version(result.version()), step);
+  const Version follows = to_version(result.follows());
+  std::shared_ptr<Draft> draft = live_.contains(view) ? live_.at(view) : nullptr;
+  if (draft && draft->from > period) return;
+  if (draft && draft->from < period) {
+    if (follows < draft->next) {
+      draft->next = draft->from + kPeriodSteps * step;
+      completed_.emplace_back(view, draft);
+    }
+    live_.erase(view);
+  }
+  draft = find_draft(view, period);
+  // A view whose last result the gateways have forgotten seems to have had none.
+  if (!draft && std::max(follows, to_version(result.forgotten_until())) < period) {
+    draft = std::make_shared<Draft>(Draft{period});
+  }
+  if (!draft || std::max(follows, to_version(result.forgotten_until())) >= draft->next) return;
+  draft->add(result);
+  live_[view] = draft;
+}
+
+wire::IndexQuestion Shelf::wants(const ViewFiles& files, Version before) {
+  wire::IndexQuestion question;
+  const Version from = files.volumes->floor();
+  question.set_view(files.view);
+  question.set_from(count(from));
+  question.set_before(count(before));
+  for (const auto& [volume, bits] : files.volumes->held(files, kKind, from, before)) {
+    (*question.mutable_held())[count(volume)] = bits;
+  }
+  return question;
+}
+
+wire::IndexAnswer Shelf::answer(const ViewFiles& files, const wire::IndexQuestion& question) const {
+  const Version from = to_version(std::max<std::int64_t>(question.from(), 0));
+  const Version before = to_version(question.before());
+  const std::vector<std::string> symbols(question.symbols().begin(), question.symbols().end());
+  wire::IndexAnswer answer;
+  std::size_t bytes = 0;
+  const auto is_wanted = [&](Version period) {
+    if (period < from || period >= before) return false;
+    const auto held = question.held().find(count(files.volume_of(period)));
+    return held == question.held().end() || (held->second >> files.slot_of(period) & 1) == 0;
+  };
+  const auto add = [&](Version period, Version next, const Period& made) {
+    wire::SpellPeriod& sent = *answer.add_periods();
+    sent.set_from(count(period));
+    sent.set_next(count(next));
+    made.describe(sent, symbols);
+    bytes += sent.ByteSizeLong();
+  };
+  if (const auto live = live_.find(files.view);
+      live != live_.end() && is_wanted(live->second->from)) {
+    add(live->second->from, live->second->next, live->second->period);
+  }
+  const Volumes::Held held = files.volumes->held(files, kKind, from, before);
+  for (const auto& [volume, bits] : std::views::reverse(held)) {
+    for (int slot = kVolumePeriods - 1; slot >= 0; --slot) {
+      const Version period = volume + slot * files.period_length();
+      if ((bits >> slot & 1) == 0 || !is_wanted(period)) continue;
+      if (const auto made = load(files, period, symbols)) {
+        add(period, period + files.period_length(), *made);
+      }
+      if (answer.periods_size() < kAnswerPeriods && bytes < kAnswerBytes) continue;
+      answer.set_rest_before(count(period));
+      return answer;
+    }
+  }
+  return answer;
+}
+
+void Shelf::copy(const ViewFiles& files, const wire::IndexAnswer& answer, Version last,
+                 bool is_heard) {
+  for (const wire::SpellPeriod& sent : answer.periods()) {
+    auto draft = std::make_shared<Draft>(
+        Draft{to_version(sent.from()), to_version(sent.next()), Period::of(sent)});
+    const Version end = draft->from + files.period_length();
+    if (draft->next >= end) {
+      if (end <= last + files.step) save(files, *draft);
+    } else if (is_heard) {
+      std::shared_ptr<Draft>& live = live_[files.view];
+      if (!live || live->next < draft->next) live = std::move(draft);
+    }
+  }
+}
+
+}  // namespace comove::history

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/time.hpp"
+#include "client/list_follower.hpp"
+
+namespace comove::publisher {
+
+/// The results of the list views that are at home here, on their way to the index. Any thread may
+/// use it.
+class Harvest {
+ public:
+  /// In order. One without a result says that the view's have ended, and one without a view that
+  /// the log may have lost any that came before.
+  using Crops = std::vector<std::pair<std::string, ListFollower::Unpack>>;
+
+  /// Nothing is gathered until there is a taker.
+  void begin() { is_wanted_ = true; }
+  bool is_wanted() const { return is_wanted_; }
+
+  void add(const std::string& view, ListFollower::Unpack unpack);
+  void end(const std::string& view);
+  void rewind();
+
+  Crops take();
+  /// Those that have had a result since they came to be at home.
+  std::vector<std::string> views() const;
+  /// The version of the view's last result, or 0.
+  Version newest(const std::string& view) const;
+  /// Null if it has none.
+  ListFollower::Unpack last(const std::string& view) const;
+
+ private:
+  std::atomic<bool> is_wanted_ = false;
+  mutable std::mutex mutex_;
+  Crops crops_;
+  std::unordered_map<std::string, ListFollower::Unpack> lasts_;
+};
+
+}  // namespace comove::publisher
