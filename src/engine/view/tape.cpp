@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/quote.hpp"
 #include "base/random.hpp"
+#include "usual/scale.hpp"
 #include "view/digest.hpp"
 #include "view/moves.hpp"
 #include "view/vectorised.hpp"
@@ -43,6 +44,7 @@ std::shared_ptr<const wire::Step> without_returns(const wire::Step& step) {
   head->set_after_hours(step.after_hours());
   head->set_rules(step.rules());
   head->set_first_group_id(step.first_group_id());
+  if (step.has_usual()) *head->mutable_usual() = step.usual();
   head->set_factors_from(step.factors_from());
   return head;
 }
@@ -147,6 +149,7 @@ WindowPtr Tape::open(int view_index) {
   const std::size_t before = std::min(view.left.size(), given_ - std::min(given_, own));
   window.before_.assign(view.left.end() - static_cast<std::ptrdiff_t>(before), view.left.end());
   describe_feed(window, own);
+  window.past_ = past_;
   window.id_ = identify(window);
   return std::make_shared<Window>(std::move(window));
 }
@@ -338,6 +341,7 @@ void Tape::take_places(const wire::Step& step, SlicePtr slice) {
             .returns = std::move(slice),
             .gaps = add_jumps({}, gaps_of(step)),
             .market = market_,
+            .scale = usual::scale_of(step),
             .residuals = make_residuals(step)});
   }
   entries_.back().gaps_left_out += step.gaps_left_out();
