@@ -84,7 +84,9 @@ class Trial:
         return {"all_links_s": round(time.monotonic() - start, 1), "links": links}
 
     def play(self, views: list[str], warm_up: int, seconds: int) -> "subprocess.Popen[str]":
-        flags = ["--screens", len(views), "--links", 2, "--local-clock", "--json", "--threads", 4]
+        threads = max(2, len(os.sched_getaffinity(0)) * len(views) // self.options.screens)
+        flags = ["--screens", len(views), "--links", 2, "--local-clock", "--json"]
+        flags += ["--threads", threads]
         flags += ["--warm-up", warm_up, "--seconds", seconds, "--view", *views]
         return self.nodes.spawn("screens", *flags, output=subprocess.PIPE)
 
@@ -100,7 +102,7 @@ class Trial:
         used, seconds = thread_millis(pids) - before, time.monotonic() - start
         return {
             "latency_ms": latency,
-            "views_heard": self.gauge("watched_views"),
+            "views_watched": self.gauge("watched_views"),
             "received_kb_a_close": (sum(self.gauge("received_bytes")) - received) // seconds // 1e3,
             "publishers_ms_a_close": {name: round(ms / seconds) for name, ms in used.items()},
             "memory_mb": self.memory_mb(running),
@@ -118,7 +120,7 @@ class Trial:
         watching = self.play(views[:BYSTANDERS], 2, options.patience // 2)
         time.sleep(2)
         start = time.monotonic()
-        players = [self.play(views[first:first + SCREENS_A_PLAYER], 0, 2 * options.patience)
+        players = [self.play(views[first:first + SCREENS_A_PLAYER], 0, 2 * options.patience + CALM_S)
                    for first in range(0, len(views), SCREENS_A_PLAYER)]
         report["calling"] = self.await_links(start)
         seen = json.loads(watching.communicate()[0].splitlines()[0])
@@ -159,7 +161,7 @@ def main() -> None:
         print(json.dumps({"floor_s": round(2 * options.screens / rate, 1)}), flush=True)
         names = nodes.folder / "names.csv"
         nodes.spawn("gen", "--profile", "desk", "--tails", 4, "--seed", options.seed, "--start",
-                    int(time.time()) + 1, "--history", 30, "--names", names)
+                    int(time.time()) + 1, "--history", 320, "--names", names)
         nodes.comove.run("status", "--expect", "ready", "--wait", 120)
         desks = OpenDesks(Api(nodes.comove.cluster, Tokens(nodes.comove)), names, options.seed)
         # Short lists leave the cores to the publishers.

@@ -1,14 +1,12 @@
 """Times a cluster's way back to live results, on this machine's cores.
 
     python3 bench/end_to_end/recovery.py outage --profile stress --instruments 40000 --seconds 60
-    python3 bench/end_to_end/recovery.py reconnect --screens 10000 --seconds 30
     python3 bench/end_to_end/recovery.py backfill --seconds 1500
     python3 bench/end_to_end/recovery.py start --profile world --instruments 100000 --lines 4
 
-`outage` kills every gateway for --seconds while the feed goes on. `reconnect` restarts every
-publisher under screens that have two TLS connections each, and watches for --seconds. `backfill`
-feeds a file of that many versions, each of which gets a result. `start` feeds an empty cluster
-with history and then live quotes, and watches for --seconds once it is live.
+`outage` kills every gateway for --seconds while the feed goes on. `backfill` feeds a file of that
+many versions, each of which gets a result. `start` feeds an empty cluster with history
+and then live quotes, and watches for --seconds once it is live.
 """
 
 import argparse
@@ -25,15 +23,11 @@ from commands import BINARY, Json
 from nodes import Nodes
 
 PATIENCE_S = 180
-PLAYERS = 4
-"""Processes that share the screens, since each may open only so many sockets."""
-BYSTANDERS = 200
-"""Screens that are connected already when the crowd first calls."""
 
 
-def fed_cluster(options: argparse.Namespace, stack: contextlib.ExitStack, *flags: object) -> Nodes:
+def fed_cluster(options: argparse.Namespace, stack: contextlib.ExitStack) -> Nodes:
     lines = [f"--line=part-{part + 1}" for part in range(options.lines)]
-    nodes = Nodes(options, stack, *flags, *lines)
+    nodes = Nodes(options, stack, *lines)
     market = "--profile", options.profile, "--seed", options.seed, "--start", int(time.time()) + 1
     for part, line in enumerate(lines):
         nodes.spawn("gen", *market, line, f"--part={part + 1}/{options.lines}")
@@ -77,28 +71,6 @@ def outage(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
     }
 
 
-def reconnect(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
-    nodes = fed_cluster(options, stack, "--secure", "--screens", options.screens)
-
-    def play(screens: int, warm_up: int) -> "subprocess.Popen[str]":
-        flags = ["--screens", screens, "--links", 2, "--local-clock", "--json"]
-        flags += ["--warm-up", warm_up, "--seconds", options.seconds]
-        return nodes.spawn("screens", *flags, output=subprocess.PIPE)
-
-    nodes.comove.run("watch", "--count", 1)
-    players = [play(BYSTANDERS, 4)]
-    time.sleep(5)
-    players += [play(options.screens // PLAYERS, options.seconds) for _ in range(PLAYERS)]
-    time.sleep(options.seconds + 2)
-    nodes.start(*nodes.kill("publisher"))
-    watching, *reports = [json.loads(each.communicate()[0].splitlines()[0]) for each in players]
-    counts = "links_made", "failed_dials", "expected", "late", "missing"
-    return {name: sum(report[name] for report in reports) for name in counts} | {
-        "longest_link_wait_ms": max(report["longest_link_wait_ms"] for report in reports),
-        "bystanders": {name: watching[name] for name in ("latency_ms", "late", "missing")},
-    }
-
-
 def backfill(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json:
     nodes = Nodes(options, stack)
     file = nodes.folder / "quotes.csv"
@@ -139,7 +111,7 @@ def cold_start(options: argparse.Namespace, stack: contextlib.ExitStack) -> Json
 
 
 def main() -> None:
-    jobs = {"outage": outage, "reconnect": reconnect, "backfill": backfill, "start": cold_start}
+    jobs = {"outage": outage, "backfill": backfill, "start": cold_start}
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -149,7 +121,6 @@ def main() -> None:
     add("--profile", default="desk")
     add("--instruments", type=int, default=4000, help="the profile's")
     add("--lines", type=int, default=1, help="feed lines that share the market")
-    add("--screens", type=int, default=10_000)
     add("--seconds", type=int, default=30)
     add("--quality", type=int, default=0, help="results to compare with a far longer search")
     add("--seed", type=int, default=1)

@@ -7,8 +7,7 @@
 #include <filesystem>
 #include <random>
 
-#include "history/index_files.hpp"
-#include "history/spells.hpp"
+#include "history/shelf.hpp"
 #include "system/folder_disk.hpp"
 
 namespace {
@@ -16,7 +15,7 @@ namespace {
 using namespace comove;
 using history::kPeriodSteps;
 
-std::string make_period() {
+history::Period make_period() {
   std::vector<std::string> names(4000);
   for (int number = 0; std::string & name : names) name = fmt::format("S{}", number++);
   std::mt19937 chance(std::random_device{}());
@@ -31,7 +30,7 @@ std::string make_period() {
     period.add(result);
     for (int i = 0; i < 20; ++i) std::swap(names[chance() % 1000], names[1000 + chance() % 3000]);
   }
-  return period.encode("");
+  return period;
 }
 
 }  // namespace
@@ -41,16 +40,24 @@ int main(int argc, char** argv) try {
   std::filesystem::create_directories(argv[1]);
   const auto disk = open_folder(argv[1]);
   const int periods = std::stoi(argv[2]) * 86'400 / kPeriodSteps;
-  const std::string bytes = make_period();
-  for (int i = 0; i < periods; ++i) disk->create(std::to_string(i))->write(0, bytes);
+  history::Volumes volumes{*disk};
+  const history::ViewFiles files{&volumes, "view"};
+  const auto start_of = [&](int period) { return Version{period * files.period_length()}; };
+  history::Draft draft{.period = make_period()};
+  for (int i = 0; i < periods; ++i) {
+    draft.from = start_of(i);
+    history::Shelf{}.save(files, draft);
+  }
+  const history::Company company{{"S1", "S2"}};
   for (int run = 0; run < 3; ++run) {
     const auto begun = std::chrono::steady_clock::now();
     std::size_t found = 0;
     for (int i = 0; i < periods; ++i) {
-      const auto shared = history::find_in(*disk->open(std::to_string(i)), "", {{"S1", "S2"}});
-      found += shared ? shared->spells.size() : 0;
+      const auto period = history::Shelf::load(files, start_of(i), company.symbols);
+      found += period ? period->find(company).spells.size() : 0;
     }
-    fmt::print("{} spells in {} files of {} bytes: {}\n", found, periods, bytes.size(),
+    fmt::print("{} spells in {} periods of {} bytes: {}\n", found, periods,
+               draft.period.encode("").size(),
                round<std::chrono::milliseconds>(std::chrono::steady_clock::now() - begun));
   }
 } catch (const std::exception& error) {

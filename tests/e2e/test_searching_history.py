@@ -62,9 +62,8 @@ def test_spells_are_those_of_the_results_also_after_damage_to_the_index(recorded
             for some in results, results[500:1900]:
                 found = search(cluster, symbols, some[0]["version"], some[-1]["version"])
                 assert found == scan(some, symbols)
-        files = list(cluster.folder.glob("publisher-1/index-*.spells"))
-        assert len(files) >= 2
-        files[0].write_bytes(files[0].read_bytes()[:300])
+        [volume] = cluster.folder.glob("publisher-1/index-*.spells")
+        volume.write_bytes(volume.read_bytes()[:-300])
 
     path = f"/v1/groups?symbol={NAMES[5]}&symbol={NAMES[6]}&limit=3&to="
     search(cluster, NAMES[5:7], 0, results[-1]["version"])
@@ -109,9 +108,8 @@ def test_a_long_range_has_the_events_and_gaps_of_its_parts(recorded):
         assert whole["events"] == [event for part in parts for event in part["events"]]
         assert causes(whole["gaps"]) == causes(gap for part in parts for gap in part["gaps"])
         assert len(whole["gaps"]) == len({gap["cause"] for gap in whole["gaps"]})
-        files = sorted(cluster.folder.glob("publisher-1/index-*.events"))
-        assert len(files) >= 2
-        files[0].write_bytes(files[0].read_bytes()[:-1])
+        [volume] = cluster.folder.glob("publisher-1/index-*.events")
+        volume.write_bytes(volume.read_bytes()[:-1])
     assert cluster.get(f"/v1/events?from={START - 100_000}&to={START}")[0] == 400
 
 
@@ -152,6 +150,7 @@ def test_the_index_outlives_a_restart_but_not_a_restore(tmp_path):
         cluster.start()
         feed("q.csv", STEPS, slice(0, 8))
         assert crowds() == ([NAMES[0]], [1, 0])
+        search(cluster, NAMES[:2], 0, START + STEPS)  # So that nothing is left to index.
         files = written()
         cluster.stop()
         cluster.start()

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import resource
 import socket
 import ssl
 import struct
@@ -53,6 +54,27 @@ def test_a_crowd_of_readers_does_not_keep_a_node_waiting(tmp_path):
         assert greeted
         earlier = [at for at in map(answered_at, readers) if at and at < greeted]
         assert len(earlier) < READERS // 3
+        await_gateways(cluster)
+
+
+def test_thousands_of_callers_push_out_no_node_that_is_yet_to_say_hello(tmp_path: Path) -> None:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    with PlannedCluster(tmp_path) as cluster, contextlib.ExitStack() as callers:
+        await_gateways(cluster)
+        gateway = cluster.nodes("gateway")[0]
+
+        def call() -> socket.socket:
+            address = gateway["host"], gateway["port"]
+            return callers.enter_context(socket.create_connection(address, timeout=60))
+
+        with frozen([gateway]):
+            node = call()
+            readers = [call() for _ in range(3000)]
+            readers[-1].sendall(client_hello())
+        assert readers[-1].recv(1)
+        node.sendall(client_hello("comove-node"))
+        assert node.recv(1)
         await_gateways(cluster)
 
 

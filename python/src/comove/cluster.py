@@ -57,6 +57,8 @@ class Cluster:
     """By host. The hosts of a zone may fail together."""
     file: str = field(default="", compare=False)
     """The one that it was loaded from, if any."""
+    views: tuple[str, ...] = field(default=(), compare=False)
+    """The whole market's views that the file names."""
 
     @staticmethod
     def load(path: str | os.PathLike[str]) -> "Cluster":
@@ -79,6 +81,7 @@ class Cluster:
                 zones={host: table["name"]
                        for table in document.get("zones", ()) for host in table["hosts"]},
                 file=str(file.absolute()),
+                views=tuple(table["name"] for table in document.get("views", [{"name": "default"}])),
             )
         except KeyError as key:
             raise Error(f"{file}: the key {key} is missing") from None

@@ -2,18 +2,34 @@
 
 import random
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from comove.cluster import Address, Cluster
+
+
+def _hash(text: str, value: int = 2166136261) -> int:
+    """FNV-1a."""
+    for byte in text.encode():
+        value = (value ^ byte) * 16777619 & 0xFFFFFFFF
+    return value
+
+
+def order_for(view: str, publishers: Iterable[Address]) -> list[Address]:
+    """The order in which all screens of a list view try them, so that they gather on two."""
+    name = view.partition("@")[0]
+    return sorted(publishers,
+                  key=lambda each: _hash(name, _hash(str(each), _hash(name, _hash(str(each))))))
 
 
 class Rotation:
     """Gives each link the publisher that has been free for longest. One in another link's zone is
     passed over, until the link has failed as often in a row as there are publishers elsewhere."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, views: Collection[str] = ()) -> None:
         self._zones = cluster.zones
         self._free = random.sample(cluster.publishers, len(cluster.publishers))
+        if len(views) == 1 and (view := next(iter(views))) not in ("", *cluster.views):
+            self._free = order_for(view, cluster.publishers)
         self._taken: dict[int, Address] = {}
         self._advised: dict[int, Address] = {}
         self._failures: Counter[int] = Counter()

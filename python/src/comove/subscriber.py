@@ -274,7 +274,7 @@ class _Reader:
         self._groups_first = groups_first
         self._dial_s = MAX_SILENCE_S
         self._tls = cluster.tls()
-        self._rotation = Rotation(cluster)
+        self._rotation = Rotation(cluster, trackers)
         self._refusers: set[Address] = set()
         self._news = news
 

@@ -239,11 +239,10 @@ void Client::dial_held() {
 bool Client::note_answer(std::size_t link) {
   const auto is_away = [](const Slot& each) { return each.publisher != each.home; };
   Slot& slot = slots_[link];
-  const bool starts_afresh =
-      std::exchange(slot.is_adrift, false) && is_away(slot) &&
-      std::ranges::none_of(slots_, [&](const Slot& other) {
-        return &other != &slot && other.connection && is_away(other);
-      });
+  const bool starts_afresh = std::exchange(slot.is_adrift, false) && is_away(slot) &&
+                             std::ranges::none_of(slots_, [&](const Slot& other) {
+                               return &other != &slot && other.connection && is_away(other);
+                             });
   if (!starts_afresh) return true;
   std::exchange(slot.connection, nullptr)->close();
   for (std::size_t each = 0; each < slots_.size(); ++each) {

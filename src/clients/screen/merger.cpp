@@ -226,7 +226,8 @@ bool Merger::is_silent(std::size_t link, Instant now) const {
 }
 
 std::optional<Version> Merger::overdue_after(Instant now) const {
-  if (stale_ || last_result_ == Version{} || now < fresh_until_ - kStaleMargin + kOverdue) return {};
+  if (stale_ || last_result_ == Version{} || now < fresh_until_ - kStaleMargin + kOverdue)
+    return {};
   return last_result_;
 }
 

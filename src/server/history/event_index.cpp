@@ -41,11 +41,11 @@ void EventIndex::Search::take(std::string_view answer) {
 }
 
 bool EventIndex::Search::load() {
-  return files.load(period().from, kKind, [this](File& file) {
-    const std::string block = file.read(0, file.size());
+  return files.load(period().from, kKind, [this](const Volumes::Reader& read) {
+    const std::string block = read(0, SIZE_MAX);
     std::string_view bytes = block;
     wire::PeriodEvents stored;
-    if (!log::take_block(bytes, stored, files.seed)) return false;
+    if (!log::take_block(bytes, stored, files.seed_of(period().from))) return false;
     take(stored.json());
     return true;
   });
@@ -55,7 +55,7 @@ void EventIndex::Search::save(const std::string& answer) const {
   wire::PeriodEvents stored;
   stored.set_json(answer);
   std::string block;
-  log::put_block(block, stored, files.seed);
+  log::put_block(block, stored, files.seed_of(period().from));
   files.save(period().from, kKind, block);
 }
 

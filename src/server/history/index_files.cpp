@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kFormat = 2;
 constexpr Duration kKeepUpPeriod = 10s;
+/// More than any backfill makes in that time.
+constexpr int kMostPeriodsAtOnce = 32;
 
 Version untouched_from(const Extent& extent, std::chrono::seconds step) {
   if (!extent.first || !extent.whole_from) return Version::max();
@@ -24,11 +26,7 @@ Version untouched_from(const Extent& extent, std::chrono::seconds step) {
 
 IndexFiles::IndexFiles(Env& env, const Cluster& cluster, std::string_view name,
                        const publisher::Outlook& publisher, History& history, Disk* disk)
-    : env_(env),
-      cluster_(cluster),
-      publisher_(publisher),
-      history_(history),
-      name_(name) {
+    : env_(env), cluster_(cluster), publisher_(publisher), history_(history), name_(name) {
   if (disk != nullptr) place_ = volumes_.emplace(*disk).saved_place();
 }
 
@@ -51,8 +49,9 @@ void IndexFiles::check(Archive::Done done) {
 }
 
 ViewFiles IndexFiles::files_of(const std::string& view, std::chrono::seconds step) {
-  return {volumes(), view, step,
-          fmt::format("{} {} {} {}", kFormat, cluster_.id, place_.origin(), view), place_, checks_};
+  return {volumes(), view,
+          step,      fmt::format("{} {} {} {}", kFormat, cluster_.id, place_.origin(), view),
+          place_,    checks_};
 }
 
 /// The files are given up only once the log answers, so an outage costs none.
@@ -92,17 +91,18 @@ void IndexFiles::release(const std::optional<Error>& error) {
 
 Handle IndexFiles::keep_up(std::function<void(const Range&)> index) {
   if (!volumes_) return nullptr;
-  return env_.every(kKeepUpPeriod, [this, index = std::move(index), marks = std::map<std::string, Version>{}]() mutable {
+  return env_.every(kKeepUpPeriod, [this, index = std::move(index),
+                                    marks = std::map<std::string, Version>{}]() mutable {
     const wire::Settings* settings = publisher_.settings();
     if (settings == nullptr) return;
     const std::chrono::seconds step = wire::step_of(*settings);
     for (const wire::View& view : settings->views()) {
       const Version newest = publisher_.newest(view.name());
-      if (newest == Version{}) continue;
-      // A view that had no result when we last looked is read from its first.
-      const Version mark = std::exchange(marks[view.name()], newest);
-      if (mark == newest) continue;
-      const Version from = period_of(mark == Version{} ? newest : std::min(mark, newest), step) - kPeriodSteps * step;
+      const auto [mark, is_new] = marks.try_emplace(view.name(), newest);
+      if (!is_new && mark->second == newest) continue;
+      const Version since = std::clamp(std::exchange(mark->second, newest),
+                                       newest - kMostPeriodsAtOnce * kPeriodSteps * step, newest);
+      const Version from = period_of(since, step) - kPeriodSteps * step;
       if (from > Version{}) index({{view.name(), step, true, newest}, from, newest});
     }
   });

@@ -23,14 +23,19 @@ class IndexFiles {
             const Reply& failed);
 
   /// Calls `done` once the log has been asked whether it still has what the files were made from.
-  /// Until the next pause of the loop, files_of() then holds for all that was heard before this call,
-  /// unless epoch() has grown since that was heard.
+  /// Until the next pause of the loop, files_of() then holds for all that was heard before this
+  /// call, unless epoch() has grown since that was heard.
   void check(Archive::Done done);
   /// They do not know what retention has deleted.
   ViewFiles files_of(const std::string& view, std::chrono::seconds step);
   /// Grows whenever the log may have lost its tail.
-  std::uint64_t epoch() { return history_.rewinds() + (archive_ ? archive_->changes_of_history() : 0); }
+  std::uint64_t epoch() {
+    return history_.rewinds() + (archive_ ? archive_->changes_of_history() : 0);
+  }
 
+  const Cluster& cluster() const { return cluster_; }
+  const std::string& name() const { return name_; }
+  const publisher::Outlook& publisher() const { return publisher_; }
   /// Null without a disk.
   Volumes* volumes() { return volumes_ ? &*volumes_ : nullptr; }
 

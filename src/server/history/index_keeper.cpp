@@ -12,18 +12,28 @@ namespace {
 
 /// After each answer, which has about a megabyte at most.
 constexpr Duration kCopyPause = 20ms;
-/// Until a view is tried again, if a publisher that may have it has not answered.
-constexpr Duration kRetryPause = 1min;
+/// Until a view is tried again, if a publisher that may have it has not answered, or if its results
+/// do not fit its draft.
+constexpr Duration kRetryPause = 30s;
+
+void take_crop(Shelf& shelf, const std::string& view, const publisher::Harvest::Unpack& unpack,
+               std::chrono::seconds step) {
+  if (view.empty()) return shelf.forget_all();
+  if (!unpack || step == 0s) return shelf.forget(view);
+  alignas(std::max_align_t) std::array<char, lists::kArenaBytes> memory;
+  google::protobuf::Arena arena(memory.data(), memory.size());
+  shelf.hear(view, unpack(*google::protobuf::Arena::CreateMessage<wire::PackedResult>(&arena)),
+             step);
+}
 
 }  // namespace
 
-IndexKeeper::IndexKeeper(Env& env, const Cluster& cluster, const std::string& name,
-                         const publisher::Outlook& publisher, IndexFiles& files)
+IndexKeeper::IndexKeeper(Env& env, IndexFiles& files)
     : env_(env),
-      publisher_(publisher),
+      publisher_(files.publisher()),
       files_(files),
-      harvest_(publisher.board()->newest()->harvest),
-      peers_(env, cluster, name),
+      harvest_(publisher_.board()->newest()->harvest),
+      peers_(env, files.cluster(), files.name()),
       lane_(env.make_lane("spells")) {
   if (files.volumes() == nullptr) return;
   harvest_->begin();
@@ -32,23 +42,13 @@ IndexKeeper::IndexKeeper(Env& env, const Cluster& cluster, const std::string& na
 
 void IndexKeeper::post(std::function<void(Shelf&)> work, std::function<void()> done) {
   if (const wire::Settings* settings = publisher_.settings()) step_ = wire::step_of(*settings);
-  // The epoch is read first, so that no result counts as of a later one than it was heard in.
   const std::uint64_t epoch = files_.epoch();
   const auto run = [this, epoch, step = step_, work = std::move(work),
                     crops = std::make_shared<publisher::Harvest::Crops>(harvest_->take())] {
-    shelf_.enter(epoch);
+    if (!shelf_.enter(epoch)) crops->clear();
     try {
-      for (const auto& [view, unpack] : std::exchange(*crops, {})) {
-        if (view.empty()) {
-          shelf_.forget_all();
-        } else if (!unpack || step == 0s) {
-          shelf_.forget(view);
-        } else {
-          alignas(std::max_align_t) std::array<char, lists::kArenaBytes> memory;
-          google::protobuf::Arena arena(memory.data(), memory.size());
-          shelf_.hear(view, unpack(*google::protobuf::Arena::CreateMessage<wire::PackedResult>(&arena)), step);
-        }
-      }
+      for (const auto& [view, unpack] : std::exchange(*crops, {}))
+        take_crop(shelf_, view, unpack, step);
     } catch (const Error& error) {
       spdlog::warn("cannot index a result: {}", error.what());
       shelf_.forget_all();
@@ -73,14 +73,26 @@ void IndexKeeper::save_completed() {
   const auto save = [this, completed, epoch = files_.epoch()](const std::optional<Error>& error) {
     if (error || epoch != files_.epoch()) return;
     for (const auto& [view, draft] : *completed) {
-      post([draft, files = files_.files_of(view, step_)](Shelf& shelf) { shelf.save(files, *draft); },
+      post([draft,
+            files = files_.files_of(view, step_)](Shelf& shelf) { shelf.save(files, *draft); },
            [] {});
     }
   };
-  post([completed](Shelf& shelf) { *completed = shelf.take_completed(); },
-       [this, completed, save] {
-         if (!completed->empty()) files_.check(save);
-       });
+  const auto behind = std::make_shared<std::set<std::string>>();
+  post(
+      [completed, behind](Shelf& shelf) {
+        *completed = shelf.take_completed();
+        *behind = shelf.take_behind();
+      },
+      [this, completed, behind, save] {
+        for (const std::string& view : *behind) copy_soon(view);
+        if (!completed->empty()) files_.check(save);
+      });
+}
+
+void IndexKeeper::copy_soon(const std::string& view) {
+  Instant& at = copy_at_[view];
+  at = std::min(at, env_.now() + kRetryPause);
 }
 
 void IndexKeeper::plan_copying() {
@@ -101,7 +113,7 @@ void IndexKeeper::plan_copying() {
 }
 
 void IndexKeeper::copy_next() {
-  if (copying_ && copying_->has_failed) copy_at_[copying_->view] = env_.now() + kRetryPause;
+  if (copying_ && copying_->has_failed) copy_soon(copying_->view);
   copying_.reset();
   if (due_.empty()) return;
   copying_ = {due_.front(), peers_.of(due_.front())};
@@ -114,39 +126,51 @@ void IndexKeeper::ask_peer() {
     copy_step_ = env_.after(0s, [this] { copy_next(); });
     return;
   }
-  const std::string& view = copying_->view;
-  const Version last = std::max(publisher_.newest(view), harvest_->newest(view));
-  files_.check([this, last, epoch = files_.epoch()](const std::optional<Error>& error) {
-    if (error) {
-      copying_->has_failed = true;
-      copying_->peers.clear();
-      return ask_peer();
+  const ViewFiles files = files_.files_of(copying_->view, step_);
+  const Version last = newest(files.view);
+  const auto question = std::make_shared<wire::IndexQuestion>();
+  const auto take = [this, epoch = files_.epoch()](wire::IndexAnswer& answer) {
+    copying_->has_failed |= answer.has_failed();
+    const Version rest = to_version(answer.rest_before());
+    if (rest > Version{} && rest < copying_->before) {
+      copying_->before = rest;
+    } else {
+      copying_->peers.erase(copying_->peers.begin());
+      copying_->before = kEndOfTime;
     }
-    const ViewFiles files = files_.files_of(copying_->view, step_);
-    const auto question = std::make_shared<wire::IndexQuestion>();
-    const auto take = [=, this](wire::IndexAnswer& answer) {
-      if (epoch != files_.epoch()) return ask_peer();
-      store(files, last, std::move(answer));
-    };
-    post([=, before = copying_->before](Shelf&) { *question = Shelf::wants(files, before); },
-         [=, this] { copy_step_ = peers_.ask(copying_->peers.front(), *question, take); });
-  });
+    answer.periods().empty() ? ask_peer() : store(std::move(answer), epoch);
+  };
+  post([=,
+        before = copying_->before](Shelf& shelf) { *question = shelf.wants(files, before, last); },
+       [=, this] { copy_step_ = peers_.ask(copying_->peers.front(), *question, take); });
 }
 
-void IndexKeeper::store(const ViewFiles& files, Version last, wire::IndexAnswer answer) {
-  copying_->has_failed |= answer.has_failed();
-  const Version rest = to_version(answer.rest_before());
-  if (rest > Version{} && rest < copying_->before) {
-    copying_->before = rest;
-  } else {
-    copying_->peers.erase(copying_->peers.begin());
-    copying_->before = kEndOfTime;
-  }
-  const bool is_heard = harvest_->newest(files.view) != Version{};
-  post([=, answer = std::move(answer)](Shelf& shelf) { shelf.copy(files, answer, last, is_heard); },
-       [this] { copy_step_ = env_.after(kCopyPause, [this] { ask_peer(); }); });
+Version IndexKeeper::newest(const std::string& view) const {
+  return std::max(publisher_.newest(view), harvest_->newest(view));
 }
 
+void IndexKeeper::store(wire::IndexAnswer answer, std::uint64_t epoch) {
+  const auto go_on = [this] { copy_step_ = env_.after(kCopyPause, [this] { ask_peer(); }); };
+  files_.check(
+      [=, this, last = newest(copying_->view),
+       answer = std::make_shared<wire::IndexAnswer>(std::move(answer))](const auto& error) {
+        if (error || epoch != files_.epoch()) {
+          copying_->has_failed = true;
+          copying_->peers.clear();
+          return go_on();
+        }
+        const ViewFiles files = files_.files_of(copying_->view, step_);
+        post(
+            [=, heard = harvest_->last(files.view)](Shelf& shelf) {
+              shelf.copy(files, *answer, last, heard != nullptr);
+              // It may have come since the draft was sent.
+              if (heard) take_crop(shelf, files.view, heard, files.step);
+            },
+            go_on);
+      });
+}
+
+/// The log is asked afterwards, since most answers are empty and need no check.
 void IndexKeeper::answer(const std::string& question, std::function<void(std::string)> reply) {
   const auto message = std::make_shared<wire::IndexMessage>();
   const bool is_sound = message->ParseFromString(question);
@@ -157,14 +181,16 @@ void IndexKeeper::answer(const std::string& question, std::function<void(std::st
   };
   if (!is_sound || files_.volumes() == nullptr || publisher_.settings() == nullptr) return send();
   step_ = wire::step_of(*publisher_.settings());
-  files_.check([=, this](const std::optional<Error>& error) {
-    if (error) return send();
-    post(
-        [message, files = files_.files_of(message->question().view(), step_)](Shelf& shelf) {
-          *message->mutable_answer() = shelf.answer(files, message->question());
-        },
-        send);
-  });
+  const ViewFiles files = files_.files_of(message->question().view(), step_);
+  const auto vouch = [=, this, epoch = files_.epoch()](const std::optional<Error>& error) {
+    if (error || epoch != files_.epoch() || files.seed != files_.files_of(files.view, step_).seed) {
+      message->clear_answer();
+      message->mutable_answer()->set_has_failed(true);
+    }
+    send();
+  };
+  post([=](Shelf& shelf) { *message->mutable_answer() = shelf.answer(files, message->question()); },
+       [=, this] { message->answer().periods().empty() ? send() : files_.check(vouch); });
 }
 
 }  // namespace comove::history

@@ -2,8 +2,9 @@
 
 #include <deque>
 #include <functional>
-#include <list>
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,8 +14,8 @@
 
 namespace comove::history {
 
-/// Keeps the shelf of the index of groups stocked without reading the log. It indexes the results of
-/// the list views that are at home here as they come, copies from other publishers what it has
+/// Keeps the shelf of the index of groups stocked without reading the log. It indexes the results
+/// of the list views that are at home here as they come, copies from other publishers what it has
 /// missed of those and of the whole market's views, and answers their questions. Without a disk it
 /// does none of that.
 class IndexKeeper {
@@ -24,11 +25,10 @@ class IndexKeeper {
   /// From the end of one round of copying to the next. Any new view is copied at once.
   static constexpr Duration kRoundPause = 10min;
 
-  IndexKeeper(Env& env, const Cluster& cluster, const std::string& name,
-              const publisher::Outlook& publisher, IndexFiles& files);
+  IndexKeeper(Env& env, IndexFiles& files);
 
-  /// Runs `work` on the shelf's lane, once that has all results that have come, and then `done` here.
-  /// If `work` throws Error it has only been cut short.
+  /// Runs `work` on the shelf's lane, once that has all results that have come, and then `done`
+  /// here. If `work` throws Error it has only been cut short.
   void post(std::function<void(Shelf&)> work, std::function<void()> done);
 
   IndexPeers& peers() { return peers_; }
@@ -51,9 +51,13 @@ class IndexKeeper {
   void save_completed();
   /// Queues the views that are new, or all if a round is due.
   void plan_copying();
+  void copy_soon(const std::string& view);
   void copy_next();
   void ask_peer();
-  void store(const ViewFiles& files, Version last, wire::IndexAnswer answer);
+  /// `epoch` is that in which it was asked for.
+  void store(wire::IndexAnswer answer, std::uint64_t epoch);
+  /// The view's newest result that has been heard, or 0.
+  Version newest(const std::string& view) const;
 
   Env& env_;
   const publisher::Outlook& publisher_;

@@ -30,7 +30,8 @@ class IndexPeers {
   std::vector<std::size_t> of(const std::string& view) const;
 
   /// Calls `answered` once and later, unless the handle is dropped. The answer may have failed.
-  [[nodiscard]] Handle ask(std::size_t place, const wire::IndexQuestion& question, Answered answered);
+  [[nodiscard]] Handle ask(std::size_t place, const wire::IndexQuestion& question,
+                           Answered answered);
 
  private:
   struct Peer {

@@ -21,8 +21,10 @@ void Draft::add(const wire::Result& result) {
   next = version + 1s;
 }
 
-void Shelf::enter(std::uint64_t epoch) {
-  if (std::exchange(epoch_, epoch) != epoch) forget_all();
+bool Shelf::enter(std::uint64_t epoch) {
+  if (std::exchange(epoch_, epoch) == epoch) return true;
+  forget_all();
+  return false;
 }
 
 void Shelf::forget_all() {
@@ -64,27 +66,26 @@ std::shared_ptr<Draft> Shelf::begin_draft(const std::string& view, Version perio
 
 void Shelf::hear(const std::string& view, const wire::Result& result, std::chrono::seconds step) {
   const Version period = period_of(to_version(result.version()), step);
-  const Version follows = to_version(result.follows());
+  // A view whose last result the gateways have forgotten seems to have had none.
+  const Version follows = to_version(std::max(result.follows(), result.forgotten_until()));
   std::shared_ptr<Draft> draft = live_.contains(view) ? live_.at(view) : nullptr;
   if (draft && draft->from > period) return;
   if (draft && draft->from < period) {
     if (follows < draft->next) {
       draft->next = draft->from + kPeriodSteps * step;
       completed_.emplace_back(view, draft);
+      begun_[{view, draft->from}] = draft;
     }
     live_.erase(view);
   }
   draft = find_draft(view, period);
-  // A view whose last result the gateways have forgotten seems to have had none.
-  if (!draft && std::max(follows, to_version(result.forgotten_until())) < period) {
-    draft = std::make_shared<Draft>(Draft{period});
-  }
-  if (!draft || std::max(follows, to_version(result.forgotten_until())) >= draft->next) return;
+  if (!draft && follows < period) draft = std::make_shared<Draft>(Draft{period});
+  if (!draft || follows >= draft->next) return void(behind_.insert(view));
   draft->add(result);
   live_[view] = draft;
 }
 
-wire::IndexQuestion Shelf::wants(const ViewFiles& files, Version before) {
+wire::IndexQuestion Shelf::wants(const ViewFiles& files, Version before, Version last) const {
   wire::IndexQuestion question;
   const Version from = files.volumes->floor();
   question.set_view(files.view);
@@ -92,6 +93,10 @@ wire::IndexQuestion Shelf::wants(const ViewFiles& files, Version before) {
   question.set_before(count(before));
   for (const auto& [volume, bits] : files.volumes->held(files, kKind, from, before)) {
     (*question.mutable_held())[count(volume)] = bits;
+  }
+  if (const auto live = live_.find(files.view); live != live_.end() && live->second->next > last) {
+    const Version period = live->second->from;
+    (*question.mutable_held())[count(files.volume_of(period))] |= 1ULL << files.slot_of(period);
   }
   return question;
 }
@@ -117,6 +122,12 @@ wire::IndexAnswer Shelf::answer(const ViewFiles& files, const wire::IndexQuestio
   if (const auto live = live_.find(files.view);
       live != live_.end() && is_wanted(live->second->from)) {
     add(live->second->from, live->second->next, live->second->period);
+  }
+  for (auto each = begun_.lower_bound({files.view, from});
+       each != begun_.end() && each->first.first == files.view; ++each) {
+    const Draft& draft = *each->second;
+    const bool is_whole = draft.next >= draft.from + files.period_length();
+    if (is_whole && is_wanted(draft.from)) add(draft.from, draft.next, draft.period);
   }
   const Volumes::Held held = files.volumes->held(files, kKind, from, before);
   for (const auto& [volume, bits] : std::views::reverse(held)) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <utility>
@@ -29,10 +30,11 @@ struct Draft {
 /// lane, and its calls block.
 class Shelf {
  public:
-  /// Call it before each job. The drafts of an earlier IndexFiles::epoch() are dropped.
-  void enter(std::uint64_t epoch);
+  /// Call it before each job. False if IndexFiles::epoch() has grown, which drops all drafts.
+  bool enter(std::uint64_t epoch);
 
-  static std::optional<Period> load(const ViewFiles& files, Version period, Period::Symbols symbols);
+  static std::optional<Period> load(const ViewFiles& files, Version period,
+                                    Period::Symbols symbols);
   /// The draft has all of its period.
   void save(const ViewFiles& files, const Draft& draft);
 
@@ -41,9 +43,11 @@ class Shelf {
   /// For a search that reads the period from the log. Other searches share it.
   std::shared_ptr<Draft> begin_draft(const std::string& view, Version period);
 
-  /// Takes a list view's result as it comes. After one that is missing, it takes none until the next
-  /// period starts, or another publisher's draft is copied.
+  /// Takes a list view's result as it comes. After one that is missing, it takes none until the
+  /// next period starts, or another publisher's draft is copied.
   void hear(const std::string& view, const wire::Result& result, std::chrono::seconds step);
+  /// The views of which hear() has had to leave out a result.
+  std::set<std::string> take_behind() { return std::exchange(behind_, {}); }
   /// The view's results no longer come.
   void forget(const std::string& view) { live_.erase(view); }
   void forget_all();
@@ -53,16 +57,18 @@ class Shelf {
   }
 
   /// The question that gets what another publisher has of the view, and this one lacks.
-  static wire::IndexQuestion wants(const ViewFiles& files, Version before);
+  /// `last` is its newest result.
+  wire::IndexQuestion wants(const ViewFiles& files, Version before, Version last) const;
   wire::IndexAnswer answer(const ViewFiles& files, const wire::IndexQuestion& question) const;
-  /// Stores the answer's periods that end by `last`. With `is_heard`, it goes on from a draft.
+  /// Stores the answer's periods that end by `last`. With `is_heard`, hear() goes on from a draft.
   void copy(const ViewFiles& files, const wire::IndexAnswer& answer, Version last, bool is_heard);
 
  private:
   std::uint64_t epoch_ = 0;
   std::unordered_map<std::string, std::shared_ptr<Draft>> live_;
   std::vector<std::pair<std::string, std::shared_ptr<Draft>>> completed_;
-  /// Those that searches have begun.
+  std::set<std::string> behind_;
+  /// Those that searches have begun, and those that are about to be saved.
   std::map<std::pair<std::string, Version>, std::shared_ptr<Draft>> begun_;
 };
 

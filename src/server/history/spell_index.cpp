@@ -21,8 +21,8 @@ constexpr Duration kPatience = 1s;
 
 bool SpellIndex::Search::take_next(Shelf& shelf) {
   const Version start = period();
-  const auto take = [&](const Period& found) {
-    list.add_earlier(found.find(company), range.from, range.to);
+  const auto take = [&](const Period& made) {
+    list.add_earlier(made.find(company), range.from, range.to);
     searched_from = start;
     borrowed.erase(start);
     draft.reset();
@@ -32,7 +32,8 @@ bool SpellIndex::Search::take_next(Shelf& shelf) {
   if (!draft) {
     // No symbol has an empty name, so this reads little.
     static const std::vector<std::string> none{""};
-    if (const auto stored = Shelf::load(files, start, company.symbols.empty() ? none : company.symbols)) {
+    if (const auto stored =
+            Shelf::load(files, start, company.symbols.empty() ? none : company.symbols)) {
       return take(*stored);
     }
     draft = shelf.find_draft(range.view, start);
@@ -43,7 +44,7 @@ bool SpellIndex::Search::take_next(Shelf& shelf) {
   if (!draft || draft->next < needed()) return false;
   // The check of the log's place vouches only for what had been heard before it.
   if (!is_borrowed && needed() == period_end()) shelf.save(files, *draft);
-  return take(std::shared_ptr{draft}->period);
+  return take(std::shared_ptr { draft } -> period);
 }
 
 SpellIndex::Page SpellIndex::Search::page() const {
@@ -57,8 +58,7 @@ SpellIndex::Page SpellIndex::Search::page() const {
   return page;
 }
 
-SpellIndex::SpellIndex(Env& env, const Cluster& cluster, const std::string& name,
-                       const publisher::Outlook& publisher, History& history, IndexFiles& files)
+SpellIndex::SpellIndex(Env& env, History& history, IndexFiles& files)
     : env_(env),
       archive_(history.archive()),
       files_(files),
@@ -67,7 +67,7 @@ SpellIndex::SpellIndex(Env& env, const Cluster& cluster, const std::string& name
       timer_(files.keep_up([this](const Range& range) {
         find(range, {}, 0, [](const Page&) {}, {[](const Answer&) {}});
       })),
-      keeper_(std::in_place, env, cluster, name, publisher, files) {}
+      keeper_(std::in_place, env, files) {}
 
 /// The searches' questions end before the keeper's peers, and its lane before the searches.
 SpellIndex::~SpellIndex() {
@@ -166,10 +166,11 @@ void SpellIndex::borrow(SearchRef search) {
   }
   wire::IndexQuestion question;
   question.set_view(search->range.view);
-  question.set_from(count(
-      std::max(period_of(search->range.from, search->range.step), search->files.whole_from)));
+  question.set_from(
+      count(std::max(period_of(search->range.from, search->range.step), search->files.whole_from)));
   question.set_before(count(period) + 1);
-  question.mutable_symbols()->Assign(search->company.symbols.begin(), search->company.symbols.end());
+  question.mutable_symbols()->Assign(search->company.symbols.begin(),
+                                     search->company.symbols.end());
   const auto take = [this, search, peer, period](wire::IndexAnswer& answer) {
     peer->second = std::min(period, to_version(answer.rest_before()));
     keeper_->post(
@@ -193,7 +194,8 @@ void SpellIndex::read_results(SearchRef search) {
   const auto read = [this, search, from] {
     const Version next = std::min(search->needed(), *from + kStretchSteps * search->range.step);
     const auto add = [search, next](Shelf&) {
-      for (const wire::Result& result : std::exchange(search->results, {})) search->draft->add(result);
+      for (const wire::Result& result : std::exchange(search->results, {}))
+        search->draft->add(result);
       search->draft->next = std::max(search->draft->next, next);
     };
     search->waiting = archive_.results(

@@ -13,10 +13,10 @@
 
 namespace comove::history {
 
-/// Finds when symbols shared a group. A search goes from the newest period back, and takes each from
-/// the shelf, or else from another publisher, or else makes it from the log's results. It answers
-/// with what it has after about a second. The cluster's own views are searched as their results
-/// come, so that their periods are made.
+/// Finds when symbols shared a group. A search goes from the newest period back, and takes each
+/// from the shelf, or else from another publisher, or else makes it from the log's results. It
+/// answers with what it has after about a second. The cluster's own views are searched as their
+/// results come, so that their periods are made.
 class SpellIndex {
  public:
   static constexpr std::size_t kMaxSymbols = 64;
@@ -30,8 +30,7 @@ class SpellIndex {
     std::optional<Version> earlier;
   };
 
-  SpellIndex(Env& env, const Cluster& cluster, const std::string& name,
-             const publisher::Outlook& publisher, History& history, IndexFiles& files);
+  SpellIndex(Env& env, History& history, IndexFiles& files);
   SpellIndex(SpellIndex&&) = delete;
   ~SpellIndex();
 

@@ -47,7 +47,8 @@ class Period {
 
   /// From those parts of an encoded one that it needs. Empty if they are damaged or have another
   /// seed. Blocks.
-  static std::optional<Period> read(const Volumes::Reader& read, std::string_view seed, Symbols symbols);
+  static std::optional<Period> read(const Volumes::Reader& read, std::string_view seed,
+                                    Symbols symbols);
   /// Throws Error if it is malformed.
   static Period of(const wire::SpellPeriod& sent);
 

@@ -118,7 +118,8 @@ Volumes::Held Volumes::held(const ViewFiles& files, std::string_view kind, Versi
   const std::scoped_lock lock(mutex_);
   survey();
   // Each turn goes on to the next volume that any view has.
-  for (auto next = sizes_->lower_bound(name_of(files, from, kind).substr(0, kPrefix.size() + kVolumeDigits));
+  for (auto next = sizes_->lower_bound(
+           name_of(files, from, kind).substr(0, kPrefix.size() + kVolumeDigits));
        next != sizes_->end() && volume_in(next->first) <= to;
        next = sizes_->upper_bound(next->first.substr(0, kPrefix.size() + kVolumeDigits) + '~')) {
     const Version volume = volume_in(next->first);
@@ -175,7 +176,9 @@ void Volumes::make_room() {
     const auto oldest = sizes_->extract(sizes_->begin());
     bytes_ -= oldest.mapped();
     // The newest volume is always stored, so that a disk that has room again is used again.
-    if (!sizes_->empty()) floor_ = std::max(floor_, std::min(volume_in(oldest.key()) + 1s, volume_in(sizes_->rbegin()->first)));
+    if (!sizes_->empty())
+      floor_ = std::max(floor_,
+                        std::min(volume_in(oldest.key()) + 1s, volume_in(sizes_->rbegin()->first)));
     if (open_if_there(disk_, oldest.key())) disk_.remove(oldest.key());
   }
 }

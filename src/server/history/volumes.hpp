@@ -28,8 +28,9 @@ inline Version period_of(Version version, std::chrono::seconds step) {
 
 struct ViewFiles;
 
-/// The files of the index. Each starts with a table of its periods, which are appended in any order.
-/// Nothing is synced, since what is torn is made again. Calls block, and any lane may make them.
+/// The files of the index. Each starts with a table of its periods, which are appended in any
+/// order. Nothing is synced, since what is torn is made again. Calls block, and any lane may make
+/// them.
 class Volumes {
  public:
   /// Gives a part of one period's bytes, or less at their end.
@@ -74,8 +75,8 @@ struct ViewFiles {
   Volumes* volumes = nullptr;
   std::string view;
   std::chrono::seconds step{1};
-  /// With the period, it seeds each checksum. So what is of another format, view, cluster or history
-  /// of the log looks damaged, and is made again.
+  /// With the period, it seeds each checksum. So what is of another format, view, cluster or
+  /// history of the log looks damaged, and is made again.
   std::string seed;
   /// The files hold while the log has this place. A later check has found a later one.
   wire::IndexPlace place;

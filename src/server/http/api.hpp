@@ -48,6 +48,7 @@ class Api {
   void handle(const Request& request, Caller caller);
 
   users::Registry& registry() { return access_.registry(); }
+  history::IndexKeeper& index() { return spells_.keeper(); }
   risk::Service::Status alerting() { return risk_.service().status(); }
 
  private:

@@ -59,6 +59,16 @@ class Server::Parts {
     listener_ = listen_tcp(env_.io(), {spec.address.host, spec.http_port},
                            [this](Socket socket) { admit(std::move(socket)); });
     following_ = publisher.follow([this] { wake_all(); });
+    publisher.serve_index(
+        [this, alive = std::weak_ptr(following_)](std::string question, auto reply) {
+          if (alive.expired()) return;
+          env_.post([this, question = std::move(question), reply = std::move(reply)] {
+            outlook_.refresh();
+            api_->index().answer(question, [&env = node_env_, reply](std::string answer) {
+              env.post([reply, answer = std::move(answer)] { reply(answer); });
+            });
+          });
+        });
     reporting_ = env_.every(kReportPeriod, [this, &publisher, alive = std::weak_ptr(following_)] {
       node_env_.post([&env = node_env_, &publisher, alive, status = api_->alerting()] {
         if (!alive.expired())

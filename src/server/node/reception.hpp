@@ -21,8 +21,9 @@ namespace comove {
 /// sends the holder of one a Hello whose token gets the status of any node for a while.
 class Reception {
  public:
-  /// Callers that have yet to say Hello. One more pushes out the oldest.
-  static constexpr std::size_t kMaxStrangers = 1024;
+  /// Callers that have yet to say Hello. One more pushes out the oldest. It is more than all the
+  /// readers that get a place, so that they push out nobody when they call at once.
+  static constexpr std::size_t kMaxStrangers = 8192;
   /// Status and clock callers. One more is refused.
   static constexpr std::size_t kMaxVisitors = 3 * 4096;
   /// The ClientLimit of those that may feed, and of those that may not. So neither can take the

@@ -124,6 +124,32 @@ TEST_P(Moves, AHealthyClusterMakesNoneEvenAfterAPause) {
   expect_every_version(from, 100ms);
 }
 
+TEST_P(Moves, NoisyHostsMakeNone) {
+  start(0, kPublishers);
+  const Version from = connect(60, 2);
+  const std::size_t made = history.written.size();
+  for (int burst = 0; burst < 8; ++burst) {
+    afflict(world, Ailment::kStalls, {host(burst % kPublishers)}, world.between(3s, 8s));
+    world.run_for(world.between(4s, 8s));
+  }
+  world.run_for(15s);
+  EXPECT_EQ(history.written.size(), made);
+  expect_every_version(from, 200ms);
+}
+
+TEST_P(Moves, StayAwayForLongerFromAPublisherThatIsSlowAgain) {
+  using publisher::Usher;
+  start(0, 3);
+  connect(100, 2);
+  for (const int probations : {1, 2}) {
+    afflict(world, Ailment::kStalls, {host(0)}, 25s);
+    world.run_for(25s + probations * Usher::kProbation - 5s);
+    EXPECT_EQ(connections()[0], 0);
+    world.run_for(20s);
+    EXPECT_GT(connections()[0], 0);
+  }
+}
+
 TEST_P(Moves, SpreadACrowdOverThePublishersThatComeLaterAndThenStop) {
   const int links = 1 + static_cast<int>(GetParam() % 2);
   const int early = GetParam() % 4 < 2 ? 2 : kPublishers - 1;

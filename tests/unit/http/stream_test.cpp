@@ -7,6 +7,7 @@
 
 #include "crowd/crowd.hpp"
 #include "http/frame.hpp"
+#include "http/greeters.hpp"
 #include "screen/client.hpp"
 #include "screen/text.hpp"
 #include "unit/http/site.hpp"
@@ -250,6 +251,47 @@ TEST(Stream, AClientWhoseOwnThreadWasBusyKeepsItsDial) {
   std::this_thread::sleep_for(screen::Merger::kMaxSilence + 100ms);
   site.run_until([&] { return is_up; });
   EXPECT_EQ(closes, 0);
+}
+
+TEST(Greeters, ACallerThatWasToldToWaitGetsASoundHandshake) {
+  using boost::asio::ip::tcp;
+  SystemEnv env{create_credentials({"127.0.0.1"}, 1)};
+  tcp::acceptor acceptor{env.io(), {boost::asio::ip::address_v4::loopback(), 0}};
+  screen::Transport dialer{tcp::socket{env.io()}, env.client_tls()};
+  dialer.socket().connect(acceptor.local_endpoint());
+  std::atomic<std::size_t> count = 0;
+  const auto caller = std::make_shared<Caller>(acceptor.accept(), tcp::v4(), count);
+  caller->reassure();
+
+  std::optional<boost::system::error_code> outcome;
+  dialer.call("127.0.0.1");
+  dialer.async_handshake([&](boost::system::error_code error) { outcome = error; });
+  while (!dialer.is_queued()) env.io().run_one();
+  Greeters greeters{1, *env.server_tls(), 30s};
+  greeters.greet(caller, [](const auto&) {});
+  while (!outcome) env.io().run_one();
+  EXPECT_FALSE(*outcome) << outcome->message();
+  EXPECT_FALSE(dialer.is_queued());
+}
+
+TEST(Stream, AScreenWithOneLinkTriesASecondWhenAResultIsOverdueAndKeepsTheQuicker) {
+  Site cut_off{false};
+  Site sound{false};
+  const Version first = sound.now();
+  cut_off.publish(first);
+  sound.publish(first);
+  std::vector<Version> versions;
+  const screen::Client client{
+      sound.env,
+      sound.cluster,
+      {.publishers = {{"127.0.0.1", cut_off.port()}, {"127.0.0.1", sound.port()}}, .links = 1},
+      {.on_message = [&](const Message& message) {
+        if (message.type == Message::Type::kResult) versions.push_back(message.to);
+      }}};
+  sound.run_until([&] { return sound.screens() == 1; });
+  sound.publish(first + 1s);
+  sound.run_until([&] { return versions.size() == 2 && cut_off.screens() == 0; });
+  EXPECT_THAT(versions, testing::ElementsAre(first, first + 1s));
 }
 
 TEST(Stream, AClientLearnsThatItsTokenIsWrong) {

@@ -14,6 +14,7 @@
 #include "events/lineage.hpp"
 #include "roles/publisher/advice.hpp"
 #include "roles/publisher/change_log.hpp"
+#include "roles/publisher/harvest.hpp"
 #include "roles/publisher/topic.hpp"
 #include "roles/publisher/watchlist.hpp"
 
@@ -45,6 +46,7 @@ struct Bulletin {
   std::string log;
   std::shared_ptr<Counts> counts = std::make_shared<Counts>();
   std::shared_ptr<Watchlist> watchlist = std::make_shared<Watchlist>();
+  std::shared_ptr<Harvest> harvest = std::make_shared<Harvest>();
   /// It rises ten times a second.
   std::uint64_t ticks = 0;
   /// Null until the log has been heard.

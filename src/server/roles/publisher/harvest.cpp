@@ -8,7 +8,7 @@ constexpr std::size_t kMaxCrops = 1 << 16;
 
 }  // namespace
 
-void Harvest::add(const std::string& view, ListFollower::Unpack unpack) {
+void Harvest::add(const std::string& view, Unpack unpack) {
   const std::scoped_lock lock{mutex_};
   lasts_[view] = unpack;
   if (crops_.size() < kMaxCrops) crops_.emplace_back(view, std::move(unpack));
@@ -40,12 +40,12 @@ std::vector<std::string> Harvest::views() const {
 }
 
 Version Harvest::newest(const std::string& view) const {
-  const ListFollower::Unpack unpack = last(view);
+  const Unpack unpack = last(view);
   wire::PackedResult room;
   return unpack ? to_version(unpack(room).version()) : Version{};
 }
 
-ListFollower::Unpack Harvest::last(const std::string& view) const {
+Harvest::Unpack Harvest::last(const std::string& view) const {
   const std::scoped_lock lock{mutex_};
   const auto found = lasts_.find(view);
   return found != lasts_.end() ? found->second : nullptr;

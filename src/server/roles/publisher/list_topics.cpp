@@ -26,6 +26,7 @@ ListTopics::ListTopics(Env& env, const Cluster& cluster, std::string name, Bulle
       name_(std::move(name)),
       state_(state),
       issue_(std::move(issue)),
+      homes_(cluster, name_),
       findings_(std::make_shared<Findings>()) {}
 
 void ListTopics::connect() {
@@ -35,24 +36,30 @@ void ListTopics::connect() {
       env_, cluster_, name_,
       ListFollower::Handlers{.on_result =
                                  [this](const wire::Result& result) {
-                                   queue(
+                                   hear(
                                        result.view(), [result](auto&) -> auto& { return result; });
                                  },
                              .on_rewind = [this] { forget_results(); },
                              .judges_age = false,
-                             .on_packed = std::bind_front(&ListTopics::queue, this)},
+                             .on_packed = std::bind_front(&ListTopics::hear, this)},
       kRecentResults);
 }
 
 void ListTopics::take_watches() {
   if (!state_.settings) return;
   step_ = wire::step_of(*state_.settings);
+  if (!follower_ && state_.harvest->is_wanted()) connect();
   for (const WatchPtr& watch : state_.watchlist->take_new()) {
     if (!follower_) connect();
     watches_[watch->view] = watch.get();
     empty(watch->view);
     catalog_->has_copy() ? define(watch->view) : undefined_.push_back(watch->view);
-    follower_->follow(watch->view);
+    if (Unpack last = state_.harvest->last(watch->view)) {
+      queue(watch->view, std::move(last));
+    } else {
+      follower_->unfollow(watch->view);
+      follower_->follow(watch->view);
+    }
   }
 }
 
@@ -74,7 +81,7 @@ void ListTopics::tend() {
     watches_.erase(watch->view);
     endings_.erase(watch->view);
     reads_.erase(watch->view);
-    follower_->unfollow(watch->view);
+    if (!at_home_.contains(watch->view)) follower_->unfollow(watch->view);
   }
   for (const auto& [view, watch] : watches_) {
     if (watch->topic.has_queued()) watch->topic.read();
@@ -88,6 +95,7 @@ void ListTopics::rewind() {
 
 void ListTopics::forget_results() {
   reads_.clear();
+  state_.harvest->rewind();
   for (const auto& [view, watch] : watches_) empty(view);
 }
 
@@ -135,8 +143,34 @@ void ListTopics::read_ending(const std::string& view) {
 void ListTopics::redefine(const std::vector<std::string>& keys) {
   for (const std::string& view : std::exchange(undefined_, {})) define(view);
   for (const std::string& key : keys) {
-    if (key.starts_with(lists::kViewPrefix)) define(key.substr(lists::kViewPrefix.size()));
+    if (!key.starts_with(lists::kViewPrefix)) continue;
+    const std::string view = key.substr(lists::kViewPrefix.size());
+    define(view);
+    house(view);
   }
+}
+
+void ListTopics::house(const std::string& view) {
+  if (state_.harvest->is_wanted() && homes_.is_home(view) &&
+      lists::find_view(catalog_->copy(), view)) {
+    at_home_.insert(view);
+    follower_->follow(view);
+  } else if (at_home_.erase(view) > 0) {
+    state_.harvest->end(view);
+    if (!watches_.contains(view)) follower_->unfollow(view);
+  }
+}
+
+void ListTopics::hear(const std::string& view, Unpack unpack) {
+  if (at_home_.contains(view)) {
+    unpack = [shared = std::make_shared<Unpack>(std::move(unpack))](auto& room) -> auto& {
+      return (*shared)(room);
+    };
+    // A list's result does not say that a view of the whole market had its name before it.
+    const bool was_of_market = state_.find(view) != nullptr || state_.find_removed(view) != nullptr;
+    was_of_market ? state_.harvest->end(view) : state_.harvest->add(view, unpack);
+  }
+  if (watches_.contains(view)) queue(view, std::move(unpack));
 }
 
 void ListTopics::read_pasts() {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "client/catalog_client.hpp"
@@ -17,7 +18,8 @@
 namespace comove::publisher {
 
 /// Follows the definitions and results of the list views that are watched, and queues them for
-/// their topics. Until the first is, it has no link to the gateways.
+/// their topics. If the harvest is wanted, it follows those that are at home here for that. Until
+/// either, it has no link to the gateways.
 class ListTopics {
  public:
   /// For a screen that resumes, up to this many results from before the watch are read.
@@ -59,6 +61,9 @@ class ListTopics {
   /// Drops the watches that are idle, and makes the changes that nobody has read.
   void tend();
   void define(const std::string& view);
+  /// Starts or ends the view's harvest, as the catalog now has it.
+  void house(const std::string& view);
+  void hear(const std::string& view, Unpack unpack);
   void read_ending(const std::string& view);
   void redefine(const std::vector<std::string>& keys);
   void forget_results();
@@ -75,6 +80,8 @@ class ListTopics {
   std::function<void()> issue_;
   /// The watchlist owns them. One that we held would never be idle.
   std::unordered_map<std::string, const Watch*> watches_;
+  Homes homes_;
+  std::unordered_set<std::string> at_home_;
   /// Watched before the catalog had come.
   std::vector<std::string> undefined_;
   /// Its channels have it. It is fixed for the life of a cluster.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 #include <memory>
 #include <set>
 #include <string>
@@ -48,6 +49,11 @@ class Publisher final : public Role {
     stopped_rules_ = stopped_rules;
   }
 
+  /// Has another publisher's questions about the index answered. Each reply is to be called on our
+  /// own thread, and does nothing once its caller has gone.
+  using IndexAnswerer = std::function<void(std::string, std::function<void(std::string)> reply)>;
+  void serve_index(IndexAnswerer answer) { answer_index_ = std::move(answer); }
+
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) override;
 
   /// It is ready only while every whole-market view has a current whole result. So a new
@@ -68,6 +74,7 @@ class Publisher final : public Role {
   void issue();
   void count_graph(const wire::GraphReport& report);
   void tick();
+  void accept_asker(std::unique_ptr<Link> link);
 
   Env& env_;
   publisher::Bulletin state_;
@@ -86,6 +93,8 @@ class Publisher final : public Role {
   publisher::ListTopics lists_;
   publisher::Usher usher_;
   LogFollower follower_;
+  IndexAnswerer answer_index_;
+  std::list<std::shared_ptr<Link>> askers_;
   Handle timer_;
 };
 

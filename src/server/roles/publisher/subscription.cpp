@@ -46,7 +46,8 @@ void Subscription::probe(std::string_view text) {
 
 std::optional<Outgoing> Subscription::advise(const Advice& advice) {
   if (serial_ == 0 || std::exchange(advice_heard_, advice.number) == advice.number) return {};
-  std::optional<std::string> text = advice.message_for(serial_, wish_.is_tagged ? nullptr : wish_.watch.get());
+  std::optional<std::string> text =
+      advice.message_for(serial_, wish_.is_tagged ? nullptr : wish_.watch.get());
   if (!text) return {};
   return Outgoing{std::move(*text)};
 }

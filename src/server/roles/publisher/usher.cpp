@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -18,6 +19,8 @@ constexpr Duration kSettlingTime = 2s;
 constexpr double kCrowded = 1.3;
 constexpr double kEven = 1.1;
 constexpr double kSlack = 50;
+/// A crowd is arriving while all connections grow by this factor, and kSlack, in a second.
+constexpr double kRush = 1.02;
 /// Each takes a handshake of about 2 ms elsewhere.
 constexpr double kMovesAtOnce = 250;
 constexpr std::size_t kMaxBacklogBytes = 4096;
@@ -160,8 +163,15 @@ std::shared_ptr<const Advice> Usher::advise() {
     ++sharers;
   }
   const double share = connections / std::max(sharers, 1.0);
-  is_thinning_ =
-      !is_slow && held > share && held > (is_thinning_ ? kEven : kCrowded) * fewest + kSlack;
+  // A crowd that is still arriving evens itself out, and needs the handshakes that moves would
+  // take.
+  const double all =
+      std::accumulate(members_.begin(), members_.end(), 0.0,
+                      [](double sum, auto& each) { return sum + each.load.streams(); });
+  if (all > kRush * std::exchange(all_connections_, all) + kSlack)
+    rush_until_ = env_.now() + 2 * kPeriod;
+  is_thinning_ = !is_slow && env_.now() >= rush_until_ && held > share &&
+                 held > (is_thinning_ ? kEven : kCrowded) * fewest + kSlack;
   if (!own.load.ready() || held == 0 || (!is_slow && !is_thinning_)) return nullptr;
 
   // What we know is a second old, and others send screens too. So half the way is enough.

@@ -79,6 +79,8 @@ class Usher {
   std::deque<Member> members_;
   Instant due_;
   std::uint64_t rounds_ = 0;
+  double all_connections_ = 0;
+  Instant rush_until_;
   bool is_thinning_ = false;
 };
 
