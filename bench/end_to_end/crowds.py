@@ -120,7 +120,8 @@ class Trial:
         watching = self.play(views[:BYSTANDERS], 2, options.patience // 2)
         time.sleep(2)
         start = time.monotonic()
-        players = [self.play(views[first:first + SCREENS_A_PLAYER], 0, 2 * options.patience + CALM_S)
+        seconds = 2 * options.patience + CALM_S
+        players = [self.play(views[first:first + SCREENS_A_PLAYER], 0, seconds)
                    for first in range(0, len(views), SCREENS_A_PLAYER)]
         report["calling"] = self.await_links(start)
         seen = json.loads(watching.communicate()[0].splitlines()[0])

@@ -17,7 +17,8 @@ nodes = [{role = "publisher", hosts = ["a1", "a2", "a3", "b1", "b2"], http_port 
 
 
 def test_a_list_views_screens_start_at_the_publishers_that_the_specification_names():
-    cluster = Cluster(publishers=tuple(Address(f"node{i}", 7400) for i in range(10)), views=("raw",))
+    publishers = tuple(Address(f"node{i}", 7400) for i in range(10))
+    cluster = Cluster(publishers=publishers, views=("raw",))
     for view in "oil", "oil@ann":
         rotation = Rotation(cluster, [view])
         assert [rotation.take(link).host for link in (0, 1)] == ["node9", "node8"]

@@ -81,7 +81,7 @@ class Cluster:
                 zones={host: table["name"]
                        for table in document.get("zones", ()) for host in table["hosts"]},
                 file=str(file.absolute()),
-                views=tuple(table["name"] for table in document.get("views", [{"name": "default"}])),
+                views=tuple(view["name"] for view in document.get("views", [{"name": "default"}])),
             )
         except KeyError as key:
             raise Error(f"{file}: the key {key} is missing") from None

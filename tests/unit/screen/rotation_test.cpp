@@ -16,8 +16,8 @@ TEST(Rotation, JoinsTheOtherLinksZoneOnlyOnceAllPublishersElsewhereHaveFailed) {
 }
 
 TEST(Rotation, ListViewsAreSharedEvenlyAndInTheOrderOfTheSpecification) {
-  std::vector<std::string> addresses;
-  for (int i = 0; i < 10; ++i) addresses.push_back("node" + std::to_string(i) + ":7400");
+  std::vector<std::string> addresses(10);
+  for (int i = 0; i < 10; ++i) addresses[i] = "node" + std::to_string(i) + ":7400";
   EXPECT_EQ(order_for("oil@ann", addresses),
             (std::vector<std::size_t>{9, 8, 3, 5, 1, 0, 2, 7, 6, 4}));
   std::vector<int> views(addresses.size());
