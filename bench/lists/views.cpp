@@ -21,6 +21,8 @@
 #include "lists/cost.hpp"
 #include "lists/engine.hpp"
 #include "lists/list_round.hpp"
+#include "usual/memory.hpp"
+#include "usual/scale.hpp"
 #include "view/list_tape.hpp"
 
 namespace comove::bench {
@@ -42,6 +44,7 @@ struct Flags {
   std::uint32_t settling = 20;
   std::string dump;
   bool checks_quality = false;
+  bool has_past = false;
   /// If `size` is not 0, every view is like this.
   std::uint32_t size = 0;
   wire::View shape;
@@ -228,7 +231,7 @@ std::vector<lists::Answer> play_version(lists::Engine& engine, const wire::Step&
   std::vector<double> done;
   const double after = time_phase("after", [&] {
     const auto close = thread_time();
-    engine.take(step);
+    engine.take(step, engine.tape().past());
     engine.answer([&](lists::Answer answer) {
       answers.push_back(std::move(answer));
       done.push_back(to_millis(thread_time() - close));
@@ -300,15 +303,58 @@ void play_standby(lists::Engine& engine, const std::vector<lists::Definition>& l
   tally.ms["cover"].push_back(time_phase("cover", [&] { engine.cover([](const auto&) {}); }));
 }
 
+/// Takes the history for five earlier days, of which every step is remembered.
+class MadePast {
+ public:
+  explicit MadePast(std::uint32_t steps) : per_day_((steps + usual::kDays - 1) / usual::kDays) {}
+
+  void add(wire::Step step) {
+    const std::int64_t day = 1 + taken_ / per_day_;
+    add(std::move(step), day * usual::kSecondsInADay + 60 * (taken_ % per_day_));
+    ++taken_;
+  }
+
+  usual::PastPtr finish(wire::Step step) {
+    add(std::move(step), (usual::kDays + 1) * usual::kSecondsInADay);
+    return memory_.past();
+  }
+
+ private:
+  void add(wire::Step step, std::int64_t version) {
+    step.set_version(version);
+    step.set_previous(std::exchange(last_, version));
+    step.mutable_settings()->set_step_s(60);
+    clock_.stamp(step);
+    clock_.add(step);
+    memory_.add(step);
+  }
+
+  std::int64_t per_day_;
+  std::int64_t taken_ = 0;
+  std::int64_t last_ = 0;
+  usual::Clock clock_;
+  usual::Memory memory_;
+};
+
 void run(const Flags& flags) {
   Market market(flags);
   lists::Engine engine;
   std::vector<wire::Step> steps;
   const auto next = [&]() -> const wire::Step& {
     if (flags.dump.empty()) steps.clear();
-    return steps.emplace_back(market.next());
+    wire::Step& step = steps.emplace_back(market.next());
+    if (flags.has_past) {
+      step.mutable_usual()->set_days(usual::kDays);
+      step.mutable_usual()->set_usual_size(step.usual().size());
+    }
+    return step;
   };
-  for (std::uint32_t t = 0; t < flags.history; ++t) engine.take(next());
+  MadePast past(flags.history);
+  for (std::uint32_t t = 1; t <= flags.history; ++t) {
+    const wire::Step& step = next();
+    if (flags.has_past) past.add(step);
+    engine.take(step, flags.has_past && t == flags.history ? past.finish(step) : nullptr);
+  }
   const auto lists = draw_lists(flags, market, engine.tape().columns());
   lists::Cost estimate;
   double pairs = 0;
@@ -371,6 +417,7 @@ int main(int argc, char** argv) try {
   app.add_option("--dump", flags.dump, "A folder for independent.py")
       ->check(CLI::ExistingDirectory);
   app.add_flag("--quality", flags.checks_quality, "Searches each graph again, 100 times as long");
+  app.add_flag("--past", flags.has_past, "Groups get the figures that rest on five earlier days");
   app.add_option("--size", flags.size, "Gives all lists this size, and the shape that follows");
   comove::wire::View& shape = flags.shape;
   app.add_option_function<std::uint32_t>("--window", [&](auto w) { shape.set_window(w); });

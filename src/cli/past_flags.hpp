@@ -30,8 +30,11 @@ class PastFlags {
     selection_.lead_in = lead_in;
   }
 
-  /// See Selection::lead_in.
-  void lead_in(std::uint32_t places) { selection_.lead_in = places; }
+  /// For one who makes results: see Selection::lead_in and recalls_past.
+  void lead_in(std::uint32_t places) {
+    selection_.lead_in = places;
+    selection_.recalls_past = true;
+  }
 
   void show_tape(const std::function<void(const Tape&)>& on_tape) { selection_.on_tape = on_tape; }
 

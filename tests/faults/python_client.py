@@ -63,8 +63,9 @@ def subscribe(view, form, cluster):
             for mark in "rests_on", "warming_up":
                 if not group[mark]:
                     del group[mark]
-            if group["move_sd"] is None:
-                del group["move_sd"]
+            for figure in "move_sd", "usual_correlation":
+                if group[figure] is None:
+                    del group[figure]
         excuse = "not_kept" if fields.pop("not_kept", False) else "graph_missing"
         for optional in "disputed", "overdue_lines":
             if fields.get(optional) == []:

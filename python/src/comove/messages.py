@@ -15,6 +15,8 @@ class Group:
     rests_on: int | None = None
     warming_up: bool = False
     move_sd: float | None = None
+    usual_correlation: float | None = None
+    """The same members' mean correlation over the result's `usual_days`."""
 
 
 @dataclass(frozen=True)
@@ -67,11 +69,14 @@ class Groups:
     history: bool = False
     """`follow` got it from history, and not from the stream."""
     view_id: str = ""
-    """This and the rest are a list view's."""
+    """This and the next four are a list view's."""
     definition: int | None = None
     proven: bool | None = None
     unknown_symbols: list[str] = field(default_factory=list)
     unknown_count: int = 0
+    move_days: int = 0
+    usual_days: int = 0
+    """How many earlier market days `move_sd` and `usual_correlation` rest on."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -43,6 +43,11 @@ std::string_view doubt_mark(const json::object& group) {
   return group.contains("warming_up") ? "  WARMING UP" : "";
 }
 
+std::string usual_text(const json::object& group) {
+  const json::value* usual = group.if_contains("usual_correlation");
+  return usual != nullptr ? fmt::format(" {:5.2f}", number(*usual)) : "     -";
+}
+
 std::string warnings(const Message& message, const json::object& result) {
   std::string out = message.late ? "  LATE" : "";
   if (result.at("warming_up").as_bool()) {
@@ -109,14 +114,16 @@ std::string result_text(const Message& message) {
   if (groups.empty()) {
     return out + "  no groups\n";
   }
-  out += "      id  size  corr  move bp   age s  members\n";
+  const bool has_usual = result.contains("usual_days");
+  out +=
+      fmt::format("      id  size  corr{}  move bp   age s  members\n", has_usual ? " usual" : "");
   for (const json::value& group : groups) {
     const json::array& members = group.at("members").as_array();
-    out +=
-        fmt::format("  {:6} {:5} {:5.2f} {:+8.1f} {:7} {}{}\n", group.at("id").as_int64(),
-                    members.size(), number(group.at("mean_correlation")),
-                    number(group.at("return_bp")), count(message.to) - group.at("since").as_int64(),
-                    list_names(members), doubt_mark(group.as_object()));
+    out += fmt::format(
+        "  {:6} {:5} {:5.2f}{} {:+8.1f} {:7} {}{}\n", group.at("id").as_int64(), members.size(),
+        number(group.at("mean_correlation")), has_usual ? usual_text(group.as_object()) : "",
+        number(group.at("return_bp")), count(message.to) - group.at("since").as_int64(),
+        list_names(members), doubt_mark(group.as_object()));
   }
   return out;
 }

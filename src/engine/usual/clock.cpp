@@ -118,13 +118,15 @@ void Clock::stamp(wire::Step& step) const {
   measure(step, usual);
   const bool is_open = usual.size() > 0;
   if (!is_open && days_.empty()) return;
-  usual.set_day(is_open ? day_of(step.version()) : days_.back().start);
+  // While the market is closed its time stands still, and so do the figures that go by it.
+  const std::int64_t version = is_open ? step.version() : last_open_;
+  usual.set_day(is_open ? day_of(version) : days_.back().start);
 
   const auto end = std::ranges::find(days_, usual.day(), &Day::start);
   std::vector<std::uint64_t> sizes;
   for (auto day = end - std::min<std::ptrdiff_t>(kDays, end - days_.begin()); day != end; ++day) {
     usual.add_past_days(day->start);
-    const std::uint64_t size = day->size_at(step.version(), usual.day(), bar_length(step));
+    const std::uint64_t size = day->size_at(version, usual.day(), bar_length(step));
     if (size > 0) sizes.push_back(size);
   }
   if (!sizes.empty()) {

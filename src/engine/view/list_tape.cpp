@@ -237,7 +237,12 @@ std::shared_ptr<const wire::Step> ListTape::narrow_step(const Tape& tape,
   step->set_factors_from(whole.factors_from());
   step->set_after_hours(whole.after_hours());
   // The figures of a list need no more than this.
-  if (whole.usual().days() > 0) step->mutable_usual()->set_days(whole.usual().days());
+  if (whole.usual().days() > 0) {
+    wire::Usual& usual = *step->mutable_usual();
+    usual.set_size(whole.usual().size());
+    usual.set_usual_size(whole.usual().usual_size());
+    usual.set_days(whole.usual().days());
+  }
   *step->mutable_missing_lines() = whole.missing_lines();
   step->set_instruments(market_columns_.size() - unknown_.size());
   *step->mutable_settings() = whole.settings();

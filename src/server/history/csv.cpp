@@ -44,15 +44,18 @@ void add_rows(const wire::Result& result, const Names& names, std::string& out) 
                     text_cell(documents::name_of(result.view())), ++rank, group.id(), group.since(),
                     wire::size_of(group), group.mean_correlation(), group.return_bp());
     const std::string rests_on = group.rests_on() != 0 ? std::to_string(group.rests_on()) : "";
+    const std::string usual = group.has_usual_correlation_e3()
+                                  ? fmt::format("{:.3f}", group.usual_correlation_e3() / 1000.0)
+                                  : "";
     // A result of release 0.3.0 or earlier says it only of all its groups together.
     const bool warming_up = result.states_trends() ? group.warming_up() : result.warming_up();
     for (const std::string_view member : wire::members_of(group)) {
       const auto found = names.find(member);
       const Instrument& instrument = found != names.end() ? found->second : unnamed;
-      fmt::format_to(std::back_inserter(out), "{},{},{},{},{},{},{}\r\n", shared, text_cell(member),
-                     text_cell(instrument.name), text_cell(instrument.sector),
+      fmt::format_to(std::back_inserter(out), "{},{},{},{},{},{},{},{}\r\n", shared,
+                     text_cell(member), text_cell(instrument.name), text_cell(instrument.sector),
                      std::ranges::find(group.quiet(), member) != group.quiet().end(), rests_on,
-                     warming_up);
+                     warming_up, usual);
     }
   }
 }
@@ -63,7 +66,7 @@ std::string results_csv(std::span<const wire::Result> results, const Names& name
   std::string out =
       "\xEF\xBB\xBF"
       "version,time,view,rank,group,since,size,mean_correlation,return_bp,symbol,name,sector,"
-      "quiet,rests_on,warming_up\r\n";
+      "quiet,rests_on,warming_up,usual_correlation\r\n";
   for (const wire::Result& result : results) {
     add_rows(result, names, out);
   }

@@ -237,7 +237,7 @@ bool Scenario::copy_log(History& to) {
   }
   for (const std::string& view : views) {
     ok = ok && wait(archive.results(
-                   view, World::kStart - 1h, to_version(newest),
+                   view, World::kStart - 7 * 24h, to_version(newest),
                    [&](auto& result) { copy.results.push_back(result); }, done));
   }
   copy.read_at = world.true_time();

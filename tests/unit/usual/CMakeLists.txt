@@ -1,0 +1,1 @@
+comove_test(usual comove::usual)
