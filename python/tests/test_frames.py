@@ -49,6 +49,17 @@ def cluster_for_bars(folder):
     return LocalCluster(folder, "--searchers", 1, *flags)
 
 
+def test_a_second_day_has_the_usual_correlation_of_the_first() -> None:
+    first = closes()
+    groups = replay(pd.concat([first, first.shift(3, freq="D")]))
+    crowd = groups[groups["size"] == len(CROWD)]
+    is_second = crowd.time > first.index[-1]
+    assert crowd[~is_second].usual_correlation.isna().all()
+    moves = first[CROWD].pct_change().corr().to_numpy()
+    usual = moves[np.triu_indices(len(CROWD), 1)].mean()
+    assert is_second.any() and np.allclose(crowd[is_second].usual_correlation, usual, atol=0.001)
+
+
 def test_every_shape_of_frame_replays_alike():
     wide = closes()
     groups = replay(wide)

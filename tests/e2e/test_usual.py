@@ -79,6 +79,17 @@ def test_a_thin_market_that_never_closes(tmp_path: Path) -> None:
     assert [result.get("usual_days") for result in results[10::288]] == [None, 1, 2, 3, 4, 5, 5]
 
 
+def test_quick_steps_and_large_groups_are_sampled(tmp_path: Path) -> None:
+    prices = make_days(WEEK, 260, 30, names=100)
+    prices.iloc[:, 30:] *= prices_of(3 * noise(len(prices), 1, 50)).to_numpy() / 100
+    path = write_quotes(tmp_path / "q.csv", prices)
+    [result] = replay(path, "--step", 30, "--window", 100, "--from", prices.index[-1] + 30)
+    days = Days(read_returns(path, Rules(step=30, window=100)))
+    assert len(result["groups"][0]["members"]) == 70
+    assert 512 < len(days.remembered(result["version"])) < 5 * 260
+    days.check(result, View())
+
+
 def test_the_open_is_no_move_and_a_smaller_one_at_noon_is(tmp_path: Path) -> None:
     prices = make_days(WEEK, 120, 60)
     noon = WEEK[-1] + 90 * 60

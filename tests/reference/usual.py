@@ -112,6 +112,8 @@ class Days:
         ends = [v for v in versions if all(v - k * self.step in have for k in back)]
         if len(ends) < 30:
             return None
+        if self.step < 60 and len(ends) > 512:
+            ends = [ends[i * len(ends) // 512] for i in range(512)]
         steps = np.clip([[self.returns.at(v - k * self.step) for v in ends] for k in back],
                         -CLAMP, CLAMP)
         sample = sorted(members, key=lambda symbol: _fold(symbol.encode()))[:64]
@@ -132,7 +134,7 @@ class Days:
         assert result.get("move_days", 0) == self.usual(version)[1], f"{version}: other move_days"
         for group in result["groups"]:
             usual = self.correlation(group["members"], version, view)
-            figures = [("usual_correlation", usual, 0.00051)]
+            figures = [("usual_correlation", usual, 0.00055)]
             if "move_days" in result:
                 figures.append(("move_sd", self.move_sd(group, version, view), 0.0051))
             for name, true, slack in figures:

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -10,6 +11,8 @@
 #include "view/window.hpp"
 
 namespace comove {
+
+class UsualSeries;
 
 /// A larger group is represented by the members with the lowest keys.
 inline constexpr std::size_t kMostUsualMembers = 64;
@@ -33,7 +36,7 @@ class UsualCorrelations {
     std::optional<std::int32_t> thousandths;
   };
 
-  std::weak_ptr<const usual::Past> past_;
+  std::weak_ptr<UsualSeries> series_;
   /// The most recently used last.
   std::vector<Known> known_;
 };
