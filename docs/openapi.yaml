@@ -853,6 +853,7 @@ components:
         mean_correlation: { type: number }
         return_bp: { type: number }
         move_sd: { type: number }
+        usual_correlation: { type: number }
         quiet: { $ref: "#/components/schemas/Names" }
         rests_on: { $ref: "#/components/schemas/Version" }
         warming_up: { type: boolean }
@@ -889,6 +890,8 @@ components:
         missing_lines: { $ref: "#/components/schemas/Names" }
         window: { type: integer, description: Steps. }
         too_few_moves: { type: integer }
+        move_days: { type: integer }
+        usual_days: { type: integer }
         horizon: { type: integer, description: Steps. }
         market_neutral: { const: true }
         robust: { const: true }

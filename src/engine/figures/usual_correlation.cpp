@@ -67,13 +67,15 @@ void UsualCorrelations::state(const Window& window, std::span<const Clique> grou
       std::ranges::nth_element(keys, keys.begin() + kMostUsualMembers);
       keys.resize(kMostUsualMembers);
     }
-    const std::uint64_t hash = std::transform_reduce(keys.begin(), keys.end(), UsualSeries::kind_of(view), std::plus{}, mix);
+    const std::uint64_t hash = std::transform_reduce(keys.begin(), keys.end(),
+                                                     UsualSeries::kind_of(view), std::plus{}, mix);
     if (const auto found = std::ranges::find(known_, hash, &Known::hash); found != known_.end()) {
       std::rotate(found, found + 1, known_.end());
     } else {
       if (known_.size() == kMostKnown) known_.erase(known_.begin());
       known_.push_back({hash});
-      if (const auto value = mean_correlation(series->find(keys, view, window.settings().step_s()))) {
+      if (const auto value =
+              mean_correlation(series->find(keys, view, window.settings().step_s()))) {
         known_.back().thousandths = std::lround(1000 * *value);
       }
     }

@@ -127,7 +127,8 @@ std::span<const UsualSeries::Series* const> UsualSeries::find(std::span<const st
       made->id = id;
       series = made.get();
       const std::scoped_lock lock(mutex_);
-      const bool is_kept = slot_of(id) == nullptr && 2 * kept_.size() < kSlots && bytes_ < kMostBytes;
+      const bool is_kept =
+          slot_of(id) == nullptr && 2 * kept_.size() < kSlots && bytes_ < kMostBytes;
       if (is_kept) {
         bytes_ += made->values.size() * sizeof(std::int16_t);
         slot_of(id).store(series, std::memory_order_release);
@@ -135,7 +136,8 @@ std::span<const UsualSeries::Series* const> UsualSeries::find(std::span<const st
       (is_kept ? kept_ : unkept).push_back(std::move(made));
     }
     const std::size_t first_values = std::min(series->values.size(), kMostQuickReturns);
-    for (std::size_t i = 0; i < first_values; i += kValuesInALine) hwy::Prefetch(&series->values[i]);
+    for (std::size_t i = 0; i < first_values; i += kValuesInALine)
+      hwy::Prefetch(&series->values[i]);
     found.push_back(series);
   }
   return found;
