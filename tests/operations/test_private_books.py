@@ -48,6 +48,15 @@ def test_a_private_book_or_rule_is_like_none(cluster):
     assert answers("own") == answers("none")
     assert [bob("GET", f"/v1/{kind}")[1][kind] for kind in ("books", "rules")] == [[], []]
     assert bob("GET", "/v1/alerts")[1] == {"alerts": [], "last": 0, "dropped_through": 0}
+    (alert,) = alerts(ann, "share")
+    for mark in {"ids": [alert["id"]]}, {"through": alert["id"]}:
+        answer = bob("PATCH", "/v1/inbox", mark | {"state": "acknowledged"})
+        assert answer == (200, {"count": 0, "open": 0})
+    assert [it["state"] for it in ann("GET", "/v1/inbox?kind=share")[1]["alerts"]] == ["open"]
+    assert ann("PATCH", "/v1/inbox", {"state": "acknowledged", "ids": [alert["id"]]})[0] == 200
+    assert audited(cluster, what="marked 1 alerts as acknowledged")
+    assert bob("GET", "/v1/inbox?rule=own@user:ann")[1] == {
+        "alerts": [], "count": 0, "open": 0, "next": None, "last": 0, "dropped_through": 0}
     assert (exposed(ann), exposed(bob)) == (["own@user:ann"], [])
 
     officer = user(cluster, "officer", "read,create,read_all_books")
@@ -105,3 +114,17 @@ def test_only_an_operator_names_a_destination_or_sees_its_address(cluster):
         assert shown["name"] == "pager" and "url" not in shown
         assert eve("DELETE", "/v1/destinations/pager")[0] == 403
         assert operator("DELETE", "/v1/destinations/pager")[0] == 204
+
+
+def test_trades_need_the_right_to_manage_each_book_and_are_audited(cluster):
+    owner, other = user(cluster, "tia"), user(cluster, "uma")
+    for name, shares in (("hidden", []), ("shown", ["user:uma"]), ("lent", ["manage:user:uma"])):
+        assert owner("PUT", f"/v1/books/{name}", BOOK | {"shares": shares})[0] == 201
+
+    def trade(name):
+        return other("PATCH", "/v1/books", {"books": {f"{name}@user:tia": {"XOM": 1}}})[0]
+
+    assert [trade(name) for name in ("absent", "hidden", "shown", "lent")] == [404, 404, 403, 200]
+    assert owner("GET", "/v1/books/shown")[1]["positions"] == BOOK["positions"]
+    assert owner("GET", "/v1/books/lent")[1]["positions"] == {"XOM": 1}
+    assert audited(cluster, who="user:uma", what="traded in")["what"] == "traded in lent@user:tia"

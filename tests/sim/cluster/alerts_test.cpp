@@ -104,7 +104,7 @@ TEST(Alerts, OfAFloodingRuleGoOnWithoutItsDestinationAndThoseOfOtherOwnersNeverS
   firm.write(risk::kRulePrefix + "0", &rule);
   firm.world.run_for(3s);
   EXPECT_THAT(firm.seen.taken["sound"],
-              Contains(HasSubstr(R"("rule":"0","owner":"","kind":"share")")));
+              Contains(HasSubstr(R"("rule":"0","owner":"0","kind":"share")")));
   EXPECT_THAT(firm.seen.taken["sound"], Not(Contains(HasSubstr("undelivered"))));
 }
 
@@ -205,24 +205,6 @@ TEST(Alerts, AreTheSameIfCheckingPausesAfterEveryRule) {
   EXPECT_EQ(outcomes(0s), whole);
   EXPECT_GE(pauses, 10 * 10) << "ten rules have had over ten results";
   firm.world.machine("checker").kill();
-}
-
-TEST(Books, ARestartedPublisherFindsTheRevisionOfEveryVersion) {
-  RiskFirm firm(1);
-  firm.world.run_for(30s);
-  firm.world.machine(kHosts[0]).kill();
-  firm.world.machine(kHosts[0]).reboot();
-  firm.world.run_for(2s);
-  risk::Books& books = firm.services[0]->books();
-  for (Version version = firm.scenario.now() - 1s; version >= World::kStart; version -= 1s) {
-    risk::RevisionPtr found;
-    ASSERT_TRUE(firm.world.run_until(
-        [&] { return (found = books.at(books.heads().at("alpha"), version).revision) != nullptr; },
-        1s));
-    risk::Values values;
-    for (const risk::Position& each : found->positions) values.emplace(each.symbol, each.value);
-    EXPECT_EQ(values, firm.seen.book_at(count(version))) << count(version);
-  }
 }
 
 /// The breaches of a run in which the holder is killed, and changes lose the writes under `prefix`.

@@ -10,6 +10,7 @@
 #include "http/routes.hpp"
 #include "risk/json.hpp"
 #include "risk/service.hpp"
+#include "risk/trades_body.hpp"
 
 namespace comove::http {
 
@@ -58,18 +59,26 @@ class RiskApi {
               const std::function<bool(const risk::BookHead&)>& filter,
               const std::function<Step(std::vector<risk::RevisionPtr>, boost::json::array)>& then);
 
+  void handle_trades(const Request& request, const Asker& asker);
+  Step trade(const Call& call, const risk::TradesBody& body);
+  /// Returns what to do instead, unless the book has room for these positions.
+  std::optional<Step> make_sure_of_room(const risk::HeadPtr& head, const wire::Positions& given);
+
   void handle_rule(const Request& request, const Call& call, const Asker& asker);
   Step list_rules(const users::Caller& who);
   Step put_rule(const Call& call, wire::Rule rule);
   /// Gives the rule the ids of its view and book, unless it names what the caller cannot have.
   std::optional<Response> resolve(const users::Caller& who, wire::Rule& rule);
-  Step list_alerts(const users::Caller& who, std::optional<std::int64_t> after, std::size_t limit);
+
+  void list_alerts(const Target& target, const Asker& asker);
+  void handle_inbox(const Request& request, const Target& target, const Asker& asker);
 
   void handle_destination(const Request& request, const Call& call, const Asker& asker);
   /// The one of that key, or else all.
   Step get_destinations(const users::Caller& who, const std::string& key);
   Step put_destination(const Call& call, wire::Destination destination);
 
+  Env& env_;
   const publisher::Outlook& publisher_;
   users::Registry& registry_;
   history::History& history_;
