@@ -17,5 +17,5 @@ What is left: after the last producer has died, `status` exits with 0, as it doe
 
 ## Later
 
-Session 2 made `status` fail whenever screens get no results, at night too, and told scripts to wait with `--expect up`. In session 3 many scripts of fixed bugs turned out to wait with plain `--wait`, as 0.7.0's manual says, and could no longer start.
-So the strict answer is now that of a plain `status`, and `--wait` keeps the rule above.
+Session 2 made `status` fail whenever screens get no results, at night too, and told scripts to wait with `--expect up`. In session 3 many scripts of fixed bugs turned out to wait with a plain `status`, with or without `--wait`, as 0.7.0's manual says, and could no longer start.
+So the strict answer is now that of a plain `status` once the log has a version. Before that, and with `--wait`, the rule above holds.

@@ -41,9 +41,14 @@ bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& repor
   return screens == Screens::kResults && stopped_rules(reports).empty();
 }
 
-void run(Options options) {
-  // Whoever waits for a start has yet to start the feed.
-  if (options.expect.empty()) options.expect = options.wait_s > 0 ? "due" : "results";
+/// Whoever waits for a start, or has a new log, has yet to start the feed.
+std::string_view expectation(const Options& options, const std::vector<NodeReport>& reports) {
+  if (!options.expect.empty()) return options.expect;
+  const auto has_version = [](const NodeReport& report) { return report.status.version() != 0; };
+  return options.wait_s > 0 || std::ranges::none_of(reports, has_version) ? "due" : "results";
+}
+
+void run(const Options& options) {
   const auto deadline = std::chrono::steady_clock::now() + options.wait_s * 1s;
   const auto may_retry = [&] {
     if (std::chrono::steady_clock::now() >= deadline) return false;
@@ -57,14 +62,14 @@ void run(Options options) {
   do {
     cluster = load_cluster(options.cluster);
     reports = survey_cluster(cluster);
-  } while (!is_as_expected(cluster, reports, options.expect) && may_retry());
+  } while (!is_as_expected(cluster, reports, expectation(options, reports)) && may_retry());
 
   fmt::print("{}", options.json ? status_json(reports) : status_table(reports, options.all));
   if (!options.json) {
     fmt::print("{}{}", UpgradeState(reports).text(options.cluster),
                outlook_text(cluster, reports, options.cluster));
   }
-  if (!is_as_expected(cluster, reports, options.expect)) throw CLI::RuntimeError(1);
+  if (!is_as_expected(cluster, reports, expectation(options, reports))) throw CLI::RuntimeError(1);
 }
 
 }  // namespace
@@ -80,7 +85,7 @@ void add_status(CLI::App& app) {
       ->check(CLI::Range(0.0, 86'400.0));
   command
       .add_option("--expect", options->expect,
-                  "What to require [results; with --wait, those that are due]")
+                  "What to require [results; with --wait or a new log, those that are due]")
       ->check(CLI::IsMember({"quotes", "due", "results", "up", "ready"}));
   command.callback([options] { run(*options); });
 }

@@ -43,7 +43,9 @@ def test_status_fails_while_versions_are_sealed_and_get_no_result(tmp_path):
 
 def test_status_fails_while_a_feed_is_connected_and_every_screen_is_stale(tmp_path: Path) -> None:
     with NodeCluster(tmp_path / "cluster") as cluster:
-        (quotes := tmp_path / "quotes.csv").write_text("time,symbol,price\n1700000000,XOM,100\n")
+        cluster.run("status")
+        rows = "time,symbol,price\n1700000000,XOM,100\n1700000002,XOM,101\n"
+        (quotes := tmp_path / "quotes.csv").write_text(rows)
         feed = cluster.spawn("feed", quotes, "--follow", "--line", "stuck")
         wait_for(lambda: "screens get NO RESULTS" in cluster.run("status", check=False).stdout)
         assert cluster.run("status", check=False).returncode == 1
