@@ -34,7 +34,8 @@ std::string time_of(const json::value& version) {
 }
 
 std::string label_of(const json::value& group) {
-  return fmt::format("#{} ({})", cell_of(group.as_object(), "id"), cell_of(group.as_object(), "sample"));
+  return fmt::format("#{} ({})", cell_of(group.as_object(), "id"),
+                     cell_of(group.as_object(), "sample"));
 }
 
 /// The item of a book's list that has lost most, with that loss.
@@ -46,14 +47,16 @@ std::string worst_in(const json::value& items, const auto& label) {
 }
 
 void print_books(const json::object& answer) {
-  std::vector<TableRow> rows{{"book", "gain", "overnight", "net", "gross", "worst name", "worst group"}};
+  std::vector<TableRow> rows{
+      {"book", "gain", "overnight", "net", "gross", "worst name", "worst group"}};
   const auto add = [&](const std::string& name, const json::value& sums) -> TableRow& {
     return rows.emplace_back(TableRow{name, money_in(sums, "gain"), money_in(sums, "overnight"),
                                       money_in(sums, "net"), money_in(sums, "gross"), "", ""});
   };
   for (const json::value& book : answer.at("books").as_array()) {
     TableRow& row = add(cell_of(book.as_object(), "id"), book);
-    row[5] = worst_in(book.at("names"), [](const json::value& it) { return cell_of(it.as_object(), "symbol"); });
+    row[5] = worst_in(book.at("names"),
+                      [](const json::value& it) { return cell_of(it.as_object(), "symbol"); });
     row[6] = worst_in(book.at("groups"), label_of);
   }
   if (answer.at("count") != 1) add("all " + cell_of(answer, "count"), answer.at("total"));
@@ -74,8 +77,11 @@ void print_causes(const json::object& book) {
   });
   print_part({"group", "size", "gain", "net", "gross", "share"}, book.if_contains("groups"),
              [](const json::value& it) {
-               return TableRow{label_of(it), cell_of(it.as_object(), "size"), money_in(it, "gain"),
-                               money_in(it, "net"), money_in(it, "gross"),
+               return TableRow{label_of(it),
+                               cell_of(it.as_object(), "size"),
+                               money_in(it, "gain"),
+                               money_in(it, "net"),
+                               money_in(it, "gross"),
                                fmt::format("{:.1f}%", 100 * it.at("share").to_number<double>())};
              });
   print_part({"until", "gain"}, book.if_contains("series"), [](const json::value& it) {
@@ -91,7 +97,8 @@ void show(const Options& options, Publishers& publishers) {
   const json::object answer = publishers.ask({.path = "/v1/pnl", .query = options.query}).value();
   warn_of_lost(answer);
   if (options.json) return fmt::print("{}\n", screen::compact(answer));
-  fmt::print("From {} to {}. A gain below 0 is a loss.\n", time_of(answer.at("from")), time_of(answer.at("to")));
+  fmt::print("From {} to {}. A gain below 0 is a loss.\n", time_of(answer.at("from")),
+             time_of(answer.at("to")));
   print_books(answer);
   const json::array& books = answer.at("books").as_array();
   if (options.query.contains("book") && !books.empty()) print_causes(books[0].as_object());
@@ -131,13 +138,16 @@ void add_pnl(CLI::App& books) {
     const auto set = [options, name](const std::string& it) { options->query[name] = it; };
     return command.add_option_function<std::string>(flag, set, help);
   };
-  CLI::Option* book = add("name", "book", "One book, with its names and groups [all that you may read]");
-  add("--from", "from", "A version or a time, after which gains count [midnight UTC]")->transform(second_or_time());
+  CLI::Option* book =
+      add("name", "book", "One book, with its names and groups [all that you may read]");
+  add("--from", "from", "A version or a time, after which gains count [midnight UTC]")
+      ->transform(second_or_time());
   add("--to", "to", "The last that counts [the newest]")->transform(second_or_time());
   add("--view", "view", "The view whose groups are shown [the first]");
   add("--limit", "limit", "How many books to show, the worst first [20]");
   add("--names", "names", "How many names of each [10]");
-  add("--every", "every", "Also show the gain so far at each multiple of so many seconds")->needs(book);
+  add("--every", "every", "Also show the gain so far at each multiple of so many seconds")
+      ->needs(book);
   add("--positions", "positions", "Those of then, or of now for all the time [then]");
   command.add_flag("--json", options->json, "Print the answer as a line of JSON");
 }

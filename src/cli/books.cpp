@@ -196,10 +196,12 @@ void exposure(const Options& options, Publishers& publishers) {
              cell_of(answer, "id"), cell_of(answer, "view"), cell_of(answer, "size"),
              cell_of(answer, "version"), answer.at("sd_bp").to_number<double>(),
              cell_of(answer, "period"),
-             answer.at("usual_days") == 0 ? "by the window"
-                                          : "at this time of day, by " + cell_of(answer, "usual_days") + " days");
+             answer.at("usual_days") == 0
+                 ? "by the window"
+                 : "at this time of day, by " + cell_of(answer, "usual_days") + " days");
   auto gains = gains_beside(answer, options.version.empty(), query["view"], publishers);
-  std::vector<TableRow> rows{{"book", "net", "gross", "share", "gain if it rises", "unmatched", "gain today", "on the group"}};
+  std::vector<TableRow> rows{{"book", "net", "gross", "share", "gain if it rises", "unmatched",
+                              "gain today", "on the group"}};
   const auto add = [&](const std::string& name, const json::value& book) {
     rows.push_back({name, money_in(book, "net"), money_in(book, "gross"),
                     percent(number_in(book, "share")), money_in(book, "gain_per_sd"),

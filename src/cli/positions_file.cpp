@@ -443,8 +443,8 @@ std::map<std::string, PositionValues> read_books(const std::string& path,
 
 std::map<std::string, PositionValues> parse_books(const std::string& saved, const std::string& path,
                                                   const PositionFlags& flags) {
-  const std::string text = absl::StrReplaceAll(
-      saved, {{"\ufeff", ""}, {"\u00a0", " "}, {"\r\n", "\n"}, {"\r", "\n"}});
+  const std::string text =
+      absl::StrReplaceAll(saved, {{"\ufeff", ""}, {"\u00a0", " "}, {"\r\n", "\n"}, {"\r", "\n"}});
   try {
     if (!trimmed(text).starts_with('{')) return positions::Reader{text, flags}.books();
     const auto values = risk::parse_book(text).positions;

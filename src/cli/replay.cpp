@@ -149,7 +149,9 @@ void add_replay(CLI::App& app) {
   command.add_option("--rule", options->rule, "Print only the alerts that this rule would raise")
       ->type_name("JSON")
       ->excludes("--events");
-  command.add_option("--books,--book", options->books, "Try it on each book of a book,symbol,value file")
+  command
+      .add_option("--books,--book", options->books,
+                  "Try it on each book of a book,symbol,value file")
       ->type_name("FILE")
       ->needs("--rule");
   command

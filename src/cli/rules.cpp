@@ -55,19 +55,17 @@ class Put {
 std::string condition_of(const json::object& rule) {
   if (rule.contains("events")) return cell_of(rule, "events");
   if (rule.contains("size")) return "crowd of " + cell_of(rule, "size");
-  const std::string limit = rule.contains("deviations") ? cell_of(rule, "deviations") + " deviations"
-                                                        : cell_of(rule, "above");
-  const std::string steps = rule.contains("steps") ? " in " + cell_of(rule, "steps") + " steps" : "";
+  const std::string limit = rule.contains("deviations")
+                                ? cell_of(rule, "deviations") + " deviations"
+                                : cell_of(rule, "above");
+  const std::string steps =
+      rule.contains("steps") ? " in " + cell_of(rule, "steps") + " steps" : "";
   return cell_of(rule, "when") + " above " + limit + steps;
 }
 
 TableRow rule_row(const json::object& rule) {
-  return {cell_of(rule, "id"),
-          cell_of(rule, "view"),
-          condition_of(rule),
-          cell_of(rule, "book"),
-          cell_of(rule, "to"),
-          cell_of(rule, "symbols")};
+  return {cell_of(rule, "id"),   cell_of(rule, "view"), condition_of(rule),
+          cell_of(rule, "book"), cell_of(rule, "to"),   cell_of(rule, "symbols")};
 }
 
 TableRow destination_row(const json::object& destination) {
@@ -93,7 +91,8 @@ void add_rules(CLI::App& app) {
   put.add<int>("--steps", "steps", "For pnl: the steps that count [30, or 10 with --deviations]",
                std::identity{});
   put.add<int>("--size", "size", "For crowd: the fewest members", std::identity{});
-  put.add_text("--book", "book", "The book to check [each that you may read], or whose names to watch");
+  put.add_text("--book", "book",
+               "The book to check [each that you may read], or whose names to watch");
   put.add_text("--view", "view", "The view [the first]");
   put.add<std::string>(
       "--symbols", "symbols", "Only groups with one of these",

@@ -128,7 +128,8 @@ std::array<Side, 2> GroupRisks::sides(std::size_t rank, const Positions& positio
   const wire::Group& group = result_->groups(static_cast<int>(rank));
   for (std::size_t at = 0; const std::string_view name : wire::members_of(group)) {
     Side& side = sides.at(wire::is_falling(group, at++) ? 1 : 0);
-    for (const Position& held : std::ranges::equal_range(positions, symbol_key(name), {}, &Position::key)) {
+    for (const Position& held :
+         std::ranges::equal_range(positions, symbol_key(name), {}, &Position::key)) {
       (held.value > 0 ? side.longs : side.shorts) += held.value;
     }
   }
@@ -141,7 +142,8 @@ double GroupRisks::gain_per_sd(std::size_t rank, std::span<const double> gains) 
 
 const GroupRisks::Factor& GroupRisks::factor(std::size_t rank) {
   if (factors_[rank]) return *factors_[rank];
-  Factor& factor = factors_[rank].emplace(Factor{.weights = std::vector<double>(history_->length())});
+  Factor& factor =
+      factors_[rank].emplace(Factor{.weights = std::vector<double>(history_->length())});
   const wire::Group& group = result_->groups(static_cast<int>(rank));
   const std::size_t length = std::min<std::size_t>(result_->window(), history_->length());
   const std::size_t horizon = result_->horizon();
@@ -159,7 +161,8 @@ const GroupRisks::Factor& GroupRisks::factor(std::size_t rank) {
   const std::optional<double> now =
       result_->move_days() > 0 ? deviation_now(series, history_->scales(), horizon) : std::nullopt;
   const double unit = kReturnUnit / wire::size_of(group);
-  factor.deviation = {unit * now.value_or(of_window), unit * of_window, now ? result_->move_days() : 0};
+  factor.deviation = {unit * now.value_or(of_window), unit * of_window,
+                      now ? result_->move_days() : 0};
   // The beta to the group's series times its deviation, step by step.
   const double scale = kReturnUnit * now.value_or(of_window) / squares;
   for (std::size_t t = 0; t < length; ++t) {

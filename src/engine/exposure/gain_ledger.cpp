@@ -95,7 +95,8 @@ void GainLedger::settle() {
     shift(*account, -1);
     account->numbers_ = 0;
     for (Account::Holding& holding : account->holdings_) {
-      if (holding.number != 0) symbols_.try_emplace(holding.key, numbering_->symbols[holding.number]);
+      if (holding.number != 0)
+        symbols_.try_emplace(holding.key, numbering_->symbols[holding.number]);
       holding.number = 0;
     }
   }

@@ -29,7 +29,7 @@ MovesPtr MoveReader::take(const wire::Step& step) {
     if (at >= changes.size()) changes.resize(at + 1);
     changes[at] = {std::clamp(size, -kWholeReturnLimit, kWholeReturnLimit), is_gap};
   };
-  for (int i = 0; Slot& slot : slots_) {
+  for (int i = 0; Slot & slot : slots_) {
     const std::int32_t size = step.returns(i++);
     if (slot.number == 0) {
       if (size == 0 || slot.symbol.empty()) continue;
@@ -65,7 +65,8 @@ void MoveReader::follow_slots(const wire::Step& step) {
     throw Error("step {} has {} returns, which do not fit its symbols", step.version(), slots);
   }
   slots_.resize(slots);
-  for (std::size_t at = slots - named; const std::string& name : step.new_symbols()) slots_[at++] = {name};
+  for (std::size_t at = slots - named; const std::string& name : step.new_symbols())
+    slots_[at++] = {name};
   for (const auto& change : step.reassigned()) slots_[change.slot()] = {change.symbol()};
 }
 
@@ -84,7 +85,8 @@ void LastMoves::take(const wire::Step& step) {
   if (!steps_.empty() && count(steps_.back()->version) != step.previous()) steps_.clear();
   steps_.push_back(reader_.take(step));
   reach_ = std::min<std::size_t>(wire::reach(step.settings()), kMostSteps);
-  const std::int64_t since = step.version() - static_cast<std::int64_t>(reach_) * step.settings().step_s();
+  const std::int64_t since =
+      step.version() - static_cast<std::int64_t>(reach_) * step.settings().step_s();
   while (count(steps_.front()->version) <= since) steps_.pop_front();
 }
 

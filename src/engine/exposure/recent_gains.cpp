@@ -126,7 +126,8 @@ void RecentGains::weigh(const Positions& changes) {
   // Sums that are only ever added to would keep some rounding of what has been sold.
   const bool is_anew = gains.empty() || 2 * changes.size() >= positions_->size();
   if (is_anew) gains.assign(past.samples().size(), 0);
-  for (const Position& each : is_anew ? *positions_ : changes) past.add(each.key, each.value, gains);
+  for (const Position& each : is_anew ? *positions_ : changes)
+    past.add(each.key, each.value, gains);
   if (!changes.empty()) past_gains_ = gains;
   for (std::size_t i = 0; i < gains.size(); ++i) gains[i] /= past.samples()[i].scale;
   unit_deviation_ = deviation_of(gains);
@@ -178,7 +179,8 @@ std::vector<RecentGains::Name> RecentGains::names(Version after, bool with_gaps)
   for (const Position& position : *positions_) add_gain(position, moves, with_gaps, by_key);
   // What was added later was not held in the steps before.
   for (const Step& step : steps_) {
-    const auto earlier = moves.first(moves.size() - history_->moves_after(std::max(after, step.version - 1s)).size());
+    const auto earlier = moves.first(
+        moves.size() - history_->moves_after(std::max(after, step.version - 1s)).size());
     for (const Position& change : step.changes) {
       add_gain({change.key, -change.value}, earlier, with_gaps, by_key);
     }

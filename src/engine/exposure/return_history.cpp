@@ -17,8 +17,7 @@ double clamped_sum(const Slice& slice, std::int32_t limit) {
 
 }  // namespace
 
-ReturnHistory::ReturnHistory(const Tape& tape, const ReturnHistory* earlier,
-                             const LastMoves& moves)
+ReturnHistory::ReturnHistory(const Tape& tape, const ReturnHistory* earlier, const LastMoves& moves)
     : version_(tape.version()),
       limit_(Track::Shape::of({}, tape.settings()).limit),
       past_(tape.past()),

@@ -72,7 +72,8 @@ bool needs_history(const wire::Rule& rule) {
 
 bool is_window_too_short(const wire::Rule& rule, const wire::Result& result,
                          const ReturnHistory* history) {
-  if (rule.when() == wire::Rule::PNL) return history != nullptr && rule.steps() > history->moves_reach();
+  if (rule.when() == wire::Rule::PNL)
+    return history != nullptr && rule.steps() > history->moves_reach();
   return rule.when() == wire::Rule::MOVE && result.window() < kPeriodsForAMove * result.horizon();
 }
 
@@ -221,7 +222,8 @@ RuleChecker::Alerts RuleChecker::check_limit(const wire::Rule& rule,
   alert.set_lasting(true);
   if (kind == wire::Alert::MOVE) alert.set_usual_days(result_->move_days());
   if (kind == wire::Alert::SENSITIVITY) alert.set_usual_days(groups_.deviation(worst).usual_days);
-  for (const std::size_t at : std::span(news).subspan(1)) alert.add_other_groups(breaches[at].group);
+  for (const std::size_t at : std::span(news).subspan(1))
+    alert.add_other_groups(breaches[at].group);
   return alerts;
 }
 
@@ -261,7 +263,8 @@ RuleChecker::Alerts RuleChecker::check_gain(const wire::Rule& rule, const Checke
   }
   std::optional<RecentGains::Measured> found = RecentGains::Measured{gains.gain(need.after), 1};
   if (rule.in_deviations()) found = gains.measure(need.after);
-  const bool is_over = found && -found->gain > std::max(rule.above() * found->deviation, kLeastMoney);
+  const bool is_over =
+      found && -found->gain > std::max(rule.above() * found->deviation, kLeastMoney);
   const Breach breach;
   Alerts alerts = end_causes(rule, state);
   if (note_breaches(state, {&breach, is_over ? 1U : 0U}, result_->version()).empty()) return alerts;
@@ -287,7 +290,8 @@ void RuleChecker::blame(std::vector<RecentGains::Name> names, wire::Alert& alert
     if (gain > -kLeastMoney || std::cmp_equal(alert.member_gains_size(), kMostBlamed)) continue;
     alert.mutable_members()->append(symbol).push_back('\n');
     alert.add_member_gains(gain);
-    if (alert.sample_size() < events::GroupOutline::kSampleMembers) alert.add_sample(std::string{symbol});
+    if (alert.sample_size() < events::GroupOutline::kSampleMembers)
+      alert.add_sample(std::string{symbol});
   }
   const auto worst = std::ranges::min_element(by_rank);
   if (worst == by_rank.end() || *worst > -kLeastMoney) return;
@@ -312,7 +316,8 @@ void RuleChecker::remember_members() {
   std::vector<Version> lasts;
   for (const auto& [id, listings] : listings_) lasts.push_back(listings.last);
   std::ranges::nth_element(lasts, lasts.begin() + kListingsKept / 4);
-  std::erase_if(listings_, [&](const auto& it) { return it.second.last < lasts[kListingsKept / 4]; });
+  std::erase_if(listings_,
+                [&](const auto& it) { return it.second.last < lasts[kListingsKept / 4]; });
 }
 
 RuleChecker::Alerts RuleChecker::check_events(const wire::Rule& rule,

@@ -41,7 +41,8 @@ constexpr auto kRoutes = std::to_array<RouteEntry>({
      "view groups_first by limit positions"},
     {Route::kBooks, kRead, "/v1/books", "mine"},
     {Route::kBook, kRead, "/v1/books/*", "version brief"},
-    {Route::kPnl, kRead, "/v1/pnl", "view groups_first book from to limit names every positions format"},
+    {Route::kPnl, kRead, "/v1/pnl",
+     "view groups_first book from to limit names every positions format"},
     {Route::kRules, kRead, "/v1/rules", ""},
     {Route::kRule, kRead, "/v1/rules/*", ""},
     {Route::kAlerts, kRead, "/v1/alerts", "after limit"},
@@ -61,7 +62,8 @@ void check_parameters(const Target& target, const RouteEntry& entry) {
       throw Error("{} has no parameter \"{}\"; it takes {}", target.path(), name,
                   fmt::join(taken, ", "));
     }
-    const bool is_list = (entry.route == Route::kSpells && name == "symbol") || (entry.route == Route::kPnl && name == "book");
+    const bool is_list = (entry.route == Route::kSpells && name == "symbol") ||
+                         (entry.route == Route::kPnl && name == "book");
     if (!is_list && target.parameters().count(name) > 1) {
       throw Error("{} is repeated; give it once", name);
     }

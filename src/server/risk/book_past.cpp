@@ -14,7 +14,8 @@ FoundPast find_past(Books& books, const HeadPtr& head, Version since, Version un
   const auto [revision, is_coming] = books.at(head, first);
   if (!revision) return {.is_coming = is_coming, .is_lost = !is_coming};
   auto past = std::make_shared<BookPast>(BookPast{{revision, &revision->positions}});
-  for (const Books::Change& it : found.changes) past->trades.push_back({it.after, it.key, it.value});
+  for (const Books::Change& it : found.changes)
+    past->trades.push_back({it.after, it.key, it.value});
   return {std::move(past)};
 }
 

@@ -104,9 +104,11 @@ bool Evaluation::lacks_inputs(const View& view, const Rules::OfView& rules, Vers
 
 FoundPast Evaluation::past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
                               const users::Caller& reader, Version version) const {
-  const HistoryPtr history = terms.when() == wire::Rule::PNL ? sources_.market.history_at(version) : nullptr;
+  const HistoryPtr history =
+      terms.when() == wire::Rule::PNL ? sources_.market.history_at(version) : nullptr;
   const auto since =
-      history ? view.checker.past_needed(terms, *history, step_, head->counts_after(reader)) : std::nullopt;
+      history ? view.checker.past_needed(terms, *history, step_, head->counts_after(reader))
+              : std::nullopt;
   return since ? find_past(sources_.books, head, *since, version) : FoundPast{};
 }
 
@@ -219,7 +221,9 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
     }
     found = past_of(view, terms, rights.book, rights.reader, version);
     if (found.is_coming || found.is_lost) return kBookUnreadable;
-    book = {{revision, &revision->positions}, rights.book->counts_after(rights.reader), found.past.get()};
+    book = {{revision, &revision->positions},
+            rights.book->counts_after(rights.reader),
+            found.past.get()};
   }
 
   wire::RuleState& state = memory.state;

@@ -44,7 +44,8 @@ json::array describe_names(std::vector<Name> names, std::size_t most) {
   });
   names.erase(last, names.end());
   return screen::array_of(names, [](const Name& name) {
-    return json::object{{"symbol", name.symbol}, {"gain", money(name.gain)}, {"value", money(name.value)}};
+    return json::object{
+        {"symbol", name.symbol}, {"gain", money(name.gain)}, {"value", money(name.value)}};
   });
 }
 
@@ -83,8 +84,8 @@ std::string as_csv(std::span<const Book> books, Version to) {
   for (const auto& [row, sums] : books) {
     text += fmt::format("{},{},{},{},{:.2f},{:.2f},{:.2f},{:.2f}\r\n",
                         csv_cell(documents::name_of(row->head->id())),
-                        csv_cell(row->head->book.owner()), count(std::min(row->from, to)), count(to),
-                        cents(sums.gain), cents(sums.overnight), cents(sums.stake.net),
+                        csv_cell(row->head->book.owner()), count(std::min(row->from, to)),
+                        count(to), cents(sums.gain), cents(sums.overnight), cents(sums.stake.net),
                         cents(sums.stake.gross));
   }
   return text;
@@ -97,9 +98,11 @@ std::string GainReport::write(GainLedger& ledger, std::span<Gains::Row> rows, Ve
   json::array lost;
   GainLedger::Sums total;
   for (Gains::Row& row : rows) {
-    if (row.unopened) ledger.open(row.account = std::make_shared<Account>(0s), row.unopened->positions);
+    if (row.unopened)
+      ledger.open(row.account = std::make_shared<Account>(0s), row.unopened->positions);
     if (!row.account) {
-      lost.push_back(json::object{{"name", documents::name_of(row.head->id())}, {"id", row.head->id()}});
+      lost.push_back(
+          json::object{{"name", documents::name_of(row.head->id())}, {"id", row.head->id()}});
       continue;
     }
     const GainLedger::Sums& sums = books.emplace_back(Book{&row, ledger.sums(*row.account)}).sums;
@@ -107,7 +110,10 @@ std::string GainReport::write(GainLedger& ledger, std::span<Gains::Row> rows, Ve
     total.overnight += sums.overnight;
     total.stake.add(sums.stake);
   }
-  json::object fields{{"from", count(from)}, {"to", count(to)}, {"step", step.count()}, {"view", documents::name_of(view)}};
+  json::object fields{{"from", count(from)},
+                      {"to", count(to)},
+                      {"step", step.count()},
+                      {"view", documents::name_of(view)}};
   if (result) fields["groups_at"] = result->version();
   fields["count"] = books.size();
   fields["total"] = describe(total);
@@ -133,9 +139,10 @@ std::string GainReport::write(GainLedger& ledger, std::span<Gains::Row> rows, Ve
     own["names"] = describe_names(all, names);
     own["groups"] = result ? describe_groups(*result, risks, all, book.sums.stake) : json::array{};
     if (every == 0s) return own;
-    own["series"] = screen::array_of(ledger.series(*book.row->account, every, to), [](const auto& it) {
-      return json::array{count(it.version), money(it.gain)};
-    });
+    own["series"] =
+        screen::array_of(ledger.series(*book.row->account, every, to), [](const auto& it) {
+          return json::array{count(it.version), money(it.gain)};
+        });
     return own;
   });
   fields["lost"] = std::move(lost);

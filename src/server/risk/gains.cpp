@@ -86,10 +86,11 @@ Gains::Status Gains::ask(const Question& question, Reader read, std::function<vo
       is_coming |= found.is_coming;
       continue;
     }
-    const Key key{to, std::string{head->id()}, created_in(head->entry, head->book), from,
-                  question.period, held};
+    const Key key{to,   std::string{head->id()}, created_in(head->entry, head->book),
+                  from, question.period,         held};
     auto known = entries_.find(key);
-    if (known == entries_.end() && (has_no_pass_left || positions_ > kMostPositions)) return Status::kFull;
+    if (known == entries_.end() && (has_no_pass_left || positions_ > kMostPositions))
+      return Status::kFull;
     Entry& entry = known != entries_.end() ? known->second : entry_for(key, head);
     entry.used_at = env_.now();
     if (entry.state == Entry::State::kStepsGone) return Status::kStepsGone;
@@ -118,7 +119,10 @@ Gains::Entry& Gains::entry_for(const Key& key, const HeadPtr& head) {
   const auto is_unbegun = [&](const PassPtr& it) { return it->to == key.to && !it->at; };
   auto pass = std::ranges::find_if(passes_, is_unbegun);
   if (pass == passes_.end()) pass = passes_.insert(pass, std::make_shared<Pass>(Pass{key.to}));
-  auto& made = *entries_.emplace(key, Entry{head, std::make_shared<Account>(key.period), pass->get(), env_.now()}).first;
+  auto& made = *entries_
+                    .emplace(key, Entry{head, std::make_shared<Account>(key.period), pass->get(),
+                                        env_.now()})
+                    .first;
   (*pass)->entries.push_back(&made);
   positions_ += head->book.size();
   return made.second;
@@ -134,15 +138,14 @@ void Gains::wake() {
 
 void Gains::work() {
   join_passes();
-  const auto nears_goal = [&](const PassPtr& it) { 
+  const auto nears_goal = [&](const PassPtr& it) {
     return it->to == kLive && it->until == goal_ && goal_ - *it->at <= kNear;
   };
   if (std::ranges::none_of(passes_, nears_goal)) goal_ = wanted_;
   const auto target_of = [&](const Pass& pass) { return pass.to == kLive ? goal_ : pass.to; };
   // The first of the live ones only keeps up.
-  auto under_way = std::ranges::count_if(passes_, [&](const PassPtr& it) {
-    return it->at && (it->to == kLive || it->at < it->to);
-  });
+  auto under_way = std::ranges::count_if(
+      passes_, [&](const PassPtr& it) { return it->at && (it->to == kLive || it->at < it->to); });
   for (const PassPtr& pass : passes_) {
     if (!pass->at && under_way++ <= kMostUnderWay) {
       pass->at = Version::max();
@@ -174,7 +177,8 @@ void Gains::join_passes() {
       entry->second.pass = larger->get();
       (*larger)->entries.push_back(entry);
     }
-    lane_->post([into = (*larger)->ledger, from = (*pass)->ledger] { into->absorb(*from); }, on_news_);
+    lane_->post([into = (*larger)->ledger, from = (*pass)->ledger] { into->absorb(*from); },
+                on_news_);
     (*pass)->reading.reset();
     pass = passes_.erase(pass);
   }
@@ -209,14 +213,16 @@ void Gains::read_stretch(Pass& pass, Version target) {
       wake();
     });
   };
-  pass.reading = archive_.steps(*pass.at + 1s, Version::max(), take, cut_short, pass.last_step == Version{});
+  pass.reading =
+      archive_.steps(*pass.at + 1s, Version::max(), take, cut_short, pass.last_step == Version{});
 }
 
 bool Gains::gather(const Key& key, Entry& entry, const Pass& pass) {
   using State = Entry::State;
   const Version until = pass.until.value();
   if (key.from < pass.gone_until) entry.state = State::kStepsGone;
-  if (key.from >= until || entry.state == State::kLost || entry.state == State::kStepsGone) return true;
+  if (key.from >= until || entry.state == State::kLost || entry.state == State::kStepsGone)
+    return true;
   if (entry.state == State::kNew && !entry.opening) {
     const auto [revision, is_coming] = books_.at(entry.head, key.held != 0 ? kLive : key.from + 1s);
     if (is_coming) return false;
@@ -232,7 +238,8 @@ bool Gains::gather(const Key& key, Entry& entry, const Pass& pass) {
   const Books::Changes found = books_.changes(entry.head, entry.traded_until, ahead);
   if (found.is_coming) return false;
   if (found.is_lost) entry.state = State::kLost;
-  for (const Books::Change& it : found.changes) entry.trades.push_back({it.after, it.key, it.value});
+  for (const Books::Change& it : found.changes)
+    entry.trades.push_back({it.after, it.key, it.value});
   entry.traded_until = ahead;
   return true;
 }
@@ -246,7 +253,8 @@ void Gains::hand_over(const PassPtr& pass) {
       bookings->push_back({{key.from}, entry.account, std::move(entry.opening)});
       entry.state = Entry::State::kOpen;
     }
-    for (; entry.state == Entry::State::kOpen && !entry.trades.empty() && entry.trades.front().after < until;
+    for (; entry.state == Entry::State::kOpen && !entry.trades.empty() &&
+           entry.trades.front().after < until;
          entry.trades.pop_front()) {
       bookings->push_back({entry.trades.front(), entry.account});
     }

@@ -67,7 +67,8 @@ class Gains {
   Gains(Env& env, const Cluster& cluster, const std::string& name, CatalogClient& catalog,
         Books& books, std::function<Version()> newest, std::function<void()> on_news);
 
-  /// If it is ready, `read` is run, and then `done` on our own thread. Ask again while it is coming.
+  /// If it is ready, `read` is run, and then `done` on our own thread. Ask again while it is
+  /// coming.
   Status ask(const Question& question, Reader read, std::function<void()> done);
 
   /// Soon does whatever has become possible.

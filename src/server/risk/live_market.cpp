@@ -26,7 +26,11 @@ LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name
 
 LogFollower::Handlers LiveMarket::log_handlers() {
   LogFollower::Handlers handlers{
-      .on_restart = [this] { tape_ = {}; moves_ = {}; },
+      .on_restart =
+          [this] {
+            tape_ = {};
+            moves_ = {};
+          },
       .on_step = [this](const wire::Step& step, bool more) { take(step, more); },
       .on_settings =
           [this](const wire::Settings& settings) {

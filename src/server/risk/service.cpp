@@ -41,7 +41,9 @@ Service::Parts& Service::parts() {
 }
 
 Gains& Service::gains() {
-  const auto newest = [this] { return market().newest() ? market().newest()->version() : Version{}; };
+  const auto newest = [this] {
+    return market().newest() ? market().newest()->version() : Version{};
+  };
   if (!gains_) gains_.emplace(env_, cluster_, self_.name, catalog_, books(), newest, on_news_);
   return *gains_;
 }

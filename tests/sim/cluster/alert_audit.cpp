@@ -62,8 +62,11 @@ struct Raised {
 
 /// A group that a rule has fired for.
 struct Cause {
-  Cause(const wire::Rule& rule, const wire::Group& first, const risk::Values& book, std::int64_t version)
-      : group(first.id()), names(first.members().begin(), first.members().end()), last_over(version) {
+  Cause(const wire::Rule& rule, const wire::Group& first, const risk::Values& book,
+        std::int64_t version)
+      : group(first.id()),
+        names(first.members().begin(), first.members().end()),
+        last_over(version) {
     const auto order = [&](const std::string& name) -> std::pair<double, std::uint64_t> {
       if (rule.when() == wire::Rule::MOVE) return {0, symbol_key(name) % (1ULL << 32)};
       return {book.contains(name) ? -std::abs(book.at(name)) : 0, symbol_key(name)};
@@ -75,7 +78,8 @@ struct Cause {
   bool is_carried_by(const wire::Group& other) const {
     const auto common = std::ranges::count_if(
         names, [&](const auto& name) { return std::ranges::count(other.members(), name) > 0; });
-    return other.id() == group || 2 * common >= std::ssize(names) || 2 * common >= other.members_size();
+    return other.id() == group || 2 * common >= std::ssize(names) ||
+           2 * common >= other.members_size();
   }
 
   std::uint64_t group;
@@ -101,7 +105,8 @@ void audit_rule(const AlertHistory& history, const std::string& name,
     }
     // A checker that has missed versions may have kept a cause for longer, or for less long.
     const auto is_sure = [&](const Cause& it) {
-      return version - it.last_over <= kRearmSteps && !raised.was_interrupted(it.last_over, it.last_over);
+      return version - it.last_over <= kRearmSteps &&
+             !raised.was_interrupted(it.last_over, it.last_over);
     };
     std::erase_if(causes, [&](const Cause& it) {
       return version - it.last_over > kRearmSteps && !raised.was_interrupted(it.last_over, version);
@@ -112,10 +117,12 @@ void audit_rule(const AlertHistory& history, const std::string& name,
       if (std::abs(value_of(rule, group, history.book_at(version))) <= rule.above()) continue;
       const std::size_t alerts = raised.groups.erase({version, group.id()});
       const auto is_carried = [&](const Cause& it) { return it.is_carried_by(group); };
-      if (alerts > 1 || (alerts == 1 && std::ranges::any_of(causes | std::views::filter(is_carried), is_sure))) {
+      if (alerts > 1 ||
+          (alerts == 1 && std::ranges::any_of(causes | std::views::filter(is_carried), is_sure))) {
         note("an alert came twice");
       }
-      if (alerts == 0 && std::ranges::none_of(causes, is_carried) && !raised.was_interrupted(version, version)) {
+      if (alerts == 0 && std::ranges::none_of(causes, is_carried) &&
+          !raised.was_interrupted(version, version)) {
         note("an alert was lost");
       }
       if (alerts > 0) fired.emplace_back(rule, group, history.book_at(version), version);
@@ -162,7 +169,8 @@ Breaches audit_alerts(const AlertHistory& history, const std::vector<wire::Resul
     breaches.emplace_back("ids do not rise");
   }
   for (const auto& [name, rule] : history.rules)
-    if (rule.terms.when() != wire::Rule::PNL) audit_rule(history, name, results, count(until), breaches);
+    if (rule.terms.when() != wire::Rule::PNL)
+      audit_rule(history, name, results, count(until), breaches);
   audit_delivery(history, breaches);
   return breaches;
 }

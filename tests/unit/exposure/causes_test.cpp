@@ -18,13 +18,15 @@ const Names kBanks{4, 11, 12, 13};
 TEST(Causes, GoOnUnderAnotherIdWithHalfOfTheirNames) {
   wire::RuleState state;
   EXPECT_THAT(note_breaches(state, {{{1, kOil, kOil}}}, 100), ElementsAre(0));
-  EXPECT_THAT(note_breaches(state, {{{2, kHalfOil, kHalfOil}, {3, kBanks, kBanks}}}, 101), ElementsAre(1));
+  EXPECT_THAT(note_breaches(state, {{{2, kHalfOil, kHalfOil}, {3, kBanks, kBanks}}}, 101),
+              ElementsAre(1));
   EXPECT_THAT(rearm(state, 1000, 1), IsEmpty());
 }
 
 TEST(Causes, EndTheirAlertOnceWhenTheLastHasBeenGoneLongEnough) {
   wire::RuleState state;
-  EXPECT_THAT(note_breaches(state, {{{1, kOil, kOil}, {3, kBanks, kBanks}}}, 100), ElementsAre(0, 1));
+  EXPECT_THAT(note_breaches(state, {{{1, kOil, kOil}, {3, kBanks, kBanks}}}, 100),
+              ElementsAre(0, 1));
   note_breaches(state, {{{1, kOil, kOil}}}, 102);
   note_breaches(state, {}, 110);
   EXPECT_THAT(rearm(state, 110 + 2 * kRearmSteps - 2, 2), IsEmpty());

@@ -59,12 +59,14 @@ struct Trading {
   }
 
   /// By key, of the steps after one version and up to another.
-  std::map<std::uint64_t, double> gains(Version after, Version until, bool of_returns = true) const {
+  std::map<std::uint64_t, double> gains(Version after, Version until,
+                                        bool of_returns = true) const {
     std::map<std::uint64_t, double> sums;
     for (const Moment& moment : moments) {
       if (moment.version() <= after || moment.version() > until) continue;
       for (const auto& [key, value, symbol] : *moment.positions) {
-        if (of_returns && moment.returns.contains(key)) sums[key] += value * moment.returns.at(key) / 1e7;
+        if (of_returns && moment.returns.contains(key))
+          sums[key] += value * moment.returns.at(key) / 1e7;
         if (moment.gaps.contains(key)) sums[key] += value * moment.gaps.at(key) / 1e7;
       }
     }

@@ -65,11 +65,13 @@ void RiskApi::pnl(const Target& target, const history::Subject& subject, const A
   question.to = std::min(version_in(target, "to", subject).value_or(newest), newest);
   question.is_live = question.to == newest;
   const Version midnight = std::chrono::floor<std::chrono::days>(question.to - 1s);
-  const Version from = version_in(target, "from", subject).value_or(std::max(subject.floor(midnight), Version{}));
+  const Version from =
+      version_in(target, "from", subject).value_or(std::max(subject.floor(midnight), Version{}));
   if (const auto to = version_in(target, "to", subject); to && from > *to) {
     throw Error("from is after to");
   }
-  if (question.to - from > kLongestRange) throw Error("from is over {} days before to", kLongestRange.count());
+  if (question.to - from > kLongestRange)
+    throw Error("from is over {} days before to", kLongestRange.count());
   const std::chrono::seconds every{target.number("every", 60, kDay.count()).value_or(0)};
   if (every % 1min != 0s) throw Error("every must be a multiple of 60 seconds");
   if (every > 0s && (question.to - from) / every > kMostPoints) {
@@ -77,13 +79,16 @@ void RiskApi::pnl(const Target& target, const history::Subject& subject, const A
   }
   // One account then serves every question about a day, whatever its series.
   question.period = question.is_live && question.to - from <= kDay ? 1min : every;
-  request->report = {.from = std::min(from, question.to),
-                     .step = subject.step,
-                     .view = subject.view,
-                     .limit = static_cast<std::size_t>(target.number("limit", 0, kMostOfEach).value_or(kUsualBooks)),
-                     .names = static_cast<std::size_t>(target.number("names", 0, kMostOfEach).value_or(kUsualNames)),
-                     .every = every,
-                     .is_csv = target.choice("format", "json", "csv")};
+  request->report = {
+      .from = std::min(from, question.to),
+      .step = subject.step,
+      .view = subject.view,
+      .limit =
+          static_cast<std::size_t>(target.number("limit", 0, kMostOfEach).value_or(kUsualBooks)),
+      .names =
+          static_cast<std::size_t>(target.number("names", 0, kMostOfEach).value_or(kUsualNames)),
+      .every = every,
+      .is_csv = target.choice("format", "json", "csv")};
   read(asker, [=, this] { return answer_gains(request, reply); });
 }
 
@@ -101,16 +106,19 @@ std::optional<Response> RiskApi::choose_books(GainRequest& request) {
   std::size_t items = 0;
   const std::size_t points = report.every > 0s ? (question.to - report.from) / report.every : 0;
   for (const risk::HeadPtr& head : heads) {
-    const Version from = std::max(report.from, request.holds_present ? Version{} : head->counts_after(request.who));
+    const Version from =
+        std::max(report.from, request.holds_present ? Version{} : head->counts_after(request.who));
     if (from >= question.to && from > report.from && !question.is_live) continue;
     question.books.push_back({head, from, request.holds_present ? books.revision_of(*head) : 0});
     items += question.books.size() <= report.limit || question.period == report.every ? points : 0;
-    if (question.books.size() <= report.limit) items += std::min<std::size_t>(report.names, head->book.size());
+    if (question.books.size() <= report.limit)
+      items += std::min<std::size_t>(report.names, head->book.size());
   }
   if (items <= kMostItems) return std::nullopt;
   return limit_response(Status::payload_too_large, "items",
                         fmt::format("an answer has at most {} names and points; ask for fewer "
-                                    "books or names, or a longer every", kMostItems));
+                                    "books or names, or a longer every",
+                                    kMostItems));
 }
 
 bool RiskApi::find_groups(GainRequest& request) {
@@ -118,7 +126,8 @@ bool RiskApi::find_groups(GainRequest& request) {
   if (request.has_result || version == Version{} || request.report.is_csv) return true;
   if (request.reading) return false;
   const auto take = [&request](wire::Result& result) {
-    if (!request.subject.hides(to_version(result.version()))) request.report.result = std::move(result);
+    if (!request.subject.hides(to_version(result.version())))
+      request.report.result = std::move(result);
   };
   const auto done = [this, &request](const std::optional<Error>& error) {
     const Handle own = std::move(request.reading);
@@ -134,11 +143,13 @@ Jobs::Step RiskApi::answer_gains(const std::shared_ptr<GainRequest>& request,
   if (!std::exchange(request->has_books, true)) {
     if (std::optional<Response> refusal = choose_books(*request)) return *refusal;
   }
-  if (!reply.is_wanted()) return error_response(Status::service_unavailable, history::unwanted().text);
+  if (!reply.is_wanted())
+    return error_response(Status::service_unavailable, history::unwanted().text);
   if (!find_groups(*request)) return Jobs::Wait{};
   request->report.market = service_.market().newest();
   const auto text = std::make_shared<std::string>();
-  const auto write = [text, request](risk::GainLedger& ledger, std::span<Gains::Row> rows, Version to) {
+  const auto write = [text, request](risk::GainLedger& ledger, std::span<Gains::Row> rows,
+                                     Version to) {
     *text = request->report.write(ledger, rows, to);
   };
   const auto done = [=, this] {
@@ -146,8 +157,10 @@ Jobs::Step RiskApi::answer_gains(const std::shared_ptr<GainRequest>& request,
       const risk::HeadPtr head = service_.books().find(request->who, book.head->id());
       return head && (request->holds_present || head->counts_after(request->who) <= book.from);
     };
-    if (!still_holds(registry_, request->who) || !std::ranges::all_of(request->question.books, is_readable)) {
-      return reply({Answer::Status::kUnavailable, "the books that you may read have changed meanwhile; try again"});
+    if (!still_holds(registry_, request->who) ||
+        !std::ranges::all_of(request->question.books, is_readable)) {
+      return reply({Answer::Status::kUnavailable,
+                    "the books that you may read have changed meanwhile; try again"});
     }
     reply({.text = std::move(*text)});
   };
@@ -157,9 +170,12 @@ Jobs::Step RiskApi::answer_gains(const std::shared_ptr<GainRequest>& request,
     case Gains::Status::kComing:
       return Jobs::Wait{};
     case Gains::Status::kFull:
-      return too_often("gains", "too many books and times are being added up; try again in a minute");
+      return too_often("gains",
+                       "too many books and times are being added up; try again in a minute");
     default:
-      return error_response(Status::not_found, "the log no longer has all the versions of that time; give a later from", "deleted");
+      return error_response(
+          Status::not_found,
+          "the log no longer has all the versions of that time; give a later from", "deleted");
   }
 }
 
