@@ -1,16 +1,17 @@
-// Times a Chooser as a crash enters the window, in the versions after it, and as it leaves, with
-// flushed caches.
+// Times a judge's front as a crash enters the window, in the versions after it, and as it leaves,
+// with flushed caches.
 #include <fmt/ranges.h>
 #include <hwy/targets.h>
 
 #include <ctime>
+#include <deque>
 #include <ranges>
 
-#include "arena/chooser.hpp"
 #include "correlation/market_steps.hpp"
 #include "farm/schedule.hpp"
-#include "groups/crossover.hpp"
+#include "round/early_round.hpp"
 #include "view/tape.hpp"
+#include "wire/members.hpp"
 
 namespace comove::bench {
 namespace {
@@ -22,37 +23,61 @@ constexpr int kWarmUp = 3;
 struct Options {
   MarketFlags market{.profile = "stress", .crashes = true};
   int versions = 10;
+  bool leaves = true;
   unsigned threads = 1;
+};
+
+double processor_ms(const auto& work) {
+  const std::clock_t start = std::clock();
+  work();
+  return 1000.0 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+}
+
+class Front {
+ public:
+  explicit Front(Crew& crew) : round_(1, drafter_, crew) {}
+
+  void play(int number, const WindowPtr& window) {
+    const Work work = early_work({}, window->instruments());
+    flush_caches();
+    double after_ms = 0;
+    const double busy_after_ms = processor_ms([&] {
+      after_ms = time_ms([&] {
+        previous_ = std::make_shared<wire::Result>(round_.decide(window, previous_, {}, work));
+      });
+    });
+    double before_ms = 0;
+    const double busy_before_ms = processor_ms(
+        [&] { before_ms = time_ms([&] { round_.prepare(window, previous_, {}, work); }); });
+    const auto size = [](const wire::Group& group) { return wire::size_of(group); };
+    fmt::print(
+        "{:4} {:9}: {:6.1f} ms ({:5.0f} of processor), then {:6.1f} ({:5.0f}) preparing; {}\n",
+        number, window->view().name(), after_ms, busy_after_ms, before_ms, busy_before_ms,
+        previous_->groups() | std::views::transform(size));
+  }
+
+ private:
+  Drafter drafter_;
+  EarlyRound round_;
+  ResultPtr previous_ = std::make_shared<wire::Result>();
 };
 
 void run(const Options& options) {
   const wire::Settings settings = options.market.settings();
-  const int window = static_cast<int>(settings.window());
   MarketSteps steps(options.market);
-  Tape tape;
+  Tape tape = Tape::with_lead_in();
   Crew crew(options.threads);
-  Chooser chooser(1, crew);
-  Chooser::Hints hints;
-  for (int i = -static_cast<int>(wire::reach(settings)) - kCrashAfter; i < window + kWarmUp; ++i) {
+  std::deque<Front> fronts;
+  for (int view = 0; view < settings.views_size(); ++view) fronts.emplace_back(crew);
+  const int length = static_cast<int>(settings.window());
+  const int end = options.leaves ? length + kWarmUp : options.versions;
+  for (int i = -length - kCrashAfter; i < end; ++i) {
     wire::Step step = steps.next();
     *step.mutable_settings() = settings;
     tape.push(step);
-    if (i < -kWarmUp || (i >= options.versions && i < window - 2 * kWarmUp)) continue;
-    const WindowPtr last = tape.windows().front();
-    const Work work = early_work({}, last->instruments());
-    const Groups before = hints.previous;
-    flush_caches();
-    const std::clock_t start = std::clock();
-    const double after_ms =
-        time_ms([&] { hints.previous = chooser.choose(last, hints, work).groups; });
-    const auto processor_ms = 1000 * (std::clock() - start) / CLOCKS_PER_SEC;
-    const double before_ms = time_ms([&] { chooser.prepare(last, hints, work); });
-    const Clique& first = hints.previous.at(0);
-    fmt::print(
-        "{:4}: {:6.1f} ms, {:4} of processor time, then {:6.1f} preparing; {:5} joined; {}\n", i,
-        after_ms, processor_ms, before_ms,
-        first.size() - (before.empty() ? 0 : overlap(first, before[0])),
-        hints.previous | std::views::transform(&Clique::size));
+    if (i < -kWarmUp || (i >= options.versions && i < length - 2 * kWarmUp)) continue;
+    for (std::size_t view = 0; const WindowPtr& window : tape.windows())
+      fronts[view++].play(i, window);
   }
 }
 
@@ -61,9 +86,10 @@ void run(const Options& options) {
 
 int main(int argc, char** argv) try {
   comove::bench::Options options;
-  CLI::App app("Chooses the first view's groups through a crash.");
+  CLI::App app("Chooses and drafts each view's groups through a crash.");
   options.market.add_to(app);
   app.add_option("--versions", options.versions, "How many after the crash");
+  app.add_flag("!--stays", options.leaves, "End before the crash leaves the window");
   app.add_option("--threads", options.threads);
   app.add_flag_callback(
       "--avx2", [] { hwy::SetSupportedTargetsForTest(HWY_AVX2); }, "Use nothing better than AVX2");

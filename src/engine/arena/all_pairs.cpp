@@ -5,6 +5,8 @@
 #include <iterator>
 
 #include "arena/peel.hpp"
+#include "arena/prospect.hpp"
+#include "base/error.hpp"
 #include "search/cliques.hpp"
 
 namespace comove {
@@ -19,6 +21,15 @@ constexpr Work kFirstRankTimes = 3;
 constexpr Work kLaterRankDivisor = 8;
 /// A graph with more unused vertices than this is made anew, since its rows are needlessly long.
 constexpr Vertex kMostUnused = 768;
+/// With more edges than this for each slot, a matrix serves better than lists of neighbours.
+constexpr std::size_t kMostSparseEdges = 256;
+/// With more than this for each slot, peeling a wide market seldom leaves few.
+constexpr std::size_t kMostEdgesToTryPeeling = 8;
+/// Among prospects, the first rank gets this share of the work.
+constexpr Work kProspectsDivisor = 2;
+/// So many of their seeds are leads.
+constexpr std::size_t kSeedsPerGroup = 3;
+constexpr std::size_t kTaskRows = 256;
 
 constexpr Vertex kNoVertex = UINT32_MAX;
 
@@ -56,7 +67,39 @@ std::vector<Vertex> with_members(std::span<const Vertex> slots, const Groups& gr
   return both;
 }
 
+void to_slots(Groups& groups, std::span<const Vertex> slots) {
+  for (Clique& group : groups) {
+    for (Vertex& v : group) v = slots[v];
+  }
+}
+
+/// Somewhat under the size that the last group is likely to have.
+std::size_t bar_after(const Groups& previous, GroupRules rules) {
+  const std::size_t bar = previous.size() < rules.groups ? 0 : (2 * previous.back().size() + 1) / 3;
+  return std::max<std::size_t>(bar, rules.min_size - 1);
+}
+
 }  // namespace
+
+/// From `sparse_`.
+void AllPairs::fill(std::span<const Vertex> slots, std::span<const Vertex> vertex_of) {
+  if (graph_.size() > slots.size() + kMostUnused) graph_ = Graph();
+  graph_.grow(slots.size());
+  const std::size_t width = graph_.row_words();
+  const auto fill_rows = [&](std::uint64_t* matrix) {
+    std::fill_n(matrix, graph_.size() * width, 0);
+    crew_.for_each(count_pieces(slots.size(), kTaskRows), [&](std::size_t task) {
+      for (const Vertex slot : piece(slots, task, kTaskRows)) {
+        const Vertex row = vertex_of[slot];
+        for (const Vertex neighbour : sparse_.neighbours(slot)) {
+          const Vertex u = vertex_of[neighbour];
+          if (u < row) matrix[row * width + u / 64] |= std::uint64_t{1} << u % 64;
+        }
+      }
+    });
+  };
+  graph_.rewrite(fill_rows, crew_);
+}
 
 void AllPairs::fill(const Bundles& edges, std::span<const Vertex> slots,
                     std::span<const Vertex> vertex_of) {
@@ -118,28 +161,71 @@ AllPairs::Choice AllPairs::search(const Bundles& edges, std::vector<Vertex> slot
     const bool complete = team_.finish();
     choice = {team_.groups(), complete};
   }
-  for (Clique& group : choice.groups) {
-    for (Vertex& v : group) v = searched_[v];
-  }
+  to_slots(choice.groups, searched_);
   choice.searched = searched_.size();
   return choice;
+}
+
+std::optional<AllPairs::Choice> AllPairs::among_peeled(const Bundles& edges, Vertex market,
+                                                       std::size_t most, GroupRules rules,
+                                                       const Groups& previous, const Groups& leads,
+                                                       Work work) {
+  const std::size_t fewest = rules.min_size - 1;
+  for (std::size_t least = bar_after(previous, rules);;) {
+    const std::vector<Vertex> slots = with_members(peel(edges, market, least), previous, market);
+    if (slots.size() > most) return std::nullopt;
+    Choice choice = search(edges, slots, market, rules, previous, leads, work);
+    const std::size_t last = choice.groups.size() < rules.groups ? 0 : choice.groups.back().size();
+    if (least <= std::max(last, fewest)) return choice;
+    // A list that the bar has cut short says nothing of the size at which it would be full.
+    least = std::max({last, 2 * least / 3, fewest});
+  }
+}
+
+/// It ends because each round has more slots than the last. Only a full list is of use.
+AllPairs::Choice AllPairs::among_prospects(GroupRules rules, const Groups& previous, Groups leads,
+                                           Work work) {
+  Groups known = previous;
+  known.insert(known.end(), leads.begin(), leads.end());
+  auto [slots, seeds] =
+      prospect(sparse_, known, bar_after(previous, rules) + 1, limits_.prospects, random_(), crew_);
+  std::ranges::stable_sort(seeds, std::greater{}, &Clique::size);
+  seeds.resize(std::min(seeds.size(), kSeedsPerGroup * rules.groups));
+  leads.insert(leads.end(), seeds.rbegin(), seeds.rend());
+  searched_.clear();
+  for (work /= kProspectsDivisor;; work = 0) {
+    const std::vector<Vertex> vertex_of = number_slots(slots, sparse_.size());
+    fill(slots, vertex_of);
+    Choice choice =
+        rank_in_turn(rules, to_vertices(previous, vertex_of), to_vertices(leads, vertex_of), work);
+    to_slots(choice.groups, slots);
+    choice.searched = slots.size();
+    const std::vector<Vertex> joiners = list_joiners(sparse_, choice.groups);
+    if (joiners.empty()) return choice;
+    slots = with_members(slots, {joiners}, sparse_.size());
+    invariant(slots.size() > choice.searched, "groups are maximal among the slots searched");
+    leads = std::move(choice.groups);
+  }
 }
 
 AllPairs::Choice AllPairs::choose(const Window& window, const Bundles& edges,
                                   const Groups& previous, const Groups& leads, Work work) {
   const GroupRules rules = GroupRules::of(window.settings());
   const Vertex market = window.instruments();
-  const std::size_t fewest = rules.min_size - 1;
-  std::size_t least = previous.size() < rules.groups ? 0 : (2 * previous.back().size() + 1) / 3;
-  for (;;) {
-    least = std::max(least, fewest);
-    const std::vector<Vertex> slots = with_members(peel(edges, market, least), previous, market);
-    Choice choice = search(edges, slots, market, rules, previous, leads, work);
-    const std::size_t last = choice.groups.size() < rules.groups ? 0 : choice.groups.back().size();
-    if (least <= std::max(last, fewest)) return choice;
-    // A list that the bar has cut short says nothing of the size at which it would be full.
-    least = std::max(last, 2 * least / 3);
+  const auto peeled = [&](std::size_t most, const Groups& starts) {
+    return among_peeled(edges, market, most, rules, previous, starts, work);
+  };
+  if (market < limits_.least_to_prospect) return *peeled(market, leads);
+  const std::size_t count = count_edges(edges, crew_);
+  if (count > kMostSparseEdges * market) return *peeled(market, leads);
+  if (count <= kMostEdgesToTryPeeling * market) {
+    if (std::optional<Choice> choice = peeled(limits_.prospects / 2, leads))
+      return std::move(*choice);
   }
+  sparse_.assign(edges, market, crew_);
+  Choice choice = among_prospects(rules, previous, leads, work);
+  if (choice.groups.size() == rules.groups) return choice;
+  return *peeled(market, choice.groups);
 }
 
 }  // namespace comove

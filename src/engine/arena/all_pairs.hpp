@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
-#include "arena/pair_scan.hpp"
+#include "arena/limits.hpp"
+#include "arena/sparse_graph.hpp"
 #include "groups/team.hpp"
 
 namespace comove {
@@ -15,6 +17,9 @@ namespace comove {
 /// A slot that is in no clique of more than k can join no group of k. So the search gets only the
 /// slots that peel() leaves, for a k somewhat under the size of the last group. In a sparse graph
 /// they are so few that one short search for each rank does as well as a Team.
+///
+/// A wide market has so many chance edges that peeling can leave most slots. There the search gets
+/// those that prospect() likes, and any that could then join a group.
 class AllPairs {
  public:
   struct Choice {
@@ -26,7 +31,8 @@ class AllPairs {
   };
 
   /// The crew is borrowed.
-  AllPairs(std::uint64_t seed, Crew& crew) : crew_(crew), random_(seed), team_(random_(), crew) {}
+  AllPairs(std::uint64_t seed, Crew& crew, const ArenaLimits& limits = {})
+      : limits_(limits), crew_(crew), random_(seed), team_(random_(), crew) {}
   /// The searches borrow the graph.
   AllPairs(AllPairs&&) = delete;
 
@@ -38,15 +44,23 @@ class AllPairs {
  private:
   /// Makes `graph_` that among `slots`, which rise.
   void fill(const Bundles& edges, std::span<const Vertex> slots, std::span<const Vertex> vertex_of);
+  void fill(std::span<const Vertex> slots, std::span<const Vertex> vertex_of);
+  /// Nothing if peeling leaves more than `most` slots.
+  std::optional<Choice> among_peeled(const Bundles& edges, Vertex market, std::size_t most,
+                                     GroupRules rules, const Groups& previous, const Groups& leads,
+                                     Work work);
+  Choice among_prospects(GroupRules rules, const Groups& previous, Groups leads, Work work);
   Choice search(const Bundles& edges, std::vector<Vertex> slots, Vertex market, GroupRules rules,
                 const Groups& previous, const Groups& leads, Work work);
   Choice rank_in_turn(GroupRules rules, const Groups& previous, Groups leads, Work work);
 
+  ArenaLimits limits_;
   Crew& crew_;
   Random random_;
   /// The slots that the graph's vertices stand for. The team goes on for as long as they stay.
   std::vector<Vertex> searched_;
   Graph graph_;
+  SparseGraph sparse_;
   Team team_;
 };
 

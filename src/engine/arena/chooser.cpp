@@ -153,18 +153,22 @@ Chooser::Choice Chooser::in_rings(const WindowPtr& window, const Hints& hints, W
   return {std::move(groups), complete, ranking_.ringed()};
 }
 
-Chooser::Choice Chooser::among_all(const WindowPtr& window, const Hints& hints, Work work) {
+Chooser::Choice Chooser::among_all(const Window& window, const Bundles& edges, const Hints& hints,
+                                   Work work) {
   work = Team::allow_for_cold_start(work, hints.previous);
-  return all_pairs_.choose(*window, graph_.edges(), hints.previous, hints.leads, work);
+  return all_pairs_.choose(window, edges, hints.previous, hints.leads, work);
 }
 
 Chooser::Choice Chooser::choose(const WindowPtr& window, const Hints& hints, Work work) {
   const Way way = choose_way(*window, hints.previous, was_short_, limits_);
   if (!series_.close(window)) forget_products();
-  Choice choice =
-      way == Way::kRings ? in_rings(window, hints, work) : among_all(window, hints, work);
+  Choice choice = way == Way::kRings ? in_rings(window, hints, work)
+                                     : among_all(*window, graph_.edges(), hints, work);
   if (way == Way::kRings && !choice.complete) {
-    choice = among_all(window, {hints.previous, std::move(choice.groups)}, work);
+    const std::optional<Bundles> edges =
+        affords_proof(*window, limits_) ? graph_.edges() : graph_.edges_if_foreseen();
+    if (edges)
+      choice = among_all(*window, *edges, {hints.previous, std::move(choice.groups)}, work);
   }
   was_short_ = choice.groups.size() < window->settings().groups();
   return choice;

@@ -36,7 +36,7 @@ class Chooser {
   /// The crew is borrowed.
   Chooser(std::uint64_t seed, Crew& crew, const ArenaLimits& limits = {})
       : limits_(limits),
-        all_pairs_(mix(seed), crew),
+        all_pairs_(mix(seed), crew, limits),
         large_(limits.large, mix(seed + 1), crew),
         series_(crew),
         graph_(series_),
@@ -60,7 +60,7 @@ class Chooser {
   Hints standing(Hints hints);
   Groups shocked(const Hints& hints) const;
   Choice in_rings(const WindowPtr& window, const Hints& hints, Work work);
-  Choice among_all(const WindowPtr& window, const Hints& hints, Work work);
+  Choice among_all(const Window& window, const Bundles& edges, const Hints& hints, Work work);
 
   ArenaLimits limits_;
   AllPairs all_pairs_;

@@ -17,6 +17,9 @@ constexpr std::size_t kSpareLinks = 20'000;
 constexpr std::size_t kRowsAtOnce = 256;
 /// Less than so many pairs, times their places, is not worth waking another thread for.
 constexpr double kCrewProducts = 3e8;
+/// Beyond so many near pairs, their products are shared out, and those of the earlier window wait
+/// for the close, when only the links need them.
+constexpr std::size_t kManyPairs = 1'000'000;
 
 }  // namespace
 
@@ -32,24 +35,37 @@ void GraphAhead::prepare(const std::stop_token& stop) {
   const WindowPtr& earlier = fit_earlier();
   if (earlier && earlier_->prepare(earlier)) forget_products();
   if (!near_.covers(series_.window())) return;
-  while (products_.size() < near_.tiles() && !stop.stop_requested()) {
-    const std::span<const Edge> pairs = near_.pairs(products_.size());
-    Products& products = products_.emplace_back();
-    series_.multiply(pairs, products.recent);
-    if (earlier) earlier_->multiply(pairs, products.earlier);
-  }
+  const bool are_many = near_.count_pairs() > kManyPairs;
+  products_.resize(near_.tiles());
+  (are_many ? series_.crew() : Crew::alone()).for_each(near_.tiles(), [&](std::size_t tile) {
+    Products& products = products_[tile];
+    if (products.are_stored || stop.stop_requested()) return;
+    series_.multiply(near_.pairs(tile), products.recent);
+    products.earlier.clear();
+    if (earlier && !are_many) earlier_->multiply(near_.pairs(tile), products.earlier);
+    products.are_stored = true;
+  });
+}
+
+void GraphAhead::forget_products() {
+  for (Products& products : products_) products.are_stored = false;
 }
 
 Bundles GraphAhead::edges() {
+  if (std::optional<Bundles> bundles = edges_if_foreseen()) return std::move(*bundles);
+  return scan_pairs(series_.whole(), earlier_ ? &earlier_->whole() : nullptr, series_.crew());
+}
+
+std::optional<Bundles> GraphAhead::edges_if_foreseen() {
   const WindowPtr& earlier = fit_earlier();
   if (earlier && !earlier_->close(earlier)) forget_products();
   std::optional<Bundles> bundles;
   if (near_.covers(series_.window())) {
-    bundles = foreseen_edges(!products_.empty() && products_.size() == near_.tiles());
+    bundles = foreseen_edges(!products_.empty() && products_.size() == near_.tiles() &&
+                             std::ranges::all_of(products_, &Products::are_stored));
   }
   was_foreseen_ = bundles.has_value();
-  if (bundles) return std::move(*bundles);
-  return scan_pairs(series_.whole(), earlier ? &earlier_->whole() : nullptr, series_.crew());
+  return bundles;
 }
 
 std::optional<Bundles> GraphAhead::foreseen_edges(bool has_products) const {
@@ -79,7 +95,9 @@ std::optional<Bundles> GraphAhead::foreseen_edges(bool has_products) const {
   const std::size_t most_links = kLinksPerSlot * all.size() + kSpareLinks;
   std::atomic<std::size_t> count = 0;
   std::vector<Links> links(fresh_tasks + near_.tiles());
-  Crew& crew = fresh * series_.window().length() > kCrewProducts ? series_.crew() : Crew::alone();
+  const bool is_much =
+      fresh * series_.window().length() > kCrewProducts || near_.count_pairs() > kManyPairs;
+  Crew& crew = is_much ? series_.crew() : Crew::alone();
   crew.for_each(links.size(), [&](std::size_t task) {
     if (count > most_links) return;
     links[task] = links_of(task);
@@ -89,10 +107,12 @@ std::optional<Bundles> GraphAhead::foreseen_edges(bool has_products) const {
   if (count > most_links) return std::nullopt;
 
   Bundles bundles(count_tiles(all.size()));
-  for (const Links& some : links) {
+  const auto add = [&](const Links& some) {
     for (const auto [a, b] : some.pairs)
       bundles[b / kTile].push_back({a, std::uint64_t{1} << b % kTile});
-  }
+  };
+  std::ranges::for_each(std::span(links).first(fresh_tasks), add);
+  crew.for_each(near_.tiles(), [&](std::size_t tile) { add(links[fresh_tasks + tile]); });
   return bundles;
 }
 
@@ -111,7 +131,7 @@ GraphAhead::Links GraphAhead::near_links(std::size_t tile, std::span<const Stand
   links.pairs.reserve(places.size());
   for (const std::uint32_t i : places) links.pairs.push_back(pairs[i]);
   if (!earlier_) return links;
-  if (!has_products) {
+  if (!has_products || products_[tile].earlier.empty()) {
     earlier_->multiply(links.pairs, links.earlier);
     return links;
   }

@@ -21,14 +21,16 @@ class GraphAhead {
   explicit GraphAhead(KnownSeries& series) : series_(series) {}
 
   /// To be called whenever the series says that stored products no longer hold.
-  void forget_products() { products_.clear(); }
+  void forget_products();
 
   /// For a series that has been prepared. It keeps what it has done if it is stopped.
   void prepare(const std::stop_token& stop);
 
   /// For a series that has closed: the exact graph.
   Bundles edges();
-  /// Whether that was found without a scan of all pairs.
+  /// The same, unless it would take a scan of all pairs.
+  std::optional<Bundles> edges_if_foreseen();
+  /// Whether the last was found without a scan of all pairs.
   bool was_foreseen() const { return was_foreseen_; }
 
  private:
@@ -36,7 +38,9 @@ class GraphAhead {
 
   /// Of one tile's near pairs.
   struct Products {
+    bool are_stored = false;
     std::vector<std::int16_t> recent;
+    /// May be left empty.
     std::vector<std::int16_t> earlier;
   };
 
@@ -59,7 +63,7 @@ class GraphAhead {
   /// For an emerging view.
   std::optional<KnownSeries> earlier_;
   NearPairs near_;
-  /// By tile, as far as it got.
+  /// By tile.
   std::vector<Products> products_;
   bool was_foreseen_ = false;
 };

@@ -12,6 +12,11 @@ struct ArenaLimits {
   std::size_t steady_members = 32;
   /// A judge computes all the pairs of such a view if that takes no more products than this.
   std::uint64_t most_products = 24'000'000'000;
+  /// With more than this, a short list is not worth a scan of all pairs after the close.
+  std::uint64_t most_products_for_proof = 100'000'000'000;
+  /// From this many instruments on, only about `prospects` of a sparse graph's slots are searched.
+  std::size_t least_to_prospect = 16'000;
+  std::size_t prospects = 4096;
 
   /// A group of this size is swept, and not searched for.
   std::size_t large = 6000;

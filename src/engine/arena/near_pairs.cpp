@@ -1,10 +1,12 @@
 #include "arena/near_pairs.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <ranges>
 
 namespace comove {
 namespace {
@@ -22,8 +24,10 @@ constexpr std::size_t kEarlyDivisor = 4;
 /// Covers the floats in which spreads and cosines are compared.
 constexpr float kSpreadError = 1.0005F;
 
-/// It keeps up to this many pairs for each slot, and this many more. Then it rests for some steps.
+/// It keeps up to this many pairs for each slot, or this share of all, and this many more. Then it
+/// rests for some steps.
 constexpr std::size_t kPairsPerSlot = 128;
+constexpr std::size_t kPairsDivisor = 128;
 constexpr std::size_t kSparePairs = 20'000;
 constexpr std::uint64_t kRestingSteps = 10;
 /// If more than this share of the slots are unwatched, it starts afresh.
@@ -34,7 +38,13 @@ float threshold_of(const Window& window) {
 }
 
 std::size_t most_pairs(const Window& window) {
-  return kPairsPerSlot * window.instruments() + kSparePairs;
+  const std::size_t slots = window.instruments();
+  return std::max(kPairsPerSlot, slots / 2 / kPairsDivisor) * slots + kSparePairs;
+}
+
+/// Work that one thread does in a small part of a step is not worth waking others for.
+Crew& crew_for(std::uint64_t products, Crew& crew) {
+  return products > kEasyProducts ? crew : Crew::alone();
 }
 
 }  // namespace
@@ -88,8 +98,8 @@ void NearPairs::renew(const SlotSeries& series, Crew& crew, const std::stop_toke
   if (!plan || (gave_up_at_ && window.position() - *gave_up_at_ < kRestingSteps)) return clear();
   if (*plan != plan_ || !continues(window)) clear();
   plan_ = *plan;
-  if (&window != last_.get() && !scan_slots(take_core(series, crew), stop)) clear();
-  if (!last_ || scan_tiles(stop)) return;
+  if (&window != last_.get() && !scan_slots(take_core(series, crew), crew, stop)) clear();
+  if (!last_ || scan_tiles(crew, stop)) return;
   gave_up_at_ = window.position();
   clear();
   rounded_ = {};
@@ -145,48 +155,55 @@ void NearPairs::scan(std::span<const Vertex> rows, Vertex first_column,
 }
 
 /// Replaces all the pairs of these slots. Returns false if it has left off.
-bool NearPairs::scan_slots(std::span<const Vertex> slots, const std::stop_token& stop) {
+bool NearPairs::scan_slots(std::span<const Vertex> slots, Crew& crew, const std::stop_token& stop) {
   if (slots.empty()) return true;
   std::vector<std::uint8_t> is_listed(all_.size());
   for (const Vertex v : slots) is_listed[v] = 1;
   for (Tile& tile : tiles_)
     std::erase_if(tile.pairs, [&](Edge pair) { return is_listed[pair.a] + is_listed[pair.b] > 0; });
-  std::size_t count = count_pairs();
-  std::vector<Edge> pairs;
-  for (std::size_t block = 0; block < count_tiles(slots.size()); ++block) {
-    if (stop.stop_requested() || count > most_pairs(*last_)) return false;
-    pairs.clear();
-    scan(piece(slots, block, kTile), 0, pairs);
-    for (const auto [a, b] : pairs) {
-      if (is_listed[a] != 0 && a <= b) continue;
-      tiles_[std::min(a, b) / kTile].pairs.push_back({std::max(a, b), std::min(a, b)});
-      ++count;
-    }
-  }
+  std::atomic<std::size_t> count = count_pairs();
+  const auto leaves_off = [&] { return stop.stop_requested() || count > most_pairs(*last_); };
+  std::vector<std::vector<Edge>> found(count_tiles(slots.size()));
+  const std::uint64_t products = slots.size() * all_.size() * last_->length();
+  crew_for(products, crew).for_each(found.size(), [&](std::size_t block) {
+    if (leaves_off()) return;
+    scan(piece(slots, block, kTile), 0, found[block]);
+    std::erase_if(found[block],
+                  [&](Edge pair) { return is_listed[pair.a] != 0 && pair.a <= pair.b; });
+    count += found[block].size();
+  });
+  if (leaves_off()) return false;
+  for (const auto [a, b] : std::views::join(found))
+    tiles_[std::min(a, b) / kTile].pairs.push_back({std::max(a, b), std::min(a, b)});
   return true;
 }
 
 /// Scans those that must be, and then those whose turn it is. Returns false if too many are near.
-bool NearPairs::scan_tiles(const std::stop_token& stop) {
+bool NearPairs::scan_tiles(Crew& crew, const std::stop_token& stop) {
   const std::uint64_t position = last_->position();
   const std::uint64_t until = position + plan_.steps;
   const std::size_t period = plan_.steps - plan_.steps / kEarlyDivisor;
-  std::size_t count = count_pairs();
-  for (const bool must : {true, false}) {
-    for (std::size_t t = 0; t < tiles_.size() && !stop.stop_requested(); ++t) {
-      Tile& tile = tiles_[t];
-      const bool has_turn = (t + position) % period == 0 && tile.until < until;
-      if (must ? tile.until > position : !has_turn) continue;
-      count -= tile.pairs.size();
-      tile.pairs.clear();
-      scan(piece<Vertex>(all_, t, kTile), t * kTile, tile.pairs);
-      std::erase_if(tile.pairs, [](Edge pair) { return pair.a <= pair.b; });
-      tile.until = until;
-      count += tile.pairs.size();
-      if (count > most_pairs(*last_)) return false;
-    }
+  std::vector<std::size_t> due;
+  for (std::size_t t = 0; t < tiles_.size(); ++t) {
+    if (tiles_[t].until <= position || ((t + position) % period == 0 && tiles_[t].until < until))
+      due.push_back(t);
   }
-  return true;
+  std::ranges::stable_partition(due, [&](std::size_t t) { return tiles_[t].until <= position; });
+  // Only the outcome counts, so the old pairs of all these tiles are left out from the start.
+  std::atomic<std::size_t> count = count_pairs();
+  for (const std::size_t t : due) count -= tiles_[t].pairs.size();
+  const std::uint64_t products = due.size() * kTile * all_.size() / 2 * last_->length();
+  crew_for(products, crew).for_each(due.size(), [&](std::size_t task) {
+    if (stop.stop_requested() || count > most_pairs(*last_)) return;
+    const std::size_t t = due[task];
+    Tile& tile = tiles_[t];
+    tile.pairs.clear();
+    scan(piece<Vertex>(all_, t, kTile), t * kTile, tile.pairs);
+    std::erase_if(tile.pairs, [](Edge pair) { return pair.a <= pair.b; });
+    tile.until = until;
+    count += tile.pairs.size();
+  });
+  return count <= most_pairs(*last_);
 }
 
 std::size_t NearPairs::count_pairs() const {

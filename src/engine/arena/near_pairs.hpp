@@ -43,6 +43,7 @@ class NearPairs {
   /// Each tile has the pairs whose lesser slot, `b`, is in it.
   std::size_t tiles() const { return tiles_.size(); }
   std::span<const Edge> pairs(std::size_t tile) const { return tiles_[tile].pairs; }
+  std::size_t count_pairs() const;
 
   /// By slot, for a series that has closed on a window that is covered. `was_prepared` says that
   /// it had been prepared on the window of the last renew().
@@ -78,9 +79,8 @@ class NearPairs {
   void clear();
   std::vector<Vertex> take_core(const SlotSeries& series, Crew& crew);
   void scan(std::span<const Vertex> rows, Vertex first_column, std::vector<Edge>& pairs) const;
-  bool scan_slots(std::span<const Vertex> slots, const std::stop_token& stop);
-  bool scan_tiles(const std::stop_token& stop);
-  std::size_t count_pairs() const;
+  bool scan_slots(std::span<const Vertex> slots, Crew& crew, const std::stop_token& stop);
+  bool scan_tiles(Crew& crew, const std::stop_token& stop);
 
   /// The window of the last renew().
   WindowPtr last_;

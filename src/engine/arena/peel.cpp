@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 
+#include "arena/sparse_graph.hpp"
 #include "view/vectorised.hpp"
 
 namespace comove {
@@ -115,13 +116,7 @@ struct Remains {
 std::vector<Vertex> peel(const Bundles& bundles, Vertex slots, std::size_t least) {
   Remains remains{.slots = std::vector<Vertex>(slots)};
   std::iota(remains.slots.begin(), remains.slots.end(), 0);
-  const std::size_t count = vectorised([&] {
-    std::size_t bits = 0;
-    for (const std::vector<Bundle>& some : bundles) {
-      for (const Bundle& bundle : some) bits += std::popcount(bundle.rows);
-    }
-    return bits;
-  });
+  const std::size_t count = count_edges(bundles, Crew::alone());
   if (least == 0 || count > kMostEdgesToPeel * slots) return remains.slots;
   remains.edges.reserve(count);
   for (Vertex tile = 0; tile < bundles.size(); ++tile) {

@@ -14,6 +14,9 @@ enum class Way {
   kAllPairs,
 };
 
+/// Whether all the window's pairs may be scanned after the close, to show that no group is left.
+bool affords_proof(const Window& window, const ArenaLimits& limits);
+
 /// `previous` are the groups of the version before. `was_short` says that they were all it had.
 Way choose_way(const Window& window, const Groups& previous, bool was_short,
                const ArenaLimits& limits);
