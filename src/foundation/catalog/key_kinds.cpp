@@ -28,10 +28,18 @@ constexpr std::array kTable{
     row(kBook, "book/", kHold, kBooks),
     row(kHeldBook, "held/book/", kKeep, kBooks),
     row(kReplacedBook, "replaced/", kKeep, kCluster),
+    // They are part of their books, and grant nothing.
+    row(kTrades, "trades/", kKeep, kCluster),
+    row(kTradeStream, "stream/", kKeep, kCluster),
+    // A lease whose holder is gone is soon taken over.
+    row(kRuleShard, "shard/", kKeep, kCluster),
+    row(kChecker, "checker/", kKeep, kCluster),
     // A rule reads with its owner's credential, which a restore holds or ends.
     row(kRule, "rule/", kKeep, kRules),
     row(kRuleState, "fired/", kKeep, kCluster),
     row(kSignIn, "sign-in/", kKeep, kCluster),
+    row(kInbox, "inbox/", kKeep, kCluster),
+    row(kOutage, "outage/", kKeep, kCluster),
     row(kAlerts, "alerts/", kKeep, kCluster),
     row(kAlerting, "alerting", kKeep, kCluster),
     row(kDestination, "destination/", kHold, kOperators),
@@ -49,6 +57,8 @@ constexpr std::array kTable{
     row(kArchive, "archive/", kKeep, kCluster),
     row(kFormat, "format/", kKeep, kCluster),
     row(kGroupIds, "group-ids", kKeep, kCluster),
+    // There are two tables at most, and they grant nothing.
+    row(kFactors, "factors/", kKeep, kCluster),
     row(kRestored, "restored", kKeep, kCluster),
 };
 
