@@ -74,10 +74,17 @@ void Chooser::prepare(const WindowPtr& last, const Hints& hints, Work work,
   const bool is_lost =
       !has_sampled_ && large.size() < at_least(hints.previous, limits_.large).size();
   large_ahead_ = large.size();
-  large_.prepare(*returns_, left.all(), stop);
   const RingRanking::Task task{
       .rules = rules, .given = large, .work = work, .is_lost = is_lost, .stop = stop};
-  const Groups likely = ranking_.rank(task);
+  // Rings are mostly one thread's work, and a sweep takes all the others.
+  Groups likely;
+  (large.empty() ? Crew::alone() : series_.crew()).for_each(2, [&](std::size_t job) {
+    if (job == 0) {
+      likely = ranking_.rank(task);
+    } else {
+      large_.prepare(*returns_, left.all(), stop);
+    }
+  });
   if (is_lost && !stop.stop_requested()) {
     has_sampled_ = true;
     // One sample in a hundred misses a group of a hundredth of the market, so it takes two.

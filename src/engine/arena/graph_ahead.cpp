@@ -10,8 +10,10 @@ namespace {
 
 /// A scan of all pairs takes as long as multiplying this share of them here.
 constexpr double kMostFreshShare = 0.4;
-/// A list of more links than this for each slot, and this many more, is slower than a scan's bits.
+/// A list of more links than this for each slot, or this share of all pairs, and this many more, is
+/// slower than a scan's bits.
 constexpr std::size_t kLinksPerSlot = 64;
+constexpr std::size_t kLinksDivisor = 128;
 constexpr std::size_t kSpareLinks = 20'000;
 /// Rows are multiplied this many at a time, so that their products stay in the nearest cache.
 constexpr std::size_t kRowsAtOnce = 256;
@@ -92,7 +94,8 @@ std::optional<Bundles> GraphAhead::foreseen_edges(bool has_products) const {
     const auto later = std::span<const Vertex>(loud).subspan((task - unwatched_tasks) * kTile);
     return fresh_links(piece(later, 0, kTile), later, standings);
   };
-  const std::size_t most_links = kLinksPerSlot * all.size() + kSpareLinks;
+  const std::size_t most_links =
+      std::max(kLinksPerSlot * all.size(), pairs / kLinksDivisor) + kSpareLinks;
   std::atomic<std::size_t> count = 0;
   std::vector<Links> links(fresh_tasks + near_.tiles());
   const bool is_much =

@@ -46,19 +46,32 @@ void LargeGroups::prepare(const SlotSeries& series, const Groups& leads,
   const Groups large = large_among(leads, least_, slots);
   if (large.empty()) {
     watched_.reset();
+    renewal_.reset();
     if (slots >= least_) rounded_.reserve(series, Grain::kCoarse);
     return;
   }
-  if (watched_ && watched_->lasts_beyond(series.window())) return;
-  watch(series, large.front(), stop);
+  const bool goes_on =
+      renewal_ && renewal_->sweep &&
+      places_between(renewal_->series.window(), series.window(), WatchedPairs::kMostSteps - 1);
+  if (!goes_on) {
+    if (stop.stop_requested() || (watched_ && !watched_->is_due(series.window()))) return;
+    begin_renewal(series.shared_window(), large.front());
+  }
+  if (!renewal_->sweep->go_on(crew_, stop)) return;
+  watched_.emplace(renewal_->series, std::move(*renewal_->sweep).take());
+  renewal_->sweep.reset();
 }
 
-void LargeGroups::watch(const SlotSeries& series, const Clique& lead, const std::stop_token& stop) {
-  rounded_.round(series, lead, Grain::kCoarse, crew_);
-  const std::vector<std::uint8_t> none(series.window().instruments());
-  const Slots ranking = rank_by_share(rounded_, list_unmarked(series, none));
-  Swept swept = sweep_down(rounded_, ranking, WatchedPairs::kMargin, crew_, stop);
-  if (!stop.stop_requested()) watched_.emplace(series, std::move(swept));
+void LargeGroups::begin_renewal(const WindowPtr& window, const Clique& lead) {
+  if (!renewal_ || window->instruments() < renewal_->series.window().instruments())
+    renewal_ = std::make_unique<Renewal>();
+  auto& [series, rounded, sweep] = *renewal_;
+  series.move_to(window, 2 * WatchedPairs::kMostSteps, crew_);
+  series.keep_last_steps(0);
+  rounded.round(series, lead, Grain::kCoarse, crew_);
+  const std::vector<std::uint8_t> none(window->instruments());
+  sweep.emplace(rounded, rank_by_share(rounded, list_unmarked(series, none)),
+                WatchedPairs::kMargin);
 }
 
 LargeGroups::Choice LargeGroups::choose(KnownSeries& known, const Groups& leads,
@@ -75,8 +88,8 @@ LargeGroups::Choice LargeGroups::choose(KnownSeries& known, const Groups& leads,
   };
   const Groups large = large_among(leads, least_, slots);
   for (const Clique& lead : large) {
-    if (!is_new(lead)) continue;
-    if (&lead != &large.front() || !follow(series, lead)) sweep_off_top(series, lead, lead);
+    if (&lead == &large.front()) follow(series, lead);
+    if (is_new(lead)) sweep_off_top(series, lead, lead);
     if (found_.empty()) break;
   }
   for (const Clique& moved : large_among(shocked, 1, slots)) {
@@ -86,32 +99,31 @@ LargeGroups::Choice LargeGroups::choose(KnownSeries& known, const Groups& leads,
   return {std::move(groups), std::exchange(leads_, {})};
 }
 
-bool LargeGroups::follow(const SlotSeries& series, const Clique& lead) {
+void LargeGroups::follow(const SlotSeries& series, const Clique& lead) {
   std::optional<NearClique> near = watched_ ? watched_->near_clique(series, crew_) : std::nullopt;
-  if (!near) {
-    // There was no time for it before the close, and there may be none before the next.
-    watch(series, lead, {});
-    near = watched_->near_clique(series, crew_);
-  }
-  if (!near) return false;
+  if (!near) return;
   Candidate found = clique_within(*near, lead, work_, random_());
-  if (found.members.size() < least_) return false;
-  keep({std::move(found), std::move(near->slots)});
-  return true;
+  if (found.members.size() >= least_) keep({std::move(found), std::move(near->slots)});
 }
 
 /// Sweeps one clique after another off the top of the ranking along the mean series of a set.
+/// The first sweep has a margin, since a second one might not end before the next close.
 void LargeGroups::sweep_off_top(const SlotSeries& series, const Clique& along,
                                 const Clique& favoured) {
   rounded_.round(series, along, Grain::kCoarse, crew_);
   std::vector<std::uint8_t> is_swept = is_taken_;
   Slots ranking = rank_by_share(rounded_, list_unmarked(series, is_swept));
   for (std::size_t rank = found_.size(); rank < rules_.groups; ++rank) {
-    NearClique near = sweep_down(rounded_, ranking, 0, crew_).near_clique();
+    Swept swept = sweep_down(rounded_, ranking, rank == 0 ? WatchedPairs::kMargin : 0, crew_);
+    NearClique near = swept.near_clique();
     // A smaller one will be searched in its ring.
     Candidate found =
         clique_within(near, favoured, near.slots.size() >= least_ ? work_ : 0, random_());
     if (found.members.size() < std::min(kLeastLead, least_)) return;
+    if (rank == 0 && found.members.size() >= least_) {
+      watched_.emplace(series, std::move(swept));
+      if (renewal_) renewal_->sweep.reset();
+    }
     for (const Vertex v : found.members) is_swept[v] = 1;
     std::erase_if(ranking, [&](Vertex v) { return is_swept[v] != 0; });
     keep({std::move(found), std::move(near.slots)});

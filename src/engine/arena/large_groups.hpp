@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -33,7 +34,8 @@ class LargeGroups {
       : least_(least), random_(seed), crew_(crew) {}
 
   /// Does ahead, in the window that `series` is at, what it can of the next choose(). Without a
-  /// large lead it keeps only the room for the rounded series, in case a crash comes.
+  /// large lead it keeps only the room for the rounded series, in case a crash comes. If it is
+  /// asked to stop, a later call goes on, even for a later window.
   void prepare(const SlotSeries& series, const Groups& leads, const std::stop_token& stop = {});
 
   /// For the window in which `known` has closed. It looks along each large one of the `leads`, and
@@ -50,8 +52,15 @@ class LargeGroups {
     Slots ranking;
   };
 
-  void watch(const SlotSeries& series, const Clique& lead, const std::stop_token& stop);
-  bool follow(const SlotSeries& series, const Clique& lead);
+  /// A sweep for the next WatchedPairs. It may outlast its window, so it has its own series.
+  struct Renewal {
+    SlotSeries series;
+    RoundedSeries rounded;
+    std::optional<Sweep> sweep;
+  };
+
+  void begin_renewal(const WindowPtr& window, const Clique& lead);
+  void follow(const SlotSeries& series, const Clique& lead);
   void sweep_off_top(const SlotSeries& series, const Clique& along, const Clique& favoured);
   void keep(Found found);
   void add_joiners(const KnownSeries& series, Found& group) const;
@@ -63,6 +72,7 @@ class LargeGroups {
   RoundedSeries rounded_;
   /// Those of the largest group.
   std::optional<WatchedPairs> watched_;
+  std::unique_ptr<Renewal> renewal_;
 
   /// The rest is of the call that is under way.
   GroupRules rules_;

@@ -22,6 +22,8 @@ constexpr std::uint32_t kManyMissesDivisor = 2500;
 constexpr std::uint32_t kMostMissesFactor = 4;
 constexpr std::uint32_t kMostWeakPairs = 2048;
 constexpr std::size_t kLeastBatch = 2 * kTile;
+/// This bounds what a stop loses.
+constexpr std::size_t kMostBatch = 32 * kTile;
 constexpr std::size_t kFetchAhead = 2;
 
 constexpr std::uint64_t bit(std::size_t i) { return std::uint64_t{1} << i; }
@@ -33,7 +35,7 @@ std::size_t next_batch(std::size_t done, double misses_per_slot) {
                               : misses_per_slot < 0.1 ? 6
                               : misses_per_slot < 2   ? 16
                                                       : 32;
-  return std::max(kLeastBatch, done / divisor / kTile * kTile);
+  return std::clamp(done / divisor / kTile * kTile, kLeastBatch, kMostBatch);
 }
 
 /// So that even a short sweep has tasks for a crew.
@@ -165,43 +167,51 @@ Slots rank_by_share(const RoundedSeries& rounded, std::span<const Vertex> slots)
   return ranking;
 }
 
-Swept sweep_down(const RoundedSeries& rounded, std::span<const Vertex> ranking, float margin,
-                 Crew& crew, const std::stop_token& stop) {
-  constexpr Vertex kDropped = UINT32_MAX;
-  Swept swept;
-  std::size_t wanted = kLeastBatch;
-  for (std::size_t done = 0; done < ranking.size() && !stop.stop_requested();) {
-    const auto batch = ranking.subspan(done, std::min(wanted, ranking.size() - done));
-    done += batch.size();
-    const Vertex first = swept.slots.size();
-    swept.slots.insert(swept.slots.end(), batch.begin(), batch.end());
-    const std::uint32_t many_misses = kManyMisses + first / kManyMissesDivisor;
-    Comparison compared(rounded, swept.slots, first, margin,
-                        {kMostWeakPairs, kMostMissesFactor * many_misses}, crew, stop);
+Sweep::Sweep(const RoundedSeries& rounded, Slots ranking, float margin)
+    : rounded_(rounded), ranking_(std::move(ranking)), margin_(margin), next_batch_(kLeastBatch) {}
 
-    swept.slots.resize(first);
-    Slots places(batch.size());
-    std::size_t many = 0;
-    std::size_t misses = 0;
-    for (std::size_t i = 0; i < batch.size(); ++i) {
-      const bool is_over = compared.is_over(compared.counts[i]);
-      many += is_over || compared.counts[i].misses > many_misses ? 1 : 0;
-      misses += compared.counts[i].misses;
-      places[i] = is_over ? kDropped : swept.slots.size();
-      if (!is_over) swept.slots.push_back(batch[i]);
-    }
-    const auto move = [&](Vertex place) { return place < first ? place : places[place - first]; };
-    for (std::vector<WeakPair>& pairs : compared.pairs) {
-      for (WeakPair& pair : pairs) pair.places = {move(pair.places.a), move(pair.places.b)};
-      std::erase_if(pairs, [](const WeakPair& pair) {
-        return pair.places.a == kDropped || pair.places.b == kDropped;
-      });
-      if (!pairs.empty()) swept.pairs.push_back(std::move(pairs));
-    }
-    if (2 * many > batch.size()) break;
-    wanted = next_batch(done, static_cast<double>(misses) / static_cast<double>(batch.size()));
+bool Sweep::go_on(Crew& crew, const std::stop_token& stop) {
+  while (done_ < ranking_.size() && !stop.stop_requested()) take_batch(crew, stop);
+  return done_ == ranking_.size();
+}
+
+void Sweep::take_batch(Crew& crew, const std::stop_token& stop) {
+  constexpr Vertex kDropped = UINT32_MAX;
+  const auto batch = piece(std::span<const Vertex>(ranking_).subspan(done_), 0, next_batch_);
+  const Vertex first = swept_.slots.size();
+  swept_.slots.insert(swept_.slots.end(), batch.begin(), batch.end());
+  const std::uint32_t many_misses = kManyMisses + first / kManyMissesDivisor;
+  Comparison compared(rounded_, swept_.slots, first, margin_,
+                      {kMostWeakPairs, kMostMissesFactor * many_misses}, crew, stop);
+  swept_.slots.resize(first);
+  if (stop.stop_requested()) return;
+
+  Slots places(batch.size());
+  std::size_t many = 0;
+  std::size_t misses = 0;
+  for (std::size_t i = 0; i < batch.size(); ++i) {
+    const bool is_over = compared.is_over(compared.counts[i]);
+    many += is_over || compared.counts[i].misses > many_misses ? 1 : 0;
+    misses += compared.counts[i].misses;
+    places[i] = is_over ? kDropped : swept_.slots.size();
+    if (!is_over) swept_.slots.push_back(batch[i]);
   }
-  return swept;
+  const auto move = [&](Vertex place) { return place < first ? place : places[place - first]; };
+  for (std::vector<WeakPair>& pairs : compared.pairs) {
+    for (WeakPair& pair : pairs) pair.places = {move(pair.places.a), move(pair.places.b)};
+    std::erase_if(pairs, [](const WeakPair& pair) {
+      return pair.places.a == kDropped || pair.places.b == kDropped;
+    });
+    if (!pairs.empty()) swept_.pairs.push_back(std::move(pairs));
+  }
+  done_ = 2 * many > batch.size() ? ranking_.size() : done_ + batch.size();
+  next_batch_ = next_batch(done_, static_cast<double>(misses) / static_cast<double>(batch.size()));
+}
+
+Swept sweep_down(const RoundedSeries& rounded, Slots ranking, float margin, Crew& crew) {
+  Sweep sweep(rounded, std::move(ranking), margin);
+  sweep.go_on(crew);
+  return std::move(sweep).take();
 }
 
 }  // namespace comove

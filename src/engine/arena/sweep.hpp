@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 #include <stop_token>
+#include <utility>
 #include <vector>
 
 #include "arena/near_clique.hpp"
@@ -34,8 +35,29 @@ std::vector<Vertex> rank_by_share(const RoundedSeries& rounded, std::span<const 
 
 /// Goes down the ranking, and notes the weak pairs of each slot with those before it. It drops a
 /// slot that has very many, and ends where most miss many edges. Its time is that of the pairs
-/// which it has passed. If it is asked to stop, what it returns is of no use.
-Swept sweep_down(const RoundedSeries& rounded, std::span<const Vertex> ranking, float margin,
-                 Crew& crew, const std::stop_token& stop = {});
+/// which it has passed.
+class Sweep {
+ public:
+  /// The series is borrowed, and stays at its window.
+  Sweep(const RoundedSeries& rounded, std::vector<Vertex> ranking, float margin);
+
+  /// Returns whether it has ended. If it is asked to stop, it keeps all but its last batch.
+  bool go_on(Crew& crew, const std::stop_token& stop = {});
+  Swept take() && { return std::move(swept_); }
+
+ private:
+  void take_batch(Crew& crew, const std::stop_token& stop);
+
+  const RoundedSeries& rounded_;
+  std::vector<Vertex> ranking_;
+  float margin_;
+  std::size_t done_ = 0;
+  std::size_t next_batch_;
+  Swept swept_;
+};
+
+/// A whole Sweep.
+Swept sweep_down(const RoundedSeries& rounded, std::vector<Vertex> ranking, float margin,
+                 Crew& crew);
 
 }  // namespace comove

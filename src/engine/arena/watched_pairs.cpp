@@ -10,8 +10,8 @@
 namespace comove {
 namespace {
 
-/// After more steps the ranking has changed enough to cost the group a member.
-constexpr std::size_t kMostSteps = 8;
+/// A new sweep may take this many steps.
+constexpr std::size_t kStepsToRenew = 3;
 /// Most pairs of a slot that has drifted further would have to be settled.
 constexpr float kMostSize = 0.25F;
 
@@ -22,9 +22,11 @@ struct Burden {
   double looks;
   double fallen;
 };
-/// With the first it is worn, and with the second a sweep is better.
+/// With the first it is worn, and with the second a sweep is better. A sweep's cost for each slot
+/// grows with their number, and beyond the third so do the pairs that it takes to wear it.
 constexpr Burden kWorn{.strays = 0.01, .looks = 1000, .fallen = 2};
 constexpr Burden kMost{.strays = 0.1, .looks = HUGE_VAL, .fallen = 100};
+constexpr double kFewSlots = 20'000;
 
 constexpr std::size_t kTaskLists = 8;
 constexpr std::size_t kFetchAhead = 4;
@@ -54,8 +56,8 @@ WatchedPairs::WatchedPairs(const SlotSeries& series, Swept swept)
   for (const Vertex v : swept_.slots) loadings_.push_back(series.loading(v));
 }
 
-bool WatchedPairs::lasts_beyond(const Window& window) const {
-  return !is_worn_ && places_between(*window_, window, kMostSteps - 1);
+bool WatchedPairs::is_due(const Window& window) const {
+  return is_worn_ || !places_between(*window_, window, kMostSteps - kStepsToRenew);
 }
 
 std::optional<NearClique> WatchedPairs::near_clique(const SlotSeries& series, Crew& crew) {
@@ -97,9 +99,10 @@ std::optional<NearClique> WatchedPairs::near_clique(const SlotSeries& series, Cr
   const auto fallen = std::span(doubtful).subspan(tasks);
   if (std::ranges::any_of(fallen, [&](const auto& some) { return some.size() > most_fallen; }))
     return std::nullopt;
+  const double scale = std::max(1.0, static_cast<double>(swept_.slots.size()) / kFewSlots);
   is_worn_ = per_slot(drift.strays().size()) > kWorn.strays ||
-             per_slot(drift.count_looks(kMargin)) > kWorn.looks ||
-             per_slot(count_all(fallen)) > kWorn.fallen;
+             per_slot(drift.count_looks(kMargin)) > scale * kWorn.looks ||
+             per_slot(count_all(fallen)) > scale * kWorn.fallen;
   crew.for_each(doubtful.size(),
                 [&](std::size_t task) { keep_missing(doubtful[task], swept_.slots, series); });
 

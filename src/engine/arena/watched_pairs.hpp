@@ -20,6 +20,9 @@ class WatchedPairs {
   /// In a window of 300, an ordinary step uses up about a tenth of it.
   static constexpr float kMargin = 0.03F;
 
+  /// After more steps the ranking has changed enough to cost the group a member.
+  static constexpr std::size_t kMostSteps = 8;
+
   /// `swept` has that margin, and is of the window that `series` is at.
   WatchedPairs(const SlotSeries& series, Swept swept);
 
@@ -28,8 +31,8 @@ class WatchedPairs {
   /// much has changed.
   std::optional<NearClique> near_clique(const SlotSeries& series, Crew& crew);
 
-  /// Whether it is likely to serve the window after this one. It wears as slots drift.
-  bool lasts_beyond(const Window& window) const;
+  /// Whether a new sweep should begin at this window. It wears as slots drift.
+  bool is_due(const Window& window) const;
 
  private:
   Swept swept_;
