@@ -1,5 +1,6 @@
 #include "base/niceness.hpp"
 
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -14,10 +15,11 @@ thread_local int given = 0;
 void give_way(int steps) {
   if (steps <= given) return;
   given = steps;
-  // On Linux, this is the calling thread's alone.
-  if (::setpriority(PRIO_PROCESS, 0, kFirstNiceness + steps) != 0) {
-    spdlog::warn("cannot lower the priority");
-  }
+  // On Linux, both are the calling thread's alone.
+  const sched_param none{};
+  const int failure = steps >= kIdleSteps ? ::sched_setscheduler(0, SCHED_IDLE, &none)
+                                          : ::setpriority(PRIO_PROCESS, 0, kFirstNiceness + steps);
+  if (failure != 0) spdlog::warn("cannot lower the priority");
 }
 
 int steps_given() { return given; }

@@ -18,7 +18,7 @@ namespace comove {
 namespace {
 
 /// Over all windows. That is 0.9 GB, and about what one core can keep up with at a step a second.
-constexpr double kMaxStripePairs = 800e6;
+constexpr double kMaxPairsOfCore = 800e6;
 
 /// An emerging view has two windows.
 double count_windows(const wire::Settings& settings) {
@@ -124,7 +124,8 @@ std::size_t Cluster::rank(const NodeSpec& node) const {
 }
 
 std::uint32_t Cluster::max_instruments(const wire::Settings& views) const {
-  const double fits = std::sqrt(2 * kMaxStripePairs * tuning.stripes / count_windows(views));
+  const double pairs = kMaxPairsOfCore * tuning.stripe_cores * tuning.stripes;
+  const double fits = std::sqrt(2 * pairs / count_windows(views));
   const std::uint32_t in_stripes = std::min(kMaxInstruments, static_cast<std::uint32_t>(fits));
   const auto counts = std::views::iota(2U, in_stripes + 1);
   const auto fits_memory = [&](std::uint32_t count) { return !find_shortage(*this, views, count); };
@@ -149,7 +150,7 @@ void Cluster::require_room(std::uint32_t instruments, const wire::Settings& view
       "with these views, stripes = {} holds {} instruments, and there are {}: use fewer views, or "
       "set stripes = {} in the cluster file, list at least as many correlators there and restart "
       "the nodes",
-      tuning.stripes, max_instruments(views), instruments, std::ceil(pairs / kMaxStripePairs));
+      tuning.stripes, max_instruments(views), instruments, std::ceil(pairs / kMaxPairsOfCore / tuning.stripe_cores));
 }
 
 wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) const {

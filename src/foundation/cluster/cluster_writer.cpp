@@ -134,6 +134,8 @@ std::string format_tuning(const Tuning& tuning) {
   std::string text = "\n[tuning]\n";
   file_keys::for_each_tuning(
       tuning, [&]<typename Field>(std::string_view key, const Field& field, auto, auto) {
+        // Clients of 0.7.0 refuse a file that has this key.
+        if (key == "stripe_cores" && tuning.stripe_cores == 1) return;
         if constexpr (std::is_same_v<Field, Duration>) {
           text += fmt::format("{} = {}\n", key, to_millis(field));
         } else {

@@ -32,6 +32,7 @@ inline constexpr std::array kSettings{
 /// Calls visit(key, field, low, high) for each field of Tuning. Durations are in milliseconds.
 void for_each_tuning(auto& tuning, auto&& visit) {
   visit("stripes", tuning.stripes, 1, kMaxStripes);
+  visit("stripe_cores", tuning.stripe_cores, 1, kMaxStripeCores);
   visit("fan_out", tuning.fan_out, 2, kMaxFanOut);
   visit("search_budget_ms", tuning.search_budget, 0, 60'000);
   visit("report_wait_ms", tuning.report_wait, 0, 60'000);

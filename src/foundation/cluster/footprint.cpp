@@ -33,6 +33,11 @@ constexpr std::uint64_t kMostArenaSlots = 16'000;
 constexpr std::uint64_t kHistoryBytesPerInstrument = 15'000;
 /// A judge keeps a copy of the returns of those who were in a group lately.
 constexpr std::uint64_t kMembersOfAGroup = 600;
+/// A list view of the usual sizes, on the judge that answers it and on its standby together.
+constexpr std::uint64_t kListViewBytes = 2'500'000;
+/// For a book of 500 positions. A publisher holds them all once somebody ranks them.
+constexpr std::uint64_t kPublisherBytesPerBook = 25'000;
+constexpr std::uint64_t kGatewayBytesPerBook = 5000;
 
 /// A correlator's time for one pair of one window in each step, and the share of a machine that
 /// its correlators may take.
@@ -50,16 +55,16 @@ std::uint64_t arena_bytes(const wire::Settings& settings, std::uint64_t instrume
   return bytes;
 }
 
-/// They take over the screens of a publisher that is lost, or of all those in its zone.
-std::uint64_t publishers_left(const Cluster& cluster) {
-  const auto publishers = cluster.with_role(RoleKind::kPublisher);
+/// They take over the screens or views of a node that is lost, or of all those in its zone.
+std::uint64_t count_left(const Cluster& cluster, RoleKind role) {
+  const auto nodes = cluster.with_role(role);
   std::map<std::string, std::uint64_t> in_zone;
-  for (const NodeSpec* node : publishers) ++in_zone[node->zone];
+  for (const NodeSpec* node : nodes) ++in_zone[node->zone];
   std::uint64_t lost = 1;
   for (const auto& [zone, count] : in_zone) {
     if (in_zone.size() > 1) lost = std::max(lost, count);
   }
-  return publishers.size() - lost;
+  return std::max(nodes.size(), lost + 1) - lost;
 }
 
 std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
@@ -89,11 +94,17 @@ std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
              views * std::min(instruments, kMembersOfAGroup * settings.groups()) * kReturnBytes *
                  settings.window();
     case RoleKind::kPublisher:
-      const std::uint64_t left = publishers_left(cluster);
       return kProcessBytes + windows + kHistoryBytesPerInstrument * instruments +
-             kScreenBytes * demand.screens / std::max<std::uint64_t>(left, 1);
+             kScreenBytes * demand.screens / count_left(cluster, node.role);
   }
   return 0;
+}
+
+/// What a plan adds for list views and books. The cluster itself admits those as it has room.
+std::uint64_t users_bytes(const Cluster& cluster, RoleKind role, const Demand& demand) {
+  if (role == RoleKind::kJudge) return kListViewBytes * demand.list_views / count_left(cluster, role);
+  if (role == RoleKind::kPublisher) return kPublisherBytesPerBook * demand.books;
+  return role == RoleKind::kGateway ? kGatewayBytesPerBook * demand.books : 0;
 }
 
 double correlator_cores(const Cluster& cluster, const std::string& host, const Demand& demand) {
@@ -110,7 +121,8 @@ double correlator_cores(const Cluster& cluster, const std::string& host, const D
 std::uint64_t memory_needed(const Cluster& cluster, const std::string& host, const Demand& demand) {
   std::uint64_t bytes = 0;
   for (const NodeSpec& node : cluster.nodes) {
-    if (node.address.host == host) bytes += node_bytes(cluster, cluster.settings, node, demand);
+    if (node.address.host != host) continue;
+    bytes += node_bytes(cluster, cluster.settings, node, demand) + users_bytes(cluster, node.role, demand);
   }
   return bytes;
 }

@@ -27,6 +27,8 @@ constexpr std::size_t kEnoughZones = 3;
 /// added only beyond the second figure.
 constexpr std::size_t kScreensPerPublisher = 2000;
 constexpr std::size_t kMaxScreensPerPublisher = 5000;
+/// A publisher checks the rules of so many books on half a core.
+constexpr std::size_t kBooksPerPublisher = 5000;
 /// A core answers so many list views of the usual sizes in about 10 ms.
 constexpr std::size_t kListViewsPerCore = 20;
 /// Searchers that share their machines with other roles take half the cores, up to this many.
@@ -35,6 +37,10 @@ constexpr std::size_t kSearchersWorthARelay = 4;
 /// While the graphs are smaller than this, each searcher is a process that can fail by itself.
 /// Beyond it a machine's searchers are one node, with one copy.
 constexpr std::uint64_t kMaxPrivateGraphBytes = 16'000'000;
+/// Beyond this, a crash takes all of a judge's cores for a good part of each step.
+constexpr std::uint32_t kMostInstrumentsInCompany = 50'000;
+/// Fewer machines cannot spare any for the judges alone.
+constexpr std::size_t kMachinesToKeepApart = 13;
 
 constexpr std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 1) / b; }
 
@@ -78,6 +84,13 @@ void provide_for_zones(Counts& counts, std::span<const Machine> machines, const 
   while (counts.publishers - divide_up(counts.publishers, zones) < needed) ++counts.publishers;
 }
 
+/// The fewest stripes, from the cluster's own number up, that hold the instruments.
+std::uint32_t count_stripes_needed(Cluster cluster, std::uint32_t instruments) {
+  std::uint32_t& stripes = cluster.tuning.stripes;
+  while (stripes < kMaxStripes && cluster.max_instruments(cluster.settings) < instruments) ++stripes;
+  return stripes;
+}
+
 Counts count_roles(Cluster cluster, std::span<const Machine> machines, const Demand& demand) {
   const bool plenty = machines.size() >= kPlentyOfMachines;
   const std::uint64_t pairs = cluster.settings.views_size() * square(demand.instruments) / 2;
@@ -86,21 +99,27 @@ Counts count_roles(Cluster cluster, std::span<const Machine> machines, const Dem
   const std::size_t most =
       plenty ? std::max(kPlentyOfMachines / kCopies, machines.size() / kMachinesPerQuickStripe)
              : machines.size();
-  std::uint32_t& stripes = cluster.tuning.stripes;
-  stripes = std::clamp<std::size_t>(divide_up(pairs, cores * kQuickPairsPerCore), 1, most);
-  while (stripes < kMaxStripes && cluster.max_instruments(cluster.settings) < demand.instruments) {
-    ++stripes;
-  }
+  cluster.tuning.stripes = std::clamp<std::size_t>(divide_up(pairs, cores * kQuickPairsPerCore), 1, most);
   const std::size_t spares = plenty ? 3 : 2;
   return {
       .gateways = demand.gateways.value_or(plenty ? 5 : 3),
-      .stripes = demand.stripes.value_or(stripes),
+      .stripes = demand.stripes.value_or(count_stripes_needed(cluster, demand.instruments)),
       // Judges share the views among them, so a third helps as soon as there is one for it.
       .judges = cluster.settings.views_size() >= 3 && machines.size() >= 3 ? 3 : spares,
       .publishers = std::max(
           {spares, divide_up(demand.screens, kMaxScreensPerPublisher) + 1,
-           std::min(machines.size(), divide_up(demand.screens, kScreensPerPublisher) + 1)}),
+           std::min(machines.size(), divide_up(demand.screens, kScreensPerPublisher) + 1),
+           std::min(machines.size(), divide_up(demand.books, kBooksPerPublisher) + 1)}),
   };
+}
+
+/// With all that is added for zones, or asked for.
+Counts settle_counts(const Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
+  Counts counts = count_roles(cluster, machines, demand);
+  provide_for_zones(counts, machines, demand);
+  counts.judges = std::min<std::size_t>(demand.judges.value_or(counts.judges), kMaxMarketJudges);
+  counts.publishers = demand.publishers.value_or(counts.publishers);
+  return counts;
 }
 
 struct Slot {
@@ -137,6 +156,7 @@ void add_list_judges(std::vector<std::string>& judges, std::span<Slot> slots,
   const auto judges_on = [&](const Slot& slot) {
     return std::ranges::count(judges, slot.machine.host);
   };
+  const auto has_none = [&](const Slot& slot) { return judges_on(slot) == 0; };
   std::map<std::string, std::size_t> in_zone;
   double cores = 0;
   for (const Slot& slot : slots) {
@@ -150,7 +170,7 @@ void add_list_judges(std::vector<std::string>& judges, std::span<Slot> slots,
   };
   while (demand.judges
              ? judges.size() < *demand.judges
-             : judges.size() < slots.size() && cores * kListViewsPerCore < demand.list_views) {
+             : std::ranges::any_of(slots, has_none) && cores * kListViewsPerCore < demand.list_views) {
     Slot& best = *std::ranges::min_element(slots, {}, crowding);
     judges.push_back(best.machine.host);
     ++in_zone[best.machine.zone];
@@ -211,6 +231,99 @@ std::vector<std::string> place_farm_relays(const std::vector<std::string>& searc
   return hosts;
 }
 
+/// Each copy of all the stripes, one after the other.
+std::vector<std::string> place_correlators(std::span<Slot> slots, std::size_t stripes,
+                                           std::size_t copies) {
+  std::vector<std::string> hosts(copies * stripes);
+  for (std::size_t stripe = 0; stripe < stripes; ++stripe) {
+    const std::vector<std::string> own = place(slots, copies, 1, copies - 1);
+    for (std::size_t i = 0; i < copies; ++i) hosts[i * stripes + stripe] = own[i];
+  }
+  return hosts;
+}
+
+/// Where the nodes go, but for the relays among the searchers.
+struct Posts {
+  /// Makes one node of each machine's searchers, unless the graphs are small.
+  void add_searchers(std::vector<std::string> searchers, const Cluster& cluster, const Demand& demand) {
+    if (cluster.settings.views_size() * square(demand.instruments) / 8 > kMaxPrivateGraphBytes) {
+      for (const std::string& host : searchers) ++search_threads[host];
+      searchers.erase(std::unique(searchers.begin(), searchers.end()), searchers.end());
+    }
+    hosts[RoleKind::kSearcher] = std::move(searchers);
+  }
+
+  std::map<RoleKind, std::vector<std::string>> hosts;
+  /// By host, or empty if each searcher is a node.
+  std::map<std::string, std::uint32_t> search_threads;
+};
+
+/// It sets the stripes, and the searchers' duty.
+Posts place_together(Cluster& cluster, std::span<Slot> slots, const Counts& counts, const Demand& demand) {
+  const std::span reserved = slots.first(count_reserved(slots, counts));
+  const bool shared = reserved.size() == slots.size();
+  const std::span farm = slots.subspan(shared ? 0 : reserved.size());
+  Posts posts;
+  auto& hosts = posts.hosts;
+  // A whole result waits for the busiest machine, so the correlators are placed first, and level.
+  hosts[RoleKind::kCorrelator] = place_correlators(reserved, counts.stripes, counts.copies);
+  hosts[RoleKind::kGateway] = place(reserved, counts.gateways, 2);
+  hosts[RoleKind::kJudge] = place(reserved, counts.judges);
+  hosts[RoleKind::kPublisher] = place(reserved, counts.publishers);
+  add_list_judges(hosts[RoleKind::kJudge], slots, demand);
+  posts.add_searchers(place_searchers(farm, shared, demand.searchers), cluster, demand);
+
+  // No result waits for a relay, so they keep away from the roles that it does wait for.
+  const auto is_elsewhere = [&](const Slot& slot) {
+    return slot.machine.zone.empty() || slot.machine.zone != farm.front().machine.zone;
+  };
+  const bool is_wide = farm.size() >= counts.copies && std::ranges::any_of(farm, is_elsewhere);
+  hosts[RoleKind::kRelay] = place(is_wide ? farm : reserved, counts.copies);
+  cluster.tuning.stripes = counts.stripes;
+  if (!shared) cluster.tuning.search_duty = 1;
+  return posts;
+}
+
+/// Moves the slots of those hosts to the end, and returns the others.
+std::span<Slot> set_aside(std::span<Slot> slots, const std::vector<std::string>& hosts) {
+  const auto is_other = [&](const Slot& slot) { return std::ranges::count(hosts, slot.machine.host) == 0; };
+  return {slots.begin(), std::ranges::stable_partition(slots, is_other).begin()};
+}
+
+/// Every correlator follows the log and keeps all the returns, so a machine gets as few as can be.
+void cut_large_stripes(Cluster& cluster, std::size_t machines, const Demand& demand) {
+  Tuning& tuning = cluster.tuning;
+  tuning.stripes = tuning.stripe_cores = 1;
+  const std::size_t cores = count_stripes_needed(cluster, demand.instruments);
+  const std::size_t turn = machines / kCopies;
+  tuning.stripes = demand.stripes.value_or(divide_up(cores, kMaxStripeCores * turn) * turn);
+  tuning.stripe_cores = std::min<std::size_t>(divide_up(cores, tuning.stripes), kMaxStripeCores);
+}
+
+/// It sets the stripes. Each copy of the graphs takes gigabytes, which a crash sends over the
+/// network, so searchers are only beside the root relays unless more are asked for.
+Posts place_apart(Cluster& cluster, std::span<Slot> slots, const Counts& counts, const Demand& demand) {
+  Posts posts;
+  auto& hosts = posts.hosts;
+  hosts[RoleKind::kJudge] = place(slots, counts.judges);
+  const std::span others = set_aside(slots, hosts[RoleKind::kJudge]);
+  hosts[RoleKind::kGateway] = place(others, counts.gateways, 0);
+  const std::span rest = set_aside(others, hosts[RoleKind::kGateway]);
+  cut_large_stripes(cluster, others.size(), demand);
+  hosts[RoleKind::kCorrelator] = place_correlators(others, cluster.tuning.stripes, kCopies);
+
+  std::vector<Machine> machines;
+  for (const Slot& slot : rest) machines.push_back(slot.machine);
+  const std::size_t publishers = settle_counts(cluster, machines, demand).publishers;
+  hosts[RoleKind::kPublisher] = place(publishers > rest.size() ? others : rest, publishers);
+  const bool wants_more = demand.judges && *demand.judges > counts.judges + rest.size();
+  add_list_judges(hosts[RoleKind::kJudge], wants_more ? others : rest, demand);
+  hosts[RoleKind::kRelay] = place(rest, kCopies);
+  const std::span roots = rest.subspan(set_aside(rest, hosts[RoleKind::kRelay]).size());
+  posts.add_searchers(place_searchers(demand.searchers ? rest : roots, true, demand.searchers), cluster, demand);
+  return posts;
+}
+
 /// Gives each role a block of ports as long as its largest number on one machine, so that a role
 /// has the same ports everywhere.
 std::vector<NodeSpec> assign_ports(const std::map<RoleKind, std::vector<std::string>>& hosts,
@@ -254,9 +367,7 @@ std::vector<Machine> in_turns_by_zone(std::vector<Machine> machines) {
 }
 
 void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
-  Counts counts = count_roles(cluster, machines, demand);
-  provide_for_zones(counts, machines, demand);
-  counts.judges = std::min<std::size_t>(demand.judges.value_or(counts.judges), kMaxMarketJudges);
+  const Counts counts = settle_counts(cluster, machines, demand);
   std::vector<Machine> largest_first(machines.begin(), machines.end());
   std::ranges::stable_sort(largest_first, std::greater{}, &Machine::cores);
   std::vector<Slot> slots;
@@ -265,47 +376,19 @@ void lay_out(Cluster& cluster, std::span<const Machine> machines, const Demand& 
     slots.push_back({machine});
     zone_of[machine.host] = machine.zone;
   }
-  const std::span reserved = std::span(slots).first(count_reserved(slots, counts));
-  const bool shared = reserved.size() == slots.size();
-  const std::span farm = std::span(slots).subspan(shared ? 0 : reserved.size());
+  const bool keeps_apart = demand.instruments > kMostInstrumentsInCompany &&
+                           slots.size() >= kMachinesToKeepApart &&
+                           count_reserved(slots, counts) == slots.size();
+  Posts posts = keeps_apart ? place_apart(cluster, slots, counts, demand)
+                            : place_together(cluster, slots, counts, demand);
+  std::ranges::copy(place_farm_relays(posts.hosts[RoleKind::kSearcher], cluster.tuning.fan_out),
+                    std::back_inserter(posts.hosts[RoleKind::kRelay]));
 
-  std::map<RoleKind, std::vector<std::string>> hosts;
-  // A whole result waits for the busiest machine, so the correlators are placed first, and level.
-  std::vector<std::string>& correlators = hosts[RoleKind::kCorrelator];
-  correlators.resize(counts.copies * counts.stripes);
-  for (std::size_t stripe = 0; stripe < counts.stripes; ++stripe) {
-    const std::vector<std::string> copies = place(reserved, counts.copies, 1, counts.copies - 1);
-    for (std::size_t i = 0; i < counts.copies; ++i)
-      correlators[i * counts.stripes + stripe] = copies[i];
-  }
-  hosts[RoleKind::kGateway] = place(reserved, counts.gateways, 2);
-  hosts[RoleKind::kJudge] = place(reserved, counts.judges);
-  hosts[RoleKind::kPublisher] = place(reserved, counts.publishers);
-  add_list_judges(hosts[RoleKind::kJudge], slots, demand);
-  std::vector<std::string>& searchers = hosts[RoleKind::kSearcher];
-  searchers = place_searchers(farm, shared, demand.searchers);
-  std::map<std::string, std::uint32_t> threads;
-  if (cluster.settings.views_size() * square(demand.instruments) / 8 > kMaxPrivateGraphBytes) {
-    for (const std::string& host : searchers) ++threads[host];
-    searchers.erase(std::unique(searchers.begin(), searchers.end()), searchers.end());
-  }
-
-  // No result waits for a relay, so they keep away from the roles that it does wait for.
-  const auto is_elsewhere = [&](const Slot& slot) {
-    return slot.machine.zone.empty() || slot.machine.zone != farm.front().machine.zone;
-  };
-  const bool is_wide = farm.size() >= counts.copies && std::ranges::any_of(farm, is_elsewhere);
-  hosts[RoleKind::kRelay] = place(is_wide ? farm : reserved, counts.copies);
-  std::ranges::copy(place_farm_relays(searchers, cluster.tuning.fan_out),
-                    std::back_inserter(hosts[RoleKind::kRelay]));
-
-  cluster.tuning.stripes = counts.stripes;
-  if (!shared) cluster.tuning.search_duty = 1;
-  cluster.nodes = assign_ports(hosts, demand.port);
+  cluster.nodes = assign_ports(posts.hosts, demand.port);
   for (NodeSpec& node : cluster.nodes) {
     node.zone = zone_of.at(node.address.host);
-    if (node.role == RoleKind::kSearcher && !threads.empty()) {
-      node.searchers = threads.at(node.address.host);
+    if (node.role == RoleKind::kSearcher && !posts.search_threads.empty()) {
+      node.searchers = posts.search_threads.at(node.address.host);
     }
   }
   if (cluster.nodes.size() > kMaxNodes) {

@@ -37,6 +37,9 @@ struct Demand {
   std::uint32_t list_views = 0;
   /// By default two or three, and as many more as the list views call for, up to one a machine.
   std::optional<std::uint32_t> judges;
+  std::uint32_t books = 0;
+  /// By default, by screens and books.
+  std::optional<std::uint32_t> publishers;
   /// By default, by instruments, views and machines.
   std::optional<std::uint32_t> stripes;
   /// The first publisher's port for screens. Every other port is just above it.
@@ -50,6 +53,9 @@ std::vector<Machine> in_turns_by_zone(std::vector<Machine> machines);
 
 /// Sets the cluster's nodes and stripes. Its settings and fan-out are taken as given. If the
 /// searchers get machines of their own, it also lets them search without rest.
+///
+/// A very wide market on crowded machines keeps apart the roles that a result waits for: its judges
+/// get machines of their own, and gateways share theirs only with correlators.
 ///
 /// With three machines or more, losing any one leaves a quorum of gateways, a copy of every stripe,
 /// a root relay, a judge and a publisher. With three zones, so does losing any one zone.

@@ -2,6 +2,8 @@
 #include "arena/all_pairs.hpp"
 
 #include "arena/peel.hpp"
+#include "arena/prospect.hpp"
+#include "measure/known_series.hpp"
 #include "unit/arena/market.hpp"
 
 namespace comove::test {
@@ -69,6 +71,38 @@ TEST(AllPairs, FindsGroupsFarSmallerThanTheLast) {
   const AllPairs::Choice choice = choose(all, market, previous);
   EXPECT_EQ(choice.groups, market.groups);
   EXPECT_TRUE(choice.complete);
+}
+
+TEST(AllPairs, FindsNewGroupsAmongChanceEdgesInAFewProspectsWithAnyCrew) {
+  wire::Settings settings = settings_for({}, 20, 4500);
+  settings.set_groups(3);
+  settings.set_min_moves(5);
+  Market market(4, 3000, settings);
+  market.groups = {range(0, 90), range(700, 40), range(1400, 25)};
+  market.run(20);
+  ASSERT_GT(market.graph().edges(), 20 * 3000);
+  const ArenaLimits limits{.least_to_prospect = 0, .prospects = 600};
+  AllPairs alone(1, Crew::alone(), limits);
+  const AllPairs::Choice choice = choose(alone, market, {});
+  market.expect_sound(choice.groups);
+  ASSERT_EQ(choice.groups.size(), 3);
+  for (std::size_t g = 0; g < 3; ++g) EXPECT_GE(choice.groups[g].size(), market.groups[g].size());
+  EXPECT_LT(choice.searched, 1000);
+  Crew crew(3);
+  AllPairs shared(1, crew, limits);
+  EXPECT_EQ(choose(shared, market, {}).groups, choice.groups);
+}
+
+TEST(Prospect, ListsAsJoinersOnlyThoseThatNoEarlierGroupHas) {
+  Bundles edges(1);
+  // Slots 0 to 5 are all linked, and 6 is with the last two.
+  for (Vertex v = 1; v < 6; ++v) edges[0].push_back({v, low_bits(v)});
+  edges[0].push_back({6, 0b110000});
+  SparseGraph graph;
+  graph.assign(edges, 8, Crew::alone());
+  EXPECT_EQ(graph.edges(), 17);
+  EXPECT_THAT(list_joiners(graph, {{0, 1, 2, 3}, {4, 5}}), testing::ElementsAre(4, 5, 6));
+  EXPECT_THAT(list_joiners(graph, {{4, 5, 6}, {0, 1, 2, 3}}), testing::IsEmpty());
 }
 
 TEST(AllPairs, KnowsWhenThereIsNoGroup) {

@@ -112,6 +112,14 @@ TEST(AgainstBruteForce, AllPairsFindTheLargestGroupWhileInstrumentsComeAndGo) {
   EXPECT_GE(100 * score.largest_found, 99 * score.windows);
 }
 
+TEST(AgainstBruteForce, ProspectsAreSoundThoughTheyHaveHardlyAnyRoom) {
+  play({.least_to_prospect = 0, .prospects = 4});
+}
+
+TEST(AgainstBruteForce, RingsAreSoundAndSayWhenTheirListMayBeShort) {
+  play({.steady_members = 0, .most_products = 0, .most_products_for_proof = 0});
+}
+
 // These two ways are for groups that last, so among these they promise only to be sound.
 TEST(AgainstBruteForce, RingsAreSoundWhileInstrumentsComeAndGo) {
   play({.steady_members = 0, .most_products = 0});

@@ -217,6 +217,22 @@ TEST(Chooser, GivesSoundGroupsAsItsListGrowsShortAndFullAgain) {
   EXPECT_THAT(counts, ElementsAre(2, 3));
 }
 
+TEST(Chooser, CallsAShortListCompleteInAWideMarketOnlyOnceItHasForeseenAllPairs) {
+  Market market(5, 600, settings_for({}, 100, 7000));
+  market.groups = {range(0, 80), range(200, 60)};
+  market.run(100);
+  Chooser chooser(1, Crew::alone(), {.most_products_for_proof = 0});
+  const Chooser::Hints hints{market.groups};
+  const Chooser::Choice hasty = chooser.choose(market.window(), hints, kWork);
+  EXPECT_EQ(hasty.groups, market.groups);
+  EXPECT_FALSE(hasty.complete);
+  chooser.prepare(market.window(), hints, kWork);
+  market.run(1);
+  const Chooser::Choice prepared = chooser.choose(market.window(), hints, kWork);
+  EXPECT_EQ(prepared.groups, market.groups);
+  EXPECT_TRUE(prepared.complete);
+}
+
 TEST_F(Choosing, DoesAtTheCloseWhatItWasStoppedFromPreparing) {
   market.run(1);
   chooser.choose(market.window(), hints, kWork);
@@ -245,7 +261,8 @@ TEST(Way, IsAllPairsOnlyWhereAGroupMayTurnUpAnywhere) {
   EXPECT_EQ(way(12'000, {}), Way::kRings);
   EXPECT_EQ(way(4000, {}), Way::kAllPairs);
   EXPECT_EQ(way(12'000, {28, 25}), Way::kAllPairs);
-  EXPECT_EQ(way(40'000, {200}, true), Way::kAllPairs);
+  EXPECT_EQ(way(20'000, {200}, true), Way::kAllPairs);
+  EXPECT_EQ(way(40'000, {200}, true), Way::kRings);
   EXPECT_EQ(way(40'000, {200, 100}, false, true), Way::kAllPairs);
 }
 

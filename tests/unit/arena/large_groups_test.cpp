@@ -2,6 +2,7 @@
 #include "arena/large_groups.hpp"
 
 #include <set>
+#include <thread>
 
 #include "arena/joiners.hpp"
 #include "groups/crossover.hpp"
@@ -104,10 +105,48 @@ TEST_F(Sweeping, FindsTheEdgesThatPairsWithAMarginLoseByMovingApart) {
 TEST_F(Sweeping, IsGivenUpWhenTheWholeMarketHasMovedAgain) {
   Market market = crashed_market(settings_for({}, 300, 4000));
   WatchedPairs watched(series, sweep(market, WatchedPairs::kMargin));
-  EXPECT_TRUE(watched.lasts_beyond(*market.window()));
+  EXPECT_FALSE(watched.is_due(*market.window()));
   market.jump(range(0, kSlots), 20);
   EXPECT_FALSE(watched.near_clique(follow(market), crew));
-  EXPECT_FALSE(watched.lasts_beyond(*market.window()));
+  EXPECT_TRUE(watched.is_due(*market.window()));
+}
+
+TEST_F(Sweeping, GoesOnAfterStopsToWhatOneGoGives) {
+  const Market market = crashed_market(settings_for({}, 300, 4000));
+  const Swept whole = sweep(market, WatchedPairs::kMargin);
+  Sweep stopped(rounded, rank_by_share(rounded, range(0, kSlots)), WatchedPairs::kMargin);
+  // Each stop comes a little later, wherever that is in a batch.
+  for (Duration delay = 1us;; delay += delay / 4) {
+    std::stop_source stop;
+    const std::jthread stopper([&] {
+      std::this_thread::sleep_for(delay);
+      stop.request_stop();
+    });
+    if (stopped.go_on(crew, stop.get_token())) break;
+  }
+  const NearClique near = std::move(stopped).take().near_clique();
+  EXPECT_EQ(near.slots, whole.slots);
+  EXPECT_EQ(expect_exact(near, market.graph()), whole.near_clique().missing.size());
+}
+
+TEST(LargeGroups, AreSoundWhileSweepsOutlastTheirWindows) {
+  Market market = crashed_market(settings_for({}, 300, 4000));
+  KnownSeries series(Crew::alone());
+  LargeGroups large(100, 1, Crew::alone());
+  Groups groups = {range(0, kSlots)};
+  for (int i = 0; i < 30; ++i) {
+    market.run(1);
+    series.close(market.window());
+    groups = large.choose(series, groups, {}, kRules, kWork).large;
+    ASSERT_FALSE(groups.empty());
+    market.expect_sound(groups);
+    std::stop_source stop;
+    const std::jthread stopper([&] {
+      std::this_thread::sleep_for(i % 4 * 1ms);
+      stop.request_stop();
+    });
+    large.prepare(series.whole(), groups, stop.get_token());
+  }
 }
 
 TEST(LargeGroups, AreSoundThroughACrashInARobustViewWhoseCapsChange) {

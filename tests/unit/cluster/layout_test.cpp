@@ -10,7 +10,9 @@
 #include "cluster/cluster_file.hpp"
 #include "cluster/footprint.hpp"
 #include "cluster/judges.hpp"
+#include "cluster/survival.hpp"
 #include "wire/settings.hpp"
+#include "wire/view.hpp"
 
 namespace comove {
 namespace {
@@ -152,6 +154,79 @@ TEST(Layout, ALargeMarketOnFewMachinesHasOneSearcherNodeOnEachThatRests) {
   EXPECT_EQ(spread(cluster, RoleKind::kSearcher, all), 5);
   EXPECT_THAT(cluster.with_role(RoleKind::kSearcher),
               testing::Each(testing::Field(&NodeSpec::searchers, 4)));
+}
+
+class Broker : public testing::Test {
+ protected:
+  Broker() {
+    for (std::size_t i = 0; i < machines.size(); ++i) machines[i].zone = fmt::format("z{}", i / 5);
+    wire::View& neutral = *settings.add_views() = settings.views(0);
+    neutral.set_name("neutral");
+    wire::View& emerging = *settings.add_views() = settings.views(0);
+    emerging.set_name("emerging");
+    wire::make_emerging(emerging);
+  }
+
+  /// As its file gives it.
+  Cluster planned() const {
+    Cluster cluster{.id = "test", .settings = settings};
+    lay_out(cluster, machines, demand);
+    return parse_cluster(format_cluster(cluster), "cluster.toml");
+  }
+
+  std::vector<Machine> machines = alike(15, 8);
+  wire::Settings settings = wire::default_settings();
+  Demand demand{.instruments = 100'000, .screens = 20'000, .list_views = 4000, .books = 20'000};
+};
+
+TEST_F(Broker, FitsWithTheMarketsJudgesAloneAndGatewaysOnlyBesideCorrelators) {
+  const Cluster cluster = planned();
+  EXPECT_NO_THROW(require_fit(cluster, machines, demand));
+  EXPECT_GE(cluster.max_instruments(settings), demand.instruments);
+  expect_survives_any_one_machine(cluster);
+  std::map<std::string, std::string> roles;
+  for (const NodeSpec& node : cluster.nodes)
+    roles[node.address.host] += fmt::format("{} ", judges_market(cluster, node) ? "market" : to_string(node.role));
+  std::map<std::string, int> kinds;
+  for (const auto& [host, own] : roles) ++kinds[own];
+  using testing::Pair;
+  EXPECT_THAT(kinds, testing::UnorderedElementsAre(
+                         Pair("market ", 3), Pair("gateway correlator ", 5),
+                         Pair("correlator judge publisher ", 5),
+                         Pair("correlator relay searcher judge publisher ", 2)));
+}
+
+TEST_F(Broker, SurvivesTheLossOfAnyZoneAtAnySize) {
+  for (const std::size_t count : {13, 15, 16, 21, 30}) {
+    machines = alike(count, 16);
+    for (std::size_t i = 0; i < count; ++i) machines[i].zone = fmt::format("z{}", i % 3);
+    const Cluster cluster = planned();
+    EXPECT_GE(cluster.max_instruments(settings), demand.instruments) << count;
+    EXPECT_THAT(to_text(assess_survival(cluster, [](const NodeSpec&) { return true; })),
+                testing::HasSubstr("survive the loss of any one zone")) << count;
+  }
+}
+
+TEST_F(Broker, GetsThePublishersAndJudgesThatItAsksForOnAMachineEach) {
+  demand.publishers = 12;
+  demand.judges = 15;
+  const auto all = [](std::size_t) { return true; };
+  EXPECT_EQ(spread(planned(), RoleKind::kPublisher, all), 12);
+  EXPECT_EQ(spread(planned(), RoleKind::kJudge, all), 15);
+}
+
+TEST(Layout, BooksCallForPublishersAndMemory) {
+  const std::vector<Machine> machines = alike(8, 8);
+  const Demand demand{.books = 20'000};
+  const Cluster cluster = plan(machines, demand);
+  EXPECT_EQ(cluster.with_role(RoleKind::kPublisher).size(), 5);
+  const std::string host = cluster.addresses(RoleKind::kPublisher).front().host;
+  EXPECT_GE(memory_needed(cluster, host, demand), memory_needed(cluster, host, {}) + 400'000'000);
+}
+
+TEST(Layout, AnOrdinaryFileHasNoKeyThatOlderClientsRefuse) {
+  EXPECT_THAT(format_cluster(plan(alike(15, 8), {.instruments = 40'000})),
+              testing::Not(testing::HasSubstr("stripe_cores")));
 }
 
 TEST(Layout, IsRefusedWithTheRemedyIfAMachineCannotCarryItsNodes) {

@@ -1,6 +1,7 @@
 #include "base/crew.hpp"
 
 #include <gmock/gmock.h>
+#include <sched.h>
 #include <sys/resource.h>
 
 #include <atomic>
@@ -30,6 +31,20 @@ TEST(Crew, GivesWayWithTheThreadThatItWorksFor) {
     expect_all_at(usual + 2);
   }).join();
   EXPECT_EQ(niceness(), usual);
+}
+
+TEST(Crew, FollowsItsThreadIntoTheIdleClass) {
+  const int usual = ::sched_getscheduler(0);
+  Crew crew(2);
+  std::jthread([&] {
+    give_way(kIdleSteps);
+    std::latch both_here(2);
+    crew.for_each(2, [&](std::size_t) {
+      both_here.arrive_and_wait();
+      EXPECT_EQ(::sched_getscheduler(0), SCHED_IDLE);
+    });
+  }).join();
+  EXPECT_EQ(::sched_getscheduler(0), usual);
 }
 
 TEST(Crew, RunsTasksSideBySide) {

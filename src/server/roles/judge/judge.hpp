@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,8 +25,9 @@ namespace comove {
 /// It waits for no searcher and, as a rule, for no correlator. It keeps its own windows and checks
 /// every clique against them, so the others can make a result better but never wrong or late.
 ///
-/// It chooses for one view on each core, and each judge of a cluster starts with a different one.
-/// So the judges share the views while all are well, and each does them all if it must.
+/// Each judge of a cluster has some views as its *own*, and starts with those. It chooses for the
+/// others too, but in a wide market only idle cores help with them. So the judges share the views
+/// while all are well, and each does them all if it must.
 class Judge : public Role, public FollowsNodes {
  public:
   /// A view whose windows have waited this long for a graph makes the judge not ready.
@@ -48,13 +50,17 @@ class Judge : public Role, public FollowsNodes {
   void advance(const std::string& name);
   void advance_all();
   bool has_room() const;
+  Crew& crew_for(const Window& window, std::size_t view, std::size_t views);
 
   Env& env_;
   const Cluster& cluster_;
   ArenaLimits limits_;
-  /// This judge's place among them all, from 0 up to but not including 1.
-  double place_;
+  /// How many judge the whole market, and this one's place among them.
+  std::size_t judges_;
+  std::size_t place_;
   Crew front_crew_;
+  /// In the idle class, for the views that are not its own.
+  std::optional<Crew> cover_crew_;
   Crew rear_crew_;
   FollowedTape steps_;
   Handle tape_timer_;

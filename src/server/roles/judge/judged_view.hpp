@@ -47,7 +47,6 @@ class JudgedView {
     Env& env;
     const Tuning& tuning;
     const ArenaLimits& limits;
-    Crew& front_crew;
     Crew& rear_crew;
     StripeFeed& graphs;
     LogFollower& log;
@@ -57,8 +56,8 @@ class JudgedView {
     std::function<void()> on_room;
   };
 
-  /// `committed` is the view's last result in the log, if it has one.
-  JudgedView(const Court& court, std::string name, const wire::Result& committed);
+  /// `committed` is the view's last result in the log, if it has one. The crew is borrowed for the front.
+  JudgedView(const Court& court, std::string name, const wire::Result& committed, Crew& crew);
   ~JudgedView() { stop_preparing_.request_stop(); }
 
   /// Of the newest draft or result.
@@ -68,8 +67,8 @@ class JudgedView {
   bool is_choosing() const { return front_ == Front::kChoosing; }
   std::uint32_t searchers_heard() const { return searchers_heard_; }
 
-  /// Call advance() after any of these, and when a graph may have come.
-  void take_window(WindowPtr window);
+  /// Call advance() after any of these, and when a graph may have come. With another crew, the front starts afresh.
+  void take_window(WindowPtr window, Crew& crew);
   /// Forgets the last window, if it is of that version, and all that was made from it.
   void take_back(Version version);
   void take_result(const wire::Result& result);
@@ -140,6 +139,9 @@ class JudgedView {
   Front front_ = Front::kIdle;
   /// The front's lane has it unless the front is idle, and likewise for the rear's round.
   std::optional<EarlyRound> early_round_;
+  /// The crew that it has, and the one that it is to have.
+  Crew* crew_;
+  Crew* next_crew_;
   /// The front may have seen a window of this version that was taken back, so it must start afresh.
   std::optional<Version> lost_;
   /// The result that it has prepared to follow, with the present leads.

@@ -21,6 +21,8 @@ constexpr Duration kSnapshotSpacing = 10ms;
 /// How often a relay looks whether an update has left.
 constexpr Duration kSentCheck = 2ms;
 constexpr unsigned kMaxHands = 4;
+/// More than a message adds to an update.
+constexpr std::size_t kHeadingBytes = 1024;
 /// A relay found cut off twice in a row, this far apart, sends its children elsewhere.
 constexpr Duration kWatchPeriod = 500ms;
 
@@ -90,7 +92,7 @@ void Relay::describe(wire::NodeStatus& status) const {
 }
 
 void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
-  let_shed(Shed::kFarm, update.instruments());
+  let_loop_shed(Shed::kFarm, update.instruments());
   drop_outdated(views_, update);
   View& view = views_.find_or_add(update.view(), *this, update.view());
   if (view.unapplied) apply(view);
@@ -98,16 +100,18 @@ void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
   view.started_at = started_at;
   view.period_ms = update.period_ms();
 
-  const wire::Frame frame = update_frame(update, started_at, env_.now());
+  // The flips of several versions in a crash may not fit a frame. The children then get snapshots.
+  const bool fits = update.ByteSizeLong() < wire::kMaxFrameBytes - kHeadingBytes;
+  const wire::Frame frame = fits ? update_frame(update, started_at, env_.now()) : nullptr;
   std::set<std::string> served;
   for (const std::string& child : children_.names()) {
-    if (!children_.keeps_up(child) || (update.base() != 0 && !view.current.contains(child)))
+    if (!fits || !children_.keeps_up(child) || (update.base() != 0 && !view.current.contains(child)))
       continue;
     children_.send(child, frame);
     served.insert(child);
   }
   env_.metrics().add("children_passed_over", children_.size() - served.size());
-  env_.metrics().add("graph_bytes_sent", frame->size() * served.size());
+  if (fits) env_.metrics().add("graph_bytes_sent", frame->size() * served.size());
   view.current = std::move(served);
   view.snapshot.reset();
   const Instant limit = started_at + report_time(update);

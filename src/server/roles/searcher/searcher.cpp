@@ -65,7 +65,7 @@ GraphName Searcher::graph_held(const std::string& view) {
 }
 
 void Searcher::take_update(wire::GraphUpdate& update, Instant started_at) {
-  let_shed(Shed::kFarm, update.instruments());
+  let_loop_shed(Shed::kFarm, update.instruments());
   const bool overflows = arrivals_.size() >= kMaxArrivals;
   if (overflows || update.base() == 0) {
     std::erase_if(arrivals_,
