@@ -2,8 +2,8 @@
 
 namespace comove {
 
-/// So many steps stand for the idle class. Its threads run only on cores that nothing else wants, and
-/// unlike nice ones, they leave those cores looking free to a thread that wakes.
+/// So many steps stand for the idle class. Its threads run only on cores that nothing else wants,
+/// and unlike nice ones, they leave those cores looking free to a thread that wakes.
 inline constexpr int kIdleSteps = 40;
 
 /// Puts the calling thread this many steps of `nice` below the priority that the process began

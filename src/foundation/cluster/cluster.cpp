@@ -150,7 +150,8 @@ void Cluster::require_room(std::uint32_t instruments, const wire::Settings& view
       "with these views, stripes = {} holds {} instruments, and there are {}: use fewer views, or "
       "set stripes = {} in the cluster file, list at least as many correlators there and restart "
       "the nodes",
-      tuning.stripes, max_instruments(views), instruments, std::ceil(pairs / kMaxPairsOfCore / tuning.stripe_cores));
+      tuning.stripes, max_instruments(views), instruments,
+      std::ceil(pairs / kMaxPairsOfCore / tuning.stripe_cores));
 }
 
 wire::Hello Cluster::hello(std::string_view name, wire::Hello::Purpose purpose) const {

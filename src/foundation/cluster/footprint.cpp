@@ -102,7 +102,8 @@ std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
 
 /// What a plan adds for list views and books. The cluster itself admits those as it has room.
 std::uint64_t users_bytes(const Cluster& cluster, RoleKind role, const Demand& demand) {
-  if (role == RoleKind::kJudge) return kListViewBytes * demand.list_views / count_left(cluster, role);
+  if (role == RoleKind::kJudge)
+    return kListViewBytes * demand.list_views / count_left(cluster, role);
   if (role == RoleKind::kPublisher) return kPublisherBytesPerBook * demand.books;
   return role == RoleKind::kGateway ? kGatewayBytesPerBook * demand.books : 0;
 }
@@ -122,7 +123,8 @@ std::uint64_t memory_needed(const Cluster& cluster, const std::string& host, con
   std::uint64_t bytes = 0;
   for (const NodeSpec& node : cluster.nodes) {
     if (node.address.host != host) continue;
-    bytes += node_bytes(cluster, cluster.settings, node, demand) + users_bytes(cluster, node.role, demand);
+    bytes += node_bytes(cluster, cluster.settings, node, demand) +
+             users_bytes(cluster, node.role, demand);
   }
   return bytes;
 }

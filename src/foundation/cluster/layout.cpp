@@ -87,7 +87,8 @@ void provide_for_zones(Counts& counts, std::span<const Machine> machines, const 
 /// The fewest stripes, from the cluster's own number up, that hold the instruments.
 std::uint32_t count_stripes_needed(Cluster cluster, std::uint32_t instruments) {
   std::uint32_t& stripes = cluster.tuning.stripes;
-  while (stripes < kMaxStripes && cluster.max_instruments(cluster.settings) < instruments) ++stripes;
+  while (stripes < kMaxStripes && cluster.max_instruments(cluster.settings) < instruments)
+    ++stripes;
   return stripes;
 }
 
@@ -99,22 +100,24 @@ Counts count_roles(Cluster cluster, std::span<const Machine> machines, const Dem
   const std::size_t most =
       plenty ? std::max(kPlentyOfMachines / kCopies, machines.size() / kMachinesPerQuickStripe)
              : machines.size();
-  cluster.tuning.stripes = std::clamp<std::size_t>(divide_up(pairs, cores * kQuickPairsPerCore), 1, most);
+  cluster.tuning.stripes =
+      std::clamp<std::size_t>(divide_up(pairs, cores * kQuickPairsPerCore), 1, most);
   const std::size_t spares = plenty ? 3 : 2;
   return {
       .gateways = demand.gateways.value_or(plenty ? 5 : 3),
       .stripes = demand.stripes.value_or(count_stripes_needed(cluster, demand.instruments)),
       // Judges share the views among them, so a third helps as soon as there is one for it.
       .judges = cluster.settings.views_size() >= 3 && machines.size() >= 3 ? 3 : spares,
-      .publishers = std::max(
-          {spares, divide_up(demand.screens, kMaxScreensPerPublisher) + 1,
-           std::min(machines.size(), divide_up(demand.screens, kScreensPerPublisher) + 1),
-           std::min(machines.size(), divide_up(demand.books, kBooksPerPublisher) + 1)}),
+      .publishers =
+          std::max({spares, divide_up(demand.screens, kMaxScreensPerPublisher) + 1,
+                    std::min(machines.size(), divide_up(demand.screens, kScreensPerPublisher) + 1),
+                    std::min(machines.size(), divide_up(demand.books, kBooksPerPublisher) + 1)}),
   };
 }
 
 /// With all that is added for zones, or asked for.
-Counts settle_counts(const Cluster& cluster, std::span<const Machine> machines, const Demand& demand) {
+Counts settle_counts(const Cluster& cluster, std::span<const Machine> machines,
+                     const Demand& demand) {
   Counts counts = count_roles(cluster, machines, demand);
   provide_for_zones(counts, machines, demand);
   counts.judges = std::min<std::size_t>(demand.judges.value_or(counts.judges), kMaxMarketJudges);
@@ -168,9 +171,9 @@ void add_list_judges(std::vector<std::string>& judges, std::span<Slot> slots,
     return std::tuple(judges_on(slot), in_zone[slot.machine.zone],
                       (slot.load + 1.0) / slot.machine.cores);
   };
-  while (demand.judges
-             ? judges.size() < *demand.judges
-             : std::ranges::any_of(slots, has_none) && cores * kListViewsPerCore < demand.list_views) {
+  while (demand.judges ? judges.size() < *demand.judges
+                       : std::ranges::any_of(slots, has_none) &&
+                             cores * kListViewsPerCore < demand.list_views) {
     Slot& best = *std::ranges::min_element(slots, {}, crowding);
     judges.push_back(best.machine.host);
     ++in_zone[best.machine.zone];
@@ -245,7 +248,8 @@ std::vector<std::string> place_correlators(std::span<Slot> slots, std::size_t st
 /// Where the nodes go, but for the relays among the searchers.
 struct Posts {
   /// Makes one node of each machine's searchers, unless the graphs are small.
-  void add_searchers(std::vector<std::string> searchers, const Cluster& cluster, const Demand& demand) {
+  void add_searchers(std::vector<std::string> searchers, const Cluster& cluster,
+                     const Demand& demand) {
     if (cluster.settings.views_size() * square(demand.instruments) / 8 > kMaxPrivateGraphBytes) {
       for (const std::string& host : searchers) ++search_threads[host];
       searchers.erase(std::unique(searchers.begin(), searchers.end()), searchers.end());
@@ -259,7 +263,8 @@ struct Posts {
 };
 
 /// It sets the stripes, and the searchers' duty.
-Posts place_together(Cluster& cluster, std::span<Slot> slots, const Counts& counts, const Demand& demand) {
+Posts place_together(Cluster& cluster, std::span<Slot> slots, const Counts& counts,
+                     const Demand& demand) {
   const std::span reserved = slots.first(count_reserved(slots, counts));
   const bool shared = reserved.size() == slots.size();
   const std::span farm = slots.subspan(shared ? 0 : reserved.size());
@@ -286,7 +291,9 @@ Posts place_together(Cluster& cluster, std::span<Slot> slots, const Counts& coun
 
 /// Moves the slots of those hosts to the end, and returns the others.
 std::span<Slot> set_aside(std::span<Slot> slots, const std::vector<std::string>& hosts) {
-  const auto is_other = [&](const Slot& slot) { return std::ranges::count(hosts, slot.machine.host) == 0; };
+  const auto is_other = [&](const Slot& slot) {
+    return std::ranges::count(hosts, slot.machine.host) == 0;
+  };
   return {slots.begin(), std::ranges::stable_partition(slots, is_other).begin()};
 }
 
@@ -302,7 +309,8 @@ void cut_large_stripes(Cluster& cluster, std::size_t machines, const Demand& dem
 
 /// It sets the stripes. Each copy of the graphs takes gigabytes, which a crash sends over the
 /// network, so searchers are only beside the root relays unless more are asked for.
-Posts place_apart(Cluster& cluster, std::span<Slot> slots, const Counts& counts, const Demand& demand) {
+Posts place_apart(Cluster& cluster, std::span<Slot> slots, const Counts& counts,
+                  const Demand& demand) {
   Posts posts;
   auto& hosts = posts.hosts;
   hosts[RoleKind::kJudge] = place(slots, counts.judges);
@@ -320,7 +328,8 @@ Posts place_apart(Cluster& cluster, std::span<Slot> slots, const Counts& counts,
   add_list_judges(hosts[RoleKind::kJudge], wants_more ? others : rest, demand);
   hosts[RoleKind::kRelay] = place(rest, kCopies);
   const std::span roots = rest.subspan(set_aside(rest, hosts[RoleKind::kRelay]).size());
-  posts.add_searchers(place_searchers(demand.searchers ? rest : roots, true, demand.searchers), cluster, demand);
+  posts.add_searchers(place_searchers(demand.searchers ? rest : roots, true, demand.searchers),
+                      cluster, demand);
   return posts;
 }
 

@@ -186,14 +186,15 @@ TEST_F(Broker, FitsWithTheMarketsJudgesAloneAndGatewaysOnlyBesideCorrelators) {
   expect_survives_any_one_machine(cluster);
   std::map<std::string, std::string> roles;
   for (const NodeSpec& node : cluster.nodes)
-    roles[node.address.host] += fmt::format("{} ", judges_market(cluster, node) ? "market" : to_string(node.role));
+    roles[node.address.host] +=
+        fmt::format("{} ", judges_market(cluster, node) ? "market" : to_string(node.role));
   std::map<std::string, int> kinds;
   for (const auto& [host, own] : roles) ++kinds[own];
   using testing::Pair;
-  EXPECT_THAT(kinds, testing::UnorderedElementsAre(
-                         Pair("market ", 3), Pair("gateway correlator ", 5),
-                         Pair("correlator judge publisher ", 5),
-                         Pair("correlator relay searcher judge publisher ", 2)));
+  EXPECT_THAT(kinds,
+              testing::UnorderedElementsAre(Pair("market ", 3), Pair("gateway correlator ", 5),
+                                            Pair("correlator judge publisher ", 5),
+                                            Pair("correlator relay searcher judge publisher ", 2)));
 }
 
 TEST_F(Broker, SurvivesTheLossOfAnyZoneAtAnySize) {
@@ -203,7 +204,8 @@ TEST_F(Broker, SurvivesTheLossOfAnyZoneAtAnySize) {
     const Cluster cluster = planned();
     EXPECT_GE(cluster.max_instruments(settings), demand.instruments) << count;
     EXPECT_THAT(to_text(assess_survival(cluster, [](const NodeSpec&) { return true; })),
-                testing::HasSubstr("survive the loss of any one zone")) << count;
+                testing::HasSubstr("survive the loss of any one zone"))
+        << count;
   }
 }
 

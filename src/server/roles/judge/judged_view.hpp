@@ -56,7 +56,8 @@ class JudgedView {
     std::function<void()> on_room;
   };
 
-  /// `committed` is the view's last result in the log, if it has one. The crew is borrowed for the front.
+  /// `committed` is the view's last result in the log, if it has one. The crew is borrowed for the
+  /// front.
   JudgedView(const Court& court, std::string name, const wire::Result& committed, Crew& crew);
   ~JudgedView() { stop_preparing_.request_stop(); }
 
@@ -67,7 +68,8 @@ class JudgedView {
   bool is_choosing() const { return front_ == Front::kChoosing; }
   std::uint32_t searchers_heard() const { return searchers_heard_; }
 
-  /// Call advance() after any of these, and when a graph may have come. With another crew, the front starts afresh.
+  /// Call advance() after any of these, and when a graph may have come. With another crew, the
+  /// front starts afresh.
   void take_window(WindowPtr window, Crew& crew);
   /// Forgets the last window, if it is of that version, and all that was made from it.
   void take_back(Version version);

@@ -105,7 +105,8 @@ void Relay::pass_down(wire::GraphUpdate update, Instant started_at) {
   const wire::Frame frame = fits ? update_frame(update, started_at, env_.now()) : nullptr;
   std::set<std::string> served;
   for (const std::string& child : children_.names()) {
-    if (!fits || !children_.keeps_up(child) || (update.base() != 0 && !view.current.contains(child)))
+    if (!fits || !children_.keeps_up(child) ||
+        (update.base() != 0 && !view.current.contains(child)))
       continue;
     children_.send(child, frame);
     served.insert(child);
