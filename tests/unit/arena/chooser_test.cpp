@@ -218,7 +218,7 @@ TEST(Chooser, GivesSoundGroupsAsItsListGrowsShortAndFullAgain) {
 }
 
 TEST(Chooser, CallsAShortListCompleteInAWideMarketOnlyOnceItHasForeseenAllPairs) {
-  Market market(5, 600, settings_for({}, 100, 7000));
+  Market market(5, 600, settings_for({}, 100, 5500));
   market.groups = {range(0, 80), range(200, 60)};
   market.run(100);
   Chooser chooser(1, Crew::alone(), {.most_products_for_proof = 0});

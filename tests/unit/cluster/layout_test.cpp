@@ -159,12 +159,21 @@ TEST(Layout, ALargeMarketOnFewMachinesHasOneSearcherNodeOnEachThatRests) {
 class Broker : public testing::Test {
  protected:
   Broker() {
-    for (std::size_t i = 0; i < machines.size(); ++i) machines[i].zone = fmt::format("z{}", i / 5);
     wire::View& neutral = *settings.add_views() = settings.views(0);
     neutral.set_name("neutral");
     wire::View& emerging = *settings.add_views() = settings.views(0);
     emerging.set_name("emerging");
     wire::make_emerging(emerging);
+  }
+
+  static std::vector<Machine> in_three_zones(std::size_t count, unsigned cores) {
+    std::vector<Machine> machines;
+    while (machines.size() < count) {
+      machines.push_back({.host = fmt::format("127.0.0.{}", machines.size() + 1),
+                          .cores = cores,
+                          .zone = fmt::format("z{}", machines.size() % 3)});
+    }
+    return machines;
   }
 
   /// As its file gives it.
@@ -174,7 +183,7 @@ class Broker : public testing::Test {
     return parse_cluster(format_cluster(cluster), "cluster.toml");
   }
 
-  std::vector<Machine> machines = alike(15, 8);
+  std::vector<Machine> machines = in_three_zones(15, 8);
   wire::Settings settings = wire::default_settings();
   Demand demand{.instruments = 100'000, .screens = 20'000, .list_views = 4000, .books = 20'000};
 };
@@ -199,8 +208,7 @@ TEST_F(Broker, FitsWithTheMarketsJudgesAloneAndGatewaysOnlyBesideCorrelators) {
 
 TEST_F(Broker, SurvivesTheLossOfAnyZoneAtAnySize) {
   for (const std::size_t count : {13, 15, 16, 21, 30}) {
-    machines = alike(count, 16);
-    for (std::size_t i = 0; i < count; ++i) machines[i].zone = fmt::format("z{}", i % 3);
+    machines = in_three_zones(count, 16);
     const Cluster cluster = planned();
     EXPECT_GE(cluster.max_instruments(settings), demand.instruments) << count;
     EXPECT_THAT(to_text(assess_survival(cluster, [](const NodeSpec&) { return true; })),
