@@ -172,6 +172,10 @@ void add_plan(CLI::App& app) {
       ->check(CLI::Range(0, 1'000'000));
   size.add_option("--list-views", demand.list_views, "List views to size for [0]")
       ->check(CLI::Range(0, 100'000));
+  size.add_option("--books", demand.books, "Books to size for [0]")
+      ->check(CLI::Range(0, 1'000'000));
+  size.add_option("--publishers", demand.publishers, "[by screens and books]")
+      ->check(CLI::Range(2, 256));
   size.add_option("--searchers", demand.searchers, "[one for each spare core]")
       ->check(CLI::Range(std::size_t{0}, kMaxNodes));
   size.add_option("--gateways", demand.gateways,

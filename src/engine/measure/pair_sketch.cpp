@@ -16,6 +16,9 @@ constexpr std::size_t kSettlingCost = 12;
 /// Doubtful pairs are settled in lists of about this length.
 constexpr std::size_t kSettledAtOnce = 1024;
 
+/// In a wider market, one thread may not renew a step's blocks within the step.
+constexpr std::size_t kMostSlotsForOneHand = 50'000;
+
 /// When a block that keeps no cells is due.
 constexpr std::uint64_t kNever = INT64_MAX;
 
@@ -139,15 +142,21 @@ void PairSketch::renew(Block& block, std::uint64_t position) {
   block.due = position + period() - (position + block.id.index) % period();
 }
 
-bool PairSketch::prepare() {
+bool PairSketch::prepare(Crew& crew) {
   preparing_ = true;
-  auto block = std::ranges::min_element(blocks_, {}, &Block::due);
-  if (block != blocks_.end() && block->due > position_ + 1) {
-    block = std::ranges::find_if(blocks_, &Block::is_worn);
+  const std::uint64_t next = position_ + 1;
+  std::vector<Block*> due;
+  for (Block& block : blocks_) {
+    if (block.due <= next || block.is_worn) due.push_back(&block);
   }
-  if (block == blocks_.end()) return false;
-  renew(*block, position_ + 1);
-  return true;
+  const std::size_t hands = series_.tiles() * kTile > kMostSlotsForOneHand ? crew.hands() : 1;
+  const std::size_t count = std::min(due.size(), hands);
+  std::ranges::partial_sort(due, due.begin() + static_cast<std::ptrdiff_t>(count), {},
+                            [&](const Block* block) {
+                              return std::pair(std::min(block->due, next + 1), block->id.index);
+                            });
+  crew.for_each(count, [&](std::size_t i) { renew(*due[i], next); });
+  return count > 0;
 }
 
 void PairSketch::test_block(std::uint32_t index, std::vector<std::uint64_t>& linked) {

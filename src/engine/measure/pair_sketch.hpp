@@ -41,7 +41,7 @@ class PairSketch {
 
   /// Renews one block that the next step would have to, or else a worn one. Returns false if there
   /// was none.
-  bool prepare();
+  bool prepare(Crew& crew);
 
  private:
   struct Block {

@@ -94,7 +94,9 @@ void Stripe::keep_new(std::uint32_t index, Words& linked) {
   }
 }
 
-bool Stripe::prepare() { return recent_.prepare() || (earlier_ && earlier_->prepare()); }
+bool Stripe::prepare() {
+  return recent_.prepare(*crew_) || (earlier_ && earlier_->prepare(*crew_));
+}
 
 wire::StripeUpdate Stripe::snapshot() const {
   const auto write_edges = [&](std::uint32_t block, EdgeSetWriter& writer) {

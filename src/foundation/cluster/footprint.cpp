@@ -100,7 +100,7 @@ std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
   return 0;
 }
 
-/// What a plan adds for list views and books. The cluster itself admits those as it has room.
+/// What a plan adds for list views, books and the days that are remembered.
 std::uint64_t users_bytes(const Cluster& cluster, RoleKind role, const Demand& demand) {
   if (role == RoleKind::kJudge)
     return kListViewBytes * demand.list_views / count_left(cluster, role);

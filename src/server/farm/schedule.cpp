@@ -41,6 +41,11 @@ Duration Cadence::period() const {
   return std::clamp(2 * usual - interval_, usual / 2, usual);
 }
 
+Duration period_left(Duration period, Duration lag) {
+  const Duration until_reports = period * 3 / 4 - lag;
+  return std::min(period, std::max(2 * until_reports, kLeastLivePeriod));
+}
+
 Duration report_time(const wire::GraphUpdate& update) {
   return std::min<Duration>(update.period_ms() * 1ms, Cadence::kLongest) / 2;
 }

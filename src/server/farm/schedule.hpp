@@ -33,7 +33,10 @@ Work early_work(const Tuning& tuning, std::int64_t instruments);
 /// Whether the step was sealed a second or more after its close, as history and delayed feeds are.
 bool is_sealed_late(const wire::Step& step);
 
-/// Guesses how soon the next graph will come, from when the last three did.
+/// Graphs that come closer together than this are history, and are searched only within the duty.
+inline constexpr Duration kLeastLivePeriod = 400ms;
+
+/// Guesses how soon the next version will come, from when the last three did.
 class Cadence {
  public:
   static constexpr Duration kLongest = 60s;
@@ -49,6 +52,10 @@ class Cadence {
   Duration interval_ = 1s;
   Duration interval_before_ = 1s;
 };
+
+/// The period that a root states for a graph which came `lag` after its version's groups. A late
+/// graph gets a shorter round, so that its reports still come before the next close.
+Duration period_left(Duration period, Duration lag);
 
 /// When searchers report on the update's graph at the latest.
 Duration report_time(const wire::GraphUpdate& update);

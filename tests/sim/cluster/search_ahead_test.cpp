@@ -1,4 +1,6 @@
 // The farm can make a result better, but never late.
+#include <set>
+
 #include "sim/cluster/harness.hpp"
 #include "wire/result.hpp"
 
@@ -41,6 +43,34 @@ TEST_P(SearchAhead, AStalledFarmDelaysNoResultAndIsNotCounted) {
   EXPECT_LT(longest_after, longest_before + 25ms);
   EXPECT_GE(results_with[all], 4);
   EXPECT_GE(results_with[0], 4);
+}
+
+TEST_P(SearchAhead, TheFarmIsHeardInEveryVersionThoughGraphsComeLate) {
+  for (const Duration lag : {600ms, 1400ms}) {
+    Scenario scenario(GetParam());
+    ASSERT_TRUE(scenario.settle(30s)) << scenario.describe();
+    std::set<std::string> correlators;
+    for (const NodeSpec* node : scenario.deployment.cluster().with_role(RoleKind::kCorrelator))
+      correlators.insert(node->name);
+    // It grows slowly, so that no link seems dead.
+    for (Duration delay = 100ms; delay <= lag; delay += 100ms) {
+      scenario.world.network().conditions.distance = [=](const auto& from, const auto& to) {
+        const bool is_graph = correlators.contains(from) && !to.starts_with("gateway");
+        return is_graph ? delay : 0ns;
+      };
+      scenario.world.run_for(500ms);
+    }
+    const Version first = scenario.now() + 3s;
+    scenario.world.run_for(10s);
+    expect_promises(scenario);
+    int results = 0;
+    for (const wire::Result& result : scenario.history.logs.back().results) {
+      if (to_version(result.version()) < first) continue;
+      EXPECT_GT(result.searchers(), 0) << result.version() << " at " << lag / 1ms << " ms";
+      ++results;
+    }
+    EXPECT_GE(results, 5);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SearchAhead, seeds(4));

@@ -47,6 +47,14 @@ TEST(Cadence, FollowsTheFeedsPaceAndExpectsTheGraphAfterALateOneSooner) {
   EXPECT_EQ(after(30s), 30s);
 }
 
+TEST(Round, IsShorterForALateGraphButStaysLive) {
+  EXPECT_EQ(period_left(1s, 200ms), 1s);
+  EXPECT_EQ(period_left(1s, 500ms), 500ms);
+  EXPECT_EQ(period_left(1s, 3s), kLeastLivePeriod);
+  EXPECT_EQ(period_left(60s, 3s), 60s);
+  EXPECT_EQ(period_left(20ms, 10ms), 20ms);
+}
+
 TEST(Stretch, GrowsOnlyBeyondFourThousandInstruments) {
   EXPECT_EQ(stretch(15ms, 200), 15ms);
   EXPECT_EQ(stretch(15ms, 4000), 15ms);

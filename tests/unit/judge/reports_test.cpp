@@ -37,6 +37,20 @@ TEST_F(ReportsTest, CountsEachRelayOnceAndOnlyOnTheGraphHeld) {
   EXPECT_EQ(heard_before(8), 0);
 }
 
+TEST_F(ReportsTest, TellsOfEachReportOnceThoughTheJudgeHasMovedOn) {
+  reports.move_to(to_version(5));
+  add("a", 5, 3);
+  reports.next();
+  EXPECT_EQ(reports.take_news(), 3);
+  add("b", 5, 4);
+  add("a", 6, 3);
+  heard_before(6);
+  reports.next();
+  EXPECT_EQ(reports.take_news(), 4);
+  heard_before(7);
+  EXPECT_EQ(reports.take_news(), 0);
+}
+
 TEST_F(ReportsTest, DoesNotCountAReportThatTheJudgeHadNoTimeFor) {
   reports.move_to(to_version(5));
   add("a", 5, 3);

@@ -90,13 +90,15 @@ class JudgedView {
     Instant arrived_at;
     /// It is part of a backlog of old versions, most of which will get no graph.
     bool is_backlog = false;
+    /// The searchers that were heard since the window before.
+    std::uint32_t searchers = 0;
   };
 
   void start_front();
   void advance_front();
   bool awaits_graph(const Open& open) const;
   bool has_waited(Instant until);
-  void choose(const WindowPtr& window);
+  void choose(const Open& open);
   void prepare();
 
   void advance_rear();

@@ -26,7 +26,14 @@ std::optional<Tally> Reports::next() {
   return std::nullopt;
 }
 
+std::uint32_t Reports::take_news() {
+  const std::uint32_t news = searchers_heard_ - std::exchange(told_, searchers_heard_);
+  return std::max(news, std::exchange(earlier_news_, 0));
+}
+
 std::uint32_t Reports::move_to(Version version) {
+  earlier_news_ = take_news();
+  told_ = 0;
   held_ = version;
   relays_heard_.clear();
   return std::exchange(searchers_heard_, 0);

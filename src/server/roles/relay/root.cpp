@@ -49,9 +49,13 @@ void Root::start_round(const std::string& name) {
   if (complete.empty()) return;
   wire::GraphUpdate update = feed_.take(name, complete.back());
   View& view = views_.find_or_add(name);
+  // The log has gone back, as after a restore.
+  if (complete.back().version <= view.version) view.newest = {};
   view.version = complete.back().version;
-  view.cadence.observe(env_.now());
-  update.set_period_ms(view.cadence.period() / 1ms);
+  view.hear_of(view.version, env_.now());
+  const Duration period = view.cadence.period();
+  const Duration lag = env_.now() - view.newest_at + (view.newest > view.version ? period : 0s);
+  update.set_period_ms(period_left(period, lag) / 1ms);
   std::optional<wire::Cliques> published = std::exchange(view.published, std::nullopt);
   views_.keep_only(update.views());
   handlers_.on_update(update, env_.now());
@@ -62,7 +66,15 @@ void Root::take_published(wire::Cliques& published) {
   View* view = views_.find(published.view());
   if (view == nullptr) return;
   if (to_version(published.version()) <= view->version) return handlers_.on_published(published);
+  view->hear_of(to_version(published.version()), env_.now());
   view->published = std::move(published);
+}
+
+void Root::View::hear_of(Version news, Instant now) {
+  if (news <= newest) return;
+  newest = news;
+  newest_at = now;
+  cadence.observe(now);
 }
 
 }  // namespace comove

@@ -28,7 +28,13 @@ class Root final : public Upstream {
 
  private:
   struct View {
+    /// Notes the first news of a version, which is its groups if they come before its graph.
+    void hear_of(Version news, Instant now);
+
     Cadence cadence;
+    /// The newest that it has heard of, and when.
+    Version newest;
+    Instant newest_at;
     /// Of the last graph that went down.
     Version version;
     /// Groups that were published before their graph came, and that follow it down.

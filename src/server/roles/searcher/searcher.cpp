@@ -17,8 +17,6 @@ namespace comove {
 namespace {
 
 constexpr Work kSlice = 5'000'000;
-/// Graphs that come closer together than this are history, and are searched only within the duty.
-constexpr Duration kLeastLivePeriod = 400ms;
 /// Rests are saved up to this much, since waking costs more than going on.
 constexpr Duration kShortestRest = 60ms;
 /// With more updates than this waiting, a view's are dropped, and it starts again from a snapshot.
