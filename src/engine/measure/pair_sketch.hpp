@@ -39,8 +39,8 @@ class PairSketch {
   /// exactly, and the block's cells are neither kept up nor written.
   void drop_linked(std::uint32_t index, std::span<std::uint64_t> pairs);
 
-  /// Renews one block that the next step would have to, or else a worn one. Returns false if there
-  /// was none.
+  /// Renews one block that the next step would have to, or else a worn one; in a very wide market,
+  /// one for each of the crew. Returns false if there was none.
   bool prepare(Crew& crew);
 
  private:

@@ -26,8 +26,8 @@ class Stripe {
   /// the window has fewer slots than the last, because then the stripe starts afresh.
   wire::StripeUpdate advance(WindowPtr window);
 
-  /// Does a few milliseconds of the next step's work, on the caller's thread alone. Returns false
-  /// if none was left. It may be called any number of times, or never: that changes no flip.
+  /// Does a few milliseconds of the next step's work. Returns false if none was left. It may be
+  /// called any number of times, or never: that changes no flip.
   bool prepare();
 
   /// The change from the empty graph. Not before the first advance().

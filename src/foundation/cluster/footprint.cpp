@@ -33,6 +33,9 @@ constexpr std::uint64_t kMostArenaSlots = 16'000;
 constexpr std::uint64_t kHistoryBytesPerInstrument = 15'000;
 /// A judge keeps a copy of the returns of those who were in a group lately.
 constexpr std::uint64_t kMembersOfAGroup = 600;
+/// The days that judges and publishers remember, which thin out in a wide market.
+constexpr std::uint64_t kDaysBytesPerInstrument = 8500;
+constexpr std::uint64_t kMostDaysBytes = 280'000'000;
 /// A list view of the usual sizes, on the judge that answers it and on its standby together.
 constexpr std::uint64_t kListViewBytes = 2'500'000;
 /// For a book of 500 positions. A publisher holds them all once somebody ranks them.
@@ -77,6 +80,7 @@ std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
       (kRanksThatDoubleASearch + settings.groups()) / kRanksThatDoubleASearch;
   const std::uint64_t windows =
       instruments * (views * kSymbolBytes + kReturnBytes * wire::reach(settings));
+  const std::uint64_t days = std::min(kDaysBytesPerInstrument * instruments, kMostDaysBytes);
   switch (node.role) {
     case RoleKind::kGateway:
       return kProcessBytes + kGatewayBytes + instruments * kGatewayBytesPerInstrument;
@@ -88,19 +92,19 @@ std::uint64_t node_bytes(const Cluster& cluster, const wire::Settings& settings,
       return kProcessBytes + graphs + node.searchers * search;
     case RoleKind::kJudge:
       // Its two workers each keep the steps.
-      if (!judges_market(cluster, node)) return kProcessBytes + 2 * windows;
-      return kProcessBytes + graphs + graphs / 8 + windows + kSearchesOfAJudge * search +
+      if (!judges_market(cluster, node)) return kProcessBytes + 2 * windows + days;
+      return kProcessBytes + graphs + graphs / 8 + windows + 2 * days + kSearchesOfAJudge * search +
              arena_bytes(settings, instruments) +
              views * std::min(instruments, kMembersOfAGroup * settings.groups()) * kReturnBytes *
                  settings.window();
     case RoleKind::kPublisher:
-      return kProcessBytes + windows + kHistoryBytesPerInstrument * instruments +
+      return kProcessBytes + windows + days + kHistoryBytesPerInstrument * instruments +
              kScreenBytes * demand.screens / count_left(cluster, node.role);
   }
   return 0;
 }
 
-/// What a plan adds for list views, books and the days that are remembered.
+/// What a plan adds for list views and books. The cluster itself admits those as it has room.
 std::uint64_t users_bytes(const Cluster& cluster, RoleKind role, const Demand& demand) {
   if (role == RoleKind::kJudge)
     return kListViewBytes * demand.list_views / count_left(cluster, role);
