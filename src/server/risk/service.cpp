@@ -17,9 +17,9 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
       transport_(std::move(transport)),
       catalog_(
           env, cluster, self.name,
-          {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
-           kDestinationPrefix, lists::kViewPrefix, kHeldPrefix, prefix_of(KeyKind::kFence),
-           users::kTokenPrefix, users::kEndedPrefix, kSignInPrefix,
+          {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey, kOutagePrefix,
+           prefix_of(KeyKind::kInbox), kDestinationPrefix, lists::kViewPrefix, kHeldPrefix,
+           prefix_of(KeyKind::kFence), users::kTokenPrefix, users::kEndedPrefix, kSignInPrefix,
            std::string{Catalog::kRestoredKey}, kTradesPrefix, prefix_of(KeyKind::kTradeStream)},
           std::bind_front(&Service::take, this)) {}
 
