@@ -54,13 +54,16 @@ The program itself, on the last 15 days of 2023, neutral: 5 of 64 alerts in trad
 
 ## The cost of the usual correlation
 
-`bench_lists --views 400`, with and without `--past`. The engine's time after the close:
+`bench_lists --past`, at 400 views and for the last row at 1,000. The engine's time after the close:
 
 | | |
 |---|--:|
 | Each new group reads and standardises its members' 1,920 returns, and a view remembers 64 groups | +50 to 63% |
-| Standardised series of 512 returns in 16 bits, shared by all views and threads | +4.7% of the profile |
+| Standardised series of 512 returns in 16 bits, shared by all views and threads | About 4% of the profile, with the scaling of moves |
 
 The wrong guess was that most groups repeat, so that remembering them would do. Evidently too many change by a member at each step. The two parts of the
 second row were not measured apart. A result grows from 1,560 bytes to 1,591. On the 2023 bars, 99% of 3,580 figures are within 0.0006 of numpy's on unrounded returns.
 The one that is far off has a member that had not yet moved, which is left out here and was counted as 0 there.
+
+Seven days of those bars were fed to a local cluster, which was restarted on the seventh. All 3,646 sampled groups that the replay had too
+had its `move_sd` and `usual_correlation`. What reading the past back costs a large live cluster was not measured.
