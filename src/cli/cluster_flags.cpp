@@ -35,6 +35,7 @@ void apply_view(const std::string& text, wire::Settings& settings) {
   const std::span<const std::string> options = std::span{parts}.subspan(1);
   // This comes first, because the other options override its defaults.
   if (!view.emerging() && std::ranges::count(options, "emerging") > 0) wire::make_emerging(view);
+  if (!view.residual() && std::ranges::count(options, "residual") > 0) wire::make_residual(view);
   for (const std::string& part : options) {
     const std::string value = part.substr(part.find('=') + 1);
     std::uint32_t steps = 0;
@@ -48,9 +49,9 @@ void apply_view(const std::string& text, wire::Settings& settings) {
       view.set_horizon(steps);
     } else if (part.starts_with("window=") && absl::SimpleAtoi(value, &steps) && steps != 0) {
       view.set_window(steps);
-    } else if (part != "emerging" && !part.empty()) {
+    } else if (part != "emerging" && part != "residual" && !part.empty()) {
       throw Error("--view {}: \"{}\" must be {}", text, part,
-                  "threshold=X, horizon=N, window=N, market_neutral, robust or emerging");
+                  "threshold=X, horizon=N, window=N, market_neutral, robust, emerging or residual");
     }
   }
 }
@@ -78,7 +79,7 @@ void ClusterFlags::add_to(CLI::App& group) {
       "--trading-time,!--no-trading-time", [this](std::int64_t given) { trading_time = given > 0; },
       "Leave steps in which the market is closed out of the window [on if the step is a day]");
   group.add_option("--view", views, "Add a view, or alter \"default\"; repeatable")
-      ->type_name("NAME[,threshold=X][,horizon=N][,window=N][,market_neutral][,robust][,emerging]");
+      ->type_name("NAME[,threshold=X][,horizon=N][,window=N][,market_neutral][,robust]" "[,emerging][,residual]");
   group.add_option("--line", lines, "A feed line to wait for from the start; repeatable")
       ->type_name("NAME");
   group.add_option("--names", names, "A CSV file of symbol,name,sector for the screen")

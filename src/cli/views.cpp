@@ -91,8 +91,8 @@ Lists given_lists(const Options& options, Publishers& publishers) {
 
 std::string kind_of(const json::object& view) {
   Words words;
-  for (const char* flag : {"emerging", "market_neutral", "robust"}) {
-    if (view.at(flag).as_bool()) words.emplace_back(flag);
+  for (const char* flag : {"emerging", "residual", "market_neutral", "robust"}) {
+    if (view.contains(flag) && view.at(flag).as_bool()) words.emplace_back(flag);
   }
   return words.empty() ? "plain" : fmt::to_string(fmt::join(words, ", "));
 }
@@ -103,6 +103,7 @@ json::object body_of(const json::object& view) {
   for (const char* field : {"symbols", "shares", "threshold", "window", "horizon", "emerging"}) {
     body[field] = view.at(field);
   }
+  if (const json::value* residual = view.if_contains("residual")) body["residual"] = *residual;
   for (const char* flag : {"market_neutral", "robust"}) {
     // An emerging view has these by default, and any other has not.
     if (view.at(flag) != view.at("emerging")) body[flag] = view.at(flag);
@@ -324,6 +325,8 @@ void add_definition(CLI::App& command, Options& options) {
              "Remove the whole market's move");
   add_switch("--robust,!--no-robust", "robust", "Cap each instrument's returns");
   add_switch("--emerging,!--no-emerging", "emerging", "Only new links, with defaults of its own");
+  add_switch("--residual,!--no-residual", "residual",
+             "Links of either sign in what the factors leave, with defaults of its own");
   add_shares(command, "--share", options.share,
              "Let user:NAME, token:NAME, team:NAME or everyone read it; with manage: in front, "
              "change it too");

@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <vector>
 
@@ -83,7 +84,7 @@ void export_correlations(std::ostream& out, const Window& window,
       const std::int64_t products = std::transform_reduce(a->returns.begin(), a->returns.end(),
                                                           b->returns.begin(), std::int64_t{0});
       const double value = correlation(window, a->slot, a->loading, b->slot, b->loading, products);
-      if (value < least) continue;
+      if ((window.view().residual() ? std::abs(value) : value) < least) continue;
       fmt::format_to(fmt::appender(rows), FMT_COMPILE("{},{},{}\n"), a->field, b->field, value);
     }
     out.write(rows.data(), std::ssize(rows));

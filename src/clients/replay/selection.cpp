@@ -19,7 +19,7 @@ wire::Settings Selection::applied_to(wire::Settings settings) const {
     if (alter(chosen)) settings.set_window(*window);
     wire::validate_shape(chosen);
     // A list's window depends on the reach, so that stays as recorded unless it is another window.
-    if (window || horizon || emerging) {
+    if (window || horizon || emerging || residual) {
       settings.set_list_reach(std::max(settings.list_reach(), wire::reach(chosen, settings)));
     }
   } else {
@@ -40,6 +40,7 @@ wire::View Selection::list_view_in(const wire::Settings& settings) const {
 
 bool Selection::alter(wire::View& chosen) const {
   if (emerging.value_or(false) && !chosen.emerging()) wire::make_emerging(chosen);
+  if (residual.value_or(false) && !chosen.residual()) wire::make_residual(chosen);
   if (window && chosen.window() != 0) chosen.set_window(*window);
   chosen.set_robust(robust.value_or(chosen.robust()));
   chosen.set_threshold_e4(threshold_e4.value_or(chosen.threshold_e4()));

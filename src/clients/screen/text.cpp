@@ -27,13 +27,30 @@ std::string clock_time(Version version) {
   return fmt::format("{:%F %T}Z", fmt::gmtime(static_cast<std::time_t>(count(version))));
 }
 
-std::string list_names(const json::array& names) {
+std::string list_names(const json::array& names, std::size_t columns = kListColumns) {
   std::string out;
   std::size_t listed = 0;
-  for (; listed < names.size() && out.size() < kListColumns; ++listed) {
+  for (; listed < names.size() && out.size() < columns; ++listed) {
     out += " " + printable(names[listed].as_string());
   }
   return listed < names.size() ? fmt::format("{} +{}", out, names.size() - listed) : out;
+}
+
+/// A residual view's group has two sides.
+std::string list_members(const json::object& group) {
+  const json::array& members = group.at("members").as_array();
+  const json::value* const sided = group.if_contains("falling");
+  if (sided == nullptr) return list_names(members);
+  const json::array& falling = sided->as_array();
+  json::array rising;
+  const auto* next = falling.begin();
+  for (const json::value& member : members) {
+    next != falling.end() && *next == member ? void(++next) : rising.push_back(member);
+  }
+  const auto side = [](std::string_view word, const json::array& names) {
+    return names.empty() ? "" : fmt::format(" {}:{}", word, list_names(names, kListColumns / 3));
+  };
+  return side("rising", rising) + side("falling", falling);
 }
 
 double number(const json::value& value) { return value.is_null() ? 0 : value.to_number<double>(); }
@@ -116,7 +133,7 @@ std::string result_text(const Message& message) {
         fmt::format("  {:6} {:5} {:5.2f} {:+8.1f} {:7} {}{}\n", group.at("id").as_int64(),
                     members.size(), number(group.at("mean_correlation")),
                     number(group.at("return_bp")), count(message.to) - group.at("since").as_int64(),
-                    list_names(members), doubt_mark(group.as_object()));
+                    list_members(group.as_object()), doubt_mark(group.as_object()));
   }
   return out;
 }

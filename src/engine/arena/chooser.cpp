@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <iterator>
+#include <numeric>
 #include <utility>
 
 #include "arena/way.hpp"
+#include "measure/signed_links.hpp"
 
 namespace comove {
 namespace {
@@ -33,6 +35,19 @@ bool may_run_short(const Groups& likely, GroupRules rules) {
   return likely.size() < rules.groups || likely[rules.groups - 1].size() < 2 * rules.min_size;
 }
 
+/// The whole graph of a residual view.
+Bundles link_by_size(const Window& window, Crew& crew) {
+  const SignedLinks pairs(window);
+  std::vector<Vertex> slots(window.instruments());
+  std::iota(slots.begin(), slots.end(), 0);
+  Bundles bundles(count_tiles(slots.size()));
+  crew.for_each(bundles.size(), [&](std::size_t tile) {
+    pairs.after(piece<Vertex>(slots, tile, kTile),
+                [&](Vertex slot, std::uint64_t rows) { bundles[tile].push_back({slot, rows}); });
+  });
+  return bundles;
+}
+
 }  // namespace
 
 Groups Chooser::Hints::all() const {
@@ -59,6 +74,7 @@ void Chooser::take_hints(const Hints& hints) {
 
 void Chooser::prepare(const WindowPtr& last, const Hints& hints, Work work,
                       const std::stop_token& stop) {
+  if (last->view().residual()) return;
   const Way way = choose_way(*last, hints.previous, was_short_, limits_);
   if (series_.prepare(last)) forget_products();
   returns_ = &series_.whole();
@@ -159,6 +175,10 @@ Chooser::Choice Chooser::among_all(const WindowPtr& window, const Hints& hints, 
 }
 
 Chooser::Choice Chooser::choose(const WindowPtr& window, const Hints& hints, Work work) {
+  if (window->view().residual()) {
+    return all_pairs_.choose(*window, link_by_size(*window, series_.crew()), hints.previous,
+                             hints.leads, Team::allow_for_cold_start(work, hints.previous));
+  }
   const Way way = choose_way(*window, hints.previous, was_short_, limits_);
   if (!series_.close(window)) forget_products();
   Choice choice =

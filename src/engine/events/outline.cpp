@@ -89,7 +89,7 @@ OutlinePtr outline_of(const wire::Result& result, const wire::Settings& settings
   for (const wire::WatchedGroup& group : result.watched()) {
     if (has_fallen(group, result.window())) outline.fallen.push_back(group);
   }
-  outline.emerging = result.emerging();
+  outline.emerging = result.emerging() || result.residual();
   outline.night = is_night(result);
   outline.mere_repeat = is_mere_repeat(result);
   outline.recalls = last_recalled(result);

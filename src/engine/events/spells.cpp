@@ -320,7 +320,9 @@ void state_events(wire::Result& result, const wire::Result& previous,
   const std::uint32_t first = numbers.next();
   const std::uint32_t known = std::min(first % kHasDonors, kSpell);
   result.add_spells(kHasDonors + known + 1);
-  if (result.emerging()) return follow_crowds(result, groups, read_crowds(numbers), known > 0);
+  if (result.emerging() || result.residual()) {
+return follow_crowds(result, groups, read_crowds(numbers), known > 0);
+}
   follow_groups(result, Past(previous, shared, numbers, first >= kHasDonors), known);
 }
 

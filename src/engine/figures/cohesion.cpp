@@ -40,7 +40,7 @@ Standardised standardise(std::span<const Vertex> members, const MemberSeries& se
   for (const Place& place : left_out) {
     for (std::size_t i = 0; i < members.size(); ++i) {
       const std::int64_t x = window.at(place, members[i]);
-      moments[i].sum -= x;
+      if (!window.view().residual()) moments[i].sum -= x;
       moments[i].squares -= x * x;
       moments[i].with_market -= static_cast<__int128_t>(x) * place.market;
     }

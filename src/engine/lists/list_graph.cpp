@@ -2,10 +2,13 @@
 
 #include <hwy/cache_control.h>
 
+#include <bit>
 #include <cstring>
+#include <numeric>
 #include <utility>
 
 #include "view/digest.hpp"
+#include "measure/signed_links.hpp"
 
 namespace comove::lists {
 namespace {
@@ -22,9 +25,28 @@ void for_each_square(std::size_t squares, auto visit) {
   }
 }
 
+/// As PairSums::close(), in a residual view.
+PairSums::Links link_by_size(const Window& window) {
+  const SignedLinks pairs(window);
+  std::vector<Vertex> slots(window.instruments());
+  std::iota(slots.begin(), slots.end(), 0);
+  PairSums::Links links(PairSums::first_square(count_pieces(slots.size(), kBand)));
+  for (std::size_t tile = 0; tile < count_tiles(slots.size()); ++tile) {
+    pairs.before(piece<Vertex>(slots, tile, kTile), [&](Vertex column, std::uint64_t rows) {
+      for (; rows != 0; rows &= rows - 1) {
+        const Vertex row = tile * kTile + std::countr_zero(rows);
+        const std::size_t square = PairSums::first_square(row / kBand) + column / kBand;
+        links[square][row % kBand] |= 1U << column % kBand;
+      }
+    });
+  }
+  return links;
+}
+
 }  // namespace
 
 void ListGraph::prepare(const WindowPtr& last, const std::stop_token& stop) {
+  if (last->view().residual()) return;
   recent_.prepare(last, stop);
   if (!last->earlier()) return earlier_.reset();
   if (!earlier_) earlier_.emplace(crew_);
@@ -32,7 +54,7 @@ void ListGraph::prepare(const WindowPtr& last, const std::stop_token& stop) {
 }
 
 const Graph& ListGraph::close(const WindowPtr& window) {
-  PairSums::Links links = recent_.close(window);
+  PairSums::Links links = window->view().residual() ? link_by_size(*window) : recent_.close(window);
   if (window->earlier()) keep_new(links, window->earlier());
   graph_.grow(window->instruments());
   links_.resize(links.size());

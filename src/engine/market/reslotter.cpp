@@ -20,6 +20,32 @@ bool is_quiet_in(const PriceTable& book, const std::string& name) {
              recent_from_ns(book.sealed(), book.settings());
 }
 
+/// The residuals of `from` in the places that their instruments have in `to`.
+std::string move_residuals(const wire::Step& from, std::span<const SymbolId> from_slots,
+                           const wire::Step& to, std::span<const SymbolId> to_slots,
+                           const SymbolTable& symbols) {
+  const auto holders = [&](const wire::Step& step, std::span<const SymbolId> slots) {
+    std::vector<SymbolId> all(slots.begin(), slots.end());
+    for (const std::string& name : step.unslotted_symbols()) {
+      all.push_back(symbols.find(name).value_or(kVacant));
+    }
+    return all;
+  };
+  const std::vector<SymbolId> sources = holders(from, from_slots);
+  if (sources.size() != from.residuals().size()) {
+    throw Error("step {} does not have a residual for each of its returns", from.version());
+  }
+  std::string by_symbol(symbols.size(), '\0');
+  for (std::size_t i = 0; i < sources.size(); ++i) {
+    if (sources[i] != kVacant) by_symbol[index(sources[i])] = from.residuals()[i];
+  }
+  std::string moved;
+  for (const SymbolId holder : holders(to, to_slots)) {
+    moved.push_back(holder == kVacant ? '\0' : by_symbol[index(holder)]);
+  }
+  return moved;
+}
+
 }  // namespace
 
 wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& settings,
@@ -51,6 +77,9 @@ wire::Step Reslotter::apply(const wire::Step& stored, const wire::Settings& sett
   universe_.advance(step, moves, symbols_.names());
   follow_quiet(stored, moves);
   write_quiet(book, step);
+  if (!stored.residuals().empty()) {
+    step.set_residuals(move_residuals(stored, stored_slots_, step, universe_.slots(), symbols_));
+  }
   if (stored.left_out() > 0 &&
       settings.SerializeAsString() == stored.settings().SerializeAsString()) {
     step = keep_slots(stored);

@@ -7,6 +7,7 @@
 
 #include "graph/edge_set.hpp"
 #include "measure/kernel.hpp"
+#include "measure/signed_links.hpp"
 
 namespace comove {
 namespace {
@@ -42,6 +43,14 @@ void write_block(EdgeSetWriter& writer, BlockId block, Vertex slots, const Words
   }
 }
 
+/// As PairSketch::test_block(), in a residual view.
+void link_block(const SignedLinks& links, BlockId block, Vertex slots, Words& columns) {
+  std::vector<Vertex> rows;
+  for (Vertex i = 0; i < block.rows_before(slots); ++i) rows.push_back(block.row(i));
+  columns.assign(block.tiles(slots) * kTile, 0);
+  links.before(rows, [&](Vertex column, std::uint64_t linked) { columns[column] = linked; });
+}
+
 /// Has the crew `write` each block, and joins the pieces.
 std::string write_blocks(std::size_t blocks, Crew& crew,
                          const std::function<void(std::uint32_t, EdgeSetWriter&)>& write) {
@@ -58,7 +67,13 @@ wire::StripeUpdate Stripe::advance(WindowPtr window) {
   const WindowPtr before = std::exchange(window_, std::move(window));
   const Vertex slots = window_->instruments();
   edges_.resize(count_blocks(id_, slots));
-  recent_.begin(window_, *crew_);
+  std::optional<SignedLinks> signed_links;
+  if (window_->view().residual()) {
+    signed_links.emplace(*window_);
+    recent_ = PairSketch(id_);
+  } else {
+    recent_.begin(window_, *crew_);
+  }
   if (const WindowPtr& earlier = window_->earlier()) {
     (earlier_ ? *earlier_ : earlier_.emplace(id_)).begin(earlier, *crew_);
   } else {
@@ -68,7 +83,8 @@ wire::StripeUpdate Stripe::advance(WindowPtr window) {
   const auto write_flips = [&](std::uint32_t block, EdgeSetWriter& writer) {
     thread_local Words scratch;
     Words& words = scratch;
-    recent_.test_block(block, words);
+    signed_links ? link_block(*signed_links, {id_, block}, slots, words)
+                 : recent_.test_block(block, words);
     if (earlier_) keep_new(block, words);
     Words& edges = edges_[block];
     edges.resize(words.size());

@@ -7,6 +7,7 @@
 #include "view/add_capped.hpp"
 #include "view/fit.hpp"
 #include "view/robust.hpp"
+#include "view/sides.hpp"
 
 namespace comove {
 namespace {
@@ -37,6 +38,7 @@ Direction standardised(Direction series, const Direction& market) {
 }
 
 Direction standardised(const Window& window, Direction series) {
+  if (window.view().residual()) return normalised(std::move(series), 0);
   Direction market;
   market.reserve(window.length());
   for (const Place& place : window.places()) market.push_back(static_cast<double>(place.market));
@@ -66,10 +68,14 @@ Direction direction_of(const Window& window, Vertex v) {
 
 Direction mean_direction(const Window& window, std::span<const Vertex> members) {
   // Taking out the mean and the market is linear, so it is done once, to the sum.
+  std::vector<Vertex> falling;
+  if (window.view().residual()) falling = falling_side(window, members);
+  std::ranges::sort(falling);
   std::vector<double> weights;
   for (const Vertex v : members) {
     const double spread = loading(window, v).spread;
-    weights.push_back(spread == 0 ? 0 : 1 / spread);
+    const double sign = std::ranges::binary_search(falling, v) ? -1 : 1;
+    weights.push_back(spread == 0 ? 0 : sign / spread);
   }
   Direction sums;
   for (const Place& place : window.places()) {

@@ -120,6 +120,10 @@ std::uint64_t Window::clamped() const {
 std::string Window::notice(std::string more) const {
   std::vector<std::string> parts{wire::crowding_notice(*step_), standstill_notice(),
                                  std::move(more)};
+  if (view().residual() && step_->factors_from() == 0) {
+    parts.emplace_back(
+        "there are no factors yet: they are fitted from an earlier day's prices, or can be loaded");
+  }
   if (gaps_left_out_ > 0) {
     parts.push_back(
         fmt::format("moves may be wrong: {} changes of price across a pause did not fit the log",

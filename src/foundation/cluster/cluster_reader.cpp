@@ -56,6 +56,7 @@ void read_views(std::vector<TomlSection> sections, wire::Settings& settings) {
     view.set_name(section.text("name").value_or(defaults.name()));
     view.set_threshold_e4(defaults.threshold_e4());
     if (section.boolean("emerging").value_or(false)) wire::make_emerging(view);
+    if (section.boolean("residual").value_or(false)) wire::make_residual(view);
     view.set_threshold_e4(read_fraction(section, "threshold", view.threshold_e4()));
     view.set_window(section.integer("window", 2, wire::kMaxWindow).value_or(view.window()));
     view.set_robust(section.boolean("robust").value_or(view.robust()));

@@ -126,6 +126,7 @@ std::string format_settings(const wire::Settings& settings) {
     if (view.window() != 0) text += fmt::format("window = {}\n", view.window());
     if (view.robust() || view.emerging()) text += fmt::format("robust = {}\n", view.robust());
     if (view.emerging()) text += "emerging = true\n";
+    if (view.residual()) text += "residual = true\n";
   }
   return text;
 }

@@ -12,6 +12,9 @@
 namespace comove::wire {
 namespace {
 
+/// Each step multiplies all the pairs of such a view over its whole window.
+constexpr std::uint32_t kMaxResidualWindow = 120;
+
 void require_range(std::string_view what, std::int64_t value, std::int64_t low, std::int64_t high) {
   if (value < low || value > high) {
     throw Error("{} is {}, but must be from {} to {}", what, value, low, high);
@@ -76,6 +79,13 @@ void validate_shape(const View& view) {
   require_range("threshold, in ten-thousandths,", view.threshold_e4(), 1, 9999);
   require_range("horizon", view.horizon(), 1, kMaxHorizon);
   if (view.window() != 0) require_range("a view's window", view.window(), 2, kMaxWindow);
+  if (!view.residual()) return;
+  if (view.market_neutral() || view.robust() || view.emerging() || view.horizon() != 1) {
+    throw Error("a residual view cannot be market-neutral, robust or emerging, or have a horizon");
+  }
+  // At a lower threshold a clique need not have two sides.
+  require_range("a residual view's threshold, in ten-thousandths,", view.threshold_e4(), 5001, 9999);
+  require_range("a residual view's window", view.window(), 2, kMaxResidualWindow);
 }
 
 bool is_name(std::string_view name) {

@@ -12,6 +12,7 @@
 #include "screen/json.hpp"
 #include "wire/result.hpp"
 #include "wire/view.hpp"
+#include "wire/sides.hpp"
 
 namespace comove::documents {
 namespace {
@@ -74,7 +75,20 @@ json::object view_fields(const wire::View& view, const wire::Settings& settings)
           {"window", wire::window_of(view, settings)},
           {"robust", view.robust()},
           {"emerging", view.emerging()},
+          {"residual", view.residual()},
           {"break_ups", events::tells_break_ups(view, settings)}};
+}
+
+void add_sides(const wire::Group& group, FieldWriter& fields) {
+  std::vector<std::string_view> falling;
+  for (int i = 0; i < group.members_size(); ++i) {
+    if (wire::is_falling(group, i)) falling.emplace_back(group.members(i));
+  }
+  fields.add_texts("falling", falling);
+  if (std::ssize(falling) < group.members_size()) {
+    fields.add("rising_bp", rounded(group.rising_bp(), 2));
+  }
+  if (!falling.empty()) fields.add("falling_bp", rounded(group.falling_bp(), 2));
 }
 
 /// What is told of a result's graph.
@@ -138,6 +152,8 @@ void add_middle(const wire::Result& result, std::string& text) {
     if (result.market_neutral()) fields.add("market_neutral", true);
     if (result.robust()) fields.add("robust", true);
     if (result.emerging()) fields.add("emerging", true);
+    if (result.residual()) fields.add("residual", true);
+    if (result.factors_from() != 0) fields.add("factors_from", result.factors_from());
   }
   if (!result.notice().empty()) fields.add_text("notice", result.notice());
 }
@@ -234,6 +250,7 @@ screen::Listing listing_of(const wire::Result& result) {
       fields.add("mean_correlation", rounded(group.mean_correlation(), 4));
       fields.add("return_bp", rounded(group.return_bp(), 2));
       if (group.has_move_sd()) fields.add("move_sd", rounded(group.move_sd(), 2));
+      if (result.residual()) add_sides(group, fields);
       fields.add_texts("quiet", group.quiet());
       if (group.rests_on() != 0) fields.add("rests_on", group.rests_on());
       if (group.warming_up()) fields.add("warming_up", true);

@@ -47,18 +47,20 @@ bool read_names(const RequestBody& body, std::string_view key, Names& names) {
 ViewBody parse_view(std::string_view text) {
   const RequestBody body(text, "a view",
                          {"symbols", "threshold", "window", "horizon", "market_neutral", "robust",
-                          "emerging", "shares"},
+                          "emerging", "residual", "shares"},
                          R"({"symbols":["XOM","CVX","COP"]})");
   ViewBody parsed;
   wire::View& view = *parsed.list.mutable_view();
   if (read_flag(body, "emerging", false)) wire::make_emerging(view);
+  if (read_flag(body, "residual", false)) wire::make_residual(view);
+  const bool has_defaults = view.emerging() || view.residual();
   if (const json::value* threshold = body.find("threshold")) {
     if (!threshold->is_number()) throw Error("threshold must be a number, such as 0.5");
     view.set_threshold_e4(wire::parse_fraction("threshold", screen::compact(*threshold)));
   }
   view.set_window(read_steps(body, "window", 2, wire::kMaxWindow, view.window()));
-  parsed.list.set_states_threshold(view.emerging() && body.find("threshold") != nullptr);
-  parsed.list.set_states_window(view.emerging() && body.find("window") != nullptr);
+  parsed.list.set_states_threshold(has_defaults && body.find("threshold") != nullptr);
+  parsed.list.set_states_window(has_defaults && body.find("window") != nullptr);
   view.set_horizon(read_steps(body, "horizon", 1, wire::kMaxHorizon, 1));
   view.set_market_neutral(read_flag(body, "market_neutral", view.market_neutral()));
   view.set_robust(read_flag(body, "robust", view.robust()));
@@ -78,6 +80,7 @@ json::object describe_view(const wire::ListView& list, const wire::CatalogEntry&
   json::array inherited;
   wire::View unstated;
   if (list.view().emerging()) wire::make_emerging(unstated);
+  if (list.view().residual()) wire::make_residual(unstated);
   if (!list.states_threshold() && list.view().threshold_e4() == unstated.threshold_e4()) {
     inherited.emplace_back("threshold");
   }
