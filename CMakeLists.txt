@@ -8,8 +8,8 @@ include(cmake/Targets.cmake)
 
 # A library may link only those before it.
 comove_layer(foundation base wire catalog runtime cluster system)
-comove_layer(engine universe usual market graph view measure figures search groups arena events round
-  lists exposure)
+comove_layer(engine universe usual market graph view factors measure figures search groups arena
+  events round lists exposure)
 comove_layer(input files generator)
 comove_layer(clients client kafka feeding screen crowd replay)
 comove_layer(server users admission log objects farm documents risk

@@ -38,8 +38,8 @@ install(FILES ${raft_root}/share/doc/libraft-dev/copyright DESTINATION ${doc_dir
   RENAME libraft COMPONENT runtime)
 install(FILES ${rdkafka_root}/copyright DESTINATION ${doc_dir}/notices RENAME librdkafka
   COMPONENT runtime)
-foreach(library libabsl libboost1.81 libcli11 libfmt libhwy libprotobuf libspdlog libtomlplusplus
-    libxxhash)
+foreach(library libabsl libboost1.81 libcli11 libeigen3 libfmt libhwy libprotobuf libspdlog
+    libtomlplusplus libxxhash)
   install(FILES /usr/share/doc/${library}-dev/copyright DESTINATION ${doc_dir}/notices
     RENAME ${library} COMPONENT runtime)
 endforeach()

@@ -14,6 +14,7 @@ target_link_libraries(comove PRIVATE
   comove::cluster
   comove::crowd
   comove::documents
+  comove::factors
   comove::feeding
   comove::files
   comove::gateway

@@ -103,6 +103,7 @@ void run(const Options& options) {
   WindowPtr last;
   std::uint64_t slots = 1;
   const auto take = [&](const WindowPtr& window) {
+    if (window->view().residual()) throw Error("a residual view cannot be calibrated");
     const bool is_wanted = window->version() >= to_version(options.from);
     as_asked.take(window, is_wanted);
     longer.take(window, is_wanted);
@@ -135,8 +136,8 @@ void add_calibrate(CLI::App& app) {
       "calibrate", "Recommend a threshold and a horizon for a file or a cluster's log");
   options->past.add_to(command);
   options->past.include_all_returns(Calibrator::kLeadIn);
-  // These two are what it finds.
-  for (const char* flag : {"--threshold", "--horizon"})
+  // The first two are what it finds. It shuffles returns, which would leave no residuals.
+  for (const char* flag : {"--threshold", "--horizon", "--factors", "--residual"})
     command.remove_option(command.get_option(flag));
   command.add_option("--from", options->from, "The first version")->transform(second_or_time());
   command.add_option("--to", options->to, "The last version")->transform(second_or_time());

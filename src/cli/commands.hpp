@@ -14,6 +14,7 @@ void add_calibrate(CLI::App& app);
 void add_describe(CLI::App& app);
 void add_destinations(CLI::App& app);
 void add_export(CLI::App& app);
+void add_factors(CLI::App& app);
 void add_feed(CLI::App& app);
 void add_gateways(CLI::App& app);
 void add_gen(CLI::App& app);

@@ -35,6 +35,7 @@ int main(int argc, char** argv) try {
   comove::cli::add_describe(app);
   comove::cli::add_destinations(app);
   comove::cli::add_export(app);
+  comove::cli::add_factors(app);
   comove::cli::add_feed(app);
   comove::cli::add_gateways(app);
   comove::cli::add_gen(app);

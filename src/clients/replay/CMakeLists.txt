@@ -1,3 +1,4 @@
 comove_library(replay
   PUBLIC comove::client comove::measure comove::list_engine comove::market comove::system
-         Boost::headers)
+         Boost::headers
+  PRIVATE comove::factors)

@@ -18,6 +18,7 @@
 #include "usual/memory.hpp"
 #include "view/list_tape.hpp"
 #include "wire/settings.hpp"
+#include "replay/replayed_factors.hpp"
 
 namespace comove {
 namespace {
@@ -28,6 +29,7 @@ class Selector {
   Selector(const Selection& selection, const EachWindow& each)
       : selection_(selection), each_(each) {
     if (selection.has_every_mover) reslot();
+    if (selection.residual.value_or(false)) factors_.emplace(selection.factors);
     if (!selection.symbols.empty()) list_.emplace(selection.symbols);
   }
 
@@ -105,6 +107,7 @@ class Selector {
  private:
   void push(wire::Step& step, const PriceTable* book) {
     const wire::Settings settings = selection_.applied_to(step.settings());
+    if (factors_) factors_->apply(step, memory_.past());
     memory_.add(step);
     tape_.set_past(memory_.past());
     if (reslotter_) {
@@ -145,6 +148,7 @@ class Selector {
   bool is_refitted_ = false;
   std::optional<Reslotter> reslotter_;
   usual::Memory memory_;
+  std::optional<ReplayedFactors> factors_;
   Tape tape_;
   std::optional<ListTape> list_;
   std::optional<MarketReturns> market_;

@@ -10,6 +10,7 @@
 namespace comove {
 
 std::vector<double> time_of_day_weights(const Window& window) {
+  if (window.view().residual()) return {};  // Each step's residuals have the same size.
   const auto places = window.places();
   const auto newest = std::ranges::find_if(places.rbegin(), places.rend(),
                                            [](const Place& place) { return place.scale != 0; });
