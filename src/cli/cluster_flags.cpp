@@ -79,7 +79,9 @@ void ClusterFlags::add_to(CLI::App& group) {
       "--trading-time,!--no-trading-time", [this](std::int64_t given) { trading_time = given > 0; },
       "Leave steps in which the market is closed out of the window [on if the step is a day]");
   group.add_option("--view", views, "Add a view, or alter \"default\"; repeatable")
-      ->type_name("NAME[,threshold=X][,horizon=N][,window=N][,market_neutral][,robust]" "[,emerging][,residual]");
+      ->type_name(
+          "NAME[,threshold=X][,horizon=N][,window=N][,market_neutral][,robust]"
+          "[,emerging][,residual]");
   group.add_option("--line", lines, "A feed line to wait for from the start; repeatable")
       ->type_name("NAME");
   group.add_option("--names", names, "A CSV file of symbol,name,sector for the screen")

@@ -49,7 +49,9 @@ void add_window_exports(CLI::App& parent) {
       ->type_name("A,B,...")
       ->delimiter(',')
       ->allow_extra_args(false);
-  correlations.add_option("--min", options->least, "Only correlations of at least this; in a residual view, in size")
+  correlations
+      .add_option("--min", options->least,
+                  "Only correlations of at least this; in a residual view, in size")
       ->check(CLI::Range(-1.0, 1.0));
 }
 

@@ -20,7 +20,8 @@ constexpr double kLargest = 1e12;
 /// An empty cell is 0, as it is in a table of sectors.
 double number_in(std::string_view cell, std::string_view heading) {
   double value = 0;
-  if (!cell.empty() && (!absl::SimpleAtod(cell, &value) || !(std::abs(value) <= kLargest))) {
+  if (!cell.empty() &&
+      (!absl::SimpleAtod(std::string(cell), &value) || !(std::abs(value) <= kLargest))) {
     throw Error("{} is \"{}\", but must be a number within {:g} of 0", heading, cell, kLargest);
   }
   return value;
@@ -53,8 +54,10 @@ factors::Exposures read_row(Cells cells, const Cells& headings) {
 wire::FactorTable read_factors_file(const std::string& path) {
   const Row lines = rows_of(read_saved_text(path));
   Cells headings = lines.empty() ? Cells{} : cells_of(lines.front(), ",");
-  for (std::string& heading : headings) heading = absl::AsciiStrToLower(trimmed(heading));
-  if (std::ranges::count(headings, "symbol") != 1 || std::ranges::count(headings, "volatility") > 1) {
+  for (std::string& heading : headings)
+    heading = absl::AsciiStrToLower(std::string(trimmed(heading)));
+  if (std::ranges::count(headings, "symbol") != 1 ||
+      std::ranges::count(headings, "volatility") > 1) {
     throw Error("{} must start with a heading such as symbol,volatility,market,momentum", path);
   }
   std::vector<factors::Exposures> model;

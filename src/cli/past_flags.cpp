@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "catalog/list_view.hpp"
+#include "cli/factors_file.hpp"
 #include "cli/read_flags.hpp"
 #include "cli/saved_text.hpp"
 #include "client/blocking.hpp"
@@ -12,7 +13,6 @@
 #include "files/lists/symbol_list.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
-#include "cli/factors_file.hpp"
 
 namespace comove::cli {
 namespace {
@@ -61,7 +61,8 @@ void PastFlags::add_to(CLI::App& command) {
   switch_on("--residual", selection_.residual,
             "Links of either sign in what common factors leave; brings a window and a threshold");
   setting("--factors", factors_file_, "Your own factors for that, in place of fitted ones")
-      ->type_name("FILE")->needs("--residual");
+      ->type_name("FILE")
+      ->needs("--residual");
   switch_on(
       "--trading-time,!--no-trading-time", selection_.trading_time,
       "Leave steps in which the market is closed out of the window [on if the step is a day]");
@@ -112,7 +113,8 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
   selection.to = to;
   selection.on_market = std::move(on_market);
   if (threshold_) selection.threshold_e4 = wire::parse_fraction("--threshold", *threshold_);
-  if (!factors_file_.empty()) selection.factors = read_factors_file(factors_file_).SerializeAsString();
+  if (!factors_file_.empty())
+    selection.factors = read_factors_file(factors_file_).SerializeAsString();
   if (selection.residual && selection.factors.empty()) selection.recalls_past = true;
   if (!cluster_.empty()) {
     const Cluster cluster = load_cluster(cluster_);

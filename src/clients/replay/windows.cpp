@@ -14,11 +14,11 @@
 #include "lists/cost.hpp"
 #include "market/reslotter.hpp"
 #include "market/stepper.hpp"
+#include "replay/replayed_factors.hpp"
 #include "system/system_env.hpp"
 #include "usual/memory.hpp"
 #include "view/list_tape.hpp"
 #include "wire/settings.hpp"
-#include "replay/replayed_factors.hpp"
 
 namespace comove {
 namespace {

@@ -42,8 +42,9 @@ Bundles link_by_size(const Window& window, Crew& crew) {
   std::iota(slots.begin(), slots.end(), 0);
   Bundles bundles(count_tiles(slots.size()));
   crew.for_each(bundles.size(), [&](std::size_t tile) {
-    pairs.after(piece<Vertex>(slots, tile, kTile),
-                [&](Vertex slot, std::uint64_t rows) { bundles[tile].push_back({slot, rows}); });
+    pairs.after(piece<Vertex>(slots, tile, kTile), [&](Vertex slot, std::uint64_t rows) {
+      bundles[tile].push_back({slot, rows});
+    });
   });
   return bundles;
 }

@@ -321,8 +321,8 @@ void state_events(wire::Result& result, const wire::Result& previous,
   const std::uint32_t known = std::min(first % kHasDonors, kSpell);
   result.add_spells(kHasDonors + known + 1);
   if (result.emerging() || result.residual()) {
-return follow_crowds(result, groups, read_crowds(numbers), known > 0);
-}
+    return follow_crowds(result, groups, read_crowds(numbers), known > 0);
+  }
   follow_groups(result, Past(previous, shared, numbers, first >= kHasDonors), known);
 }
 

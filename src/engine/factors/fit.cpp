@@ -162,7 +162,8 @@ std::vector<Index> find_originals(const Matrix& residuals) {
     vectorised([&, own, others = std::span(kept_signs)] {
       for (std::size_t k = 0; k < others.size(); ++k) {
         int differing = 0;
-        for (std::size_t w = 0; w < own.size(); ++w) differing += std::popcount(own[w] ^ others[k][w]);
+        for (std::size_t w = 0; w < own.size(); ++w)
+          differing += std::popcount(own[w] ^ others[k][w]);
         if (std::abs(differing - kSignBits / 2) >= kLeastSignExcess) alike.push_back(kept[k]);
       }
     });
@@ -184,7 +185,8 @@ std::vector<std::uint32_t> weights_for(std::span<const float> sizes) {
   const double median = sorted[sorted.size() / 2];
   std::vector<std::uint32_t> weights;
   for (const float size : sizes) {
-    weights.push_back(std::lround(std::clamp<double>(kMedianWeight * median / size, 1, kMaxWeight)));
+    weights.push_back(
+        std::lround(std::clamp<double>(kMedianWeight * median / size, 1, kMaxWeight)));
   }
   return weights;
 }

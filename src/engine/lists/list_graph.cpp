@@ -7,8 +7,8 @@
 #include <numeric>
 #include <utility>
 
-#include "view/digest.hpp"
 #include "measure/signed_links.hpp"
+#include "view/digest.hpp"
 
 namespace comove::lists {
 namespace {

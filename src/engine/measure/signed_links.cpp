@@ -128,7 +128,8 @@ void SignedLinks::scan(std::span<const Vertex> rows, bool is_before, Visit visit
   for (std::size_t at = is_before ? 0 : place_of(rows.front()); at < end; at += 2) {
     Line<float> sums[2];
     std::uint64_t near[2];
-    HWY_DYNAMIC_DISPATCH(multiply_two)(packed, row_bars, &series_[at * length_], &bars_[at], sums, near);
+    HWY_DYNAMIC_DISPATCH(multiply_two)
+    (packed, row_bars, &series_[at * length_], &bars_[at], sums, near);
     settle(at, sums[0], near[0]);
     if (at + 1 < end) settle(at + 1, sums[1], near[1]);
   }

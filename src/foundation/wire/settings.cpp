@@ -84,7 +84,8 @@ void validate_shape(const View& view) {
     throw Error("a residual view cannot be market-neutral, robust or emerging, or have a horizon");
   }
   // At a lower threshold a clique need not have two sides.
-  require_range("a residual view's threshold, in ten-thousandths,", view.threshold_e4(), 5001, 9999);
+  require_range("a residual view's threshold, in ten-thousandths,", view.threshold_e4(), 5001,
+                9999);
   require_range("a residual view's window", view.window(), 2, kMaxResidualWindow);
 }
 

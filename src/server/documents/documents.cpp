@@ -11,8 +11,8 @@
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
 #include "wire/result.hpp"
-#include "wire/view.hpp"
 #include "wire/sides.hpp"
+#include "wire/view.hpp"
 
 namespace comove::documents {
 namespace {
