@@ -82,7 +82,10 @@ class Series:
     @cached_property
     def units(self):
         """By symbol, columns whose dot products are the view's correlations."""
-        return _units(self.x, self.market * self.view.market_neutral)
+        return self.units_of(self.x, self.market * self.view.market_neutral)
+
+    def units_of(self, series, market):
+        return _units(series, market)
 
     def mean_correlation(self, members):
         return _mean_over_pairs(self.units[:, members])
@@ -130,7 +133,7 @@ class Series:
         for width, least_share, kept_share, after in tried:
             last = int(np.convolve(loudness, np.ones(width - after))[:self.size].argmax()) + after
             out = range(max(0, last - width + 1), min(last + 1, self.size))
-            units = _units(np.delete(self.x[:, members], out, 0), np.delete(market, out))
+            units = self.units_of(np.delete(self.x[:, members], out, 0), np.delete(market, out))
             bound = min(self.view.threshold, kept_share * mean)
             is_loud = loudness[out].sum() >= (least_share - slack) * loudness.sum()
             if is_loud and _mean_over_pairs(units) < bound + slack:

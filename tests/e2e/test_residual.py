@@ -1,0 +1,215 @@
+"""The view of unwinds, in a replay and in a cluster, against the reference."""
+
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pytest
+from e2e.test_list_view_api import ask, get, put
+from reference import Rules, read_returns
+from reference.residuals import ResidualWindow, Table
+
+from support import LocalCluster, comove, json_lines, wait_for
+from support.made_market import names_of, write_quotes
+
+NAMES, SECTORS, DAYS, MINUTES = 100, 4, 3, 130
+OPEN = 1_700_000_040
+RULES = Rules(step=60)
+SYMBOLS = names_of(NAMES)
+LONGS, SHORTS = SYMBOLS[10:16], SYMBOLS[16:22]
+FLAGS = ["--step", 60, "--searchers", 1, "--view", "unwinds,residual"]
+REPLAY = ["replay", "--json", "--effort", 0.05]
+
+
+def version_at(day: int, minute: int) -> int:
+    return OPEN + 86_400 * day + 60 * (minute + 1)
+
+
+LAST = version_at(DAYS - 1, MINUTES - 1)
+UNWOUND = version_at(DAYS - 1, 79)
+TODAY = range(version_at(DAYS - 1, 0), LAST + 1, 60)
+
+
+def exposures() -> pd.DataFrame:
+    """The market, and sectors that add up to a constant."""
+    frame = pd.DataFrame(np.eye(SECTORS)[np.arange(NAMES) % SECTORS], SYMBOLS).add_prefix("sector")
+    return frame.assign(market=np.linspace(0.5, 1.5, NAMES), country=1).rename_axis("symbol")
+
+
+@pytest.fixture(scope="module")
+def market(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Loud mornings, still prices, a thin name, two classes of a share, and one unwind."""
+    random = np.random.default_rng(5)
+    steps = DAYS * MINUTES
+    own = random.standard_normal((steps, NAMES))
+    own[:, 1] = own[:, 5] + 0.3 * own[:, 1]
+    unwind = random.normal(1, 1.5, (20, 1))
+    own[-70:-50, 10:16] -= unwind
+    own[-70:-50, 16:22] += unwind
+    returns = own + 1.5 * random.standard_normal((steps, SECTORS + 2)) @ exposures().to_numpy().T
+    returns *= np.tile(1 + 4 * np.exp(-np.arange(MINUTES) / 15), DAYS)[:, None]
+    still = random.random(returns.shape) < np.where(np.arange(NAMES) == 0, 0.5, 0.03)
+    still[-70:-50, 10:22] = False
+    times = [version_at(day, minute) - 60 for day in range(DAYS) for minute in range(MINUTES)]
+    prices = pd.DataFrame(100 * np.exp(3e-4 * (returns * ~still).cumsum(0)), times, SYMBOLS)
+    return write_quotes(tmp_path_factory.mktemp("market") / "quotes.csv", prices)
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """It also has symbols that the market lacks."""
+    path = tmp_path_factory.mktemp("model") / "model.csv"
+    both = pd.concat([exposures(), exposures().rename("X{}".format)])
+    both.assign(volatility=np.linspace(0.2, 0.3, len(both))).to_csv(path)
+    return path
+
+
+def results_of(output: str) -> dict[int, dict]:
+    return {each["version"]: each for each in json_lines(output) if each["type"] == "result"}
+
+
+def digests(results: dict[int, dict]) -> dict[int, str]:
+    return {version: result["digest"] for version, result in results.items()}
+
+
+def history(cluster: LocalCluster, view: str) -> dict[int, dict]:
+    def whole(version: int) -> dict | None:
+        status, body = cluster.get(f"/v1/results/{version}?view={view}")
+        return json.loads(body) if status == 200 and "digest" in json.loads(body) else None
+
+    return {version: wait_for(lambda version=version: whole(version)) for version in TODAY}
+
+
+def assert_is_the_unwind(result: dict) -> None:
+    group = result["groups"][0]
+    assert len(group["members"]) >= 9 and set(group["members"]) <= {*LONGS, *SHORTS}
+    assert group["falling"] == [name for name in group["members"] if name in LONGS]
+    assert group["falling_bp"] < group["rising_bp"]
+
+
+def test_only_a_residual_view_sees_both_sides_as_one_group(market: Path) -> None:
+    results = results_of(comove(*REPLAY, market, "--step", 60, "--residual").stdout)
+    assert_is_the_unwind(results[UNWOUND])
+    assert "no factors yet" in results[version_at(0, 50)]["notice"]
+    assert results[version_at(1, 0)].get("factors_from") is None
+    assert results[UNWOUND]["factors_from"] == version_at(2, 1)
+    calm = [result for version, result in results.items() if version < UNWOUND - 20 * 60]
+    assert max(len(group["members"]) for each in calm for group in each["groups"]) < 5
+    assert [event["kind"] for each in results.values() for event in each["events"]] == ["formed"]
+
+    at = ["--step", 60, "--from", UNWOUND, "--to", UNWOUND]
+    for group in results_of(comove(*REPLAY, market, *at, "--emerging").stdout)[UNWOUND]["groups"]:
+        assert not ({*group["members"]} & {*LONGS} and {*group["members"]} & {*SHORTS})
+    text = comove("replay", market, *at, "--residual").stdout
+    assert "rising: S01" in text and "falling: S01" in text
+    alerts = comove(*REPLAY, market, "--step", 60, "--residual", "--rule",
+                    '{"when":"crowd","size":5}').stdout
+    assert json_lines(alerts)
+    for alert in json_lines(alerts):
+        assert UNWOUND - 20 * 60 < alert["version"] <= UNWOUND
+
+
+def test_a_cluster_has_the_windows_of_the_file_and_keeps_them(tmp_path: Path, market: Path) -> None:
+    returns = read_returns(market, RULES)
+    listed = SYMBOLS[5:60]
+    of_file = results_of(comove(*REPLAY, market, "--step", 60, "--residual").stdout)
+    with LocalCluster(tmp_path, *FLAGS) as cluster:
+        cluster.run("views", "list")
+        assert put(cluster, "desk", listed, residual=True)["inherited"] == ["threshold", "window"]
+        cluster.run("feed", market)
+        assert "fitted on 2 days" in cluster.run("factors", "show").stdout
+        table = Table.from_csv(cluster.run("factors", "show", "--csv").stdout)
+        assert len({"S001", "S005"} & table.rows.keys()) == 1 and "S000" not in table.rows
+        assert len(table.rows) == NAMES - 2
+
+        whole, desk = history(cluster, "unwinds"), history(cluster, "desk")
+        assert digests(whole) == digests({version: of_file[version] for version in TODAY})
+        tables = {version_at(DAYS - 1, 1): table}
+        for version in TODAY[::3]:
+            ResidualWindow(returns, version, tables).check(whole[version])
+            ResidualWindow(returns, version, tables).check(of_file[version])
+            of_list = ResidualWindow(returns, version, tables, symbols=listed)
+            of_list.check(desk[version])
+        assert_is_the_unwind(whole[UNWOUND])
+        assert_is_the_unwind(desk[UNWOUND])
+        check_detail(cluster, whole[UNWOUND], ResidualWindow(returns, UNWOUND, tables))
+
+        wiped = cluster.nodes("gateway")[0]["data"]
+        cluster.stop()
+        shutil.rmtree(wiped)
+        cluster.start()
+        assert digests(history(cluster, "unwinds")) == digests(whole)
+        for flags in (["--view", "unwinds"], ["--residual"]):
+            assert digests(results_of(cluster.run(*REPLAY, *flags).stdout)) == digests(of_file)
+        at = ["--from", UNWOUND, "--to", UNWOUND]
+        for flags, expected in ((["--view", "desk"], desk), (["--residual"], whole),
+                                (["--view", "unwinds", "--min-moves", 19], whole)):
+            replayed = results_of(cluster.run(*REPLAY, *flags, *at).stdout)
+            assert replayed[UNWOUND]["digest"] == expected[UNWOUND]["digest"], flags
+        graph = cluster.run("export", "graph", "--view", "unwinds", "--at", UNWOUND).stdout
+        assert f"c digest {whole[UNWOUND]['digest']}" in graph
+
+
+def check_detail(cluster: LocalCluster, result: dict, window: ResidualWindow) -> None:
+    group = result["groups"][0]
+    members = window.columns(group["members"])
+    detail = get(cluster, f"/v1/results/{UNWOUND}/groups/{group['id']}?view=unwinds")
+    units = window.units[:, members]
+    assert np.allclose(detail["correlations"], units.T @ units, atol=1e-4)
+
+    window.x[:, window.falling(members)] *= -1
+    expected = window.correlations_with(members)
+    related = get(cluster, f"/v1/related?view=unwinds&version={UNWOUND}&group={group['id']}")
+    for each in related["with"][:3] + related["against"][:3]:
+        column = window.column[each["symbol"]]
+        assert not window.moved[column] or abs(each["correlation"] - expected[column]) < 1e-3
+
+
+def test_a_firms_own_table_applies_until_it_is_dropped(tmp_path: Path, market: Path,
+                                                       model: Path) -> None:
+    returns = read_returns(market, RULES)
+    own = results_of(comove(*REPLAY, market, "--step", 60, "--residual", "--factors", model).stdout)
+    assert_is_the_unwind(own[UNWOUND])
+    assert own[version_at(0, 50)]["edges"] > 0
+    with LocalCluster(tmp_path, "--step", 60, "--searchers", 1) as cluster:
+        assert "no view is residual" in cluster.run("factors", "show").stdout
+        loaded = cluster.run("factors", "load", model).stdout
+        assert loaded.startswith(f"{SECTORS + 1} factors of {2 * NAMES} symbols, loaded")
+        assert cluster.run("factors", "load", model).stdout == loaded
+        cluster.run("views", "create", "all", "--symbols", ",".join(SYMBOLS), "--residual")
+        cluster.run("feed", market)
+        live = history(cluster, "all")
+        assert digests(live) == digests({version: own[version] for version in TODAY})
+        tables = {0: Table.from_csv(cluster.run("factors", "show", "--csv").stdout)}
+        for version in TODAY[::5]:
+            ResidualWindow(returns, version, tables).check(live[version])
+
+        cluster.run("factors", "drop")
+        more = pd.DataFrame(100.0, [LAST, LAST + 60], SYMBOLS)
+        cluster.run("feed", write_quotes(tmp_path / "more.csv", more))
+        wait_for(lambda: "fitted on 2 days" in cluster.run("factors", "show").stdout)
+        assert digests(history(cluster, "all")) == digests(live)
+
+        for fields in ({"threshold": 0.5}, {"window": 121}, {"robust": True}, {"horizon": 2}):
+            body = {"symbols": SYMBOLS, "residual": True, **fields}
+            status, answer, _ = ask(cluster, "PUT", "/v1/views/bad", body)
+            assert status == 400 and "residual view" in str(answer)
+
+
+@pytest.mark.parametrize("text, reason", [
+    ("", "must start with a heading"),
+    ("symbol,volatility\nA,1\n", "1 to 100 factors"),
+    ("symbol,market\nA,1\n", "7 to 131072 symbols"),
+    ("symbol,market\nA,1\nB,nan\n", "line 3: market is \"nan\""),
+    ("symbol,market\nA,1,2\n", "line 2: it has 3 cells"),
+    ("symbol,volatility,market\nA,0,1\n", "volatility must be above 0"),
+    ("symbol,market\nA,1\nA,2\n", "A comes twice"),
+    ("symbol,market\n" + "".join(f"{name},0\n" for name in SYMBOLS), "every exposure is 0"),
+])
+def test_a_bad_model_is_refused(tmp_path: Path, market: Path, text: str, reason: str) -> None:
+    (tmp_path / "model.csv").write_text(text)
+    refused = comove("replay", market, "--residual", "--factors", tmp_path / "model.csv",
+                     check=False)
+    assert refused.returncode != 0 and reason in refused.stderr
