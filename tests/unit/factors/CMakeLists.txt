@@ -1,0 +1,1 @@
+comove_test(factors comove::factors comove::list_engine comove::market hwy::hwy)
