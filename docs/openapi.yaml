@@ -483,6 +483,7 @@ paths:
                 market_neutral: { type: boolean }
                 robust: { type: boolean }
                 emerging: { type: boolean }
+                residual: { type: boolean }
                 shares: { $ref: "#/components/schemas/Names" }
       responses:
         "200": { $ref: "#/components/responses/ListView" }
@@ -832,6 +833,7 @@ components:
         market_neutral: { type: boolean }
         robust: { type: boolean }
         emerging: { type: boolean }
+        residual: { type: boolean }
         break_ups: { type: boolean }
         inherited: { $ref: "#/components/schemas/Names" }
         stated_flags: { $ref: "#/components/schemas/Names" }
@@ -853,6 +855,9 @@ components:
         mean_correlation: { type: number }
         return_bp: { type: number }
         move_sd: { type: number }
+        falling: { $ref: "#/components/schemas/Names" }
+        rising_bp: { type: number }
+        falling_bp: { type: number }
         quiet: { $ref: "#/components/schemas/Names" }
         rests_on: { $ref: "#/components/schemas/Version" }
         warming_up: { type: boolean }
@@ -893,6 +898,8 @@ components:
         market_neutral: { const: true }
         robust: { const: true }
         emerging: { const: true }
+        residual: { const: true }
+        factors_from: { $ref: "#/components/schemas/Version" }
         late_quotes: { type: object, additionalProperties: { type: integer } }
         lines:
           type: array
@@ -1009,6 +1016,7 @@ components:
               window: { type: integer, description: Steps. }
               robust: { type: boolean }
               emerging: { type: boolean }
+              residual: { type: boolean }
               break_ups: { type: boolean, description: Whether the view raises broke_up. }
     Range:
       type: object

@@ -15,6 +15,10 @@ class Group:
     rests_on: int | None = None
     warming_up: bool = False
     move_sd: float | None = None
+    falling: list[str] | None = None
+    """Only in a residual view: the members on the side that fell. Then each side's move."""
+    rising_bp: float | None = None
+    falling_bp: float | None = None
 
 
 @dataclass(frozen=True)
@@ -72,6 +76,8 @@ class Groups:
     proven: bool | None = None
     unknown_symbols: list[str] = field(default_factory=list)
     unknown_count: int = 0
+    factors_from: int | None = None
+    """In a residual view, the first version of the factors that are in force."""
 
 
 @dataclass(frozen=True, kw_only=True)

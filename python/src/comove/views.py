@@ -37,6 +37,7 @@ class ListView:
     shares: list[str]
     symbols: list[str] = field(default_factory=list, repr=False)
     """Empty in what `Views.find` gives."""
+    residual: bool = False
 
 
 class Views(Client):
@@ -73,12 +74,13 @@ class Views(Client):
         self, name: str, symbols: Symbols, *, threshold: float | None = None,
         window: int | None = None, horizon: int | None = None, market_neutral: bool | None = None,
         robust: bool | None = None, emerging: bool | None = None, share: str | Iterable[str] = (),
-        column: str | int | None = None,
+        column: str | int | None = None, residual: bool | None = None,
     ) -> ListView:
         """Refuses a name that you have given to another definition. `column` is that of a table's
         symbols, as its heading or a number from 1."""
         body = _named(threshold=threshold, window=window, horizon=horizon, robust=robust,
-                      market_neutral=market_neutral, emerging=emerging, shares=_words(share))
+                      market_neutral=market_neutral, emerging=emerging, residual=residual,
+                      shares=_words(share))
         try:
             with self._publishers() as publishers:
                 body["symbols"] = symbols_of(symbols, publishers, column)
@@ -93,7 +95,7 @@ class Views(Client):
         self, name: str, symbols: Symbols | None = None, *, add: Symbols = (), remove: Symbols = (),
         threshold: float | None = None, window: int | None = None, horizon: int | None = None,
         market_neutral: bool | None = None, robust: bool | None = None,
-        emerging: bool | None = None, share: str | Iterable[str] = (),
+        emerging: bool | None = None, residual: bool | None = None, share: str | Iterable[str] = (),
         unshare: str | Iterable[str] = (), column: str | int | None = None,
         inherit: Literal["threshold", "window"] | Iterable[Literal["threshold", "window"]] = (),
     ) -> ListView:
@@ -102,7 +104,8 @@ class Views(Client):
         `inherit` names the fields that are to follow the cluster's settings again.
         """
         named = _named(threshold=threshold, window=window, horizon=horizon,
-                       market_neutral=market_neutral, robust=robust, emerging=emerging)
+                       market_neutral=market_neutral, robust=robust, emerging=emerging,
+                       residual=residual)
         shares, inherited = _words(share), _words(inherit)
         if not set(inherited) <= {"threshold", "window"}:
             raise ValueError(f"only threshold and window can be inherited, not {inherited}")
@@ -189,7 +192,7 @@ def _holder(share: str) -> str:
 
 def _body_of(view: Document, inherited: list[str]) -> Document:
     """What defines the view as it is, without the defaults that it has only inherited."""
-    own = {"symbols", "threshold", "window", "horizon", "emerging"}
+    own = {"symbols", "threshold", "window", "horizon", "emerging"} | ({"residual"} & view.keys())
     # An emerging view has these by default, and any other has not.
     own |= {flag for flag in ("market_neutral", "robust") if view[flag] != view["emerging"]}
     own.update(view.get("stated_flags", []))

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "arena/chooser.hpp"
+#include "base/error.hpp"
 #include "graph/edge_set.hpp"
 #include "lists/list_graph.hpp"
 #include "market/reslotter.hpp"
@@ -70,7 +71,7 @@ Pairs edges_of(const Graph& graph) {
   Pairs pairs;
   for (Vertex a = 0; a < graph.size(); ++a) {
     for (Vertex b = 0; b < a; ++b) {
-      if (graph.has_edge(a, b)) pairs.emplace(a, b);
+      if (graph.adjacent(a, b)) pairs.emplace(a, b);
     }
   }
   return pairs;
@@ -108,7 +109,7 @@ void expect_maximal_with_two_sides(const Window& window, const Groups& groups, c
 TEST(SignedGraph, IsTheSameForStripesListsAndJudgesOnEveryProcessor) {
   for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
-    for (const auto [length, slots] : {std::pair{20U, 131U}, {7U, 64U}, {120U, 67U}}) {
+    for (const auto& [length, slots] : {std::pair{20U, 131U}, {7U, 64U}, {120U, 67U}}) {
       Random random(length);
       Steps steps{residual_settings(length, 5800)};
       std::vector<std::string> symbols;
@@ -137,7 +138,7 @@ TEST(SignedGraph, IsTheSameForStripesListsAndJudgesOnEveryProcessor) {
 
 TEST(SignedGraph, HasAPairThatIsExactlyAtTheThreshold) {
   // The first has a correlation of 0.96 with the second, and of -0.96 with the third.
-  for (const auto [threshold_e4, edges] : {std::pair{9600U, 3U}, {9601U, 1U}}) {
+  for (const auto& [threshold_e4, edges] : {std::pair{9600U, 3U}, {9601U, 1U}}) {
     Steps steps{residual_settings(2, threshold_e4)};
     Tape tape;
     tape.push(with_residuals(steps, {90, 120, -4}));
