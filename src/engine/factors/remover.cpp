@@ -1,6 +1,7 @@
 #include "factors/remover.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cstdlib>
 #include <utility>
 
@@ -24,6 +25,37 @@ constexpr int kSweeps = 16;
 /// The median size of a step's residuals, and their cap, which is three deviations.
 constexpr std::int64_t kMedianSize = 27;
 constexpr std::int64_t kCap = 120;
+/// So many rows stay in the nearest cache, and their products with loadings add up within 31 bits.
+constexpr std::size_t kBlock = 2048;
+
+std::int64_t dot(std::span<const std::int16_t> values, const std::int8_t* loadings) {
+  return vectorised([=] {
+    std::int64_t total = 0;
+    for (std::size_t first = 0; first < values.size(); first += kBlock) {
+      const std::size_t end = std::min(first + kBlock, values.size());
+      std::int32_t sum = 0;
+      for (std::size_t i = first; i < end; ++i) sum += values[i] * std::int16_t{loadings[i]};
+      total += sum;
+    }
+    return total;
+  });
+}
+
+/// The smaller of two middle ones. Counting them in bins first spares most comparisons, whose
+/// branches would be guessed wrong.
+std::int64_t median_of(std::vector<std::int64_t> sizes) {
+  const auto bin_of = [](std::int64_t size) {
+    return std::bit_cast<std::uint32_t>(static_cast<float>(size)) >> 19;
+  };
+  std::vector<std::int32_t> counts(1 << 12);
+  for (const std::int64_t size : sizes) ++counts[bin_of(size)];
+  std::ptrdiff_t rank = (std::ssize(sizes) - 1) / 2;
+  std::uint32_t bin = 0;
+  while (rank >= counts[bin]) rank -= counts[bin++];
+  std::erase_if(sizes, [&](std::int64_t size) { return bin_of(size) != bin; });
+  std::ranges::nth_element(sizes, sizes.begin() + rank);
+  return sizes[rank];
+}
 
 }  // namespace
 
@@ -34,6 +66,9 @@ Remover::Remover(TablePtr table, Version from, std::span<const std::string> hold
       is_counted_(table_->symbols_size()) {
   rows_.reserve(table_->symbols_size());
   for (Row row = 0; row < table_->symbols_size(); ++row) rows_.emplace(table_->symbols(row), row);
+  for (std::uint32_t k = 0; k < table_->factors(); ++k) {
+    for (Row row = 0; row < table_->symbols_size(); ++row) columns_.push_back(loadings_of(row)[k]);
+  }
   for (const std::string& holder : holders) slot_rows_.push_back(row_of(holder));
 }
 
@@ -100,32 +135,50 @@ void Remover::scale_movers() {
 void Remover::update_products() {
   std::vector<std::int8_t> moves(is_counted_.size());
   for (const Mover& mover : movers_) moves[mover.row] = 1;
-  vectorised([&, size = std::size_t{table_->factors()}, products = products_.data()] {
-    for (Row row = 0; row < std::ssize(moves); ++row) {
-      const int sign = moves[row] - is_counted_[row];
-      if (sign == 0) continue;
-      const std::int8_t* const loadings = loadings_of(row);
-      for (std::size_t j = 0; j < size; ++j) {
-        const int own = sign * loadings[j];
-        for (std::size_t k = 0; k < size; ++k) products[j * size + k] += own * loadings[k];
-      }
+  std::vector<Row> changed(moves.size());
+  std::size_t changes = 0;
+  for (Row row = 0; row < std::ssize(moves); ++row) {
+    changed[changes] = row;
+    changes += moves[row] != is_counted_[row] ? 1 : 0;
+  }
+  const std::size_t size = table_->factors();
+  std::vector<std::int8_t> loadings(size * changes);
+  for (std::size_t i = 0; i < changes; ++i) {
+    const std::int8_t* const own = loadings_of(changed[i]);
+    for (std::size_t k = 0; k < size; ++k) loadings[k * changes + i] = own[k];
+  }
+  std::vector<std::int16_t> with_signs(changes);
+  for (std::size_t j = 0; j < size; ++j) {
+    for (std::size_t i = 0; i < changes; ++i) {
+      with_signs[i] =
+          static_cast<std::int16_t>((2 * moves[changed[i]] - 1) * loadings[j * changes + i]);
     }
-  });
+    for (std::size_t k = 0; k <= j; ++k) {
+      products_[j * size + k] += dot(with_signs, loadings.data() + k * changes);
+      products_[k * size + j] = products_[j * size + k];
+    }
+  }
   is_counted_ = std::move(moves);
+}
+
+/// By factor: the sum of its loadings times the movers' values, as far as those count.
+std::vector<std::int64_t> Remover::correlate() const {
+  const std::size_t rows = is_counted_.size();
+  std::vector<std::int16_t> counted(rows);
+  for (const Mover& mover : movers_) {
+    counted[mover.row] =
+        static_cast<std::int16_t>(std::clamp(mover.value, -kMostCounted, kMostCounted));
+  }
+  std::vector<std::int64_t> sums(table_->factors());
+  for (std::size_t k = 0; k < sums.size(); ++k) sums[k] = dot(counted, &columns_[k * rows]);
+  return sums;
 }
 
 /// Least squares over the movers, by Gauss and Seidel's method. It needs no factor to be
 /// independent of the others, as one for a sector is not while none of its names move.
 std::vector<std::int64_t> Remover::estimate_factors() const {
   const std::size_t size = table_->factors();
-  std::vector<std::int64_t> sums(size);
-  vectorised([&, size, out = sums.data()] {
-    for (const Mover& mover : movers_) {
-      const auto counted = static_cast<int>(std::clamp(mover.value, -kMostCounted, kMostCounted));
-      const std::int8_t* const loadings = loadings_of(mover.row);
-      for (std::size_t k = 0; k < size; ++k) out[k] += std::int64_t{counted} * loadings[k];
-    }
-  });
+  const std::vector<std::int64_t> sums = correlate();
   std::vector<std::int64_t> factors(size);
   for (int sweep = 0; sweep < kSweeps; ++sweep) {
     for (std::size_t j = 0; j < size; ++j) {
@@ -139,14 +192,22 @@ std::vector<std::int64_t> Remover::estimate_factors() const {
 }
 
 void Remover::subtract(std::span<const std::int64_t> factors) {
-  vectorised([&, factors] {
-    for (Mover& mover : movers_) {
-      const std::int8_t* const loadings = loadings_of(mover.row);
-      std::int64_t left = mover.value * kFine;
-      for (std::size_t k = 0; k < factors.size(); ++k) left -= loadings[k] * factors[k];
-      mover.value = left / kResidualDivisor * table_->gains(mover.row);
+  // These are whole numbers of under 2^53, so doubles hold them exactly.
+  const std::size_t rows = is_counted_.size();
+  std::vector<double> explained(rows);
+  for (std::size_t first = 0; first < rows; first += kBlock) {
+    for (std::size_t k = 0; k < factors.size(); ++k) {
+      vectorised([size = std::min(kBlock, rows - first), out = &explained[first],
+                  loadings = &columns_[k * rows + first],
+                  factor = static_cast<double>(factors[k])] {
+        for (std::size_t i = 0; i < size; ++i) out[i] += loadings[i] * factor;
+      });
     }
-  });
+  }
+  for (Mover& mover : movers_) {
+    const std::int64_t left = mover.value * kFine - static_cast<std::int64_t>(explained[mover.row]);
+    mover.value = left / kResidualDivisor * table_->gains(mover.row);
+  }
 }
 
 /// Every step gets the same median size, so that no time of day outweighs another.
@@ -154,9 +215,7 @@ void Remover::write(std::string& residuals) const {
   std::vector<std::int64_t> sizes;
   sizes.reserve(movers_.size());
   for (const Mover& mover : movers_) sizes.push_back(std::abs(mover.value));
-  const auto middle = sizes.begin() + (std::ssize(sizes) - 1) / 2;
-  std::ranges::nth_element(sizes, middle);
-  const std::int64_t median = std::max<std::int64_t>(*middle, 1);
+  const std::int64_t median = std::max<std::int64_t>(median_of(std::move(sizes)), 1);
   for (const Mover& mover : movers_) {
     const std::int64_t rounded = (2 * kMedianSize * std::abs(mover.value) + median) / (2 * median);
     const std::int64_t size = std::clamp<std::int64_t>(rounded, 1, kCap);

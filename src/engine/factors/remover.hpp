@@ -43,6 +43,7 @@ class Remover {
   void find_movers(const wire::Step& step);
   void scale_movers();
   void update_products();
+  std::vector<std::int64_t> correlate() const;
   std::vector<std::int64_t> estimate_factors() const;
   void subtract(std::span<const std::int64_t> factors);
   void write(std::string& residuals) const;
@@ -50,11 +51,13 @@ class Remover {
   TablePtr table_;
   Version from_;
   absl::flat_hash_map<std::string_view, Row> rows_;
+  /// The loadings again, by factor and then by row, which suits vectors.
+  std::vector<std::int8_t> columns_;
   /// By slot.
   std::vector<Row> slot_rows_;
   std::vector<Mover> movers_;
   /// By pair of factors: the sum of the products of their loadings, over the rows that are counted.
-  std::vector<std::int32_t> products_;
+  std::vector<std::int64_t> products_;
   std::vector<std::int8_t> is_counted_;
 };
 
