@@ -11,7 +11,7 @@ from reference.returns import Returns
 from reference.series import CLAMP, Series, View
 from reference.window import Window
 
-RESIDUAL = View(threshold=0.66, window=20)
+RESIDUAL = View(threshold=0.63, window=20)
 
 
 def _divided(a: int, b: int) -> int:

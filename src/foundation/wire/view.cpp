@@ -5,7 +5,7 @@ namespace {
 
 /// See journal/unwinds.md for what other values find.
 constexpr std::uint32_t kResidualWindow = 20;
-constexpr std::uint32_t kResidualThresholdE4 = 6600;
+constexpr std::uint32_t kResidualThresholdE4 = 6300;
 
 }  // namespace
 
