@@ -14,9 +14,13 @@ import subprocess
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+import numpy.typing as npt
 import pandas as pd
+
+Alert = dict[str, Any]
 
 STEP = pd.Timedelta(seconds=60)
 NAMES = 20
@@ -47,13 +51,13 @@ class Market:
         self.day = pd.factorize(self.returns.index.date)[0]
         self.versions = (self.returns.index + STEP).astype("int64") // 10**9
 
-    def usual_size(self) -> np.ndarray:
+    def usual_size(self) -> npt.NDArray[np.float64]:
         """The median over the five days before of the mean size of a return at that minute."""
         size = self.returns.abs().mean(axis=1)
         minute = size.groupby(self.day).cumcount().to_numpy()
         by_day = pd.Series(size.to_numpy(), [self.day, minute]).unstack()
         usual = by_day.rolling(5, min_periods=1).median().shift(1).fillna(by_day)
-        return usual.to_numpy()[self.day, minute]
+        return np.asarray(usual.to_numpy()[self.day, minute])
 
     def plant(self, strength: int, seed: int, skip_days: int) -> tuple[pd.DataFrame, list[Unwind]]:
         """The prices with four unwinds a day."""
@@ -80,7 +84,7 @@ class Market:
         return prices * np.exp(added.cumsum()), unwinds
 
 
-def alerts_in(prices: pd.DataFrame, options: argparse.Namespace) -> list[dict]:
+def alerts_in(prices: pd.DataFrame, options: argparse.Namespace) -> list[Alert]:
     with tempfile.NamedTemporaryFile(suffix=".csv") as file:
         prices.to_csv(file.name, float_format="%.6f")
         rule = json.dumps({"when": "crowd", "size": options.size})
@@ -90,12 +94,12 @@ def alerts_in(prices: pd.DataFrame, options: argparse.Namespace) -> list[dict]:
     return [json.loads(line) for line in output.splitlines()]
 
 
-def minutes_to_find(unwind: Unwind, alerts: list[dict]) -> int | None:
+def minutes_to_find(unwind: Unwind, alerts: list[Alert]) -> int | None:
     for alert in alerts:
         minutes = (alert["version"] - unwind.first_version) // 60 + 1
         planted = len(unwind.signs.keys() & alert["members"])
         if 1 <= minutes <= PATIENCE and planted >= max(3, len(alert["members"]) / 2):
-            return minutes
+            return int(minutes)
     return None
 
 

@@ -309,12 +309,12 @@ TEST(Catalog, ExpiresEntriesAndKeepsToItsBound) {
   wire::CatalogChange large = write("", std::string(1 << 20, 'x'));
   large.set_time_ns(10);
   int made = 0;
-  for (int i = 0; i < 40; ++i) {
+  for (int i = 0; i < 60; ++i) {
     large.mutable_writes(0)->set_key(fmt::format("book/{}", i));
     made += catalog.apply(large, {}).outcomes(0).verdict() == Outcome::MADE;
   }
-  EXPECT_EQ(made, 31);
-  EXPECT_EQ(std::ranges::distance(catalog.starting_with("book/")), 31);
+  EXPECT_EQ(made, 47);
+  EXPECT_EQ(std::ranges::distance(catalog.starting_with("book/")), 47);
   EXPECT_EQ(catalog.find("session/1"), nullptr);
 }
 
