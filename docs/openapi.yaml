@@ -886,6 +886,7 @@ components:
         mean_correlation: { type: number }
         return_bp: { type: number }
         move_sd: { type: number }
+        usual_correlation: { type: number }
         falling: { $ref: "#/components/schemas/Names" }
         rising_bp: { type: number }
         falling_bp: { type: number }
@@ -925,6 +926,8 @@ components:
         missing_lines: { $ref: "#/components/schemas/Names" }
         window: { type: integer, description: Steps. }
         too_few_moves: { type: integer }
+        move_days: { type: integer }
+        usual_days: { type: integer }
         horizon: { type: integer, description: Steps. }
         market_neutral: { const: true }
         robust: { const: true }

@@ -21,7 +21,7 @@ struct Options {
   bool json = false;
   bool all = false;
   double wait_s = 0;
-  std::string expect = "results";
+  std::string expect;
 };
 
 bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& reports,
@@ -37,7 +37,15 @@ bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& repor
   if (!alert_trouble(reports).empty()) return false;
   // A user's deleted book must not stop a rolling restart.
   if (expect == "ready") return are_all_ready(reports);
+  if (expect == "due" && screens == Screens::kIdle) return true;
   return screens == Screens::kResults && stopped_rules(reports).empty();
+}
+
+/// Whoever waits for a start, or has a new log, has yet to start the feed.
+std::string_view expectation(const Options& options, const std::vector<NodeReport>& reports) {
+  if (!options.expect.empty()) return options.expect;
+  const auto has_version = [](const NodeReport& report) { return report.status.version() != 0; };
+  return options.wait_s > 0 || std::ranges::none_of(reports, has_version) ? "due" : "results";
 }
 
 void run(const Options& options) {
@@ -54,14 +62,14 @@ void run(const Options& options) {
   do {
     cluster = load_cluster(options.cluster);
     reports = survey_cluster(cluster);
-  } while (!is_as_expected(cluster, reports, options.expect) && may_retry());
+  } while (!is_as_expected(cluster, reports, expectation(options, reports)) && may_retry());
 
   fmt::print("{}", options.json ? status_json(reports) : status_table(reports, options.all));
   if (!options.json) {
     fmt::print("{}{}", UpgradeState(reports).text(options.cluster),
                outlook_text(cluster, reports, options.cluster));
   }
-  if (!is_as_expected(cluster, reports, options.expect)) throw CLI::RuntimeError(1);
+  if (!is_as_expected(cluster, reports, expectation(options, reports))) throw CLI::RuntimeError(1);
 }
 
 }  // namespace
@@ -77,8 +85,8 @@ void add_status(CLI::App& app) {
       ->check(CLI::Range(0.0, 86'400.0));
   command
       .add_option("--expect", options->expect,
-                  "Require only that it takes quotes, or also that every node is up, or ready")
-      ->check(CLI::IsMember({"quotes", "results", "up", "ready"}));
+                  "What to require [results; with --wait or a new log, those that are due]")
+      ->check(CLI::IsMember({"quotes", "due", "results", "up", "ready"}));
   command.callback([options] { run(*options); });
 }
 

@@ -159,6 +159,11 @@ def check_detail(cluster: LocalCluster, result: dict, window: ResidualWindow) ->
     units = window.units[:, members]
     assert np.allclose(detail["correlations"], units.T @ units, atol=1e-4)
 
+    rows = cluster.get(f"/v1/results/{UNWOUND}?view=unwinds&format=csv")[1].splitlines()
+    sides = [row.rsplit(",", 1)[1] for row in rows[:len(members) + 1]]
+    assert sides == ["side"] + ["falling" if name in LONGS else "rising"
+                                for name in group["members"]]
+
     window.x[:, window.falling(members)] *= -1
     expected = window.correlations_with(members)
     related = get(cluster, f"/v1/related?view=unwinds&version={UNWOUND}&group={group['id']}")

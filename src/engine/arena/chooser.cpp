@@ -91,10 +91,17 @@ void Chooser::prepare(const WindowPtr& last, const Hints& hints, Work work,
   const bool is_lost =
       !has_sampled_ && large.size() < at_least(hints.previous, limits_.large).size();
   large_ahead_ = large.size();
-  large_.prepare(*returns_, left.all(), stop);
   const RingRanking::Task task{
       .rules = rules, .given = large, .work = work, .is_lost = is_lost, .stop = stop};
-  const Groups likely = ranking_.rank(task);
+  // Rings are mostly one thread's work, and a sweep takes all the others.
+  Groups likely;
+  (large.empty() ? Crew::alone() : series_.crew()).for_each(2, [&](std::size_t job) {
+    if (job == 0) {
+      likely = ranking_.rank(task);
+    } else {
+      large_.prepare(*returns_, left.all(), stop);
+    }
+  });
   if (is_lost && !stop.stop_requested()) {
     has_sampled_ = true;
     // One sample in a hundred misses a group of a hundredth of the market, so it takes two.
@@ -170,9 +177,10 @@ Chooser::Choice Chooser::in_rings(const WindowPtr& window, const Hints& hints, W
   return {std::move(groups), complete, ranking_.ringed()};
 }
 
-Chooser::Choice Chooser::among_all(const WindowPtr& window, const Hints& hints, Work work) {
+Chooser::Choice Chooser::among_all(const Window& window, const Bundles& edges, const Hints& hints,
+                                   Work work) {
   work = Team::allow_for_cold_start(work, hints.previous);
-  return all_pairs_.choose(*window, graph_.edges(), hints.previous, hints.leads, work);
+  return all_pairs_.choose(window, edges, hints.previous, hints.leads, work);
 }
 
 Chooser::Choice Chooser::choose(const WindowPtr& window, const Hints& hints, Work work) {
@@ -182,10 +190,13 @@ Chooser::Choice Chooser::choose(const WindowPtr& window, const Hints& hints, Wor
   }
   const Way way = choose_way(*window, hints.previous, was_short_, limits_);
   if (!series_.close(window)) forget_products();
-  Choice choice =
-      way == Way::kRings ? in_rings(window, hints, work) : among_all(window, hints, work);
+  Choice choice = way == Way::kRings ? in_rings(window, hints, work)
+                                     : among_all(*window, graph_.edges(), hints, work);
   if (way == Way::kRings && !choice.complete) {
-    choice = among_all(window, {hints.previous, std::move(choice.groups)}, work);
+    const std::optional<Bundles> edges =
+        affords_proof(*window, limits_) ? graph_.edges() : graph_.edges_if_foreseen();
+    if (edges)
+      choice = among_all(*window, *edges, {hints.previous, std::move(choice.groups)}, work);
   }
   was_short_ = choice.groups.size() < window->settings().groups();
   return choice;
