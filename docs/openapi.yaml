@@ -753,6 +753,94 @@ paths:
           description: Success.
           content: { application/json: { schema: { $ref: "#/components/schemas/Alerts" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/inbox:
+    parameters:
+      - $ref: "#/components/parameters/cluster"
+      - $ref: "#/components/parameters/view"
+      - $ref: "#/components/parameters/from"
+      - $ref: "#/components/parameters/to"
+      - { name: kind, in: query, description: With commas between them., schema: { type: string } }
+      - { name: state, in: query, description: With commas between them., schema: { type: string } }
+      - { name: rule, in: query, schema: { type: string } }
+      - { name: book, in: query, schema: { type: string } }
+      - { name: lasts, in: query, schema: { type: boolean } }
+      - { name: burst, in: query, schema: { type: integer } }
+    get:
+      operationId: inbox
+      summary: The caller's alerts with their states and ends, newest first
+      parameters:
+        - { name: grouped, in: query, schema: { type: boolean } }
+        - { name: before, in: query, schema: { type: integer } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 5000, default: 200 } }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                allOf: [{ $ref: "#/components/schemas/Alerts" }]
+                properties:
+                  count: { type: integer }
+                  open: { type: integer }
+                  next: { type: [integer, "null"] }
+                  closed_until: { $ref: "#/components/schemas/Version" }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: markAlerts
+      summary: Acknowledge, snooze or reopen alerts that pass the filters
+      parameters:
+        - $ref: "#/components/parameters/seen_revision"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              additionalProperties: false
+              properties:
+                state: { enum: [open, acknowledged, snoozed] }
+                until: { type: integer }
+                ids: { type: array, items: { type: integer }, maxItems: 5000 }
+                through: { type: integer }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            application/json:
+              schema: { type: object, properties: { count: { type: integer }, open: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/report:
+    get:
+      operationId: report
+      summary: A day's alerts, gains and groups
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/format"
+        - { name: day, in: query, schema: { type: string, format: date } }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            text/csv: { schema: { type: string } }
+            application/json:
+              schema:
+                type: object
+                properties:
+                  from: { $ref: "#/components/schemas/Version" }
+                  to: { $ref: "#/components/schemas/Version" }
+                  view: { type: string }
+                  version: { type: [integer, "null"] }
+                  alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
+                  total: { type: [object, "null"] }
+                  books: { type: array, items: { type: object } }
+                  groups: { type: array, items: { type: object } }
+                  events: { type: array, items: { type: object } }
+                  notes: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/sign-on:
     get:
       operationId: signOn
@@ -1327,7 +1415,7 @@ components:
         time: { type: string }
         rule: { type: string }
         owner: { type: string }
-        kind: { enum: [share, loss, move, formed, grew, broke_up, interrupted, resumed] }
+        kind: { enum: [pnl, share, sensitivity, move, crowd, formed, grew, broke_up, ended, interrupted, resumed] }
         view: { type: string }
         version: { $ref: "#/components/schemas/Version" }
         book: { type: string }
@@ -1337,9 +1425,21 @@ components:
         value: { type: number }
         above: { type: number }
         other_groups: { type: array, items: { type: integer } }
+        members: { $ref: "#/components/schemas/Names" }
+        steps: { type: integer }
+        deviations: { type: number }
+        member_gains: { type: array, items: { type: number } }
+        group_gain: { type: number }
+        usual_days: { type: integer }
         reason: { type: string }
         since: { $ref: "#/components/schemas/Version" }
         text: { type: string }
+        state: { enum: [open, acknowledged, snoozed], description: This and the rest are only in the inbox. }
+        until: { type: integer }
+        lasts: { type: boolean }
+        ended: { $ref: "#/components/schemas/Version" }
+        burst: { type: integer }
+        together: { type: object, additionalProperties: { type: integer } }
     Alerts:
       type: object
       properties:
