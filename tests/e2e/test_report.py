@@ -38,10 +38,13 @@ def span(cluster):
 
 def test_it_agrees_with_the_inbox_the_gains_and_the_results(cluster, span):
     report = get(cluster, f"/v1/report?{span}")
-    assert (report["view"], report["notes"]) == ("default", [])
+    gaps = get(cluster, f"/v1/events?{span}")["gaps"]
+    skips = any(gap["cause"] == "never computed" for gap in gaps)
+    assert (report["view"], len(report["notes"])) == ("default", skips)
     assert report["alerts"] == get(cluster, f"/v1/inbox?{span}")["alerts"][::-1]
     assert report["books"] == get(cluster, f"/v1/pnl?{span}")["books"]
     assert report["groups"] == get(cluster, f"/v1/results/{report['version']}")["groups"]
+    assert next(alert for alert in report["alerts"] if alert["kind"] == "pnl")["lasts"]
     assert {book["id"] for book in report["books"]} == set(BOOKS)
 
 

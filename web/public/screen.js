@@ -236,7 +236,8 @@ export class Screen {
     this.#related.show(inquiries.related, scene, place.group, context);
     this.#group.show(study, scene, place.group, context);
     this.#lastTogether.show(inquiries.lastSpell, study.findings);
-    showRanking(inquiries.ranking, scene, watch.hasBooks ? place.group : undefined, cluster);
+    const ranks = watch.hasBooks && place.book === undefined;
+    showRanking(inquiries.ranking, scene, ranks ? place.group : undefined, cluster);
     showBook(inquiries.book, scene, place, cluster);
     this.#desk.inbox.show();
     this.#events.show(events, scene, cluster.step, view);

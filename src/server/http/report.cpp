@@ -7,6 +7,7 @@
 #include <boost/json/parse.hpp>
 #include <boost/url/url.hpp>
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "http/report_csv.hpp"
@@ -124,9 +125,13 @@ class Report : public std::enable_shared_from_this<Report> {
   void take_events(json::object* page) {
     if (page != nullptr) {
       fields_["events"] = std::move(page->at("events"));
-      const auto is_lost = [](const json::value& gap) { return gap.at("cause") == "deleted"; };
-      if (std::ranges::any_of(page->at("gaps").as_array(), is_lost)) {
-        note("retention has deleted some of the events");
+      std::set<std::string_view> causes;
+      for (const json::value& gap : page->at("gaps").as_array()) {
+        const std::string_view cause = gap.at("cause").as_string();
+        if (cause == "deleted" || cause == "never computed") causes.insert(cause);
+      }
+      for (const std::string_view cause : causes) {
+        note(fmt::format("the events of some versions are not known: {}", cause));
       }
     }
     ask("/v1/pnl",

@@ -83,7 +83,7 @@ bool lasts(const wire::Alert& alert, const Catalog& catalog) {
   if (alert.kind() == wire::Alert::INTERRUPTED) {
     return state.interrupted_from() == alert.version() && state.reason() == alert.reason();
   }
-  return alert.kind() < wire::Alert::FORMED &&
+  return alert.lasting() &&
          std::ranges::count(state.causes(), alert.version(), &wire::RuleState::Cause::since) > 0;
 }
 

@@ -36,7 +36,12 @@ export const BLANK = {
 export function definitionOf(view) {
   const own = [...NUMBERS, ...FLAGS].filter((field) => !view.inherited.includes(field));
   const { symbols = [], shares } = view;
-  return { ...BLANK, symbols, shares, ...Object.fromEntries(own.map((one) => [one, view[one] ?? false])) };
+  return {
+    ...BLANK,
+    symbols,
+    shares,
+    ...Object.fromEntries(own.map((one) => [one, view[one] ?? false])),
+  };
 }
 
 /**
@@ -55,9 +60,7 @@ export function withChanges(opened, wanted, current) {
   /** @type {(definition: Definition, share: string) => boolean} */
   const names = ({ shares }, share) =>
     shares.some((one) => one.replace(/^manage:/, "") === share.replace(/^manage:/, ""));
-  const changed = [...NUMBERS, ...FLAGS].filter(
-    (field) => wanted[field] !== opened[field],
-  );
+  const changed = [...NUMBERS, ...FLAGS].filter((field) => wanted[field] !== opened[field]);
   return {
     ...current,
     ...Object.fromEntries(changed.map((field) => [field, wanted[field]])),

@@ -15,7 +15,7 @@ import { showGains, showMoney } from "./money.js";
  * Ranks the cluster's books by their exposure to the open group.
  * @param {Inquiry<RankingAsked, Ranking>} inquiry
  * @param {Scene} scene
- * @param {number | undefined} group Undefined also if the user may read no book.
+ * @param {number | undefined} group Undefined also if the user may read no book, or has opened one.
  * @param {Cluster} cluster
  */
 export function showRanking(inquiry, { result, history = false, pending }, group, cluster) {

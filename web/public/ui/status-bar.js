@@ -96,7 +96,7 @@ function facts(result, view, cluster, edges) {
     then ? describeView(then, cluster, result.window) : other,
     `correlation ≥ ${result.threshold}`,
     then && `${period(then.horizon * result.step)} returns`,
-    isUnsure(result.usual_days) && `usual by ${basisOf(result.usual_days)}`,
+    isUnsure(result.usual_days) && `usual figures rest on ${basisOf(result.usual_days)}`,
     result.definition ? result.groups.length > 0 && proof : counted(result.searchers, "searcher"),
     result.definition && `definition ${result.definition}`,
     `version ${result.version}`,
