@@ -136,7 +136,8 @@ def compare(alerts: pd.DataFrame, field: str, figures: pd.DataFrame, limit: floa
 
 
 def report(title: str, figures: dict) -> None:
-    print(f"{title}:", ", ".join(f"{name} {value:.4g}" for name, value in figures.items()), flush=True)
+    parts = (f"{name} {value:.4g}" for name, value in figures.items())
+    print(f"{title}:", ", ".join(parts), flush=True)
 
 
 def main(comove: str, data: str, year: str = "2023", *flags: str) -> None:

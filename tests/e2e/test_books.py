@@ -226,6 +226,7 @@ def test_a_replayed_rule_on_sensitivity_counts_a_hedge_outside_the_list(tmp_path
         gains[result["version"]] = exposure(returns, members, positions, 60)["gain_per_sd"]
     worst = min(gains, key=gains.get)
     rule = json.dumps({"when": "sensitivity", "above": -gains[worst] - 1e-3})
-    (alert,) = json_lines(comove(*replay, "--rule", rule, "--books", tmp_path / "alpha.json").stdout)
+    replay += ["--rule", rule, "--books", tmp_path / "alpha.json"]
+    (alert,) = json_lines(comove(*replay).stdout)
     assert (alert["version"], alert["value"]) == (worst, pytest.approx(gains[worst]))
     assert worst > FIRST and alert["text"].startswith("alpha is sensitive")

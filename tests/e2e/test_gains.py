@@ -72,7 +72,8 @@ def check(answer, since, until):
         assert book["overnight"] == pytest.approx(night, abs=0.3)
         assert book["gross"] == held(book["name"]).loc[until].abs().sum()
         largest = expected.sum().sort_values(key=lambda it: -it.abs())[:10]
-        assert {it["symbol"]: it["gain"] for it in book["names"]} == pytest.approx(dict(largest), abs=0.3)
+        names = {it["symbol"]: it["gain"] for it in book["names"]}
+        assert names == pytest.approx(dict(largest), abs=0.3)
         for version, gain in book.get("series", []):
             assert gain == pytest.approx(expected.loc[:version].sum().sum(), abs=0.3)
 
@@ -82,7 +83,8 @@ def test_the_day_so_far_has_its_trades_its_night_and_no_loss_from_a_split(cluste
     check(answer, MIDNIGHT, LAST)
     assert any(held(book["name"]).at[LAST, "S005"] for book in answer["books"])
     assert all(book["overnight"] and len(book["series"]) == 12 for book in answer["books"])
-    assert answer["total"]["gain"] == pytest.approx(sum(it["gain"] for it in answer["books"]), abs=0.05)
+    total = sum(book["gain"] for book in answer["books"])
+    assert answer["total"]["gain"] == pytest.approx(total, abs=0.05)
     assert get(cluster, "/v1/pnl?limit=2")["total"] == answer["total"]
 
 
@@ -112,7 +114,8 @@ def test_exposure_goes_by_the_time_of_day(cluster):
 
 def test_any_past_range_is_right_also_after_a_restart(cluster):
     for _ in range(2):
-        check(get(cluster, f"/v1/pnl?from={VERSIONS[0]}&book=book-01&book=book-02"), VERSIONS[0], LAST)
+        both = get(cluster, f"/v1/pnl?from={VERSIONS[0]}&book=book-01&book=book-02")
+        check(both, VERSIONS[0], LAST)
         for since, until in (VERSIONS[20], VERSIONS[200]), (VERSIONS[49], VERSIONS[50]):
             check(get(cluster, f"/v1/pnl?from={since}&to={until + 7}&every=3600"), since, until)
         cluster.stop()
