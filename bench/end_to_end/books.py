@@ -71,7 +71,7 @@ class Webhook(BaseHTTPRequestHandler):
 
 
 class Firm:
-    """Each book has a rule on its sensitivity to the market, and one on moves in a list."""
+    """Each book has a rule on its loss in the whole market, and one on moves in a list view."""
 
     def __init__(self, api: Api, options: argparse.Namespace) -> None:
         self.api, self.options, self.draw = api, options, random.Random(options.seed)
@@ -107,8 +107,7 @@ class Firm:
         rules: dict[str, Json] = {}
         for number, name in enumerate(self.changes):
             view = f"list-{number % self.options.views}"
-            limit = 1.2 * worst[name]
-            rules[f"sensitivity-{number}"] = {"when": "sensitivity", "book": name, "above": limit}
+            rules[f"loss-{number}"] = {"when": "loss", "book": name, "above": 1.2 * worst[name]}
             rules[f"move-{number}"] = {"when": "move", "view": view, "above": 5}
         probes = [f"probe-{second}" for second in range(self.options.seconds)]
         self.put_all({f"books/{name}": {"positions": {}} for name in probes})

@@ -314,6 +314,7 @@ void RuleChecker::remember_members() {
   }
   if (listings_.size() <= kListingsKept) return;
   std::vector<Version> lasts;
+  lasts.reserve(listings_.size());
   for (const auto& [id, listings] : listings_) lasts.push_back(listings.last);
   std::ranges::nth_element(lasts, lasts.begin() + kListingsKept / 4);
   std::erase_if(listings_,
