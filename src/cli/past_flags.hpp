@@ -36,7 +36,11 @@ class PastFlags {
     selection_.recalls_past = true;
   }
 
-  void show_tape(const std::function<void(const Tape&)>& on_tape) { selection_.on_tape = on_tape; }
+  void show_market(const decltype(Selection::on_step)& on_step,
+                   const decltype(Selection::on_tape)& on_tape) {
+    selection_.on_step = on_step;
+    selection_.on_tape = on_tape;
+  }
 
   bool reads_cluster() const { return !cluster_.empty(); }
 
