@@ -13,7 +13,7 @@ namespace comove::risk {
 /// the same table, and the log takes the first.
 class FactorFitter {
  public:
-  /// The catalog is borrowed, and follows factors::kPrefix.
+  /// The catalog is borrowed, and follows factors::kFittedKey.
   FactorFitter(Env& env, CatalogClient& catalog) : env_(env), catalog_(catalog) {}
 
   /// Call it whenever the past or the catalog may have changed. `past` may be null.

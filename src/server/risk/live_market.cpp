@@ -16,7 +16,7 @@ constexpr std::uint32_t kRecentListResults = 16;
 LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name, Handlers handlers)
     : env_(env),
       handlers_(std::move(handlers)),
-      usual_(env, cluster, name),
+      usual_(env, cluster, name, [this] { handlers_.on_news(); }),
       log_(env, cluster, name, log_handlers(), kMostKept + events::kEventLookbackSteps),
       lists_(env, cluster, name,
              {.on_result = [this](const wire::Result& result) { take(result); },

@@ -15,13 +15,13 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
       aliases_(std::move(aliases)),
       on_news_(std::move(on_news)),
       transport_(std::move(transport)),
-      catalog_(
-          env, cluster, self.name,
-          {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey, kOutagePrefix,
-           prefix_of(KeyKind::kInbox), kDestinationPrefix, lists::kViewPrefix, kHeldPrefix,
-           prefix_of(KeyKind::kFence), users::kTokenPrefix, users::kEndedPrefix, kSignInPrefix,
-           std::string{Catalog::kRestoredKey}, kTradesPrefix, prefix_of(KeyKind::kTradeStream)},
-          std::bind_front(&Service::take, this)) {}
+      catalog_(env, cluster, self.name,
+               {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
+                kOutagePrefix, prefix_of(KeyKind::kInbox), kDestinationPrefix, lists::kViewPrefix,
+                kHeldPrefix, prefix_of(KeyKind::kFence), users::kTokenPrefix, users::kEndedPrefix,
+                kSignInPrefix, std::string{Catalog::kRestoredKey}, kTradesPrefix,
+                prefix_of(KeyKind::kTradeStream), factors::kFittedKey},
+               std::bind_front(&Service::take, this)) {}
 
 Service::Parts::Parts(Service& service)
     : attachments(service.env_, service.cluster_, service.self_.name),
@@ -33,7 +33,8 @@ Service::Parts::Parts(Service& service)
       alerter(service.env_, service.cluster_, service.self_, service.catalog_,
               {service.catalog_.copy(), rules, books, market}, alerts, service.transport_),
       folder(service.env_, service.catalog_, books,
-             {.folds = [](std::string_view) { return true; }, .removes = [] { return true; }}) {}
+             {.folds = [](std::string_view) { return true; }, .removes = [] { return true; }}),
+      fitter(service.env_, service.catalog_) {}
 
 Service::Parts& Service::parts() {
   if (!parts_) parts_.emplace(*this);
@@ -60,6 +61,7 @@ void Service::take(const std::vector<std::string>& keys) {
   for (const std::string& key : keys) {
     const wire::CatalogEntry* entry = catalog_.copy().find(key);
     if (key.starts_with(kAlertPrefix)) parts().alerts.take(key, entry);
+    if (key == factors::kFittedKey) parts().fitter.review(parts().market.usual().past());
     if (key.starts_with(kSignInPrefix)) parts().rules.take_sign_in(key, entry);
     if (key.starts_with(kRulePrefix)) {
       parts().rules.take(key, entry, aliases_);

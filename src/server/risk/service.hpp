@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "risk/alerter.hpp"
+#include "risk/factor_fitter.hpp"
 #include "risk/folder.hpp"
 #include "risk/gains.hpp"
 
@@ -58,6 +59,7 @@ class Service {
     LiveMarket market;
     Alerter alerter;
     Folder folder;
+    FactorFitter fitter;
   };
 
   Parts& parts();
