@@ -45,7 +45,7 @@ def market(tmp_path_factory: pytest.TempPathFactory) -> Path:
     steps = DAYS * MINUTES
     own = random.standard_normal((steps, NAMES))
     own[:, 1] = own[:, 5] + 0.3 * own[:, 1]
-    unwind = random.normal(1, 1.5, (20, 1))
+    unwind = 2 * np.resize([1.5, -1, 1, 1], (20, 1))
     own[-70:-50, 10:16] -= unwind
     own[-70:-50, 16:22] += unwind
     returns = own + 1.5 * random.standard_normal((steps, SECTORS + 2)) @ exposures().to_numpy().T

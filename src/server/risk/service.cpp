@@ -72,6 +72,7 @@ void Service::take(const std::vector<std::string>& keys) {
 }
 
 void Service::tell_news() {
+  parts_->fitter.review(parts_->market.usual().past());
   parts_->alerter.wake();
   if (gains_) gains_->wake();
   on_news_();
