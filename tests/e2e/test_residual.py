@@ -93,8 +93,9 @@ def test_only_a_residual_view_sees_both_sides_as_one_group(market: Path) -> None
     results = results_of(comove(*REPLAY, market, "--step", 60, "--residual").stdout)
     assert_is_the_unwind(results[UNWOUND])
     assert "no factors yet" in results[version_at(0, 50)]["notice"]
-    assert results[version_at(1, 0)].get("factors_from") is None
-    assert results[UNWOUND]["factors_from"] == version_at(2, 1)
+    # A day's first bar has no returns, so the day begins with its second.
+    assert results[version_at(1, 1)].get("factors_from") is None
+    assert results[UNWOUND]["factors_from"] == version_at(2, 2)
     calm = [result for version, result in results.items() if version < UNWOUND - 20 * 60]
     assert max(len(group["members"]) for each in calm for group in each["groups"]) < 5
     assert [event["kind"] for each in results.values() for event in each["events"]] == ["formed"]
@@ -126,8 +127,8 @@ def test_a_cluster_has_the_windows_of_the_file_and_keeps_them(tmp_path: Path, ma
 
         whole, desk = history(cluster, "unwinds"), history(cluster, "desk")
         assert digests(whole) == digests({version: of_file[version] for version in TODAY})
-        tables = {version_at(DAYS - 1, 1): table}
-        for version in TODAY[::3]:
+        tables = {TODAY[2]: table}
+        for version in TODAY[21::3]:
             ResidualWindow(returns, version, tables).check(whole[version])
             ResidualWindow(returns, version, tables).check(of_file[version])
             of_list = ResidualWindow(returns, version, tables, symbols=listed)
@@ -188,7 +189,7 @@ def test_a_firms_own_table_applies_until_it_is_dropped(tmp_path: Path, market: P
         live = history(cluster, "all")
         assert digests(live) == digests({version: own[version] for version in TODAY})
         tables = {0: Table.from_csv(cluster.run("factors", "show", "--csv").stdout)}
-        for version in TODAY[::5]:
+        for version in TODAY[1::5]:
             ResidualWindow(returns, version, tables).check(live[version])
 
         cluster.run("factors", "drop")

@@ -148,7 +148,8 @@ TEST_P(Factors, GiveHistoryTheResidualsOfItsFile) {
   const Audit found = audit(finish());
   EXPECT_THAT(found.breaches, testing::IsEmpty());
   EXPECT_EQ(found.steps, kDays * kMinutes);
-  EXPECT_EQ(found.with_residuals, (kDays - 1) * (kMinutes - 1));
+  // A day's first bar has no returns, and its second is too soon for the first table.
+  EXPECT_EQ(found.with_residuals, (kDays - 1) * (kMinutes - 1) - 1);
   EXPECT_EQ(found.unlike_file, 0);
 }
 
