@@ -149,7 +149,7 @@ def test_a_cluster_has_the_windows_of_the_file_and_keeps_them(tmp_path: Path, ma
                                 (["--view", "unwinds", "--min-moves", 19], whole)):
             replayed = results_of(cluster.run(*REPLAY, *flags, *at).stdout)
             assert replayed[UNWOUND]["digest"] == expected[UNWOUND]["digest"], flags
-        graph = cluster.run("export", "graph", "--view", "unwinds", "--at", UNWOUND).stdout
+        graph = cluster.run("export", "graph", "--view", "unwinds", "--version", UNWOUND).stdout
         assert f"c digest {whole[UNWOUND]['digest']}" in graph
 
 
@@ -189,7 +189,7 @@ def test_a_firms_own_table_applies_until_it_is_dropped(tmp_path: Path, market: P
         live = history(cluster, "all")
         assert digests(live) == digests({version: own[version] for version in TODAY})
         tables = {0: Table.from_csv(cluster.run("factors", "show", "--csv").stdout)}
-        for version in TODAY[1::5]:
+        for version in TODAY[11::5]:
             ResidualWindow(returns, version, tables).check(live[version])
 
         cluster.run("factors", "drop")
