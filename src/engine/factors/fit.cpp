@@ -245,6 +245,7 @@ wire::FactorTable from_exposures(std::vector<Exposures> model) {
                 movers_needed(factors), kMaxInstruments, model.size());
   }
   std::vector<float> sizes;
+  sizes.reserve(model.size());
   for (const Exposures& row : model) sizes.push_back(static_cast<float>(row.volatility));
   const std::vector<std::uint32_t> weights = weights_for(sizes);
 

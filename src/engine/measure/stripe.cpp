@@ -46,6 +46,7 @@ void write_block(EdgeSetWriter& writer, BlockId block, Vertex slots, const Words
 /// As PairSketch::test_block(), in a residual view.
 void link_block(const SignedLinks& links, BlockId block, Vertex slots, Words& columns) {
   std::vector<Vertex> rows;
+  rows.reserve(kTile);
   for (Vertex i = 0; i < block.rows_before(slots); ++i) rows.push_back(block.row(i));
   columns.assign(block.tiles(slots) * kTile, 0);
   links.before(rows, [&](Vertex column, std::uint64_t linked) { columns[column] = linked; });

@@ -113,6 +113,7 @@ TEST(SignedGraph, IsTheSameForStripesListsAndJudgesOnEveryProcessor) {
       Random random(length);
       Steps steps{residual_settings(length, 5800)};
       std::vector<std::string> symbols;
+      symbols.reserve(slots);
       for (Vertex v = 0; v < slots; ++v) symbols.push_back("S" + std::to_string(v));
       Tape tape;
       ListTape list(symbols);
