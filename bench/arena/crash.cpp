@@ -90,6 +90,7 @@ int main(int argc, char** argv) try {
   options.market.add_to(app);
   app.add_option("--versions", options.versions, "How many after the crash");
   app.add_flag("!--stays", options.leaves, "End before the crash leaves the window");
+  app.add_flag("!--calm", options.market.crashes, "Leave the crash out");
   app.add_option("--threads", options.threads);
   app.add_flag_callback(
       "--avx2", [] { hwy::SetSupportedTargetsForTest(HWY_AVX2); }, "Use nothing better than AVX2");
