@@ -6,6 +6,7 @@ from comove.cluster import Address, Cluster
 from comove.error import Error, Refused
 from comove.feed import Feed
 from comove.follower import follow
+from comove.gains import BookGain, Gains
 from comove.messages import (
     Event, Graph, Group, Groups, LineLag, Message, Restored, Result, Skipped, Stale,
 )
@@ -24,6 +25,7 @@ __all__ = [
     "Alerts",
     "Book",
     "BookExposure",
+    "BookGain",
     "Books",
     "Cluster",
     "Error",
@@ -31,6 +33,7 @@ __all__ = [
     "Exposure",
     "Feed",
     "FrameError",
+    "Gains",
     "Graph",
     "Group",
     "Groups",
