@@ -10,6 +10,7 @@ import contextlib
 import json
 import sys
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,7 +20,7 @@ from commands import BINARY, running  # noqa: E402
 from desks import Api, Desks  # noqa: E402
 from nodes import Nodes  # noqa: E402
 
-STANDING, AT_ONCE, REPORTS = 50, 8, 20
+STANDING, AT_ONCE, REPORTS, REST_S = 50, 8, 20, 3
 
 
 def anonymous_mb(pid: int) -> int:
@@ -52,6 +53,7 @@ def main() -> None:
         share = options.views // REPORTS
         for made in range(0, share * REPORTS, share):
             list(pool.map(come_and_go, range(made, made + share)))
+            time.sleep(REST_S)
             memory = {name: anonymous_mb(pid) for name, pid in judges.items()}
             print(json.dumps({"views": made + share} | memory), flush=True)
 

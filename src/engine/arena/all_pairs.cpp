@@ -219,8 +219,7 @@ AllPairs::Choice AllPairs::choose(const Window& window, const Bundles& edges,
   const std::size_t count = count_edges(edges, crew_);
   if (count > kMostSparseEdges * market) return *peeled(market, leads);
   if (count <= kMostEdgesToTryPeeling * market) {
-    if (std::optional<Choice> choice = peeled(limits_.prospects / 2, leads))
-      return std::move(*choice);
+    if (std::optional<Choice> choice = peeled(limits_.prospects, leads)) return std::move(*choice);
   }
   sparse_.assign(edges, market, crew_);
   Choice choice = among_prospects(rules, previous, leads, work);

@@ -168,7 +168,7 @@ Chooser::Choice Chooser::among_all(const Window& window, const Bundles& edges, c
 
 Chooser::Choice Chooser::choose(const WindowPtr& window, const Hints& hints, Work work) {
   const Way way = choose_way(*window, hints.previous, was_short_, limits_);
-  if (!series_.close(window)) forget_products();
+  if (!graph_.close(window)) forget_products();
   Choice choice = way == Way::kRings ? in_rings(window, hints, work)
                                      : among_all(*window, graph_.edges(), hints, work);
   if (way == Way::kRings && !choice.complete) {

@@ -22,11 +22,15 @@ constexpr double kCrewProducts = 3e8;
 /// Beyond so many near pairs, their products are shared out, and those of the earlier window wait
 /// for the close, when only the links need them.
 constexpr std::size_t kManyPairs = 1'000'000;
+/// With so many slots to multiply afresh, it pays to round all the series for a scan.
+constexpr std::size_t kLeastUnwatchedToScan = 128;
+/// A smaller market's two windows close sooner than a thread wakes.
+constexpr Vertex kMostSlotsInTurn = 8000;
 
 }  // namespace
 
-const WindowPtr& GraphAhead::fit_earlier() {
-  const WindowPtr& earlier = series_.window().earlier();
+const WindowPtr& GraphAhead::fit_earlier(const Window& window) {
+  const WindowPtr& earlier = window.earlier();
   if (!earlier) earlier_.reset();
   if (earlier && !earlier_) earlier_.emplace(series_.crew());
   return earlier;
@@ -34,7 +38,7 @@ const WindowPtr& GraphAhead::fit_earlier() {
 
 void GraphAhead::prepare(const std::stop_token& stop) {
   near_.renew(series_.whole(), series_.crew(), stop);
-  const WindowPtr& earlier = fit_earlier();
+  const WindowPtr& earlier = fit_earlier(series_.window());
   if (earlier && earlier_->prepare(earlier)) forget_products();
   if (!near_.covers(series_.window())) return;
   const bool are_many = near_.count_pairs() > kManyPairs;
@@ -53,14 +57,25 @@ void GraphAhead::forget_products() {
   for (Products& products : products_) products.are_stored = false;
 }
 
+bool GraphAhead::close(const WindowPtr& window) {
+  const WindowPtr& earlier = fit_earlier(*window);
+  bool holds = true;
+  bool holds_earlier = true;
+  Crew& crew = window->instruments() > kMostSlotsInTurn ? series_.crew() : Crew::alone();
+  crew.for_each(earlier ? 2 : 1, [&](std::size_t task) {
+    if (task == 0) holds = series_.close(window);
+    if (task == 1) holds_earlier = earlier_->close(earlier);
+  });
+  if (!holds || !holds_earlier) forget_products();
+  return holds;
+}
+
 Bundles GraphAhead::edges() {
   if (std::optional<Bundles> bundles = edges_if_foreseen()) return std::move(*bundles);
   return scan_pairs(series_.whole(), earlier_ ? &earlier_->whole() : nullptr, series_.crew());
 }
 
 std::optional<Bundles> GraphAhead::edges_if_foreseen() {
-  const WindowPtr& earlier = fit_earlier();
-  if (earlier && !earlier_->close(earlier)) forget_products();
   std::optional<Bundles> bundles;
   if (near_.covers(series_.window())) {
     bundles = foreseen_edges(!products_.empty() && products_.size() == near_.tiles() &&
@@ -70,7 +85,7 @@ std::optional<Bundles> GraphAhead::edges_if_foreseen() {
   return bundles;
 }
 
-std::optional<Bundles> GraphAhead::foreseen_edges(bool has_products) const {
+std::optional<Bundles> GraphAhead::foreseen_edges(bool has_products) {
   const std::vector<Standing> standings = near_.standings(series_, has_products);
   const std::span<const Vertex> all = series_.first(series_.slots());
   std::vector<Vertex> loud;
@@ -84,13 +99,21 @@ std::optional<Bundles> GraphAhead::foreseen_edges(bool has_products) const {
   if (static_cast<double>(fresh) > kMostFreshShare * static_cast<double>(pairs))
     return std::nullopt;
 
+  const bool scans = unwatched.size() >= kLeastUnwatchedToScan;
+  if (scans) {
+    const SlotSeries& whole = series_.whole();
+    rounded_.round(whole, all, RoundedSeries::grain_for(whole), series_.crew());
+  }
+
   // The longest tasks come first.
   const std::size_t unwatched_tasks = count_tiles(unwatched.size());
   const std::size_t fresh_tasks = unwatched_tasks + count_tiles(loud.size());
   const auto links_of = [&](std::size_t task) {
     if (task >= fresh_tasks) return near_links(task - fresh_tasks, standings, has_products);
-    if (task < unwatched_tasks)
-      return fresh_links(piece<Vertex>(unwatched, task, kTile), all, standings);
+    if (task < unwatched_tasks) {
+      const auto some = piece<Vertex>(unwatched, task, kTile);
+      return scans ? scanned_links(some, standings) : fresh_links(some, all, standings);
+    }
     const auto later = std::span<const Vertex>(loud).subspan((task - unwatched_tasks) * kTile);
     return fresh_links(piece(later, 0, kTile), later, standings);
   };
@@ -165,6 +188,21 @@ GraphAhead::Links GraphAhead::fresh_links(std::span<const Vertex> columns,
         const auto [lesser, greater] = std::minmax(columns[std::countr_zero(among)], some[i]);
         links.pairs.push_back({greater, lesser});
       }
+    }
+  }
+  if (earlier_) earlier_->multiply(links.pairs, links.earlier);
+  return links;
+}
+
+/// The same for up to kTile unwatched slots with all others, and several times as fast.
+GraphAhead::Links GraphAhead::scanned_links(std::span<const Vertex> unwatched,
+                                            std::span<const Standing> standings) const {
+  Links links;
+  for (const auto [slot, rows] : link_rows(rounded_, unwatched, series_.first(series_.slots()))) {
+    for (std::uint64_t rest = rows; rest != 0; rest &= rest - 1) {
+      const Vertex own = unwatched[std::countr_zero(rest)];
+      if (standings[slot] == Standing::kUnwatched && own >= slot) continue;
+      links.pairs.push_back({std::max(own, slot), std::min(own, slot)});
     }
   }
   if (earlier_) earlier_->multiply(links.pairs, links.earlier);

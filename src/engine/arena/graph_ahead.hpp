@@ -26,6 +26,9 @@ class GraphAhead {
   /// For a series that has been prepared. It keeps what it has done if it is stopped.
   void prepare(const std::stop_token& stop);
 
+  /// Closes the series, and at the same time that of the earlier window. Returns as that does.
+  bool close(const WindowPtr& window);
+
   /// For a series that has closed: the exact graph.
   Bundles edges();
   /// The same, unless it would take a scan of all pairs.
@@ -51,18 +54,21 @@ class GraphAhead {
     std::vector<std::int16_t> earlier;
   };
 
-  /// Returns the series' earlier window, and keeps a series for it if there is one.
-  const WindowPtr& fit_earlier();
-  std::optional<Bundles> foreseen_edges(bool has_products) const;
+  /// Returns its earlier window, and keeps a series for that if there is one.
+  const WindowPtr& fit_earlier(const Window& window);
+  std::optional<Bundles> foreseen_edges(bool has_products);
   Links near_links(std::size_t tile, std::span<const Standing> standings, bool has_products) const;
   Links fresh_links(std::span<const Vertex> columns, std::span<const Vertex> rows,
                     std::span<const Standing> standings) const;
+  Links scanned_links(std::span<const Vertex> unwatched, std::span<const Standing> standings) const;
   void keep_new(Links& links) const;
 
   KnownSeries& series_;
   /// For an emerging view.
   std::optional<KnownSeries> earlier_;
   NearPairs near_;
+  /// Of the closed window, if many of its slots are unwatched.
+  RoundedSeries rounded_;
   /// By tile.
   std::vector<Products> products_;
   bool was_foreseen_ = false;

@@ -4,8 +4,6 @@
 #include <bit>
 #include <numeric>
 
-#include "measure/rounded_series.hpp"
-
 namespace comove {
 namespace {
 
@@ -64,18 +62,12 @@ struct Series {
 };
 
 std::vector<Bundle> link_tile(const Series& recent, std::size_t tile) {
-  const std::span<const Vertex> rows = piece<Vertex>(recent.slots, tile, kTile);
-  const auto columns = std::span(recent.slots).subspan(tile * kTile);
-  thread_local std::vector<RoundedSeries::Find> room;
-  const auto finds = recent.rounded.scan(recent.rounded.pack(rows), columns, Rare::kAbove, room);
-  std::vector<Bundle> bundles(finds.size());
-  for (std::size_t i = 0; i < finds.size(); ++i) {
-    if (i + kFetchAhead < finds.size() && finds[i + kFetchAhead].doubtful != 0)
-      recent.returns.prefetch(columns[finds[i + kFetchAhead].column]);
-    const auto [c, sure, doubtful] = finds[i];
-    const std::uint64_t before = c < kTile ? (std::uint64_t{1} << c) - 1 : UINT64_MAX;
-    const std::uint64_t settled = recent.returns.linked_among(rows, doubtful & before, columns[c]);
-    bundles[i] = {columns[c], (sure & before) | settled};
+  const Vertex first = tile * kTile;
+  std::vector<Bundle> bundles = link_rows(recent.rounded, piece<Vertex>(recent.slots, tile, kTile),
+                                          std::span(recent.slots).subspan(first));
+  for (Bundle& bundle : bundles) {
+    if (bundle.slot - first >= kTile) break;
+    bundle.rows &= (std::uint64_t{1} << (bundle.slot - first)) - 1;
   }
   drop_empty(bundles);
   return bundles;
@@ -112,6 +104,21 @@ void keep_new(Series earlier, Bundles& bundles, Crew& crew) {
 }
 
 }  // namespace
+
+std::vector<Bundle> link_rows(const RoundedSeries& rounded, std::span<const Vertex> rows,
+                              std::span<const Vertex> columns) {
+  const SlotSeries& returns = rounded.series();
+  thread_local std::vector<RoundedSeries::Find> room;
+  const auto finds = rounded.scan(rounded.pack(rows), columns, Rare::kAbove, room);
+  std::vector<Bundle> bundles(finds.size());
+  for (std::size_t i = 0; i < finds.size(); ++i) {
+    if (i + kFetchAhead < finds.size() && finds[i + kFetchAhead].doubtful != 0)
+      returns.prefetch(columns[finds[i + kFetchAhead].column]);
+    const auto [c, sure, doubtful] = finds[i];
+    bundles[i] = {columns[c], sure | returns.linked_among(rows, doubtful, columns[c])};
+  }
+  return bundles;
+}
 
 Bundles scan_pairs(const SlotSeries& recent, const SlotSeries* earlier, Crew& crew) {
   Series series(recent);

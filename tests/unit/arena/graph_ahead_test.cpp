@@ -21,7 +21,7 @@ class BothWays {
   int foreseen = 0;
 
   Pairs edges_of(const WindowPtr& window, bool prepares_next = true) {
-    if (!series_.close(window)) graph_.forget_products();
+    graph_.close(window);
     const Pairs edges = pairs_of(graph_.edges());
     foreseen += graph_.was_foreseen() ? 1 : 0;
     SlotSeries earlier;
@@ -257,6 +257,24 @@ TEST(GraphAhead, ForeseesASparseGraphThroughLoudStepsNewCapsAndMissedPreparation
     }
     EXPECT_GT(ways.foreseen, kVersions / 2);
   }
+}
+
+TEST(GraphAhead, ForeseesAGraphInWhichHundredsOfCapsChangeAtEachStep) {
+  wire::Settings settings = settings_for({}, 30, 5000);
+  wire::make_emerging(*settings.mutable_views(0));
+  Market market(6, 3000, settings);
+  market.groups = {range(100, 30), range(2000, 200)};
+  market.run(50);
+  BothWays ways;
+  for (int i = 0; i < 8; ++i) {
+    const WindowPtr before = market.window();
+    market.jump(range(300 * i, 150), 6);
+    const auto has_new_cap = [&](Vertex v) { return market.window()->cap(v) != before->cap(v); };
+    ASSERT_GT(std::ranges::count_if(range(0, 3000), has_new_cap), 128);
+    ASSERT_TRUE(ways.edges_of(market.window(), true) == to_pairs(encode_edges(market.graph(), {})))
+        << i;
+  }
+  EXPECT_GE(ways.foreseen, 6);
 }
 
 }  // namespace
