@@ -13,8 +13,8 @@ namespace comove {
 /// Chooses the gateways that send a follower the results of list views. Two do, so that no slow one
 /// delays a result. The others stand by, and only say how far they have come.
 ///
-/// It passes over a gateway that has lately been behind, and then over the leader, which has the
-/// most to do after a close. Followers take the rest in different orders. See
+/// It passes over a gateway that is stuck, then over the leader, whose link is the busiest after a
+/// close, and then over one that has lately been behind. Followers take the rest in different orders. See
 /// journal/results-through-the-gateways.md.
 class ListSources {
  public:
@@ -54,6 +54,10 @@ class ListSources {
     std::uint64_t serial = 0;
     std::uint64_t taken_serial = 0;
     std::uint64_t checked_serial = 0;
+    /// How far it had come then.
+    std::int64_t checked_key = 0;
+    /// It was behind at the last check, and had come no further meanwhile.
+    bool is_stuck = false;
     Instant behind_at = Instant::min();
   };
 

@@ -98,6 +98,8 @@ struct Config {
   bool has_zone = false;
   /// They wait this long for that, once they have missed the others.
   Duration excuse_after = 1s;
+  /// With this much on its way to each of four followers, a leader has two of them pass entries on.
+  std::size_t queued_bytes = 512 << 10;
   /// Only while the log has no archive.
   Retention retention;
   OpenObjectStore open_store;

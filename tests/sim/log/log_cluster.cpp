@@ -537,9 +537,16 @@ void LogCluster::fail(const std::string& what) {
 }
 
 bool LogCluster::inspect(std::size_t from, std::size_t to, wire::LogMessage& message) {
-  if (message.has_append() &&
-      leaders_.try_emplace(message.append().term(), from).first->second != from) {
-    fail(fmt::format("term {} has two leaders", message.append().term()));
+  const wire::LogAppend& append = message.append();
+  const bool is_passed_on = append.has_leader() && append.leader() != seat_of(from);
+  if (is_passed_on) {
+    ++passed_on;
+    const auto leader = leaders_.find(append.term());
+    if (leader == leaders_.end() || seat_of(leader->second) != append.leader()) {
+      fail(fmt::format("r{} passes on what the leader of term {} did not send", from, append.term()));
+    }
+  } else if (message.has_append() && leaders_.try_emplace(append.term(), from).first->second != from) {
+    fail(fmt::format("term {} has two leaders", append.term()));
   }
   if (tamper && !tamper(from, to, message)) return false;
   for (const wire::LogEntry& entry : message.append().entries()) {

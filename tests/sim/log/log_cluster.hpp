@@ -123,6 +123,8 @@ class LogCluster {
 
   /// While set, every replica that believes it leads appends about this often.
   std::optional<Duration> load_period = 5ms;
+  /// How many appends followers have passed on to each other.
+  int passed_on = 0;
   /// The share of entries whose durability is checked, which is slow.
   double audit_share = 1;
   /// A gate may open without an entry that a restore has said may be lost. The test checks those.

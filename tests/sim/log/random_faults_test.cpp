@@ -331,6 +331,8 @@ struct Variant {
   Duration trial = Config{}.trial;
   bool has_zones = false;
   bool swaps = false;
+  /// The leader has entries passed on at the least excuse.
+  bool passes_on = false;
 };
 
 void jump_clocks(LogCluster& cluster) {
@@ -349,6 +351,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
     config.trial = variant.trial;
     config.has_zone = variant.has_zones;
     config.excuse_after = 0s;
+    if (variant.passes_on) config.queued_bytes = seed / 4 % 2 * 300;
     if (thins) draw_thinning(seed, config);
     // The replica with the loosest limit could not be replaced.
     if (thins && variant.changes_members) config.retention.unmarked.max_bytes = 10 << 10;
@@ -386,6 +389,7 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
     ASSERT_LT(tries, 100) << "r" << rank << " is never repaired" << describe(cluster);
   }
   ASSERT_TRUE(cluster.world().run_until([&] { return !is_any_unreleased(cluster); }, 5s));
+  if (variant.passes_on) testing::Test::RecordProperty("passed_on", cluster.passed_on);
   if (variant.has_zones) testing::Test::RecordProperty("excuses", vandal.excuses);
   for (std::size_t down = 0; down < cluster.members().size() / 2; ++down) {
     cluster.machine(cluster.settle()).lose_power();
@@ -404,6 +408,7 @@ class RandomFaults : public testing::TestWithParam<std::tuple<std::size_t, std::
 using RandomChanges = RandomFaults;
 using RandomThinning = RandomFaults;
 using RandomZones = testing::TestWithParam<std::uint64_t>;
+using RandomCarriers = RandomZones;
 
 TEST_P(RandomFaults, LoseNothingAndHeal) { run({}); }
 
@@ -418,6 +423,11 @@ TEST_P(RandomFaults, LoseNothingInHurriedElections) { run({.trial = 0s}); }
 TEST_P(RandomZones, LoseNothingAndHeal) {
   const std::uint64_t seed = GetParam();
   run_seed(seed, seed % 10 == 1 ? 3 : 5, {.changes_members = seed % 2 == 1, .has_zones = true});
+}
+
+TEST_P(RandomCarriers, LoseNothingAndHeal) {
+  const std::uint64_t seed = GetParam();
+  run_seed(seed, 5, {.changes_members = seed % 2 == 1, .has_zones = seed / 2 % 2 == 1, .passes_on = true});
 }
 
 TEST(FixedZones, HealIfOnlyALeaverHasACheckpoint) {
@@ -465,6 +475,7 @@ std::string name_case(const testing::TestParamInfo<RandomFaults::ParamType>& inf
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, cases(40), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomChanges, cases(70), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomThinning, cases(20), name_case);
+INSTANTIATE_TEST_SUITE_P(Seed, RandomCarriers, sim::seeds(24, 1), testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, RandomZones, sim::seeds(80, 1), testing::PrintToStringParamName());
 
 }  // namespace

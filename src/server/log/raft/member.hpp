@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -13,6 +14,7 @@
 #include "log/raft/cadence.hpp"
 #include "log/raft/checkup.hpp"
 #include "log/raft/core.hpp"
+#include "log/raft/dispatcher.hpp"
 #include "log/raft/election_timer.hpp"
 #include "log/raft/excuser.hpp"
 #include "log/raft/gate.hpp"
@@ -20,6 +22,7 @@
 #include "log/raft/peer_health.hpp"
 #include "log/raft/pledges.hpp"
 #include "log/raft/shipper.hpp"
+#include "log/raft/sorter.hpp"
 #include "log/raft/usher.hpp"
 #include "log/raft/vetting.hpp"
 
@@ -188,6 +191,8 @@ class Member {
 
   void take_part(std::size_t peer, wire::LogMessage& message);
   void follow(std::size_t peer, wire::LogAppend& append);
+  void pass_on(std::size_t leader, wire::LogAppend& append);
+  void take(std::size_t leader, wire::LogAppend& append);
   void consider(std::size_t peer, const wire::LogVoteRequest& request);
   void count(std::size_t peer, const wire::LogAppended& appended);
   void count(std::size_t peer, const wire::LogVote& vote);
@@ -237,6 +242,7 @@ class Member {
   /// Messages that wait for the vote to reach the disk.
   std::deque<std::pair<std::size_t, wire::LogMessage>> held_;
 
+  Sorter sorter_{env_, store_, std::bind_front(&Member::take, this)};
   ElectionTimer timer_;
   /// The leader's present silence has been put down once to a pause of our own.
   bool excused_ = false;
@@ -255,6 +261,7 @@ class Member {
   Term led_term_ = 0;
   Instant elected_at_{};
   std::map<std::size_t, Shipper> shippers_;
+  Dispatcher dispatcher_{env_, config_, health_};
   std::optional<Index> reign_;
   /// Exists during a reign.
   std::optional<Usher> usher_;

@@ -12,11 +12,12 @@ constexpr std::size_t kMaxLinkBacklogBytes = 4 * Shipper::kMessageBytes;
 }  // namespace
 
 Shipper::Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence,
-                 std::size_t peer)
+std::size_t leader, std::size_t peer)
     : store_(store),
       reader_(reader),
       peers_(peers),
       cadence_(cadence),
+      leader_(leader),
       peer_(peer),
       term_(store.vote().term),
       sent_(store.position(store.committed())) {}
@@ -33,10 +34,9 @@ void Shipper::pump() {
   if (probing_ || !peers_.is_open(peer_)) {
     return;
   }
-  while (!read_ && !resting_ && sent_ != store_.last() && in_flight_bytes_ < kWindowBytes &&
-         peers_.backlog_bytes(peer_) < kMaxLinkBacklogBytes) {
+  while (sent_ != store_.last() && has_room()) {
     if (sent_.index >= store_.cache_base()) {
-      send(reader_.select_cached({sent_.index + 1, store_.last().index, kMessageBytes}).entries);
+      send(next_cached());
     } else {
       read_archive({sent_.index + 1, store_.cache_base(), kMessageBytes});
     }
@@ -44,6 +44,28 @@ void Shipper::pump() {
   if (!awaited_.empty() && awaited_.front() <= store_.committed()) {
     send({});
   }
+}
+
+bool Shipper::has_room() const {
+  return !read_ && !resting_ && in_flight_bytes_ < kWindowBytes &&
+         peers_.backlog_bytes(peer_) < kMaxLinkBacklogBytes;
+}
+
+Entries Shipper::next_cached() const {
+  return reader_.select_cached({sent_.index + 1, store_.last().index, kMessageBytes}).entries;
+}
+
+bool Shipper::is_level() const {
+  return has_taken_term_ && peers_.is_open(peer_) && sent_.index >= store_.cache_base() &&
+         sent_.index > base().index;
+}
+
+bool Shipper::pump_for(Shipper& passenger) {
+  const Position before = sent_;
+  while (sent_ == passenger.sent_ && sent_ != store_.last() && has_room() && passenger.has_room()) {
+    send(next_cached(), &passenger);
+  }
+  return sent_ != before;
 }
 
 void Shipper::receive(const wire::LogAppended& reply) {
@@ -63,6 +85,7 @@ void Shipper::receive(const wire::LogAppended& reply) {
     sent_ = last.index < base().index ? sent_ : last;
   }
   acknowledged_ = std::max(acknowledged_, last.index);
+  has_taken_term_ |= last.term == term_;
   while (!in_flight_.empty() && in_flight_.front().last <= acknowledged_) {
     in_flight_bytes_ -= in_flight_.front().bytes;
     in_flight_.pop_front();
@@ -73,7 +96,9 @@ void Shipper::probe(Index index) {
   ++attempt_;
   probing_ = true;
   sent_ = store_.position(std::max(index, base().index));
+  has_lost_by_carrier_ |= std::exchange(carried_, 0) > acknowledged_;
   acknowledged_ = 0;
+  has_taken_term_ = false;
   in_flight_.clear();
   awaited_.clear();
   in_flight_bytes_ = 0;
@@ -104,7 +129,7 @@ void Shipper::skip_lasting_damage() {
   }
 }
 
-void Shipper::send(const Entries& entries) {
+void Shipper::send(const Entries& entries, Shipper* passenger) {
   wire::LogMessage message;
   wire::LogAppend& append = *message.mutable_append();
   append.set_term(term_);
@@ -119,6 +144,18 @@ void Shipper::send(const Entries& entries) {
     note_era(*append.mutable_eras(), std::max(store_.last().index, store_.settled()) + 1,
              wire::era_of(term_));
   }
+  if (carried_ > acknowledged_) append.set_leader(leader_);
+  note_sent(entries);
+  if (passenger != nullptr) {
+    append.mutable_onward()->set_rank(passenger->peer_);
+    append.mutable_onward()->set_attempt(passenger->attempt_);
+    passenger->note_sent(entries);
+    passenger->carried_ = sent_.index;
+  }
+  peers_.send(peer_, std::move(message), entries);
+}
+
+void Shipper::note_sent(const Entries& entries) {
   std::size_t bytes = 0;
   for (const Entry& entry : entries) {
     bytes += weight(*entry);
@@ -130,7 +167,6 @@ void Shipper::send(const Entries& entries) {
     in_flight_bytes_ += bytes;
   }
   while (!awaited_.empty() && awaited_.front() <= store_.committed()) awaited_.pop_front();
-  peers_.send(peer_, std::move(message), entries);
 }
 
 }  // namespace comove::log

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <utility>
 
 #include "log/peers.hpp"
 #include "log/raft/cadence.hpp"
@@ -21,7 +22,7 @@ class Shipper {
   static constexpr std::size_t kWindowBytes = 16 << 20;
   static constexpr std::size_t kMessageBytes = 512 << 10;
 
-  Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence, std::size_t peer);
+  Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence, std::size_t leader, std::size_t peer);
 
   /// Starts over from the end of the log.
   void restart() { probe(store_.last().index); }
@@ -34,6 +35,19 @@ class Shipper {
   /// Sends new entries, and news that a mark or barrier is committed. News of other commits goes
   /// with the next entries or heartbeat.
   void pump();
+
+  /// Sends new entries for both followers, and this one passes them on. Both are level. Returns
+  /// whether there were any.
+  bool pump_for(Shipper& passenger);
+
+  /// The follower has taken entries of this term, and those that it is due next are in memory.
+  bool is_level() const;
+
+  /// Whether it has had to start over while entries were with a carrier, since it was last asked.
+  bool take_loss_by_carrier() { return std::exchange(has_lost_by_carrier_, false); }
+
+  std::size_t peer() const { return peer_; }
+  std::size_t in_flight_bytes() const { return in_flight_bytes_; }
 
   /// Takes a reply of this term.
   void receive(const wire::LogAppended& reply);
@@ -57,12 +71,16 @@ class Shipper {
   void skip_lasting_damage();
   void probe(Index index);
   void read_archive(const Selection& selection);
-  void send(const Entries& entries);
+  bool has_room() const;
+  Entries next_cached() const;
+  void send(const Entries& entries, Shipper* passenger = nullptr);
+  void note_sent(const Entries& entries);
 
   Store& store_;
   Reader& reader_;
   Peers& peers_;
   const Cadence& cadence_;
+  std::size_t leader_;
   std::size_t peer_;
   Term term_;
   std::uint64_t attempt_ = 1;
@@ -71,6 +89,10 @@ class Shipper {
   /// The end of a segment that the follower needs, and that nobody can repair.
   Position skipped_;
   Index acknowledged_ = 0;
+  bool has_taken_term_ = false;
+  /// The last entry that a carrier was given for this follower.
+  Index carried_ = 0;
+  bool has_lost_by_carrier_ = false;
   /// The marks and barriers that were sent, and that the follower does not know to be committed.
   std::deque<Index> awaited_;
   std::deque<InFlight> in_flight_;

@@ -1,0 +1,43 @@
+#include "log/raft/sorter.hpp"
+
+#include <utility>
+
+namespace comove::log {
+
+void Sorter::receive(std::size_t peer, wire::LogAppend& append) {
+  const Source source{append.has_leader() ? append.leader() : peer, append.term()};
+  if (source != source_) {
+    if (source.leader != peer) return;
+    if (source.term < store_.term()) return take_(peer, append);
+    source_ = source;
+    early_.clear();
+  }
+  const Index before = store_.last().index;
+  if (append.has_leader() && append.previous().index() > before) {
+    if (early_.empty()) waits_since_ = env_.now();
+    early_.emplace(append.previous().index(), std::move(append));
+    return;
+  }
+  take_(source.leader, append);
+  if (store_.last().index != before) waits_since_ = env_.now();
+  while (!early_.empty() && early_.begin()->first <= store_.last().index) take_first();
+}
+
+void Sorter::forget(std::size_t peer) {
+  if (!source_ || source_->leader != peer) return;
+  source_.reset();
+  early_.clear();
+}
+
+void Sorter::tick() {
+  if (early_.empty() || env_.now() < waits_since_ + kPatience) return;
+  take_first();
+  early_.clear();
+}
+
+void Sorter::take_first() {
+  auto first = early_.extract(early_.begin());
+  take_(source_.value().leader, first.mapped());
+}
+
+}  // namespace comove::log

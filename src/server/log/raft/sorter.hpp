@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "log/storage/store.hpp"
+
+namespace comove::log {
+
+/// Puts a leader's appends back in order, for a follower that gets some of them through another
+/// (see Dispatcher). Raft takes them in any order, but would reject one that comes early.
+///
+/// The gate needs that nothing comes from a leader's earlier boot once a later one has been heard.
+/// So an append that was passed on counts only while its leader's own link, on which an append of
+/// that term has come, is still the present one.
+class Sorter {
+ public:
+  /// If none comes the other way for this long, the first that waits is let through to be rejected.
+  static constexpr Duration kPatience = 30ms;
+
+  using Take = std::function<void(std::size_t leader, wire::LogAppend&)>;
+
+  Sorter(Env& env, const Store& store, Take take)
+      : env_(env), store_(store), take_(std::move(take)) {}
+
+  /// `take` gets it now or later, or never.
+  void receive(std::size_t peer, wire::LogAppend& append);
+
+  /// The peer's link to us has closed, or been replaced.
+  void forget(std::size_t peer);
+
+  /// Call it every few milliseconds.
+  void tick();
+
+ private:
+  struct Source {
+    std::size_t leader = 0;
+    Term term = 0;
+    bool operator==(const Source&) const = default;
+  };
+
+  void take_first();
+
+  Env& env_;
+  const Store& store_;
+  Take take_;
+  std::optional<Source> source_;
+  /// By the entry that each follows. The leader's window bounds them.
+  std::multimap<Index, wire::LogAppend> early_;
+  Instant waits_since_;
+};
+
+}  // namespace comove::log
