@@ -50,9 +50,9 @@ void ListSources::complete(std::size_t rank, wire::ListFollow& request) {
 void ListSources::check_later() {
   checked_key_ = std::ranges::max(gateways_, {}, &Gateway::next_key).next_key;
   for (Gateway& gateway : gateways_) {
-gateway.checked_serial = gateway.serial;
-gateway.checked_key = gateway.next_key;
-}
+    gateway.checked_serial = gateway.serial;
+    gateway.checked_key = gateway.next_key;
+  }
   check_ = env_.after(kPatience, [this, due = env_.now() + kPatience] {
     check_.reset();
     // If this thread has been held up, what the gateways have sent may only be unread.
@@ -76,7 +76,11 @@ void ListSources::choose() {
   std::iota(ranks.begin(), ranks.end(), 0);
   std::ranges::sort(ranks, {}, [this, long_ago = env_.now() - kMemory](std::size_t rank) {
     const Gateway& it = gateways_[rank];
-    return std::tuple{!it.is_open, it.next_key == 0, it.is_stuck, it.leads, std::max(it.behind_at, long_ago),
+    return std::tuple{!it.is_open,
+                      it.next_key == 0,
+                      it.is_stuck,
+                      it.leads,
+                      std::max(it.behind_at, long_ago),
                       (rank + turn_) % gateways_.size()};
   });
   for (std::size_t place = 0; place < ranks.size(); ++place) {

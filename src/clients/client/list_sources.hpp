@@ -14,8 +14,8 @@ namespace comove {
 /// delays a result. The others stand by, and only say how far they have come.
 ///
 /// It passes over a gateway that is stuck, then over the leader, whose link is the busiest after a
-/// close, and then over one that has lately been behind. Followers take the rest in different orders. See
-/// journal/results-through-the-gateways.md.
+/// close, and then over one that has lately been behind. Followers take the rest in different
+/// orders. See journal/results-through-the-gateways.md.
 class ListSources {
  public:
   static constexpr std::size_t kSources = 2;

@@ -98,8 +98,10 @@ struct Config {
   bool has_zone = false;
   /// They wait this long for that, once they have missed the others.
   Duration excuse_after = 1s;
-  /// With this much on its way to each of four followers, a leader has two of them pass entries on.
-  std::size_t queued_bytes = 512 << 10;
+  /// With this much on its way to each follower, a leader of five has two of them pass entries on.
+  std::size_t queued_bytes = 256 << 10;
+  /// It does not for this long after some were lost on that way.
+  Duration carriers_rest = 3s;
   /// Only while the log has no archive.
   Retention retention;
   OpenObjectStore open_store;

@@ -32,6 +32,8 @@ constexpr auto kCounters = std::to_array<Series>({
     {"line_late_quotes", "A line's quotes that came after their window was sealed"},
     {"feed_pushbacks", "Times that producers were made to wait for the log", kGateway},
     {"leaderships", "Times that this gateway began to lead", kGateway},
+    {"log_passed_on", "Times that this leader's way out was full, and a follower passed entries on",
+     kGateway},
     {"log_elections_won", "Elections that this gateway won", kGateway},
     {"log_repairs", "Files of the log repaired from another gateway", kGateway},
     {"log_segments_thinned", "Segments of which only the steps and results were kept", kGateway},

@@ -543,9 +543,11 @@ bool LogCluster::inspect(std::size_t from, std::size_t to, wire::LogMessage& mes
     ++passed_on;
     const auto leader = leaders_.find(append.term());
     if (leader == leaders_.end() || seat_of(leader->second) != append.leader()) {
-      fail(fmt::format("r{} passes on what the leader of term {} did not send", from, append.term()));
+      fail(fmt::format("r{} passes on what the leader of term {} did not send", from,
+                       append.term()));
     }
-  } else if (message.has_append() && leaders_.try_emplace(append.term(), from).first->second != from) {
+  } else if (message.has_append() &&
+             leaders_.try_emplace(append.term(), from).first->second != from) {
     fail(fmt::format("term {} has two leaders", append.term()));
   }
   if (tamper && !tamper(from, to, message)) return false;

@@ -351,7 +351,8 @@ void run_seed(std::uint64_t seed, std::size_t replicas, Variant variant) {
     config.trial = variant.trial;
     config.has_zone = variant.has_zones;
     config.excuse_after = 0s;
-    if (variant.passes_on) config.queued_bytes = seed / 4 % 2 * 300;
+    if (variant.passes_on) config.queued_bytes = seed / 4 % 2;
+    if (variant.passes_on) config.carriers_rest = 0s;
     if (thins) draw_thinning(seed, config);
     // The replica with the loosest limit could not be replaced.
     if (thins && variant.changes_members) config.retention.unmarked.max_bytes = 10 << 10;
@@ -427,7 +428,8 @@ TEST_P(RandomZones, LoseNothingAndHeal) {
 
 TEST_P(RandomCarriers, LoseNothingAndHeal) {
   const std::uint64_t seed = GetParam();
-  run_seed(seed, 5, {.changes_members = seed % 2 == 1, .has_zones = seed / 2 % 2 == 1, .passes_on = true});
+  run_seed(seed, 5,
+           {.changes_members = seed % 2 == 1, .has_zones = seed / 2 % 2 == 1, .passes_on = true});
 }
 
 TEST(FixedZones, HealIfOnlyALeaverHasACheckpoint) {
@@ -475,7 +477,8 @@ std::string name_case(const testing::TestParamInfo<RandomFaults::ParamType>& inf
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaults, cases(40), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomChanges, cases(70), name_case);
 INSTANTIATE_TEST_SUITE_P(Replicas, RandomThinning, cases(20), name_case);
-INSTANTIATE_TEST_SUITE_P(Seed, RandomCarriers, sim::seeds(24, 1), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seed, RandomCarriers, sim::seeds(24, 1),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Seed, RandomZones, sim::seeds(80, 1), testing::PrintToStringParamName());
 
 }  // namespace

@@ -41,6 +41,8 @@ raft_snapshot_metadata make_snapshot(Position at, Voters voters) {
 /// libraft never looks at a payload.
 raft_entry make_entry(Term term, void* batch = nullptr) { return {term, RAFT_COMMAND, {}, batch}; }
 
+}  // namespace
+
 void validate(const wire::LogAppend& append) {
   Position last = from_wire(append.previous());
   bool valid = last.index >= kOrigin.index && last.term >= kOrigin.term;
@@ -53,8 +55,6 @@ void validate(const wire::LogAppend& append) {
     throw Error("the entries after {} are out of order", append.previous().index());
   }
 }
-
-}  // namespace
 
 Core::Core(Env& env, const Config& config, Store& store, Send send)
     : env_(env),

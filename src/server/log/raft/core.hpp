@@ -16,6 +16,9 @@ struct raft_update;
 
 namespace comove::log {
 
+/// Throws Error if its entries are out of order.
+void validate(const wire::LogAppend& append);
+
 /// All contact with libraft, which decides terms, votes, what a follower keeps and what is
 /// committed, and records those decisions in the Store. The caller decides when to stand, and ships
 /// a leader's entries: libraft's own shipping counts entries and not bytes, cannot wait for a disk

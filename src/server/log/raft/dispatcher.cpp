@@ -5,22 +5,29 @@
 #include <utility>
 
 namespace comove::log {
+namespace {
+
+/// With the leader they are a majority of five.
+constexpr std::size_t kCarriers = 2;
+
+}  // namespace
 
 void Dispatcher::pump(std::map<std::size_t, Shipper>& shippers) {
-  std::array<Shipper*, 4> level{};
+  std::array<Shipper*, 2 * kCarriers> level{};
   std::size_t count = 0;
   for (auto& [peer, shipper] : shippers) {
-    if (shipper.take_loss_by_carrier()) rests_until_ = env_.now() + kRest;
+    if (shipper.take_loss_by_carrier()) rests_until_ = env_.now() + config_.carriers_rest;
     if (shipper.is_level() && count < level.size()) level.at(count++) = &shipper;
   }
-  if (count < level.size() || env_.now() < rests_until_) return;
-  std::ranges::sort(level, {}, [](const Shipper* it) {
-    return std::pair{it->in_flight_bytes(), it->peer()};
-  });
+  if (count <= kCarriers || env_.now() < rests_until_) return;
+  std::ranges::sort(level.begin(), level.begin() + static_cast<std::ptrdiff_t>(count), {},
+                    [](const Shipper* it) {
+                      return std::pair{it->in_flight_bytes(), it->peer()};
+                    });
   if (level[0]->in_flight_bytes() < config_.queued_bytes) return;
   // The quicker carrier takes the quicker passenger, which may be needed for a majority.
-  for (std::size_t carrier = 0; carrier < 2; ++carrier) {
-    Shipper& passenger = *level.at(carrier + 2);
+  for (std::size_t carrier = 0; carrier + kCarriers < count; ++carrier) {
+    Shipper& passenger = *level.at(carrier + kCarriers);
     if (!are_neighbours(level.at(carrier)->peer(), passenger.peer())) continue;
     if (level.at(carrier)->pump_for(passenger)) env_.metrics().add("log_passed_on", 1);
   }

@@ -16,9 +16,6 @@ namespace comove::log {
 /// journal/entries-passed-on.md.
 class Dispatcher {
  public:
-  /// After entries were lost on that way, it is not taken for this long.
-  static constexpr Duration kRest = 10s;
-
   Dispatcher(Env& env, const Config& config, const PeerHealth& health)
       : env_(env), config_(config), health_(health) {}
 

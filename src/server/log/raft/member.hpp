@@ -242,7 +242,7 @@ class Member {
   /// Messages that wait for the vote to reach the disk.
   std::deque<std::pair<std::size_t, wire::LogMessage>> held_;
 
-  Sorter sorter_{env_, store_, std::bind_front(&Member::take, this)};
+  Sorter sorter_{store_, std::bind_front(&Member::take, this)};
   ElectionTimer timer_;
   /// The leader's present silence has been put down once to a pause of our own.
   bool excused_ = false;

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxLinkBacklogBytes = 4 * Shipper::kMessageBytes;
 }  // namespace
 
 Shipper::Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence,
-std::size_t leader, std::size_t peer)
+                 std::size_t leader, std::size_t peer)
     : store_(store),
       reader_(reader),
       peers_(peers),

@@ -22,7 +22,8 @@ class Shipper {
   static constexpr std::size_t kWindowBytes = 16 << 20;
   static constexpr std::size_t kMessageBytes = 512 << 10;
 
-  Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence, std::size_t leader, std::size_t peer);
+  Shipper(Store& store, Reader& reader, Peers& peers, const Cadence& cadence, std::size_t leader,
+          std::size_t peer);
 
   /// Starts over from the end of the log.
   void restart() { probe(store_.last().index); }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "log/raft/core.hpp"
+
 namespace comove::log {
 
 void Sorter::receive(std::size_t peer, wire::LogAppend& append) {
@@ -14,12 +16,13 @@ void Sorter::receive(std::size_t peer, wire::LogAppend& append) {
   }
   const Index before = store_.last().index;
   if (append.has_leader() && append.previous().index() > before) {
-    if (early_.empty()) waits_since_ = env_.now();
+    validate(append);
+    if (early_.empty()) idle_ticks_ = 0;
     early_.emplace(append.previous().index(), std::move(append));
     return;
   }
   take_(source.leader, append);
-  if (store_.last().index != before) waits_since_ = env_.now();
+  if (store_.last().index != before) idle_ticks_ = 0;
   while (!early_.empty() && early_.begin()->first <= store_.last().index) take_first();
 }
 
@@ -30,7 +33,7 @@ void Sorter::forget(std::size_t peer) {
 }
 
 void Sorter::tick() {
-  if (early_.empty() || env_.now() < waits_since_ + kPatience) return;
+  if (early_.empty() || ++idle_ticks_ < kPatienceTicks) return;
   take_first();
   early_.clear();
 }

@@ -17,13 +17,13 @@ namespace comove::log {
 /// that term has come, is still the present one.
 class Sorter {
  public:
-  /// If none comes the other way for this long, the first that waits is let through to be rejected.
-  static constexpr Duration kPatience = 30ms;
+  /// If none comes the other way for so many ticks, the first that waits is let through to be
+  /// rejected. A pause of this process counts as one.
+  static constexpr int kPatienceTicks = 4;
 
   using Take = std::function<void(std::size_t leader, wire::LogAppend&)>;
 
-  Sorter(Env& env, const Store& store, Take take)
-      : env_(env), store_(store), take_(std::move(take)) {}
+  Sorter(const Store& store, Take take) : store_(store), take_(std::move(take)) {}
 
   /// `take` gets it now or later, or never.
   void receive(std::size_t peer, wire::LogAppend& append);
@@ -31,7 +31,7 @@ class Sorter {
   /// The peer's link to us has closed, or been replaced.
   void forget(std::size_t peer);
 
-  /// Call it every few milliseconds.
+  /// Call it with Member::tick().
   void tick();
 
  private:
@@ -43,13 +43,12 @@ class Sorter {
 
   void take_first();
 
-  Env& env_;
   const Store& store_;
   Take take_;
   std::optional<Source> source_;
   /// By the entry that each follows. The leader's window bounds them.
   std::multimap<Index, wire::LogAppend> early_;
-  Instant waits_since_;
+  int idle_ticks_ = 0;
 };
 
 }  // namespace comove::log

@@ -1,0 +1,114 @@
+// While a leader's entries queue, two followers pass them on to the other two.
+#include <gmock/gmock.h>
+
+#include "sim/log/log_cluster.hpp"
+#include "sim/world/seeds.hpp"
+
+namespace comove::log {
+namespace {
+
+bool is_passed_on(std::size_t from, const wire::LogMessage& message) {
+  return message.append().has_leader() && message.append().leader() != from;
+}
+
+class PassingOn : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void start(std::size_t queued_bytes) {
+    cluster.emplace(GetParam(), 5, Config{.trial = 1h, .queued_bytes = queued_bytes});
+    cluster->audit_share = 0.05;
+    cluster->load_period = 2ms;
+    leader = cluster->settle();
+    cluster->world().run_for(500ms);
+    cluster->tamper = [this](std::size_t from, std::size_t to, wire::LogMessage& message) {
+      if (from == leader) sent += message.append().entries_size();
+      rejections += message.appended().rejected() ? 1 : 0;
+      return !tamper || tamper(from, to, message);
+    };
+  }
+  void TearDown() override { EXPECT_EQ(cluster ? cluster->violation() : "", ""); }
+
+  /// How often the leader sends each entry of the next second.
+  double copies() {
+    const std::size_t before = cluster->committed();
+    sent = 0;
+    cluster->world().run_for(1s);
+    return sent / static_cast<double>(cluster->committed() - before);
+  }
+
+  std::optional<LogCluster> cluster;
+  std::function<bool(std::size_t, std::size_t, wire::LogMessage&)> tamper;
+  std::size_t leader = 0;
+  int sent = 0;
+  int rejections = 0;
+};
+
+TEST_P(PassingOn, IsNotDoneWhileNothingQueues) {
+  start(Config{}.queued_bytes);
+  EXPECT_NEAR(copies(), 4, 0.1);
+  EXPECT_EQ(cluster->passed_on, 0);
+}
+
+TEST_P(PassingOn, HalvesWhatTheLeaderSendsAndNothingIsRejected) {
+  start(0);
+  EXPECT_NEAR(copies(), 2, 0.1);
+  EXPECT_EQ(rejections, 0);
+  EXPECT_TRUE(cluster->converges(100ms));
+}
+
+TEST_P(PassingOn, ComesAndGoesWithTheQueueAndNothingIsRejected) {
+  start(1);
+  cluster->network().conditions.min_delay = 2ms;
+  cluster->network().conditions.max_delay = 3ms;
+  EXPECT_THAT(copies(), testing::AllOf(testing::Gt(2.05), testing::Lt(3.95)));
+  EXPECT_EQ(rejections, 0);
+}
+
+TEST_P(PassingOn, RestsAfterALossWhichTheLeaderSoonMakesGood) {
+  start(0);
+  tamper = [](std::size_t from, std::size_t, wire::LogMessage& message) {
+    if (is_passed_on(from, message)) message.Clear();
+    return true;
+  };
+  cluster->world().run_for(10ms);
+  EXPECT_TRUE(cluster->converges(100ms));
+  tamper = nullptr;
+  EXPECT_NEAR(copies(), 4, 0.1);
+  cluster->world().run_for(Config{}.carriers_rest);
+  EXPECT_NEAR(copies(), 2, 0.1);
+}
+
+TEST_P(PassingOn, GoesOnCommittingIfAnyTwoFollowersFail) {
+  start(0);
+  const std::size_t first = 1 + cluster->world().random().below(3);
+  cluster->machine((leader + first) % 5).lose_power();
+  cluster->machine((leader + first + 1) % 5).lose_power();
+  EXPECT_TRUE(cluster->commits(20, 130ms));
+  EXPECT_EQ(cluster->leader(), leader);
+}
+
+TEST_P(PassingOn, LeavesOutFollowersOfAnEarlierRelease) {
+  start(0);
+  tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {
+    if (message.has_answer()) message.mutable_answer()->clear_neighbours();
+    return true;
+  };
+  cluster->world().run_for(200ms);
+  EXPECT_NEAR(copies(), 4, 0.1);
+}
+
+TEST_P(PassingOn, SabotageACarrierThatChangesAnEntryIsCaught) {
+  start(0);
+  tamper = [](std::size_t from, std::size_t, wire::LogMessage& message) {
+    if (!is_passed_on(from, message)) return true;
+    message.mutable_append()->mutable_entries(0)->mutable_payload()->append("!");
+    return true;
+  };
+  cluster->world().run_for(100ms);
+  EXPECT_THAT(cluster->violation(), testing::HasSubstr("a different history"));
+  cluster.reset();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, PassingOn, sim::seeds(4), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace comove::log
