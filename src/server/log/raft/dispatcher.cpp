@@ -1,8 +1,8 @@
 #include "log/raft/dispatcher.hpp"
 
 #include <algorithm>
-#include <array>
 #include <utility>
+#include <vector>
 
 namespace comove::log {
 namespace {
@@ -13,20 +13,18 @@ constexpr std::size_t kCarriers = 2;
 }  // namespace
 
 void Dispatcher::pump(std::map<std::size_t, Shipper>& shippers) {
-  std::array<Shipper*, 2 * kCarriers> level{};
-  std::size_t count = 0;
+  std::vector<Shipper*> level;
   for (auto& [peer, shipper] : shippers) {
     if (shipper.take_loss_by_carrier()) rests_until_ = env_.now() + config_.carriers_rest;
-    if (shipper.is_level() && count < level.size()) level.at(count++) = &shipper;
+    if (shipper.is_level()) level.push_back(&shipper);
   }
-  if (count <= kCarriers || env_.now() < rests_until_) return;
-  std::ranges::sort(level.begin(), level.begin() + static_cast<std::ptrdiff_t>(count), {},
-                    [](const Shipper* it) {
-                      return std::pair{it->in_flight_bytes(), it->peer()};
-                    });
+  if (level.size() <= kCarriers || env_.now() < rests_until_) return;
+  std::ranges::sort(level, {}, [](const Shipper* it) {
+    return std::pair{it->in_flight_bytes(), it->peer()};
+  });
   if (level[0]->in_flight_bytes() < config_.queued_bytes) return;
   // The quicker carrier takes the quicker passenger, which may be needed for a majority.
-  for (std::size_t carrier = 0; carrier + kCarriers < count; ++carrier) {
+  for (std::size_t carrier = 0; carrier + kCarriers < level.size(); ++carrier) {
     Shipper& passenger = *level.at(carrier + kCarriers);
     if (!are_neighbours(level.at(carrier)->peer(), passenger.peer())) continue;
     if (level.at(carrier)->pump_for(passenger)) env_.metrics().add("log_passed_on", 1);
