@@ -87,7 +87,8 @@ def test_a_snooze_ends_by_itself_and_a_filter_marks_no_later_alert(cluster):
     assert mark(cluster, state="snoozed", until=late, ids=[every[0], 1]) == 1
     assert mark(cluster, state="snoozed", until=int(time.time()) + 2, ids=[every[5]]) == 1
     wait_for(lambda: ids(listed(cluster, "state=open")) == [every[1], every[5]])
-    assert [(it["id"], it["until"]) for it in listed(cluster, "state=snoozed")] == [(every[0], late)]
+    (snoozed,) = listed(cluster, "state=snoozed")
+    assert (snoozed["id"], snoozed["until"]) == (every[0], late)
 
 
 def test_the_command_line_works_through_the_inbox(cluster):
