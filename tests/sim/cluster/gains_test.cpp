@@ -1,0 +1,169 @@
+// Gains, as publishers tell them and as rules find them, while a book trades and nodes fail.
+#include "sim/cluster/risk_firm.hpp"
+
+namespace comove::sim {
+namespace {
+
+using testing::IsEmpty;
+
+struct Told {
+  std::int64_t from = 0;
+  std::int64_t to = 0;
+  double gain = 0;
+};
+
+/// Asks the services about ranges, and makes rules that fire at the first loss.
+class Accountant {
+ public:
+  explicit Accountant(std::uint64_t seed) : firm(seed), first_(count(firm.scenario.now())) {}
+
+  void work_for(Duration duration) {
+    for (const Duration end = world.elapsed() + duration; world.elapsed() < end;) {
+      world.run_for(world.between(0s, 400ms));
+      const std::size_t rank = world.random().below(kHosts.size());
+      if (world.machine(kHosts.at(rank)).is_up()) ask(*firm.services.at(rank));
+    }
+  }
+
+  void add_rule() {
+    wire::Rule rule = firm.seen.rules.at("0").terms;
+    rule.set_when(wire::Rule::PNL);
+    rule.set_steps(1 + world.random().below(9));
+    rule.clear_to();
+    wire::CatalogChange change;
+    risk::add_write(change, fmt::format("{}pnl-{}", risk::kRulePrefix, making_.size()), &rule);
+    making_.push_back(firm.trader->catalog.change(change, [](const auto&) {}));
+  }
+
+  /// Ends the run. With `lateness`, it takes each trade to count that many steps late.
+  std::vector<std::string> audit(std::int64_t lateness = 0) {
+    making_.clear();
+    read_steps();
+    const std::int64_t until = changes_.rbegin()->first;
+    std::vector<std::string> breaches = firm.audit();
+    for (const wire::Alert& alert : firm.seen.recorded) {
+      if (alert.kind() != wire::Alert::PNL || alert.version() > until) continue;
+      told->push_back({alert.version() - alert.steps(), alert.version(), alert.value()});
+    }
+    for (const auto& [from, to, gain] : *told) {
+      if (to <= until && std::abs(gain - gain_in(from, to, lateness)) > 1e-6) {
+        breaches.push_back(fmt::format("{} to {}: {} is wrong", from, to, gain));
+      }
+    }
+    for (const auto& [name, rule] : firm.seen.rules) {
+      if (rule.terms.when() == wire::Rule::PNL && is_late(name, rule, until)) {
+        breaches.push_back(name + " has missed its first loss");
+      }
+    }
+    return breaches;
+  }
+
+  RiskFirm firm;
+  World& world = firm.world;
+  std::shared_ptr<std::vector<Told>> told = std::make_shared<std::vector<Told>>();
+
+ private:
+  /// As the API does: the catalog is confirmed after the newest version has been seen.
+  void ask(risk::Service& service) {
+    const risk::HistoryPtr market = service.market().newest();
+    if (!market) return;
+    making_.push_back(service.catalog().confirm([=, this, &service](bool is_current) {
+      if (is_current) ask(service, count(market->version()));
+    }));
+  }
+
+  void ask(risk::Service& service, std::int64_t newest) {
+    const risk::HeadPtr head = service.books().head_of("alpha");
+    const std::int64_t from = first_ + 10 * static_cast<std::int64_t>(world.random().below(4));
+    const std::int64_t past = (newest - 1) / 8 * 8;
+    const bool is_live = world.random().chance(0.6);
+    if (from >= past) return;
+    const auto read = [from, all = told](risk::GainLedger& ledger, std::span<risk::Gains::Row> rows,
+                                         Version to) {
+      if (rows[0].account) all->push_back({from, count(to), ledger.sums(*rows[0].account).gain});
+    };
+    service.gains().ask({{{head, to_version(from)}}, to_version(is_live ? newest : past), is_live},
+                        read, [] {});
+  }
+
+  void read_steps() {
+    std::vector<std::string> slots;
+    const auto take = [&](const wire::Step& step) {
+      slots.resize(step.returns_size());
+      std::ranges::copy(step.new_symbols(), slots.end() - step.new_symbols_size());
+      for (const auto& it : step.reassigned()) slots[it.slot()] = it.symbol();
+      auto& changes = changes_[step.version()];
+      for (int i = 0; i < step.returns_size(); ++i) changes[slots[i]] += step.returns(i);
+      for (int i = 0; const auto& it : step.unslotted_symbols())
+        changes[it] += step.unslotted_returns(i++);
+      for (int i = 0; const auto& it : step.gap_symbols()) changes[it] += step.gap_returns(i++);
+    };
+    Machine& machine = world.machine("accountant");
+    machine.boot([](Env&) { return Handle(); });
+    Archive archive(machine, firm.cluster, "accountant");
+    bool is_read = false;
+    const Handle reading =
+        archive.steps({}, Version::max(), take, [&](const auto& error) { is_read = !error; });
+    EXPECT_TRUE(world.run_until([&] { return is_read; }, 10s));
+  }
+
+  double gain_in(std::int64_t from, std::int64_t to, std::int64_t lateness = 0) const {
+    double gain = 0;
+    for (auto step = changes_.upper_bound(from); step != changes_.upper_bound(to); ++step) {
+      for (const auto& [symbol, value] : firm.seen.book_at(step->first - lateness)) {
+        if (step->second.contains(symbol)) gain += value * step->second.at(symbol) / 1e7;
+      }
+    }
+    return gain;
+  }
+
+  /// Whether it has said nothing, neither of a loss nor of an interruption, by its first loss.
+  bool is_late(const std::string& name, const AlertHistory::Rule& rule, std::int64_t until) const {
+    std::int64_t due = rule.after + 1;
+    while (due <= until && gain_in(due - rule.terms.steps(), due) > -0.01) ++due;
+    bool is_excused = false;
+    for (const wire::Alert& alert : firm.seen.recorded) {
+      if (alert.owner() != rule.terms.owner() || alert.version() > due) continue;
+      if (alert.kind() == wire::Alert::PNL && alert.rule() == name) return false;
+      if (alert.kind() == wire::Alert::INTERRUPTED) is_excused = true;
+      if (alert.kind() == wire::Alert::RESUMED && alert.version() < due) is_excused = false;
+    }
+    return due <= until && !is_excused;
+  }
+
+  std::int64_t first_;
+  std::vector<Handle> making_;
+  /// By version and symbol.
+  std::map<std::int64_t, std::map<std::string, double>> changes_;
+};
+
+class GainsAmidFaults : public Seeded {};
+
+TEST_P(GainsAmidFaults, EqualThoseOfTheLogsStepsAndTrades) {
+  Accountant accountant(GetParam());
+  RiskFirm& firm = accountant.firm;
+  while (firm.world.elapsed() < 55s) {
+    accountant.add_rule();
+    accountant.work_for(firm.world.between(1s, 4s));
+    if (firm.world.random().chance(0.5)) firm.scenario.faults.inject_any();
+    if (firm.world.random().chance(0.4)) firm.strike(firm.holder(), firm.world.between(0s, 5s));
+  }
+  firm.world.run_for(7s);
+  ASSERT_TRUE(firm.scenario.settle(30s)) << firm.scenario.describe();
+  accountant.add_rule();
+  accountant.work_for(10s);
+  EXPECT_GT(accountant.told->size(), 10U);
+  EXPECT_THAT(accountant.audit(), IsEmpty()) << firm.scenario.faults.diary();
+  EXPECT_GT(firm.count_of(wire::Alert::PNL), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, GainsAmidFaults, seeds(4), testing::PrintToStringParamName());
+
+TEST(GainSabotage, ATradeThatCountsOneStepOffIsCaught) {
+  Accountant accountant(1);
+  accountant.work_for(25s);
+  EXPECT_THAT(accountant.audit(1), testing::Contains(testing::HasSubstr("is wrong")));
+}
+
+}  // namespace
+}  // namespace comove::sim
