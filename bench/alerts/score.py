@@ -54,7 +54,7 @@ def make_books(market: Market, seed: int) -> pd.DataFrame:
     """Five styles, each hedged with the index by the betas of the first three days."""
     draw = np.random.default_rng(seed)
     first = market.returns[market.days < 3]
-    index = "SPX" if "SPX" in first else "SPY"
+    index = "SPX" if "SPX" in first else "QQQ"
     betas = first.T @ first[index] / (first[index] @ first[index])
     liquid = first.columns[(first != 0).mean() > 0.6].intersection(market.names.index)
     facts = market.names.loc[liquid]

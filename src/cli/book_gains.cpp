@@ -48,16 +48,17 @@ std::string worst_in(const json::value& items, const auto& label) {
 
 void print_books(const json::object& answer) {
   std::vector<TableRow> rows{
-      {"book", "gain", "overnight", "net", "gross", "worst name", "worst group"}};
+      {"book", "gain", "overnight", "net", "gross", "worst name", "worst group", "unmatched"}};
   const auto add = [&](const std::string& name, const json::value& sums) -> TableRow& {
     return rows.emplace_back(TableRow{name, money_in(sums, "gain"), money_in(sums, "overnight"),
-                                      money_in(sums, "net"), money_in(sums, "gross"), "", ""});
+                                      money_in(sums, "net"), money_in(sums, "gross"), "", "", ""});
   };
   for (const json::value& book : answer.at("books").as_array()) {
     TableRow& row = add(cell_of(book.as_object(), "id"), book);
     row[5] = worst_in(book.at("names"),
                       [](const json::value& it) { return cell_of(it.as_object(), "symbol"); });
     row[6] = worst_in(book.at("groups"), label_of);
+    row[7] = money_in(book.at("unmatched"), "gross");
   }
   if (answer.at("count") != 1) add("all " + cell_of(answer, "count"), answer.at("total"));
   print_table(rows);
@@ -87,10 +88,6 @@ void print_causes(const json::object& book) {
   print_part({"until", "gain"}, book.if_contains("series"), [](const json::value& it) {
     return TableRow{time_of(it.at(0)), money_text(it.at(1).to_number<double>())};
   });
-  if (const json::value& unmatched = book.at("unmatched"); unmatched.at("size") != 0) {
-    fmt::print("\nNo instrument matches {} positions of {} gross, which count as no gain.\n",
-               cell_of(unmatched.as_object(), "size"), money_in(unmatched, "gross"));
-  }
 }
 
 void show(const Options& options, Publishers& publishers) {

@@ -55,6 +55,10 @@ class Printer {
   /// The last result that was printed without its events, or 0.
   std::int64_t last_unknown() const { return last_unknown_; }
 
+  void finish() const {
+    if (trial_) trial_->warn_of_unmatched();
+  }
+
   void print(wire::Result result) {
     if (result.follows() == 0) result.set_follows(first_follows_);
     // A replayed result states its own `groups` and `min_size`, so only the step is needed here.
@@ -125,6 +129,7 @@ void run(Options options) {
   options.past.read(to_version(options.from), to_version(options.to),
                     options.stored_returns ? LogReturns::kStored : LogReturns::kRecomputed, take);
   pipeline.finish();
+  printer.finish();
   if (options.events && printer.last_unknown() != 0) {
     fmt::print(stderr,
                "comove: events up to version {} may be lacking: the windows before are gone\n",

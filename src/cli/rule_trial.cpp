@@ -3,15 +3,19 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
 #include <filesystem>
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
 #include "cli/amount.hpp"
 #include "cli/positions_file.hpp"
 #include "cli/saved_text.hpp"
+#include "comove/step.pb.h"
 #include "risk/alert_json.hpp"
 #include "risk/json.hpp"
 #include "screen/json.hpp"
@@ -19,6 +23,8 @@
 
 namespace comove::cli {
 namespace {
+
+constexpr int kMostNamed = 5;
 
 using NamedBooks = std::map<std::string, PositionValues>;
 
@@ -53,7 +59,13 @@ NamedBooks books_in(const std::string& path) {
   PositionFlags flags;
   flags.no_totals = true;
   std::optional<NamedBooks> books = read_plain(text, path);
-  if (!books) books = parse_books(text, path, flags);
+  try {
+    if (!books) books = parse_books(text, path, flags);
+  } catch (const Error& error) {
+    throw Error(
+        "{}. Those flags are of `comove books`; here, give just the columns book,symbol,value",
+        error.what());
+  }
   if (books->empty()) throw Error("{} has no positions", path);
   return *std::move(books);
 }
@@ -88,10 +100,34 @@ RuleTrial::RuleTrial(const std::string& rule, const std::string& books_file)
     subject.rule.set_book(name.empty() ? std::filesystem::path(books_file).stem().string() : name);
   }
   if (subjects_.empty()) throw Error("{} has no book {}", books_file, rule_.book());
+  for (const Subject& subject : subjects_) {
+    for (const risk::Position& position : *subject.book.positions) {
+      unmatched_[position.symbol] += std::abs(position.value);
+      gross_ += std::abs(position.value);
+    }
+  }
 }
 
 void RuleTrial::take(const wire::Step& step) {
   if (rule_.when() == wire::Rule::PNL) moves_.take(step);
+  if (unmatched_.empty()) return;
+  for (const auto* names : {&step.new_symbols(), &step.unslotted_symbols(), &step.gap_symbols()}) {
+    for (const std::string& name : *names) unmatched_.erase(name);
+  }
+  for (const auto& change : step.reassigned()) unmatched_.erase(change.symbol());
+}
+
+void RuleTrial::warn_of_unmatched() const {
+  if (unmatched_.empty()) return;
+  std::vector<std::pair<std::string_view, double>> largest(unmatched_.begin(), unmatched_.end());
+  std::ranges::sort(largest, {}, [](const auto& it) { return std::pair{-it.second, it.first}; });
+  double gross = 0;
+  for (const auto& [symbol, size] : largest) gross += size;
+  fmt::print(stderr,
+             "comove: no price ever moved for {} of the books' symbols, with {:.1f}% of the gross, "
+             "such as {}\n",
+             largest.size(), 100 * gross / gross_,
+             fmt::join(largest | std::views::keys | std::views::take(kMostNamed), ", "));
 }
 
 void RuleTrial::take(const Tape& tape) {

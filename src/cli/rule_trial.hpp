@@ -21,6 +21,9 @@ class RuleTrial {
   /// A line for each alert.
   std::string check(const wire::Result& result, std::span<const events::Event> events, bool json);
 
+  /// Names the symbols that no step has had, so that silence is not taken for safety.
+  void warn_of_unmatched() const;
+
  private:
   struct Subject {
     wire::Rule rule;
@@ -31,6 +34,9 @@ class RuleTrial {
   wire::Rule rule_;
   std::vector<std::uint64_t> watched_;
   std::vector<Subject> subjects_;
+  /// The gross of each such symbol, and of all positions.
+  absl::flat_hash_map<std::string_view, double> unmatched_;
+  double gross_ = 0;
   risk::LastMoves moves_;
   std::deque<risk::HistoryPtr> histories_;
   risk::RuleChecker checker_;

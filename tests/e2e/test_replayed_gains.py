@@ -101,13 +101,24 @@ def test_a_crowd_is_told_once_and_again_when_it_returns(tmp_path):
     assert all(len(it["members"]) >= 5 and set(it["members"]) <= set(names_of(8)) for it in alerts)
 
 
+def test_a_crash_overnight_loses_just_its_share_of_the_position(tmp_path):
+    prices = pd.DataFrame({"A": [100, 100, 30, 30], "B": [100, 100, 200, 200]}, [1, 2, 900, 901])
+    quotes = write_quotes(tmp_path / "quotes.csv", prices.set_axis(prices.index + START))
+    (tmp_path / "books.csv").write_text("book,symbol,value\nlong,A,1000000\nshort,B,-1000000\n")
+    flags = "--rule", '{"when":"pnl","above":1}', "--books", tmp_path / "books.csv", "--json"
+    losses = [it["value"] for it in json_lines(comove("replay", quotes, *flags).stdout)]
+    assert losses == pytest.approx([-700_000, -1_000_000], abs=0.2)
+
+
 def test_every_row_of_a_plain_file_counts(tmp_path):
     returns = noise(20, 4)
     returns[10] = -100
-    rows = ["Book,Symbol,Value", "Total,S000,1e6", "a,S000,5e5", "a,S000,5e5", "b,S001,-1e6"]
+    rows = ["Book,Symbol,Value", "Total,S000,1e6", "a,S000,5e5", "a,S000,5e5", "b,NONE,-1e6"]
     (tmp_path / "books.csv").write_text("\r\n".join(rows))
     flags = {"when": "pnl", "steps": 1, "above": 5000}, "--books", tmp_path / "books.csv"
-    alerts = pd.DataFrame(json_lines(replay_seconds(tmp_path, returns, *flags).stdout))
+    done = replay_seconds(tmp_path, returns, *flags)
+    assert "1 of the books' symbols, with 33.3% of the gross, such as NONE" in done.stderr
+    alerts = pd.DataFrame(json_lines(done.stdout))
     assert list(alerts.book) == ["Total", "a"]
     assert list(alerts.value) == pytest.approx([-10_000] * 2, abs=0.2)
     (tmp_path / "books.csv").write_text("\n".join([*rows, "c,S002,much"]))

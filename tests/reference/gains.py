@@ -16,7 +16,8 @@ def changes(prices: pd.DataFrame, step: int, max_gap: int = 10) -> tuple[pd.Data
     stamps = prices.notna().mul(prices.index - step, axis=0).where(prices.notna()).ffill().shift()
     sizes = (2e7 * (prices - before) / (prices + before)).round().fillna(0) / 1e7
     is_recent = stamps.ge(prices.index - max_gap * step, axis=0)
-    return sizes.where(is_recent, 0), sizes.where(~is_recent, 0)
+    of_earlier_price = (1e7 * sizes / (1 - sizes / 2)).round().clip(upper=1e9) / 1e7
+    return sizes.where(is_recent, 0), of_earlier_price.where(~is_recent, 0)
 
 
 def held(versions: pd.Index, symbols: pd.Index, trades: dict[int, dict]) -> pd.DataFrame:

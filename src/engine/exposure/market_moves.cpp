@@ -1,6 +1,7 @@
 #include "exposure/market_moves.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/error.hpp"
@@ -14,6 +15,13 @@ namespace {
 
 /// The numbering starts anew when it has twice as many as the market, and this many more.
 constexpr std::size_t kSpareNumbers = 4096;
+/// A price that has risen by more than a hundred times itself counts as that.
+constexpr double kLargestGap = 1e9;
+
+std::int32_t of_earlier_price(double gap) {
+  const double earlier = std::max(1 - gap / kWholeReturnLimit, kReturnUnit);
+  return static_cast<std::int32_t>(std::lround(std::min(gap / earlier, kLargestGap)));
+}
 
 }  // namespace
 
@@ -27,7 +35,9 @@ MovesPtr MoveReader::take(const wire::Step& step) {
   std::vector<Change> changes(numbering_->keys.size());
   const auto note = [&](std::uint32_t at, std::int32_t size, bool is_gap) {
     if (at >= changes.size()) changes.resize(at + 1);
-    changes[at] = {std::clamp(size, -kWholeReturnLimit, kWholeReturnLimit), is_gap};
+    changes[at] = {
+        is_gap ? of_earlier_price(size) : std::clamp(size, -kWholeReturnLimit, kWholeReturnLimit),
+        is_gap};
   };
   for (int i = 0; Slot & slot : slots_) {
     const std::int32_t size = step.returns(i++);

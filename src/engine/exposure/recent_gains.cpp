@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <ranges>
 #include <utility>
 
@@ -10,18 +9,6 @@
 
 namespace comove::risk {
 namespace {
-
-/// A deviation rests on at least this many steps.
-constexpr std::size_t kLeastSteps = 20;
-
-std::optional<double> deviation_of(std::span<const double> series) {
-  if (series.size() < kLeastSteps) return std::nullopt;
-  const auto length = static_cast<double>(series.size());
-  const double mean = std::reduce(series.begin(), series.end()) / length;
-  double squares = 0;
-  for (const double x : series) squares += (x - mean) * (x - mean);
-  return std::sqrt(squares / length);
-}
 
 /// Adds the sum of the instrument's changes in those steps, times the position's value.
 void add_gain(const Position& position, std::span<const MovesPtr> steps, bool with_gaps,
@@ -64,6 +51,8 @@ void RecentGains::follow(const HistoryPtr& history, const Need& need, const Posi
     fresh.since_ = fresh.at_ = need.after;
     fresh.span_ = span_;
     fresh.has_deviations_ = has_deviations_ || need.deviations;
+    fresh.usual_ = std::move(usual_);
+    fresh.window_gains_ = std::move(window_gains_);
     *this = std::move(fresh);
   }
   history_ = history;
@@ -92,8 +81,8 @@ void RecentGains::take(const StepMoves& moves, const PositionsPtr& positions) {
   const PositionsPtr former = std::exchange(positions_, positions);
   if (former && former != positions) step.changes = difference(*former, *positions);
   look_up(moves.numbering, !former || !step.changes.empty());
-  if (has_deviations_ && history_->past()) {
-    if (!former || !step.changes.empty()) weigh(step.changes);
+  if (has_deviations_) {
+    unit_deviation_ = usual_.deviation(history_->past(), positions);
     step.variance = std::pow(unit_deviation_.value_or(0) * moves.scale, 2);
   }
   double gain = 0;
@@ -118,19 +107,6 @@ void RecentGains::look_up(const std::shared_ptr<const Numbering>& numbering, boo
     if (numbers_[i] == 0) numbers_[i] = numbering->of((*positions_)[i].key);
   }
   numbering_ = numbering;
-}
-
-void RecentGains::weigh(const Positions& changes) {
-  const usual::Past& past = *history_->past();
-  std::vector<double> gains = std::exchange(past_gains_, {});
-  // Sums that are only ever added to would keep some rounding of what has been sold.
-  const bool is_anew = gains.empty() || 2 * changes.size() >= positions_->size();
-  if (is_anew) gains.assign(past.samples().size(), 0);
-  for (const Position& each : is_anew ? *positions_ : changes)
-    past.add(each.key, each.value, gains);
-  if (!changes.empty()) past_gains_ = gains;
-  for (std::size_t i = 0; i < gains.size(); ++i) gains[i] /= past.samples()[i].scale;
-  unit_deviation_ = deviation_of(gains);
 }
 
 double RecentGains::gain(Version after) const {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "exposure/return_history.hpp"
+#include "exposure/usual_gains.hpp"
 
 namespace comove::risk {
 
@@ -76,7 +77,6 @@ class RecentGains {
   bool has(const ReturnHistory& history, const Need& need) const;
   void take(const StepMoves& moves, const PositionsPtr& positions);
   void look_up(const std::shared_ptr<const Numbering>& numbering, bool has_traded);
-  void weigh(const Positions& changes);
   std::optional<Measured> measure_by_window(Version after);
 
   HistoryPtr history_;
@@ -94,10 +94,9 @@ class RecentGains {
   std::vector<double> values_;
 
   bool has_deviations_ = false;
-  /// That of one step's gain over its scale, on the earlier days.
+  UsualGains usual_;
+  /// What that gave for the last step.
   std::optional<double> unit_deviation_;
-  /// Those gains themselves. Only a book that trades keeps them.
-  std::vector<double> past_gains_;
   GainSeries window_gains_;
 };
 

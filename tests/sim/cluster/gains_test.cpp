@@ -96,7 +96,10 @@ class Accountant {
       for (int i = 0; i < step.returns_size(); ++i) changes[slots[i]] += step.returns(i);
       for (int i = 0; const auto& it : step.unslotted_symbols())
         changes[it] += step.unslotted_returns(i++);
-      for (int i = 0; const auto& it : step.gap_symbols()) changes[it] += step.gap_returns(i++);
+      for (int i = 0; const auto& it : step.gap_symbols()) {
+        const double gap = step.gap_returns(i++);
+        changes[it] += std::round(2e7 * gap / (2e7 - gap));
+      }
     };
     Machine& machine = world.machine("accountant");
     machine.boot([](Env&) { return Handle(); });

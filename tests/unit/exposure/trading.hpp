@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <string>
 #include <vector>
@@ -92,7 +93,9 @@ struct Trading {
       const bool moves = !is_gap && random.chance(0.7);
       if (is_gap) {
         step.add_gap_symbols(name);
-        step.add_gap_returns(moment.gaps[symbol_key(name)] = size);
+        step.add_gap_returns(size);
+        moment.gaps[symbol_key(name)] =
+            static_cast<std::int32_t>(std::lround(1e7 * ((2e7 + size) / (2e7 - size) - 1)));
       }
       if (moves) moment.returns[symbol_key(name)] = size;
       if (at++ < kSlots) {
