@@ -1,3 +1,4 @@
 comove_library(exposure PUBLIC comove::events comove::view)
 # As view/vectorised.hpp needs them.
-target_compile_options(comove_exposure PRIVATE $<$<CONFIG:Release>:-O3> -ffp-contract=off)
+set_source_files_properties(usual_gains.cpp PROPERTIES
+  COMPILE_OPTIONS "$<$<CONFIG:Release>:-O3>;-ffp-contract=off")
