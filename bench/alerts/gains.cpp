@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
+#include <cstdio>
 
 #include "base/random.hpp"
 #include "cpu_time.hpp"
@@ -175,7 +176,7 @@ void time_ledger(Firm& firm) {
 }  // namespace
 }  // namespace comove::risk
 
-int main(int argc, char** argv) {
+int main(int argc, char** argv) try {
   comove::risk::Options options;
   CLI::App app{"Times the rules on gains, and the sums behind /v1/pnl"};
   app.add_option("--instruments", options.instruments);
@@ -187,4 +188,7 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   comove::risk::Firm firm(options);
   sums ? comove::risk::time_ledger(firm) : comove::risk::time_rules(firm);
+} catch (const std::exception& error) {
+  std::fputs(error.what(), stderr);
+  return 1;
 }
