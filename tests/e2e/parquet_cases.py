@@ -113,6 +113,28 @@ def test_a_partitioned_table_a_zip_and_a_pipe(tmp_path):
     assert piped.stdout.decode() == wanted
 
 
+def test_a_file_is_named_for_its_symbol(tmp_path):
+    for name in ("XOM.parquet", "CVX.snappy.parquet", "COP.parquet.gzip", "APA.pq"):
+        ticks(10).drop(columns="symbol").assign(id=b"\xff\0").to_parquet(tmp_path / name)
+    assert {row.split(",")[1] for row in read(tmp_path).split()[1:]} == {"XOM", "CVX", "COP", "APA"}
+
+
+def test_no_row_is_read_that_a_table_does_not_hold(tmp_path):
+    frame = ticks(symbols=("XOM", None))
+    frame.to_parquet(tmp_path / "one.parquet")
+    pq.write_to_dataset(pa.table(frame), tmp_path / "table", ["symbol"])
+    (tmp_path / "table/_temporary").mkdir()
+    ticks().to_parquet(tmp_path / "table/_temporary/part.parquet")
+    assert read(tmp_path / "table") == read(tmp_path / "one.parquet")
+    (tmp_path / "table/_delta_log").mkdir()
+    assert "removed rows" in comove("read", tmp_path / "table", check=False).stderr
+
+
+def test_periods_are_not_taken_for_numbers(tmp_path):
+    bars().to_period("D").to_parquet(tmp_path / "bars.parquet")
+    assert "to_timestamp()" in comove("read", tmp_path / "bars.parquet", check=False).stderr
+
+
 def test_a_schema_and_the_checks_are_those_of_csv(tmp_path):
     frame = bars()
     frame.to_parquet(tmp_path / "bars.parquet")

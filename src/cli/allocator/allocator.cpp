@@ -32,8 +32,13 @@ std::size_t range_bytes = 0;
   char* const start =
       static_cast<char*>(mapped) + -reinterpret_cast<std::uintptr_t>(mapped) % kAlignment;
   mi_option_enable(mi_option_limit_os_alloc);
+#if MI_MALLOC_VERSION >= 212
+  mi_option_set(mi_option_purge_delay, kKeepFreedMillis);
+  mi_option_set(mi_option_arena_purge_mult, 1);
+#else
   mi_option_set(mi_option_decommit_delay, kKeepFreedMillis);
   mi_option_set(mi_option_segment_decommit_delay, kKeepFreedMillis);
+#endif
   if (!mi_manage_os_memory(start, kBytes, /*is_committed=*/false, /*is_large=*/false,
                            /*is_zero=*/true, /*numa_node=*/-1)) {
     return;

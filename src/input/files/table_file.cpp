@@ -1,5 +1,6 @@
 #include "files/table_file.hpp"
 
+#include <absl/strings/ascii.h>
 #include <archive.h>
 #include <archive_entry.h>
 #include <zstd.h>
@@ -78,7 +79,9 @@ class TextFile final : public TableFile {
 }  // namespace
 
 std::unique_ptr<TableFile> create_table(const std::filesystem::path& path) {
-  if (path.extension() == ".parquet") return create_parquet(path);
+  const std::string extension = absl::AsciiStrToLower(path.extension().string());
+  if (extension == ".parquet" || extension == ".parq" || extension == ".pq")
+    return create_parquet(path);
   return std::make_unique<TextFile>(path);
 }
 

@@ -29,6 +29,17 @@ constexpr std::size_t kMaxNesting = 8;
 
 bool is_hidden(const fs::path& path) { return path.filename().native().starts_with('.'); }
 
+/// Delta, Hudi and Iceberg keep files whose rows have been removed, and only their logs say which.
+void refuse_managed_table(const fs::path& path) {
+  const std::string name = path.filename();
+  const bool is_iceberg =
+      name.ends_with(".metadata.json") && path.parent_path().filename() == "metadata";
+  if (name != "_delta_log" && name != ".hoodie" && !is_iceberg) return;
+  throw Error(
+      "{}: belongs to a table whose files may hold removed rows; export it as plain Parquet",
+      path.string());
+}
+
 /// As in a store of contents, where only links say what a file holds.
 bool is_named_by_hash(const fs::path& path) {
   constexpr std::size_t kLeastDigits = 16;
@@ -53,8 +64,11 @@ std::vector<fs::path> files_below(const fs::path& top, const Input::LeftOut& lef
     for (const fs::path& path : std::set<fs::path>(fs::directory_iterator{folder}, {})) {
       std::error_code failure;
       const fs::file_status target = fs::status(path, failure);
+      refuse_managed_table(path);
       if (is_hidden(path)) {
         left_out(path.string() + ": is hidden");
+      } else if (path.filename() == "_temporary") {
+        left_out(path.string() + ": holds what a job has not finished");
       } else if (fs::is_directory(target)) {
         folders.emplace(is_linked || fs::is_symlink(path), path);
       } else if (fs::is_regular_file(target)) {

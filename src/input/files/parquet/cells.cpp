@@ -5,6 +5,7 @@
 #include <arrow/scalar.h>
 #include <arrow/type_traits.h>
 #include <arrow/util/decimal.h>
+#include <arrow/util/string.h>
 #include <arrow/visit_type_inline.h>
 #include <fmt/compile.h>
 
@@ -14,6 +15,7 @@
 #include <cmath>
 #include <optional>
 
+#include "base/text.hpp"
 #include "files/parquet/outcome.hpp"
 #include "files/read/price_text.hpp"
 #include "files/read/time_text.hpp"
@@ -127,6 +129,13 @@ struct Chooser {
                          is_same_v<Type, arrow::DoubleType>) {
       writer = [&values = as<Type>()](std::string& text, std::int64_t row) {
         append_number(text, values.Value(row));
+      };
+    } else if constexpr (is_same_v<Type, arrow::BinaryType> ||
+                         is_same_v<Type, arrow::LargeBinaryType>) {
+      writer = [&values = as<Type>()](std::string& text, std::int64_t row) {
+        const std::string_view bytes = values.GetView(row);
+        if (is_utf8(bytes) && bytes.find('\0') == bytes.npos) return append_text(text, bytes);
+        (text += "0x") += arrow::HexEncode(bytes);
       };
     } else if constexpr (arrow::is_base_binary_type<Type>::value) {
       writer = [&values = as<Type>()](std::string& text, std::int64_t row) {

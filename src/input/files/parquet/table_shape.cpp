@@ -9,6 +9,7 @@
 #include <boost/url/pct_string_view.hpp>
 #include <filesystem>
 
+#include "base/error.hpp"
 #include "files/bytes/csv.hpp"
 #include "files/parquet/cells.hpp"
 #include "files/read/headings.hpp"
@@ -57,14 +58,16 @@ Row levels_of(const std::string& heading, std::size_t count) {
 std::vector<std::pair<std::string, std::string>> partitions(const std::filesystem::path& path,
                                                             const arrow::Schema& schema) {
   std::vector<std::pair<std::string, std::string>> found;
-  for (const std::filesystem::path& folder : path.parent_path()) {
+  for (const std::filesystem::path& folder :
+       std::filesystem::absolute(path).lexically_normal().parent_path()) {
     const std::pair<std::string, std::string> pair =
         absl::StrSplit(folder.string(), absl::MaxSplits('=', 1));
     const auto value = boost::urls::make_pct_string_view(pair.second);
     const Row key{heading_key(pair.first)};
     if (pair.second.empty() || !value || schema.GetFieldIndex(pair.first) >= 0) continue;
     if (!find_heading(key, headings::kSymbol) && !find_heading(key, headings::kVenue)) continue;
-    found.emplace_back(pair.first, value->decode());
+    const bool is_null = pair.second == "__HIVE_DEFAULT_PARTITION__";
+    found.emplace_back(pair.first, is_null ? "" : value->decode());
   }
   return found;
 }
@@ -85,6 +88,10 @@ TableShape shape_of(const arrow::Schema& schema, const std::string& path) {
   };
   TableShape shape;
   for (int column = 0; column < schema.num_fields(); ++column) {
+    const auto& notes = schema.field(column)->metadata();
+    if (notes && notes->Get("ARROW:extension:name").ValueOr("") == "pandas.period") {
+      throw Error("{}: has periods of pandas; save it after to_timestamp()", path);
+    }
     if (is_flat(*schema.field(column)->type())) shape.columns.push_back(column);
   }
   std::ranges::stable_partition(shape.columns, is_index);

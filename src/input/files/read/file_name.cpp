@@ -20,8 +20,10 @@ const std::string kLobsterStart = R"((_\d{4}-\d\d-\d\d_\d+_\d+_))";
 const std::string kInterval = R"(\d+(?:s|m|min|h|d|w|mo))";
 
 std::string without_extensions(std::string_view name) {
-  static const std::regex kExtensions{R"((\.(csv|tsv|psv|txt|dat|gz|bz2|xz|zst|lz4|zip|tar|7z))+$)",
-                                      std::regex::icase};
+  static const std::regex kExtensions{
+      R"((\.(csv|tsv|psv|txt|dat|parquet|parq|pq|gz|gzip|bz2|xz|zst|zstd|lz4|snappy|brotli|zip|)"
+      R"(tar|7z))+$)",
+      std::regex::icase};
   return std::regex_replace(tail_of(name), kExtensions, "");
 }
 
