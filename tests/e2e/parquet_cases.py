@@ -120,7 +120,7 @@ def test_a_file_is_named_for_its_symbol(tmp_path):
 
 
 def test_no_row_is_read_that_a_table_does_not_hold(tmp_path):
-    frame = ticks(symbols=("XOM", None))
+    frame = ticks(symbols=("XOM", "CVX", "COP", "APA", None))
     frame.to_parquet(tmp_path / "one.parquet")
     pq.write_to_dataset(pa.table(frame), tmp_path / "table", ["symbol"])
     (tmp_path / "table/_temporary").mkdir()
