@@ -34,8 +34,13 @@ void add_gain(const Position& position, std::span<const MovesPtr> steps, bool wi
 
 bool RecentGains::has(const ReturnHistory& history, const Need& need) const {
   if (!history_ || need.after < since_ || at_ < need.after || at_ > history.version()) return false;
-  return (has_deviations_ || !need.deviations) &&
-         (!has_deviations_ || history.past() == history_->past());
+  // The steps of a book that has not traded in them can be weighed anew.
+  return is_weighed(history, need) ||
+         std::ranges::all_of(steps_, [](const Step& step) { return step.changes.empty(); });
+}
+
+bool RecentGains::is_weighed(const ReturnHistory& history, const Need& need) const {
+  return has_deviations_ ? history.past() == history_->past() : !need.deviations;
 }
 
 std::optional<Version> RecentGains::past_needed(const ReturnHistory& history,
@@ -54,6 +59,11 @@ void RecentGains::follow(const HistoryPtr& history, const Need& need, const Posi
     fresh.usual_ = std::move(usual_);
     fresh.window_gains_ = std::move(window_gains_);
     *this = std::move(fresh);
+  } else if (!is_weighed(*history, need)) {
+    has_deviations_ = true;
+    const auto deviation =
+        positions_ ? usual_.deviation(history->past(), positions_) : std::nullopt;
+    for (Step& step : steps_) step.unit_deviation = deviation.value_or(0);
   }
   history_ = history;
   span_ = std::max(span_, history->version() - need.after);
@@ -77,14 +87,12 @@ void RecentGains::follow(const HistoryPtr& history, const Need& need, const Posi
 }
 
 void RecentGains::take(const StepMoves& moves, const PositionsPtr& positions) {
-  Step& step = steps_.emplace_back(Step{moves.version});
+  Step& step = steps_.emplace_back(Step{moves.version, moves.scale});
   const PositionsPtr former = std::exchange(positions_, positions);
   if (former && former != positions) step.changes = difference(*former, *positions);
   look_up(moves.numbering, !former || !step.changes.empty());
-  if (has_deviations_) {
-    unit_deviation_ = usual_.deviation(history_->past(), positions);
-    step.variance = std::pow(unit_deviation_.value_or(0) * moves.scale, 2);
-  }
+  if (has_deviations_)
+    step.unit_deviation = usual_.deviation(history_->past(), positions).value_or(0);
   double gain = 0;
   double of_gaps = 0;
   for (std::size_t i = 0; i < values_.size(); ++i) {
@@ -120,12 +128,14 @@ double RecentGains::gain(Version after) const {
 std::optional<RecentGains::Measured> RecentGains::measure(Version after) {
   const std::span<const MovesPtr> moves = history_->moves_after(after);
   if (moves.empty() || history_->scales().back() == 0) return std::nullopt;
-  if (!unit_deviation_ || moves.back()->days == 0) return measure_by_window(after);
+  if (!usual_.deviation(history_->past(), positions_) || moves.back()->days == 0)
+    return measure_by_window(after);
   double gain = 0;
   double variance = 0;
   for (auto step = steps_.rbegin(); step != steps_.rend() && step->version > after; ++step) {
-    if (step->variance > 0) gain += step->gain - step->of_gaps;
-    variance += step->variance;
+    const double deviation = step->unit_deviation * step->scale;
+    if (deviation > 0) gain += step->gain - step->of_gaps;
+    variance += deviation * deviation;
   }
   if (variance == 0) return std::nullopt;
   return Measured{kReturnUnit * gain, kReturnUnit * std::sqrt(variance),

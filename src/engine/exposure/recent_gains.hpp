@@ -66,15 +66,18 @@ class RecentGains {
   /// Money is in units of kReturnUnit here.
   struct Step {
     Version version;
+    /// As in StepMoves.
+    std::uint32_t scale = 0;
     double gain = 0;
     double of_gaps = 0;
-    /// 0 if the step has no usual size, or no deviations are needed.
-    double variance = 0;
+    /// As UsualGains gives it for the positions of this step, or else 0.
+    double unit_deviation = 0;
     /// What was added to the positions just before it.
     Positions changes;
   };
 
   bool has(const ReturnHistory& history, const Need& need) const;
+  bool is_weighed(const ReturnHistory& history, const Need& need) const;
   void take(const StepMoves& moves, const PositionsPtr& positions);
   void look_up(const std::shared_ptr<const Numbering>& numbering, bool has_traded);
   std::optional<Measured> measure_by_window(Version after);
@@ -95,8 +98,6 @@ class RecentGains {
 
   bool has_deviations_ = false;
   UsualGains usual_;
-  /// What that gave for the last step.
-  std::optional<double> unit_deviation_;
   GainSeries window_gains_;
 };
 

@@ -1,10 +1,13 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <set>
 
 #include "exposure/gain_ledger.hpp"
 #include "exposure/recent_gains.hpp"
 #include "unit/exposure/trading.hpp"
+#include "usual/clock.hpp"
+#include "usual/memory.hpp"
 #include "view/tape.hpp"
 
 namespace comove::risk {
@@ -105,6 +108,66 @@ TEST(RecentGains, EqualThePlainSumsThroughTradesSkipsAndFreshStarts) {
     }
     EXPECT_LT(pasts, 100);
   }
+}
+
+/// The gain and its deviation over the steps up to the one at `last`, from the earlier days'
+/// samples.
+std::pair<double, double> measured(const Trading& trading, std::span<const wire::Step> steps,
+                                   std::size_t last, Version after, const usual::Past& past) {
+  double gain = 0;
+  double variance = 0;
+  for (std::size_t at = last; trading.moments[at].version() > after; --at) {
+    if (steps[at].usual().days() == 0) continue;
+    std::vector<double> gains(past.samples().size());
+    for (const Position& it : *trading.moments[at].positions) past.add(it.key, it.value, gains);
+    for (std::size_t i = 0; i < gains.size(); ++i) gains[i] /= past.samples()[i].scale;
+    variance += std::pow(deviation_of(gains).value_or(0) * steps[at].usual().usual_size(), 2);
+    const Version version = trading.moments[at].version();
+    gain += trading.gain(version - 1s, version) - trading.gain(version - 1s, version, false);
+  }
+  return {gain, 1e-7 * std::sqrt(variance)};
+}
+
+TEST(RecentGains, WeighEachStepByThePositionsThatItHadAlsoAsADayTurns) {
+  constexpr std::int64_t kStep = 1800;
+  Trading trading(1, 200);
+  std::vector<wire::Step> steps;
+  usual::Clock clock;
+  usual::Memory memory;
+  Tape tape;
+  LastMoves moves;
+  RecentGains gains;
+  int checked = 0;
+  for (Trading::Moment& moment : trading.moments) {
+    moment.step.set_previous(steps.empty() ? 0 : steps.back().version());
+    moment.step.set_version(kStep * (1 + std::ssize(steps)));
+    for (NewValue& trade : moment.trades) trade.after = moment.version() - 1s;
+    wire::Step& step = steps.emplace_back(moment.step);
+    step.mutable_settings()->set_step_s(kStep);
+    step.mutable_settings()->set_whole_returns(true);
+    clock.stamp(step);
+    clock.add(step);
+    memory.add(step);
+    tape.set_past(memory.past());
+    tape.absorb(step);
+    moves.take(step);
+    if (trading.random.chance(0.2)) gains = {};
+    const auto history = std::make_shared<const ReturnHistory>(tape, nullptr, moves);
+    const Version after = moment.version() - std::chrono::seconds{2 * kStep};
+    for (const bool deviations : {false, true}) {
+      const std::optional<Version> since = gains.past_needed(*history, {after, deviations});
+      const BookPast past = past_of(trading, since.value_or(moment.version()), moment.version());
+      gains.follow(history, {after, deviations}, moment.positions, since ? &past : nullptr);
+    }
+    const std::optional<RecentGains::Measured> found = gains.measure(after);
+    if (!found || found->usual_days == 0) continue;
+    const auto [gain, deviation] =
+        measured(trading, steps, steps.size() - 1, after, *memory.past());
+    EXPECT_NEAR(found->gain, gain, kSlack);
+    EXPECT_NEAR(found->deviation, deviation, kSlack);
+    ++checked;
+  }
+  EXPECT_GT(checked, 100);
 }
 
 }  // namespace
