@@ -32,7 +32,7 @@ from office import OpenDesks, Tokens, view_id
 SCREENS_A_PLAYER = 5000
 """A process may open only so many sockets."""
 BYSTANDERS = 200
-CALM_S = 5
+CALM_S = 7
 
 
 def handshakes_a_second(credentials: Path) -> float:
@@ -96,6 +96,7 @@ class Trial:
     def costs(self, running: list[Json], views: list[str]) -> Json:
         pids = [node["pid"] for node in running]
         watching = self.play(views[:BYSTANDERS], 2, CALM_S - 2)
+        time.sleep(1.5)  # Their handshakes are not to count.
         received, start = sum(self.gauge("received_bytes")), time.monotonic()
         before = thread_millis(pids)
         latency = json.loads(watching.communicate()[0].splitlines()[0])["latency_ms"]
@@ -123,6 +124,8 @@ class Trial:
         seconds = 2 * options.patience + CALM_S
         players = [self.play(views[first:first + SCREENS_A_PLAYER], 0, seconds)
                    for first in range(0, len(views), SCREENS_A_PLAYER)]
+        for each in players:  # Real screens take no time from the nodes.
+            os.setpriority(os.PRIO_PROCESS, each.pid, 5)
         report["calling"] = self.await_links(start)
         seen = json.loads(watching.communicate()[0].splitlines()[0])
         report["bystanders"] = {name: seen[name] for name in ("latency_ms", "late", "missing")}

@@ -1,5 +1,7 @@
 #include "screen/client.hpp"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -113,7 +115,13 @@ class Client::Connection : public std::enable_shared_from_this<Connection> {
   Message decode(std::string_view text) { return reader_.read(text); }
 
   /// Call at each check. Says whether nothing has come for kIdleChecks of them.
-  bool note_check() { return ++idle_checks_ >= kIdleChecks; }
+  bool note_check() {
+    // A busy thread runs all its timers in each turn, but looks at only some of its sockets.
+    pollfd ready{.fd = stream_.next_layer().socket().native_handle(), .events = POLLIN};
+    if (!has_connected_) ready.events = POLLOUT;
+    if (!stream_.is_open() && ::poll(&ready, 1, 0) > 0) idle_checks_ = 0;
+    return ++idle_checks_ >= kIdleChecks;
+  }
 
   bool has_connected() const { return has_connected_; }
   bool is_queued() const {
