@@ -13,8 +13,36 @@
 namespace comove::history {
 namespace {
 
-/// A spreadsheet converts what looks like a number, a date, a time or a truth value, even in
-/// quotes. Only a short whole number comes back as it was.
+void add_rows(const wire::Result& result, const Names& names, std::string& out) {
+  const Instrument unnamed;
+  int rank = 0;
+  for (const wire::Group& group : result.groups()) {
+    const std::string shared =
+        fmt::format("{},{:%FT%T}Z,{},{},{},{},{},{:.4f},{:.2f}", result.version(),
+                    fmt::gmtime(static_cast<std::time_t>(result.version())),
+                    text_cell(documents::name_of(result.view())), ++rank, group.id(), group.since(),
+                    wire::size_of(group), group.mean_correlation(), group.return_bp());
+    const std::string rests_on = group.rests_on() != 0 ? std::to_string(group.rests_on()) : "";
+    const std::string usual = group.has_usual_correlation_e3()
+                                  ? fmt::format("{:.3f}", group.usual_correlation_e3() / 1000.0)
+                                  : "";
+    // A result of release 0.3.0 or earlier says it only of all its groups together.
+    const bool warming_up = result.states_trends() ? group.warming_up() : result.warming_up();
+    for (const std::string_view member : wire::members_of(group)) {
+      const auto found = names.find(member);
+      const Instrument& instrument = found != names.end() ? found->second : unnamed;
+      fmt::format_to(std::back_inserter(out), "{},{},{},{},{},{},{},{}\r\n", shared,
+                     text_cell(member), text_cell(instrument.name), text_cell(instrument.sector),
+                     std::ranges::find(group.quiet(), member) != group.quiet().end(), rests_on,
+                     warming_up, usual);
+    }
+  }
+}
+
+}  // namespace
+
+// A spreadsheet converts what looks like a number, a date, a time or a truth value, even in
+// quotes. Only a short whole number comes back as it was.
 std::string text_cell(std::string_view text) {
   constexpr std::size_t kLongestConverted = 64;
   static const std::regex converted{
@@ -34,36 +62,11 @@ std::string text_cell(std::string_view text) {
   return cell.size() == text.size() + 2 ? cell.insert(1, "'") : cell;
 }
 
-void add_rows(const wire::Result& result, const Names& names, std::string& out) {
-  const Instrument unnamed;
-  int rank = 0;
-  for (const wire::Group& group : result.groups()) {
-    const std::string shared =
-        fmt::format("{},{:%FT%T}Z,{},{},{},{},{},{:.4f},{:.2f}", result.version(),
-                    fmt::gmtime(static_cast<std::time_t>(result.version())),
-                    text_cell(documents::name_of(result.view())), ++rank, group.id(), group.since(),
-                    wire::size_of(group), group.mean_correlation(), group.return_bp());
-    const std::string rests_on = group.rests_on() != 0 ? std::to_string(group.rests_on()) : "";
-    // A result of release 0.3.0 or earlier says it only of all its groups together.
-    const bool warming_up = result.states_trends() ? group.warming_up() : result.warming_up();
-    for (const std::string_view member : wire::members_of(group)) {
-      const auto found = names.find(member);
-      const Instrument& instrument = found != names.end() ? found->second : unnamed;
-      fmt::format_to(std::back_inserter(out), "{},{},{},{},{},{},{}\r\n", shared, text_cell(member),
-                     text_cell(instrument.name), text_cell(instrument.sector),
-                     std::ranges::find(group.quiet(), member) != group.quiet().end(), rests_on,
-                     warming_up);
-    }
-  }
-}
-
-}  // namespace
-
 std::string results_csv(std::span<const wire::Result> results, const Names& names) {
   std::string out =
       "\xEF\xBB\xBF"
       "version,time,view,rank,group,since,size,mean_correlation,return_bp,symbol,name,sector,"
-      "quiet,rests_on,warming_up\r\n";
+      "quiet,rests_on,warming_up,usual_correlation\r\n";
   for (const wire::Result& result : results) {
     add_rows(result, names, out);
   }
