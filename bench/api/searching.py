@@ -2,15 +2,19 @@
 
 Usage: python3 bench/api/searching.py PROGRAM FOLDER DAYS...
 
-It reports after each number of days. Every ten minutes the 60 names form three other crowds.
+It reports after each number of days, also for a list view, and again at the end with the first
+publisher's folder gone. Every ten minutes the 60 names form three other crowds.
 """
 
+import contextlib
 import json
+import shutil
 import statistics
 import subprocess
 import sys
 import time
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -50,7 +54,8 @@ def count(target: str, to: int | None) -> int:
 def report(days: int) -> None:
     to = START + days * DAY_S - 1
     events = f"events?from={to - DAY_S}"
-    for target in events, "groups?symbol=S01&symbol=S02&limit=10000", f"{events}&symbol=S01":
+    spells = "groups?symbol=S01&symbol=S02&limit=10000"
+    for target in spells, f"{spells}&view=mine", events, f"{events}&symbol=S01":
         times = []
         for repeat in range(6):
             begun = time.perf_counter()
@@ -60,22 +65,36 @@ def report(days: int) -> None:
               f"then {statistics.median(times[1:]):.0f} ms", flush=True)
 
 
-def main(program: str, folder: Path, stops: list[int]) -> None:
+@contextlib.contextmanager
+def running(program: str, folder: Path) -> Iterator[list[str]]:
+    """Gives the flags that lead to the cluster."""
     flags = ["--data", str(folder), "--searchers", "1", "--window", "60"]
     with subprocess.Popen([program, "up", *flags], stdout=subprocess.DEVNULL) as cluster:
         try:
             file = folder / "cluster.toml"
             while not file.exists() and cluster.poll() is None:
                 time.sleep(0.1)
-            for day in range(max(stops)):
-                write_day(folder / "day.csv", day)
-                with open(folder / "day.csv") as rows:
-                    subprocess.run([program, "feed", "-", "--cluster", file], stdin=rows,
-                                   check=True)
-                if day + 1 in stops:
-                    report(day + 1)
+            subprocess.run([program, "status", "--wait", "60", "--cluster", file],
+                           stdout=subprocess.DEVNULL, check=True)
+            yield ["--cluster", str(file)]
         finally:
             cluster.terminate()
+
+
+def main(program: str, folder: Path, stops: list[int]) -> None:
+    with running(program, folder) as cluster:
+        subprocess.run([program, "views", "create", "mine", "--symbols", ",".join(NAMES[:40]),
+                        *cluster], check=True)
+        for day in range(max(stops)):
+            write_day(folder / "day.csv", day)
+            with open(folder / "day.csv") as rows:
+                subprocess.run([program, "feed", "-", *cluster], stdin=rows, check=True)
+            if day + 1 in stops:
+                report(day + 1)
+    shutil.rmtree(folder / "publisher-1")
+    with running(program, folder):
+        print("With a new publisher:")
+        report(max(stops))
 
 
 if __name__ == "__main__":

@@ -100,6 +100,8 @@ class JudgedView {
 
   void advance_rear();
   std::optional<GraphName> next_graph();
+  /// Whether another judge is getting through history, so that this one only follows its graphs.
+  bool stands_by();
   Version next_in_turn() const;
   void note_lacking(Version version);
   void move(GraphName graph);
@@ -156,6 +158,9 @@ class JudgedView {
   /// The version in turn whose graph has not come though a later one has, or 0.
   Version lacking_;
   Handle ask_again_;
+  /// When the last result was heard, if it was another judge's.
+  std::optional<Instant> outrun_at_;
+  Handle standing_by_;
 
   std::unique_ptr<Lane> front_lane_;
   std::unique_ptr<Lane> rear_lane_;

@@ -16,12 +16,15 @@ void Proposals::add(wire::Result draft, Version previous, const ResultPtr& follo
   if (overflows || drafts_.size() == 1) propose_first();
 }
 
-void Proposals::note_committed(const ResultPtr& result) {
+bool Proposals::note_committed(const ResultPtr& result) {
   committed_ = result;
+  bool is_own = false;
   while (!drafts_.empty() && drafts_.front().result->version() <= result->version()) {
+    is_own = drafts_.front().result->chosen_at_ns() == result->chosen_at_ns();
     drafts_.pop_front();
   }
   propose_first();
+  return is_own;
 }
 
 void Proposals::drop_until(Version version) {

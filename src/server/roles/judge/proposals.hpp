@@ -29,7 +29,8 @@ class Proposals {
   void add(wire::Result draft, Version previous, const ResultPtr& followed = nullptr,
            bool in_turn = false);
 
-  void note_committed(const ResultPtr& result);
+  /// Returns whether it was one of these drafts.
+  bool note_committed(const ResultPtr& result);
 
   /// Drops the drafts up to `version`, which the log will never take.
   void drop_until(Version version);
