@@ -2,7 +2,24 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { advisedPublisher, nextPublisher, placesOf, zonesOf } from "../public/data/rotation.js";
+import {
+  advisedPublisher,
+  nextPublisher,
+  placesOf,
+  secondPublisher,
+  zonesOf,
+} from "../public/data/rotation.js";
+
+test("a list view's second link starts at the first of its publishers that the page is not of", () => {
+  const publishers = Array.from({ length: 10 }, (_, i) => `https://node${i}:7400`);
+  const second = (own, view) => {
+    const place = secondPublisher({ publisher: publishers[own], publishers }, view);
+    return publishers.filter((_, i) => i !== own)[place - 1];
+  };
+  assert.equal(second(0, "oil@ann"), publishers[9]);
+  assert.equal(second(9, "oil"), publishers[8]);
+  assert.equal(second(0, null), publishers[1]);
+});
 
 test("the second link starts in another zone than the page's own publisher", () => {
   const publishers = ["p", "q", "r", "s"];

@@ -25,6 +25,33 @@ export function nextPublisher(zones, last, taken, failures) {
   return failures >= elsewhere.length ? free[0] : elsewhere[0];
 }
 
+/** @param {string} text @param {number} start FNV-1a. */
+function hashOf(text, start = 2166136261) {
+  const step = (/** @type {number} */ hash, /** @type {number} */ byte) =>
+    Math.imul(hash ^ byte, 16777619) >>> 0;
+  return new TextEncoder().encode(text).reduce(step, start);
+}
+
+/**
+ * Where the second link starts. A list view's screens gather on the publishers that rank first for
+ * it, so that the others need not hear the view.
+ * @param {Pick<import("./types.js").Cluster, "publisher" | "publishers" | "zones">} cluster
+ * @param {string | null} listView Null for a view of the whole market.
+ */
+export function secondPublisher(cluster, listView) {
+  const zones = zonesOf(cluster);
+  if (listView === null) return nextPublisher(zones, 0, [0], 0);
+  const name = listView.split("@")[0];
+  const others = cluster.publishers.filter((other) => other !== cluster.publisher);
+  const ranked = others.map((origin, index) => {
+    const address = origin.replace(/^\w+:\/\//, "");
+    const rank = hashOf(name, hashOf(address, hashOf(name, hashOf(address))));
+    return { place: index + 1, rank };
+  });
+  const order = ranked.sort((a, b) => a.rank - b.rank).map(({ place }) => place);
+  return order.find((place) => zones[place] !== zones[0]) ?? order[0];
+}
+
 /**
  * The publishers that a `move` message names, by their places in originsOf().
  * @param {Pick<import("./types.js").Cluster, "publisher" | "publishers">} cluster

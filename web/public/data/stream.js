@@ -4,7 +4,7 @@ import { originsOf, secretOf } from "./api.js";
 import { steadyNow } from "./clock.js";
 import { expand } from "./lean.js";
 import { Merger } from "./merger.js";
-import { advisedPublisher, nextPublisher, placesOf, zonesOf } from "./rotation.js";
+import { advisedPublisher, nextPublisher, placesOf, secondPublisher, zonesOf } from "./rotation.js";
 
 /** @import { Cluster, Heartbeat, Move, Range, Result, StreamMessage } from "./types.js" */
 
@@ -48,7 +48,8 @@ export class Stream {
     this.#merger.covered = after;
     this.#connections = [this.#dial(0, 0, 1)];
     if (this.#origins.length > 1) {
-      this.#connections.push(this.#dial(1, nextPublisher(zonesOf(cluster), 0, [0], 0), 1));
+      const isList = !cluster.views.some(({ name }) => name === view);
+      this.#connections.push(this.#dial(1, secondPublisher(cluster, isList ? view : null), 1));
     }
   }
 
