@@ -11,7 +11,7 @@ from support import LocalCluster, wait_for
 from support.api import ask, get
 from support.small_market import ENERGY, FORMULA, HOSTILE, start_feed
 
-BOOKS = {"-2": {FORMULA: 5e6}, "MAR1": {"XOM": -3e6, "JPM": 1e6}}
+BOOKS = {"-2": {FORMULA: 5e6}, "MAR1": {"XOM": -3e6, "JPM": 5e5, "NONE": -5e5}}
 
 
 @pytest.fixture(scope="module")
@@ -40,7 +40,8 @@ def test_it_agrees_with_the_inbox_the_gains_and_the_results(cluster, span):
     report = get(cluster, f"/v1/report?{span}")
     gaps = get(cluster, f"/v1/events?{span}")["gaps"]
     skips = any(gap["cause"] == "never computed" for gap in gaps)
-    assert (report["view"], len(report["notes"])) == ("default", skips)
+    assert (report["view"], len(report["notes"])) == ("default", 1 + skips)
+    assert report["notes"][-1].endswith("match no instrument: 1, gross 500,000")
     assert report["alerts"] == get(cluster, f"/v1/inbox?{span}")["alerts"][::-1]
     assert report["books"] == get(cluster, f"/v1/pnl?{span}")["books"]
     assert report["groups"] == get(cluster, f"/v1/results/{report['version']}")["groups"]

@@ -57,6 +57,9 @@ def test_a_private_book_or_rule_is_like_none(cluster):
     assert audited(cluster, what="marked 1 alerts as acknowledged")
     assert bob("GET", "/v1/inbox?rule=own@user:ann")[1] == {
         "alerts": [], "count": 0, "open": 0, "next": None, "last": 0, "dropped_through": 0}
+    report = f"/v1/report?from={alert['version'] - 3600}"
+    assert "own@user:ann" in str(wait_for(lambda: ann("GET", report)[1].get("books")))
+    assert "user:ann" not in str(wait_for(lambda: (it := bob("GET", report))[0] == 200 and it))
     assert (exposed(ann), exposed(bob)) == (["own@user:ann"], [])
 
     officer = user(cluster, "officer", "read,create,read_all_books")

@@ -10,6 +10,7 @@
 #include <set>
 #include <utility>
 
+#include "base/money.hpp"
 #include "http/report_csv.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
@@ -139,6 +140,18 @@ class Report : public std::enable_shared_from_this<Report> {
         "no gains or losses", &Report::take_books);
   }
 
+  void note_unmatched(const json::array& books) {
+    std::int64_t size = 0;
+    double gross = 0;
+    for (const json::value& book : books) {
+      size += book.at("unmatched").at("size").as_int64();
+      gross += book.at("unmatched").at("gross").to_number<double>();
+    }
+    if (size == 0) return;
+    note(fmt::format("the gains leave out positions that match no instrument: {}, gross {}", size,
+                     money_text(gross)));
+  }
+
   void take_books(json::object* pnl) {
     if (pnl != nullptr) {
       const json::array& books = (fields_["books"] = std::move(pnl->at("books"))).as_array();
@@ -148,6 +161,7 @@ class Report : public std::enable_shared_from_this<Report> {
       if (const std::size_t lost = pnl->at("lost").as_array().size(); lost > 0) {
         note(fmt::format("{} books are left out, as the log no longer has their positions", lost));
       }
+      note_unmatched(books);
       fields_["total"] = std::move(pnl->at("total"));
     }
     if (!is_csv_) return respond_(json_response(screen::compact(fields_)));

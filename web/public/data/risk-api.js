@@ -48,7 +48,7 @@
 
 /**
  * @typedef {{id: string, gain: number, overnight: number, net: number, gross: number,
- *   names: {symbol: string, gain: number, value: number}[],
+ *   unmatched: Unmatched, names: {symbol: string, gain: number, value: number}[],
  *   groups: {id: number, sample: string[], gain: number, net: number}[],
  *   series?: [number, number][]}} BookGain
  */

@@ -21,7 +21,7 @@ export const isUnsure = (days) => days !== undefined && days < USUAL_DAYS;
 
 /** @param {number} [days] */
 export function basisOf(days) {
-  if (!days) return "the window alone, as no earlier day is known";
+  if (!days) return "the window alone";
   return isUnsure(days) ? `only ${counted(days, "earlier day")}` : `the last ${days} days`;
 }
 

@@ -1,4 +1,4 @@
-import { clock, moment, startOfDay, whole } from "../model/format.js";
+import { clock, counted, moment, startOfDay, whole } from "../model/format.js";
 import { labelOf } from "../model/list-views.js";
 import { line } from "../model/plot.js";
 import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
@@ -33,7 +33,7 @@ export function showBook(inquiry, { result, history = false, pending }, place, c
   const book = gains?.books[0];
   let remark = result || pending !== undefined ? "Reading…" : "No result to show.";
   if (inquiry.problem) remark = `${book ? "Not updating" : "Not read"}: ${inquiry.problem}.`;
-  else if (book) remark = "";
+  else if (book) remark = unmatchedIn(book);
   else if (outcome) remark = `Not known: ${outcome.reason ?? "it had no positions to read then"}.`;
   setTexts(root, {
     title: `Book ${labelOf(place.book ?? "", cluster)}`,
@@ -42,6 +42,12 @@ export function showBook(inquiry, { result, history = false, pending }, place, c
   });
   part(root, "causes").hidden = !book;
   if (book) showCauses(root, book, place.group);
+}
+
+/** @param {BookGain} book */
+function unmatchedIn({ unmatched: { size, gross } }) {
+  const lack = `${counted(size, "position")}, gross ${whole(gross)}`;
+  return size > 0 ? `No instrument matches ${lack}. The gain leaves that out.` : "";
 }
 
 /** @type {(root: HTMLElement, book: BookGain, open: number | undefined) => void} */

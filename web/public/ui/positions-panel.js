@@ -16,6 +16,7 @@ import {
   setText,
   setTexts,
 } from "./dom.js";
+import { showMoney } from "./money.js";
 import { PositionsDialog } from "./positions-dialog.js";
 import { uncountedText, unmatchedText } from "./unmatched.js";
 
@@ -152,12 +153,11 @@ export class PositionsPanel {
         const { members, following, opposing } = stakeIn(one, held[at]);
         setTexts(row, {
           "book-name": one.name || "The book",
-          "book-net": signed(net, money),
-          "book-gross": money(gross),
           "book-grouped": circles ? shareOf(one, members.gross) : "–",
           "book-following": knowsFollowers ? shareOf(one, following.gross) : "?",
           "book-opposing": knowsFollowers ? shareOf(one, opposing.gross) : "?",
         });
+        showMoney(row, { "book-net": net, "book-gross": gross });
         setAttributes(part(row, "book"), { "aria-pressed": one === book && this.books.length > 1 });
       },
     );

@@ -1,4 +1,4 @@
-import { clock, counted, money, signed } from "../model/format.js";
+import { clock, counted, exact, money, signed } from "../model/format.js";
 import { causeText } from "../model/gaps.js";
 import { underPointer } from "../model/steady.js";
 import {
@@ -116,6 +116,7 @@ function showRelative(row, { symbol, correlation, group }, threshold, { director
     name,
     value: held?.gross ? signed(held.net, money) : "",
   });
+  setAttributes(part(row, "value"), { title: held?.gross ? exact(held.net) : "" });
   const isWeak = Math.abs(correlation ?? 0) < threshold;
   const why = correlation === undefined ? "no longer listed" : "under the threshold";
   const title = [symbol, name, sector, isWeak && why].filter(Boolean).join(", ");
