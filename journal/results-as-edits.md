@@ -66,7 +66,6 @@ A follower that is only behind now still comes before the leader. One that has c
 
 A view's second judge covered it unless it had heard the commit, so a slow commit made more work: 5,913 offers for 4,000 views. The leader now tells the judges every 4 ms which results it has taken.
 That is only a hint. If the result is still unheard when the leader changes or the next step comes, the view is covered after all. In the simulator, with commits unheard for 200 ms, none of 12 views is covered where all were.
-It was not timed on real processes.
 
 ## Making views
 
@@ -74,7 +73,20 @@ It was not timed on real processes.
 each change was conditional on all views, and its publisher parsed all of them again. Now a publisher reads only the views that have changed, and the leader checks the limits again and lifts the condition.
 With eight callers on one machine, 1,000 views took 4.6 s against 7.5. It has no distance, so few changes conflicted there before.
 
+## On 15 machines
+
+One run had edits and the word to the judges, but neither carriers nor the new choice of sources. It had 4,000 views over 100,000 instruments, on machines without AVX-512 whose cores the correlators filled, so it is not the last session's load.
+
+| A result, median ms | Offers | Offered | Logged | Committed | Written |
+|---|--:|--:|--:|--:|--:|
+| Before, at 40,000 instruments | 5,913 | 26 | 49 | 141 | 136 |
+| With edits, at 100,000 | 4,094 | 34 | 50 | 87 | 118 |
+
+The 4,000 views were made in 33 s. Receipts had a p99 of 116 ms, against a goal of 40. **The leader's loop is what gives out next:** it worked 85 ms of the 110 after the step.
+Its profile is flat, with no function over 5 ms. By their names, about 20 ms are quotes, 10 the waking of threads, and most of the rest results: four parses, five lookups and the copies of each.
+So no local change will halve it, and its work still grows with all views. Quotes' intake or the relay of results would have to move to another thread.
+
 ## What did not help
 
 I let quotes gather for 3 ms while a commit was under way, not having seen that [this had been tried](gateways-threads.md). It failed again: a fifth fewer messages, the leader's loop from 475 to 465 ms a second, and 1.5 ms more for everything.
-That loop still spends 55 ns on a quote, and more than that on waking other threads. It is half idle, and with a limited way out it was not what results waited for.
+That loop still spends 55 ns on a quote, and more than that on waking other threads. In this rig it is half idle.
