@@ -13,13 +13,15 @@ from pathlib import Path
 
 import numpy as np
 import pandas as pd
+from numpy.typing import NDArray
 
-from reference import gains
+from reference import gains  # type: ignore[import]
 
 STEP = 60
 BOOKS = 300
 GROSS = 2e8
 NEUTRAL = ["--market-neutral", "--threshold", "0.4"]
+Figures = dict[str, float]
 
 
 @dataclass
@@ -31,10 +33,10 @@ class Market:
     first_scored_day: int
 
     @property
-    def days(self) -> np.ndarray:
-        return pd.factorize(self.returns.index // gains.DAY)[0]
+    def days(self) -> NDArray[np.int64]:
+        return np.asarray(pd.factorize(self.returns.index // gains.DAY)[0])
 
-    def minutes(self, versions: pd.Index) -> np.ndarray:
+    def minutes(self, versions: pd.Index) -> NDArray[np.int64]:
         """Since the opening bell."""
         times = pd.to_datetime(versions, unit="s", utc=True).tz_convert("America/New_York")
         return np.asarray(times.hour * 60 + times.minute - 570)
@@ -47,7 +49,8 @@ def read_market(data: Path, year: str) -> Market:
     prices.index = pd.to_datetime(prices.index, utc=True).astype("int64") // 10**9 + STEP
     names = pd.read_csv(folder / ("names.csv" if year == "2023" else "spx.csv"), index_col=0)
     names = names.rename(columns=str.lower).dropna(subset="sector")
-    return Market(path, *gains.changes(prices, STEP), names, 5 if year == "2023" else 1)
+    returns, gaps = gains.changes(prices, STEP)
+    return Market(path, returns, gaps, names, 5 if year == "2023" else 1)
 
 
 def make_books(market: Market, seed: int) -> pd.DataFrame:
@@ -79,13 +82,14 @@ def make_books(market: Market, seed: int) -> pd.DataFrame:
     return pd.DataFrame(books).reindex(market.returns.columns).fillna(0)
 
 
-def replay(comove: str, market: Market, rule: dict, flags: list[str]) -> pd.DataFrame:
-    command = [comove, "replay", market.path, "--step", str(STEP), "--rule", json.dumps(rule)]
-    done = subprocess.run([*command, "--json", *flags], capture_output=True, text=True, check=True)
+def replay(comove: str, market: Market, rule: dict[str, object], flags: list[str]) -> pd.DataFrame:
+    command = [comove, "replay", str(market.path), "--step", str(STEP), "--json", *flags]
+    command += ["--rule", json.dumps(rule)]
+    done = subprocess.run(command, capture_output=True, text=True, check=True)
     return pd.DataFrame(map(json.loads, done.stdout.splitlines()))
 
 
-def score_moves(market: Market, alerts: pd.DataFrame) -> dict:
+def score_moves(market: Market, alerts: pd.DataFrame) -> Figures:
     scored = market.returns.index[market.days >= market.first_scored_day]
     early = market.minutes(pd.Index(alerts.version)) <= 30
     is_scored = alerts.version >= scored[0]
@@ -111,7 +115,7 @@ def caught(market: Market, books: pd.DataFrame, alerts: pd.DataFrame, minute: in
     return float(np.mean(hits))
 
 
-def score_losses(market: Market, books: pd.DataFrame, alerts: pd.DataFrame) -> dict:
+def score_losses(market: Market, books: pd.DataFrame, alerts: pd.DataFrame) -> Figures:
     first = market.returns.index[market.days >= market.first_scored_day][0]
     days = market.days.max() + 1
     return {
@@ -123,7 +127,7 @@ def score_losses(market: Market, books: pd.DataFrame, alerts: pd.DataFrame) -> d
     }
 
 
-def compare(alerts: pd.DataFrame, field: str, figures: pd.DataFrame, limit: float) -> dict:
+def compare(alerts: pd.DataFrame, field: str, figures: pd.DataFrame, limit: float) -> Figures:
     """With the reference's figures, from the version on at which it has any."""
     alerts = alerts[alerts.version >= figures.first_valid_index()]
     given = list(zip(alerts.version, alerts.book))
@@ -135,14 +139,15 @@ def compare(alerts: pd.DataFrame, field: str, figures: pd.DataFrame, limit: floa
     }
 
 
-def report(title: str, figures: dict) -> None:
+def report(title: str, figures: Figures) -> None:
     parts = (f"{name} {value:.4g}" for name, value in figures.items())
     print(f"{title}:", ", ".join(parts), flush=True)
 
 
 def main(comove: str, data: str, year: str = "2023", *flags: str) -> None:
     market = read_market(Path(data), year)
-    for view, own in ("plain", []), ("neutral", NEUTRAL):
+    views: dict[str, list[str]] = {"plain": [], "neutral": NEUTRAL}
+    for view, own in views.items():
         alerts = replay(comove, market, {"when": "move", "above": 4}, [*flags, *own])
         report(f"move above 4, {view}", score_moves(market, alerts))
 
