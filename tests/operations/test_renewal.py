@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import ssl
+import time
 
 from support import comove, wait_for
 from support.planned import PlannedCluster
@@ -33,11 +34,12 @@ def test_nodes_and_a_running_producer_take_a_new_authority_and_certificate(tmp_p
         old_authority = (own / "authority.pem").read_text()
         new_authority = (new / "authority.pem").read_text()
 
+        # Out of order: first the key does not fit, and then the authority does not.
+        for name in ("node.pem", "node.key"):
+            (own / name).write_text((new / name).read_text())
+            time.sleep(1.1)
+            assert all_show(nodes, old_authority)
         (own / "authority.pem").write_text(old_authority + new_authority)
-        (own / "node.pem").write_text((new / "node.pem").read_text())
-        wait_for(lambda: all_show(nodes, old_authority))  # The key is still the old one.
-        assert not shows(nodes[0], nodes[0]["port"], new_authority)
-        (own / "node.key").write_text((new / "node.key").read_text())
         wait_for(lambda: all_show(nodes, new_authority))
         (own / "authority.pem").write_text(new_authority)
         wait_for(lambda: not any("expires" in node["detail"] for node in cluster.nodes()))

@@ -7,16 +7,35 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "cluster/certificate_stack.hpp"
 #include "cluster/file_keys.hpp"
 #include "cluster/small_file.hpp"
 
 namespace comove {
+namespace {
+
+/// Other nodes, with the same files, would otherwise refuse this one at their next call.
+void require_vouched(const Certificates& files) {
+  if (files.chain.empty()) return;
+  const auto trusted = stack_of(files.authorities);
+  const auto sent = stack_of(files.chain);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> path{X509_STORE_CTX_new(),
+                                                                             X509_STORE_CTX_free};
+  X509_STORE_CTX_init(path.get(), nullptr, files.chain[0].get(), sent.get());
+  X509_STORE_CTX_set0_trusted_stack(path.get(), trusted.get());
+  X509_STORE_CTX_set_flags(path.get(), X509_V_FLAG_NO_CHECK_TIME);
+  const bool holds = X509_verify_cert(path.get()) == 1;
+  ERR_clear_error();
+  if (!holds) throw Error("the file of authorities lacks the one that signed the certificate");
+}
+
+}  // namespace
 
 Certificates::Certificates(const Credentials& credentials)
     : authorities(read_certificates(credentials.authority)),
       chain(read_certificates(credentials.certificate)),
       expiry(find_expiry(credentials)) {
-  if (credentials.secured() && authorities.empty()) {
+  if (!credentials.authority_file.empty() && authorities.empty()) {
     throw Error("cannot use the cluster's certificate or key: the authority is no certificate");
   }
   if (credentials.private_key.empty()) return;
@@ -59,7 +78,9 @@ void Renewals::look() const {
   }
   if (!has_changed) return;
   try {
-    current_ = std::make_shared<Certificates>(seen_);
+    auto renewed = std::make_shared<const Certificates>(seen_);
+    require_vouched(*renewed);
+    current_ = std::move(renewed);
     spdlog::debug("took the renewed certificates");
   } catch (const Error& error) {
     spdlog::warn("{}; the earlier files stay in use", error.what());

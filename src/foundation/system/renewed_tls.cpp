@@ -4,16 +4,10 @@
 
 #include <span>
 
+#include "cluster/certificate_stack.hpp"
+
 namespace comove {
 namespace {
-
-/// It only points to them.
-auto stack_of(std::span<const Certificate> certificates) {
-  constexpr auto kFree = [](STACK_OF(X509) * stack) { sk_X509_free(stack); };
-  std::unique_ptr<STACK_OF(X509), decltype(kFree)> stack{sk_X509_new_null()};
-  for (const Certificate& each : certificates) sk_X509_push(stack.get(), each.get());
-  return stack;
-}
 
 int verify(X509_STORE_CTX* chain, void* renewals) {
   const auto current = static_cast<Renewals*>(renewals)->current();
