@@ -52,7 +52,9 @@ void add_window_exports(CLI::App& parent) {
       ->delimiter(',')
       ->allow_extra_args(false);
   add_out_flag(correlations, options->out);
-  correlations.add_option("--min", options->least, "Only correlations of at least this")
+  correlations
+      .add_option("--min", options->least,
+                  "Only correlations of at least this; in a residual view, in size")
       ->check(CLI::Range(-1.0, 1.0));
 }
 

@@ -17,6 +17,10 @@ class Group:
     move_sd: float | None = None
     usual_correlation: float | None = None
     """The same members' mean correlation over the result's `usual_days`."""
+    falling: list[str] | None = None
+    """Only in a residual view: the members on the side that fell. Then each side's move."""
+    rising_bp: float | None = None
+    falling_bp: float | None = None
 
 
 @dataclass(frozen=True)
@@ -77,6 +81,8 @@ class Groups:
     move_days: int = 0
     usual_days: int = 0
     """How many earlier market days `move_sd` and `usual_correlation` rest on."""
+    factors_from: int | None = None
+    """In a residual view, the first version of the factors that are in force."""
 
 
 @dataclass(frozen=True, kw_only=True)
