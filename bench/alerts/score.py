@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from reference import gains  # type: ignore[import]
 
 STEP = 60
+WINDOW = 300
 BOOKS = 300
 GROSS = 2e8
 NEUTRAL = ["--market-neutral", "--threshold", "0.4"]
@@ -29,6 +30,7 @@ class Market:
     path: Path
     returns: pd.DataFrame
     gaps: pd.DataFrame
+    is_quoted: pd.DataFrame
     names: pd.DataFrame
     first_scored_day: int
 
@@ -50,7 +52,7 @@ def read_market(data: Path, year: str) -> Market:
     names = pd.read_csv(folder / ("names.csv" if year == "2023" else "spx.csv"), index_col=0)
     names = names.rename(columns=str.lower).dropna(subset="sector")
     returns, gaps = gains.changes(prices, STEP)
-    return Market(path, returns, gaps, names, 5 if year == "2023" else 1)
+    return Market(path, returns, gaps, prices.notna(), names, 5 if year == "2023" else 1)
 
 
 def make_books(market: Market, seed: int) -> pd.DataFrame:
@@ -159,7 +161,10 @@ def main(comove: str, data: str, year: str = "2023", *flags: str) -> None:
         unusual = replay(comove, market, {"when": "pnl", "steps": 10, "deviations": 3}, with_books)
         large = replay(comove, market, {"when": "pnl", "steps": 30, "above": 7e5}, with_books)
     report("pnl at 3 deviations", score_losses(market, books, unusual))
-    expected = gains.deviations(market.returns, books, 10 * STEP)
+    quotes = market.is_quoted.astype(float)
+    recent = (quotes.rolling(WINDOW, min_periods=1).sum() if "--trading-time" in flags
+              else gains.in_last(quotes, WINDOW * STEP))
+    expected = gains.deviations(market.returns, books, 10 * STEP, (recent > 0).sum(axis=1))
     report("  against numpy", compare(unusual, "deviations", expected, 3))
     report("pnl above 700,000", score_losses(market, books, large))
     expected = gains.in_last((market.returns + market.gaps) @ books, 30 * STEP)

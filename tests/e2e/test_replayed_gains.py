@@ -101,8 +101,10 @@ def test_a_crowd_is_told_once_and_again_when_it_returns(tmp_path):
     assert all(len(it["members"]) >= 5 and set(it["members"]) <= set(names_of(8)) for it in alerts)
 
 
-def test_a_crash_overnight_loses_just_its_share_of_the_position(tmp_path):
-    prices = pd.DataFrame({"A": [100, 100, 30, 30], "B": [100, 100, 200, 200]}, [1, 2, 900, 901])
+@pytest.mark.parametrize("pause", [1, 900])
+def test_a_crash_or_a_takeover_loses_just_its_share_of_the_position(tmp_path, pause):
+    prices = pd.DataFrame({"A": [100, 100, 30, 30], "B": [100, 100, 200, 200]})
+    prices.index = [1, 2, 2 + pause, 3 + pause]
     quotes = write_quotes(tmp_path / "quotes.csv", prices.set_axis(prices.index + START))
     (tmp_path / "books.csv").write_text("book,symbol,value\nlong,A,1000000\nshort,B,-1000000\n")
     flags = "--rule", '{"when":"pnl","above":1}', "--books", tmp_path / "books.csv", "--json"

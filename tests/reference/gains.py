@@ -11,13 +11,14 @@ REARM_STEPS = 30
 
 
 def changes(prices: pd.DataFrame, step: int, max_gap: int = 10) -> tuple[pd.DataFrame, ...]:
-    """One-step returns and gaps, as fractions. A price is stamped one step before its version."""
+    """Returns and gaps as money counts them. A price is stamped one step before its version."""
     before = prices.ffill().shift()
     stamps = prices.notna().mul(prices.index - step, axis=0).where(prices.notna()).ffill().shift()
     sizes = (2e7 * (prices - before) / (prices + before)).round().fillna(0) / 1e7
     is_recent = stamps.ge(prices.index - max_gap * step, axis=0)
     of_earlier_price = (1e7 * sizes / (1 - sizes / 2)).round().clip(upper=1e9) / 1e7
-    return sizes.where(is_recent, 0), of_earlier_price.where(~is_recent, 0)
+    returns = sizes.where(sizes.abs() <= 0.1, of_earlier_price)
+    return returns.where(is_recent, 0), of_earlier_price.where(~is_recent, 0)
 
 
 def held(versions: pd.Index, symbols: pd.Index, trades: dict[int, dict]) -> pd.DataFrame:
@@ -33,18 +34,24 @@ def in_last(table: pd.DataFrame, seconds: int) -> pd.DataFrame:
     return pd.DataFrame(total[1:] - total[first], table.index, table.columns)
 
 
-def scales(returns: pd.DataFrame) -> pd.Series:
-    """The usual size of a return at each version of minute bars, or on the first day its own."""
-    sizes = returns.clip(-0.1, 0.1).abs().mean(axis=1)
+def scales(returns: pd.DataFrame, listed: pd.Series | None = None) -> pd.Series:
+    """The usual size of a return at each version of minute bars, or on the first day its own.
+
+    `listed` counts the instruments, if those are not all the columns.
+    """
+    sizes = returns.clip(-0.1, 0.1).abs().sum(axis=1)
+    sizes /= returns.shape[1] if listed is None else listed
     days, times = np.divmod(sizes.index, DAY)
     table = sizes.where(sizes > 0).set_axis([days, times]).unstack()
     usual = table.rolling(5, min_periods=1).median().shift().fillna(table).stack()
     return usual.reindex(zip(days, times)).set_axis(sizes.index).where(sizes > 0, 0)
 
 
-def deviations(returns: pd.DataFrame, books: pd.DataFrame, seconds: int) -> pd.DataFrame:
+def deviations(
+    returns: pd.DataFrame, books: pd.DataFrame, seconds: int, listed: pd.Series | None = None
+) -> pd.DataFrame:
     """Each book's gain over so many seconds, in deviations. `books` has a column for each."""
-    scale, days = scales(returns), returns.index // DAY
+    scale, days = scales(returns, listed), returns.index // DAY
     scaled = (returns.clip(-0.1, 0.1) @ books).div(scale, axis=0)
     variances = pd.DataFrame(0.0, returns.index, books.columns)
     for number, day in enumerate(days.unique()):

@@ -16,11 +16,11 @@ namespace {
 /// The numbering starts anew when it has twice as many as the market, and this many more.
 constexpr std::size_t kSpareNumbers = 4096;
 /// A price that has risen by more than a hundred times itself counts as that.
-constexpr double kLargestGap = 1e9;
+constexpr double kLargestChange = 1e9;
 
-std::int32_t of_earlier_price(double gap) {
-  const double earlier = std::max(1 - gap / kWholeReturnLimit, kReturnUnit);
-  return static_cast<std::int32_t>(std::lround(std::min(gap / earlier, kLargestGap)));
+std::int32_t of_earlier_price(double change) {
+  const double earlier = std::max(1 - change / kWholeReturnLimit, kReturnUnit);
+  return static_cast<std::int32_t>(std::lround(std::min(change / earlier, kLargestChange)));
 }
 
 }  // namespace
@@ -35,9 +35,8 @@ MovesPtr MoveReader::take(const wire::Step& step) {
   std::vector<Change> changes(numbering_->keys.size());
   const auto note = [&](std::uint32_t at, std::int32_t size, bool is_gap) {
     if (at >= changes.size()) changes.resize(at + 1);
-    changes[at] = {
-        is_gap ? of_earlier_price(size) : std::clamp(size, -kWholeReturnLimit, kWholeReturnLimit),
-        is_gap};
+    const bool is_exact = is_gap || size > kReturnLimit || size < -kReturnLimit;
+    changes[at] = {is_exact ? of_earlier_price(size) : size, is_gap};
   };
   for (int i = 0; Slot & slot : slots_) {
     const std::int32_t size = step.returns(i++);

@@ -35,8 +35,8 @@ struct Numbering {
   absl::flat_hash_map<std::uint64_t, std::uint32_t> numbers;
 };
 
-/// An instrument's one-step return or else its gap, which no step has both of. A gap is a share of
-/// the earlier price here, and not of the two prices' mean.
+/// An instrument's one-step return or else its gap, which no step has both of. A gap, and a return
+/// beyond kReturnLimit, is a share of the earlier price here, and not of the two prices' mean.
 class Change {
  public:
   Change() = default;

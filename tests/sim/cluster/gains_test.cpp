@@ -93,13 +93,14 @@ class Accountant {
       std::ranges::copy(step.new_symbols(), slots.end() - step.new_symbols_size());
       for (const auto& it : step.reassigned()) slots[it.slot()] = it.symbol();
       auto& changes = changes_[step.version()];
-      for (int i = 0; i < step.returns_size(); ++i) changes[slots[i]] += step.returns(i);
+      const auto add = [&](const std::string& name, double size, double exact_beyond) {
+        changes[name] +=
+            std::abs(size) > exact_beyond ? std::round(2e7 * size / (2e7 - size)) : size;
+      };
+      for (int i = 0; const auto& it : slots) add(it, step.returns(i++), 1e6);
       for (int i = 0; const auto& it : step.unslotted_symbols())
-        changes[it] += step.unslotted_returns(i++);
-      for (int i = 0; const auto& it : step.gap_symbols()) {
-        const double gap = step.gap_returns(i++);
-        changes[it] += std::round(2e7 * gap / (2e7 - gap));
-      }
+        add(it, step.unslotted_returns(i++), 1e6);
+      for (int i = 0; const auto& it : step.gap_symbols()) add(it, step.gap_returns(i++), 0);
     };
     Machine& machine = world.machine("accountant");
     machine.boot([](Env&) { return Handle(); });

@@ -89,15 +89,15 @@ struct Trading {
     moment.holders.assign(names.begin(), names.begin() + kSlots);
     for (int at = 0; const std::string& name : names) {
       const auto size = static_cast<std::int32_t>(random.below(6'000'000)) - 3'000'000;
+      const auto exact = static_cast<std::int32_t>(std::lround(2e7 * size / (2e7 - size)));
       const bool is_gap = random.chance(0.1);
       const bool moves = !is_gap && random.chance(0.7);
       if (is_gap) {
         step.add_gap_symbols(name);
         step.add_gap_returns(size);
-        moment.gaps[symbol_key(name)] =
-            static_cast<std::int32_t>(std::lround(1e7 * ((2e7 + size) / (2e7 - size) - 1)));
+        moment.gaps[symbol_key(name)] = exact;
       }
-      if (moves) moment.returns[symbol_key(name)] = size;
+      if (moves) moment.returns[symbol_key(name)] = std::abs(size) > 1'000'000 ? exact : size;
       if (at++ < kSlots) {
         step.add_returns(moves ? size : 0);
       } else if (moves) {
