@@ -9,27 +9,44 @@ screen. An alert's delay counts from its version's close, so it includes the res
 
 import argparse
 import contextlib
+import itertools
 import json
 import math
+import os
 import random
+import signal
 import subprocess
 import sys
 import tempfile
 import threading
 import time
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import load
+import traders
 import usage
 from answers import TESTS
 from commands import BINARY, Comove, Json, running
 from desks import Api
+from traders import DESKS
 
 WARM_UP_S = 3
 CRASH_S = 12
+NOTED = 200
+
+
+def add_book_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--books", type=int, default=1000)
+    add("--positions", type=int, default=1000, help="in the mean book")
+    add("--trades", type=float, default=150, help="in a second")
+    add("--margin", type=float, default=1.2, help="a rule's limit over its book's sensitivity")
+    add("--rank-every", type=float, default=1, help="seconds between rankings of all books, or 0")
+    add("--groups", type=int, default=10, help="of each sampled version, to check exposures to")
 
 
 def parse_options() -> argparse.Namespace:
@@ -43,10 +60,9 @@ def parse_options() -> argparse.Namespace:
     add("--profile", default="desk")
     add("--seed", type=int, default=1)
     add("--gen", default="", help="further flags for the generator, as in --gen='--tails 4'")
-    add("--books", type=int, default=1000)
-    add("--positions", type=int, default=1000, help="in the mean book")
-    add("--trades", type=float, default=50, help="in a second")
+    add_book_options(parser)
     add("--views", type=int, default=100, help="list views of 200 names, for the second rules")
+    add("--kill", action="store_true", help="kill a publisher in the middle of the windows")
     add("--screens", type=int, default=200)
     add("--set-up", type=int, default=25, help="seconds to make the books and rules")
     add("--seconds", type=int, default=60, help="windows to measure before the crash")
@@ -71,84 +87,96 @@ class Webhook(BaseHTTPRequestHandler):
 
 
 class Firm:
-    """Each book has a rule on its loss in the whole market, and one on moves in a list view."""
+    """Each book has a rule on its sensitivity in the whole market, and one on moves in a list."""
 
-    def __init__(self, api: Api, options: argparse.Namespace) -> None:
+    def __init__(self, api: Api, options: argparse.Namespace, authority: Path | None = None) -> None:
         self.api, self.options, self.draw = api, options, random.Random(options.seed)
         self.market: list[str] = api.ask("/v1/symbols")["symbols"]
-        self.changes: dict[str, list[tuple[int, int, Json]]] = {}
-        """By book: the revision, first version and positions of each."""
+        tokens = [api.token_for(f"-{desk}") for desk in range(DESKS)] if api.token_for else []
+        self.floor = traders.Floor(api.urls, authority, tokens, self.market, options.seed,
+                                   options.books, options.positions)
+        numbers = {*range(min(options.books, NOTED // 4)),
+                   *self.draw.sample(range(options.books), min(options.books, NOTED))}
+        self.changes = {f"book-{it}": [(0, 0, self.floor.book(it))] for it in sorted(numbers)}
+        """Of the busiest books and a sample of the others."""
         self.trade_ms: list[float] = []
         self.ranking_ms: list[float] = []
-
-    def put_all(self, bodies: dict[str, Json]) -> None:
-        with ThreadPoolExecutor(8) as pool:
-            list(pool.map(lambda path: self.api.ask(f"/v1/{path}", "PUT", bodies[path]), bodies))
-
-    def value(self) -> float:
-        return round(self.draw.lognormvariate(12, 1) * self.draw.choice((1, 1, -1)), 2)
+        self.past_ranking_ms: list[float] = []
 
     def ranking(self, version: int, group: int, query: str = "") -> Json:
         return self.api.ask(f"/v1/results/{version}/groups/{group}/exposure{query}")
 
-    def create(self, webhook: str) -> None:
-        for number in range(self.options.books):
-            size = 20 + round(self.options.positions * self.draw.lognormvariate(-0.25, 0.7))
-            held = self.draw.sample(self.market, min(size, len(self.market)))
-            self.changes[f"book-{number}"] = [(0, 0, {symbol: self.value() for symbol in held})]
-        self.put_all({f"books/{name}": {"positions": it[0][2]}
-                      for name, it in self.changes.items()})
-        self.put_all({"destinations/hook": {"kind": "webhook", "url": webhook, "secret": 16 * "s"}})
+    def create(self, webhook: str) -> Json:
+        start, numbers = time.monotonic(), range(self.options.books)
+        positions = traders.put_all(self.floor, {f"books/book-{it}": None for it in numbers})
+        loaded = time.monotonic()
+        hook = {"kind": "webhook", "url": webhook, "secret": 16 * "s"}
+        self.api.ask("/v1/destinations/hook", "PUT", hook)
         result = self.api.ask("/v1/latest")
         worst: dict[str, float] = {}
         for group in result["groups"]:
             for book in self.ranking(result["version"], group["id"])["books"]:
                 worst[book["name"]] = max(worst.get(book["name"], 0), abs(book["gain_per_sd"]))
+        ranked = time.monotonic()
         rules: dict[str, Json] = {}
-        for number, name in enumerate(self.changes):
-            view = f"list-{number % self.options.views}"
-            rules[f"loss-{number}"] = {"when": "loss", "book": name, "above": 1.2 * worst[name]}
+        for number in numbers:
+            name, view = f"book-{number}", f"list-{number % self.options.views}"
+            rules[f"risk-{number}"] = {"when": "sensitivity", "book": name,
+                                       "above": self.options.margin * worst[name]}
             rules[f"move-{number}"] = {"when": "move", "view": view, "above": 5}
         probes = [f"probe-{second}" for second in range(self.options.seconds)]
-        self.put_all({f"books/{name}": {"positions": {}} for name in probes})
+        traders.put_all(self.floor, {f"books/{name}": {"positions": {}} for name in probes})
         rules |= {name: {"when": "share", "book": name, "above": 0.25} for name in probes}
-        self.put_all({f"rules/{name}": rule | {"to": ["hook"]} for name, rule in rules.items()})
-
-    def trade(self, name: str, positions: Json) -> None:
-        start = time.monotonic()
-        book = self.api.ask(f"/v1/books/{name}", "PATCH", {"positions": positions})
-        self.trade_ms.append(1e3 * (time.monotonic() - start))
-        self.changes[name].append((book["revision"], book["first_version"], positions))
+        traders.put_all(self.floor, {f"rules/{name}": rule | {"to": ["hook"]}
+                                     for name, rule in rules.items()})
+        return {"positions": positions, "books_s": round(loaded - start, 1),
+                "ten_rankings_s": round(ranked - loaded, 1),
+                "rules_s": round(time.monotonic() - ranked, 1)}
 
     def keep_trading(self, done: threading.Event) -> None:
-        """The books' shares of the trades follow Zipf's law."""
-        names = list(self.changes)
-        weights = [1 / rank for rank in range(1, len(names) + 1)]
-        trades = []
-        with ThreadPoolExecutor(128) as pool:
-            while not done.wait(self.draw.expovariate(self.options.trades)):
-                change = {self.draw.choice(self.market): self.value()}
-                trades.append(pool.submit(self.trade, self.draw.choices(names, weights)[0], change))
-        for trade in trades:
-            trade.result()
+        self.trade_ms, changes = traders.trade(self.floor, self.options.trades, {*self.changes},
+                                               done.wait)
+        for name, change in changes:
+            self.changes[name].append(change)
 
     def keep_probing(self, done: threading.Event) -> None:
-        """About once a second, ranks all books, and has one more buy up the largest group."""
+        """About once a second, has one more book buy up the largest group."""
         for second in range(self.options.seconds):
             if done.wait(self.draw.uniform(0.5, 1.3)):
                 return
-            result, start = self.api.ask("/v1/latest"), time.monotonic()
-            self.ranking(result["version"], result["groups"][0]["id"], "?limit=50")
-            self.ranking_ms.append(1e3 * (time.monotonic() - start))
-            positions = dict.fromkeys(result["groups"][0]["members"], 1)
+            positions = dict.fromkeys(self.api.ask("/v1/latest")["groups"][0]["members"], 1)
             self.api.ask(f"/v1/books/probe-{second}", "PATCH", {"positions": positions})
 
+    def keep_ranking(self, done: threading.Event) -> None:
+        """Ranks all books, in turn as they are and as they were up to five minutes ago."""
+        first = self.api.ask("/v1/latest")["version"]
+        for millis in itertools.cycle((self.ranking_ms, self.past_ranking_ms)):
+            if not self.options.rank_every or done.wait(self.options.rank_every):
+                return
+            result = self.api.ask("/v1/latest")
+            if millis is self.past_ranking_ms:
+                then = self.draw.randint(max(first, result["version"] - 300),
+                                         max(first, result["version"] - 120))
+                result = self.api.ask(f"/v1/results/{then}?or_earlier=true")
+            start = time.monotonic()
+            self.ranking(result["version"], result["groups"][0]["id"], "?limit=50")
+            millis.append(1e3 * (time.monotonic() - start))
+
+    def jobs(self) -> list[Callable[[threading.Event], None]]:
+        return [self.keep_trading, self.keep_probing, self.keep_ranking]
+
+    def timings(self) -> Json:
+        return {"trade_ms": summary(self.trade_ms), "ranking_ms": summary(self.ranking_ms),
+                "past_ranking_ms": summary(self.past_ranking_ms)}
+
     def record(self, versions: list[int]) -> Json:
-        """What reference.books checks: every book's exposure to every group of those versions."""
+        """What reference.books checks: the noted books' exposure to each group of the versions."""
         samples = [self.ranking(result["version"], group["id"]) | {"members": group["members"]}
                    for version in versions
                    for result in [self.api.ask(f"/v1/results/{version}?or_earlier=true")]
-                   for group in result["groups"]]
+                   for group in result["groups"][:self.options.groups]]
+        for sample in samples:
+            sample["books"] = [book for book in sample["books"] if book["name"] in self.changes]
         return {"books": self.changes, "samples": samples}
 
     def check(self, comove: Comove, versions: list[int]) -> Json:
@@ -183,23 +211,26 @@ def alert_figures(first: int, crash: int) -> Json:
     }
 
 
+def kill_a_publisher(nodes: list[Json], after_s: float) -> None:
+    time.sleep(after_s)
+    os.kill([node for node in nodes if node["role"] == "publisher"][-1]["pid"], signal.SIGKILL)
+
+
 def measure(comove: Comove, options: argparse.Namespace, webhook: str, crash: int) -> Json:
     comove.run("watch", "--count", 1)
     firm = Firm(Api(comove.cluster), options)
-    firm.put_all({f"views/list-{number}": {"symbols": firm.draw.sample(firm.market, 200)}
-                  for number in range(options.views)})
-    start = time.monotonic()
-    if options.books:
-        firm.create(webhook)
-    report: Json = {"books": options.books, "creating_s": round(time.monotonic() - start, 1)}
+    traders.put_all(firm.floor, {f"views/list-{it}": {"symbols": firm.draw.sample(firm.market, 200)}
+                                 for it in range(options.views)})
+    report: Json = {"books": options.books} | (firm.create(webhook) if options.books else {})
     nodes = comove.json("status", "--wait", 60, "--expect", "quotes")
     if (spare := crash - 2 - options.seconds - WARM_UP_S - time.time()) < 0:
         sys.exit("the books were not made in time; give a longer --set-up")
     time.sleep(spare)
     done = threading.Event()
-    with ThreadPoolExecutor(3) as pool:
-        jobs = (firm.keep_trading, firm.keep_probing) if options.books else ()
-        working = [pool.submit(job, done) for job in jobs]
+    with ThreadPoolExecutor(5) as pool:
+        working = [pool.submit(job, done) for job in (firm.jobs() if options.books else ())]
+        if options.kill:
+            working.append(pool.submit(kill_a_publisher, nodes, options.seconds / 2))
         try:
             playing = pool.submit(comove.json, "screens", "--screens", options.screens, "--links",
                                   2, "--seconds", options.seconds, "--warm-up", WARM_UP_S)
@@ -217,8 +248,7 @@ def measure(comove: Comove, options: argparse.Namespace, webhook: str, crash: in
     if options.books:
         report["waiting"] = firm.api.ask("/v1/destinations/hook")["waiting"]
         report |= alert_figures(screens["from"], crash)
-        report |= {"trade_ms": summary(firm.trade_ms), "ranking_ms": summary(firm.ranking_ms)}
-        report["positions"] = sum(len(each[0][2]) for each in firm.changes.values())
+        report |= firm.timings()
         report["reference"] = firm.check(comove, [screens["from"], screens["to"], crash + 5])
     return report
 

@@ -19,13 +19,12 @@ from http.server import ThreadingHTTPServer
 from pathlib import Path
 
 import answers
-from books import Firm, Webhook, summary
+from books import Firm, Webhook, add_book_options, summary
 from commands import BINARY, Comove, Json
 from desks import Api, Desks
 from firm import MORNING_RATE, MORNING_SHARE
+from traders import DESKS
 
-DESKS = 50
-"""Tokens are made one at a time, and each takes 0.3 s."""
 COSTLIEST: Json = {"market_neutral": True, "robust": True, "threshold": 0.0001}
 MOST_SYMBOLS = 10_000
 COSTLY_S = 40
@@ -49,9 +48,7 @@ def parse_options() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--views", type=int, default=1000)
     add("--changes", type=float, default=30, help="views changed, made or dropped in a minute")
-    add("--books", type=int, default=1000)
-    add("--positions", type=int, default=1000, help="in the mean book")
-    add("--trades", type=float, default=50, help="in a second")
+    add_book_options(parser)
     add("--probes", dest="seconds", type=int, default=300, help="alerts to provoke, one a second")
     add("--host", default="127.0.0.1", help="this machine, as the publishers call its webhook")
     add("--port", type=int, default=7390, help="the webhook's")
@@ -89,10 +86,11 @@ class Office:
         self.comove = comove = Comove(options.binary, options.cluster)
         self.options, self.api = options, Api(options.cluster, Tokens(comove))
         self.say("tokens")
-        comove.run("status", "--wait", 180)
+        comove.run("status", "--expect", "results", "--wait", 180)
         comove.run("status", "--expect", "ready", "--wait", 180)
         self.desks = OpenDesks(self.api, options.names, options.seed)
-        self.firm = Firm(self.api, options)
+        authority = tomllib.loads(options.cluster.read_text())["credentials"]["authority"]
+        self.firm = Firm(self.api, options, options.cluster.parent / authority)
         self.say("ready")
 
     def say(self, done: str, **figures: object) -> None:
@@ -127,19 +125,18 @@ class Office:
 
     def work(self) -> None:
         options, firm, done = self.options, self.firm, threading.Event()
-        with ThreadPoolExecutor(4) as pool:
+        with ThreadPoolExecutor(5) as pool:
             try:
                 jobs = [pool.submit(self.desks.keep_changing, options.changes, done)]
                 jobs += [pool.submit(self.make_costliest)] if options.costly_at else []
                 if options.books:
-                    firm.create(f"http://{options.host}:{options.port}")
-                    self.say("books")
-                    jobs += [pool.submit(it, done) for it in (firm.keep_trading, firm.keep_probing)]
+                    self.say("books", **firm.create(f"http://{options.host}:{options.port}"))
+                    jobs += [pool.submit(it, done) for it in firm.jobs()]
                 self.wait_until(options.until)
             finally:
                 done.set()
         self.say_of_views("changes")
-        self.say("trades", trade_ms=summary(firm.trade_ms), ranking_ms=summary(firm.ranking_ms))
+        self.say("trades", **firm.timings())
         self.say("work", failures=[str(job.exception()) for job in jobs if job.exception()])
 
     def keep_samples(self) -> None:
@@ -148,6 +145,8 @@ class Office:
         alerts = [[it["version"] - options.start, it["kind"], round(it["ms"])]
                   for it in Webhook.alerts()]
         (options.out / "alerts.json").write_text(json.dumps(alerts))
+        self.say("alerts", **{kind: summary([ms for _, own, ms in alerts if own == kind])
+                              for kind in {kind for _, kind, _ in alerts}})
         samples = [desks.result(name, version) for version in versions
                    for name in desks.draw.sample(desks.names, options.reference)]
         (options.out / "samples.json").write_text(json.dumps(samples))

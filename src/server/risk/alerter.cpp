@@ -1,22 +1,27 @@
+// The part of Alerter that decides what to check, and when.
 #include "risk/alerter.hpp"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
 #include <utility>
-#include <vector>
 
 namespace comove::risk {
 namespace {
 
 constexpr Duration kTickPeriod = 100ms;
-constexpr Duration kBacklogPeriod = 1s;
-/// Requests and our own beats share the thread, and wait no longer than a few of these.
-constexpr Duration kSlice = 10ms;
+constexpr Duration kReviewPeriod = 1s;
+constexpr Duration kSweepPeriod = 10s;
+/// Screens and requests share the thread, and wait no longer than this.
+constexpr Duration kSlice = 1ms;
+/// If they have then used it for longer than kBusyTime, they have it alone for kYieldTime more.
+constexpr Duration kBusyTime = 300us;
+constexpr Duration kYieldTime = 2ms;
 /// Results come in bursts, and each look goes over every view.
 constexpr Duration kGatherTime = 1ms;
-constexpr std::size_t kMostBytesAtOnce = 256 << 10;
+/// By then a shard's list views have sent their recent results.
+constexpr Duration kWarmTime = 1s;
 
 }  // namespace
 
@@ -24,164 +29,218 @@ Alerter::Alerter(Env& env, const Cluster& cluster, const NodeSpec& self, Catalog
                  const Evaluation::Sources& sources, AlertLog& log, Transport transport)
     : env_(env),
       name_(self.name),
-      patience_(kPatience + static_cast<int>(cluster.rank(self) % kTurns) * kStagger),
       catalog_(catalog),
       sources_(sources),
       log_(log),
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(self.name, wire::Hello::CLOCK)),
+      recorder_(env, cluster, self.name, sources.catalog, sources.market, log),
       sender_(env, cluster.id, log, std::move(transport), [this] { wake(); }),
-      changed_at_(env.now()),
+      rules_(env, sources.catalog, sources.rules, sources.books),
+      checkers_(
+          env, catalog, name_,
+          [this] {
+            return sources_.market.is_ready() && !sources_.market.is_filling() &&
+                   clock_.earliest() && (is_needed() || !sources_.books.batches().empty());
+          },
+          [this] { wake(); }),
       alive_at_(env.now()),
+      swept_at_(env.now()),
       timer_(env.every(kTickPeriod, [this] { tick(); })),
-      backlog_timer_(env.every(kBacklogPeriod, [this] { review_backlog(); })) {}
+      review_timer_(env.every(kReviewPeriod, [this] { review(); })) {}
 
 void Alerter::wake() {
   if (!waking_) waking_ = env_.after(kGatherTime, [this] { work(); });
 }
 
 void Alerter::start_again() {
-  evaluation_.reset();
+  for (Shard& shard : shards_) {
+    shard.evaluation.reset();
+    shard.committing.reset();
+    shard.revision = 0;
+    shard.lease.Clear();
+  }
   committing_.reset();
-  is_owners_newest_.reset();
-  changed_at_ = env_.now();
+}
+
+bool Alerter::is_needed() const {
+  if (!sources_.rules.by_view().empty() || recorder_.has_duties()) return true;
+  const auto head = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
+  return std::ranges::any_of(
+      sources_.catalog.starting_with(kDestinationPrefix),
+      [&](const auto& it) { return delivery_in(head, it.second).through() < head.last_id(); });
 }
 
 void Alerter::tick() {
-  work();
-  if (evaluation_ && !waking_) evaluation_->notice_silence();
-  const wire::CatalogEntry* entry = sources_.catalog.find(kAlertingKey);
-  const std::uint64_t revision = entry != nullptr ? entry->revision() : 0;
+  std::uint64_t revision = 0;
+  for (const auto& [key, entry] : sources_.catalog.starting_with(kCheckerPrefix)) {
+    revision = std::max(revision, entry.revision());
+  }
   if (std::exchange(alive_revision_, revision) != revision || sources_.rules.by_view().empty()) {
     alive_at_ = env_.now();
   }
-  const Version through = to_version(value_in<wire::Alerting>(entry).through());
-  sources_.market.trim([&](const std::string& view) {
-    if (sources_.rules.by_view().contains(view)) {
-      return evaluation_ ? std::min(through, evaluation_->last_of(view)) : through;
+  if (paused_at_) return;
+  work();
+  const std::optional<UnixNanos> now = clock_.earliest();
+  if (paused_at_ || !now) return;
+  rules_.review(*now, catalog_.sealed());
+  // One at a time, since a shard's first result takes far longer than the next.
+  bool has_warm = false;
+  for (std::size_t at = 0; at < kShards; ++at) {
+    Shard& shard = shards_.at(at);
+    if (shard.evaluation) shard.evaluation->notice_silence();
+    shard.is_warm = !has_warm && !shard.evaluation && rules_.listed()[at] && has_inputs(at) &&
+                    env_.now() >= shard.listed_at + kWarmTime && checkers_.is_steady();
+    has_warm |= shard.is_warm;
+  }
+}
+
+bool Alerter::has_inputs(std::size_t shard) {
+  bool has_all = true;
+  for (const auto& [view, rules] : rules_.of(shard)) {
+    for (const auto& [id, rule] : rules) {
+      const HeadPtr head = sources_.books.head_of(rule.terms.book());
+      has_all &= !head || sources_.books.fetch(head);
     }
-    // We may hear of a new rule just after its first result.
-    const auto& results = sources_.market.results(view);
-    return to_version(results.empty() ? 0 : results.back().result.follows());
+  }
+  return has_all;
+}
+
+void Alerter::review() {
+  trim_results();
+  if (std::ranges::none_of(shards_, [](const Shard& it) { return it.evaluation.has_value(); })) {
+    held_rules_ = 0;
+    return;
+  }
+  const auto head = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
+  if (const std::optional<Revisions> held = rules_to_hold(log_, head, sources_.rules)) {
+    held_rules_ = std::ranges::count_if(*held, [this](const auto& each) {
+      return shards_.at(shard_of(each.first, sources_.rules.find(each.first)->terms))
+          .evaluation.has_value();
+    });
+    for (Shard& shard : shards_) {
+      if (shard.evaluation) shard.evaluation->hold(*held);
+    }
+  }
+  if (env_.now() >= swept_at_ + kSweepPeriod) find_orphans();
+}
+
+void Alerter::find_orphans() {
+  swept_at_ = env_.now();
+  orphans_.clear();
+  for (const auto& [key, entry] : sources_.catalog.starting_with(kRuleStatePrefix)) {
+    if (!is_part(key)) continue;
+    std::string id = key.substr(kRuleStatePrefix.size());
+    if (shards_.at(shard_of_part(id)).evaluation && !rules_.has(id)) {
+      orphans_.push_back(std::move(id));
+    }
+  }
+}
+
+/// Those of the whole market are few, and any shard that comes to us may need them.
+void Alerter::trim_results() {
+  std::map<std::string, Version> needless;
+  for (std::size_t at = 0; at < kShards; ++at) {
+    const Shard& shard = shards_.at(at);
+    for (const auto& [view, rules] : rules_.of(at)) {
+      Version until = to_version(shard.lease.through());
+      if (shard.evaluation) until = std::min(until, shard.evaluation->last_of(view));
+      Version& least = needless.try_emplace(view, until).first->second;
+      least = std::min(least, until);
+    }
+  }
+  sources_.market.trim_lists([&](const std::string& view) {
+    // A rule that we have yet to list may need what its shard has not had.
+    const Version own = to_version(shards_.at(shard_of(view)).lease.through());
+    const auto found = needless.find(view);
+    return found != needless.end() ? found->second : own;
   });
 }
 
-void Alerter::review_backlog() {
-  if (!evaluation_) return;
-  const auto recorded = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
-  if (auto rules = rules_to_hold(log_, recorded, sources_.rules))
-    evaluation_->hold(std::move(*rules));
-  if (std::exchange(reviewed_id_, recorded.last_id()) != recorded.last_id()) {
-    is_owners_newest_ = log_.owners_newest(recorded.last_id());
+void Alerter::read_leases() {
+  for (std::size_t at = 0; at < kShards; ++at) {
+    Shard& shard = shards_.at(at);
+    const wire::CatalogEntry* entry = sources_.catalog.find(kShardPrefix + std::to_string(at));
+    const std::uint64_t revision = entry != nullptr ? entry->revision() : 0;
+    if (shard.committing || std::exchange(shard.revision, revision) == revision) continue;
+    shard.lease = value_in<wire::RuleShard>(entry);
+    shard.evaluation.reset();
   }
+}
+
+void Alerter::list_shards(UnixNanos now) {
+  ShardSet wanted = checkers_.share();
+  for (std::size_t at = 0; at < kShards; ++at) {
+    Shard& shard = shards_.at(at);
+    if (shard.committing || shard.lease.holder() == name_) wanted[at] = true;
+    if (!rules_.listed()[at]) shard.listed_at = env_.now();
+  }
+  rules_.list(wanted, now);
+  if (rules_.take_news()) sources_.market.follow(rules_.list_views());
 }
 
 void Alerter::work() {
   waking_.reset();
+  paused_at_.reset();
   const std::optional<UnixNanos> now = clock_.earliest();
   if (!now) return;
-  const wire::CatalogEntry* entry = sources_.catalog.find(kAlertingKey);
-  auto recorded = value_in<wire::Alerting>(entry);
-  const std::uint64_t revision = entry != nullptr ? entry->revision() : 0;
-  if (!committing_ && std::exchange(revision_, revision) != revision) start_again();
-  recorded.holder() == name_ ? sender_.send(sources_.catalog, recorded, *now) : sender_.pause();
-
-  const Duration silence = env_.now() - changed_at_;
-  if (!evaluation_) {
-    const Duration wait = recorded.holder() == name_ ? kTickPeriod
-                          : entry == nullptr         ? patience_ - kPatience + kTickPeriod
-                                                     : patience_;
-    if (!committing_ && silence >= wait && sources_.market.is_ready() && is_needed(recorded)) {
-      claim(std::move(recorded));
-    }
-    return;
+  read_leases();
+  list_shards(*now);
+  if (shards_[0].lease.holder() == name_) {
+    const auto head = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
+    sender_.send(sources_.catalog, head, *now);
+  } else {
+    sender_.pause();
   }
-  if (!evaluation_->advance(sealed_, *now, kSlice)) {
-    waking_ = env_.after(0s, [this] { work(); });
+  if (!check(*now)) {
+    paused_at_ = env_.now();
+    waking_ = env_.after(0s, [this] {
+      const bool is_busy = env_.now() - *paused_at_ > kBusyTime;
+      is_busy ? void(waking_ = env_.after(kYieldTime, [this] { work(); })) : work();
+    });
   }
-  if (!committing_ &&
-      (!evaluation_->outcomes().empty() || evaluation_->has_results_after(sealed_) ||
-       (silence >= kBeatPeriod && is_needed(recorded)))) {
-    record(std::move(recorded), *now);
-  }
+  if (!committing_) record(*now);
 }
 
-bool Alerter::is_needed(const wire::Alerting& recorded) {
-  const auto is_behind = [&](const auto& destination) {
-    return delivery_in(recorded, destination.second).through() < recorded.last_id();
-  };
-  return !sources_.rules.by_view().empty() ||
-         std::ranges::any_of(sources_.catalog.starting_with(kDestinationPrefix), is_behind);
-}
-
-void Alerter::claim(wire::Alerting next) {
-  wire::CatalogChange change;
-  // A rule may have been deleted just as its state was written.
-  for (const auto& [key, entry] : sources_.catalog.starting_with(kRuleStatePrefix)) {
-    if (sources_.catalog.find(kRulePrefix + key.substr(kRuleStatePrefix.size())) == nullptr) {
-      add_write(change, key, nullptr);
+bool Alerter::check(UnixNanos now) {
+  const Instant pause_at = env_.now() + kSlice;
+  for (std::size_t left = kShards; left > 0; --left, turn_ = (turn_ + 1) % kShards) {
+    std::optional<Evaluation>& evaluation = shards_.at(turn_).evaluation;
+    if (evaluation && !evaluation->advance(catalog_.sealed(), now, pause_at - env_.now())) {
+      return false;
     }
   }
-  next.set_holder(name_);
-  commit(std::move(change), next);
+  return true;
 }
 
-void Alerter::record(wire::Alerting next, UnixNanos now) {
-  std::deque<Evaluation::Outcome>& outcomes = evaluation_->outcomes();
-  std::map<std::string, wire::RuleState> states;
-  std::vector<wire::Alert> alerts;
-  const std::uint64_t now_us = now.time_since_epoch() / 1us;
-  for (std::size_t bytes = 0; !outcomes.empty() && bytes < kMostBytesAtOnce; outcomes.pop_front()) {
-    Evaluation::Outcome& outcome = outcomes.front();
-    for (wire::Alert& alert : outcome.alerts) {
-      next.set_last_id(std::max(next.last_id() + 1, now_us));
-      alert.set_id(next.last_id());
-      alert.set_rule(outcome.rule);
-      bytes += alerts.emplace_back(std::move(alert)).ByteSizeLong();
-    }
-    bytes += outcome.rule.size() + outcome.state.ByteSizeLong();
-    states[outcome.rule] = std::move(outcome.state);
-  }
-  if (const auto through = outcomes.empty() ? evaluation_->through() : std::nullopt) {
-    next.set_through(count(*through));
-  }
-
-  wire::CatalogChange change;
-  for (const auto& [rule, state] : states) {
-    const bool exists = sources_.catalog.find(kRulePrefix + rule) != nullptr;
-    if (exists) add_write(change, kRuleStatePrefix + rule, &state);
-  }
-  log_.append(std::move(alerts), change);
-  sender_.report(sources_.catalog, next);
-  if (!is_owners_newest_) is_owners_newest_ = log_.owners_newest(next.last_id());
-  if (is_owners_newest_) {
-    const auto is_needed = [&](const wire::Alert& alert) {
-      return (*is_owners_newest_)(alert) || is_owed(alert, next) ||
-             (!alert.to().empty() && lasts(alert, sources_.catalog));
-    };
-    next.set_dropped_through(std::max(next.dropped_through(), log_.make_room(is_needed, change)));
-  }
-  commit(std::move(change), next);
+bool Alerter::may_claim(std::size_t shard) const {
+  const Shard& own = shards_.at(shard);
+  if (!checkers_.is_beating() || !rules_.listed()[shard]) return false;
+  return own.lease.holder() == name_ ||
+         (checkers_.share()[shard] && (own.is_warm || !checkers_.is_there(own.lease.holder())));
 }
 
-void Alerter::commit(wire::CatalogChange change, const wire::Alerting& next) {
-  wire::CatalogChange::Condition& unchanged = *change.add_conditions();
-  unchanged.set_key(kAlertingKey);
-  unchanged.set_revision(revision_);
-  add_write(change, kAlertingKey, &next);
-  committing_ = catalog_.change(std::move(change), [this](const wire::CatalogOutcome& outcome) {
-    if (outcome.verdict() != wire::CatalogOutcome::MADE) return start_again();
-    committing_.reset();
-    revision_ = outcome.revision();
-    sealed_ = to_version(outcome.sealed());
-    changed_at_ = env_.now();
-    if (!evaluation_) {
-      spdlog::info("checking the alert rules");
-      const auto recorded = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
-      evaluation_.emplace(env_, sources_, sources_.market.step(), to_version(recorded.through()));
+std::size_t Alerter::checked_rules() const {
+  std::size_t size = 0;
+  for (std::size_t at = 0; at < kShards; ++at) {
+    if (!shards_.at(at).evaluation) continue;
+    for (const auto& [view, rules] : rules_.of(at)) {
+      size += std::ranges::count_if(rules, [](const auto& each) { return !is_part(each.first); });
     }
-    wake();
-  });
+  }
+  return size;
+}
+
+std::string Alerter::describe_stopped() const {
+  std::map<std::string_view, int> by_reason;
+  for (const Shard& shard : shards_) {
+    if (shard.evaluation) shard.evaluation->count_stopped(by_reason);
+  }
+  std::string text;
+  for (const auto& [reason, rules] : by_reason) {
+    text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", rules, reason);
+  }
+  return text;
 }
 
 }  // namespace comove::risk

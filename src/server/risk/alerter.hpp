@@ -1,31 +1,35 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "client/catalog_client.hpp"
+#include "risk/checkers.hpp"
 #include "risk/evaluation.hpp"
+#include "risk/recorder.hpp"
 #include "risk/sender.hpp"
+#include "risk/shard_rules.hpp"
 #include "runtime/cluster_clock.hpp"
 
 namespace comove::risk {
 
 inline const std::string kAlertingKey = prefix_of(KeyKind::kAlerting);
+inline const std::string kShardPrefix = prefix_of(KeyKind::kRuleShard);
 
-/// Records alerts and sends them while its publisher holds the entry kAlertingKey, and takes that
-/// over when its holder falls silent.
+/// Checks the rules of the shards whose leases its publisher holds, and records their alerts. The
+/// holder of shard 0 also sends all alerts. It takes over the shards that fall to it: at once if
+/// their holders are gone, and otherwise when it has what they need.
 ///
-/// Each change is on the condition that the entry is as our last change left it. So of two that
-/// think they hold it, only one records. After any doubt it starts again from what is recorded.
+/// Each change is on the condition that its shards' leases are as our last change left them. So of
+/// two that think they hold one, only one records. After any doubt it starts again from what is
+/// recorded.
 class Alerter {
  public:
-  /// The holder writes at least this often. It is no whole second, so as to miss the next close.
-  static constexpr Duration kBeatPeriod = 600ms;
-  /// How long a silent holder is waited for. Publishers try in kTurns turns, kStagger apart.
-  static constexpr Duration kPatience = 1800ms;
-  static constexpr Duration kStagger = 400ms;
-  static constexpr std::size_t kTurns = 3;
+  /// How often it records how far it has come. It is no whole second, so as to miss the next close.
+  static constexpr Duration kProgressPeriod = 600ms;
   /// After so long a silence no takeover is under way.
   static constexpr Duration kAbandoned = 10s;
 
@@ -34,51 +38,82 @@ class Alerter {
 
   /// Does soon whatever has become possible.
   void wake();
+  /// Call it once Rules has taken a change of that rule.
+  void take_rule(const std::string& id) { rules_.take(id); }
   /// Forgets all that is not recorded.
   void start_again();
 
-  bool is_holder() const { return evaluation_.has_value(); }
+  /// The shards that fall to this publisher, whether or not it holds them yet.
+  ShardSet share() const { return checkers_.share(); }
+  bool is_sender() const { return shards_[0].evaluation.has_value(); }
   /// Whether there are rules, and no publisher has recorded anything for kAbandoned.
   bool is_abandoned() const { return env_.now() - alive_at_ > kAbandoned; }
+  /// These three are of its own shards.
+  std::size_t checked_rules() const;
   /// How many rules are not checked for their undelivered alerts.
-  std::size_t held_rules() const { return evaluation_ ? evaluation_->held() : 0; }
-  std::string describe_stopped() const {
-    return evaluation_ ? evaluation_->describe_stopped() : "";
-  }
+  std::size_t held_rules() const { return held_rules_; }
+  /// How many rules are interrupted for each reason, or empty text. It names no rule or owner.
+  std::string describe_stopped() const;
 
  private:
+  struct Shard {
+    /// The lease's revision and value, as the catalog has them or as our last change left them.
+    std::uint64_t revision = 0;
+    wire::RuleShard lease;
+    /// While we hold it.
+    std::optional<Evaluation> evaluation;
+    Instant listed_at;
+    /// Whether we have what it needs, so that its holder may be relieved.
+    bool is_warm = false;
+    /// If the change under way writes the lease: how many outcomes go with it.
+    std::optional<std::size_t> committing;
+  };
+  struct Draft;
+
   void tick();
-  void review_backlog();
+  void review();
   void work();
-  bool is_needed(const wire::Alerting& recorded);
-  void claim(wire::Alerting next);
-  void record(wire::Alerting next, UnixNanos now);
-  void commit(wire::CatalogChange change, const wire::Alerting& next);
+  bool is_needed() const;
+  void read_leases();
+  void list_shards(UnixNanos now);
+  bool has_inputs(std::size_t shard);
+  /// Returns false if it has paused with more to do.
+  bool check(UnixNanos now);
+  bool may_claim(std::size_t shard) const;
+  void record(UnixNanos now);
+  void add_outcomes(Shard& shard, Draft& draft);
+  void conclude(const wire::CatalogOutcome& outcome);
+  void find_orphans();
+  void trim_results();
 
   Env& env_;
   std::string name_;
-  Duration patience_;
   CatalogClient& catalog_;
   Evaluation::Sources sources_;
   AlertLog& log_;
   /// Ids never fall, so one from a wrong clock would misdate all later alerts.
   ClusterClock clock_;
+  Recorder recorder_;
   Sender sender_;
-  /// The entry's revision, and when we first saw it. The holder knows only its own.
-  std::uint64_t revision_ = 0;
-  Instant changed_at_;
-  /// When the entry was last written, or there were no rules.
+  ShardRules rules_;
+  Checkers checkers_;
+  std::array<Shard, kShards> shards_;
+  /// The shard that checking goes on from.
+  std::size_t turn_ = 0;
+  /// When it last paused, if it has more to do.
+  std::optional<Instant> paused_at_;
+  Instant progress_at_;
+  /// When any publisher last beat, or there were no rules.
   Instant alive_at_;
   std::uint64_t alive_revision_ = 0;
-  std::optional<AlertLog::Filter> is_owners_newest_;
-  std::uint64_t reviewed_id_ = 0;
-  /// We have all the changes to the catalog that came before the seal of this version.
-  Version sealed_;
-  std::optional<Evaluation> evaluation_;
+  std::size_t held_rules_ = 0;
+  /// The ids of states whose rules or parts are gone.
+  std::vector<std::string> orphans_;
+  Instant swept_at_;
   Handle committing_;
   Handle waking_;
   Handle timer_;
-  Handle backlog_timer_;
+  Handle review_timer_;
 };
 
 }  // namespace comove::risk

@@ -1,0 +1,140 @@
+// The part of Alerter that writes to the log.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include "risk/alerter.hpp"
+
+namespace comove::risk {
+namespace {
+
+constexpr std::size_t kMostBytesAtOnce = 256 << 10;
+constexpr std::size_t kMostOrphansAtOnce = 1024;
+
+}  // namespace
+
+struct Alerter::Draft {
+  void add(wire::Alert alert) {
+    // A page has each group's members once.
+    if (alerts.size() % AlertLog::kPageAlerts == 0) groups.clear();
+    const bool is_new = groups.insert(std::hash<std::string>{}(alert.members())).second;
+    bytes += alert.ByteSizeLong() - (is_new ? 0 : alert.members().size());
+    alerts.push_back(std::move(alert));
+  }
+
+  wire::CatalogChange change;
+  std::map<std::string, const wire::RuleState*> states;
+  std::vector<wire::Alert> alerts;
+  std::set<std::size_t> groups;
+  std::size_t bytes = 0;
+};
+
+void Alerter::add_outcomes(Shard& shard, Draft& draft) {
+  for (const Evaluation::Outcome& outcome : shard.evaluation->outcomes()) {
+    if (draft.bytes >= kMostBytesAtOnce) return;
+    shard.committing = shard.committing.value_or(0) + 1;
+    for (wire::Alert alert : outcome.alerts) {
+      alert.set_rule(std::string{rule_in(outcome.rule)});
+      draft.add(std::move(alert));
+    }
+    draft.bytes += 2 * outcome.rule.size() + outcome.state.ByteSizeLong();
+    draft.states[outcome.rule] = &outcome.state;
+  }
+}
+
+void Alerter::record(UnixNanos now) {
+  const Catalog& catalog = sources_.catalog;
+  const bool is_due = env_.now() >= progress_at_ + kProgressPeriod && !paused_at_;
+  if (is_due) progress_at_ = env_.now();
+  Draft draft;
+  wire::CatalogChange& change = draft.change;
+  for (std::size_t left = kMostOrphansAtOnce; !orphans_.empty() && left > 0; --left) {
+    const std::string id = std::move(orphans_.back());
+    orphans_.pop_back();
+    Shard& shard = shards_.at(shard_of_part(id));
+    if (!shard.evaluation || rules_.has(id)) continue;
+    draft.states[id] = nullptr;
+    shard.committing = 0;
+  }
+  std::optional<bool> has_work;
+  // In a flood of alerts, no shard's must always come last.
+  const std::size_t first = catalog.revision() % kShards;
+  for (std::size_t turn = 0; turn < kShards; ++turn) {
+    const std::size_t at = (first + turn) % kShards;
+    Shard& shard = shards_.at(at);
+    std::int64_t through = shard.lease.through();
+    if (shard.evaluation) {
+      add_outcomes(shard, draft);
+      if (is_due && shard.committing.value_or(0) == shard.evaluation->outcomes().size()) {
+        through = count(shard.evaluation->through().value_or(to_version(through)));
+      }
+      if (!shard.committing && through == shard.lease.through()) continue;
+    } else if (!may_claim(at) || !*(has_work = has_work ? *has_work : is_needed())) {
+      continue;
+    }
+    shard.committing = shard.committing.value_or(0);
+    wire::RuleShard lease;
+    lease.set_holder(name_);
+    lease.set_through(through);
+    const std::string key = kShardPrefix + std::to_string(at);
+    catalog.require_unchanged(change, key);
+    add_write(change, key, &lease);
+  }
+
+  for (const auto& [id, state] : draft.states) {
+    // A rule that has been put anew may be another shard's, and so is its state.
+    const std::string key = kRulePrefix + std::string{rule_in(id)};
+    const wire::CatalogEntry* rule = catalog.find(key);
+    if (state != nullptr && (rule == nullptr || rule->revision() != state->rule())) continue;
+    catalog.require_unchanged(change, key);
+    add_write(change, kRuleStatePrefix + id, state);
+  }
+  const bool tends = is_sender() && (is_due || !draft.alerts.empty());
+  if (tends || !draft.alerts.empty()) {
+    const wire::CatalogEntry* entry = catalog.find(kAlertingKey);
+    auto head = value_in<wire::Alerting>(entry);
+    if (tends) sender_.report(catalog, head);
+    if (recorder_.record(std::move(draft.alerts), now, tends, head, change) ||
+        head.SerializeAsString() != (entry != nullptr ? entry->value() : "")) {
+      catalog.require_unchanged(change, kAlertingKey);
+      add_write(change, kAlertingKey, &head);
+    }
+  }
+  if (change.writes().empty()) return;
+  committing_ = catalog_.change(std::move(change), std::bind_front(&Alerter::conclude, this));
+}
+
+void Alerter::conclude(const wire::CatalogOutcome& outcome) {
+  const bool is_made = outcome.verdict() == wire::CatalogOutcome::MADE;
+  if (!is_made && outcome.verdict() != wire::CatalogOutcome::CONFLICT) return start_again();
+  committing_.reset();
+  std::size_t claimed = 0;
+  for (std::size_t at = 0; at < kShards; ++at) {
+    Shard& shard = shards_.at(at);
+    const std::optional<std::size_t> recorded = std::exchange(shard.committing, std::nullopt);
+    const wire::CatalogEntry* entry = sources_.catalog.find(kShardPrefix + std::to_string(at));
+    // Another publisher may have taken it since.
+    if (!recorded || !is_made || entry == nullptr || entry->revision() != outcome.revision()) {
+      continue;
+    }
+    shard.revision = outcome.revision();
+    shard.lease = value_in<wire::RuleShard>(entry);
+    shard.is_warm = false;
+    if (shard.evaluation) {
+      std::deque<Evaluation::Outcome>& outcomes = shard.evaluation->outcomes();
+      outcomes.erase(outcomes.begin(), outcomes.begin() + static_cast<std::ptrdiff_t>(*recorded));
+    } else {
+      shard.evaluation.emplace(env_, sources_, rules_.of(at), sources_.market.step(),
+                               to_version(shard.lease.through()));
+      ++claimed;
+    }
+  }
+  if (claimed > 1) spdlog::info("checking {} more of {} shards of the rules", claimed, kShards);
+  if (!paused_at_) work();
+}
+
+}  // namespace comove::risk
