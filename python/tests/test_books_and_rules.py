@@ -128,8 +128,8 @@ def test_calls_stay_on_one_connection_to_the_publisher_that_answers(cluster):
 
 def test_trades_go_in_batches_and_from_a_stream(cluster):
     books = comove.Books(cluster.file)
-    for name in ("one", "two"):
-        books.put(name, HELD)
+    loaded = books.load({"one": HELD, "two": pandas.Series(HELD)})
+    assert [book.name for book in loaded] == ["one", "two"]
     traded = books.trade({"one": {"NA": 0}, "two": pandas.Series({"CVX": 2})})
     assert books.get("two").revision == traded.revision
 

@@ -8,6 +8,7 @@
 #include "cli/amount.hpp"
 #include "cli/collection.hpp"
 #include "cli/commands.hpp"
+#include "cli/position_lines.hpp"
 #include "cli/positions_file.hpp"
 #include "cli/trade_stream.hpp"
 #include "cli/version_flag.hpp"
@@ -33,6 +34,7 @@ struct Options {
   /// The parameters of an exposure.
   std::map<std::string, std::string> query{{"limit", "20"}};
   bool all = false;
+  bool plain = false;
   bool json = false;
 };
 
@@ -59,7 +61,7 @@ TableRow book_row(const json::object& book) {
           money_in(book, "gross"), unmatched_share(book, "gross"), cell_of(book, "shares")};
 }
 
-json::object body_of(const PositionValues& values, const Options& options) {
+json::object body_of(const auto& values, const Options& options) {
   json::object body;
   body["positions"] = json::object(values.begin(), values.end());
   std::vector<std::string> shares = options.shares;
@@ -99,19 +101,20 @@ void put(const Options& options, Publishers& publishers) {
 }
 
 /// By the names that the cluster will know them by.
-std::map<std::string, PositionValues> named_books(const Options& options) {
-  std::map<std::string, PositionValues> books;
+ManyBooks named_books(const Options& options) {
+  if (options.plain) return read_position_lines(options.file);
+  ManyBooks books;
   for (const auto& [label, values] : read_books(options.file, options.reading)) {
     if (label.empty()) throw Error("no column names the books; give --book-column, or use put");
     const std::string name = name_for(label);
     path_of("book", name);
-    if (!books.emplace(name, values).second) throw Error("two books would be named {}", name);
+    if (!books.try_emplace(name, values.begin(), values.end()).second) throw Error("two books would be named {}", name);
   }
   return books;
 }
 
 void load(const Options& options, const Cluster& cluster) {
-  const std::map<std::string, PositionValues> books = named_books(options);
+  const ManyBooks books = named_books(options);
   std::mutex mutex;
   auto next = books.begin();
   std::exception_ptr failure;
@@ -263,6 +266,14 @@ void add_books(CLI::App& app) {
       ->type_name("SYMBOL=VALUE");
   add_exposure_flags(*ranking, *options);
   reading->add_flag("--all", options->all, "Read it as load does, and not as put");
+  for (CLI::App* sub : {loading, reading}) {
+    CLI::Option* plain = sub->add_flag("--plain", options->plain,
+                                       "It has only lines of book,symbol,value, and any length");
+    for (CLI::Option* other : sub->get_option_group("How the file is read")->get_options()) {
+      if (other->get_name() != "--help") plain->excludes(other);
+    }
+    if (sub == reading) plain->needs("--all");
+  }
   reading->callback([options] { print_file(*options); });
 }
 

@@ -1,6 +1,5 @@
 #include "cli/trade_stream.hpp"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdio>
@@ -10,14 +9,11 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "base/text.hpp"
-#include "cli/amount.hpp"
 #include "cli/collection.hpp"
 #include "cli/growing_lines.hpp"
+#include "cli/position_lines.hpp"
 #include "files/lists/loose_csv.hpp"
-#include "risk/json.hpp"
 #include "screen/json.hpp"
-#include "wire/settings.hpp"
 
 namespace comove::cli {
 namespace {
@@ -44,18 +40,10 @@ class TradeStream {
   }
 
   void take(std::string_view line, std::size_t number) {
-    if (number == 1 && line.starts_with("\xEF\xBB\xBF")) line.remove_prefix(3);
-    if (trimmed(line).empty()) return;
     try {
-      const Row cells = cells_of(trimmed(line), ",");
-      if (number == 1 && cells.size() == 3 && absl::AsciiStrToLower(cells[2]) == "value") return;
-      const auto value = cells.size() == 3 ? Amount{cells[2]}.value('.') : std::nullopt;
-      if (!value || !is_utf8(line)) throw Error("it is not like alpha,XOM,1250000");
-      risk::parse_positions(json::object{{cells[1], *value}});
-      const bool is_exact = wire::is_name(cells[0].substr(0, cells[0].find('@')));
-      const std::string book = is_exact ? cells[0] : name_for(cells[0]);
-      path_of("book", book);
-      waiting_[book][cells[1]] = *value;
+      if (const auto own = parse_position_line(line, number)) {
+        waiting_[own->book][own->symbol] = own->value;
+      }
     } catch (const Error& error) {
       spdlog::warn("left out line {}: {}", number, error.what());
       ++left_out_;
@@ -112,7 +100,7 @@ class TradeStream {
   bool prints_;
   std::string name_;
   std::uint64_t sequence_ = 0;
-  std::map<std::string, risk::Values> waiting_;
+  std::map<std::string, std::map<std::string, double>> waiting_;
   std::size_t sent_ = 0;
   std::size_t left_out_ = 0;
 };

@@ -154,3 +154,16 @@ def test_a_file_is_followed_as_it_grows_and_starts_anew(cluster, tmp_path):
         finally:
             following.kill()
     assert held(cluster, "a") == {"OLD": 1, "XOM": 19_999, "CVX": 125, "JPM": 4}
+
+
+def test_plain_lines_load_many_books_or_none(cluster, tmp_path):
+    file = tmp_path / "books.csv"
+    lines = "".join(f"many-{number % 100},S{number},{number + 1}\n" for number in range(1000))
+    for bad, words in (("many-3,S3,1\n", "S3 twice"), ("many-3,X,nan\n", "line 1001"),
+                       ("many-3,X,1", "cut short")):
+        file.write_text(lines + bad)
+        assert words in cluster.run("books", "load", "--plain", file, check=False).stderr
+    assert ask(cluster, "GET", "/v1/books/many-3")[0] == 404
+    file.write_text(lines)
+    assert len(json_lines(cluster.run("books", "load", "--plain", file, "--json").stdout)) == 100
+    assert held(cluster, "many-3") == {f"S{number}": number + 1 for number in range(3, 1000, 100)}

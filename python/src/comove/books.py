@@ -124,10 +124,17 @@ class Books(Client):
         return self._send("PUT", name, body | _sharing(shares))
 
     def load(
-        self, table: Table, *, shares: Shares = None, binary: Program = "comove", **flags: object
+        self, table: Table | Mapping[str, Values], *, shares: Shares = None,
+        binary: Program = "comove", **flags: object,
     ) -> list[Book]:
-        """Creates or replaces each book that a column of the table names."""
-        bodies, sharing = read_table(table, binary, flags | {"all": True}), _sharing(shares)
+        """Creates or replaces each book that the mapping, or a column of the table, names."""
+        if not isinstance(table, Mapping):
+            bodies = read_table(table, binary, flags | {"all": True})
+        elif flags:
+            raise TypeError(f"only a file or a DataFrame takes {', '.join(flags)}")
+        else:
+            bodies = {name: {"positions": checked(values)} for name, values in table.items()}
+        sharing = _sharing(shares)
 
         def put(name: str) -> Book:
             return self._send("PUT", name, bodies[name] | sharing, among_many=True)
