@@ -45,7 +45,8 @@ ManyBooks read_position_lines(const std::string& path) {
     try {
       std::optional<PositionLine> own = parse_position_line(line, number);
       if (!own) return;
-      if (last == books.end() || last->first != own->book) last = books.try_emplace(own->book).first;
+      if (last == books.end() || last->first != own->book)
+        last = books.try_emplace(own->book).first;
       last->second.emplace_back(std::move(own->symbol), own->value);
     } catch (const Error& error) {
       throw Error("line {} of {}: {}", number, path, error.what());

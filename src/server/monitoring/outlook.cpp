@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <sstream>
 
 #include "cluster/survival.hpp"
 #include "monitoring/slow_nodes.hpp"
@@ -182,10 +183,19 @@ std::string alert_trouble(const std::vector<NodeReport>& reports) {
 }
 
 std::string stopped_rules(const std::vector<NodeReport>& reports) {
-  const auto found = std::ranges::find_if(reports, [](const NodeReport& report) {
-    return report.status.follows_log() && !report.status.stopped_rules().empty();
-  });
-  return found != reports.end() ? found->status.stopped_rules() : "";
+  // Each publisher tells of its own, as in "3 (stale), 1 (no such book)".
+  std::map<std::string, int> by_reason;
+  for (const NodeReport& report : reports) {
+    std::istringstream text(report.status.follows_log() ? report.status.stopped_rules() : "");
+    std::string reason;
+    for (int rules = 0; text >> rules && std::getline(text, reason, ',');)
+      by_reason[reason] += rules;
+  }
+  std::string text;
+  for (const auto& [reason, rules] : by_reason) {
+    text += fmt::format("{}{}{}", text.empty() ? "" : ", ", rules, reason);
+  }
+  return text;
 }
 
 bool are_all_ready(const std::vector<NodeReport>& reports) {

@@ -79,11 +79,9 @@ void Alerter::tick() {
   if (std::exchange(alive_revision_, revision) != revision || sources_.rules.by_view().empty()) {
     alive_at_ = env_.now();
   }
+  if (!paused_at_) work();
+  if (const auto now = clock_.earliest()) rules_.review(*now, catalog_.sealed());
   if (paused_at_) return;
-  work();
-  const std::optional<UnixNanos> now = clock_.earliest();
-  if (paused_at_ || !now) return;
-  rules_.review(*now, catalog_.sealed());
   // One at a time, since a shard's first result takes far longer than the next.
   bool has_warm = false;
   for (std::size_t at = 0; at < kShards; ++at) {
@@ -195,8 +193,8 @@ void Alerter::work() {
   if (!check(*now)) {
     paused_at_ = env_.now();
     waking_ = env_.after(0s, [this] {
-      const bool is_busy = env_.now() - *paused_at_ > kBusyTime;
-      is_busy ? void(waking_ = env_.after(kYieldTime, [this] { work(); })) : work();
+      if (env_.now() - paused_at_.value() <= kBusyTime) return work();
+      waking_ = env_.after(kYieldTime, [this] { work(); });
     });
   }
   if (!committing_) record(*now);

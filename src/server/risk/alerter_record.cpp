@@ -41,14 +41,15 @@ void Alerter::add_outcomes(Shard& shard, Draft& draft) {
       alert.set_rule(std::string{rule_in(outcome.rule)});
       draft.add(std::move(alert));
     }
-    draft.bytes += 2 * outcome.rule.size() + outcome.state.ByteSizeLong();
-    draft.states[outcome.rule] = &outcome.state;
+    if (!outcome.state) continue;
+    draft.bytes += 2 * outcome.rule.size() + outcome.state->ByteSizeLong();
+    draft.states[outcome.rule] = &*outcome.state;
   }
 }
 
 void Alerter::record(UnixNanos now) {
   const Catalog& catalog = sources_.catalog;
-  const bool is_due = env_.now() >= progress_at_ + kProgressPeriod && !paused_at_;
+  const bool is_due = env_.now() >= progress_at_ + (paused_at_ ? 2 : 1) * kProgressPeriod;
   if (is_due) progress_at_ = env_.now();
   Draft draft;
   wire::CatalogChange& change = draft.change;
@@ -60,7 +61,6 @@ void Alerter::record(UnixNanos now) {
     draft.states[id] = nullptr;
     shard.committing = 0;
   }
-  std::optional<bool> has_work;
   // In a flood of alerts, no shard's must always come last.
   const std::size_t first = catalog.revision() % kShards;
   for (std::size_t turn = 0; turn < kShards; ++turn) {
@@ -73,7 +73,7 @@ void Alerter::record(UnixNanos now) {
         through = count(shard.evaluation->through().value_or(to_version(through)));
       }
       if (!shard.committing && through == shard.lease.through()) continue;
-    } else if (!may_claim(at) || !*(has_work = has_work ? *has_work : is_needed())) {
+    } else if (!may_claim(at) || !is_needed()) {
       continue;
     }
     shard.committing = shard.committing.value_or(0);

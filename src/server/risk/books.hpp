@@ -100,8 +100,8 @@ class Books {
 
   /// The revision of a present book that applied at `version`.
   Found at(const HeadPtr& head, Version version = Version::max());
-  /// Starts to read the book's present positions. Returns whether nothing is left to read.
-  bool fetch(const HeadPtr& head);
+  /// Starts to read what at() needs, and builds nothing. Returns whether nothing is left to read.
+  bool fetch(const HeadPtr& head, Version version = Version::max());
   /// As at(), but the present revision stands in for one that was not shared with the caller.
   Found shown_to(const users::Caller& who, const HeadPtr& head, Version version);
   /// The present entry's positions after these, which are the first of trades_in().
@@ -153,6 +153,7 @@ class Books {
   Book* book_of(const BookHead& head);
   const Book* book_named(std::string_view id) const;
   static Stretch present(const Book& book);
+  Stretch stretch_at(const Book& book, Version version);
   Stretch former(const BookHead& head, const wire::Book::Earlier& earlier);
   /// Adds this stretch, and then those back to number `floor` that may bear on the versions.
   void collect(const Stretch& stretch, std::uint64_t floor, Version from, Version to,

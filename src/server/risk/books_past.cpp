@@ -71,14 +71,18 @@ Books::Stretch Books::former(const BookHead& head, const wire::Book::Earlier& ea
   return {.is_coming = true};
 }
 
+Books::Stretch Books::stretch_at(const Book& book, Version version) {
+  Stretch stretch = present(book);
+  while (const auto* earlier = stretch.head ? step_back(*stretch.head, version) : nullptr) {
+    stretch = former(*stretch.head, *earlier);
+  }
+  return stretch;
+}
+
 Books::Found Books::at(const HeadPtr& head, Version version) {
   Book* book = book_of(*head);
-  if (book == nullptr) return {};
-  Stretch stretch = present(*book);
-  while (const wire::Book::Earlier* earlier = step_back(*stretch.head, version)) {
-    stretch = former(*stretch.head, *earlier);
-    if (!stretch.head) return {.is_coming = stretch.is_coming};
-  }
+  const Stretch stretch = book != nullptr ? stretch_at(*book, version) : Stretch{};
+  if (!stretch.head) return {.is_coming = stretch.is_coming};
   return build(*book, stretch.head, counting_at(stretch.trades, version));
 }
 
@@ -169,12 +173,17 @@ const BasePtr* Books::base(const HeadPtr& head) {
   return nullptr;
 }
 
-bool Books::fetch(const HeadPtr& head) {
+bool Books::fetch(const HeadPtr& head, Version version) {
   const Book* book = book_of(*head);
-  if (book == nullptr) return true;
-  const bool is_built =
-      !book->built.empty() && book->built.back().value->head->revision >= book->head->revision;
-  return is_built || base(book->head) != nullptr;
+  const Stretch stretch = book != nullptr ? stretch_at(*book, version) : Stretch{};
+  if (!stretch.head) return !stretch.is_coming;
+  const Trades trades = counting_at(stretch.trades, version);
+  const auto leads_there = [&](const Kept<RevisionPtr>& kept) {
+    const std::uint64_t known = kept.value->head->revision;
+    return known == stretch.head->revision ||
+           (known > stretch.head->revision && !trades.empty() && known <= trades.back().revision);
+  };
+  return std::ranges::any_of(book->built, leads_there) || base(stretch.head) != nullptr;
 }
 
 Books::Found Books::build(Book& book, const HeadPtr& head, Trades trades) {

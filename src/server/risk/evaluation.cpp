@@ -1,11 +1,11 @@
 #include "risk/evaluation.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <utility>
 
+#include "risk/shard_of.hpp"
 #include "users/view_rights.hpp"
 #include "wire/settings.hpp"
 #include "wire/versions.hpp"
@@ -13,14 +13,17 @@
 namespace comove::risk {
 namespace {
 
-/// A result takes far longer only while its books' series are being built.
-constexpr int kSlicesOfAResult = 3;
+/// How often the books that a view's rules lack are asked for.
+constexpr Duration kAskingPeriod = 200ms;
 /// How often the rules of a silent view are looked over.
 constexpr Duration kSilencePeriod = 1s;
 
+constexpr std::string_view kSkipped = "skipped";
 constexpr std::string_view kNoSuchView = "no such view";
 constexpr std::string_view kNoSuchBook = "no such book";
 constexpr std::string_view kBookUnreadable = "book unreadable";
+/// No owner is told this.
+constexpr std::string_view kBookComing = "book coming";
 constexpr std::string_view kSignInEnded = "sign-in ended";
 constexpr std::string_view kTokenEnded = "token ended";
 /// With these the rule has lost what it watched, so nothing that it has raised lasts.
@@ -61,7 +64,7 @@ Evaluation::Subject Evaluation::subject_of(View& view,
 bool Evaluation::advance(Version sealed, UnixNanos now, Duration slice) {
   now_ = now;
   const Instant pause_at = env_.now() + slice;
-  for (const auto& [id, rules] : sources_.rules.by_view()) {
+  for (const auto& [id, rules] : rules_) {
     View& view = view_of(id);
     for (const LiveMarket::Arrival& arrival : sources_.market.results(id)) {
       const Version version = to_version(arrival.result.version());
@@ -69,49 +72,50 @@ bool Evaluation::advance(Version sealed, UnixNanos now, Duration slice) {
       const bool can_wait = env_.now() < std::max(arrival.at, began_at_) + kPatience;
       // A new definition may answer a version that was sealed before it.
       if (arrival.result.definition() > sources_.catalog.revision()) break;
-      if (version > sealed || (can_wait && lacks_inputs(view, rules, version))) break;
-      if (!check_all(view, rules, arrival, env_.now() + kSlicesOfAResult * slice)) return false;
-      if (env_.now() >= pause_at) return false;
+      if (version > sealed || (can_wait && lacks_history(rules, version))) break;
+      const Progress progress = check_all(view, rules, arrival, can_wait, pause_at);
+      if (progress == Progress::kWaiting) break;
+      if (progress == Progress::kPaused || env_.now() >= pause_at) return false;
     }
   }
   return true;
 }
 
-bool Evaluation::has_results_after(Version sealed) const {
-  return std::ranges::any_of(sources_.rules.by_view(), [&](const auto& each) {
-    const auto& results = sources_.market.results(each.first);
-    return !results.empty() && results.back().result.version() > count(sealed);
-  });
+bool Evaluation::lacks_history(const Rules::OfView& rules, Version version) const {
+  const HistoryPtr newest = sources_.market.newest();
+  return (!newest || newest->version() < version) &&
+         std::ranges::any_of(rules, [&](const auto& each) {
+           return version > each.second.after && needs_history(each.second.terms);
+         });
 }
 
-bool Evaluation::lacks_inputs(const View& view, const Rules::OfView& rules, Version version) {
-  const HistoryPtr newest = sources_.market.newest();
-  bool lacks = false;
-  for (const auto& [id, rule] : rules) {
-    if (version <= rule.after) continue;
-    if (needs_history(rule.terms) && (!newest || newest->version() < version)) {
-      return true;
-    }
-    // Every book is asked for, so that all are read together.
-    const auto head = sources_.books.heads().find(rule.terms.book());
-    if (head != sources_.books.heads().end()) {
-      lacks |= sources_.books.at(head->second, version).is_coming;
-      lacks |= past_of(view, rule.terms, head->second, rule.maker, version).is_coming;
+/// Those of the later rules are asked for too, so that all are read together.
+void Evaluation::ask_for_books(View& view, const Rules::OfView& rules, Version version) {
+  if (env_.now() < view.asked_at + kAskingPeriod) return;
+  view.asked_at = env_.now();
+  // The last that is asked for comes first.
+  for (const auto& [id, rule] : rules | std::views::reverse) {
+    if (id < view.next_rule) return;
+    if (const HeadPtr head = sources_.books.head_of(rule.terms.book())) {
+      sources_.books.fetch(head, version);
+      past_of(view, rule.terms, head, rule.maker, version);
     }
   }
-  return lacks;
 }
 
 FoundPast Evaluation::past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
                               const users::Caller& reader, Version version) const {
-  const HistoryPtr history = terms.when() == wire::Rule::PNL ? sources_.market.history_at(version) : nullptr;
+  const HistoryPtr history =
+      terms.when() == wire::Rule::PNL ? sources_.market.history_at(version) : nullptr;
   const auto since =
-      history ? view.checker.past_needed(terms, *history, step_, head->counts_after(reader)) : std::nullopt;
+      history ? view.checker.past_needed(terms, *history, step_, head->counts_after(reader))
+              : std::nullopt;
   return since ? find_past(sources_.books, head, *since, version) : FoundPast{};
 }
 
-bool Evaluation::check_all(View& view, const Rules::OfView& rules,
-                           const LiveMarket::Arrival& arrival, Instant pause_at) {
+Evaluation::Progress Evaluation::check_all(View& view, const Rules::OfView& rules,
+                                           const LiveMarket::Arrival& arrival, bool can_wait,
+                                           Instant pause_at) {
   const wire::Result& result = arrival.result;
   const Version version = to_version(result.version());
   const Version missed = newest_missed(result, view.last, step_);
@@ -126,7 +130,7 @@ bool Evaluation::check_all(View& view, const Rules::OfView& rules,
   for (auto rule = first; rule != rules.end(); ++rule) {
     if (rule != first && env_.now() >= pause_at) {
       view.next_rule = rule->first;
-      return false;
+      return Progress::kPaused;
     }
     const Subject subject = subject_of(view, *rule);
     if (version <= subject.covered()) continue;
@@ -136,19 +140,23 @@ bool Evaluation::check_all(View& view, const Rules::OfView& rules,
     } else if (is_window_too_short(subject.rule.terms, result, history.get())) {
       stop(subject, "window too short");
     } else {
-      if (missed > subject.covered()) interrupt(subject, "skipped");
+      if (missed > subject.covered()) interrupt(subject, kSkipped);
       const std::string_view obstacle = check(subject, rights, arrival);
-      if (obstacle == kBookUnreadable && !sources_.books.at(rights.book, version).is_coming &&
-          !past_of(view, subject.rule.terms, rights.book, rights.reader, version).is_coming) {
+      if (obstacle == kBookComing && can_wait) {
+        view.next_rule = rule->first;
+        ask_for_books(view, rules, version);
+        return Progress::kWaiting;
+      }
+      if (obstacle == kBookUnreadable) {
         stop(subject, obstacle);
       } else if (!obstacle.empty()) {
-        interrupt(subject, obstacle);
+        interrupt(subject, obstacle == kBookComing ? kBookUnreadable : obstacle);
       }
     }
   }
   view.last = version;
   view.moved_at = env_.now();
-  return true;
+  return Progress::kDone;
 }
 
 void Evaluation::read_definition(const std::string& id, View& view) const {
@@ -183,7 +191,7 @@ Evaluation::Rights Evaluation::rights_of(const Subject& subject) const {
       return {rights.reader, kNoSuchBook};
     }
   }
-  const auto held = held_.find(id);
+  const auto held = held_.empty() ? held_.end() : held_.find(std::string{rule_in(id)});
   if (held != held_.end() && held->second == rule.revision) {
     rights.obstacle = "too many undelivered";
   }
@@ -205,25 +213,30 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
   if (to_time(arrival.result.sealed_at_ns()) > version + kBackfillAge) return "backfill";
   if ((needs_history(terms) && !sources_.market.history_at(version)) ||
       (terms.when() == wire::Rule::EVENT && !arrival.events)) {
-    return "skipped";
+    return kSkipped;
   }
   CheckedBook book;
   FoundPast found;
   if (rights.book) {
-    const RevisionPtr revision = sources_.books.at(rights.book, version).revision;
-    if (!revision) return kBookUnreadable;
+    const auto [revision, is_coming] = sources_.books.at(rights.book, version);
+    if (!revision) return is_coming ? kBookComing : kBookUnreadable;
     if (revision->head != rights.book &&
         !users::may(rights.reader, users::Action::kRead, revision->head->thing())) {
       return kNoSuchBook;
     }
     found = past_of(view, terms, rights.book, rights.reader, version);
-    if (found.is_coming || found.is_lost) return kBookUnreadable;
-    book = {{revision, &revision->positions}, rights.book->counts_after(rights.reader), found.past.get()};
+    if (found.is_coming || found.is_lost) return found.is_lost ? kBookUnreadable : kBookComing;
+    book = {{revision, &revision->positions},
+            rights.book->counts_after(rights.reader),
+            found.past.get()};
   }
 
   wire::RuleState& state = memory.state;
   const std::string before = state.SerializeAsString();
-  std::vector<wire::Alert> alerts = view.checker.check(terms, rule.watched, book, state);
+  // Its parts raise the alerts, and the rule itself only tells when it cannot be checked.
+  std::vector<wire::Alert> alerts;
+  if (!covers_each_book(terms)) alerts = view.checker.check(terms, rule.watched, book, state);
+  memory.has_told = false;
   if (state.interrupted_from() != 0 && count(version) >= state.interrupted_from() &&
       ++memory.steady_results >= kSteadyResults) {
     alerts.push_back(alert_of(terms, wire::Alert::RESUMED, version));
@@ -246,6 +259,7 @@ void Evaluation::interrupt(const Subject& subject, std::string_view reason) {
 void Evaluation::stop(const Subject& subject, std::string_view reason) {
   wire::RuleState& state = subject.memory.state;
   subject.memory.steady_results = 0;
+  if (is_part(subject.id)) return tell_of_part(subject, reason);
   if (state.reason() == reason) return;
   state.set_reason(std::string{reason});
   if (std::ranges::count(kLosses, reason) > 0) state.clear_causes();
@@ -258,21 +272,34 @@ void Evaluation::stop(const Subject& subject, std::string_view reason) {
   outcomes_.push_back({subject.id, state, {alert}});
 }
 
+void Evaluation::tell_of_part(const Subject& subject, std::string_view reason) {
+  // Its rule tells of all else, since that meets the same in its own shard.
+  const bool is_own = reason == kSkipped || reason == kBookUnreadable;
+  if (!is_own || std::exchange(subject.memory.has_told, true)) return;
+  const Version from = wire::floor_version(subject.covered(), step_) + step_;
+  wire::Alert alert = alert_of(subject.rule.terms, wire::Alert::INTERRUPTED, from);
+  alert.set_reason(std::string{reason});
+  outcomes_.push_back({subject.id, std::nullopt, {alert}});
+}
+
+bool Evaluation::is_silent(const View& view) const {
+  return env_.now() - view.moved_at >= step_ + kStaleMargin;
+}
+
 void Evaluation::notice_silence() {
-  const auto& by_view = sources_.rules.by_view();
-  std::erase_if(views_, [&](const auto& each) { return !by_view.contains(each.first); });
+  std::erase_if(views_, [&](const auto& each) { return !rules_.contains(each.first); });
   for (auto& [id, view] : views_) {
-    const Rules::OfView& rules = by_view.at(id);
+    const Rules::OfView& rules = rules_.at(id);
     if (view.memories.size() > rules.size()) {
       std::erase_if(view.memories, [&](const auto& each) { return !rules.contains(each.first); });
     }
-    if (env_.now() - view.moved_at < step_ + kStaleMargin) continue;
-    if (env_.now() < view.noticed_at + kSilencePeriod) continue;
+    if (!is_silent(view) || env_.now() < view.noticed_at + kSilencePeriod) continue;
     view.noticed_at = env_.now();
     read_definition(id, view);
     const bool is_gone = sources_.market.is_ready() && !view.list &&
                          wire::find_view(sources_.market.settings(), id) == nullptr;
     for (const auto& rule : rules) {
+      if (is_part(rule.first)) continue;
       const Subject subject = subject_of(view, rule);
       const std::string_view obstacle = rights_of(subject).obstacle;
       if (obstacle.empty() && !is_gone) {
@@ -286,30 +313,27 @@ void Evaluation::notice_silence() {
 
 std::optional<Version> Evaluation::through() {
   std::optional<Version> least;
-  for (const auto& [id, rules] : sources_.rules.by_view()) {
+  for (const auto& [id, rules] : rules_) {
     View& view = view_of(id);
     for (const auto& rule : rules) {
       const Subject subject = subject_of(view, rule);
       if (subject.memory.state.interrupted_from() != 0) continue;
+      if (is_part(rule.first) && is_silent(view)) continue;
       const Version covered = wire::floor_version(subject.covered(), step_);
       least = std::min(least.value_or(covered), covered);
+      // No other has had less.
+      if (covered <= view.last) break;
     }
   }
   return least;
 }
 
-std::string Evaluation::describe_stopped() const {
-  std::map<std::string_view, int> by_reason;
+void Evaluation::count_stopped(std::map<std::string_view, int>& by_reason) const {
   for (const auto& [id, view] : views_) {
     for (const auto& [rule, memory] : view.memories) {
       if (memory.state.interrupted_from() != 0) ++by_reason[memory.state.reason()];
     }
   }
-  std::string text;
-  for (const auto& [reason, rules] : by_reason) {
-    text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", rules, reason);
-  }
-  return text;
 }
 
 Version Evaluation::last_of(const std::string& view) const {

@@ -16,7 +16,7 @@
 
 namespace comove::risk {
 
-/// Checks every rule against each result of its view, from where the catalog says that this was
+/// Checks some rules against each result of their views, from where the catalog says that this was
 /// left. It only finds outcomes. If some are then not recorded, it has to be made anew.
 class Evaluation {
  public:
@@ -39,32 +39,35 @@ class Evaluation {
 
   /// A rule's new state, and the alerts that go with it. They have no ids yet.
   struct Outcome {
+    /// The id of the rule or part.
     std::string rule;
-    wire::RuleState state;
+    std::optional<wire::RuleState> state;
     std::vector<wire::Alert> alerts;
   };
 
-  Evaluation(Env& env, const Sources& sources, std::chrono::seconds step, Version through)
-      : env_(env), sources_(sources), step_(step), start_(through), began_at_(env.now()) {}
+  /// `rules` outlive it too, and may change.
+  Evaluation(Env& env, const Sources& sources, const std::map<std::string, Rules::OfView>& rules,
+             std::chrono::seconds step, Version through)
+      : env_(env),
+        sources_(sources),
+        rules_(rules),
+        step_(step),
+        start_(through),
+        began_at_(env.now()) {}
 
   /// Checks the results up to `sealed`, before whose seal the catalog is known to lack nothing.
-  /// Returns false if it has paused with more to do: between results after `slice`, or between the
-  /// rules of one that takes several times as long. `now` is the cluster's time.
+  /// Returns false if it has paused after `slice`, with more to do. `now` is the cluster's time.
   bool advance(Version sealed, UnixNanos now, Duration slice);
-
-  /// Whether a result after `sealed` is waiting.
-  bool has_results_after(Version sealed) const;
 
   /// Interrupts the rules of views that have gone stale. Call it often.
   void notice_silence();
 
   /// From now on these rules are interrupted, and no longer those of the last call.
   void hold(Revisions rules) { held_ = std::move(rules); }
-  std::size_t held() const { return held_.size(); }
-  /// How many rules are interrupted for each reason, or empty text. It names no rule or owner.
-  std::string describe_stopped() const;
+  /// Adds how many rules are interrupted for each reason.
+  void count_stopped(std::map<std::string_view, int>& by_reason) const;
 
-  /// As in wire::Alerting, once all outcomes so far are recorded. Empty if any version would do.
+  /// As in wire::RuleShard, once all outcomes so far are recorded. Empty if any version would do.
   std::optional<Version> through();
   /// The view's last result that has been checked.
   Version last_of(const std::string& view) const;
@@ -76,6 +79,8 @@ class Evaluation {
   struct Memory {
     wire::RuleState state;
     int steady_results = 0;
+    /// Of a part: whether its owner has been told that it missed a version, since it last had one.
+    bool has_told = false;
   };
   struct View {
     Version last;
@@ -91,7 +96,9 @@ class Evaluation {
     std::tuple<Version, Instant, HistoryPtr> begun;
     /// The rule to go on from, if it has paused in that result.
     std::string next_rule;
+    Instant asked_at = Instant::min();
   };
+  enum class Progress : std::uint8_t { kDone, kPaused, kWaiting };
   /// One rule as it is checked.
   struct Subject {
     const std::string& id;
@@ -114,13 +121,15 @@ class Evaluation {
 
   View& view_of(const std::string& id);
   Subject subject_of(View& view, const Rules::OfView::value_type& rule) const;
-  bool lacks_inputs(const View& view, const Rules::OfView& rules, Version version);
+  bool is_silent(const View& view) const;
+  bool lacks_history(const Rules::OfView& rules, Version version) const;
+  void ask_for_books(View& view, const Rules::OfView& rules, Version version);
   /// What a rule on gains needs of its book before that version.
   FoundPast past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
                     const users::Caller& reader, Version version) const;
-  /// Returns false if it has paused. Each call checks at least one rule.
-  bool check_all(View& view, const Rules::OfView& rules, const LiveMarket::Arrival& arrival,
-                 Instant pause_at);
+  /// It pauses only after at least one rule, and waits only for a book.
+  Progress check_all(View& view, const Rules::OfView& rules, const LiveMarket::Arrival& arrival,
+                     bool can_wait, Instant pause_at);
   void read_definition(const std::string& id, View& view) const;
   Rights rights_of(const Subject& subject) const;
   /// Returns why the rule could not be checked this time, or else empty text.
@@ -130,9 +139,12 @@ class Evaluation {
   void interrupt(const Subject& subject, std::string_view reason);
   /// For a reason that will not pass by itself. The owner is told of each new one.
   void stop(const Subject& subject, std::string_view reason);
+  /// A part is never interrupted, and goes on as soon as it can.
+  void tell_of_part(const Subject& subject, std::string_view reason);
 
   Env& env_;
   Sources sources_;
+  const std::map<std::string, Rules::OfView>& rules_;
   std::chrono::seconds step_;
   Version start_;
   Instant began_at_;

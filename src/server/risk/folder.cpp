@@ -19,20 +19,21 @@ constexpr std::size_t kMostLookedAt = 4096;
 
 }  // namespace
 
-Folder::Folder(Env& env, CatalogClient& catalog, Books& books, Duties duties)
+Folder::Folder(Env& env, CatalogClient& catalog, Books& books, std::function<ShardSet()> share)
     : env_(env),
       catalog_(catalog),
       books_(books),
-      duties_(std::move(duties)),
+      share_(std::move(share)),
       timer_(env.every(kPeriod, [this] { work(); })) {}
 
 void Folder::work() {
-  if (committing_) return;
+  const ShardSet share = share_();
+  if (committing_ || share.none()) return;
   wire::CatalogChange change;
   std::set<HeadPtr> seen;
   std::vector<HeadPtr> due;
   const auto note = [&](const HeadPtr& head) {
-    if (duties_.folds(head->id()) && seen.insert(head).second) due.push_back(head);
+    if (share[shard_of(head->id())] && seen.insert(head).second) due.push_back(head);
   };
   for (const std::string& id : books_.busy()) {
     if (books_.traded_bytes(id) > Books::kBusyBytes) note(books_.head_of(id));
@@ -51,8 +52,8 @@ void Folder::work() {
       is_folded = false;
       note(head);
     }
-    if (is_folded && duties_.removes()) add_write(change, batch.key, nullptr);
-    looked_at += is_folded && !duties_.removes() ? 0 : batch.trades->books_size();
+    if (is_folded && share[0]) add_write(change, batch.key, nullptr);
+    looked_at += is_folded && !share[0] ? 0 : batch.trades->books_size();
     bytes -= batch.bytes;
     --batches;
   }

@@ -2,11 +2,10 @@
 
 #include <cstddef>
 #include <functional>
-#include <string>
-#include <string_view>
 
 #include "client/catalog_client.hpp"
 #include "risk/books.hpp"
+#include "risk/shard_of.hpp"
 
 namespace comove::risk {
 
@@ -20,14 +19,9 @@ class Folder {
   static constexpr std::size_t kKeptBatches = 4096;
   static constexpr Duration kKeptTime = 1min;
 
-  struct Duties {
-    /// Whether the book of that id is ours to fold.
-    std::function<bool(std::string_view id)> folds;
-    std::function<bool()> removes;
-  };
-
-  /// The references outlive this.
-  Folder(Env& env, CatalogClient& catalog, Books& books, Duties duties);
+  /// The references outlive this. It folds the books of the shards that `share` gives, and removes
+  /// batches if those include 0.
+  Folder(Env& env, CatalogClient& catalog, Books& books, std::function<ShardSet()> share);
 
  private:
   void work();
@@ -37,7 +31,7 @@ class Folder {
   Env& env_;
   CatalogClient& catalog_;
   Books& books_;
-  Duties duties_;
+  std::function<ShardSet()> share_;
   Handle committing_;
   Handle timer_;
 };

@@ -24,7 +24,8 @@ using documents::RequestBody;
 using screen::array_of;
 
 /// These are in the order of their enums.
-constexpr auto kWhens = std::to_array<std::string_view>({"share", "sensitivity", "move", "event", "pnl", "crowd"});
+constexpr auto kWhens =
+    std::to_array<std::string_view>({"share", "sensitivity", "move", "event", "pnl", "crowd"});
 constexpr auto kEventKinds = std::to_array<std::string_view>({"formed", "grew", "broke_up"});
 constexpr auto kDestinationKinds = std::to_array<std::string_view>({"webhook", "alertmanager"});
 
@@ -117,7 +118,8 @@ void read_loss(const RequestBody& body, wire::Rule& rule) {
   }
   read_limit(body, rule);
   rule.set_steps(rule.in_deviations() ? kStepsForDeviations : kStepsForMoney);
-  if (body.find("steps") != nullptr) rule.set_steps(count_in(body, "steps", 1, LastMoves::kMostSteps));
+  if (body.find("steps") != nullptr)
+    rule.set_steps(count_in(body, "steps", 1, LastMoves::kMostSteps));
 }
 
 }  // namespace
@@ -133,31 +135,37 @@ BookBody parse_book(std::string_view text) {
   return book;
 }
 
+void require_position(std::string_view symbol, double value) {
+  require_symbol(symbol);
+  if (std::isnan(value) || std::abs(value) > kLargestValue) {
+    throw Error("the value of {} must be a number, of up to {} in size", symbol, kLargestValue);
+  }
+}
+
 Values parse_positions(const json::value& positions) {
   if (!positions.is_object()) throw Error("positions must map each symbol to its value");
   Values values;
   for (const auto& position : positions.get_object()) {
     const std::string_view symbol = position.key();
-    require_symbol(symbol);
     json::error_code error;
     const double value = position.value().is_null() ? 0 : position.value().to_number<double>(error);
-    if (error || std::abs(value) > kLargestValue) {
-      throw Error("the value of {} must be a number, of up to {} in size", symbol, kLargestValue);
-    }
+    require_position(symbol, error ? NAN : value);
     values.emplace(symbol, value);
   }
   return values;
 }
 
 wire::Rule parse_rule(std::string_view text) {
-  const RequestBody body(text, "a rule",
-                         {"when", "view", "book", "above", "deviations", "steps", "size", "symbols", "events", "to"},
-                         R"({"when":"move","above":4})");
+  const RequestBody body(
+      text, "a rule",
+      {"when", "view", "book", "above", "deviations", "steps", "size", "symbols", "events", "to"},
+      R"({"when":"move","above":4})");
   wire::Rule rule;
   rule.set_when(static_cast<wire::Rule::When>(place_among(kWhens, body.text("when"), "when")));
   rule.set_view(body.text("view"));
   rule.set_book(body.text("book"));
-  if (body.find("book") != nullptr && rule.book().empty()) throw Error("book is empty; name one, or leave it out");
+  if (body.find("book") != nullptr && rule.book().empty())
+    throw Error("book is empty; name one, or leave it out");
   refuse_others(body, rule);
   for (const std::string& name : distinct(body.texts("to"))) rule.add_to(name);
   const std::vector<std::string> symbols = distinct(body.texts("symbols"));

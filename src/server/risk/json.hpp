@@ -19,6 +19,7 @@ struct BookBody {
 };
 
 BookBody parse_book(std::string_view text);
+void require_position(std::string_view symbol, double value);
 Values parse_positions(const boost::json::value& positions);
 
 /// Its view and book are as the user wrote them, and it has no owner.

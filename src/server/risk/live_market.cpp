@@ -26,7 +26,11 @@ LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name
 
 LogFollower::Handlers LiveMarket::log_handlers() {
   LogFollower::Handlers handlers{
-      .on_restart = [this] { tape_ = {}; moves_ = {}; },
+      .on_restart =
+          [this] {
+            tape_ = {};
+            moves_ = {};
+          },
       .on_step = [this](const wire::Step& step, bool more) { take(step, more); },
       .on_settings =
           [this](const wire::Settings& settings) {
@@ -53,17 +57,16 @@ HistoryPtr LiveMarket::history_at(Version version) const {
   return found != histories_.end() && (*found)->version() == version ? *found : nullptr;
 }
 
-void LiveMarket::follow(const Rules& rules) {
-  for (const auto& [id, view] : views_) {
-    if (view.is_list && !rules.by_view().contains(id)) lists_.unfollow(id);
+void LiveMarket::follow(const std::set<std::string>& lists) {
+  const auto is_needless = [&](const auto& each) {
+    return each.second.is_list && !lists.contains(each.first);
+  };
+  for (const auto& each : views_) {
+    if (is_needless(each)) lists_.unfollow(each.first);
   }
-  std::erase_if(views_, [&](const auto& each) {
-    return each.second.is_list && !rules.by_view().contains(each.first);
-  });
-  for (const auto& [id, own] : rules.by_view()) {
-    if (own.begin()->second.terms.is_of_list() && !std::exchange(views_[id].is_list, true)) {
-      lists_.follow(id);
-    }
+  std::erase_if(views_, is_needless);
+  for (const std::string& id : lists) {
+    if (!std::exchange(views_[id].is_list, true)) lists_.follow(id);
   }
 }
 
@@ -73,8 +76,9 @@ const std::deque<LiveMarket::Arrival>& LiveMarket::results(const std::string& vi
   return found != views_.end() ? found->second.results : kNone;
 }
 
-void LiveMarket::trim(const std::function<Version(const std::string&)>& needless_until) {
+void LiveMarket::trim_lists(const std::function<Version(const std::string&)>& needless_until) {
   for (auto& [id, view] : views_) {
+    if (!view.is_list) continue;
     const std::int64_t until = count(needless_until(id));
     while (!view.results.empty() && view.results.front().result.version() <= until) {
       view.results.pop_front();

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -50,13 +51,13 @@ class LiveMarket {
   /// The market days before the present one.
   UsualKeeper& usual() { return usual_; }
 
-  /// Follows the list views that these rules name, and no others.
-  void follow(const Rules& rules);
+  /// Follows these list views, and no others.
+  void follow(const std::set<std::string>& lists);
 
   /// Oldest first.
   const std::deque<Arrival>& results(const std::string& view) const;
-  /// Drops each view's results up to the version that `needless_until` gives for it.
-  void trim(const std::function<Version(const std::string& view)>& needless_until);
+  /// Drops each list view's results up to the version that `needless_until` gives for it.
+  void trim_lists(const std::function<Version(const std::string& view)>& needless_until);
 
  private:
   struct View {

@@ -1,16 +1,22 @@
 #include "risk/rules.hpp"
 
 #include <algorithm>
-#include <ranges>
 
+#include "risk/shard_of.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
 
 namespace comove::risk {
 
+std::size_t weight_of(const wire::CatalogEntry& rule) {
+  constexpr std::size_t kRuleBytes = 512;
+  return 1 + rule.value().size() / kRuleBytes;
+}
+
 Rule::Rule(const wire::CatalogEntry& entry, const Aliases& aliases)
     : terms(value_in<wire::Rule>(&entry)),
       revision(entry.revision()),
+      weight(weight_of(entry)),
       after(std::max(to_version(entry.sealed()),
                      std::chrono::floor<std::chrono::seconds>(to_time(entry.written_ns())))),
       maker(users::caller_in(terms.grant()).value_or(users::Caller{})) {
@@ -33,11 +39,20 @@ void Rules::take(std::string_view key, const wire::CatalogEntry* entry, const Al
   const std::string id{key.substr(kRulePrefix.size())};
   if (const auto former = view_of_.extract(id)) {
     OfView& rules = by_view_.at(former.mapped());
-    rules.erase(id);
+    const Rule gone = std::move(rules.extract(id).mapped());
+    weight_ -= gone.weight;
+    const auto owner = owners_.find(gone.terms.owner());
+    owner->second.weight -= gone.weight;
+    owner->second.ids.erase(id);
+    if (owner->second.ids.empty()) owners_.erase(owner);
     if (rules.empty()) by_view_.erase(former.mapped());
   }
   if (entry == nullptr) return;
   Rule rule(*entry, aliases);
+  weight_ += rule.weight;
+  OfOwner& owner = owners_[rule.terms.owner()];
+  owner.weight += rule.weight;
+  owner.ids.insert(id);
   const std::string& view = view_of_[id] = rule.terms.view();
   by_view_[view].emplace(id, std::move(rule));
 }
@@ -62,11 +77,7 @@ const users::Caller* Rules::credential_of(const Rule& rule, const Catalog& catal
 }
 
 bool Rules::follows(const std::string& owner) const {
-  const auto is_owners = [&](const Rule& rule) { return rule.maker.name == owner; };
-  return sign_ins_.contains(owner) ||
-         std::ranges::any_of(std::views::values(by_view_), [&](const OfView& rules) {
-           return std::ranges::any_of(std::views::values(rules), is_owners);
-         });
+  return sign_ins_.contains(owner) || owners_.contains(owner);
 }
 
 wire::RuleState state_of(const Catalog& catalog, const std::string& id, std::uint64_t revision) {
@@ -79,7 +90,9 @@ wire::RuleState state_of(const Catalog& catalog, const std::string& id, std::uin
 bool lasts(const wire::Alert& alert, const Catalog& catalog) {
   const wire::CatalogEntry* rule = catalog.find(kRulePrefix + alert.rule());
   if (rule == nullptr) return false;
-  const wire::RuleState state = state_of(catalog, alert.rule(), rule->revision());
+  const bool is_of_part = !alert.book().empty() && value_in<wire::Rule>(rule).book().empty();
+  const wire::RuleState state = state_of(
+      catalog, is_of_part ? part_id(alert.rule(), alert.book()) : alert.rule(), rule->revision());
   if (alert.kind() == wire::Alert::INTERRUPTED) {
     return state.interrupted_from() == alert.version() && state.reason() == alert.reason();
   }

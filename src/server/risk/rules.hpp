@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,11 +17,15 @@ inline const std::string kRuleStatePrefix = prefix_of(KeyKind::kRuleState);
 /// With an owner's name: the Grant of their newest sign-on.
 inline const std::string kSignInPrefix = prefix_of(KeyKind::kSignIn);
 
+/// How many times the rule in that entry counts towards the limits.
+std::size_t weight_of(const wire::CatalogEntry& rule);
+
 struct Rule {
   Rule(const wire::CatalogEntry& entry, const Aliases& aliases);
 
   wire::Rule terms;
   std::uint64_t revision;
+  std::size_t weight;
   /// It applies to later versions.
   Version after;
   /// As it was then, and as it is without a credential's teams and rights.
@@ -42,6 +47,10 @@ class Rules {
  public:
   /// By id.
   using OfView = std::map<std::string, Rule>;
+  struct OfOwner {
+    std::set<std::string> ids;
+    std::size_t weight = 0;
+  };
 
   /// These take the catalog's present entry under a key with their prefix, or null for none.
   void take(std::string_view key, const wire::CatalogEntry* entry, const Aliases& aliases);
@@ -49,6 +58,8 @@ class Rules {
 
   /// By the id of their view. None is empty.
   const std::map<std::string, OfView>& by_view() const { return by_view_; }
+  const std::map<std::string, OfOwner>& by_owner() const { return owners_; }
+  std::size_t weight() const { return weight_; }
   /// Null if there is none.
   const Rule* find(const std::string& id) const;
 
@@ -62,6 +73,8 @@ class Rules {
  private:
   std::map<std::string, OfView> by_view_;
   std::map<std::string, std::string> view_of_;
+  std::map<std::string, OfOwner> owners_;
+  std::size_t weight_ = 0;
   std::map<std::string, users::Caller, std::less<>> sign_ins_;
 };
 

@@ -15,13 +15,17 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
       aliases_(std::move(aliases)),
       on_news_(std::move(on_news)),
       transport_(std::move(transport)),
-      catalog_(
-          env, cluster, self.name,
-          {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey, kOutagePrefix,
-           prefix_of(KeyKind::kInbox), kDestinationPrefix, lists::kViewPrefix, kHeldPrefix,
-           prefix_of(KeyKind::kFence), users::kTokenPrefix, users::kEndedPrefix, kSignInPrefix,
-           std::string{Catalog::kRestoredKey}, kTradesPrefix, prefix_of(KeyKind::kTradeStream)},
-          std::bind_front(&Service::take, this)) {}
+      catalog_(env, cluster, self.name,
+               {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
+                kOutagePrefix, prefix_of(KeyKind::kInbox), kDestinationPrefix, lists::kViewPrefix,
+                kHeldPrefix, prefix_of(KeyKind::kFence), users::kTokenPrefix, users::kEndedPrefix,
+                kSignInPrefix, std::string{Catalog::kRestoredKey}, kShardPrefix, kCheckerPrefix,
+                kTradesPrefix, prefix_of(KeyKind::kTradeStream)},
+               std::bind_front(&Service::take, this)) {
+  catalog_.follow_seals([this] {
+    if (parts_) parts_->alerter.wake();
+  });
+}
 
 Service::Parts::Parts(Service& service)
     : attachments(service.env_, service.cluster_, service.self_.name),
@@ -32,8 +36,7 @@ Service::Parts::Parts(Service& service)
               .on_rewind = [this] { alerter.start_again(); }}),
       alerter(service.env_, service.cluster_, service.self_, service.catalog_,
               {service.catalog_.copy(), rules, books, market}, alerts, service.transport_),
-      folder(service.env_, service.catalog_, books,
-             {.folds = [](std::string_view) { return true; }, .removes = [] { return true; }}) {}
+      folder(service.env_, service.catalog_, books, [this] { return alerter.share(); }) {}
 
 Service::Parts& Service::parts() {
   if (!parts_) parts_.emplace(*this);
@@ -41,7 +44,9 @@ Service::Parts& Service::parts() {
 }
 
 Gains& Service::gains() {
-  const auto newest = [this] { return market().newest() ? market().newest()->version() : Version{}; };
+  const auto newest = [this] {
+    return market().newest() ? market().newest()->version() : Version{};
+  };
   if (!gains_) gains_.emplace(env_, cluster_, self_.name, catalog_, books(), newest, on_news_);
   return *gains_;
 }
@@ -49,22 +54,22 @@ Gains& Service::gains() {
 void Service::take(const std::vector<std::string>& keys) {
   if (std::exchange(rewinds_, catalog_.rewinds()) != catalog_.rewinds() && parts_) {
     parts_->books.forget_positions();
+    parts_->alerter.start_again();
   }
   const auto is_of_books = [](const std::string& key) {
     return key.starts_with(kBookPrefix) || key.starts_with(kTradesPrefix);
   };
   if (std::ranges::any_of(keys, is_of_books)) parts().books.take(catalog_.copy(), keys);
-  bool has_new_rules = false;
   for (const std::string& key : keys) {
     const wire::CatalogEntry* entry = catalog_.copy().find(key);
     if (key.starts_with(kAlertPrefix)) parts().alerts.take(key, entry);
     if (key.starts_with(kSignInPrefix)) parts().rules.take_sign_in(key, entry);
     if (key.starts_with(kRulePrefix)) {
       parts().rules.take(key, entry, aliases_);
-      has_new_rules = true;
+      parts_->alerter.take_rule(key.substr(kRulePrefix.size()));
     }
+    if (key == kAlertingKey && parts_ && parts_->alerter.is_sender()) parts_->alerter.wake();
   }
-  if (has_new_rules) parts_->market.follow(parts_->rules);
 }
 
 void Service::tell_news() {
@@ -96,16 +101,16 @@ void Service::take_sign_on(const users::Caller& user, std::function<void(bool)> 
 Service::Status Service::status() {
   if (!parts_) return {};
   if (parts_->alerter.is_abandoned()) return {.trouble = "no publisher is checking the rules"};
-  if (!parts_->alerter.is_holder()) return {};
-  const Catalog& catalog = catalog_.copy();
-  const wire::Alerting recorded = alerting();
-  Status status{
-      fmt::format("checks {} rules", std::ranges::distance(catalog.starting_with(kRulePrefix)))};
+  Status status;
+  const std::size_t rules = parts_->alerter.checked_rules();
+  if (rules > 0 || parts_->alerter.is_sender()) status.text = fmt::format("checks {} rules", rules);
   status.stopped_rules = parts_->alerter.describe_stopped();
   if (const std::size_t held = parts_->alerter.held_rules(); held > 0) {
     status.trouble = fmt::format("{} rules are stopped until their destinations take alerts", held);
   }
-  for (const auto& [key, entry] : catalog.starting_with(kDestinationPrefix)) {
+  if (!parts_->alerter.is_sender()) return status;
+  const wire::Alerting recorded = alerting();
+  for (const auto& [key, entry] : catalog_.copy().starting_with(kDestinationPrefix)) {
     const wire::Alerting::Delivery delivery = delivery_in(recorded, entry);
     const std::size_t waiting =
         undelivered(parts_->alerts, delivery).value_or(AlertLog::Alerts{}).size();

@@ -18,13 +18,13 @@ namespace comove::risk {
 class Service {
  public:
   struct Status {
-    /// These three are empty and 0 unless this publisher checks the rules.
+    /// These tell of the rules that this publisher checks, and of the alerts if it sends them.
     std::string text;
     std::size_t failing_destinations = 0;
     std::size_t undelivered_alerts = 0;
     /// What keeps alerts from their owners until an operator acts, or else empty text.
     std::string trouble;
-    /// As Evaluation::describe_stopped() gives it.
+    /// As Alerter::describe_stopped() gives it.
     std::string stopped_rules;
   };
 
@@ -34,6 +34,7 @@ class Service {
 
   CatalogClient& catalog() { return catalog_; }
   Books& books() { return parts().books; }
+  const Rules& rules() { return parts().rules; }
   AlertLog& alerts() { return parts().alerts; }
   const LiveMarket& market() { return parts().market; }
   Gains& gains();

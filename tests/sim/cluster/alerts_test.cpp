@@ -18,7 +18,7 @@ TEST_P(AlertsAmidFaults, AreNeverLostInventedOrRepeated) {
   while (world.elapsed() < 55s) {
     world.run_for(world.between(0s, 4s));
     firm.scenario.faults.inject_any();
-    if (world.random().chance(0.4)) firm.strike(firm.holder(), world.between(0s, 7s));
+    if (world.random().chance(0.4)) firm.strike(firm.any_holder(), world.between(0s, 7s));
   }
   world.run_for(7s);
   ASSERT_TRUE(firm.scenario.settle(30s)) << firm.scenario.describe();
@@ -33,7 +33,7 @@ TEST_P(AlertsAsHoldersFail, MissNoVersion) {
   for (int round = 0; round < 5; ++round) {
     // Often just as a result's alerts are being recorded.
     world.run_for(2s - world.elapsed() % 1s + world.between(0s, 80ms));
-    firm.strike(firm.holder(), world.between(0s, 7s));
+    firm.strike(firm.any_holder(), world.between(0s, 7s));
     world.run_for(8s);
   }
   EXPECT_THAT(firm.audit(), IsEmpty());
@@ -141,8 +141,9 @@ TEST(Alerts, AreCheckedByAFourthPublisherAlone) {
   firm.world.run_for(3s);
   firm.stop_services();
   firm.world.run_for(2s);
-  EXPECT_EQ(risk::value_in<wire::Alerting>(firm.catalog().find(risk::kAlertingKey)).holder(),
-            "publisher-4");
+  for (std::size_t shard = 0; shard < risk::kShards; ++shard) {
+    EXPECT_EQ(firm.holder_of(shard), "publisher-4");
+  }
   firm.world.machine("risk-4").kill();
 }
 
@@ -192,11 +193,13 @@ TEST(Alerts, AreTheSameIfCheckingPausesAfterEveryRule) {
   }
   int pauses = 0;
   const auto outcomes = [&](Duration slice) {
-    risk::Evaluation evaluation(*env, {catalog, rules, firm.services[0]->books(), *market}, 1s, {});
+    risk::Evaluation evaluation(*env, {catalog, rules, firm.services[0]->books(), *market},
+                                rules.by_view(), 1s, {});
     while (!evaluation.advance(Version::max(), {}, slice)) ++pauses;
     std::vector<std::string> found;
     for (const auto& [rule, state, alerts] : evaluation.outcomes()) {
-      found.push_back(fmt::format("{} {} {}", rule, alerts.size(), state.SerializeAsString()));
+      found.push_back(
+          fmt::format("{} {} {}", rule, alerts.size(), state.value().SerializeAsString()));
     }
     return found;
   };
@@ -215,7 +218,7 @@ std::vector<std::string> run_without(const std::string& prefix) {
     }
   });
   firm.world.run_for(5s);
-  firm.holder().kill();
+  firm.holder(risk::shard_of("alpha")).kill();
   firm.world.run_for(6s);
   return firm.audit();
 }

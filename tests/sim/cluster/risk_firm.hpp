@@ -179,10 +179,21 @@ struct RiskFirm {
     return all;
   }
 
-  Machine& holder() {
-    const std::string name =
-        risk::value_in<wire::Alerting>(trader->catalog.copy().find(risk::kAlertingKey)).holder();
+  std::string holder_of(std::size_t shard) const {
+    const wire::CatalogEntry* lease = catalog().find(risk::kShardPrefix + std::to_string(shard));
+    return risk::value_in<wire::RuleShard>(lease).holder();
+  }
+
+  /// Of shard 0, it is the one that sends the alerts.
+  Machine& holder(std::size_t shard = 0) {
+    const std::string name = holder_of(shard);
     return world.machine(kHosts.at(name.empty() ? 0 : cluster.rank(cluster.node(name))));
+  }
+
+  /// One that sends, or that checks the book's rules or the list's.
+  Machine& any_holder() {
+    const std::array<std::size_t, 3> shards{0, risk::shard_of("alpha"), risk::shard_of("list")};
+    return holder(shards.at(world.random().below(shards.size())));
   }
 
   void strike(Machine& machine, Duration duration) {

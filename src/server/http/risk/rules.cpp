@@ -1,5 +1,6 @@
 // The part of RiskApi that is about rules.
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "http/risk/risk_api.hpp"
@@ -13,9 +14,10 @@ namespace {
 
 namespace json = boost::json;
 
-/// One owner may have half. A rule counts once for each kRuleBytes.
-constexpr std::size_t kMostRules = 8192;
-constexpr std::size_t kRuleBytes = 512;
+/// One owner may have half.
+constexpr std::size_t kMostRules = 100'000;
+/// Each is checked once for every book that its owner may read.
+constexpr std::size_t kMostCoveringOfOne = 8;
 
 /// Whoever may clear away a leaver's books may do so with the rules too.
 bool may_see(const users::Caller& who, std::string_view owner) {
@@ -44,15 +46,24 @@ json::object describe_entry(const wire::CatalogEntry& entry, risk::Service& serv
   return fields;
 }
 
-std::optional<Response> refuse_growth(const Catalog& catalog, const wire::CatalogEntry& wanted) {
-  const auto weight = [](const auto& entry) { return 1 + entry.value().size() / kRuleBytes; };
-  std::size_t all = weight(wanted);
-  std::size_t own = all;
-  for (const auto& [key, entry] : catalog.starting_with(risk::kRulePrefix)) {
-    if (key == wanted.key()) continue;
-    all += weight(entry);
-    if (owner_in(key) == owner_in(wanted.key())) own += weight(entry);
+std::optional<Response> refuse_growth(const risk::Rules& rules, const std::string& id,
+                                      const wire::Rule& wanted, std::size_t weight) {
+  static const risk::Rules::OfOwner kNone;
+  const auto found = rules.by_owner().find(wanted.owner());
+  const risk::Rules::OfOwner& owner = found != rules.by_owner().end() ? found->second : kNone;
+  const auto covers = [&](const std::string& other) {
+    return other != id && risk::covers_each_book(rules.find(other)->terms);
+  };
+  if (risk::covers_each_book(wanted) &&
+      std::cmp_greater_equal(std::ranges::count_if(owner.ids, covers), kMostCoveringOfOne)) {
+    return limit_response(
+        Status::too_many_requests, "owner_rules",
+        fmt::format("one owner may have {} rules on every book; name a book", kMostCoveringOfOne));
   }
+  const risk::Rule* former = rules.find(id);
+  const std::size_t freed = former != nullptr ? former->weight : 0;
+  const std::size_t all = rules.weight() + weight - freed;
+  const std::size_t own = owner.weight + weight - freed;
   if (own > kMostRules / 2) {
     return limit_response(Status::too_many_requests, "owner_rules",
                           fmt::format("one owner may have {} rules; delete some", kMostRules / 2));
@@ -84,8 +95,12 @@ void RiskApi::handle_rule(const Request& request, const Call& call, const Asker&
 Jobs::Step RiskApi::list_rules(const users::Caller& who) {
   json::object fields;
   json::array& rules = fields["rules"].emplace_array();
-  for (const auto& [key, entry] : catalog().starting_with(risk::kRulePrefix)) {
-    if (may_see(who, owner_in(key))) rules.push_back(describe_entry(entry, service_));
+  std::set<std::string> ids;
+  for (const auto& [owner, own] : service_.rules().by_owner()) {
+    if (may_see(who, owner)) ids.insert(own.ids.begin(), own.ids.end());
+  }
+  for (const std::string& id : ids) {
+    rules.push_back(describe_entry(*catalog().find(risk::kRulePrefix + id), service_));
   }
   return json_response(screen::compact(fields));
 }
@@ -135,7 +150,9 @@ Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
   };
   if (!is_new && former->value() == wanted.value()) return Jobs::as_it_is(answer(*former));
   if (!call.preconditions.hold(is_new ? 0 : former->revision())) return changed("rule", call.name);
-  if (std::optional<Response> refusal = refuse_growth(catalog(), wanted)) return *refusal;
+  if (auto refusal = refuse_growth(service_.rules(), call.id, rule, risk::weight_of(wanted))) {
+    return *refusal;
+  }
   return Jobs::Commit{std::move(change),
                       fmt::format("{} rule {}", is_new ? "created" : "changed", call.id), answer};
 }
