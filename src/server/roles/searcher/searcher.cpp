@@ -17,8 +17,6 @@ namespace comove {
 namespace {
 
 constexpr Work kSlice = 5'000'000;
-/// Graphs that come closer together than this are history, and are searched only within the duty.
-constexpr Duration kLeastLivePeriod = 400ms;
 /// Rests are saved up to this much, since waking costs more than going on.
 constexpr Duration kShortestRest = 60ms;
 /// With more updates than this waiting, a view's are dropped, and it starts again from a snapshot.
@@ -65,7 +63,7 @@ GraphName Searcher::graph_held(const std::string& view) {
 }
 
 void Searcher::take_update(wire::GraphUpdate& update, Instant started_at) {
-  let_shed(Shed::kFarm, update.instruments());
+  let_loop_shed(Shed::kFarm, update.instruments());
   const bool overflows = arrivals_.size() >= kMaxArrivals;
   if (overflows || update.base() == 0) {
     std::erase_if(arrivals_,
