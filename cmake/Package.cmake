@@ -45,7 +45,7 @@ comove_install_notice(libraft ${raft_root}/share/doc/libraft-dev/copyright)
 comove_install_notice(librdkafka ${rdkafka_root}/copyright)
 comove_install_notice(arrow ${arrow_root}/copyright)
 comove_install_notice(d3-dsv ${DSV_NOTICE})
-foreach(library libabsl ${boost} libcli11 libfmt libhwy libprotobuf libspdlog libthrift
+foreach(library libabsl ${boost} libcli11 libeigen3 libfmt libhwy libprotobuf libspdlog libthrift
     libtomlplusplus libxxhash)
   comove_install_notice(${library} /usr/share/doc/${library}-dev/copyright)
 endforeach()

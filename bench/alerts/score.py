@@ -54,7 +54,7 @@ def make_books(market: Market, seed: int) -> pd.DataFrame:
     """Five styles, each hedged with the index by the betas of the first three days."""
     draw = np.random.default_rng(seed)
     first = market.returns[market.days < 3]
-    index = "SPX" if "SPX" in first else "SPY"
+    index = "SPX" if "SPX" in first else "QQQ"
     betas = first.T @ first[index] / (first[index] @ first[index])
     liquid = first.columns[(first != 0).mean() > 0.6].intersection(market.names.index)
     facts = market.names.loc[liquid]
@@ -136,7 +136,8 @@ def compare(alerts: pd.DataFrame, field: str, figures: pd.DataFrame, limit: floa
 
 
 def report(title: str, figures: dict) -> None:
-    print(f"{title}:", ", ".join(f"{name} {value:.4g}" for name, value in figures.items()), flush=True)
+    parts = (f"{name} {value:.4g}" for name, value in figures.items())
+    print(f"{title}:", ", ".join(parts), flush=True)
 
 
 def main(comove: str, data: str, year: str = "2023", *flags: str) -> None:

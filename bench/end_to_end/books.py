@@ -222,6 +222,7 @@ def measure(comove: Comove, options: argparse.Namespace, webhook: str, crash: in
     traders.put_all(firm.floor, {f"views/list-{it}": {"symbols": firm.draw.sample(firm.market, 200)}
                                  for it in range(options.views)})
     report: Json = {"books": options.books} | (firm.create(webhook) if options.books else {})
+    print(json.dumps(report), file=sys.stderr)
     nodes = comove.json("status", "--wait", 60, "--expect", "quotes")
     if (spare := crash - 2 - options.seconds - WARM_UP_S - time.time()) < 0:
         sys.exit("the books were not made in time; give a longer --set-up")
@@ -249,7 +250,8 @@ def measure(comove: Comove, options: argparse.Namespace, webhook: str, crash: in
         report["waiting"] = firm.api.ask("/v1/destinations/hook")["waiting"]
         report |= alert_figures(screens["from"], crash)
         report |= firm.timings()
-        report["reference"] = firm.check(comove, [screens["from"], screens["to"], crash + 5])
+        if options.groups:
+            report["reference"] = firm.check(comove, [screens["from"], screens["to"], crash + 5])
     return report
 
 

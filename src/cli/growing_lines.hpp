@@ -8,8 +8,8 @@
 
 namespace comove::cli {
 
-/// The whole lines of a pipe, or of a file that is still being written. A file that is replaced or
-/// cut short is read again from its start. Each call throws Error if it cannot read.
+/// The whole lines of a pipe, or of a file that is still being written. A file that is replaced,
+/// rewritten or cut short is read again from its start. Each call throws Error if it cannot read.
 class GrowingLines {
  public:
   /// "-" is standard input. With `ends`, a file is read only as far as it goes.
@@ -26,6 +26,7 @@ class GrowingLines {
 
  private:
   void open();
+  bool still_has(const std::string& bytes, off_t offset) const;
   bool has_started_anew() const;
 
   std::string path_;
@@ -33,8 +34,9 @@ class GrowingLines {
   int file_ = -1;
   bool is_regular_ = false;
   std::string rest_;
-  /// How far the file has been read, and its last bytes before there.
+  /// How far the file has been read, and its first and last bytes before there.
   off_t offset_ = 0;
+  std::string first_;
   std::string last_;
   std::size_t lines_ = 0;
 };

@@ -1,6 +1,5 @@
 #include "cli/position_lines.hpp"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
@@ -10,6 +9,7 @@
 #include "base/text.hpp"
 #include "cli/collection.hpp"
 #include "cli/growing_lines.hpp"
+#include "cli/positions_table.hpp"
 #include "files/lists/loose_csv.hpp"
 #include "risk/json.hpp"
 #include "wire/settings.hpp"
@@ -24,10 +24,13 @@ std::optional<PositionLine> parse_position_line(std::string_view line, std::size
   const bool is_bare = line.find_first_of("\"' \t") == std::string_view::npos;
   Row cells = is_bare ? Row(absl::StrSplit(absl::string_view{line.data(), line.size()}, ','))
                       : cells_of(line, ",");
-  if (number == 1 && cells.size() == 3 && absl::AsciiStrToLower(cells[2]) == "value") {
-    return std::nullopt;
-  }
   double value = 0;
+  if (number == 1 && !(cells.size() == 3 && absl::SimpleAtod(cells[2], &value))) {
+    if (cells.size() == 3 && positions::is_headed(cells[2], " value marketvalue ")) {
+      return std::nullopt;
+    }
+    throw Error("the columns must be book, symbol and value, which is a position's new value");
+  }
   if (cells.size() != 3 || !absl::SimpleAtod(cells[2], &value) || !is_utf8(line)) {
     throw Error("it is not like alpha,XOM,1250000");
   }

@@ -45,6 +45,8 @@ class TradeStream {
         waiting_[own->book][own->symbol] = own->value;
       }
     } catch (const Error& error) {
+      // Under other headings, the rest may be quantities or changes.
+      if (number == 1) throw Error("line 1: {}", error.what());
       spdlog::warn("left out line {}: {}", number, error.what());
       ++left_out_;
     }

@@ -87,7 +87,8 @@ def test_a_snooze_ends_by_itself_and_a_filter_marks_no_later_alert(cluster):
     assert mark(cluster, state="snoozed", until=late, ids=[every[0], 1]) == 1
     assert mark(cluster, state="snoozed", until=int(time.time()) + 2, ids=[every[5]]) == 1
     wait_for(lambda: ids(listed(cluster, "state=open")) == [every[1], every[5]])
-    assert [(it["id"], it["until"]) for it in listed(cluster, "state=snoozed")] == [(every[0], late)]
+    (snoozed,) = listed(cluster, "state=snoozed")
+    assert (snoozed["id"], snoozed["until"]) == (every[0], late)
 
 
 def test_the_command_line_works_through_the_inbox(cluster):
@@ -132,6 +133,25 @@ def test_marks_outlast_the_publisher_that_took_them_and_the_leader(cluster):
         os.kill(node["pid"], signal.SIGKILL)
     shown = cluster.run("alerts", "list", "--state", "acknowledged", "--json").stdout
     assert ids(json_lines(shown)) == every[::2]
+
+
+def test_a_lasting_breach_is_one_alert_with_all_its_members_and_an_end(running):
+    with Webhook() as hook:
+        wait_for(lambda: (result := running.latest()) and not result["late"])
+        put(running, "destinations/hook", {"kind": "webhook", "url": hook.url, "secret": "s" * 16})
+        put(running, "books/moving", {"positions": {"XOM": 9}})
+        rule = {"when": "sensitivity", "book": "moving", "above": 0, "to": ["hook"]}
+        put(running, "rules/moving", rule)
+        (alert,) = wait_for(lambda: get(running, "/v1/inbox?rule=moving&lasts=true")["alerts"])
+        assert alert["members"] == ENERGY and "ended" not in alert
+        put(running, "books/moving", {"positions": {"JPM": 9}})
+        time.sleep(2)
+        flat = ask(running, "PUT", "/v1/books/moving", {"positions": {"NONE": 1}})[1]
+        (end,) = wait_for(lambda: [it for it in hook.alerts() if it["kind"] == "ended"])
+    assert (end["rule"], end["book"], end["since"]) == ("moving", "moving", alert["version"])
+    assert end["version"] >= flat["first_version"]
+    assert get(running, "/v1/inbox?rule=moving")["alerts"] == [
+        alert | {"lasts": False, "ended": end["version"]}]
 
 
 def feed_with_past(cluster, longer_s):

@@ -13,11 +13,8 @@ namespace {
 constexpr Duration kTickPeriod = 100ms;
 constexpr Duration kReviewPeriod = 1s;
 constexpr Duration kSweepPeriod = 10s;
-/// Screens and requests share the thread, and wait no longer than this.
-constexpr Duration kSlice = 1ms;
-/// If they have then used it for longer than kBusyTime, they have it alone for kYieldTime more.
-constexpr Duration kBusyTime = 300us;
-constexpr Duration kYieldTime = 2ms;
+/// Requests and our own beats share the thread, and wait no longer than this. Screens have another.
+constexpr Duration kSlice = 2ms;
 /// Results come in bursts, and each look goes over every view.
 constexpr Duration kGatherTime = 1ms;
 /// By then a shard's list views have sent their recent results.
@@ -79,14 +76,13 @@ void Alerter::tick() {
   if (std::exchange(alive_revision_, revision) != revision || sources_.rules.by_view().empty()) {
     alive_at_ = env_.now();
   }
-  if (!paused_at_) work();
+  if (!is_paused_) work();
   if (const auto now = clock_.earliest()) rules_.review(*now, catalog_.sealed());
-  if (paused_at_) return;
   // One at a time, since a shard's first result takes far longer than the next.
   bool has_warm = false;
   for (std::size_t at = 0; at < kShards; ++at) {
     Shard& shard = shards_.at(at);
-    if (shard.evaluation) shard.evaluation->notice_silence();
+    if (shard.evaluation && !is_paused_) shard.evaluation->notice_silence();
     shard.is_warm = !has_warm && !shard.evaluation && rules_.listed()[at] && has_inputs(at) &&
                     env_.now() >= shard.listed_at + kWarmTime && checkers_.is_steady();
     has_warm |= shard.is_warm;
@@ -179,7 +175,7 @@ void Alerter::list_shards(UnixNanos now) {
 
 void Alerter::work() {
   waking_.reset();
-  paused_at_.reset();
+  is_paused_ = false;
   const std::optional<UnixNanos> now = clock_.earliest();
   if (!now) return;
   read_leases();
@@ -190,13 +186,8 @@ void Alerter::work() {
   } else {
     sender_.pause();
   }
-  if (!check(*now)) {
-    paused_at_ = env_.now();
-    waking_ = env_.after(0s, [this] {
-      if (env_.now() - paused_at_.value() <= kBusyTime) return work();
-      waking_ = env_.after(kYieldTime, [this] { work(); });
-    });
-  }
+  is_paused_ = !check(*now);
+  if (is_paused_) waking_ = env_.after(0s, [this] { work(); });
   if (!committing_) record(*now);
 }
 
@@ -213,9 +204,11 @@ bool Alerter::check(UnixNanos now) {
 
 bool Alerter::may_claim(std::size_t shard) const {
   const Shard& own = shards_.at(shard);
-  if (!checkers_.is_beating() || !rules_.listed()[shard]) return false;
-  return own.lease.holder() == name_ ||
-         (checkers_.share()[shard] && (own.is_warm || !checkers_.is_there(own.lease.holder())));
+  if (checkers_.beats() == 0 || !rules_.listed()[shard]) return false;
+  if (own.lease.holder() == name_) return true;
+  // Publishers begin to beat together, and our first beat may have been the first of all.
+  return checkers_.beats() > 1 && checkers_.share()[shard] &&
+         (own.is_warm || !checkers_.is_there(own.lease.holder()));
 }
 
 std::size_t Alerter::checked_rules() const {

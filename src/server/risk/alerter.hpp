@@ -43,8 +43,7 @@ class Alerter {
   /// Forgets all that is not recorded.
   void start_again();
 
-  /// The shards that fall to this publisher, whether or not it holds them yet.
-  ShardSet share() const { return checkers_.share(); }
+  const Checkers& checkers() const { return checkers_; }
   bool is_sender() const { return shards_[0].evaluation.has_value(); }
   /// Whether there are rules, and no publisher has recorded anything for kAbandoned.
   bool is_abandoned() const { return env_.now() - alive_at_ > kAbandoned; }
@@ -100,8 +99,8 @@ class Alerter {
   std::array<Shard, kShards> shards_;
   /// The shard that checking goes on from.
   std::size_t turn_ = 0;
-  /// When it last paused, if it has more to do.
-  std::optional<Instant> paused_at_;
+  /// It has more to do, and goes on at once.
+  bool is_paused_ = false;
   Instant progress_at_;
   /// When any publisher last beat, or there were no rules.
   Instant alive_at_;

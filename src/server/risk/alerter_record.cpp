@@ -49,7 +49,7 @@ void Alerter::add_outcomes(Shard& shard, Draft& draft) {
 
 void Alerter::record(UnixNanos now) {
   const Catalog& catalog = sources_.catalog;
-  const bool is_due = env_.now() >= progress_at_ + (paused_at_ ? 2 : 1) * kProgressPeriod;
+  const bool is_due = env_.now() >= progress_at_ + (is_paused_ ? 2 : 1) * kProgressPeriod;
   if (is_due) progress_at_ = env_.now();
   Draft draft;
   wire::CatalogChange& change = draft.change;
@@ -134,7 +134,7 @@ void Alerter::conclude(const wire::CatalogOutcome& outcome) {
     }
   }
   if (claimed > 1) spdlog::info("checking {} more of {} shards of the rules", claimed, kShards);
-  if (!paused_at_) work();
+  if (!is_paused_) work();
 }
 
 }  // namespace comove::risk

@@ -60,7 +60,7 @@ class Books {
   struct Batch {
     std::string key;
     std::size_t bytes = 0;
-    Instant taken_at;
+    UnixNanos written_at;
     std::shared_ptr<const wire::Trades> trades;
   };
 

@@ -38,7 +38,10 @@ class Checkers {
   /// It is empty unless we are beating.
   ShardSet share() const { return share_; }
   bool is_there(const std::string& name) const;
-  bool is_beating() const { return beats_ > 0; }
+  /// The cluster's time at our last beat.
+  UnixNanos now() const { return beaten_at_; }
+  /// In a row, up to kSteadyBeats.
+  int beats() const { return beats_; }
   bool is_steady() const { return beats_ >= kSteadyBeats; }
 
  private:
@@ -58,7 +61,6 @@ class Checkers {
   std::map<std::string, Peer> peers_;
   ShardSet share_;
   int beats_ = 0;
-  /// The cluster's time at the last.
   UnixNanos beaten_at_;
   Handle next_;
 };

@@ -89,6 +89,15 @@ bool Evaluation::lacks_history(const Rules::OfView& rules, Version version) cons
          });
 }
 
+/// Having fallen behind is no reason to call a book unreadable, but one that was so the last time
+/// must not hold the others up again.
+bool Evaluation::may_wait_late(const Subject& subject, Version version) {
+  auto& [own, since] = subject.view.waiting;
+  if (subject.memory.state.interrupted_from() != 0 || subject.memory.has_told) return false;
+  if (std::exchange(own, version) != version) since = env_.now();
+  return env_.now() < since + kPatience;
+}
+
 /// Those of the later rules are asked for too, so that all are read together.
 void Evaluation::ask_for_books(View& view, const Rules::OfView& rules, Version version) {
   if (env_.now() < view.asked_at + kAskingPeriod) return;
@@ -142,7 +151,7 @@ Evaluation::Progress Evaluation::check_all(View& view, const Rules::OfView& rule
     } else {
       if (missed > subject.covered()) interrupt(subject, kSkipped);
       const std::string_view obstacle = check(subject, rights, arrival);
-      if (obstacle == kBookComing && can_wait) {
+      if (obstacle == kBookComing && (can_wait || may_wait_late(subject, version))) {
         view.next_rule = rule->first;
         ask_for_books(view, rules, version);
         return Progress::kWaiting;
@@ -215,7 +224,6 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
       (terms.when() == wire::Rule::EVENT && !arrival.events)) {
     return kSkipped;
   }
-  if (is_about_book(terms) && !rights.book) return kNoSuchBook;
   CheckedBook book;
   FoundPast found;
   if (rights.book) {

@@ -97,6 +97,8 @@ class Evaluation {
     /// The rule to go on from, if it has paused in that result.
     std::string next_rule;
     Instant asked_at = Instant::min();
+    /// The last version that it has waited with for a book although it was late, and since when.
+    std::pair<Version, Instant> waiting;
   };
   enum class Progress : std::uint8_t { kDone, kPaused, kWaiting };
   /// One rule as it is checked.
@@ -123,6 +125,7 @@ class Evaluation {
   Subject subject_of(View& view, const Rules::OfView::value_type& rule) const;
   bool is_silent(const View& view) const;
   bool lacks_history(const Rules::OfView& rules, Version version) const;
+  bool may_wait_late(const Subject& subject, Version version);
   void ask_for_books(View& view, const Rules::OfView& rules, Version version);
   /// What a rule on gains needs of its book before that version.
   FoundPast past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,

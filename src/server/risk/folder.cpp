@@ -19,15 +19,14 @@ constexpr std::size_t kMostLookedAt = 4096;
 
 }  // namespace
 
-Folder::Folder(Env& env, CatalogClient& catalog, Books& books, std::function<ShardSet()> share)
-    : env_(env),
-      catalog_(catalog),
+Folder::Folder(Env& env, CatalogClient& catalog, Books& books, const Checkers& checkers)
+    : catalog_(catalog),
       books_(books),
-      share_(std::move(share)),
+      checkers_(checkers),
       timer_(env.every(kPeriod, [this] { work(); })) {}
 
 void Folder::work() {
-  const ShardSet share = share_();
+  const ShardSet share = checkers_.share();
   if (committing_ || share.none()) return;
   wire::CatalogChange change;
   std::set<HeadPtr> seen;
@@ -42,8 +41,8 @@ void Folder::work() {
   std::size_t batches = books_.batches().size();
   std::size_t looked_at = 0;
   for (const auto& [revision, batch] : books_.batches()) {
-    const bool is_kept =
-        bytes <= kKeptBytes && batches <= kKeptBatches && env_.now() < batch.taken_at + kKeptTime;
+    const bool is_kept = bytes <= kKeptBytes && batches <= kKeptBatches &&
+                         checkers_.now() < batch.written_at + kKeptTime;
     if (is_kept || due.size() >= kMostBooks || looked_at >= kMostLookedAt) break;
     bool is_folded = true;
     for (const wire::Trades::OfBook& own : batch.trades->books()) {

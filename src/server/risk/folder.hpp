@@ -1,11 +1,10 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
 
 #include "client/catalog_client.hpp"
 #include "risk/books.hpp"
-#include "risk/shard_of.hpp"
+#include "risk/checkers.hpp"
 
 namespace comove::risk {
 
@@ -19,19 +18,18 @@ class Folder {
   static constexpr std::size_t kKeptBatches = 4096;
   static constexpr Duration kKeptTime = 1min;
 
-  /// The references outlive this. It folds the books of the shards that `share` gives, and removes
-  /// batches if those include 0.
-  Folder(Env& env, CatalogClient& catalog, Books& books, std::function<ShardSet()> share);
+  /// The references outlive this. It folds the books of the shards that fall to its publisher, and
+  /// removes batches if those include 0.
+  Folder(Env& env, CatalogClient& catalog, Books& books, const Checkers& checkers);
 
  private:
   void work();
   /// Adds the book's fold to the change, unless its positions are being read.
   void add_fold(const HeadPtr& head, wire::CatalogChange& change);
 
-  Env& env_;
   CatalogClient& catalog_;
   Books& books_;
-  std::function<ShardSet()> share_;
+  const Checkers& checkers_;
   Handle committing_;
   Handle timer_;
 };

@@ -16,11 +16,26 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
       on_news_(std::move(on_news)),
       transport_(std::move(transport)),
       catalog_(env, cluster, self.name,
-               {kBookPrefix, kRulePrefix, kRuleStatePrefix, kAlertPrefix, kAlertingKey,
-                kOutagePrefix, prefix_of(KeyKind::kInbox), kDestinationPrefix, lists::kViewPrefix,
-                kHeldPrefix, prefix_of(KeyKind::kFence), users::kTokenPrefix, users::kEndedPrefix,
-                kSignInPrefix, std::string{Catalog::kRestoredKey}, kShardPrefix, kCheckerPrefix,
-                kTradesPrefix, prefix_of(KeyKind::kTradeStream)},
+               {kBookPrefix,
+                kRulePrefix,
+                kRuleStatePrefix,
+                kAlertPrefix,
+                kAlertingKey,
+                kOutagePrefix,
+                prefix_of(KeyKind::kInbox),
+                kDestinationPrefix,
+                lists::kViewPrefix,
+                kHeldPrefix,
+                prefix_of(KeyKind::kFence),
+                users::kTokenPrefix,
+                users::kEndedPrefix,
+                kSignInPrefix,
+                std::string{Catalog::kRestoredKey},
+                kShardPrefix,
+                kCheckerPrefix,
+                kTradesPrefix,
+                prefix_of(KeyKind::kTradeStream),
+                factors::kFittedKey},
                std::bind_front(&Service::take, this)) {
   catalog_.follow_seals([this] {
     if (parts_) parts_->alerter.wake();
@@ -36,7 +51,8 @@ Service::Parts::Parts(Service& service)
               .on_rewind = [this] { alerter.start_again(); }}),
       alerter(service.env_, service.cluster_, service.self_, service.catalog_,
               {service.catalog_.copy(), rules, books, market}, alerts, service.transport_),
-      folder(service.env_, service.catalog_, books, [this] { return alerter.share(); }) {}
+      folder(service.env_, service.catalog_, books, alerter.checkers()),
+      fitter(service.env_, service.catalog_) {}
 
 Service::Parts& Service::parts() {
   if (!parts_) parts_.emplace(*this);
@@ -63,6 +79,7 @@ void Service::take(const std::vector<std::string>& keys) {
   for (const std::string& key : keys) {
     const wire::CatalogEntry* entry = catalog_.copy().find(key);
     if (key.starts_with(kAlertPrefix)) parts().alerts.take(key, entry);
+    if (key == factors::kFittedKey) parts().fitter.review(parts().market.usual().past());
     if (key.starts_with(kSignInPrefix)) parts().rules.take_sign_in(key, entry);
     if (key.starts_with(kRulePrefix)) {
       parts().rules.take(key, entry, aliases_);
@@ -73,6 +90,7 @@ void Service::take(const std::vector<std::string>& keys) {
 }
 
 void Service::tell_news() {
+  parts_->fitter.review(parts_->market.usual().past());
   parts_->alerter.wake();
   if (gains_) gains_->wake();
   on_news_();

@@ -143,11 +143,11 @@ TEST(RulesOnEachBook, FireOnceForEachThatIsSharedWhoeverChecksIt) {
     const users::Thing thing{users::Thing::Kind::kBook, "user:ann", shares};
     firm.make(risk::draft_revision(id, thing, nullptr, nullptr, values, {}).change);
   };
-  std::map<std::string, int> expected{{"late", 1}};
+  std::set<std::string> expected{"late"};
   for (int number = 0; number < 12; ++number) {
     const std::string id = fmt::format("desk-{}", number);
     number % 4 == 0 ? put(id, {}) : put(id, {"user:bob"});
-    if (number % 4 != 0) expected[id] = 1;
+    if (number % 4 != 0) expected.insert(id);
   }
   wire::Rule rule;
   rule.set_owner("user:bob");
@@ -165,11 +165,13 @@ TEST(RulesOnEachBook, FireOnceForEachThatIsSharedWhoeverChecksIt) {
   firm.world.machine(kHosts[0]).kill();
   firm.world.run_for(5s);
 
-  std::map<std::string, int> fired;
+  std::set<std::string> fired;
+  std::set<std::pair<std::string, std::uint64_t>> breaches;
   const auto alerts = firm.services[2]->alerts().after(
       0, SIZE_MAX, [](const wire::Alert& alert) { return alert.owner() == "user:bob"; });
   for (const wire::Alert* alert : alerts.value()) {
-    ++fired[alert->book()];
+    fired.insert(alert->book());
+    EXPECT_TRUE(breaches.emplace(alert->book(), alert->group()).second) << alert->book();
     EXPECT_EQ(alert->rule(), "all");
     EXPECT_TRUE(risk::lasts(*alert, firm.catalog()));
   }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <string>
 #include <vector>
@@ -59,12 +60,14 @@ struct Trading {
   }
 
   /// By key, of the steps after one version and up to another.
-  std::map<std::uint64_t, double> gains(Version after, Version until, bool of_returns = true) const {
+  std::map<std::uint64_t, double> gains(Version after, Version until,
+                                        bool of_returns = true) const {
     std::map<std::uint64_t, double> sums;
     for (const Moment& moment : moments) {
       if (moment.version() <= after || moment.version() > until) continue;
       for (const auto& [key, value, symbol] : *moment.positions) {
-        if (of_returns && moment.returns.contains(key)) sums[key] += value * moment.returns.at(key) / 1e7;
+        if (of_returns && moment.returns.contains(key))
+          sums[key] += value * moment.returns.at(key) / 1e7;
         if (moment.gaps.contains(key)) sums[key] += value * moment.gaps.at(key) / 1e7;
       }
     }
@@ -90,7 +93,9 @@ struct Trading {
       const bool moves = !is_gap && random.chance(0.7);
       if (is_gap) {
         step.add_gap_symbols(name);
-        step.add_gap_returns(moment.gaps[symbol_key(name)] = size);
+        step.add_gap_returns(size);
+        moment.gaps[symbol_key(name)] =
+            static_cast<std::int32_t>(std::lround(1e7 * ((2e7 + size) / (2e7 - size) - 1)));
       }
       if (moves) moment.returns[symbol_key(name)] = size;
       if (at++ < kSlots) {

@@ -12,10 +12,11 @@
  * @property {boolean} market_neutral
  * @property {boolean} robust
  * @property {boolean} emerging
+ * @property {boolean} residual
  */
 
 export const NUMBERS = /** @type {const} */ (["threshold", "window", "horizon"]);
-export const FLAGS = /** @type {const} */ (["market_neutral", "robust", "emerging"]);
+export const FLAGS = /** @type {const} */ (["market_neutral", "robust", "emerging", "residual"]);
 
 /** @type {Definition} */
 export const BLANK = {
@@ -25,6 +26,7 @@ export const BLANK = {
   market_neutral: false,
   robust: false,
   emerging: false,
+  residual: false,
 };
 
 /**
@@ -34,7 +36,12 @@ export const BLANK = {
 export function definitionOf(view) {
   const own = [...NUMBERS, ...FLAGS].filter((field) => !view.inherited.includes(field));
   const { symbols = [], shares } = view;
-  return { ...BLANK, symbols, shares, ...Object.fromEntries(own.map((one) => [one, view[one]])) };
+  return {
+    ...BLANK,
+    symbols,
+    shares,
+    ...Object.fromEntries(own.map((one) => [one, view[one] ?? false])),
+  };
 }
 
 /**
