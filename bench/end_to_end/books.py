@@ -89,7 +89,8 @@ class Webhook(BaseHTTPRequestHandler):
 class Firm:
     """Each book has a rule on its sensitivity in the whole market, and one on moves in a list."""
 
-    def __init__(self, api: Api, options: argparse.Namespace, authority: Path | None = None) -> None:
+    def __init__(self, api: Api, options: argparse.Namespace,
+                 authority: Path | None = None) -> None:
         self.api, self.options, self.draw = api, options, random.Random(options.seed)
         self.market: list[str] = api.ask("/v1/symbols")["symbols"]
         tokens = [api.token_for(f"-{desk}") for desk in range(DESKS)] if api.token_for else []

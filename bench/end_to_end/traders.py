@@ -8,7 +8,7 @@ import secrets
 import ssl
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from multiprocessing.synchronize import Event
@@ -42,7 +42,8 @@ class Floor:
 
     def book(self, number: int) -> Json:
         draw = np.random.default_rng([self.seed, number])
-        size = min(20 + round((self.positions - 20) * draw.lognormal(-0.245, 0.7)), len(self.market))
+        size = 20 + round((self.positions - 20) * draw.lognormal(-0.245, 0.7))
+        size = min(size, len(self.market))
         values = np.round(draw.lognormal(12, 1, size) * draw.choice((1, 1, -1), size), 2)
         held = draw.choice(len(self.market), size, replace=False)
         return dict(zip(map(self.market.__getitem__, held.tolist()), values.tolist()))
@@ -83,11 +84,6 @@ class Line:
         raise RuntimeError(f"{method} {path}: {failure}")
 
 
-def in_processes(work: Callable[..., object], arguments: Iterable[tuple[object, ...]]) -> list:
-    with multiprocessing.get_context("spawn").Pool(PROCESSES) as pool:
-        return pool.starmap(work, arguments)
-
-
 def put_share(floor: Floor, things: list[tuple[str, Json | None]]) -> int:
     """A path ends with its number. With no body it is that book. Returns the positions."""
 
@@ -105,7 +101,9 @@ def put_share(floor: Floor, things: list[tuple[str, Json | None]]) -> int:
 
 def put_all(floor: Floor, things: dict[str, Json | None]) -> int:
     items = list(things.items())
-    return sum(in_processes(put_share, [(floor, items[at::PROCESSES]) for at in range(PROCESSES)]))
+    with multiprocessing.get_context("spawn").Pool(PROCESSES) as pool:
+        shares = [(floor, items[start::PROCESSES]) for start in range(PROCESSES)]
+        return sum(pool.starmap(put_share, shares))
 
 
 def trade_at_desk(
@@ -126,7 +124,8 @@ def trade_at_desk(
         if done.is_set():
             return millis, changes
         books: dict[str, Json] = defaultdict(dict)
-        times, now = [], time.monotonic()
+        times: list[float] = []
+        now = time.monotonic()
         while due <= now and len(times) < 5000:
             value = round(draw.lognormvariate(12, 1) * draw.choice((1, 1, -1)), 2)
             name = draw.choices(names, cum_weights=sums)[0]
@@ -149,7 +148,8 @@ def trade_at_desks(floor: Floor, desks: range, rate: float, noted: set[str], don
                    results: "multiprocessing.Queue[object]") -> None:
     try:
         with ThreadPoolExecutor(DESKS) as pool:
-            results.put(list(pool.map(lambda it: trade_at_desk(floor, it, rate, noted, done), desks)))
+            found = pool.map(lambda desk: trade_at_desk(floor, desk, rate, noted, done), desks)
+            results.put(list(found))
     except RuntimeError as error:
         results.put(error)
 
