@@ -1,12 +1,10 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
-#include <string>
-#include <string_view>
 
 #include "client/catalog_client.hpp"
 #include "risk/books.hpp"
+#include "risk/checkers.hpp"
 
 namespace comove::risk {
 
@@ -20,24 +18,18 @@ class Folder {
   static constexpr std::size_t kKeptBatches = 4096;
   static constexpr Duration kKeptTime = 1min;
 
-  struct Duties {
-    /// Whether the book of that id is ours to fold.
-    std::function<bool(std::string_view id)> folds;
-    std::function<bool()> removes;
-  };
-
-  /// The references outlive this.
-  Folder(Env& env, CatalogClient& catalog, Books& books, Duties duties);
+  /// The references outlive this. It folds the books of the shards that fall to its publisher, and
+  /// removes batches if those include 0.
+  Folder(Env& env, CatalogClient& catalog, Books& books, const Checkers& checkers);
 
  private:
   void work();
   /// Adds the book's fold to the change, unless its positions are being read.
   void add_fold(const HeadPtr& head, wire::CatalogChange& change);
 
-  Env& env_;
   CatalogClient& catalog_;
   Books& books_;
-  Duties duties_;
+  const Checkers& checkers_;
   Handle committing_;
   Handle timer_;
 };
