@@ -1,6 +1,6 @@
 """Makes and drops list views as fast as it may, and prints the judges' memory as it goes.
 
-    python3 bench/lists/churn.py --views 6000
+    python3 bench/end_to_end/churn.py --views 6000
 
 A desk makes some hundreds of views in a day, so minutes of this stand for weeks.
 """
@@ -8,17 +8,14 @@ A desk makes some hundreds of views in a day, so minutes of this stand for weeks
 import argparse
 import contextlib
 import json
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parents[1] / "end_to_end"))
-
-from commands import BINARY, running  # noqa: E402
-from desks import Api, Desks  # noqa: E402
-from nodes import Nodes  # noqa: E402
+from commands import BINARY, running
+from desks import Api, Desks
+from nodes import Nodes
 
 STANDING, AT_ONCE, REPORTS, REST_S = 50, 8, 20, 3
 
