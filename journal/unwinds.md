@@ -64,7 +64,19 @@ The program itself, with the rule modelled on its results. Weak unwinds found, a
 The prototype lost seven points on other data, and raised no more alerts. So the default leans to finding: 0.63. Chance cliques of five grow with the fifth power of the number of names,
 so no one threshold suits all markets. In pure noise at 0.66 the largest group has 3 members of 1,000 names, 4 of 3,000, 5 of 10,000 and 7 of 40,000.
 
-SCORES
+With the real rule at 0.63, on five seeds that chose nothing (`bench/unwinds/score.py`):
+
+| | Clean alerts a day | Weak | Strong | Median minutes, weak and strong |
+|---|--:|--:|--:|--:|
+| 2023, 15 days | 0.07 | 293 of 300 | 300 of 300 | 12, 7 |
+| 2022, the S&P 500, 3 days | 0 | 58 of 60 | 60 of 60 | 12, 7 |
+| 2022, all 2,761 symbols | 2.3 | 55 of 60 | 60 of 60 | 12, 7 |
+
+The last row misses the goal for clean data, and needs 0.66. With the prototype's own planting and scoring, three seeds gave 55, 58 and 56 of 60 weak unwinds. An unwind of 20 names
+raises 1.8 alerts on average, since it first shows as several cliques.
+
+A tester loaded tables that were wrong without a word: a column of row numbers became a factor, and symbols in another style gave no residuals at all, so a rule stayed silent.
+Such headings and symbols are now refused, and a rule without factors is interrupted.
 
 ## Edges of either sign
 

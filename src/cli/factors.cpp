@@ -6,6 +6,7 @@
 #include "cli/catalog_session.hpp"
 #include "cli/commands.hpp"
 #include "cli/factors_file.hpp"
+#include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "factors/entries.hpp"
 
@@ -75,6 +76,9 @@ void load(const Options& options) {
   entry.set_key(factors::kOwnKey);
   entry.set_value(table.SerializeAsString());
   Connection log(options);
+  Archive archive(log.env, log.cluster, "factors");
+  const wire::Summary summary = read_summary(log.env, archive);
+  require_match(table, std::vector(summary.symbols().begin(), summary.symbols().end()));
   const std::string what =
       fmt::format("{} factors of {} symbols", table.factors(), table.symbols_size());
   const wire::CatalogEntry* known = log.find(factors::kOwnKey);

@@ -2,9 +2,11 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
+#include <regex>
 #include <vector>
 
 #include "base/csv.hpp"
@@ -25,6 +27,31 @@ double number_in(std::string_view cell, std::string_view heading) {
     throw Error("{} is \"{}\", but must be a number within {:g} of 0", heading, cell, kLargest);
   }
   return value;
+}
+
+/// In lower case. A column that is no factor would pass for one if it held numbers, so the usual
+/// ones are refused.
+Cells read_headings(std::string_view line) {
+  static const std::regex other{
+      "|unnamed.*|.*(specific|idio).*|(.*[ _])?(id|date|time|weight|name)|index|"
+      "as.?of|permno|permco|gvkey|cusip|sedol|isin|figi|gain|vol|risk|var|variance|sigma"};
+  constexpr std::size_t kLongest = 200;
+  Cells headings = cells_of(line, ",");
+  for (std::string& heading : headings) {
+    heading = absl::AsciiStrToLower(std::string(trimmed(heading).substr(0, kLongest)));
+    if (heading == "ticker") heading = "symbol";
+    if (std::regex_match(heading, other)) {
+      throw Error(
+          "the column \"{}\" does not look like a factor; remove it or rename it. Specific risk "
+          "is headed \"volatility\"",
+          heading);
+    }
+  }
+  if (std::ranges::count(headings, "symbol") != 1 ||
+      std::ranges::count(headings, "volatility") > 1) {
+    throw Error("it must start with a heading such as symbol,volatility,market,momentum");
+  }
+  return headings;
 }
 
 factors::Exposures read_row(Cells cells, const Cells& headings) {
@@ -52,28 +79,43 @@ factors::Exposures read_row(Cells cells, const Cells& headings) {
 }  // namespace
 
 wire::FactorTable read_factors_file(const std::string& path) {
-  const Row lines = rows_of(read_saved_text(path));
-  Cells headings = lines.empty() ? Cells{} : cells_of(lines.front(), ",");
-  for (std::string& heading : headings)
-    heading = absl::AsciiStrToLower(std::string(trimmed(heading)));
-  if (std::ranges::count(headings, "symbol") != 1 ||
-      std::ranges::count(headings, "volatility") > 1) {
-    throw Error("{} must start with a heading such as symbol,volatility,market,momentum", path);
-  }
-  std::vector<factors::Exposures> model;
-  for (std::size_t line = 1; line < lines.size(); ++line) {
-    if (trimmed(lines[line]).empty()) continue;
-    try {
-      model.push_back(read_row(cells_of(lines[line], ","), headings));
-    } catch (const Error& error) {
-      throw Error("{}, line {}: {}", path, line + 1, error.what());
-    }
-  }
+  std::string text = read_saved_text(path);
+  if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
+  std::erase(text, '\r');
+  const Row lines = rows_of(text);
+  std::string where = path;
   try {
-    return factors::from_exposures(std::move(model));
+    Cells headings = read_headings(lines.front());
+    std::vector<factors::Exposures> model;
+    for (std::size_t line = 1; line < lines.size(); ++line) {
+      if (trimmed(lines[line]).empty()) continue;
+      where = fmt::format("{}, line {}", path, line + 1);
+      model.push_back(read_row(cells_of(lines[line], ","), headings));
+    }
+    where = path;
+    wire::FactorTable table = factors::from_exposures(std::move(model));
+    std::erase(headings, "symbol");
+    const bool is_weighted = std::erase(headings, "volatility") > 0;
+    fmt::print(stderr, "read the factors {}, {} a volatility\n", fmt::join(headings, ", "),
+               is_weighted ? "and" : "without");
+    return table;
   } catch (const Error& error) {
-    throw Error("{}: {}", path, error.what());
+    throw Error("{}: {}", where, error.what());
   }
+}
+
+void require_match(const wire::FactorTable& table, std::span<const std::string> market) {
+  const std::size_t matched = std::ranges::count_if(market, [&](const std::string& symbol) {
+    return std::ranges::binary_search(table.symbols(), symbol);
+  });
+  if (market.empty()) return;
+  const std::string count =
+      fmt::format("the table has {} of the market's {} symbols", matched, market.size());
+  if (matched < factors::movers_needed(table.factors())) {
+    throw Error("{}, and needs {}; its symbols are like \"{}\", and the market's like \"{}\"",
+                count, factors::movers_needed(table.factors()), table.symbols(0), market.front());
+  }
+  fmt::print(stderr, "{}\n", count);
 }
 
 }  // namespace comove::cli

@@ -113,11 +113,13 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
   selection.to = to;
   selection.on_market = std::move(on_market);
   if (threshold_) selection.threshold_e4 = wire::parse_fraction("--threshold", *threshold_);
-  if (!factors_file_.empty())
-    selection.factors = read_factors_file(factors_file_).SerializeAsString();
+  std::optional<wire::FactorTable> table;
+  if (!factors_file_.empty()) table = read_factors_file(factors_file_);
+  if (table) selection.factors = table->SerializeAsString();
   if (selection.residual && selection.factors.empty()) selection.recalls_past = true;
   if (!cluster_.empty()) {
     const Cluster cluster = load_cluster(cluster_);
+    if (table) require_match(*table, market_of(cluster));
     if (has_list()) selection.symbols = list(market_of(cluster));
     return read_windows(cluster, returns, selection, each);
   }
@@ -130,6 +132,7 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
   options.takes_splits = true;
   fit_to(options, settings);
   const auto quotes = open_quote_file(file_, options);
+  if (table && !options.in_order) require_match(*table, quotes->all_symbols());
   if (has_list()) selection.symbols = list(quotes->all_symbols());
   const auto report = [&] { fmt::print(stderr, "{}", to_string(quotes->report())); };
   if (!read_options_.in_order) report();

@@ -204,6 +204,22 @@ def test_a_firms_own_table_applies_until_it_is_dropped(tmp_path: Path, market: P
             assert status == 400 and "residual view" in str(answer)
 
 
+def test_a_rule_is_interrupted_if_the_table_lacks_the_market(tmp_path: Path, market: Path) -> None:
+    other = tmp_path / "other.csv"
+    exposures().rename(str.lower).to_csv(other)
+    with LocalCluster(tmp_path / "data", *FLAGS) as cluster:
+        cluster.run("factors", "load", other)
+        cluster.run("views", "list")
+        rule = {"when": "crowd", "size": 5, "view": "unwinds"}
+        assert ask(cluster, "PUT", "/v1/rules/crowds", rule)[0] == 201
+        cluster.run("feed", market)
+        last = get(cluster, f"/v1/results/{LAST}?view=unwinds")
+        assert "too few of the instruments" in last["notice"] and "factors_from" not in last
+        wait_for(lambda: "no factors" in json.dumps(get(cluster, "/v1/alerts")))
+        refused = cluster.run("factors", "load", other, check=False)
+        assert refused.returncode != 0 and "has 0 of the market's" in refused.stderr
+
+
 @pytest.mark.parametrize("text, reason", [
     ("", "must start with a heading"),
     ("symbol,volatility\nA,1\n", "1 to 100 factors"),
@@ -211,6 +227,11 @@ def test_a_firms_own_table_applies_until_it_is_dropped(tmp_path: Path, market: P
     ("symbol,market\nA,1\nB,nan\n", "line 3: market is \"nan\""),
     ("symbol,market\nA,1,2\n", "line 2: it has 3 cells"),
     ("symbol,volatility,market\nA,0,1\n", "volatility must be above 0"),
+    (",symbol,market\n0,A,1\n", 'the column "" does not look like a factor'),
+    ("symbol,market,Specific Risk\nA,1,1\n", '"specific risk" does not look like'),
+    ("symbol,weight,gain,loading_1\nA,1,1,1\n", '"weight" does not look like'),
+    ("\ufeffTicker,market\r\n" + "".join(f"{name} US,1\r\n" for name in SYMBOLS),
+     "has 0 of the market's 100 symbols"),
     ("symbol,market\nA,1\nA,2\n", "A comes twice"),
     ("symbol,market\n" + "".join(f"{name},0\n" for name in SYMBOLS), "every exposure is 0"),
 ])

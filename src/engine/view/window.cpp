@@ -7,6 +7,7 @@
 #include <array>
 #include <ranges>
 
+#include "view/coverage.hpp"
 #include "view/vectorised.hpp"
 #include "wire/settings.hpp"
 
@@ -120,9 +121,11 @@ std::uint64_t Window::clamped() const {
 std::string Window::notice(std::string more) const {
   std::vector<std::string> parts{wire::crowding_notice(*step_), standstill_notice(),
                                  std::move(more)};
-  if (view().residual() && step_->factors_from() == 0) {
-    parts.emplace_back(
-        "there are no factors yet: they are fitted from an earlier day's prices, or can be loaded");
+  if (lacks_factors(*this)) {
+    parts.emplace_back(step_->factors_from() != 0
+                           ? "the table of factors has too few of the instruments that are moving"
+                           : "there are no factors yet: they are fitted from an earlier day's "
+                             "prices, or can be loaded");
   }
   if (gaps_left_out_ > 0) {
     parts.push_back(

@@ -137,6 +137,9 @@ bool Evaluation::check_all(View& view, const Rules::OfView& rules,
       stop(subject, rights.obstacle);
     } else if (is_window_too_short(subject.rule.terms, result, history.get())) {
       stop(subject, "window too short");
+    } else if (result.residual() && result.factors_from() == 0 &&
+               subject.rule.terms.when() != wire::Rule::PNL) {
+      stop(subject, "no factors");
     } else {
       if (missed > subject.covered()) interrupt(subject, "skipped");
       const std::string_view obstacle = check(subject, rights, arrival);
