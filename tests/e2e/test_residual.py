@@ -13,6 +13,7 @@ from reference.residuals import ResidualWindow, Table
 
 from support import LocalCluster, comove, json_lines, wait_for
 from support.made_market import names_of, write_quotes
+from support.small_market import ENERGY, start_feed
 
 NAMES, SECTORS, DAYS, MINUTES = 100, 4, 3, 130
 OPEN = 1_700_000_040
@@ -204,20 +205,30 @@ def test_a_firms_own_table_applies_until_it_is_dropped(tmp_path: Path, market: P
             assert status == 400 and "residual view" in str(answer)
 
 
-def test_a_rule_is_interrupted_if_the_table_lacks_the_market(tmp_path: Path, market: Path) -> None:
-    other = tmp_path / "other.csv"
-    exposures().rename(str.lower).to_csv(other)
-    with LocalCluster(tmp_path / "data", *FLAGS) as cluster:
-        cluster.run("factors", "load", other)
+def test_a_live_rule_is_interrupted_until_a_table_has_the_market(tmp_path: Path) -> None:
+    def alerts(**fields: str) -> list[dict]:
+        found = get(cluster, "/v1/alerts")["alerts"]
+        return [alert for alert in found if fields.items() <= alert.items()]
+
+    right, wrong = tmp_path / "right.csv", tmp_path / "wrong.csv"
+    right.write_text("symbol,market\n" + "".join(f"{name},1\n" for name in SYMBOLS + ENERGY))
+    wrong.write_text(right.read_text().lower())
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--view", "unwinds,residual") as cluster:
+        cluster.run("factors", "load", wrong)
         cluster.run("views", "list")
         rule = {"when": "crowd", "size": 5, "view": "unwinds"}
         assert ask(cluster, "PUT", "/v1/rules/crowds", rule)[0] == 201
-        cluster.run("feed", market)
-        last = get(cluster, f"/v1/results/{LAST}?view=unwinds")
-        assert "too few of the instruments" in last["notice"] and "factors_from" not in last
-        wait_for(lambda: "no factors" in json.dumps(get(cluster, "/v1/alerts")))
-        refused = cluster.run("factors", "load", other, check=False)
-        assert refused.returncode != 0 and "has 0 of the market's" in refused.stderr
+        start_feed(cluster, [ENERGY], history_s=30, loners=SYMBOLS)
+        wait_for(lambda: alerts(reason="no factors"))
+        result = wait_for(lambda: cluster.latest("unwinds"))
+        assert "too few of the instruments" in result["notice"] and "factors_from" not in result
+        refused = cluster.run("factors", "load", wrong, check=False)
+        assert refused.returncode != 0 and "has 0 of the market's 106" in refused.stderr
+
+        after = int(cluster.run("factors", "load", right).stdout.split()[-1])
+        (alert, *_) = wait_for(lambda: alerts(kind="crowd"), 120)
+        assert len({*alert["members"]} & {*ENERGY}) >= 5
+        assert wait_for(lambda: cluster.latest("unwinds"))["factors_from"] == after + 1
 
 
 @pytest.mark.parametrize("text, reason", [
