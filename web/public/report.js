@@ -14,6 +14,8 @@ import { restoreZone } from "./ui/time-controls.js";
 /** @import { Cluster } from "./data/types.js" */
 
 const TYPING_PAUSE_MS = 300;
+const RETRY_MS = 2000;
+const UNAVAILABLE = 503;
 
 const day = /** @type {HTMLInputElement} */ (byId("day"));
 const view = /** @type {HTMLSelectElement} */ (byId("view"));
@@ -43,6 +45,8 @@ async function complaining(work) {
   try {
     await work();
   } catch (error) {
+    // A publisher may still be adding up the day.
+    if (work === load && isRefusal(error, UNAVAILABLE)) setTimeout(() => loading.soon(), RETRY_MS);
     const isSignedOut = isRefusal(error, SIGNED_OUT);
     const problem = isSignedOut ? "Sign in on the screen first" : `That failed: ${reasonOf(error)}`;
     setText(byId("problem"), `${problem}.`);
