@@ -2,6 +2,7 @@
 
 import random
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -133,6 +134,17 @@ def test_a_pipe_is_followed_past_what_is_refused(cluster):
     assert (held(cluster, "a"), held(cluster, "Credit-EU")) == ({"XOM": 2}, {"OLD": 1, "A,B": -2})
 
 
+def test_a_stream_under_other_headings_is_refused(cluster, tmp_path):
+    put(cluster, "a")
+    file = tmp_path / "trades.csv"
+    file.write_text("book,symbol,quantity\na,XOM,100\n")
+    assert "line 1" in cluster.run("books", "follow", file, "--to-end", check=False).stderr
+    assert held(cluster, "a") == {"OLD": 1}
+    file.write_text("Book,Ticker,Market Value\na,XOM,100\n")
+    cluster.run("books", "follow", file, "--to-end")
+    assert held(cluster, "a") == {"OLD": 1, "XOM": 100}
+
+
 def test_a_file_is_followed_as_it_grows_and_starts_anew(cluster, tmp_path):
     put(cluster, "a")
     file = tmp_path / "trades.csv"
@@ -146,11 +158,32 @@ def test_a_file_is_followed_as_it_grows_and_starts_anew(cluster, tmp_path):
             with file.open("a") as more:
                 more.write("25\n")
             assert confirmed() == {"a": {"CVX": 125}}
-            file.write_text("a,JPM,3\n")
+            file.write_text("a,JPM,3\n" + "\n" * 5000)
             assert confirmed() == {"a": {"JPM": 3}}
-            file.rename(tmp_path / "old.csv")
+            with file.open("r+") as same:
+                same.write("a,JPM,2")
+            assert confirmed() == {"a": {"JPM": 2}}
+            old = file.rename(tmp_path / "old.csv")
+            file.touch()
+            time.sleep(0.2)
+            with old.open("a") as more:
+                more.write("a,JPM,1\n")
+            assert confirmed() == {"a": {"JPM": 1}}
             file.write_text("a,JPM,4\n")
             assert confirmed() == {"a": {"JPM": 4}}
         finally:
             following.kill()
     assert held(cluster, "a") == {"OLD": 1, "XOM": 19_999, "CVX": 125, "JPM": 4}
+
+
+def test_plain_lines_load_many_books_or_none(cluster, tmp_path):
+    file = tmp_path / "books.csv"
+    lines = "".join(f"many-{number % 100},S{number},{number + 1}\n" for number in range(1000))
+    for bad, words in (("many-3,S3,1\n", "S3 twice"), ("many-3,X,nan\n", "line 1001"),
+                       ("many-3,X,1", "cut short")):
+        file.write_text(lines + bad)
+        assert words in cluster.run("books", "load", "--plain", file, check=False).stderr
+    assert ask(cluster, "GET", "/v1/books/many-3")[0] == 404
+    file.write_text(lines)
+    assert len(json_lines(cluster.run("books", "load", "--plain", file, "--json").stdout)) == 100
+    assert held(cluster, "many-3") == {f"S{number}": number + 1 for number in range(3, 1000, 100)}

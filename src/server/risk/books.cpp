@@ -48,7 +48,8 @@ void Books::add_batch(const wire::CatalogEntry& entry) {
     book.traded_bytes += bytes_of(own.positions());
     if (book.traded_bytes > kBusyBytes) busy_.insert(own.book());
   }
-  batches_[entry.revision()] = {entry.key(), entry.value().size(), env_.now(), trades};
+  batches_[entry.revision()] = {entry.key(), entry.value().size(), to_time(entry.written_ns()),
+                                trades};
   batch_revisions_[entry.key()] = entry.revision();
   batches_bytes_ += entry.value().size();
 }

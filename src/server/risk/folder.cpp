@@ -19,20 +19,20 @@ constexpr std::size_t kMostLookedAt = 4096;
 
 }  // namespace
 
-Folder::Folder(Env& env, CatalogClient& catalog, Books& books, Duties duties)
-    : env_(env),
-      catalog_(catalog),
+Folder::Folder(Env& env, CatalogClient& catalog, Books& books, const Checkers& checkers)
+    : catalog_(catalog),
       books_(books),
-      duties_(std::move(duties)),
+      checkers_(checkers),
       timer_(env.every(kPeriod, [this] { work(); })) {}
 
 void Folder::work() {
-  if (committing_) return;
+  const ShardSet share = checkers_.share();
+  if (committing_ || share.none()) return;
   wire::CatalogChange change;
   std::set<HeadPtr> seen;
   std::vector<HeadPtr> due;
   const auto note = [&](const HeadPtr& head) {
-    if (duties_.folds(head->id()) && seen.insert(head).second) due.push_back(head);
+    if (share[shard_of(head->id())] && seen.insert(head).second) due.push_back(head);
   };
   for (const std::string& id : books_.busy()) {
     if (books_.traded_bytes(id) > Books::kBusyBytes) note(books_.head_of(id));
@@ -41,8 +41,8 @@ void Folder::work() {
   std::size_t batches = books_.batches().size();
   std::size_t looked_at = 0;
   for (const auto& [revision, batch] : books_.batches()) {
-    const bool is_kept =
-        bytes <= kKeptBytes && batches <= kKeptBatches && env_.now() < batch.taken_at + kKeptTime;
+    const bool is_kept = bytes <= kKeptBytes && batches <= kKeptBatches &&
+                         checkers_.now() < batch.written_at + kKeptTime;
     if (is_kept || due.size() >= kMostBooks || looked_at >= kMostLookedAt) break;
     bool is_folded = true;
     for (const wire::Trades::OfBook& own : batch.trades->books()) {
@@ -51,8 +51,8 @@ void Folder::work() {
       is_folded = false;
       note(head);
     }
-    if (is_folded && duties_.removes()) add_write(change, batch.key, nullptr);
-    looked_at += is_folded && !duties_.removes() ? 0 : batch.trades->books_size();
+    if (is_folded && share[0]) add_write(change, batch.key, nullptr);
+    looked_at += is_folded && !share[0] ? 0 : batch.trades->books_size();
     bytes -= batch.bytes;
     --batches;
   }
