@@ -9,15 +9,16 @@ import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
-from support import LocalCluster, wait_for
-from support.api import ask, get
-from support.small_market import start_feed
+from support import LocalCluster, wait_for  # type: ignore[import]
+from support.api import ask, get  # type: ignore[import]
+from support.small_market import start_feed  # type: ignore[import]
 
 MEMBERS = [f"S{number:03}" for number in range(200)]
 
 
-def show(what: str, work: Callable[[], object], runs: int = 7) -> None:
+def show(what: str, work: Callable[[], Any], runs: int = 7) -> None:
     times = []
     for _ in range(runs):
         start = time.perf_counter()
@@ -50,8 +51,8 @@ def measure(cluster: LocalCluster) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--books", type=int, default=2000)
-    parser.add_argument("--rules", type=int, default=30)
+    parser.add_argument("--books", type=int, default=8000)
+    parser.add_argument("--rules", type=int, default=8)
     options = parser.parse_args()
     flags = ["--searchers", 1, "--window", 60, "--min-moves", 5]
     with tempfile.TemporaryDirectory() as folder, LocalCluster(folder, *flags) as cluster:
