@@ -9,6 +9,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 from support import LocalCluster, wait_for  # type: ignore[import]
@@ -30,9 +31,12 @@ def show(what: str, work: Callable[[], Any], runs: int = 7) -> None:
 def fill(cluster: LocalCluster, books: int, rules: int) -> None:
     start_feed(cluster, groups=[MEMBERS], history_s=80, seconds=400)
     wait_for(lambda: (result := cluster.latest()) and not result["late"])
+
+    def put_book(number: int) -> None:
+        ask(cluster, "PUT", f"/v1/books/b{number}", {"positions": {"S000": 1}})
+
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(lambda n: ask(cluster, "PUT", f"/v1/books/b{n}", {"positions": {"S000": 1}}),
-                      range(books)))
+        list(pool.map(put_book, range(books)))
     for number in range(rules):
         ask(cluster, "PUT", f"/v1/rules/r{number}", {"when": "share", "above": 0.5})
     wait_for(lambda: get(cluster, "/v1/inbox?kind=share&limit=1")["count"] >= books * rules)
@@ -41,12 +45,12 @@ def fill(cluster: LocalCluster, books: int, rules: int) -> None:
 def measure(cluster: LocalCluster) -> None:
     for path in ("inbox?state=open&grouped=true&limit=5", "inbox?limit=50", "inbox?book=b1",
                  "inbox?lasts=true&limit=50", "inbox?limit=5000", "alerts?limit=1", "report"):
-        show(f"GET /v1/{path}", lambda: cluster.get(f"/v1/{path}"))
+        show(f"GET /v1/{path}", partial(cluster.get, f"/v1/{path}"))
     ids = iter(alert["id"] for alert in get(cluster, "/v1/inbox")["alerts"])
     show("PATCH of one", lambda: ask(cluster, "PATCH", "/v1/inbox",
                                      {"state": "acknowledged", "ids": [next(ids)]}))
     for command in "alerts list", "alerts acknowledge --all", "report --csv":
-        show(f"comove {command}", lambda: cluster.run(*command.split()))
+        show(f"comove {command}", partial(cluster.run, *command.split()))
 
 
 def main() -> None:

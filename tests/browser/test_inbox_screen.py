@@ -32,7 +32,7 @@ def running(tmp_path_factory):
         wait_for(lambda: (result := cluster.latest()) and not result["late"])
         for name in BOOKS:
             put(cluster, f"books/{name}", {"positions": {MARKUP: 1234567.89, "XOM": -1000}})
-            put(cluster, f"rules/{name}", {"when": "share", "book": name, "above": 0.5})
+        put(cluster, "rules/all", {"when": "share", "above": 0.5})
         wait_for(lambda: books_in(cluster, "open") == set(BOOKS))
         yield cluster
 

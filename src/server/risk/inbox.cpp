@@ -71,35 +71,51 @@ class Bursts {
   absl::flat_hash_map<std::pair<int, std::string_view>, Open> open_;
 };
 
-}  // namespace
-
-Inbox::Inbox(const AlertLog::Alerts& own, const wire::InboxMarks& marks, const Catalog& catalog,
-             UnixNanos now)
-    : catalog_(catalog), now_s_(now.time_since_epoch() / 1s) {
-  gather(own);
-  apply(marks);
-}
-
-void Inbox::gather(const AlertLog::Alerts& own) {
+std::vector<Inbox::Item> gather(const AlertLog::Alerts& own) {
   Ends ends;
   Bursts bursts;
-  items_.reserve(own.size());
-  for (const wire::Alert* alert : own) {
-    if (is_an_end(*alert)) {
-      ends.end(*alert, items_);
+  std::vector<Inbox::Item> items;
+  items.reserve(own.size());
+  for (std::size_t place = 0; place < own.size(); ++place) {
+    const wire::Alert& alert = *own[place];
+    if (is_an_end(alert)) {
+      ends.end(alert, items);
       continue;
     }
-    if (has_an_end(*alert)) ends.note(*alert, items_.size());
-    items_.push_back({alert, bursts.place(*alert)});
+    if (has_an_end(alert)) ends.note(alert, items.size());
+    items.push_back({&alert, place, alert.id(), alert.version(), bursts.place(alert)});
   }
+  return items;
+}
+
+}  // namespace
+
+std::vector<Inbox::Item> Inbox::Memo::items_of(const AlertLog::Alerts& own) {
+  constexpr std::size_t kFewestAlerts = 4096;
+  constexpr std::size_t kMostInboxes = 16;
+  if (own.size() < kFewestAlerts) return gather(own);
+  if (known_.size() >= kMostInboxes && !known_.contains(own.front()->id())) known_.clear();
+  Known& known = known_[own.front()->id()];
+  if (const std::pair now{own.back()->id(), own.size()}; known.last_and_count != now) {
+    known = {now, gather(own)};
+  }
+  // The alerts may have moved since.
+  for (Item& item : known.items) item.alert = own[item.place];
+  return known.items;
+}
+
+Inbox::Inbox(const AlertLog::Alerts& own, Memo& memo, const wire::InboxMarks& marks,
+             const Catalog& catalog, UnixNanos now)
+    : catalog_(catalog), now_s_(now.time_since_epoch() / 1s), items_(memo.items_of(own)) {
+  apply(marks);
 }
 
 void Inbox::apply(const wire::InboxMarks& marks) {
   auto run = marks.runs().begin();
   for (Item& item : items_) {
-    while (run != marks.runs().end() && run->last() < item.alert->id()) ++run;
+    while (run != marks.runs().end() && run->last() < item.id) ++run;
     if (run == marks.runs().end()) return;
-    if (item.alert->id() < run->first()) continue;
+    if (item.id < run->first()) continue;
     if (run->snoozed_until() == 0) {
       item.state = State::kAcknowledged;
     } else if (run->snoozed_until() > now_s_) {
@@ -115,16 +131,14 @@ bool Inbox::lasts(const Item& item) const {
 
 bool Inbox::passes(const Item& item, const Filter& filter) const {
   const wire::Alert& alert = *item.alert;
-  const auto fits = [](const std::string& wanted, const std::string& own) {
-    return wanted.empty() || wanted == own;
-  };
   return (filter.states.empty() || filter.states.contains(item.state)) &&
+         filter.from <= item.version && item.version <= filter.to && item.id <= filter.through &&
          (filter.kinds.empty() || filter.kinds.contains(alert.kind())) &&
-         fits(filter.rule, alert.rule()) && fits(filter.book, alert.book()) &&
-         fits(filter.view, alert.view()) && filter.from <= alert.version() &&
-         alert.version() <= filter.to && alert.id() <= filter.through &&
+         (filter.rule.empty() || filter.rule == alert.rule()) &&
+         (filter.book.empty() || filter.book == alert.book()) &&
+         (filter.view.empty() || filter.view == alert.view()) &&
          filter.burst.value_or(item.burst) == item.burst &&
-         (!filter.ids || filter.ids->contains(alert.id())) &&
+         (!filter.ids || filter.ids->contains(item.id)) &&
          (!filter.lasts || *filter.lasts == lasts(item));
 }
 
@@ -173,10 +187,10 @@ wire::InboxMarks Inbox::marks() const {
     }
     if (run == nullptr || run->snoozed_until() != item.snoozed_until) {
       run = marks.add_runs();
-      run->set_first(item.alert->id());
+      run->set_first(item.id);
       run->set_snoozed_until(item.snoozed_until);
     }
-    run->set_last(item.alert->id());
+    run->set_last(item.id);
   }
   return marks;
 }

@@ -2,10 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog.hpp"
@@ -25,6 +27,10 @@ class Inbox {
 
   struct Item {
     const wire::Alert* alert = nullptr;
+    /// Its place among all the owner's. It has these two again, as most filters need no more.
+    std::size_t place = 0;
+    std::uint64_t id = 0;
+    std::int64_t version = 0;
     /// The id of its burst's first alert.
     std::uint64_t burst = 0;
     /// The first version at which it no longer held, or 0.
@@ -54,9 +60,24 @@ class Inbox {
   /// Those items of one burst that have passed a filter, newest first.
   using Burst = std::vector<const Item*>;
 
+  /// The ends and bursts of large inboxes, which screens ask for far more often than they change.
+  class Memo {
+   public:
+    /// Oldest first, and all open.
+    std::vector<Item> items_of(const AlertLog::Alerts& own);
+
+   private:
+    struct Known {
+      std::pair<std::uint64_t, std::size_t> last_and_count;
+      std::vector<Item> items;
+    };
+    /// By the id of the first alert, which is no other owner's.
+    std::map<std::uint64_t, Known> known_;
+  };
+
   /// `own` are all the owner's. They and the catalog outlive this.
-  Inbox(const AlertLog::Alerts& own, const wire::InboxMarks& marks, const Catalog& catalog,
-        UnixNanos now);
+  Inbox(const AlertLog::Alerts& own, Memo& memo, const wire::InboxMarks& marks,
+        const Catalog& catalog, UnixNanos now);
 
   /// Newest first.
   std::vector<const Item*> select(const Filter& filter) const;
@@ -73,7 +94,6 @@ class Inbox {
 
  private:
   bool passes(const Item& item, const Filter& filter) const;
-  void gather(const AlertLog::Alerts& own);
   void apply(const wire::InboxMarks& marks);
 
   const Catalog& catalog_;

@@ -30,7 +30,7 @@ class AnInbox : public testing::Test {
   }
 
   Inbox inbox(std::int64_t second = 0) const {
-    return {own_, marks_, catalog_, to_version(kNoon + second)};
+    return {own_, memo_, marks_, catalog_, to_version(kNoon + second)};
   }
 
   /// Oldest first.
@@ -53,6 +53,7 @@ class AnInbox : public testing::Test {
   std::deque<Alert> alerts_;
   AlertLog::Alerts own_;
   wire::InboxMarks marks_;
+  mutable Inbox::Memo memo_;
 };
 
 TEST_F(AnInbox, GivesEachBreachItsOwnEnd) {
@@ -88,6 +89,19 @@ TEST_F(AnInbox, GroupsAlertsOfOneKindUntilAPauseOrAnHour) {
   std::vector<std::size_t> sizes;
   for (const auto& burst : Inbox::bursts_of(now.select({}))) sizes.push_back(burst.size());
   EXPECT_THAT(sizes, ElementsAre(1, 1, 7, 1));
+}
+
+TEST_F(AnInbox, ThatIsLargeFollowsItsAlertsAsTheyMoveEndAndAreDropped) {
+  for (int second = 0; second < 5000; ++second) add(Alert::PNL, second);
+  mark({.through = 10}, State::kAcknowledged);
+  Alert moved = alerts_.front();
+  own_.front() = &moved;
+  EXPECT_EQ(all(&Inbox::Item::alert).front(), &moved);
+  add(Alert::ENDED, 6000).set_since(kNoon + 1);
+  EXPECT_EQ(all(&Inbox::Item::ended)[1], kNoon + 6000);
+  own_.erase(own_.begin());
+  EXPECT_EQ(all(&Inbox::Item::ended)[0], kNoon + 6000);
+  EXPECT_EQ(inbox().open(), 4999);
 }
 
 TEST_F(AnInbox, OpensASnoozedAlertAgainAndNeverMarksALaterOne) {

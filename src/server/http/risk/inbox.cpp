@@ -1,6 +1,8 @@
 // The part of RiskApi that is about alerts: their stream, and the inbox.
 #include "risk/inbox.hpp"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <array>
 #include <limits>
@@ -108,7 +110,7 @@ Marking marking_in(std::string_view text, UnixNanos now, Inbox::Filter& filter) 
 }
 
 json::object describe_burst(const Inbox::Burst& burst) {
-  std::set<std::string_view> books;
+  absl::flat_hash_set<std::string_view> books;
   std::size_t open = 0;
   for (const Inbox::Item* item : burst) {
     if (!item->alert->book().empty()) books.insert(item->alert->book());
@@ -143,9 +145,9 @@ json::object describe_page(const Inbox& inbox, const Inbox::Filter& filter, cons
   json::array alerts;
   std::size_t bytes = 0;
   for (std::size_t row = 0; row < rows.size(); ++row) {
-    if (rows[row]->alert->id() >= paging.before) continue;
+    if (rows[row]->id >= paging.before) continue;
     if (alerts.size() == paging.limit || bytes > kMostBytes) {
-      fields["next"] = rows[row - 1]->alert->id();
+      fields["next"] = rows[row - 1]->id;
       break;
     }
     const wire::Alert whole = log.whole(*rows[row]->alert);
@@ -225,8 +227,8 @@ void RiskApi::handle_inbox(const Request& request, const Target& target, const A
     if (!filter.view.empty() && !wire::find_view(service_.market().settings(), filter.view)) {
       filter.view = id_meant(call.who, filter.view);
     }
-    Inbox inbox(*own, risk::value_in<wire::InboxMarks>(catalog().find(call.key)), catalog(),
-                env_.wall_clock());
+    Inbox inbox(*own, inbox_memo_, risk::value_in<wire::InboxMarks>(catalog().find(call.key)),
+                catalog(), env_.wall_clock());
     if (marking) return mark(inbox, filter, *marking, call.key);
     json::object fields = describe_page(inbox, filter, paging, log);
     fields["last"] = own->empty() ? 0 : own->back()->id();

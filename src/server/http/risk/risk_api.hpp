@@ -8,6 +8,7 @@
 #include "history/history.hpp"
 #include "http/jobs.hpp"
 #include "http/routes.hpp"
+#include "risk/inbox.hpp"
 #include "risk/json.hpp"
 #include "risk/service.hpp"
 #include "risk/trades_body.hpp"
@@ -91,6 +92,7 @@ class RiskApi {
   users::Registry& registry_;
   history::History& history_;
   risk::Service service_;
+  risk::Inbox::Memo inbox_memo_;
   Jobs jobs_;
 };
 
