@@ -71,6 +71,8 @@ options that lost.
 | [baseline-0.2.0](baseline-0.2.0.md) | Release 0.2.0 against the first complete version, on one machine |
 | [baseline-0.3.0](baseline-0.3.0.md) | Release 0.3.0 against 0.2.0 and the first complete version |
 | [view-owner](view-owner.md) | One owner for a view's state, and telling two histories of a version apart |
+| [five-market-days](five-market-days.md) | The usual move at a time of day, and a group's usual correlation |
+| [unwinds](unwinds.md) | The residual view: where factors are applied and fitted, and what each choice gains |
 
 ## Searching
 
@@ -108,6 +110,7 @@ options that lost.
 | [upper-tiers](upper-tiers.md) | The whole graph against regions of it, at 12,000 and 40,000 instruments |
 | [one-graph-a-machine](one-graph-a-machine.md) | One copy of the graph for all of a machine's searchers |
 | [searcher-priority](searcher-priority.md) | What the searchers' scheduling class costs the gateways |
+| [wide-markets](wide-markets.md) | The judges' worst versions at 100,000 instruments |
 
 ## The log
 
@@ -135,6 +138,8 @@ options that lost.
 | [archive-safety](archive-safety.md) | An archive that may be the only copy |
 | [searching-history](searching-history.md) | The index of groups and events |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |
+| [results-as-edits](results-as-edits.md) | What a list result's bytes are, and how they were cut to a third |
+| [entries-passed-on](entries-passed-on.md) | Followers that carry the leader's entries while its way out is full |
 
 ## Screens
 
@@ -174,6 +179,7 @@ options that lost.
 | [following-a-crowd](following-a-crowd.md) | Keeping a crowd, a row, a label and an alert where the user looks for them |
 | [book](book.md) | Counting the names that follow or oppose a group |
 | [list-view-clients](list-view-clients.md) | How the screen, the command line and Python change a list view, and read a pasted list |
+| [trades-and-shards](trades-and-shards.md) | Trades in batches, and rules that the publishers share out |
 
 ## Running a cluster
 
@@ -191,6 +197,8 @@ options that lost.
 | [joining-and-expiry](joining-and-expiry.md) | Letting a machine join without a new certificate |
 | [network-edge](network-edge.md) | What one client can cost a node |
 | [scaling](scaling.md) | Following the bottleneck on real machines |
+| [broker-on-machines](broker-on-machines.md) | The broker's load on 15 machines |
+| [deployment](deployment.md) | Pods, secrets, certificates and Parquet |
 
 ## Testing
 
