@@ -24,6 +24,7 @@ struct Options {
   MarketFlags market{.profile = "stress", .crashes = true};
   int versions = 10;
   bool leaves = true;
+  bool prepares = true;
   unsigned threads = 1;
 };
 
@@ -37,7 +38,7 @@ class Front {
  public:
   explicit Front(Crew& crew) : round_(1, drafter_, crew) {}
 
-  void play(int number, const WindowPtr& window) {
+  void play(int number, const WindowPtr& window, bool prepares) {
     const Work work = early_work({}, window->instruments());
     flush_caches();
     double after_ms = 0;
@@ -47,8 +48,9 @@ class Front {
       });
     });
     double before_ms = 0;
-    const double busy_before_ms = processor_ms(
-        [&] { before_ms = time_ms([&] { round_.prepare(window, previous_, {}, work); }); });
+    const double busy_before_ms = processor_ms([&] {
+      if (prepares) before_ms = time_ms([&] { round_.prepare(window, previous_, {}, work); });
+    });
     const auto size = [](const wire::Group& group) { return wire::size_of(group); };
     fmt::print(
         "{:4} {:9}: {:6.1f} ms ({:5.0f} of processor), then {:6.1f} ({:5.0f}) preparing; {}\n",
@@ -77,7 +79,7 @@ void run(const Options& options) {
     tape.push(step);
     if (i < -kWarmUp || (i >= options.versions && i < length - 2 * kWarmUp)) continue;
     for (std::size_t view = 0; const WindowPtr& window : tape.windows())
-      fronts[view++].play(i, window);
+      fronts[view++].play(i, window, i < 0 || options.prepares);
   }
 }
 
@@ -91,6 +93,7 @@ int main(int argc, char** argv) try {
   app.add_option("--versions", options.versions, "How many after the crash");
   app.add_flag("!--stays", options.leaves, "End before the crash leaves the window");
   app.add_flag("!--calm", options.market.crashes, "Leave the crash out");
+  app.add_flag("!--behind", options.prepares, "Prepare nothing from the crash on");
   app.add_option("--threads", options.threads);
   app.add_flag_callback(
       "--avx2", [] { hwy::SetSupportedTargetsForTest(HWY_AVX2); }, "Use nothing better than AVX2");

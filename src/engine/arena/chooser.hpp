@@ -40,7 +40,7 @@ class Chooser {
         large_(limits.large, mix(seed + 1), crew),
         series_(crew),
         graph_(series_),
-        ranking_(series_, limits.large, mix(seed + 2), crew) {}
+        ranking_(series_, limits, mix(seed + 2), crew) {}
   /// Its parts borrow the series.
   Chooser(Chooser&&) = delete;
 

@@ -228,6 +228,11 @@ bool RingRanking::advance(Entry& entry) {
     if (is_whole && entry.is_maximal) return false;
     if (series_.is_closed())
       entry.found = extend_unprepared(series_, std::move(entry.found), free_);
+  } else if (series_.is_closed() && series_.slots() >= least_to_hurry_ && !entry.ring &&
+             !ranked_.empty() && !is_seed(entry)) {
+    entry.found = mend_unprepared(series_, free_part(std::exchange(entry.lead, {})));
+    if (!entry.found.empty())
+      entry.found = extend_unprepared(series_, std::move(entry.found), free_);
   } else if (!is_whole || (ranked_.empty() && !entry.was_searched_as_first)) {
     const Clique before = is_whole ? entry.found : Clique{};
     if (is_whole) entry.lead = before;

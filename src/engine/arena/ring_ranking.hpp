@@ -10,6 +10,7 @@
 
 #include "arena/contest.hpp"
 #include "arena/leads.hpp"
+#include "arena/limits.hpp"
 #include "groups/rules.hpp"
 
 namespace comove {
@@ -20,12 +21,15 @@ namespace comove {
 /// It does so twice for a version. Before the close it draws the rings and searches them at length.
 /// After it, it mends what it found with a short search, and makes each group maximal in the whole
 /// market. A ring is drawn when it is first needed, so whatever was not prepared is done then.
+/// In a wide market that could take longer than a step, and the judge would never catch up. So
+/// there a later group that has no ring at the close goes without.
 class RingRanking {
  public:
-  /// A lead of `most_members` or more gets no ring. The series and the crew are borrowed.
-  RingRanking(const KnownSeries& series, std::size_t most_members, std::uint64_t seed, Crew& crew)
+  /// A large lead gets no ring. The series and the crew are borrowed.
+  RingRanking(const KnownSeries& series, const ArenaLimits& limits, std::uint64_t seed, Crew& crew)
       : series_(series),
-        most_members_(most_members),
+        most_members_(limits.large),
+        least_to_hurry_(limits.least_to_hurry),
         random_(seed),
         contest_(series, random_()),
         crew_(crew) {}
@@ -106,6 +110,7 @@ class RingRanking {
 
   const KnownSeries& series_;
   std::size_t most_members_;
+  std::size_t least_to_hurry_;
   Random random_;
   Contest contest_;
   Crew& crew_;

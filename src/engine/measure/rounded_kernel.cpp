@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "measure/kernel.hpp"
 
@@ -34,11 +35,19 @@ constexpr std::size_t kLanes = hn::MaxLanes(kInts);
 constexpr std::size_t kRunPlaces = 64;
 constexpr float kLongestRun = 181;
 constexpr int kLargestInRun = 90;
-constexpr bool has_runs(std::size_t stride) { return HWY_TARGET == HWY_AVX2 && stride >= 128; }
+constexpr bool has_runs(std::size_t stride) {
+  return HWY_TARGET == HWY_AVX2 && (stride >= 128 || is_short(stride));
+}
+
+/// A short series is one run, and at this length no two of its products pass 16 bits.
+constexpr int kShortRun = 114;
+constexpr int largest_in_run(std::size_t stride) {
+  return is_short(stride) ? kShortRun : kLargestInRun;
+}
 
 /// Signed bytes are multiplied with unsigned ones, so a shelf's bytes are this much greater.
 constexpr int bias_for(std::size_t stride) {
-  return HWY_TARGET == HWY_AVX3_DL ? 128 : has_runs(stride) ? kLargestInRun : 0;
+  return HWY_TARGET == HWY_AVX3_DL ? 128 : has_runs(stride) ? largest_in_run(stride) : 0;
 }
 
 /// Adds to each lane of `sums` the four products of that lane's bytes in `row` and in `column`.
@@ -93,6 +102,8 @@ HWY_INLINE float sum_of(Floats values) { return hn::GetLane(hn::SumOfLanes(kFloa
 
 constexpr std::size_t kLast = kStops - 1;
 constexpr float kLargestByte = 127;
+/// The length of a coarse series that is short.
+constexpr float kShortLength = HWY_TARGET == HWY_AVX2 ? kShortRun : kLargestByte;
 /// The length of a fine series. No place passes 16 bits, and no sum of products 31.
 constexpr float kFineLength = 32'000;
 
@@ -143,45 +154,55 @@ HWY_INLINE Ints add_to_halves(Ints row, Ints column, Ints sums) {
   return sums;
 }
 
-/// As multiply(), from and to multiples of kPlacesAtOnce places, or to the rows' end. Inlined,
-/// `sums` would take the registers that the parts need.
-HWY_NOINLINE void multiply_runs(Patch& sums, const RoundedRows& rows, std::size_t row,
-                                const Columns& columns, std::size_t first, std::size_t end) {
-  constexpr std::size_t kRunPacks = kRunPlaces / 4;
+/// Sets `sums` to the products of the packs from `first` to `end`, which are within one run.
+HWY_INLINE void multiply_run(Patch& sums, const RoundedRows& rows, std::size_t row,
+                             const Columns& columns, std::size_t first, std::size_t end) {
   const hn::Repartition<std::int16_t, decltype(kInts)> halves;
   const auto added_before = [&](std::size_t pack, std::size_t v) HWY_ATTR {
     return hn::BitCast(halves,
                        hn::Load(kInts, &rows.run_offsets[(pack + 3) / 4][row + v * kLanes]));
   };
-  for (std::size_t t = first; t < end;) {
-    const std::size_t run_end = std::min(end, (t / kRunPacks + 1) * kRunPacks);
-    Patch parts;
 #pragma GCC unroll 8
-    for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
-      parts[i / kVectors][i % kVectors] =
-          hn::BitCast(kInts, added_before(t, i % kVectors) - added_before(run_end, i % kVectors));
-    }
-    for (const Line<std::int32_t>* packs = &rows.packs[t]; t < run_end; ++t, ++packs) {
-      const Ints factors[] = {hn::Load(kInts, &(*packs)[row]),
-                              hn::Load(kInts, &(*packs)[row + kLanes])};
+  for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
+    sums[i / kVectors][i % kVectors] =
+        hn::BitCast(kInts, added_before(first, i % kVectors) - added_before(end, i % kVectors));
+  }
+  const Line<std::int32_t>* packs = &rows.packs[first];
+  for (std::size_t t = first; t < end; ++t, ++packs) {
+    const Ints factors[] = {hn::Load(kInts, &(*packs)[row]),
+                            hn::Load(kInts, &(*packs)[row + kLanes])};
 #pragma GCC unroll 4
-      for (std::size_t c = 0; c < kColumns; ++c) {
-        std::int32_t pack = 0;
-        std::memcpy(&pack, columns[c] + 4 * t, sizeof pack);
-        parts[c][0] = add_to_halves(factors[0], hn::Set(kInts, pack), parts[c][0]);
-        parts[c][1] = add_to_halves(factors[1], hn::Set(kInts, pack), parts[c][1]);
-      }
+    for (std::size_t c = 0; c < kColumns; ++c) {
+      std::int32_t pack = 0;
+      std::memcpy(&pack, columns[c] + 4 * t, sizeof pack);
+      sums[c][0] = add_to_halves(factors[0], hn::Set(kInts, pack), sums[c][0]);
+      sums[c][1] = add_to_halves(factors[1], hn::Set(kInts, pack), sums[c][1]);
     }
+  }
 #pragma GCC unroll 8
-    for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
-      sums[i / kVectors][i % kVectors] +=
-          Ints{_mm256_madd_epi16(parts[i / kVectors][i % kVectors].raw, _mm256_set1_epi16(1))};
-    }
+  for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
+    Ints& sum = sums[i / kVectors][i % kVectors];
+    sum = Ints{_mm256_madd_epi16(sum.raw, _mm256_set1_epi16(1))};
   }
 }
 
-void find_run_offsets(RoundedRows& rows) {
-  const Ints biases = hn::Set(kInts, kLargestInRun * 0x0101'0101);
+/// As multiply(), from and to multiples of kPlacesAtOnce places, or to the rows' end. Inlined,
+/// `sums` would take the registers that the parts need.
+HWY_NOINLINE void multiply_runs(Patch& sums, const RoundedRows& rows, std::size_t row,
+                                const Columns& columns, std::size_t first, std::size_t end) {
+  constexpr std::size_t kRunPacks = kRunPlaces / 4;
+  for (std::size_t t = first; t < end;) {
+    const std::size_t run_end = std::min(end, (t / kRunPacks + 1) * kRunPacks);
+    Patch parts;
+    multiply_run(parts, rows, row, columns, std::exchange(t, run_end), run_end);
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < kColumns * kVectors; ++i)
+      sums[i / kVectors][i % kVectors] += parts[i / kVectors][i % kVectors];
+  }
+}
+
+void find_run_offsets(RoundedRows& rows, int bias) {
+  const Ints biases = hn::Set(kInts, bias * 0x0101'0101);
   rows.run_offsets.assign((rows.packs.size() + 3) / 4 + 1, {});
   for (std::size_t row = 0; row < kTile; row += kLanes) {
     Ints sums = hn::Zero(kInts);
@@ -193,7 +214,8 @@ void find_run_offsets(RoundedRows& rows) {
 }
 #else
 void multiply_runs(auto&&... /*unused*/) {}
-void find_run_offsets(RoundedRows& /*rows*/) {}
+void multiply_run(auto&&... /*unused*/) {}
+void find_run_offsets(RoundedRows& /*rows*/, int /*bias*/) {}
 #endif
 
 /// For a short shelf, whose sums can be compared as they are: lists the places of the columns that
@@ -204,8 +226,8 @@ std::span<const std::uint32_t> sift(const RoundedRows& rows, RoundedShelf shelf,
   Line<std::int32_t> starts{};
   for (std::size_t i = 0; i < kTile; ++i) starts[i] = -std::lround(rows.offsets[kLast][i]);
   const float doubt = std::ranges::max(rows.doubts[kLast]);
-  const auto bar = hn::Set(kFloats, low * kLargestByte * kLargestByte);
-  const auto weight = hn::Set(kFloats, doubt * kLargestByte * kLargestByte);
+  const auto bar = hn::Set(kFloats, low * kShortLength * kShortLength);
+  const auto weight = hn::Set(kFloats, doubt * kShortLength * kShortLength);
   const std::size_t packs = rows.packs.size();
   std::uint32_t* end = room;
   std::uint32_t first = 0;
@@ -216,10 +238,14 @@ std::span<const std::uint32_t> sift(const RoundedRows& rows, RoundedShelf shelf,
     for (std::size_t c = 0; c < kColumns; ++c) series[c] = shelf.of(columns[first + c]);
     for (std::size_t row = 0; row < kTile; row += kPatchRows) {
       Patch sums;
+      if constexpr (HWY_TARGET == HWY_AVX2) {
+        multiply_run(sums, rows, row, series, 0, packs);
+      } else {
 #pragma GCC unroll 16
-      for (std::size_t i = 0; i < kColumns * kVectors; ++i)
-        sums[i / kVectors][i % kVectors] = hn::Load(kInts, &starts[row + i % kVectors * kLanes]);
-      multiply<Grain::kCoarse>(sums, rows, row, series, 0, packs);
+        for (std::size_t i = 0; i < kColumns * kVectors; ++i)
+          sums[i / kVectors][i % kVectors] = hn::Load(kInts, &starts[row + i % kVectors * kLanes]);
+        multiply<Grain::kCoarse>(sums, rows, row, series, 0, packs);
+      }
 #pragma GCC unroll 16
       for (std::size_t i = 0; i < kColumns * kVectors; ++i) {
         const Ints next = sums[i / kVectors][i % kVectors];
@@ -410,7 +436,9 @@ RoundedTerms round_series(const float* returns, const Residual& fit, std::size_t
   const bool is_fine = grain == Grain::kFine;
   terms.scale =
       is_fine ? 1 / kFineLength : hn::GetLane(hn::MaxOfLanes(kFloats, sizes)) / kLargestByte;
-  if (!is_fine && has_runs(places)) {
+  if (!is_fine && is_short(places)) {
+    terms.scale *= kLargestByte / kShortLength;
+  } else if (!is_fine && has_runs(places)) {
     terms.scale = scale_for_runs({room, places}, terms.scale * kLargestByte);
   }
 
@@ -479,7 +507,7 @@ void pack_rows(RoundedShelf shelf, std::span<const Vertex> slots, RoundedRows& r
   for (std::size_t at = 0; at < rows.packs.size() * sizeof rows.packs[0]; at += hn::Lanes(bytes)) {
     hn::Store(hn::Load(bytes, all + at) - hn::Set(bytes, bias % 256), bytes, all + at);
   }
-  if (bias != 0 && has_runs(shelf.stride)) return find_run_offsets(rows);
+  if (bias != 0 && has_runs(shelf.stride)) return find_run_offsets(rows, bias_for(shelf.stride));
   const Ints biases = hn::Set(kInts, static_cast<std::int32_t>(bias));
   for (std::size_t row = 0; bias != 0 && row < kTile; row += kLanes) {
     Ints sums = hn::Zero(kInts);
@@ -495,16 +523,18 @@ std::size_t scan_rows(const RoundedRows& rows, RoundedShelf shelf, std::span<con
                       Rare rare, float bar, float slack, Find* finds) {
   const Scan scan(rows, shelf, rare == Rare::kAbove ? 1 : -1, bar, slack);
   if (shelf.grain == Grain::kFine) return scan.run<Grain::kFine>(columns, finds) - finds;
-  if (has_runs(shelf.stride)) return scan.run<Grain::kCoarse, true>(columns, finds) - finds;
-  if (rare != Rare::kAbove || !is_short(shelf.stride))
-    return scan.run<Grain::kCoarse>(columns, finds) - finds;
+  const auto run = [&](std::span<const Vertex> some) {
+    return has_runs(shelf.stride) ? scan.run<Grain::kCoarse, true>(some, finds)
+                                  : scan.run<Grain::kCoarse>(some, finds);
+  };
+  if (rare != Rare::kAbove || !is_short(shelf.stride)) return run(columns) - finds;
   thread_local std::vector<std::uint32_t> room;
   room.resize(std::max(room.size(), columns.size()));
   const std::span<const std::uint32_t> places =
       sift(rows, shelf, columns, bar - slack, room.data());
   std::vector<Vertex> sifted(places.size());
   std::ranges::transform(places, sifted.begin(), [&](std::uint32_t c) { return columns[c]; });
-  const std::span<Find> found(finds, scan.run<Grain::kCoarse>(sifted, finds));
+  const std::span<Find> found(finds, run(sifted));
   for (Find& find : found) find.column = places[find.column];
   return found.size();
 }

@@ -233,6 +233,20 @@ TEST(Chooser, CallsAShortListCompleteInAWideMarketOnlyOnceItHasForeseenAllPairs)
   EXPECT_TRUE(prepared.complete);
 }
 
+TEST(Chooser, MendsAWideMarketsLaterGroupsWithoutRingsIfNothingWasPrepared) {
+  wire::Settings settings = settings_for({}, 100, 5500);
+  settings.set_groups(3);
+  Market market(5, 900, settings);
+  market.groups = {range(0, 200), range(300, 150), range(600, 70)};
+  market.run(100);
+  // Each later one has lost some members, and has some strangers.
+  const Chooser::Hints hints{{range(0, 200), range(290, 140), range(610, 70)}};
+  const Chooser::Choice choice =
+      Chooser(1, Crew::alone(), {.least_to_hurry = 0}).choose(market.window(), hints, kWork);
+  EXPECT_EQ(choice.groups, market.groups);
+  EXPECT_LT(choice.searched, 250);
+}
+
 TEST_F(Choosing, DoesAtTheCloseWhatItWasStoppedFromPreparing) {
   market.run(1);
   chooser.choose(market.window(), hints, kWork);

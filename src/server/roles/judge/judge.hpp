@@ -50,7 +50,8 @@ class Judge : public Role, public FollowsNodes {
   void advance(const std::string& name);
   void advance_all();
   bool has_room() const;
-  Crew& crew_for(const Window& window, std::size_t view, std::size_t views);
+  bool owns(std::size_t view, std::size_t views) const;
+  Crew& cover_crew(const Window& window);
 
   Env& env_;
   const Cluster& cluster_;

@@ -32,6 +32,10 @@ namespace comove {
 /// History waits for its graphs, and the rear chooses its groups. If such a graph fails to come,
 /// the front goes on without it, but not ahead of a judge that does get graphs.
 ///
+/// In a very wide market one judge's cores cannot carry all the costly views. So the front *rests*
+/// from such a view if it is another judge's own, and if the last result was not this one's. It
+/// then prepares nothing, and chooses only a version whose result is late.
+///
 /// The front is idle whenever the rear is kDeciding, so versions are drafted in rising order.
 class JudgedView {
  public:
@@ -70,7 +74,7 @@ class JudgedView {
 
   /// Call advance() after any of these, and when a graph may have come. With another crew, the
   /// front starts afresh.
-  void take_window(WindowPtr window, Crew& crew);
+  void take_window(WindowPtr window, Crew& crew, bool is_own);
   /// Forgets the last window, if it is of that version, and all that was made from it.
   void take_back(Version version);
   void take_result(const wire::Result& result);
@@ -96,6 +100,7 @@ class JudgedView {
 
   void start_front();
   void advance_front();
+  bool rests() const;
   bool awaits_graph(const Open& open) const;
   bool has_waited(Instant until);
   void choose(const Open& open);
@@ -148,6 +153,11 @@ class JudgedView {
   /// The crew that it has, and the one that it is to have.
   Crew* crew_;
   Crew* next_crew_;
+  bool is_own_ = true;
+  /// The `chosen_at_ns` of its last draft.
+  std::int64_t drafted_at_ns_ = 0;
+  /// How long the last result took from its step, if another judge chose it.
+  std::optional<Duration> others_time_;
   /// The front may have seen a window of this version that was taken back, so it must start afresh.
   std::optional<Version> lost_;
   /// The result that it has prepared to follow, with the present leads.
