@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -20,7 +21,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kPause = 10ms;
 constexpr std::size_t kLongestLine = 4096;
-constexpr std::size_t kRememberedBytes = 64;
+constexpr std::size_t kFirstBytes = 1 << 20;
+constexpr std::size_t kLastBytes = 4096;
 /// A pipe that is never empty is left after this much.
 constexpr std::size_t kMostPipeBytes = 4 << 20;
 
@@ -44,20 +46,26 @@ void GrowingLines::open() {
   if (file_ >= 0) ::close(file_);
   file_ = file;
   is_regular_ = S_ISREG(status.st_mode);
+  if (!rest_.empty())
+    spdlog::warn("left out the last line of the former {}, which had no end", path_);
   rest_.clear();
+  first_.clear();
   last_.clear();
   offset_ = 0;
   lines_ = 0;
 }
 
+bool GrowingLines::still_has(const std::string& bytes, off_t offset) const {
+  std::string found(bytes.size(), '\0');
+  return ::pread(file_, found.data(), found.size(), offset) == std::ssize(bytes) && found == bytes;
+}
+
 bool GrowingLines::has_started_anew() const {
-  std::string found(last_.size(), '\0');
-  const ssize_t size = ::pread(file_, found.data(), found.size(), offset_ - std::ssize(last_));
-  if (size != std::ssize(last_) || found != last_) return true;
-  struct stat own {};
+  if (!still_has(last_, offset_ - std::ssize(last_)) || !still_has(first_, 0)) return true;
   struct stat named {};
-  // What is left of a file that has been moved away comes first.
-  return ::fstat(file_, &own) == 0 && ::stat(path_.c_str(), &named) == 0 &&
+  struct stat own {};
+  // Until its successor has bytes, a file that has been moved away may still be written to.
+  return ::stat(path_.c_str(), &named) == 0 && named.st_size > 0 && ::fstat(file_, &own) == 0 &&
          own.st_size == offset_ && (own.st_ino != named.st_ino || own.st_dev != named.st_dev);
 }
 
@@ -75,7 +83,9 @@ bool GrowingLines::read(const std::function<void(std::string_view, std::size_t)>
     const std::string_view bytes(buffer.data(), size);
     total += bytes.size();
     offset_ += size;
-    last_ = bytes.substr(bytes.size() - std::min(bytes.size(), kRememberedBytes));
+    first_ += bytes.substr(0, kFirstBytes - first_.size());
+    last_ += bytes;
+    last_.erase(0, last_.size() - std::min(last_.size(), kLastBytes));
     rest_ += bytes;
     std::size_t start = 0;
     for (std::size_t end = 0; (end = rest_.find('\n', start)) != std::string::npos;) {
