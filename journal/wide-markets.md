@@ -129,3 +129,25 @@ A stripe of a sixth takes 1.65 s of processor time after the close, and 3.7 GB. 
 One view of 100,000 ran through a crash with all nodes on 16 cores. The entry took 788 and the next 23 versions 75 to 236. The graphs were 9 s late, and most were skipped, even before the crash.
 
 Reading the relay showed that the flips of several such versions could exceed a frame, which would have stopped it. It now sends snapshots then. No test reaches that gigabyte.
+
+## On the broker's machines
+
+The build above then ran `broker` on 15 machines without AVX-512, and **the whole market failed there.** The emerging view took 230 to 260 at every calm close, and the judges used 6.4 to 7.1 of their 8 cores.
+The crash's entry took 3,602, the next 50 s took 500 to 3,600, and the emerging view skipped seven versions. Correlators took 5.5 cores each, and their graphs were 3 to 5 s late.
+
+I had measured each view alone, and always prepared. I see two causes, by reading and from the profile of the calm:
+
+- **A front that is once late stays late.** It has no time to prepare, so it draws every ring after the next close, which takes about another step.
+- **Every judge prepared every view.** The emerging one alone took about 4 s of processor time in each step, on each of the three.
+
+| Change | At 100,000 with `--avx2`, unless stated | Price |
+|---|---|---|
+| From 25,000 instruments on, a later group with no ring is only mended and extended | A crash's versions take 170 to 360 with nothing prepared (`--behind`). Before, one that was unprepared and also had to sweep took 836 with AVX-512. | After seven such versions the ten groups have 95% of the size of prepared ones. |
+| From 50,000 on, a judge rests from another's costly view until its result is late | With AVX-512, two judges and three views, one used 144 s of processor time for 239, in a run 2 s shorter. | When such a view's judge is lost, its next result waits 0.3 to 1.2 s and then starts cold. Not timed. |
+| AVX2 adds a short series' products up in 16 bits | Preparing the emerging view takes 2.3 s of processor time for 3.25, and a version in the crash 554 for 573. | Its doubts are a ninth wider. |
+| That kernel inlined in the second pass too | Nothing that showed. Not kept. | |
+
+**None of these has run on those machines.** The entry still takes 1,090 with AVX2 here, and they seem about a third slower. So it will miss 750.
+A sweep that stopped at a deadline could stay maximal only by taking in a loose member that shuts thousands out. That would show a group far smaller than the true one for several versions, so I did not build it.
+
+Correlators were not made cheaper. `plan` allows 0.7 ns a pair, and those machines took about 1.6.

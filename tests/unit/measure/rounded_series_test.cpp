@@ -61,7 +61,7 @@ std::size_t expect_true_finds(const RoundedSeries& rounded, std::span<const Vert
 TEST(RoundedSeries, EveryInstructionSetIsRightAboutAllButAFewPairsInDoubt) {
   std::vector<Vertex> all(kSlots);
   std::iota(all.begin(), all.end(), 0);
-  for (const std::uint32_t length : {100, 113, 128, 300, 1001}) {
+  for (const std::uint32_t length : {20, 32, 100, 113, 128, 300, 1001}) {
     SlotSeries series;
     series.move_to(straining_window(length), 0, Crew::alone());
     for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
