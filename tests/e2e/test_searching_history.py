@@ -165,6 +165,33 @@ def test_the_index_outlives_a_restart_but_not_a_restore(tmp_path):
         assert crowds() == ([NAMES[4]], [0, 1])
 
 
+def test_a_publisher_with_an_empty_folder_copies_the_index_from_the_other(tmp_path):
+    returns = noise(STEPS, 12)
+    link(returns, slice(0, 8), 0.95, since=100)
+
+    def answers():
+        spells = search(cluster, NAMES[:2], 0, START + STEPS)
+        return spells, get(cluster, f"/v1/events?from={START - 5000}")["events"]
+
+    def sizes(publisher):
+        files = (cluster.folder / publisher).glob("index-*")
+        return {file.suffix: file.stat().st_size for file in files}
+
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--window", 60) as cluster:
+        cluster.run("feed", write_quotes(tmp_path / "q.csv", prices_of(returns)))
+        wait_for(lambda: (get(cluster, "/v1/range")["last"] or 0) >= START + STEPS)
+        expected = answers()
+        cluster.stop()
+        whole = sizes("publisher-1")
+        assert whole.keys() == {".spells", ".events"}
+        shutil.rmtree(cluster.folder / "publisher-2")
+        (cluster.folder / "publisher-1").rename(cluster.folder / "publisher-2")
+        cluster.start()
+        # By itself it would make only the last whole period.
+        wait_for(lambda: all(sizes("publisher-1").get(kind, 0) >= whole[kind] for kind in whole))
+        assert answers() == expected
+
+
 def test_searches_that_span_a_restart_of_all_gateways_are_answered(tmp_path):
     returns = noise(200, 12)
     link(returns, slice(0, 8), 0.95, since=100)

@@ -73,8 +73,11 @@ def test_thousands_of_callers_push_out_no_node_that_is_yet_to_say_hello(tmp_path
             readers = [call() for _ in range(3000)]
             readers[-1].sendall(client_hello())
         assert readers[-1].recv(1)
-        node.sendall(client_hello("comove-node"))
-        assert node.recv(1)
+        tls = ssl.create_default_context(cafile=next(tmp_path.rglob("authority.pem")))
+        tls.set_alpn_protocols(["comove-node"])
+        secured = callers.enter_context(tls.wrap_socket(node, server_hostname=gateway["host"]))
+        secured.sendall(bytes(4))  # An empty message, which only a node that listens refuses.
+        assert b"must be a Hello" in secured.recv(1024)
         await_gateways(cluster)
 
 

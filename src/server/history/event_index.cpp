@@ -4,15 +4,10 @@
 #include <boost/json/parse.hpp>
 #include <utility>
 
-#include "comove/spells.pb.h"
-#include "log/storage/blocks.hpp"
-
 namespace comove::history {
 namespace {
 
 namespace json = boost::json;
-
-constexpr std::string_view kKind = "events";
 
 Version version_at(const json::value& object, std::string_view key) {
   return to_version(object.at(key).as_int64());
@@ -41,22 +36,9 @@ void EventIndex::Search::take(std::string_view answer) {
 }
 
 bool EventIndex::Search::load() {
-  return files.load(period().from, kKind, [this](const Volumes::Reader& read) {
-    const std::string block = read(0, SIZE_MAX);
-    std::string_view bytes = block;
-    wire::PeriodEvents stored;
-    if (!log::take_block(bytes, stored, files.seed_of(period().from))) return false;
-    take(stored.json());
-    return true;
-  });
-}
-
-void EventIndex::Search::save(const std::string& answer) const {
-  wire::PeriodEvents stored;
-  stored.set_json(answer);
-  std::string block;
-  log::put_block(block, stored, files.seed_of(period().from));
-  files.save(period().from, kKind, block);
+  const std::optional<std::string> stored = Shelf::load_events(files, period().from);
+  if (stored) take(*stored);
+  return stored.has_value();
 }
 
 std::string EventIndex::Search::describe() {
@@ -120,7 +102,7 @@ void EventIndex::ask_history(SearchRef search) {
     if (search->rewinds != history_.rewinds()) found = overtaken();
     if (found.status != Answer::Status::kOk) return ending(search)(std::move(found));
     const auto work = [search, is_whole, text = std::move(found.text)] {
-      if (is_whole) search->save(text);
+      if (is_whole) Shelf::save_events(search->files, search->period().from, text);
       search->take(text);
     };
     lane_->post(work, [this, search] { read_files(search); });

@@ -41,7 +41,6 @@ class EventIndex {
     /// Takes History's answer for that period, or for the range's part of it.
     void take(std::string_view answer);
     bool load();
-    void save(const std::string& answer) const;
     std::string describe();
   };
   using SearchRef = std::list<Search>::iterator;

@@ -122,6 +122,11 @@ void IndexKeeper::copy_next() {
 }
 
 void IndexKeeper::ask_peer() {
+  if (copying_->peers.empty() && publisher_.knows(copying_->view) &&
+      !std::exchange(copying_->is_of_events, true)) {
+    copying_->peers = peers_.of(copying_->view);
+    copying_->before = kEndOfTime;
+  }
   if (copying_->peers.empty()) {
     copy_step_ = env_.after(0s, [this] { copy_next(); });
     return;
@@ -140,9 +145,11 @@ void IndexKeeper::ask_peer() {
     }
     answer.periods().empty() ? ask_peer() : store(std::move(answer), epoch);
   };
-  post([=,
-        before = copying_->before](Shelf& shelf) { *question = shelf.wants(files, before, last); },
-       [=, this] { copy_step_ = peers_.ask(copying_->peers.front(), *question, take); });
+  post(
+      [=, copying = *copying_](Shelf& shelf) {
+        *question = shelf.wants(files, copying.before, last, copying.is_of_events);
+      },
+      [=, this] { copy_step_ = peers_.ask(copying_->peers.front(), *question, take); });
 }
 
 Version IndexKeeper::newest(const std::string& view) const {

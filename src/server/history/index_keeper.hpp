@@ -44,6 +44,8 @@ class IndexKeeper {
     std::vector<std::size_t> peers;
     Version before = kEndOfTime;
     bool has_failed = false;
+    /// For a view of the whole market, this comes after its spells.
+    bool is_of_events = false;
   };
   static constexpr Version kEndOfTime{std::chrono::seconds{1LL << 36}};
 

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <ranges>
 
+#include "log/storage/blocks.hpp"
+
 namespace comove::history {
 namespace {
 
 constexpr std::string_view kKind = "spells";
+constexpr std::string_view kEventsKind = "events";
 constexpr std::size_t kMaxBegun = 256;
 /// An answer ends after either.
 constexpr int kAnswerPeriods = 512;
@@ -49,6 +52,24 @@ void Shelf::save(const ViewFiles& files, const Draft& draft) {
   begun_.erase({files.view, draft.from});
 }
 
+std::optional<std::string> Shelf::load_events(const ViewFiles& files, Version period) {
+  wire::PeriodEvents stored;
+  const bool is_there = files.load(period, kEventsKind, [&](const Volumes::Reader& read) {
+    const std::string block = read(0, SIZE_MAX);
+    std::string_view bytes = block;
+    return log::take_block(bytes, stored, files.seed_of(period));
+  });
+  return is_there ? std::optional{stored.json()} : std::nullopt;
+}
+
+void Shelf::save_events(const ViewFiles& files, Version period, const std::string& json) {
+  wire::PeriodEvents stored;
+  stored.set_json(json);
+  std::string block;
+  log::put_block(block, stored, files.seed_of(period));
+  files.save(period, kEventsKind, block);
+}
+
 std::shared_ptr<Draft> Shelf::find_draft(const std::string& view, Version period) const {
   const auto begun = begun_.find({view, period});
   std::shared_ptr<Draft> found = begun != begun_.end() ? begun->second : nullptr;
@@ -85,15 +106,19 @@ void Shelf::hear(const std::string& view, const wire::Result& result, std::chron
   live_[view] = draft;
 }
 
-wire::IndexQuestion Shelf::wants(const ViewFiles& files, Version before, Version last) const {
+wire::IndexQuestion Shelf::wants(const ViewFiles& files, Version before, Version last,
+                                 bool is_of_events) const {
   wire::IndexQuestion question;
   const Version from = files.volumes->floor();
   question.set_view(files.view);
   question.set_from(count(from));
   question.set_before(count(before));
-  for (const auto& [volume, bits] : files.volumes->held(files, kKind, from, before)) {
+  question.set_events(is_of_events);
+  const std::string_view kind = is_of_events ? kEventsKind : kKind;
+  for (const auto& [volume, bits] : files.volumes->held(files, kind, from, before)) {
     (*question.mutable_held())[count(volume)] = bits;
   }
+  if (is_of_events) return question;
   if (const auto live = live_.find(files.view); live != live_.end() && live->second->next > last) {
     const Version period = live->second->from;
     (*question.mutable_held())[count(files.volume_of(period))] |= 1ULL << files.slot_of(period);
@@ -113,6 +138,7 @@ wire::IndexAnswer Shelf::answer(const ViewFiles& files, const wire::IndexQuestio
     return held == question.held().end() || (held->second >> files.slot_of(period) & 1) == 0;
   };
   const auto add = [&](Version period, Version next, const Period& made) {
+    if (question.events()) return;
     wire::SpellPeriod& sent = *answer.add_periods();
     sent.set_from(count(period));
     sent.set_next(count(next));
@@ -129,13 +155,21 @@ wire::IndexAnswer Shelf::answer(const ViewFiles& files, const wire::IndexQuestio
     const bool is_whole = draft.next >= draft.from + files.period_length();
     if (is_whole && is_wanted(draft.from)) add(draft.from, draft.next, draft.period);
   }
-  const Volumes::Held held = files.volumes->held(files, kKind, from, before);
+  const Volumes::Held held =
+      files.volumes->held(files, question.events() ? kEventsKind : kKind, from, before);
   for (const auto& [volume, bits] : std::views::reverse(held)) {
     for (int slot = kVolumePeriods - 1; slot >= 0; --slot) {
       const Version period = volume + slot * files.period_length();
       if ((bits >> slot & 1) == 0 || !is_wanted(period)) continue;
-      if (const auto made = load(files, period, symbols)) {
-        add(period, period + files.period_length(), *made);
+      if (!question.events()) {
+        if (const auto made = load(files, period, symbols)) {
+          add(period, period + files.period_length(), *made);
+        }
+      } else if (auto json = load_events(files, period)) {
+        wire::SpellPeriod& sent = *answer.add_periods();
+        sent.set_from(count(period));
+        bytes += json->size();
+        sent.set_events(std::move(*json));
       }
       if (answer.periods_size() < kAnswerPeriods && bytes < kAnswerBytes) continue;
       answer.set_rest_before(count(period));
@@ -151,7 +185,9 @@ void Shelf::copy(const ViewFiles& files, const wire::IndexAnswer& answer, Versio
     auto draft = std::make_shared<Draft>(
         Draft{to_version(sent.from()), to_version(sent.next()), Period::of(sent)});
     const Version end = draft->from + files.period_length();
-    if (draft->next >= end) {
+    if (!sent.events().empty()) {
+      if (end <= last) save_events(files, draft->from, sent.events());
+    } else if (draft->next >= end) {
       if (end <= last + files.step) save(files, *draft);
     } else if (is_heard) {
       std::shared_ptr<Draft>& live = live_[files.view];

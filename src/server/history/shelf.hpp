@@ -38,6 +38,10 @@ class Shelf {
   /// The draft has all of its period.
   void save(const ViewFiles& files, const Draft& draft);
 
+  /// A whole period's events, as History gives them. Any lane may call these two.
+  static std::optional<std::string> load_events(const ViewFiles& files, Version period);
+  static void save_events(const ViewFiles& files, Version period, const std::string& json);
+
   /// The longest that there is, or null.
   std::shared_ptr<Draft> find_draft(const std::string& view, Version period) const;
   /// For a search that reads the period from the log. Other searches share it.
@@ -58,7 +62,8 @@ class Shelf {
 
   /// The question that gets what another publisher has of the view, and this one lacks.
   /// `last` is its newest result.
-  wire::IndexQuestion wants(const ViewFiles& files, Version before, Version last) const;
+  wire::IndexQuestion wants(const ViewFiles& files, Version before, Version last,
+                            bool is_of_events) const;
   wire::IndexAnswer answer(const ViewFiles& files, const wire::IndexQuestion& question) const;
   /// Stores the answer's periods that end by `last`. With `is_heard`, hear() goes on from a draft.
   void copy(const ViewFiles& files, const wire::IndexAnswer& answer, Version last, bool is_heard);
