@@ -27,3 +27,18 @@ The first version failed a test that compares a fed cluster's events with a repl
 the stretches were cut, and a group was reported as formed five steps sooner. Both answers were valid. But at that size replays with 13 seeds gave the same events, and stretches gain nothing there.
 So they begin at 2,000 instruments, where we expect the judge's seed to decide such ties anyway. The simulator's judges with tiny limits use them at any size.
 They end at 12,000, to bound the copies at 130 MB. Nothing above 4,000 was timed.
+
+## One judge is enough
+
+Session 3. The goal was 300 versions a second, and **it is missed: the rate did not change.** On 16 cores a version took 150 ms of processor time: 38 in each judge, 12 in each correlator and 16 in the searchers. 300 a second allow 53.
+
+A judge now searches history only if no other has had a result for 300 ms, and otherwise just follows the graphs. Whoever is first keeps the work, even if it is the slower one.
+
+| In turn, 1,000 versions at `desk` | Versions a second | Cores of the judges |
+|---|---|---|
+| Both search | 75, 82, 89 | 6.1, 6.3, 6.5 |
+| One stands by | 82, 91, 87 | 3.5, 3.9, 3.5 |
+| And stretches of 14, not kept | 80 | 3.4 |
+
+I had expected the freed cores to show. But three stages each take a version at a time: the judge 8 ms, a correlator 6, and the commit of a result 3.7, where 300 a second allow 3.3.
+The stretches had 6.5 versions on average, so the 24 that may be sealed ahead are probably what keeps the judge short. All four must change: a longer lead, which the ledger stores; correlators that take versions in turn; a chain of results in one proposal; and stretches that overlap.

@@ -63,6 +63,7 @@ std::optional<std::string> Shelf::load_events(const ViewFiles& files, Version pe
 }
 
 void Shelf::save_events(const ViewFiles& files, Version period, const std::string& json) {
+  if (load_events(files, period)) return;
   wire::PeriodEvents stored;
   stored.set_json(json);
   std::string block;
