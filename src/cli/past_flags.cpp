@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "catalog/list_view.hpp"
+#include "cli/factors_file.hpp"
 #include "cli/read_flags.hpp"
 #include "cli/saved_text.hpp"
 #include "client/blocking.hpp"
@@ -57,6 +58,11 @@ void PastFlags::add_to(CLI::App& command) {
   switch_on("--emerging", selection_.emerging,
             fmt::format("Only new links; brings --window {} --threshold {} and the two above",
                         wire::kEmergingWindow, wire::kEmergingThresholdE4 / 1e4));
+  switch_on("--residual", selection_.residual,
+            "Links of either sign in what common factors leave; brings a window and a threshold");
+  setting("--factors", factors_file_, "Your own factors for that, in place of fitted ones")
+      ->type_name("FILE")
+      ->needs("--residual");
   switch_on(
       "--trading-time,!--no-trading-time", selection_.trading_time,
       "Leave steps in which the market is closed out of the window [on if the step is a day]");
@@ -107,8 +113,13 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
   selection.to = to;
   selection.on_market = std::move(on_market);
   if (threshold_) selection.threshold_e4 = wire::parse_fraction("--threshold", *threshold_);
+  std::optional<wire::FactorTable> table;
+  if (!factors_file_.empty()) table = read_factors_file(factors_file_);
+  if (table) selection.factors = table->SerializeAsString();
+  if (selection.residual && selection.factors.empty()) selection.recalls_past = true;
   if (!cluster_.empty()) {
     const Cluster cluster = load_cluster(cluster_);
+    if (table) require_match(*table, market_of(cluster));
     if (has_list()) selection.symbols = list(market_of(cluster));
     return read_windows(cluster, returns, selection, each);
   }
@@ -121,6 +132,7 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
   options.takes_splits = true;
   fit_to(options, settings);
   const auto quotes = open_quote_file(file_, options);
+  if (table && !options.in_order) require_match(*table, quotes->all_symbols());
   if (has_list()) selection.symbols = list(quotes->all_symbols());
   const auto report = [&] { fmt::print(stderr, "{}", to_string(quotes->report())); };
   if (!read_options_.in_order) report();

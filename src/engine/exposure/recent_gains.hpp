@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "exposure/return_history.hpp"
+#include "exposure/usual_gains.hpp"
 
 namespace comove::risk {
 
@@ -65,18 +66,20 @@ class RecentGains {
   /// Money is in units of kReturnUnit here.
   struct Step {
     Version version;
+    /// As in StepMoves.
+    std::uint32_t scale = 0;
     double gain = 0;
     double of_gaps = 0;
-    /// 0 if the step has no usual size, or no deviations are needed.
-    double variance = 0;
+    /// As UsualGains gives it for the positions of this step, or else 0.
+    double unit_deviation = 0;
     /// What was added to the positions just before it.
     Positions changes;
   };
 
   bool has(const ReturnHistory& history, const Need& need) const;
+  bool is_weighed(const ReturnHistory& history, const Need& need) const;
   void take(const StepMoves& moves, const PositionsPtr& positions);
   void look_up(const std::shared_ptr<const Numbering>& numbering, bool has_traded);
-  void weigh(const Positions& changes);
   std::optional<Measured> measure_by_window(Version after);
 
   HistoryPtr history_;
@@ -94,10 +97,7 @@ class RecentGains {
   std::vector<double> values_;
 
   bool has_deviations_ = false;
-  /// That of one step's gain over its scale, on the earlier days.
-  std::optional<double> unit_deviation_;
-  /// Those gains themselves. Only a book that trades keeps them.
-  std::vector<double> past_gains_;
+  UsualGains usual_;
   GainSeries window_gains_;
 };
 

@@ -7,8 +7,10 @@
 #include <boost/json/parse.hpp>
 #include <boost/url/url.hpp>
 #include <memory>
+#include <set>
 #include <utility>
 
+#include "base/money.hpp"
 #include "http/report_csv.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
@@ -124,14 +126,30 @@ class Report : public std::enable_shared_from_this<Report> {
   void take_events(json::object* page) {
     if (page != nullptr) {
       fields_["events"] = std::move(page->at("events"));
-      const auto is_lost = [](const json::value& gap) { return gap.at("cause") == "deleted"; };
-      if (std::ranges::any_of(page->at("gaps").as_array(), is_lost)) {
-        note("retention has deleted some of the events");
+      std::set<std::string_view> causes;
+      for (const json::value& gap : page->at("gaps").as_array()) {
+        const std::string_view cause = gap.at("cause").as_string();
+        if (cause == "deleted" || cause == "never computed") causes.insert(cause);
+      }
+      for (const std::string_view cause : causes) {
+        note(fmt::format("the events of some versions are not known: {}", cause));
       }
     }
     ask("/v1/pnl",
         {{"view", view_}, {"from", text(span_.from)}, {"to", text(span_.to)}, {"limit", "1000"}},
         "no gains or losses", &Report::take_books);
+  }
+
+  void note_unmatched(const json::array& books) {
+    std::int64_t size = 0;
+    double gross = 0;
+    for (const json::value& book : books) {
+      size += book.at("unmatched").at("size").as_int64();
+      gross += book.at("unmatched").at("gross").to_number<double>();
+    }
+    if (size == 0) return;
+    note(fmt::format("the gains leave out positions that match no instrument: {}, gross {}", size,
+                     money_text(gross)));
   }
 
   void take_books(json::object* pnl) {
@@ -143,6 +161,7 @@ class Report : public std::enable_shared_from_this<Report> {
       if (const std::size_t lost = pnl->at("lost").as_array().size(); lost > 0) {
         note(fmt::format("{} books are left out, as the log no longer has their positions", lost));
       }
+      note_unmatched(books);
       fields_["total"] = std::move(pnl->at("total"));
     }
     if (!is_csv_) return respond_(json_response(screen::compact(fields_)));
