@@ -47,7 +47,10 @@ def check(checks):
 
     for key, count in repeats(final).items():
         hold("alerted: recorded once", count == 1, key)
-    for key, count in repeats({alert["id"]: alert for alert in hooked}.values()).items():
+    # A breach whose end a restore has dropped ends again.
+    sent = {alert["id"]: alert for alert in hooked if alert["kind"] != "ended"
+            or alert["id"] in by_id or not checks.may_be_dropped(alert["id"] / 1e6)}
+    for key, count in repeats(sent.values()).items():
         if checks.may_be_dropped(key[2]) and key[1] in ("interrupted", "resumed"):
             checks.seen["interruptions told again after a restore"] += count - 1
         else:
