@@ -135,17 +135,21 @@ BookBody parse_book(std::string_view text) {
   return book;
 }
 
+void require_position(std::string_view symbol, double value) {
+  require_symbol(symbol);
+  if (std::isnan(value) || std::abs(value) > kLargestValue) {
+    throw Error("the value of {} must be a number, of up to {} in size", symbol, kLargestValue);
+  }
+}
+
 Values parse_positions(const json::value& positions) {
   if (!positions.is_object()) throw Error("positions must map each symbol to its value");
   Values values;
   for (const auto& position : positions.get_object()) {
     const std::string_view symbol = position.key();
-    require_symbol(symbol);
     json::error_code error;
     const double value = position.value().is_null() ? 0 : position.value().to_number<double>(error);
-    if (error || std::abs(value) > kLargestValue) {
-      throw Error("the value of {} must be a number, of up to {} in size", symbol, kLargestValue);
-    }
+    require_position(symbol, error ? NAN : value);
     values.emplace(symbol, value);
   }
   return values;
