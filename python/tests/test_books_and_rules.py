@@ -111,6 +111,23 @@ def test_a_trade_fires_a_rule_whose_alert_is_followed(cluster):
         rules.get("crowded")
 
 
+def test_one_rule_finds_the_book_that_loses_and_its_loss_can_be_looked_up(cluster):
+    books, rules = comove.Books(cluster.file), comove.Rules(cluster.file)
+    sides = {"long": 1e12, "short": -1e12}
+    for name, value in sides.items():
+        books.put(name, {"CVX": value})
+    with contextlib.closing(rules.follow()) as alerts:
+        rule = rules.put("losing", "pnl", above=1e7, steps=2)
+        alert = next(each for each in alerts if each.kind == "pnl")
+    rules.drop("losing")
+    assert (rule.book, rule.steps, alert.members) == (None, 2, ["CVX"])
+    wait_for(lambda: books.pnl(sides).end >= alert.version)
+    gains = books.pnl(sides, start=alert.version - 2, end=alert.version, every=60)
+    (own,) = [book for book in gains.books if book.name == alert.book]
+    assert own.gain == own.names[0].gain == pytest.approx(alert.value, abs=0.01)
+    assert own.series[gains.end] == own.gain and gains.count == 2
+
+
 def test_calls_stay_on_one_connection_to_the_publisher_that_answers(cluster):
     with socket.socket() as dead:
         dead.bind(("127.0.0.1", 0))

@@ -186,6 +186,7 @@ def test_live_alerts_equal_the_replays_and_the_apis_figures(tmp_path):
             wait_for(lambda it=traded: cluster.latest()["version"] >= it["first_version"])
         put(cluster, "rules/busy", rule | {"book": "busy"})
         alert = wait_for(lambda: alerts("busy"))[0]
+        wait_for(lambda: get(cluster, "/v1/pnl")["to"] >= alert["version"])
         span = f"from={alert['version'] - 5}&to={alert['version']}"
         book = get(cluster, f"/v1/pnl?book=busy&{span}")["books"][0]
         assert alert["value"] == pytest.approx(book["gain"], abs=0.01)

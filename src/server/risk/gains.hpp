@@ -42,7 +42,7 @@ class Gains {
     std::vector<Wanted> books;
     /// The catalog's copy has every change from before its seal.
     Version to;
-    /// Then a later end will do. Otherwise the log has a step after `to`.
+    /// Then a later end will do. Otherwise the log has a step at `to` or after it.
     bool is_live = false;
     /// As for an Account.
     std::chrono::seconds period{};

@@ -62,14 +62,13 @@ void RiskApi::pnl(const Target& target, const history::Subject& subject, const A
   const Version newest = std::max({subject.last, market ? market->version() : Version{},
                                    publisher_.newest(publisher_.settings()->views(0).name())});
   Gains::Question& question = request->question;
-  question.to = std::min(version_in(target, "to", subject).value_or(newest), newest);
-  question.is_live = question.to == newest;
+  const Version to = version_in(target, "to", subject).value_or(Version::max());
+  question.to = std::min(to, newest);
+  question.is_live = to > newest;
   const Version midnight = std::chrono::floor<std::chrono::days>(question.to - 1s);
   const Version from =
       version_in(target, "from", subject).value_or(std::max(subject.floor(midnight), Version{}));
-  if (const auto to = version_in(target, "to", subject); to && from > *to) {
-    throw Error("from is after to");
-  }
+  if (from > to) throw Error("from is after to");
   if (question.to - from > kLongestRange)
     throw Error("from is over {} days before to", kLongestRange.count());
   const std::chrono::seconds every{target.number("every", 60, kDay.count()).value_or(0)};
