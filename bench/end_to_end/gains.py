@@ -103,11 +103,12 @@ def main() -> None:
         comove = Comove(options.binary, folder / "data" / "cluster.toml")
         stack.enter_context(load.local_cluster(comove, options))
         gen = ["gen", "--profile", options.profile]
-        listing = ["--history", "0", "--seconds", "1", "--out", "-", "--names", folder / "names.csv"]
+        names = folder / "names.csv"
+        listing = ["--history", "0", "--seconds", "1", "--out", "-", "--names", names]
         subprocess.run([options.binary, *gen, *listing], check=True, stdout=subprocess.DEVNULL)
         comove.run("status", "--wait", 60, "--expect", "up")
         api = Api(comove.cluster)
-        put_books(api, folder / "names.csv", options)
+        put_books(api, names, options)
         stack.enter_context(running(comove.command(*gen, "--history", options.history)))
         comove.run("status", "--wait", 120, "--expect", "results")
         api.urls = api.urls[:1]
