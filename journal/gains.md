@@ -74,6 +74,7 @@ The books matter as much as the year: a first set for 2023, hedged by one day's 
 
 `peace` loses 2,687,862 by 14:07, as in the prototype. Its z at 13:35 is -3.65, and not -3.57. The prototype divides the market's size by all the file's columns,
 of which a sixth have yet to be quoted at the first open. With the instruments that are listed at each step, numpy gives -3.647 too.
+On a cluster, the utilities at version 1689865200 have the prototype's 3.974 bp as `window_sd_bp`, which gives its -5,599 and 16,713. By the time of day those are 3.567 bp, -5,026 and 15,003.
 
 ## One breach, one alert
 

@@ -104,7 +104,7 @@ def main() -> None:
         stack.enter_context(load.local_cluster(comove, options))
         gen = ["gen", "--profile", options.profile]
         names = folder / "names.csv"
-        listing = ["--history", "0", "--seconds", "1", "--out", "-", "--names", names]
+        listing = ["--history", "0", "--seconds", "1", "--out", "-", "--names", str(names)]
         subprocess.run([options.binary, *gen, *listing], check=True, stdout=subprocess.DEVNULL)
         comove.run("status", "--wait", 60, "--expect", "up")
         api = Api(comove.cluster)
