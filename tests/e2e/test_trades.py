@@ -187,3 +187,28 @@ def test_plain_lines_load_many_books_or_none(cluster, tmp_path):
     file.write_text(lines)
     assert len(json_lines(cluster.run("books", "load", "--plain", file, "--json").stdout)) == 100
     assert held(cluster, "many-3") == {f"S{number}": number + 1 for number in range(3, 1000, 100)}
+
+
+def test_a_rule_on_every_book_fires_anew_for_a_new_book_of_an_old_name(cluster):
+    body = {"positions": dict.fromkeys(cluster.latest()["groups"][0]["members"], 1)}
+    assert ask(cluster, "PUT", "/v1/rules/all", {"when": "share", "above": 0.5})[0] == 201
+
+    def fired():
+        alerts = get(cluster, "/v1/alerts")["alerts"]
+        return [it for it in alerts if it["kind"] == "share" and it["book"] == "reborn"]
+
+    for count in (1, 2):
+        assert ask(cluster, "PUT", "/v1/books/reborn", body)[0] == 201
+        wait_for(lambda count=count: len(fired()) == count)
+        assert ask(cluster, "DELETE", "/v1/books/reborn")[0] == 204
+    assert ask(cluster, "DELETE", "/v1/rules/all")[0] == 204
+
+
+def test_a_publisher_reads_more_books_than_one_query_can_name(cluster, tmp_path):
+    names = {f"{number:064}" for number in range(300)}
+    file = tmp_path / "books.csv"
+    file.write_text("".join(f"{name},XOM,1\n" for name in names))
+    cluster.run("books", "load", "--plain", file)
+    for publisher in (0, 1):
+        status, answer, _ = ask(cluster, "GET", "/v1/books", publisher=publisher)
+        assert status == 200 and names <= {book["name"] for book in answer["books"]}

@@ -2,12 +2,17 @@
 
 #include <algorithm>
 
+#include "catalog/catalog.hpp"
+#include "wire/frame.hpp"
+
 namespace comove::risk {
 namespace {
 
 /// Gateways decline a reader's further queries.
 constexpr std::size_t kQueriesAtOnce = 4;
-constexpr std::size_t kMostInAQuery = 128;
+/// A gateway hangs up on a longer query. This leaves room for one more key, and the other fields.
+constexpr std::size_t kQueryBytes = wire::kMaxHelloBytes - 2 * Catalog::kMaxKeyBytes;
+constexpr std::size_t kBytesBesideAKey = 16;
 
 }  // namespace
 
@@ -31,8 +36,21 @@ void Attachments::start_soon() {
 
 void Attachments::start(std::list<Batch>::iterator batch) {
   std::vector<Place>& places = batch->places;
-  for (; !waiting_.empty() && places.size() < kMostInAQuery; waiting_.pop_front()) {
-    readings_.at(places.emplace_back(std::move(waiting_.front()))).turn.reset();
+  // A gateway reads neighbours together, so those of the one whose turn it is go with it.
+  std::size_t bytes = 0;
+  const auto add = [&](std::pair<const Place, Reading>& each) {
+    if (!each.second.turn) return false;
+    waiting_.erase(*std::exchange(each.second.turn, std::nullopt));
+    bytes += places.emplace_back(each.first).second.size() + kBytesBesideAKey;
+    return bytes < kQueryBytes;
+  };
+  while (!waiting_.empty() && bytes < kQueryBytes) {
+    const auto first = readings_.find(waiting_.front());
+    for (auto next = first; next != readings_.end() && add(*next);) ++next;
+    for (auto next = std::reverse_iterator(first);
+         bytes < kQueryBytes && next != readings_.rend() && add(*next);) {
+      ++next;
+    }
   }
   std::ranges::sort(places);
   const auto take = [this, batch](const wire::Record& record) {

@@ -242,6 +242,11 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
 
   wire::RuleState& state = memory.state;
   const std::string before = state.SerializeAsString();
+  if (is_part(id) && state.version() != 0 && state.version() <= count(rule.after)) {
+    // It is of an earlier book of that name, or of an earlier share.
+    state.Clear();
+    state.set_rule(rule.revision);
+  }
   // Its parts raise the alerts, and the rule itself only tells when it cannot be checked.
   std::vector<wire::Alert> alerts;
   if (!covers_each_book(terms)) alerts = view.checker.check(terms, rule.watched, book, state);

@@ -20,7 +20,7 @@ using users::Action;
 
 constexpr std::size_t kMostShares = 32;
 /// How many of a request's books are being read from the log at once.
-constexpr std::size_t kReadAhead = 1024;
+constexpr std::size_t kReadAhead = 2048;
 /// A request that has worked through so many positions lets other work in.
 constexpr std::size_t kPositionsInASlice = 100'000;
 
@@ -163,6 +163,9 @@ void RiskApi::gather(const Asker& asker, Version version,
                     [&](const auto& it) { return !it->existed_at(version) || !filter(*it); });
       found.resize(heads.size());
       for (std::size_t at = heads.size(); at > 0; --at) open.push_back(at - 1);
+      // The log is read fastest in its own order.
+      std::ranges::sort(open, std::greater{},
+                        [&all = heads](std::size_t at) { return all[at]->entry.attached_in(); });
     }
     if (heads.empty()) return then({}, {});
     std::vector<std::size_t> coming;

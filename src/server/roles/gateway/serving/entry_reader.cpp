@@ -11,8 +11,10 @@ namespace comove {
 namespace {
 
 constexpr std::size_t kPageBytes = 1 << 20;
-/// The loop parses what one read brings without a pause.
-constexpr std::size_t kReadBytes = 256 << 10;
+/// The loop parses the wanted changes of one read without a pause.
+constexpr std::size_t kReadBytes = 1 << 20;
+/// Each read loads its segment's table, which costs as much as reading this many changes.
+constexpr std::uint64_t kNear = 32;
 
 /// Reads the changes in turn, and neighbours together.
 class EntryReader {
@@ -27,7 +29,7 @@ class EntryReader {
     if (first >= end) return reply_(page_);
     const auto from = static_cast<std::int64_t>(*first);
     if (bytes_ >= kPageBytes) return stop_at(from);
-    const auto is_gap = [](std::uint64_t one, std::uint64_t next) { return next > one + 1; };
+    const auto is_gap = [](std::uint64_t one, std::uint64_t next) { return next > one + kNear; };
     const std::uint64_t last = *std::min(std::adjacent_find(first, end, is_gap), end - 1);
     const auto done = [=, this](const log::ReadResult& read) {
       if (!read.error.empty() && page_.records().empty()) page_.set_error(read.error);
@@ -46,12 +48,13 @@ class EntryReader {
   }
 
   void add(const log::Record& stored) {
+    const auto& revisions = query_.revisions();
+    const auto own = std::ranges::equal_range(revisions, static_cast<std::uint64_t>(stored.key));
+    if (own.empty()) return;
     wire::Record record;
     wire::CatalogChange change;
     invariant(record.ParseFromString(stored.payload) && change.ParseFromString(record.catalog()),
               "a change to the catalog parses");
-    const auto& revisions = query_.revisions();
-    const auto own = std::ranges::equal_range(revisions, static_cast<std::uint64_t>(stored.key));
     const auto keys = query_.keys().begin() + (own.begin() - revisions.begin());
     const auto keys_end = keys + std::ssize(own);
     wire::CatalogChange wanted;

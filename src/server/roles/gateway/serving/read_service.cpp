@@ -13,9 +13,6 @@
 namespace comove {
 namespace {
 
-/// One may name many keys of the catalog.
-constexpr std::size_t kMaxQueryBytes = 64 << 10;
-
 constexpr const char* kMisreadsSteps =
     "this program is older than the cluster, and would make wrong windows of its steps: upgrade it";
 constexpr const char* kClearsSettings =
@@ -41,7 +38,7 @@ void ReadService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello,
   const auto reader =
       readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
                       {std::move(link), hello.name(), may_propose, hello.rules() < wire::kRules});
-  reader->link->set_max_frame_bytes(may_propose ? wire::kMaxResultBytes : kMaxQueryBytes);
+  reader->link->set_max_frame_bytes(may_propose ? wire::kMaxResultBytes : wire::kMaxHelloBytes);
   reader->link->set_handlers({
       .on_message =
           [this, reader](wire::Message& message) { receive(*reader, *message.mutable_archive()); },
