@@ -483,6 +483,7 @@ paths:
                 market_neutral: { type: boolean }
                 robust: { type: boolean }
                 emerging: { type: boolean }
+                residual: { type: boolean }
                 shares: { $ref: "#/components/schemas/Names" }
       responses:
         "200": { $ref: "#/components/responses/ListView" }
@@ -752,6 +753,94 @@ paths:
           description: Success.
           content: { application/json: { schema: { $ref: "#/components/schemas/Alerts" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/inbox:
+    parameters:
+      - $ref: "#/components/parameters/cluster"
+      - $ref: "#/components/parameters/view"
+      - $ref: "#/components/parameters/from"
+      - $ref: "#/components/parameters/to"
+      - { name: kind, in: query, description: With commas between them., schema: { type: string } }
+      - { name: state, in: query, description: With commas between them., schema: { type: string } }
+      - { name: rule, in: query, schema: { type: string } }
+      - { name: book, in: query, schema: { type: string } }
+      - { name: lasts, in: query, schema: { type: boolean } }
+      - { name: burst, in: query, schema: { type: integer } }
+    get:
+      operationId: inbox
+      summary: The caller's alerts with their states and ends, newest first
+      parameters:
+        - { name: grouped, in: query, schema: { type: boolean } }
+        - { name: before, in: query, schema: { type: integer } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 5000, default: 200 } }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                allOf: [{ $ref: "#/components/schemas/Alerts" }]
+                properties:
+                  count: { type: integer }
+                  open: { type: integer }
+                  next: { type: [integer, "null"] }
+                  closed_until: { $ref: "#/components/schemas/Version" }
+        default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: markAlerts
+      summary: Acknowledge, snooze or reopen alerts that pass the filters
+      parameters:
+        - $ref: "#/components/parameters/seen_revision"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              additionalProperties: false
+              properties:
+                state: { enum: [open, acknowledged, snoozed] }
+                until: { type: integer }
+                ids: { type: array, items: { type: integer }, maxItems: 5000 }
+                through: { type: integer }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            application/json:
+              schema: { type: object, properties: { count: { type: integer }, open: { type: integer } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/report:
+    get:
+      operationId: report
+      summary: A day's alerts, gains and groups
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/view"
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/to"
+        - $ref: "#/components/parameters/format"
+        - { name: day, in: query, schema: { type: string, format: date } }
+      responses:
+        "2XX":
+          description: Success.
+          content:
+            text/csv: { schema: { type: string } }
+            application/json:
+              schema:
+                type: object
+                properties:
+                  from: { $ref: "#/components/schemas/Version" }
+                  to: { $ref: "#/components/schemas/Version" }
+                  view: { type: string }
+                  version: { type: [integer, "null"] }
+                  alerts: { type: array, items: { $ref: "#/components/schemas/Alert" } }
+                  total: { type: [object, "null"] }
+                  books: { type: array, items: { type: object } }
+                  groups: { type: array, items: { type: object } }
+                  events: { type: array, items: { type: object } }
+                  notes: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/sign-on:
     get:
       operationId: signOn
@@ -886,6 +975,7 @@ components:
         market_neutral: { type: boolean }
         robust: { type: boolean }
         emerging: { type: boolean }
+        residual: { type: boolean }
         break_ups: { type: boolean }
         inherited: { $ref: "#/components/schemas/Names" }
         stated_flags: { $ref: "#/components/schemas/Names" }
@@ -908,6 +998,9 @@ components:
         return_bp: { type: number }
         move_sd: { type: number }
         usual_correlation: { type: number }
+        falling: { $ref: "#/components/schemas/Names" }
+        rising_bp: { type: number }
+        falling_bp: { type: number }
         quiet: { $ref: "#/components/schemas/Names" }
         rests_on: { $ref: "#/components/schemas/Version" }
         warming_up: { type: boolean }
@@ -950,6 +1043,8 @@ components:
         market_neutral: { const: true }
         robust: { const: true }
         emerging: { const: true }
+        residual: { const: true }
+        factors_from: { $ref: "#/components/schemas/Version" }
         late_quotes: { type: object, additionalProperties: { type: integer } }
         lines:
           type: array
@@ -1066,6 +1161,7 @@ components:
               window: { type: integer, description: Steps. }
               robust: { type: boolean }
               emerging: { type: boolean }
+              residual: { type: boolean }
               break_ups: { type: boolean, description: Whether the view raises broke_up. }
     Range:
       type: object
@@ -1319,7 +1415,7 @@ components:
         time: { type: string }
         rule: { type: string }
         owner: { type: string }
-        kind: { enum: [share, loss, move, formed, grew, broke_up, interrupted, resumed] }
+        kind: { enum: [pnl, share, sensitivity, move, crowd, formed, grew, broke_up, ended, interrupted, resumed] }
         view: { type: string }
         version: { $ref: "#/components/schemas/Version" }
         book: { type: string }
@@ -1329,9 +1425,21 @@ components:
         value: { type: number }
         above: { type: number }
         other_groups: { type: array, items: { type: integer } }
+        members: { $ref: "#/components/schemas/Names" }
+        steps: { type: integer }
+        deviations: { type: number }
+        member_gains: { type: array, items: { type: number } }
+        group_gain: { type: number }
+        usual_days: { type: integer }
         reason: { type: string }
         since: { $ref: "#/components/schemas/Version" }
         text: { type: string }
+        state: { enum: [open, acknowledged, snoozed], description: This and the rest are only in the inbox. }
+        until: { type: integer }
+        lasts: { type: boolean }
+        ended: { $ref: "#/components/schemas/Version" }
+        burst: { type: integer }
+        together: { type: object, additionalProperties: { type: integer } }
     Alerts:
       type: object
       properties:

@@ -33,7 +33,8 @@ std::vector<double> scales_of(std::span<const Place> places) {
 }  // namespace
 
 RecentMoves::RecentMoves(const Window& window) : window_(window) {
-  if (window.step().usual().days() == 0) return;
+  // Residuals have the same size at every time of day.
+  if (window.step().usual().days() == 0 || window.view().residual()) return;
   scales_ = scales_of(window.places());
   if (scales_.empty()) return;
   days_ = window.step().usual().days();

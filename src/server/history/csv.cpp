@@ -9,11 +9,19 @@
 #include "base/csv.hpp"
 #include "documents/documents.hpp"
 #include "wire/members.hpp"
+#include "wire/sides.hpp"
 
 namespace comove::history {
 namespace {
 
-void add_rows(const wire::Result& result, const Names& names, std::string& out) {
+/// With its comma.
+std::string_view side_cell(const wire::Result& result, const wire::Group& group,
+                           std::size_t member) {
+  if (!result.residual()) return ",";
+  return wire::is_falling(group, member) ? ",falling" : ",rising";
+}
+
+void add_rows(const wire::Result& result, const Names& names, bool has_sides, std::string& out) {
   const Instrument unnamed;
   int rank = 0;
   for (const wire::Group& group : result.groups()) {
@@ -28,13 +36,13 @@ void add_rows(const wire::Result& result, const Names& names, std::string& out) 
                                   : "";
     // A result of release 0.3.0 or earlier says it only of all its groups together.
     const bool warming_up = result.states_trends() ? group.warming_up() : result.warming_up();
-    for (const std::string_view member : wire::members_of(group)) {
+    for (std::size_t at = 0; const std::string_view member : wire::members_of(group)) {
       const auto found = names.find(member);
       const Instrument& instrument = found != names.end() ? found->second : unnamed;
-      fmt::format_to(std::back_inserter(out), "{},{},{},{},{},{},{},{}\r\n", shared,
+      fmt::format_to(std::back_inserter(out), "{},{},{},{},{},{},{},{}{}\r\n", shared,
                      text_cell(member), text_cell(instrument.name), text_cell(instrument.sector),
                      std::ranges::find(group.quiet(), member) != group.quiet().end(), rests_on,
-                     warming_up, usual);
+                     warming_up, usual, has_sides ? side_cell(result, group, at++) : "");
     }
   }
 }
@@ -66,9 +74,11 @@ std::string results_csv(std::span<const wire::Result> results, const Names& name
   std::string out =
       "\xEF\xBB\xBF"
       "version,time,view,rank,group,since,size,mean_correlation,return_bp,symbol,name,sector,"
-      "quiet,rests_on,warming_up,usual_correlation\r\n";
+      "quiet,rests_on,warming_up,usual_correlation";
+  const bool has_sides = std::ranges::any_of(results, &wire::Result::residual);
+  out += has_sides ? ",side\r\n" : "\r\n";
   for (const wire::Result& result : results) {
-    add_rows(result, names, out);
+    add_rows(result, names, has_sides, out);
   }
   return out;
 }

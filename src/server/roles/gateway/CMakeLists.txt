@@ -1,2 +1,3 @@
-comove_library(gateway PUBLIC comove::admission comove::catalog comove::cluster comove::log comove::market
+comove_library(gateway
+  PUBLIC comove::admission comove::catalog comove::cluster comove::factors comove::log comove::market
   PRIVATE comove::list_engine comove::users)
