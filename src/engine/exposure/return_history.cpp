@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "view/fit.hpp"
 #include "view/tape.hpp"
+#include "view/vectorised.hpp"
 
 namespace comove::risk {
 namespace {
@@ -70,18 +72,25 @@ std::size_t ReturnHistory::overlap(const ReturnHistory& earlier) const {
 void ReturnHistory::add_gains(std::span<const Position> positions, std::size_t first,
                               std::span<double> series) const {
   if (first == length()) return;
-  std::vector<std::pair<Column, double>> held;
-  held.reserve(positions.size());
+  std::vector<Column> columns;
+  std::vector<double> values;
+  columns.reserve(positions.size());
+  values.reserve(positions.size());
   for (const Position& position : positions) {
     const auto found = index_->columns.find(position.key);
-    if (found != index_->columns.end()) held.emplace_back(found->second, position.value);
+    if (found == index_->columns.end()) continue;
+    columns.push_back(found->second);
+    values.push_back(position.value);
   }
+  // Each return misses the cache, so they are fetched together and apart from the sum.
+  std::vector<std::int32_t> returns(columns.size());
+  std::vector<double> clamped(columns.size());
   for (std::size_t place = first; place < length(); ++place) {
-    const Slice& slice = *slices_[place];
-    double sum = 0;
-    for (const auto& [column, value] : held)
-      sum += value * std::clamp(slice[column], -limit_, limit_);
-    series[place] += sum;
+    slices_[place]->read(columns, returns.data());
+    vectorised([limit = limit_, in = std::span(returns), out = clamped.data()] {
+      for (std::size_t at = 0; at < in.size(); ++at) out[at] = std::clamp(in[at], -limit, limit);
+    });
+    series[place] += dot(values, clamped);
   }
 }
 
