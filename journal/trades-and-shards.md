@@ -58,3 +58,24 @@ A rule on every book becomes a part for each book, in that book's shard. Parts k
 - Batches were aged by the publisher's clock from when it saw them, so each restart put their removal off by a minute. The simulator found that.
 - `follow` first took any heading for the third column, lost a line that was written to a rotated file, and missed a file that was rewritten in place. A tester found those.
 
+- A query for many books passed the 4,096 bytes that a reader may send, so the gateway hung up on it. Short names had hidden that. I first blamed each read's loading of its segment's table,
+  and made the gateway read neighbours together. That stayed, and was not timed by itself.
+
+## Figures
+
+One run of `office.py --books 20000 --positions 500 --trades 5000 --views 400 --rank-every 0`: three gateways and seven publishers with TLS, 4,000 instruments, no screens.
+They shared 16 cores of a busy machine, with their files in memory. The changes were not timed apart.
+
+| | |
+|---|---|
+| Loading 20,000 books with 10 million positions; 40,000 rules | 15 s; 21 s |
+| A trade is confirmed, p50 / p99 | 33 / 178 ms |
+| From close to webhook over 18 calm windows with trades, the worst of each | 152 to 359 ms. It was 523 and 786 when 1,080 and 3,867 rules fired at once. |
+| The worst as a publisher is killed | 1,749 ms |
+| The publishers' threads for requests and rules, together | 2.1 cores, or 0.1 for 1,000 books with 250 trades a second. It was 0.21 for 1,000 books of twice the size with 50. |
+| A publisher that has ranked all books | 800 MB, or about 35 for 1,000 books |
+| The leader's loop | 0.57 cores, against 0.35 with the books alone |
+| A publisher first ranks 1,000 books, or 6,000 | 0.34 s, 0.9 s; and then 0.07 s, 0.16 s |
+
+**Not done.** A crash that fired 16,000 rules took 10 s to deliver with two publishers, before the fixes above: one publisher sends, and each alert carries all its group's members.
+A book's first series is built one book at a time, so with 100,000 instruments each return misses the cache. Building a shard's books together, a step at a time, would mend that.
