@@ -77,5 +77,7 @@ They shared 16 cores of a busy machine, with their files in memory. The changes 
 | The leader's loop | 0.57 cores, against 0.35 with the books alone |
 | A publisher first ranks 1,000 books, or 6,000 | 0.34 s, 0.9 s; and then 0.07 s, 0.16 s |
 
+With `books.py --books 1000 --seconds 85 --rank-every 6` and two publishers, ranking all books as they were 12 to 96 s earlier took 173 ms at the median of eight, and 213 at worst. It had taken 4 s some minutes back.
+
 **Not done.** A crash that fired 16,000 rules took 10 s to deliver with two publishers, before the fixes above: one publisher sends, and each alert carries all its group's members.
 A book's first series is built one book at a time, so with 100,000 instruments each return misses the cache. Building a shard's books together, a step at a time, would mend that.

@@ -80,10 +80,11 @@ class Webhook(BaseHTTPRequestHandler):
 
     @classmethod
     def alerts(cls) -> list[Json]:
-        """Each once, with the `ms` from its close to its first arrival."""
+        """Each once, with the `ms` from its close to its first arrival. An end is left out, as
+        it is told 30 steps after its version."""
         found = {alert["id"]: alert | {"ms": 1e3 * (at - alert["version"])}
                  for at, body in cls.posts[::-1] for alert in json.loads(body)["alerts"]}
-        return list(found.values())
+        return [alert for alert in found.values() if alert["kind"] != "ended"]
 
 
 class Firm:
