@@ -111,6 +111,7 @@ options that lost.
 | [one-graph-a-machine](one-graph-a-machine.md) | One copy of the graph for all of a machine's searchers |
 | [searcher-priority](searcher-priority.md) | What the searchers' scheduling class costs the gateways |
 | [wide-markets](wide-markets.md) | The judges' worst versions at 100,000 instruments |
+| [judges-memory](judges-memory.md) | Whether a judge's memory stops growing |
 
 ## The log
 
@@ -140,6 +141,7 @@ options that lost.
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |
 | [results-as-edits](results-as-edits.md) | What a list result's bytes are, and how they were cut to a third |
 | [entries-passed-on](entries-passed-on.md) | Followers that carry the leader's entries while its way out is full |
+| [index-as-results-come](index-as-results-come.md) | Indexing results as they come, and copying the index |
 
 ## Screens
 
@@ -180,6 +182,9 @@ options that lost.
 | [book](book.md) | Counting the names that follow or oppose a group |
 | [list-view-clients](list-view-clients.md) | How the screen, the command line and Python change a list view, and read a pasted list |
 | [trades-and-shards](trades-and-shards.md) | Trades in batches, and rules that the publishers share out |
+| [homes-and-crowds](homes-and-crowds.md) | Homes for list views, and crowds that call at once |
+| [gains](gains.md) | A book's gain or loss, and rules on it |
+| [the-inbox](the-inbox.md) | Marks, ends, bursts, one notice for an outage, and telling a usual close |
 
 ## Running a cluster
 
@@ -227,6 +232,7 @@ options that lost.
 | [outside-check-0.6.0](outside-check-0.6.0.md) | Each promise, held against a small firm's record where features meet; a skipped change, and a wrong clock that stopped the pager |
 | [last-known-issues](last-known-issues.md) | The last fixes of losses and wrong answers, and what no rule closes |
 | [state-0.6.0](state-0.6.0.md) | Where the shelved work stood: its goals, open bugs and formats |
+| [outside-check-session-3](outside-check-session-3.md) | Edits, trades, gains and residuals, tried from outside |
 
 ## Not in the product
 
