@@ -63,7 +63,7 @@ def subscribe(view, form, cluster):
             for mark in "rests_on", "warming_up":
                 if not group[mark]:
                     del group[mark]
-            for figure in "move_sd", "usual_correlation":
+            for figure in "move_sd", "usual_correlation", "falling", "rising_bp", "falling_bp":
                 if group[figure] is None:
                     del group[figure]
         excuse = "not_kept" if fields.pop("not_kept", False) else "graph_missing"
