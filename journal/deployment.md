@@ -45,3 +45,8 @@ A table becomes CSV text on up to eight threads, below the reader. A second path
 
 **The goal, at least as quick as CSV, is about met for floats and missed for decimals.** Batches are decoded in turn, and Arrow takes about 50 ns for a decimal that is stored as bytes.
 Untried: decimals of 18 digits, which are stored as integers but cannot hold a junk price of a billion, and several row groups at once, which unbounds the memory. Most of the peak is the sort's.
+
+## Debian 13
+
+`scripts/build` ran in a fresh root, on the tree as it was when Parquet came, and the main job and Parquet then worked there. GCC 14 had no complaint, and only two options of mimalloc had new names.
+It was built again at `f8f5e740`, where `scripts/demo` gave groups. The tests have not run there. The root needed its host's setting that accepts the mirror's old release files. Arrow takes about half as long as a unity build.

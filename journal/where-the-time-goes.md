@@ -181,3 +181,51 @@ So the bytes that the leader sends are the likely limit. The wait also makes wor
 Acknowledgements took 13 / 167. The nodes used 34 cores and 70 GB.
 
 Next: count a close's bytes in the log, and cut them by storing edits or by sending trends later. Tell judges what is logged, so that they do not cover it.
+
+## The firm again, in session 3
+
+The build is `8f20c63b`, on the machines of [the broker's run](broker-on-machines.md), with seed 8311. **This was the noisiest set so far.** While profiled, the five gateways' hosts stole 12, 17, 32, 34 and 75% of their time,
+and gateway 5 was behind whenever we looked. So there was often no quick majority. It is one run.
+
+| Span | Windows | All: p50 / p99 / worst | Whole market | Lists | Slowest view's p99 | Never came | Differing |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Calm | 610 | 74 / 287 / 778 | 66 / 264 / 702 | 75 / 289 / 778 | 559 | 0 | 0 |
+| A machine with a judge and a publisher is cut off for 15 s | 53 | 70 / 227 / 423 | 64 / 220 / 378 | 71 / 227 / 423 | 352 | 0 | 0 |
+| A crash enters | 16 | 86 / 545 / 688 | 120 / 549 / 688 | 83 / 544 / 688 | 688 | 0 | 0 |
+
+**That is worse than the 64 / 156 above, and every goal of time is missed.** The hosts may explain it, but we did not run the old build beside it, so a loss from this session's changes is not ruled out. Entries passed on by a slow follower are the first suspect.
+The seal's p99 was 126 ms, against 17 before, and every later phase inherits that. The four quarters had p99s of 199 to 323. The lead changed eight times.
+
+Alerts reached the webhook in 209 / 632 in the calm, and up to 9 s late in the crash. Quotes were acknowledged in 22 / 205. Ranking 1,000 books took 224 / 1,347, and minutes back 696 / 5,850.
+One version of each of the three whole views was replayed from the log, with the same digest. The recomputing of lists was stopped unfinished. The nodes used 36 cores and 44 GB.
+
+| Point | Nodes | Results | A result | Half the nodes done | 90% | The last | Most often last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| sealing | 1 | 1 | 3.4 / 123.7 | 3.4 / 123.7 | 3.4 / 123.7 | 3.4 / 123.7 | gateway-1, 100% |
+| sealed | 1 | 1 | 5.8 / 126.2 | 5.8 / 126.2 | 5.8 / 126.2 | 5.8 / 126.2 | gateway-1, 100% |
+| step committed | 4 | 4 | 26.9 / 722.4 | 22.7 / 167.0 | 61.7 / 876.6 | 61.7 / 876.6 | gateway-4, 69% |
+| step at judge | 3 | 3 | 11.1 / 167.4 | 10.9 / 141.4 | 11.8 / 142.2 | 11.8 / 142.2 | judge-1, 49% |
+| market chosen | 3 | 9 | 30.7 / 179.3 | 25.7 / 153.5 | 29.7 / 161.1 | 29.7 / 161.1 | judge-3, 49% |
+| market logged | 1 | 3 | 32.9 / 183.7 | 29.5 / 160.0 | 29.5 / 160.0 | 29.5 / 160.0 | gateway-1, 100% |
+| market committed | 4 | 13 | 63.4 / 827.9 | 57.1 / 202.5 | 111.7 / 906.9 | 111.7 / 906.9 | gateway-4, 72% |
+| market encoded | 5 | 15 | 62.8 / 223.1 | 57.4 / 195.2 | 80.1 / 235.6 | 80.1 / 235.6 | publisher-2, 79% |
+| list chosen | 4 | 1013 | 17.0 / 170.9 | 42.1 / 161.6 | 53.6 / 207.3 | 53.6 / 207.3 | judge-7, 39% |
+| list offered | 4 | 1017 | 19.0 / 172.3 | 42.9 / 198.3 | 55.3 / 207.6 | 55.3 / 207.6 | judge-7, 39% |
+| list logged | 1 | 1000 | 27.4 / 190.4 | 53.0 / 217.7 | 53.0 / 217.7 | 53.0 / 217.7 | gateway-1, 100% |
+| list committed | 4 | 4282 | 60.3 / 826.5 | 77.5 / 254.9 | 145.9 / 978.5 | 145.9 / 978.5 | gateway-4, 68% |
+| list heard | 5 | 2435 | 63.6 / 237.4 | 82.0 / 263.1 | 101.8 / 283.9 | 101.8 / 283.9 | publisher-2, 69% |
+| list encoded | 5 | 2010 | 65.6 / 246.9 | 85.2 / 268.8 | 307.5 / 990.7 | 307.5 / 990.7 | publisher-2, 64% |
+| written | 4 | 10000 | 65.3 / 240.2 | 85.8 / 270.0 | 100.9 / 292.2 | 100.9 / 292.2 | publisher-1, 54% |
+
+**The next question for the machines:** is the firm slower with this session's build than with `35f42b7c`, when the two alternate on one set?
+
+On a further set they alternated, twice each, with no books, seed 8419 and 95 calm windows a run. No version was skipped or differed, and no answer was recomputed.
+
+| In order | p50 / p99 / worst | Cores that the hosts stole | Changes of leader |
+|---|--:|--:|--:|
+| `35f42b7c` | 65 / 154 / 305 | 10.9 | 5 |
+| `8f20c63b` | 52 / 201 / 498 | 12.0 | 0 |
+| `35f42b7c` | 64 / 323 / 479 | 11.4 | 5 |
+| `8f20c63b` | 63 / 183 / 278 | 7.4 | 2 |
+
+**They show neither a loss nor a clear gain.** The old build's own p99 doubled between its runs, so on such hosts a single run cannot tell two builds apart. The books' part in the 287 is still not known.
