@@ -108,12 +108,18 @@ def row(shares: list[Json], seconds: range) -> list[object]:
     return [len(seconds), *times, f"{slowest:.0f}", (market + lists).count(math.inf), differing]
 
 
-def table(options: argparse.Namespace) -> None:
-    shares = [json.loads(gzip.decompress(path.read_bytes())) for path in options.shares]
+def print_table(shares: list[Json], spans: dict[str, range]) -> list[list[object]]:
     print("| Span | Windows | All: p50 / p99 / worst | Whole market | Lists | Slowest view's p99 "
           "| Never came | Differing |\n|---|" + 7 * "--:|")
-    for text in options.spans:
-        print("|", " | ".join(map(str, [text.partition("=")[0], *row(shares, span(text))])), "|")
+    rows = [[name, *row(shares, seconds)] for name, seconds in spans.items()]
+    for cells in rows:
+        print("|", " | ".join(map(str, cells)), "|", flush=True)
+    return rows
+
+
+def table(options: argparse.Namespace) -> None:
+    shares = [json.loads(gzip.decompress(path.read_bytes())) for path in options.shares]
+    print_table(shares, {text.partition("=")[0]: span(text) for text in options.spans})
 
 
 if __name__ == "__main__":

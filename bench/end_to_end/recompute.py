@@ -20,25 +20,51 @@ REACH_S = 400
 """More than any of those views looks back."""
 
 
-def recompute(comove: Comove, samples: list[Json], most_symbols: int) -> int:
-    """Returns how many results were checked. Raises if one is wrong."""
-    symbols: set[str] = set()
-    chosen = []
-    for sample in samples:
-        joined = symbols.union(sample["list"]["symbols"])
-        if not sample["list"]["market_neutral"] and len(joined) <= most_symbols:
-            symbols = joined
-            chosen.append(sample)
-    versions = [sample["version"] for sample in chosen]
+def run_reference(comove: Comove, module: str, record: object, symbols: set[str],
+                  samples: list[Json]) -> bytes:
+    """Returns what the module prints. Raises if it finds a wrong answer."""
+    versions = [sample["version"] for sample in samples]
     export = comove.command("export", "quotes", "--symbols", ",".join(symbols),
                             "--from", min(versions) - REACH_S, "--to", max(versions))
     with tempfile.NamedTemporaryFile("w") as file:
-        json.dump(chosen, file)
+        json.dump(record, file)
         file.flush()
         with subprocess.Popen(export, stdout=subprocess.PIPE) as quotes:
-            subprocess.run([sys.executable, "-m", "reference", file.name], stdin=quotes.stdout,
-                           cwd=TESTS, check=True)
+            return subprocess.check_output([sys.executable, "-m", module, file.name],
+                                           stdin=quotes.stdout, cwd=TESTS)
+
+
+def those_that_fit(needs: list[set[str]], most_symbols: int) -> tuple[list[int], set[str]]:
+    """The places of some of `needs`, and their symbols. The smallest is taken in any case."""
+    places = [min(range(len(needs)), key=lambda place: len(needs[place]))]
+    symbols = needs[places[0]]
+    for place, needed in enumerate(needs):
+        if place != places[0] and len(symbols | needed) <= most_symbols:
+            symbols = symbols | needed
+            places.append(place)
+    return places, symbols
+
+
+def recompute(comove: Comove, samples: list[Json], most_symbols: int) -> int:
+    """Returns how many results were checked. Raises if one is wrong."""
+    samples = [sample for sample in samples if not sample["list"]["market_neutral"]]
+    places, symbols = those_that_fit([{*it["list"]["symbols"]} for it in samples], most_symbols)
+    chosen = [samples[place] for place in places]
+    run_reference(comove, "reference", chosen, symbols, chosen)
     return len(chosen)
+
+
+def exposures(comove: Comove, record: Json, most_symbols: int) -> Json:
+    """Checks some books of office.py's books.json against some of its groups."""
+    books = list(record["books"].items())
+    held = [{symbol for *_, positions in changes for symbol in positions} for _, changes in books]
+    places, symbols = those_that_fit(held, most_symbols * 2 // 3)
+    groups, members = those_that_fit([{*it["members"]} for it in record["samples"]],
+                                     most_symbols // 3)
+    samples = [record["samples"][place] for place in groups]
+    chosen = {"books": dict(books[place] for place in places), "samples": samples}
+    printed = run_reference(comove, "reference.books", chosen, symbols | members, samples)
+    return dict(json.loads(printed))
 
 
 if __name__ == "__main__":
