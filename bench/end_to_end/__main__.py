@@ -20,6 +20,7 @@ import load
 import planted
 import ranks
 from commands import BINARY, Comove, Json
+from nodes import Nodes, made_up_machines
 
 
 def parse_options() -> argparse.Namespace:
@@ -32,6 +33,8 @@ def parse_options() -> argparse.Namespace:
     add("--cluster", type=Path, help="a running cluster with threshold 0.4 and an empty log")
     add("--port", type=int, default=7400, help="for a cluster on this machine")
     add("--searchers", type=int, help="for a cluster on this machine")
+    add("--machines", type=int, nargs=2, metavar=("COUNT", "CORES"), help="lay that out for these")
+    add("--instruments", type=int, default=4000, help="the profile's, for --machines")
     add("--profile", default="desk")
     add("--seed", type=int, default=1)
     add("--rate", type=int, help="quotes a second, in place of the profile's")
@@ -80,7 +83,10 @@ def main() -> None:
         folder = options.keep or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         folder.mkdir(parents=True, exist_ok=True)
         comove = Comove(options.binary, options.cluster or folder / "data" / "cluster.toml")
-        if not options.cluster:
+        if options.machines:
+            flags = [] if options.searchers is None else ["--searchers", options.searchers]
+            comove = Nodes(options, stack, *flags, hosts=made_up_machines(*options.machines)).comove
+        elif not options.cluster:
             stack.enter_context(load.local_cluster(comove, options))
         comove.run("status", "--wait", 60, "--expect", "up")
 

@@ -11,16 +11,28 @@ from pathlib import Path
 from commands import Comove, Json
 
 
+def this_machine() -> str:
+    """Its line in a file of hosts."""
+    gigabytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE") >> 30
+    return f"127.0.0.1 {len(os.sched_getaffinity(0))} {gigabytes}\n"
+
+
+def made_up_machines(count: int, cores: int) -> str:
+    """A file of hosts, each of which is another loopback address of this machine."""
+    return "".join(f"127.0.{1 + it // 250}.{1 + it % 250} {cores}\n" for it in range(count))
+
+
 class Nodes:
     """A planned cluster whose nodes are our own processes, so that nothing else restarts them."""
 
-    def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack, *flags: object):
+    def __init__(self, options: argparse.Namespace, stack: contextlib.ExitStack, *flags: object,
+                 hosts: str = ""):
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.comove = Comove(options.binary, self.folder / "cluster.toml")
         self.log = stack.enter_context((self.folder / "log").open("a"))
         self.stack = stack
         self.processes: dict[str, subprocess.Popen[str]] = {}
-        (self.folder / "hosts").write_text(f"127.0.0.1 {len(os.sched_getaffinity(0))} 60\n")
+        (self.folder / "hosts").write_text(hosts or this_machine())
         plan = [options.binary, "plan", "--hosts", self.folder / "hosts", "--threshold", 0.4]
         plan += ["--out", self.comove.cluster, "--port", options.port]
         plan += ["--instruments", options.instruments, *flags]
