@@ -26,6 +26,7 @@ options that lost.
 | [twin-holes](twin-holes.md) | Letting twins fill each other's lost quotes, and naming a line while a hole stays |
 | [twin-doubts](twin-doubts.md) | Losses that a twin does not notice: when a gap is doubted, and what cannot be known |
 | [twin-prints](twin-prints.md) | Comparing every copy that is acknowledged; a twin that resumes; a restore that an idle twin missed |
+| [budgets](budgets.md) | Keeping a seal within the log's limit, and a market within the machines' memory |
 | [cursors](cursors.md) | What a producer may vouch for, and how a killed one resumes |
 | [line-owners](line-owners.md) | Keeping a line in one log for life, by dividing the names ahead of use |
 | [line-floor](line-floor.md) | What `feed` may send: one bookmark, a floor in the log, and a question in place of guesses |
@@ -211,6 +212,7 @@ options that lost.
 |---|---|
 | [simulator](simulator.md) | Running the real roles in a seeded simulator |
 | [rough-world](rough-world.md) | Lagging lines, churn and junk in the generator and the simulator |
+| [testing-the-promises](testing-the-promises.md) | The layers of tests, the campaigns and the drill, as of release 0.4.0 |
 | [fault-testing](fault-testing.md) | Checking the promises from outside, on real processes |
 | [rough-campaigns](rough-campaigns.md) | Fault campaigns on rough feeds, changing views and lost tails |
 | [fault-runs-0.2.0](fault-runs-0.2.0.md) | The fault runs that release 0.2.0 was judged by |
@@ -249,6 +251,7 @@ Speed work that followed 0.4.0 and was left out, so that its bugs could be fixed
 | [baseline-0.5.0](baseline-0.5.0.md) | Release 0.5.0 against 0.4.0 and the baseline, on one idle machine |
 | [real-machines-0.5.0](real-machines-0.5.0.md) | Every run of 0.5.0 on separate machines, beside 0.4.0 and the floor |
 | [audit-0.5.0](audit-0.5.0.md) | The outside check: states that no test reached, and what they showed |
+| [rules-0.4.0](rules-0.4.0.md) | The inner rules that left the manual in release 0.4.0, with their reasons |
 | [manual](manual.md) | Halving the manual, and leading with a day at the desk |
 
 ## Bugs

@@ -129,3 +129,25 @@ not marked late". The record showed otherwise. `watch` printed that line at an a
 polling threads ran on time.
 
 Each client's pipe now has a thread, from the moment the process starts. The promise, its 100 ms for reading, the load and the seeds are the same.
+
+## The tests that changed with the faster path
+
+Each was read beside the test that it replaced, and where it asked for less, the old case was tried on the new code.
+
+| Test | What had changed | Outcome |
+|---|---|---|
+| `Choosing`: sudden and hidden groups | 12 and 20 members had become 40, and 200 had become 140 | The old sizes pass where the last listed group is smaller still, and are back. |
+| `Choosing`: a lead from the farm | A lead of 20 had become 40 | **The old case fails.** A lead that is smaller than the last listed group is no longer tried, though it may be part of the largest. The lead of 20 is back, beside a last group of 8. |
+| `NearClique` | The largest clique of a trap of nine places had become "larger than the greedy one" on a random graph | **The old case fails,** with 3 of 4. Exchanges of one member for one cannot leave that trap. It is left so: through a crash, first groups were 4 smaller to 8 larger than 0.4.0's. |
+| `GroupsFirst` | Correlators had been given 10 ms of delay | Taken out, since gateways now hold steps back from them. Seeds 0 to 59 pass. |
+| `Drafter` | Whole results, prepared against unprepared | Both sides had dropped `unmoved_steps` alike, and only a browser test noticed. It is now checked. |
+
+The same reading found two classes named `comove::Survey`, each with an inline destructor. The linker keeps one of those, so a build that
+does not inline them could run the wrong one. Nothing in the build reports that.
+
+## A line that was 997 ms behind
+
+`SiteFaults.ThePromisesHoldThroughAnyMixOfFaults` gives one line a lag of up to 1 s, and required every version over 1 s old to be
+sealed at the end. Seeds 100714 and 101167 both drew 997 ms, sealed each version about 1,012 ms after its close, and looked just before
+that. Sealing sooner would have left the line out, which the next assertion forbids. The bound is now the lag plus the sealer's own
+margin for a site, where that is over 1 s. It is unchanged for lags up to 0.7 s and in the other tests, and so are seeds and timing.

@@ -101,3 +101,95 @@ A connection's table only grew, and a producer died at its 65,537th symbol. Evic
 bookkeeping for every quote and a message for every eviction. Starting an empty table when it is full costs
 one resend of the live names. Each batch that awaits its receipt keeps the table that it was cut with, so a
 new leader can be sent batches from either side of the change.
+
+## A line that moves to another log
+
+**Problem.** A cursor lived in the log that stored it. When `sites add` took over a line that `feed --follow` carried, the site had no cursor, and
+the whole file was stored again without a word. The manual said so, which helped nobody. Moving back was worse: the main log had a cursor that was
+valid and stale.
+
+| Option | Why not |
+|---|---|
+| `feed` asks every log in the cluster file | It would be written again in Python and by every other producer. A site that has been removed is not in the file. |
+| The main log pushes all cursors to all sites | They change with every batch, and one that is a moment old stores that moment twice. |
+| **A site asks when a line opens, and passes its own cursors up** | Opening a line at a site takes a round trip to the main log. |
+
+A *mark* is a cursor, the run that last stored a quote, and a time. The newest mark wins, and the new run's first record holds the cursor, so the
+clients did not change. A site is never given its own marks back: after a restore its producers must send again what it lost.
+
+A cursor is right only if the old run can store nothing more. The main log ends its own run before it answers, so a new producer fences the old one
+as in one log, and a killed one needs no `retire`. It cannot end a run at a site, which may be cut off, so there the new producer waits until the line has ended. "Ended" comes
+from the site's leader before it is committed, and marks come only from what is, so the first design could admit a line between the two. An ended
+line therefore says which mark to wait for.
+
+It is the opening that waits, and not the first receipt, which was the first plan. Twins that have numbers in another log must be refused, and
+by the receipt their run would have been logged, and be missing ever after.
+
+A site that cannot reach the main log opens the line after a second, with its own cursor and a warning. Waiting would be safe, but every
+restart would then depend on the ocean. At first it warned only of lines that were new to it, which missed one that had left and come back.
+
+## A missing cursor is not an empty one
+
+[The outside check](audit-0.5.0.md) stored five rows twice in two ways, both of which the manual admitted. In each a log that did not know a line's
+cursor answered that there was none.
+
+**A site that is cut off** now opens only a line that was last its own. Any other waits for the main log, a new one too, since the site cannot
+tell new from moved; its producer holds the quotes, and results name the site. "It has a cursor here" was the first rule, and missed the line that had left and
+come back, so the main log's receipts list the site's lines that have newer marks elsewhere. Two cases were left, with the warning, until [holds](#holds). A line may leave and return
+within one cut, which no site can tell from a restart. And the list is in memory, so a site's leader that was restarted during the cut lacks it.
+
+**A cursor that was dropped**, after 256 others:
+
+| Option | Against |
+|---|---|
+| Keep all, and refuse new names past a limit | One name for each file would stop a cluster for good. |
+| A filter of the dropped names | It fills up, and then doubts every line for ever. |
+| **Keep the newest time that a dropped cursor covered** | A new line with quotes that old needs `--from-start`. They are nearly always late, and change no window. |
+
+The main log does the same for the marks that it drops of a site, and tells a site when a line arrives. `feed` acts on that time. Another producer
+finds it in the receipt, or in C++ as `forgotten_until()`; the Python client did not show it.
+
+That was not enough, since a producer written from the manual never looks. Both libraries now refuse the first send of a caller that has asked for its cursor, got none, and sends
+a quote that old. Raising in `stored_cursor()` would have stopped every new line of such a cluster, also one with today's quotes. A refusal at the gateway
+would need no client code, but it cannot tell a producer that resumes from one that never asked.
+
+A dropped mark also takes every older mark of its line with it. Otherwise a site's older one was the newest known, and a file resumed five rows early in silence. A site cannot be reached for
+that, so one that has released a line drops its own cursor if the main log has no mark of that line at all.
+
+## Holds
+
+**Problem.** Three ways to store twice were left, and had one cause: two logs could each open a line without the other's word. A line left and returned within a cut. A site's leader restarted and
+forgot which lines had left. And a line that had ended at a site restarted there during a cut, and then opened at the main log, which had last heard "ended".
+
+| Option | Against |
+|---|---|
+| A site that is cut off opens nothing | Safe and small. But a producer that crashes during a cut loses its acknowledgements, which is what a site is for. |
+| The main log waits only while it does not hear the site | The cut may begin just after the last pulse, or just after the line has left. Neither side knows when the other noticed. |
+| A lease with an expiry | After it the site is as in the first option, and it rests on clocks. |
+| **A site holds a line until it has durably released it** | A line cannot leave a site that is cut off, and opening or moving one costs a commit in each log. |
+
+The site draws a ticket, and opens the line once the main log has committed the hold. A producer elsewhere makes the hold *wanted*. The site logs a release when the line has ended, and
+then sends its last mark with the ticket, so the cursor and the right to use it travel together. Tickets make old messages harmless: an answer counts only for the request that
+drew it, and a release only for that hold. The release is always logged, even of a line that the site never opened, since only a commit shows that the sender still leads.
+
+- **A site's own log is not proof of a hold,** as it may be a backup from before the release. Its gateway must also have heard that ticket from the main log since it started. So a site that
+  restarts whole during a cut makes new runs wait. Runs that resume do not ask.
+- **A main log that was restored or upgraded lacks holds.** It makes one for each line that the site lists and has not released.
+- **Holds have a record of their own.** Marks are stored only when all the site's parts have arrived, and a site with a long backlog would have opened no line.
+- **`retire site.NAME` frees all holds.** That is the operator's word that the site has stopped, as `--gone` is for a gateway.
+
+`WanderingLine` moves a line 40 times among cuts, elections and resets, and asks for the exact cursor each time. Its first 60 seeds gave no wrong cursor, and two stalls: a list of holds from a
+killed leader came out of a healed partition after its successor's, and hid that the line was wanted. The lists are now kept by gateway.
+
+## `retire`, killed midway
+
+It opened a run and then ended it. Killed in between, it left a run that windows waited for, even on a line that had ended before. Sending both without waiting would shorten that time, and a change of
+leader could still part them. The run's record now ends it too. Giving a line up to a site, and a release, use the same record.
+
+## What a restored main log lacks
+
+A site that no longer has the parts which the main log needs goes on after 10 s, and used to say so only in its own log. The first part after the loss now says it. The main log keeps that as it keeps a
+hole of twins, so results name the site and its running lines for as long as a window can reach the lost prices.
+
+A main log that is restored to before a `sites add` learns of the site from its cluster file, now before its first seal and not at the next tick. With the old file too, and the site out of reach, nothing that it can read differs from
+a cluster that never had the site. Stopping the site's acknowledgements until it is heard would not help, as it cannot tell a restore from an outage. So the manual asks for the present file.

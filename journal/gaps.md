@@ -30,6 +30,22 @@ passing over them would let a silence of 64 steps push out everything else, and 
 told `not kept`. Instead each is folded into the gap before the next real result, so a night costs one
 run.
 
+## A screen that was away for long
+
+A publisher explained a version by the next result that it kept, and it keeps 64. So a screen that returned later was told `not kept` of a night, a jump or a
+stretch without graphs, and was never told of the graphs that it had been waiting for. The simulator's checker excused both after 64 results.
+
+| Option | Why not, or why |
+|---|---|
+| The publisher remembers the gaps of the results that it drops | One that has just started knows none, and two publishers would give two reasons. |
+| It reads history when such a screen comes | Exact, but a day is 86,400 whole results to read for a few gaps, while the screen waits. |
+| **The ledger keeps each view's last 4,096 gaps, and a publisher gets them with each `Head`** | No query and no wait. The publisher adds to them with the same code as results come. |
+
+That list replaced the publisher's own list of missing graphs. `not kept` now means that history has the result.
+
+An awaited graph that is no longer kept needed a message that earlier clients understand, and they know only a graph or `graph_missing`. So it is the
+latter, with `not_kept` where history has the graph. Keeping the graphs too would cost 100 bytes a version in every checkpoint, for a screen that can ask.
+
 ## What retention leaves
 
 A result outlives the oldest steps of its window by one window's length, which is why events in the

@@ -47,6 +47,18 @@ and require its checker to notice.
 The second had been written down as a known limit, with the count of refusals still exact. It took the
 checker to show that the limit was a broken promise: the producer could not tell which quotes were safe.
 
+Two of 20,000 later seeds failed on rules that asked for more than is promised:
+
+- **113114: "counts 127 late quotes of line-1, which had 0".** They were late, at version 4, and no price moved until version 8. In trading time
+  the window began at 8, and the checker counted from there. But that window was not full, and in a file those quotes could have given it earlier
+  versions, so naming the line is right. The checker now counts from the start until a window has first filled. After that it counts from the view's
+  own oldest version, where it used to allow the longest view's and one more.
+- **105761: "never told of the graph".** All three publishers died between a version's groups and its graph, during a backfill. They came back
+  exactly 64 results later, so they kept the next version and not that one. The rule looked only at the very next graph, so it had passed every
+  longer absence. It now looks at any later graph, and excuses only a result that 64 others have followed, as for `not kept`. The manual had left
+  the limit out. Saying `graph_missing` would be false, since the log has the graph, and keeping more only moves the edge. A message of its own
+  would be kinder to a screen, which now learns of it only from the next graph; it needs a change to the stream and all three clients.
+
 The first run failed 23 of 208 seeds, and every failure was the checker's: a late quote can create a
 version before the simulation's start, and the checker looked results up only from the start.
 

@@ -82,7 +82,7 @@ Those who write to the log speak protocol 5.
 
 ## What the fixes cost
 
-Each entry names its own cost. On the main path, `301c8308` ran in turn with 0.6.0 on a machine of 32 cores, by the [usual command](../docs/performance/baseline.md).
+Each entry names its own cost. On the main path, `301c8308` ran in turn with 0.6.0 on a machine of 32 cores, by the [usual command](figures/baseline.md).
 Cells are the median of three runs, with their range, in milliseconds. The digests were equal. The machine's host was busy in half of the runs, hence the wide ranges.
 
 | Job | Build | Groups, p50 | Groups, p99 | Whole, p99 | Acknowledged, p99 | Cores |

@@ -38,6 +38,8 @@ class Nodes:
         plan += ["--instruments", options.instruments, *flags]
         subprocess.run([str(word) for word in plan], check=True, stdout=subprocess.DEVNULL)
         self.start(*(node["name"] for node in self.status()))
+        # All at once: among hundreds of busy searchers, one by itself takes long to end.
+        stack.callback(self.kill, "")
         # Releases before 0.6.0 found their log by themselves, and refuse this.
         subprocess.run(self.comove.command("gateways", "found", "--wait", 60), capture_output=True)
 
