@@ -3,7 +3,6 @@
 import json
 
 from selenium.webdriver.common.keys import Keys
-from selenium.webdriver.support.select import Select
 
 from support import LocalCluster, wait_for
 from support.small_market import BANKS, ENERGY, start_feed
@@ -40,8 +39,8 @@ def load(page, rows):
 
 
 def set_limit(page, text, last_key=Keys.TAB):
-    page.element("#show-preferences").click()
-    page.element("#alert-share").send_keys(Keys.CONTROL, "a", Keys.NULL, text, last_key)
+    page.click("#show-preferences")
+    page.type("#alert-share", Keys.CONTROL, "a", Keys.NULL, text, last_key)
     if last_key != Keys.ESCAPE:
         page.press(Keys.ESCAPE)
 
@@ -79,7 +78,7 @@ def test_a_limit_is_kept_as_typed_and_a_bad_one_changes_nothing(market, page):
     set_limit(page, "0.25")
     page.await_text("#alerts", "#1 holds 0.3% of the book")
     page.press("a")
-    page.element("#remember").click()
+    page.click("#remember")
     page.press(Keys.ESCAPE)
     for bad in ("150", "-3"):
         page.run("document.getElementById('toast').textContent = ''")
@@ -98,12 +97,12 @@ def test_alerts_follow_the_zone_and_stay_dismissed_over_a_change_of_view(market,
     page.await_text("#alerts", "holds 90%")
     hours = []
     for zone in ("UTC", "Asia/Tokyo"):
-        Select(page.element("#time-zone")).select_by_value(zone)
+        page.select("#time-zone", zone)
         hours.append(int(page.text("#alerts .time")[:2]))
     assert (hours[0] + 9) % 24 == hours[1]
-    page.element("#alerts .dismiss").click()
+    page.click("#alerts .dismiss")
     for view, threshold in (("strict", "0.99"), ("default", "0.5")):
-        page.element(f"#views [data-key={view}]").click()
+        page.click(f"#views [data-key={view}]")
         page.await_text("#facts", f"≥ {threshold}")
         page.await_versions(2)
     assert page.texts("#alerts li") == []

@@ -91,7 +91,7 @@ def test_related_names_hold_still_under_the_pointer_and_are_then_ranked_again(pa
 
 
 def test_the_member_under_the_pointer_stays_while_others_come_and_go(page):
-    page.element("#views [data-key=edge]").click()
+    page.click("#views [data-key=edge]")
     wait_for(lambda: "view=edge" in page.driver.current_url and page.texts("#members li"))
     page.point_at("#members li:nth-child(4)")
     pointed, changes = page.text("#members li:hover .symbol"), set()
@@ -120,7 +120,7 @@ def test_a_new_alert_does_not_move_the_one_under_the_pointer(page):
     page.choose("unmatched", "Count")
     page.use_positions()
     page.press("a")
-    page.element("#alert-share").send_keys("50", Keys.TAB)
+    page.type("#alert-share", "50", Keys.TAB)
     page.press(Keys.ESCAPE)
     page.await_text("#alerts .count", "3 alerts")
     page.point_at("#alerts li:first-child")
@@ -136,7 +136,7 @@ def test_a_member_of_a_group_that_is_no_longer_listed_can_be_clicked(page):
     page.run(DROP_FIRST_GROUP)
     page.await_text("#group .warning", "No longer listed")
     symbol = page.texts("#members .symbol")[1]
-    page.element("#members li:nth-child(2)").click()
+    page.click("#members li:nth-child(2)")
     page.await_text("#related .title", symbol)
     Select(page.element("#turnover-steps")).select_by_index(0)
     page.await_versions(2)
@@ -169,9 +169,9 @@ def test_watched_symbols_that_do_not_fit_are_counted_and_can_be_shown(page):
         page.press("/", symbol, Keys.ENTER)
     seen = page.run(IN_SIGHT, "#watched .forget")
     assert page.text("#more-watched") == f"+{12 - len(seen)} more"
-    page.element("#more-watched").click()
+    page.click("#more-watched")
     assert page.run(IN_SIGHT, "#watched .symbol") == LONERS[11::-1]
-    page.element("#more-watched").click()
+    page.click("#more-watched")
     page.press("/", LONERS[0], Keys.ENTER)
     assert page.run(IN_SIGHT, "#watched .symbol")[0] == LONERS[0]
 
@@ -194,7 +194,7 @@ def test_every_alert_is_listed_with_its_view_and_the_largest_breach_first(page):
     page.choose("unmatched", "Count")
     page.use_positions()
     page.press("a")
-    page.element("#alert-share").send_keys("50", Keys.TAB)
+    page.type("#alert-share", "50", Keys.TAB)
     page.press(Keys.ESCAPE)
     page.await_text("#alerts .count", "9 alerts")
     assert page.run(IN_SIGHT, "#alerts .text")[0] == "#2 holds 99% of B99"
@@ -205,6 +205,6 @@ def test_every_alert_is_listed_with_its_view_and_the_largest_breach_first(page):
     page.await_text("#alerts .count", "18 alerts")
     views = {"in the view default", "in the view other"}
     wait_for(lambda: set(page.texts("#alerts .view")) == views)
-    page.element("#dismiss-all").click()
+    page.click("#dismiss-all")
     page.await_versions(2)
     assert page.texts("#alerts li") == []

@@ -22,7 +22,7 @@ def test_only_the_sound_group_raises_an_alert(page, tmp_path):
         page.offer_positions("Symbol,Value\nS000,30\nS010,35\nS020,35")
         page.use_positions()
         page.press("a")
-        page.element("#alert-share").send_keys("20", Keys.TAB)
+        page.type("#alert-share", "20", Keys.TAB)
         page.press(Keys.ESCAPE)
         page.await_text("#alerts", "holds 30%")
         page.await_versions(3)

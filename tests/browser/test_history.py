@@ -5,7 +5,6 @@ import re
 
 import pandas
 from selenium.webdriver.common.keys import Keys
-from selenium.webdriver.support.select import Select
 
 from support import LocalCluster, comove, wait_for
 from support.made_market import link, noise, prices_of, write_quotes
@@ -46,9 +45,9 @@ def test_a_break_up_and_a_first_version_say_what_is_on_show(page, tmp_path):
         cluster.run("feed", write_quotes(tmp_path / "quotes.csv", prices_of(returns)))
         page.visit(cluster)
         wait_for(lambda: page.texts("#events [data-kind=broke_up]"))
-        page.element("#events [data-kind=broke_up] button").click()
+        page.click("#events [data-kind=broke_up] button")
         assert "before the event of" in page.text("#toast")
-        page.element("#events [data-kind=formed] button").click()
+        page.click("#events [data-kind=formed] button")
         assert page.text("#toast") == ""
         page.visit(cluster, f"?at={browsable(cluster)['first']}")
         page.await_text("#notices", "No price has moved in this window.")
@@ -66,7 +65,7 @@ def test_a_click_opens_the_time_when_a_groups_names_were_last_together(page, tmp
         page.visit(cluster)
         page.await_text("#last-together", "most were last together at")
         assert re.match(r"Before it appeared at \d", page.text("#last-together"))
-        page.element("#last-together button").click()
+        page.click("#last-together button")
         wait_for(lambda: first + 150 < page.version() < first + 210)
         page.await_text("#last-together", "no stored result has most together")
 
@@ -80,7 +79,7 @@ def test_a_chart_over_midnight_has_dates(page, tmp_path):
         cluster.run("feed", prices)
         page.visit(cluster)
         page.await_text("#members", "XOM")
-        Select(page.element("#time-zone")).select_by_value("America/New_York")
+        page.select("#time-zone", "America/New_York")
         page.await_text("#paths .times", "14 Nov 23:57:")
         assert page.text("#paths .times").count("15 Nov 00:0") == 1
 
@@ -157,7 +156,7 @@ def test_what_retention_has_deleted_says_so(page, tmp_path):
         page.await_text("#events .remarks", "deleted by retention")
         assert not page.element("#earlier-events").is_displayed()
         oldest = wait_for(lambda: page.texts("#events li .id"))[-1]
-        page.element("#events li:last-child button").click()
+        page.click("#events li:last-child button")
         page.await_text("#group .summary", "member")
         assert page.text("#group .title") == f"Group {oldest}"
         assert page.element("#paths").is_displayed()
@@ -180,17 +179,17 @@ def test_the_readmes_route_reaches_the_afternoon_of_11_february(market_data, pag
 
         page.visit(cluster)
         page.await_text("#notices", "newest version")
-        Select(page.element("#time-zone")).select_by_value("America/New_York")
+        page.select("#time-zone", "America/New_York")
         page.await_text("#notices", "newest version, 14 Feb 2022 16:00:00 EST")
         assert "History from 8 Feb 2022" in page.text("#range")
 
         page.press("g")
-        page.element("#time").send_keys("02112022033000P", Keys.ENTER)
+        page.type("#time", "02112022033000P", Keys.ENTER)
         wait_for(lambda: page.version() == FEBRUARY_11_AT_15_30)
         assert page.text("#clock .time") == "15:30:00" and int(page.texts(".size")[0]) > 150
         today = wait_for(lambda: page.texts("#events [data-ahead=false] .time"))
         assert "never computed" not in page.text("#events .remarks")
         assert "13:00:00" < today[0] <= "15:30:00"
-        page.element("#events [data-ahead=false] button").click()
+        page.click("#events [data-ahead=false] button")
         page.await_text("#group .summary", "members")
         assert FEBRUARY_11_AT_15_30 - 3 * 3600 < page.version() <= FEBRUARY_11_AT_15_30

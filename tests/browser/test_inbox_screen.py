@@ -2,7 +2,6 @@
 
 import pytest
 from selenium.webdriver.common.keys import Keys
-from selenium.webdriver.support.select import Select
 
 from support import LocalCluster, wait_for
 from support.api import ask, get
@@ -46,7 +45,7 @@ def cluster(running):
 def open_inbox(page, cluster):
     page.open(cluster)
     page.press("i")
-    Select(page.element("#inbox-kind")).select_by_value("share")
+    page.select("#inbox-kind", "share")
     page.await_text("#inbox .burst", "55 alerts for 55 books")
 
 
@@ -68,7 +67,7 @@ def test_a_burst_is_worked_through_one_by_one_and_together(page, cluster):
     page.click("#inbox-all .acknowledge")
     page.await_text("#inbox .summary", "0 alerts here, and")
     assert books_in(cluster, "acknowledged") == set(BOOKS) - {last[-1]}
-    Select(page.element("#inbox-state")).select_by_value("snoozed")
+    page.select("#inbox-state", "snoozed")
     page.await_text("#inbox .until", "snoozed until")
     page.click("#inbox li .reopen")
     wait_for(lambda: books_in(cluster, "open") == {last[-1]})
@@ -76,7 +75,7 @@ def test_a_burst_is_worked_through_one_by_one_and_together(page, cluster):
 
 def test_what_another_screen_acknowledges_leaves_this_one(page, cluster):
     open_inbox(page, cluster)
-    page.element("#inbox-book").send_keys("book-7", Keys.ENTER)
+    page.type("#inbox-book", "book-7", Keys.ENTER)
     page.await_text("#inbox .summary", "1 alert here")
     cluster.run("alerts", "acknowledge", "--all")
     page.await_text("#inbox .summary", "0 alerts here")
@@ -86,7 +85,7 @@ def test_what_another_screen_acknowledges_leaves_this_one(page, cluster):
 def test_an_alert_leads_to_its_book_and_group_at_its_version(page, cluster):
     (alert,) = get(cluster, "/v1/inbox?kind=share&book=book-7")["alerts"]
     open_inbox(page, cluster)
-    page.element("#inbox-book").send_keys("book-7")
+    page.type("#inbox-book", "book-7")
     page.await_text("#inbox .summary", "1 alert here")
     page.click("#inbox .visit")
     wait_for(lambda: page.state() == "history" and page.version() == alert["version"])
@@ -127,8 +126,8 @@ def test_a_rule_with_no_book_is_made_and_edited(page, cluster, when, limit, term
     for button in "#show-inbox", "#show-rules", "#new-rule", "#rule-name":
         page.click(button)
     page.press("a-rule")
-    Select(page.element("#rule-when")).select_by_value(when)
-    page.element("#rule-above").send_keys(limit, Keys.ENTER)
+    page.select("#rule-when", when)
+    page.type("#rule-above", limit, Keys.ENTER)
     page.await_text("#rules", words)
     rule = get(cluster, "/v1/rules/a-rule")
     assert rule | terms == rule and "book" not in rule

@@ -16,8 +16,8 @@ def stored(market, name):
 
 def begin(page, name):
     page.press("f")
-    page.element("#new-list").click()
-    page.element("#list-name").send_keys(name)
+    page.click("#new-list")
+    page.type("#list-name", name)
 
 
 def paste(page, text):
@@ -27,13 +27,12 @@ def paste(page, text):
 
 
 def save(page):
-    page.element("#list-save").click()
+    page.click("#list-save")
     wait_for(lambda: not page.element("#list-editor").is_displayed())
 
 
 def edit(page):
-    wait_for(page.element("#edit-list").is_displayed)
-    page.element("#edit-list").click()
+    page.click("#edit-list")
     wait_for(page.element("#list-editor").is_displayed)
 
 
@@ -43,9 +42,9 @@ def test_a_pasted_list_is_created_changed_and_dropped(page, market):
     paste(page, "\ufeffTicker\r\n" + ", ".join(BANKS).lower() + f"\r\n{MARKUP}x")
     assert wait_for(lambda: page.text("#list-editor .unmatched")) == (
         f"1 not seen in the feed: {MARKUP}x")
-    page.element("#list-save").click()
+    page.click("#list-save")
     page.await_text("#list-editor .error", "whole-market view")
-    page.element("#list-name").send_keys("-banks")
+    page.type("#list-name", "-banks")
     save(page)
     page.await_text("#facts", "first group proven largest")
     assert "among 6 listed" in page.text("#facts") and page.texts("#group-rows .size") == ["5"]
@@ -55,7 +54,7 @@ def test_a_pasted_list_is_created_changed_and_dropped(page, market):
     edit(page)
     market.run("views", "change", "default-banks", "--add", "KO", "--horizon", 2)
     paste(page, " ".join(BANKS[1:]))
-    page.element("#list-robust").click()
+    page.click("#list-robust")
     save(page)
     view = stored(market, "default-banks")
     assert (view["symbols"], view["horizon"]) == (sorted([*BANKS[1:], "KO"]), 2)
@@ -64,9 +63,23 @@ def test_a_pasted_list_is_created_changed_and_dropped(page, market):
 
     edit(page)
     for _ in range(2):
-        page.element("#list-drop").click()
+        page.click("#list-drop")
     wait_for(lambda: page.texts("#views button") == ["default", "strict"])
     assert stored(market, "default-banks")["cause"] == "no such view"
+
+
+def test_no_remark_or_refusal_moves_a_control(page, market):
+    page.open(market)
+    begin(page, "default")
+    places = page.places("#list-editor").items()
+    unknown = " ".join(f"UNKNOWN{number}" for number in range(90))
+    for text, remark in (unknown, "90 not seen"), ("Buy,Sell\nJPM,XOM", "several columns"):
+        paste(page, text)
+        page.await_text("#list-editor .unmatched", remark)
+        assert page.places("#list-editor").items() >= places
+    page.click("#list-save")
+    page.await_text("#list-editor .error", "That failed")
+    assert page.places("#list-editor").items() >= places
 
 
 def test_a_table_with_two_columns_of_symbols_asks_for_one(page, market, tmp_path):
@@ -75,7 +88,7 @@ def test_a_table_with_two_columns_of_symbols_asks_for_one(page, market, tmp_path
     begin(page, "pairs")
     page.element("#list-file").send_keys(str(file))
     page.await_text("#list-editor .error", '1 "Buy", 2 "Sell"')
-    page.element("#list-column").send_keys("sell\t")
+    page.type("#list-column", "sell\t")
     page.await_text("#list-editor .count", "3 symbols")
     save(page)
     assert stored(market, "pairs")["symbols"] == ["COP", "CVX", "XOM"]
@@ -88,9 +101,9 @@ def test_a_list_gets_the_feeds_spelling_on_a_page_that_has_no_result(page, marke
     page.await_text("#notices", "no view")
     begin(page, "..")
     paste(page, "jpm, c\nwfc, gs")
-    page.element("#list-save").click()
+    page.click("#list-save")
     page.await_text("#list-editor .error", "choose another name")
-    page.element("#list-name").send_keys("lower")
+    page.type("#list-name", "lower")
     paste(page, "JPM, c, 5\nWFC, gs, 7")
     page.await_text("#list-editor .unmatched", "several columns may hold the symbols")
     paste(page, "jpm, c\nwfc, gs")
@@ -126,7 +139,7 @@ def test_a_drop_takes_a_second_click_and_leaves_the_view(page, market):
           }
           return answer;
         };""")
-    page.element("#list-drop").click()
+    page.click("#list-drop")
     page.await_text("#views [aria-pressed=true]", "default")
 
 

@@ -43,7 +43,7 @@ def remember_positions(page):
     page.offer_positions("Book,Symbol,Value\nSecret,XOM,80000\nOther,CVX,-65000")
     page.use_positions()
     page.press("a")
-    page.element("#remember").click()
+    page.click("#remember")
     page.press(Keys.ESCAPE)
 
 
@@ -108,7 +108,7 @@ def test_a_key_after_a_sign_out_brings_back_no_private_name(cluster, page, tmp_p
     comove("views", "create", "secret", "--symbols", ",".join(ENERGY), "--cluster", own)
     visit(page, cluster, token, "?view=secret")
     with frozen(cluster.nodes("publisher")[:1]):
-        page.element("#sign-out").click()
+        page.click("#sign-out")
         page.await_text("#facts", "Signed out")
         page.press(Keys.LEFT)
         address = page.run("return location.href")
@@ -147,7 +147,7 @@ def test_whoever_cannot_sign_in_can_erase_what_is_remembered(cluster, page):
     page.driver.refresh()
     await_sign_in_form(page)
     assert "Secret" in kept(page)
-    page.element("#erase").click()
+    page.click("#erase")
     assert "Secret" not in kept(page) and not page.element("#erase").is_displayed()
 
 
@@ -166,7 +166,7 @@ def test_back_shows_the_next_user_no_private_name(cluster, page, tmp_path):
     page.await_text("#views [aria-pressed=true]", "merger")
     page.press("v")
     page.await_text("#views [aria-pressed=true]", "default")
-    page.element("#sign-out").click()
+    page.click("#sign-out")
     await_sign_in_form(page)
     page.driver.back()
     await_sign_in_form(page)
@@ -188,13 +188,13 @@ def test_a_view_that_is_not_on_show_goes_from_the_page_when_it_is_unshared(clust
     visit(page, cluster, max_, "?view=bid@user:lee")
     remember_positions(page)
     page.press("a")
-    page.element("#alert-share").send_keys("10", Keys.TAB, Keys.ESCAPE)
+    page.type("#alert-share", "10", Keys.TAB, Keys.ESCAPE)
     page.await_text("#alerts", "bid@user:lee")
     page.press("v")
     page.await_text("#views [aria-pressed=true]", "default")
     page.press("f")
     page.await_text("#lists .edit", "Details")
-    page.element("#lists .edit").click()
+    page.click("#lists .edit")
     wait_for(page.element("#list-editor").is_displayed)
     assert "TARGET" in all_of(page)
 

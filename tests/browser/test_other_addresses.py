@@ -41,7 +41,7 @@ def test_a_secured_cluster_can_be_signed_in_to_and_out_of_behind_a_proxy(secured
         page.driver.get(address)
         sign_in(page, secured)
         assert page.driver.get_cookies()
-        page.element("#sign-out").click()
+        page.click("#sign-out")
         wait_for(lambda: page.run("return document.getElementById('sign-in')?.open"))
         assert not page.driver.get_cookies()
 
@@ -70,7 +70,7 @@ def test_a_session_ends_on_the_page_while_its_own_publisher_is_paused(secured, p
     sign_in(page, secured, token)
     with frozen([first]):
         if ending == "sign-out":
-            page.element("#sign-out").click()
+            page.click("#sign-out")
         else:
             secured.run("tokens", "revoke", ending)
         page.await_text("#facts", "Signed out")
@@ -93,7 +93,7 @@ def test_nothing_of_a_private_view_stays_on_the_page(secured, page, tmp_path, en
     if ending == "unshared":
         comove("views", "change", name, "--unshare", "user:bob", *as_ann)
     else:
-        page.element("#sign-out").click()
+        page.click("#sign-out")
         wait_for(lambda: page.run("return document.getElementById('sign-in')?.open"))
         sign_in(page, secured)
     page.await_text("#views [aria-pressed=true]", "default")

@@ -58,7 +58,7 @@ def test_sheets_give_the_right_money_or_wait_for_a_choice(page):
         wait_for(lambda: page.texts(TOTALS) == RIGHT)
         page.use_positions()
         assert page.texts(IN_ENERGY) == ["+15.0K", "145K"]
-        page.element("#clear-positions").click()
+        page.click("#clear-positions")
 
 
 def test_signs_that_only_windows_1252_tells_apart_are_not_taken_for_one(page):
@@ -86,7 +86,7 @@ def test_a_new_layout_is_confirmed_once_and_never_by_enter_alone(page):
     page.use_positions()
     assert page.texts(IN_ENERGY) == ["+15", "145"]
     page.press("a")
-    page.element("#remember").click()
+    page.click("#remember")
     page.driver.refresh()
     page.await_text("#group-rows", "XOM")
     page.offer_positions("Symbol,Richtung,Value\nXOM,Verkauf,7")
@@ -124,7 +124,7 @@ def test_enter_accepts_a_known_layout_that_was_opened_before_the_feeds_symbols_c
     page.offer_positions("Symbol,Value\nXOM,80\nCVX,-5")
     page.use_positions()
     page.press("a")
-    page.element("#remember").click()
+    page.click("#remember")
     page.driver.execute_cdp_cmd("Network.enable", {})
     page.driver.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/v1/symbols*"]})
     try:
@@ -146,7 +146,7 @@ def test_the_preview_follows_a_change_of_column_and_cancel_changes_nothing(page)
     assert page.texts(IN_ENERGY) == ["–", "–"]
     give_answers(page, SIGN)
     page.use_positions()
-    page.element("#change-columns").click()
+    page.click("#change-columns")
     page.choose("amount", "Risk")
     assert page.texts(read_as) == ["+7", "no instrument"]
     page.press(Keys.ESCAPE)
@@ -158,7 +158,7 @@ def test_positions_in_no_instrument_are_named_and_count_only_on_request(page):
     page.use_positions()
     assert page.texts(".books .book-gross") == ["55.0K"]
     assert "Not counted, as no instrument matches: XOM US Equity" in page.text(".unmatched")
-    page.element("#change-columns").click()
+    page.click("#change-columns")
     page.choose("unmatched", "Count")
     page.use_positions()
     words = "2 symbols, net +15,000, gross 145,000 (73%): XOM US EQUITY, BRK B."
@@ -167,13 +167,13 @@ def test_positions_in_no_instrument_are_named_and_count_only_on_request(page):
 
 def test_any_row_can_be_left_out_or_counted(page):
     def tick(place):
-        page.element(f"#columns .preview tr:nth-child({place}) .counts").click()
+        page.click(f"#columns .preview tr:nth-child({place}) .counts")
 
     rows = [f"S{number},0" for number in range(150)]
     page.offer_positions("\n".join(["Symbol,Value", "XOM,80", "Total SA,7", *rows, "CVX,-65"]))
     tick(2)
     assert page.texts(TOTALS)[-2:] == ["+22", "152"]
-    page.element("#from-line").send_keys("154", Keys.ENTER)
+    page.type("#from-line", "154", Keys.ENTER)
     tick(1)
     page.use_positions()
     assert page.texts(IN_ENERGY) == ["+80", "80"]
@@ -185,7 +185,7 @@ def test_books_are_kept_apart(page):
     assert page.texts(".books .book-name") == ["All books", "Alpha", "Beta"]
     assert page.texts(".books .book-net") == ["+15.0K", "+80.0K", "−65.0K"]
     assert page.texts(IN_ENERGY) == ["+15.0K", "145K"]
-    page.element(".books li:last-child button").click()
+    page.click(".books li:last-child button")
     assert page.texts(IN_ENERGY) == ["−65.0K", "65.0K"]
 
 
@@ -196,7 +196,7 @@ def test_sums_and_repeats_wait_for_the_user(page):
     page.use_positions()
     assert page.texts(IN_ENERGY) == ["+400", "800"]
     assert "not netted within a book. Left out: 1 row." in page.text("#positions .reading")
-    page.element("#change-columns").click()
+    page.click("#change-columns")
     page.choose("repeats", "Add them")
     page.use_positions()
     assert page.texts(IN_ENERGY) == ["+400", "400"]
@@ -253,13 +253,13 @@ def test_a_crowded_book_alerts_and_is_remembered_only_on_request(page):
     page.offer_positions("Book,Symbol,Value\nAlpha,XOM,80\nAlpha,KO,20\nBeta,JPM,-5\nBeta,KO,95")
     page.use_positions()
     page.press("/", "ko", Keys.ENTER, "a")
-    page.element("#alert-desktop").click()
-    page.element("#alert-share").send_keys("50", Keys.TAB)
-    page.element("#remember").click()
+    page.click("#alert-desktop")
+    page.type("#alert-share", "50", Keys.TAB)
+    page.click("#remember")
     page.press(Keys.ESCAPE)
     page.await_versions(3)
     assert page.texts("#alerts .text") == page.run("return told") == ["#1 holds 80% of Alpha"]
-    page.element("#alerts .dismiss").click()
+    page.click("#alerts .dismiss")
     page.await_versions(2)
     assert page.texts("#alerts li") == []
 
@@ -267,20 +267,20 @@ def test_a_crowded_book_alerts_and_is_remembered_only_on_request(page):
     page.await_text("#alerts", "#1 holds 80% of Alpha")
     assert page.texts("#watched .symbol") == ["KO"] and page.texts(IN_ENERGY) == ["+80", "80"]
     page.press("a")
-    page.element("#remember").click()
+    page.click("#remember")
     assert page.run("return localStorage.length") == 0
 
 
 def test_a_dismissed_alert_returns_for_new_positions_and_for_a_new_limit(page):
     def set_limit(percent):
-        page.element("#show-preferences").click()
+        page.click("#show-preferences")
         page.element("#alert-share").clear()
-        page.element("#alert-share").send_keys(percent, Keys.TAB)
+        page.type("#alert-share", percent, Keys.TAB)
         page.press(Keys.ESCAPE)
 
     def dismiss(text):
         page.await_text("#alerts", text)
-        page.element("#alerts .dismiss").click()
+        page.click("#alerts .dismiss")
         page.await_versions(2)
         assert page.texts("#alerts li") == []
 

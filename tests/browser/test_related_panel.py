@@ -61,13 +61,13 @@ def test_a_group_and_any_symbol_show_what_moves_with_and_against_them(market, pa
     assert page.texts("#related [data-weak=false] .symbol") == ["HAL", "DAL", MARKUP]
     assert page.texts("body img") == []
 
-    page.element("#related .against li:first-child button").click()
+    page.click("#related .against li:first-child button")
     wait_for(lambda: listed(page, "against").get("XOM") == "−0.66")
     assert page.text("#related .title") == "With and against DAL"
     assert page.texts("#related [data-key=XOM] .where") == [energy]
-    page.element("#close-related").click()
+    page.click("#close-related")
     page.await_text("#related .title", energy)
-    page.element("#members [data-key=CVX]").click()
+    page.click("#members [data-key=CVX]")
     wait_for(lambda: listed(page, "with").get("XOM") == "+0.67")
 
     page.press("/", "hal", Keys.ENTER)
@@ -102,7 +102,7 @@ def test_exposure_counts_members_followers_and_opposers_once_each(market, page):
     assert page.texts(".books .book-name") == ["All books", "Alpha", "Beta"]
     assert page.texts(".books .book-grouped") == ["20%", "40%", "0%"]
     assert page.texts(".books .book-opposing") == ["10%", "20%", "0%"]
-    page.element(".books li:nth-child(2) button").click()
+    page.click(".books li:nth-child(2) button")
     assert page.texts(FIRST_BAR) == ["+300", "+250", "−200", "75%"]
     assert "a position of +750" in page.element(".bars li").get_attribute("title")
     assert page.texts(".bars .share") == ["75%", "10%"]
@@ -124,7 +124,7 @@ def test_followers_raise_the_share_alert_even_while_history_is_on_show(market, p
     page.offer_positions(BOOKS)
     page.use_positions()
     page.press("a")
-    page.element("#alert-share").send_keys("70", Keys.TAB)
+    page.type("#alert-share", "70", Keys.TAB)
     page.press(Keys.ESCAPE)
     alerts = wait_for(lambda: page.texts("#alerts .text"))
     assert alerts == [f"{market.group_label('XOM')} {ALERT}"]
@@ -136,8 +136,8 @@ def test_an_alert_counts_the_followers_after_a_reload_too(market, page):
     page.offer_positions(BOOKS)
     page.use_positions()
     page.press("a")
-    page.element("#alert-share").send_keys("25", Keys.TAB)
-    page.element("#remember").click()
+    page.type("#alert-share", "25", Keys.TAB)
+    page.click("#remember")
     page.driver.refresh()
     page.await_text("#alerts li:first-child", f"{market.group_label('XOM')} {ALERT}")
     assert set(page.texts("#alerts .view")) == {"in the view default"}

@@ -71,7 +71,7 @@ def test_search_and_views(market, page):
     assert not page.element("#group").is_displayed()
     page.press("/", "nope", Keys.ENTER)
     page.await_text("#watched li:first-child", "NOPE not seen in the feed")
-    page.element("#watched [data-key=JPM] .find").click()
+    page.click("#watched [data-key=JPM] .find")
 
     page.press("v")
     page.await_text("#facts", "0.99")
@@ -118,7 +118,7 @@ def test_history_is_marked_holds_still_links_and_downloads(market, page, tmp_pat
     page.press("l")
     wait_for(lambda: page.state() == "live" and page.version() > at + 3)
     page.press("g")
-    page.element("#time").send_keys("01012020", Keys.ENTER)
+    page.type("#time", "01012020", Keys.ENTER)
     page.await_text("#notices", "there is no result for 1 Jan 2020")
     assert page.state() == "history" and page.version() <= at
     # Which versions of the feed's history get a result is a race, and there may be no gap.
@@ -149,7 +149,7 @@ def test_a_link_that_cannot_be_followed_opens_nothing_else(market, page, query, 
     page.await_text("#matches li:first-child .where", "no result to look in")
     page.press(Keys.ESCAPE, "l")
     if "typo" in query:
-        page.element("#views button").click()
+        page.click("#views button")
     wait_for(lambda: page.state() == "live")
 
 

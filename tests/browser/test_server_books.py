@@ -5,7 +5,6 @@ import json
 import pytest
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.keys import Keys
-from selenium.webdriver.support.select import Select
 
 from support import wait_for
 from support.api import ask, get
@@ -20,6 +19,11 @@ window.fetch = async (url, options) => {
   const lost = books?.map(({ name, id, revision }) => ({ name, id, revision, may_manage: true }));
   return lost ? Response.json({ ...rest, books: [], lost }, answer) : answer;
 };
+"""
+
+HOLD_ANSWERS = """
+const [ask, released] = [fetch, new Promise((resolve) => (window.release = resolve))];
+window.fetch = (url, options) => released.then(() => ask(url, { ...options, signal: undefined }));
 """
 
 
@@ -76,7 +80,7 @@ def test_the_open_group_ranks_the_books_and_each_group_has_its_move(page, market
     page.await_text(".ranks tr:first-child .gain", f"−{total['gain_per_sd'] / 1000:#.3g}K")
     moves = [float(text.replace("−", "-")) for text in page.texts("#group-rows .jump")]
     assert moves == pytest.approx([it["move_sd"] for it in result["groups"]], abs=0.051)
-    Select(page.element("#rank-by")).select_by_value("gross")
+    page.select("#rank-by", "gross")
     wait_for(lambda: page.texts(".ranks .name") == ["All 2", "hedged", "long"])
 
 
@@ -87,7 +91,7 @@ def test_a_rule_is_made_alerts_and_is_changed_and_deleted(page, market):
     page.click("#saved-books .add-rule")
     page.click("#rule-name")
     page.press("crowded")
-    page.element("#rule-above").send_keys("57", Keys.ENTER)
+    page.type("#rule-above", "57", Keys.ENTER)
     page.await_text("#rules", "A group holds over 57% of odd, in the view default")
     assert get(market, "/v1/rules/crowded")["above"] == pytest.approx(0.57)
     page.press(Keys.ESCAPE)
@@ -105,9 +109,9 @@ def test_a_rule_is_made_alerts_and_is_changed_and_deleted(page, market):
     page.click("#rules .edit")
     wait_for(page.element("#rule-when").is_displayed)
     assert page.element("#rule-above").get_attribute("value") == "57"
-    Select(page.element("#rule-when")).select_by_value("event")
+    page.select("#rule-when", "event")
     page.click("#rule-events [value=grew]")
-    page.element("#rule-symbols").send_keys("xom jpm")
+    page.type("#rule-symbols", "xom jpm")
     page.click("#rule-save")
     page.await_text("#rules", "A group with JPM, XOM or a name of odd broke up or formed")
     for _ in range(2):
@@ -166,6 +170,22 @@ def test_a_rule_whose_book_is_deleted_says_so(page, market):
     page.click("#show-inbox")
     page.click("#show-rules")
     page.await_text("#rules .fault", "its book was deleted")
+
+
+@pytest.mark.parametrize("dialog, buttons", [
+    ("#saved-books", ["#show-books"]), ("#rules", ["#show-preferences", "#go-to-rules"]),
+])
+def test_a_list_that_arrives_moves_no_control(page, market, dialog, buttons):
+    put_book(market, "alpha", {"XOM": 5e6})
+    assert ask(market, "PUT", "/v1/rules/alpha", {"when": "move", "above": 50})[0] == 201
+    page.open(market)
+    page.run(HOLD_ANSWERS)
+    for button in buttons:
+        page.click(button)
+    places = page.places(dialog)
+    page.run("release()")
+    page.await_text(f"{dialog} .entries", "alpha")
+    assert places and page.places(dialog) == places
 
 
 def test_a_double_click_deletes_nothing_and_escape_closes_after_a_deletion(page, market):

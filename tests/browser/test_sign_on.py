@@ -79,18 +79,13 @@ def other_page(tmp_path):
     page.driver.quit()
 
 
-def shown(page, selector):
-    wait_for(lambda: page.run(f"return document.querySelector('{selector}')?.checkVisibility()"))
-    return page.element(selector)
-
-
 def sign_on(page, address, name):
     page.driver.get(address)
-    shown(page, "#sign-on").click()
-    shown(page, "[name=login]").send_keys(name)
-    page.element("[name=password]").send_keys("any", Keys.ENTER)
+    page.click("#sign-on")
+    page.type("[name=login]", name)
+    page.type("[name=password]", "any", Keys.ENTER)
     wait_for(lambda: page.run("return !!document.querySelector('[name=prompt][value=consent]')"))
-    page.element("button").click()
+    page.click("button")
     wait_for(lambda: page.driver.current_url.startswith(address))
     page.faults()  # Those of the provider's pages.
 
@@ -137,8 +132,8 @@ def test_two_users_sign_on_and_only_the_revoked_one_goes_dark(firm, page, other_
         firm.run("tokens", "revoke", "--user", "ann")
         wait_for(lambda: ann.texts("#sign-in[open]") and not ann.texts("#group-rows tr"))
         bob.await_versions(2)
-        bob.element("#sign-out").click()
-        shown(bob, "#sign-on")
+        bob.click("#sign-out")
+        bob.control("#sign-on")
         audited(firm, who="user:bob", event="sign_out")
 
 
@@ -166,29 +161,29 @@ def test_views_and_books_are_shared_and_taken_back_in_the_dialogs(firm, page, ot
     bob.await_text("#lists .summary", "list view")
 
     ann.press("f")
-    ann.element("#new-list").click()
+    ann.click("#new-list")
     for field, text in dict(name="oil", symbols="xom cvx cop", shares="team:x, user:bob").items():
-        shown(ann, f"#list-{field}").send_keys(text)
-    ann.element("#list-save").click()
+        ann.type(f"#list-{field}", text)
+    ann.click("#list-save")
     ann.await_text("#facts", "among 3 listed")
     bob.press("oil", Keys.ENTER)
     bob.await_text("#facts", "among 3 listed")
 
-    shown(ann, "#edit-list").click()
+    ann.click("#edit-list")
     for _ in range(2):
-        shown(ann, "#list-drop").click()
+        ann.click("#list-drop")
     wait_for(lambda: ann.texts("#views button") == ["default"])
     ann.run("release()")
     ann.await_text("#views [aria-pressed=true]", "default")
 
     ann.offer_positions("Symbol,Value\nXOM,5\nCVX,-1\n", name="Pétrole.csv")
     ann.use_positions()
-    ann.element("#show-books").click()
+    ann.click("#show-books")
     for shares, seen in (("team:banks", ["Petrole@user:ann"]), ("nobody", [])):
-        shown(ann, "#add-book").click()
-        shown(ann, "#book-shares").send_keys(shares)
-        ann.element("#book-send").click()
-        shown(ann, "#saved-books")
+        ann.click("#add-book")
+        ann.type("#book-shares", shares)
+        ann.click("#book-send")
+        ann.control("#saved-books")
         assert [book["id"] for book in fetched(bob, "v1/books")["books"]] == seen
 
 

@@ -63,13 +63,13 @@ def load(page, value, name="book.csv"):
 
 
 def toggle_remember(page):
-    page.element("#show-preferences").click()
-    page.element("#remember").click()
+    page.click("#show-preferences")
+    page.click("#remember")
     page.press(Keys.ESCAPE)
 
 
 def watch(page, symbol):
-    page.element("#search").send_keys(symbol, Keys.ENTER)
+    page.type("#search", symbol, Keys.ENTER)
 
 
 def reload(page):
@@ -103,13 +103,13 @@ def test_a_tab_stores_only_what_was_changed_in_it(market, page):
     page.go_to_tab(second)
     page.await_text("#remembered", "newer.csv")
     watch(page, "KO")
-    page.element(".books button").click()
-    page.element("#clear-positions").click()
+    page.click(".books button")
+    page.click("#clear-positions")
     reload(page)
     assert page.texts(IN_ENERGY) == ["+200", "200"]
     assert page.texts("#watched .symbol") == ["KO", "PG"]
 
-    page.element("#clear-positions").click()
+    page.click("#clear-positions")
     reload(page)
     assert page.texts(IN_ENERGY) == ["–", "–"]
 
@@ -183,7 +183,7 @@ def test_a_file_that_release_0_5_0_remembered_keeps_its_figures_and_can_be_read_
     page.run("localStorage.setItem('comove-interests-2', arguments[0])", json.dumps(kept))
     reload(page)
     assert page.texts(IN_ENERGY) == ["+300", "500"]
-    page.element("#change-columns").click()
+    page.click("#change-columns")
     page.await_text("#columns .doubts", "several rows")
     page.choose("repeats", "Add them")
     page.use_positions()
@@ -198,7 +198,7 @@ def test_a_file_that_is_not_used_leaves_the_positions(market, page):
     page.await_text("#positions .error", "The figures are still of book.csv")
     page.offer_positions("Symbol,Value\nCVX,7", name="other.csv")
     page.press(Keys.ESCAPE)
-    page.element("#change-columns").click()
+    page.click("#change-columns")
     assert page.text("#columns .file") == "book.csv"
     reload(page)
     assert page.texts(IN_ENERGY) == ["+100", "100"]
@@ -235,7 +235,7 @@ def test_signing_out_ends_the_tabs_of_every_publisher_on_the_host(secured, page)
         tabs.append(page.new_tab()[0])
         page.driver.get(address)
         page.await_text("#members", "XOM")
-    page.element("#sign-out").click()
+    page.click("#sign-out")
     for tab in tabs:
         page.go_to_tab(tab)
         wait_for(lambda: page.texts("#sign-in[open]"))
@@ -262,7 +262,7 @@ def test_a_sign_in_lasts_for_its_tab_with_site_data_blocked(secured, blocked):
     sign_in(blocked, secured, f"https://{secured.HOSTS[1]}:{secured.port}/")
     blocked.await_versions(10)
     assert blocked.driver.get_cookies() == [] and blocked.texts("#sign-in[open]") == []
-    blocked.element("#sign-out").click()
+    blocked.click("#sign-out")
     wait_for(lambda: blocked.texts("#sign-in[open]"))
 
 
@@ -271,7 +271,7 @@ def test_positions_that_were_cleared_or_replaced_never_return(market, page):
     load(page, 100)
     toggle_remember(page)
     reload(page)
-    page.element("#clear-positions").click()
+    page.click("#clear-positions")
     reload(page)
     assert page.texts(IN_ENERGY) == ["–", "–"]
 
@@ -295,7 +295,7 @@ def test_a_remembered_file_can_be_read_anew_and_keeps_its_time(market, page):
     loaded = page.text("#positions .reading").split(". ")[0]
     reload(page)
     page.await_versions(2)
-    page.element("#change-columns").click()
+    page.click("#change-columns")
     wait_for(page.element("#columns").is_displayed)
     page.choose("amount", "Risk")
     page.choose("side", "The value's sign")
@@ -314,7 +314,7 @@ def test_signing_out_forgets_what_the_hosts_other_publisher_remembers(secured, p
     toggle_remember(page)
     page.driver.get(addresses[1])
     page.await_text("#members", "XOM")
-    page.element("#sign-out").click()
+    page.click("#sign-out")
     wait_for(lambda: page.texts("#sign-in[open]"))
     page.driver.get(addresses[0])
     wait_for(lambda: page.texts("#sign-in[open]"))

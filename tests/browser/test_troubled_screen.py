@@ -220,7 +220,7 @@ def test_a_symbol_is_found_and_announced_once_it_joins(page, tmp_path):
         page.await_text("#matches [data-key=JPM]", "in #")
         page.await_text("#alerts", "GS joined #")
         assert page.texts("#group-rows .found") == ["", "GS"]
-        page.element("#alerts .visit").click()
+        page.click("#alerts .visit")
         page.await_text("#members", "JPM")
 
 
@@ -253,7 +253,7 @@ def test_a_new_cluster_at_the_same_address_is_not_mixed_with_the_old(cluster, pa
     link = page.copy_link()
     page.offer_positions("Symbol,Value\nJPM,5\n")
     page.use_positions()
-    page.element("#search").send_keys("XOM", Keys.ENTER)
+    page.type("#search", "XOM", Keys.ENTER)
     cluster.stop()
     shutil.rmtree(cluster.folder)
     cluster.start()
@@ -325,6 +325,6 @@ def test_a_changed_token_is_asked_for_and_signing_out_ends_the_session(page, tmp
         page.press(token, Keys.ENTER)
         wait_for(lambda: page.state() == "live")
 
-        page.element("#sign-out").click()
+        page.click("#sign-out")
         wait_for(lambda: page.texts("#sign-in[open]"))
         assert page.texts("#group-rows tr") == [] and page.driver.get_cookies() == useless

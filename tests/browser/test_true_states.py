@@ -5,7 +5,6 @@ import shutil
 
 import pandas
 from selenium.webdriver.common.keys import Keys
-from selenium.webdriver.support.select import Select
 
 from support import LocalCluster, wait_for
 from support.cluster import frozen
@@ -111,7 +110,7 @@ def test_history_says_what_it_opens_and_counts_versions_over_a_night(page, tmp_p
 
         def press(selector):
             before = page.version()
-            page.element(selector).click()
+            page.click(selector)
             wait_for(lambda: page.version() not in (0, before))
             return page.version()
 
@@ -141,7 +140,7 @@ def test_the_chart_keeps_its_members_and_those_that_were_sought(page, tmp_path):
         before = charted()
         for _ in range(3):
             version = page.version()
-            page.element("[data-steps='60']").click()
+            page.click("[data-steps='60']")
             wait_for(lambda: page.version() == version + 60)
             wait_for(lambda: page.texts("#group[data-old=false][data-empty=false]"))
         page.await_text("#group .summary", "120 members")
@@ -154,7 +153,7 @@ def test_the_chart_keeps_its_members_and_those_that_were_sought(page, tmp_path):
         page.run(f"document.querySelector('#members [data-key={clicked}]').click()")
         wait_for(lambda: clicked in charted())
         assert sought in charted()
-        Select(page.element("#chart-limit")).select_by_value("80")
+        page.select("#chart-limit", "80")
         wait_for(lambda: len(charted()) == 80)
 
 

@@ -55,7 +55,7 @@ def test_a_residual_list_view_is_made(page, cluster):
     for button in "#show-lists", "#new-list", "#list-robust", "#list-residual", "#list-name":
         page.click(button)
     page.press("mine")
-    page.element("#list-symbols").send_keys(" ".join(SYMBOLS[:30]))
+    page.type("#list-symbols", " ".join(SYMBOLS[:30]))
     page.click("#list-save")
     wait_for(lambda: ask(cluster, "GET", "/v1/views/mine")[0] == 200)
     view = get(cluster, "/v1/views/mine")

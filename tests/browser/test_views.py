@@ -48,7 +48,7 @@ def test_each_view_is_put_in_words_and_a_new_crowd_is_announced_in_all(page, clu
 
     page.await_text("#crowd .text", "names")
     assert page.texts("#group-rows .new") == [""]
-    page.element("#crowd").click()
+    page.click("#crowd")
     page.await_text("#members", "NEW")
     assert "view=crowds" in page.driver.current_url
     assert page.text("#facts").startswith("New crowds: names that moved together over")
@@ -62,7 +62,7 @@ def test_the_panel_of_a_new_crowd_follows_it_to_another_id(page, cluster):
     page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": RENUMBER})
     page.open(cluster)
     page.await_text("#crowd .text", "names")
-    page.element("#crowd").click()
+    page.click("#crowd")
     page.await_text("#members", "NEW")
     page.run("window.merged = true")
     page.await_text("#group[data-old=false][data-empty=false] .title", "#9000")

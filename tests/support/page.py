@@ -35,6 +35,18 @@ new MutationObserver(() => frames_seen.push({
 })).observe(document.body, {attributes: true});
 """
 
+USABLE = """
+const it = document.querySelector(arguments[0]);
+return it?.checkVisibility() && !it.matches(":disabled, [aria-busy] *") ? it : null;
+"""
+
+PLACES = """
+const controls = document.querySelectorAll(`${arguments[0]} :is(button, input, select, textarea)`);
+return Object.fromEntries([...controls]
+  .filter((it) => it.checkVisibility() && !it.closest(".scrolls"))
+  .map((it) => [it.id || it.textContent, it.getBoundingClientRect().toJSON()]));
+"""
+
 
 def program(name):
     path = shutil.which(name)
@@ -123,19 +135,32 @@ class Page:
     def element(self, selector):
         return self.driver.find_element(By.CSS_SELECTOR, selector)
 
+    def control(self, selector):
+        """The element, once it is on show and enabled, in a dialog that is not busy."""
+        try:
+            return wait_for(lambda: self.run(USABLE, selector))
+        except AssertionError:
+            raise AssertionError(f"{selector} cannot be used") from None
+
     def click(self, selector):
-        """Once it is on show, in a dialog that is not busy."""
-        ready = """const it = document.querySelector(arguments[0]);
-                   return it?.checkVisibility() && !it.closest("[aria-busy]")"""
-        wait_for(lambda: self.run(ready, selector))
-        self.element(selector).click()
+        self.control(selector).click()
+
+    def type(self, selector, *keys):
+        self.control(selector).send_keys(*keys)
+
+    def select(self, selector, value):
+        Select(self.control(selector)).select_by_value(value)
+
+    def places(self, dialog):
+        """Where its controls are, but for those in the rows of a list."""
+        return self.run(PLACES, dialog)
 
     def press(self, *keys):
         ActionChains(self.driver).send_keys(*keys).perform()
 
     def choose(self, role, text):
         """Answers a question of the dialog that shows how positions are read."""
-        Select(self.driver.find_element(By.ID, f"choose-{role}")).select_by_visible_text(text)
+        Select(self.control(f"[id='choose-{role}']")).select_by_visible_text(text)
 
     def pick_file(self, text, encoding="utf-8", name="book.csv"):
         path = self._folder / name
@@ -150,7 +175,7 @@ class Page:
 
     def use_positions(self):
         assert self.element("#use-positions").is_enabled(), self.texts("[data-asked=true] .name")
-        self.element("#use-positions").click()
+        self.click("#use-positions")
 
     def copy_link(self):
         self.run("navigator.clipboard.writeText = async (text) => { window.copied = text; }")
