@@ -58,12 +58,15 @@ struct Job {
   std::optional<archive::Restorable> point;
   /// The place of an archive that it takes over, if that has later entries, which it would hide.
   std::string further_place;
+  /// A place of such an archive that could not be read, and so may have them, and why not.
+  std::string unread_place;
+  std::string why_unread;
   /// As archive::find_lost_state() gives it.
   std::vector<std::string> lost_state;
 
   bool is_whole() const {
-    return restored.joined.is_whole() && further_place.empty() && lost_state.empty() &&
-           (!point || point->passed_over.empty());
+    return restored.joined.is_whole() && further_place.empty() && unread_place.empty() &&
+           lost_state.empty() && (!point || point->passed_over.empty());
   }
 };
 
@@ -118,17 +121,22 @@ bool is_due_here(const Options& options, const Cluster& of_log) {
   return false;
 }
 
-std::string find_further_place(const Restored& restored) {
-  if (!restored.archive) return {};
-  const auto stores = archive::open_stores(*restored.archive, objects::open_store_for_command);
+/// Finds out whether the archive that folders take over goes further than they do.
+void look_at_archive(Job& job) {
+  if (!job.restored.archive) return;
+  const wire::ArchivePlan& plan = job.restored.archive->plan();
+  const auto stores = archive::open_stores(plan, objects::open_store_for_command);
   for (std::size_t place = 0; place < stores.size(); ++place) {
-    const auto points = archive::list_points(*stores[place], restored.archive->folder());
-    if (!points.empty() && log::Position{points.front().term(), points.front().state().last()} >
-                               restored.joined.last) {
-      return archive::url_of(*restored.archive, place);
+    const auto points = archive::list_points(*stores[place], plan.folder());
+    if (points.empty() && job.restored.archive->point() != 0) {
+      job.unread_place = archive::url_of(plan, place);
+      job.why_unread = "it has no restore point, as when it is not mounted";
+    } else if (!points.empty() &&
+               log::Position{points.front().term(), points.front().state().last()} >
+                   job.restored.joined.last) {
+      job.further_place = archive::url_of(plan, place);
     }
   }
-  return {};
 }
 
 /// If the place is one of an archive's two, finds out whether the other can stay in use, or has
@@ -156,8 +164,13 @@ void look_at_other_place(const wire::RestorePoint& point, RestoreUse use,
       fmt::print("{}: {} goes further.\n", name_log(job.cluster.site), other);
     }
   } catch (const Error& failure) {
-    fmt::print("{}: the archive's other place, {}, is left out, and may go further: {}.\n",
-               name_log(job.cluster.site), other, failure.what());
+    if (takes_over) {
+      job.unread_place = other;
+      job.why_unread = failure.what();
+    } else {
+      fmt::print("{}: the archive's other place, {}, is left out, and may go further: {}.\n",
+                 name_log(job.cluster.site), other, failure.what());
+    }
   }
 }
 
@@ -193,7 +206,7 @@ Job prepare(const Options& options, const Cluster& of_log, const std::vector<Sou
                                       env.wall_clock());
   job.reach = fmt::format("{}: up to version {}, as it was in {}", name_log(of_log.site),
                           count(job.restored.sealed), job.restored.joined.source);
-  job.further_place = find_further_place(job.restored);
+  look_at_archive(job);
   return job;
 }
 
@@ -236,6 +249,12 @@ void tell_of_losses(const Job& job) {
         "Restore from there, or use --read-only.\n",
         log, job.further_place, job.point ? "this place" : "these folders");
   }
+  if (!job.unread_place.empty()) {
+    fmt::print(
+        "{}: its archive at {} cannot be read ({}). It may go further than {}, and a take-over "
+        "then loses the rest.\n",
+        log, job.unread_place, job.why_unread, job.point ? "this place" : "these folders");
+  }
   if (!job.lost_state.empty()) {
     fmt::print("{}: {} is missing or damaged, and may hold books, alerts or the newest window.\n",
                log, fmt::join(job.lost_state, ", "));
@@ -249,7 +268,7 @@ void tell_of_losses(const Job& job) {
 /// Keeps the old cluster from writing to the archive, if the new one is going to.
 void fence(const Job& job) {
   if (!job.restored.archive) return;
-  const wire::ArchivePlan& plan = *job.restored.archive;
+  const wire::ArchivePlan& plan = job.restored.archive->plan();
   for (const auto& store : archive::open_stores(plan, objects::open_store_for_command)) {
     job.point ? archive::take_over(*store, *job.point, job.restored.lineage)
               : archive::write_owner(*store, plan.folder(), job.restored.lineage);

@@ -143,6 +143,11 @@ def test_an_older_folder_does_not_take_over_an_archive_that_goes_further(tmp_pat
         refused = cluster.run(*restore_words(cluster, [tmp_path / "FIRST"]), check=False)
         assert refused.returncode == 1 and "goes further than these folders" in refused.stdout
         assert (archive / "main" / "owner").read_bytes() == owner
+
+        (archive / "main").rename(tmp_path / "unmounted")
+        refused = cluster.run(*restore_words(cluster, [tmp_path / "SECOND"]), check=False)
+        assert refused.returncode == 1 and f"{archive} cannot be read" in refused.stdout
+        assert not list(archive.iterdir())
         cluster.run(*restore_words(cluster, [tmp_path / "FIRST"], "--read-only"))
 
 
@@ -175,10 +180,39 @@ def test_of_two_places_the_further_is_taken_over_and_both_go_on(tmp_path: Path) 
         cluster.stop_nodes("gateway-1")
         move_away(cluster)
         shutil.rmtree(second)
-        assert f"{second}, is left out" in cluster.run(*restore_words(cluster, [first])).stdout
+        owner = (first / "main" / "owner").read_bytes()
+        refused = cluster.run(*restore_words(cluster, [first]), check=False)
+        assert refused.returncode == 1 and f"{second} cannot be read" in refused.stdout
+        assert (first / "main" / "owner").read_bytes() == owner
+        cluster.run(*restore_words(cluster, [first]), "--accept-loss")
         cluster.start_nodes("gateway-1")
         cluster.found()
         assert stored(cluster) == ["BOTH", "ONE", "AFTER"]
+
+
+def test_a_book_that_the_archive_has_lost_hides_no_other(tmp_path: Path) -> None:
+    archive, unused = place(tmp_path, "archive"), place(tmp_path, "unused")
+
+    def objects() -> set[Path]:
+        cluster.run("backup", "--to", unused)  # It waits for an upload.
+        return {*archive.rglob("*.entries"), *archive.rglob("*.history")}
+
+    with LocalCluster(tmp_path / "cluster", *FLAGS) as cluster:
+        cluster.run("archive", "set", "--to", archive, "--every", 1)
+        earlier = objects()
+        put(cluster, "/v1/books/lost", {"positions": {"XOM": 1e6}})
+        lost = objects() - earlier
+        put(cluster, "/v1/books/sound", {"positions": {"KO": 1e6}})
+        objects()
+        destroy(cluster)
+        for path in lost:
+            path.unlink()
+        cluster.run(*restore_words(cluster, [archive], "--read-only", "--accept-loss"))
+        cluster.founds = True
+        cluster.start()
+        _, listed, _ = wait_for(lambda: (got := ask(cluster, "GET", "/v1/books"))[0] == 200 and got)
+        assert [book["name"] for book in listed["books"]] == ["sound"]
+        assert [book["name"] for book in listed["lost"]] == ["lost"]
 
 
 def test_a_folder_that_cannot_be_replaced_is_filled(tmp_path: Path) -> None:

@@ -389,9 +389,8 @@ void Archive::decide(Request& request) {
     return gateways_.are_all([&](std::size_t rank) { return ranks.contains(rank); });
   };
   if (has_all(request.late)) return take(request, std::move(request.best));
-  if (!request.is_damaged || !request.query.all_symbols() || !has_all(request.resumes)) {
-    return move_on(request);
-  }
+  const bool tells_of_loss = request.query.all_symbols() || !request.query.keys().empty();
+  if (!request.is_damaged || !tells_of_loss || !has_all(request.resumes)) return move_on(request);
   const std::int64_t resume = std::ranges::min(std::views::values(request.resumes));
   // Asked for the oldest records, a gateway may have older ones than those that are damaged.
   if (request.query.from() == 0 && !request.late.empty() &&

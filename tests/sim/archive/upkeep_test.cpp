@@ -133,6 +133,149 @@ TEST_P(PlaceThatIsDown, InTurnsWithTheOtherLosesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Either, PlaceThatIsDown, testing::Bool());
 
+/// The parameter says whether it is the first of the two.
+class PlaceThatIsFull : public testing::TestWithParam<bool> {
+ protected:
+  PlaceThatIsFull() {
+    it.second_url = "second";
+    it.start();
+    it.rig.world.run_for(30min);
+  }
+
+  static log::Index reach_of(ObjectStore& place) {
+    return archive::load_newest(place, "main").point.state().last();
+  }
+
+  /// Whichever place a restore finds must be whole at every moment.
+  void run_and_check(int turns) {
+    while (turns-- > 0) {
+      it.rig.world.run_for(20s);
+      for (const auto& place : {full, other}) ASSERT_THAT(it.damage_in(place), IsEmpty());
+    }
+  }
+
+  void expect_to_heal() {
+    full->faults = other->faults = {};
+    const log::Index missed = it.state().last();
+    it.rig.world.run_for(1min);
+    run_and_check(30);
+    EXPECT_FALSE(it.state().has_lag());
+    EXPECT_GT(std::min(reach_of(*full), reach_of(*other)), missed);
+    EXPECT_THAT(it.breaches(), IsEmpty());
+  }
+
+  Archived it{1};
+  std::shared_ptr<sim::ObjectStore> full = GetParam() ? it.rig.store : it.rig.second_store;
+  std::shared_ptr<sim::ObjectStore> other = GetParam() ? it.rig.second_store : it.rig.store;
+};
+
+TEST_P(PlaceThatIsFull, StopsNoUploadToTheOtherAndNothingIsReleased) {
+  full->faults.is_full = true;
+  const wire::ArchiveState before = it.state();
+  run_and_check(30);
+  EXPECT_GT(reach_of(*other), before.last() + 100);
+  EXPECT_EQ(it.state().released(), before.released());
+  EXPECT_THAT(it.status("g1").detail(), HasSubstr("the store is full"));
+  expect_to_heal();
+}
+
+TEST_P(PlaceThatIsFull, WhileItCatchesUpIsEmptiedOfWhatItsRestorePointDoesNotNeed) {
+  full->faults.fails = 1;
+  it.rig.world.run_for(5min);
+  full->faults = {.is_full = true};
+  const std::size_t before = full->objects.size();
+  wire::ArchiveState lowered = it.state();
+  ASSERT_TRUE(lowered.has_lag());
+  lowered.mutable_plan()->set_history_s(60);
+  it.write(lowered.SerializeAsString());
+  it.rig.world.run_for(20min);
+  EXPECT_LT(full->objects.size(), before / 2);
+  EXPECT_THAT(archive::find_lost_state(full, archive::load_newest(*full, "main")), IsEmpty());
+  EXPECT_THAT(it.damage_in(other), IsEmpty());
+  expect_to_heal();
+}
+
+TEST_P(PlaceThatIsFull, LetsTheOtherCatchUpAndTakeTheUploads) {
+  other->faults.fails = 1;
+  it.rig.world.run_for(40min);
+  other->faults = {};
+  full->faults.is_full = true;
+  const log::Index before = it.state().last();
+  run_and_check(15);
+  EXPECT_GT(reach_of(*other), before);
+  expect_to_heal();
+}
+
+INSTANTIATE_TEST_SUITE_P(Either, PlaceThatIsFull, testing::Bool());
+
+/// After a restore, only the archive has the positions of two books.
+class ArchivedBook : public testing::Test {
+ protected:
+  ArchivedBook() {
+    it.start();
+    it.rig.world.run_for(1min);
+    for (const char* key : {"book/lost", "book/sound"}) {
+      wire::CatalogChange change;
+      change.add_writes()->set_key(key);
+      change.mutable_writes(0)->set_attachment(key);
+      const Handle changing = it.catalog.change(change, [](const auto&) {});
+      it.rig.world.run_for(1min);
+      if (uploads.empty()) uploads = it.objects(archive::kIndex);
+      places.emplace_back(it.catalog.copy().find(key)->attached_in(), key);
+    }
+    for (const char* name : kGateways) it.wipe(name);
+    restore_from_archive(it.machine("g1").sim_disk(), it.rig.cluster,
+                         archive::load_newest(*it.rig.store, "main"), {it.url},
+                         RestoreUse::kReadOnly, 2);
+    for (const char* name : kGateways) it.machine(name).reboot();
+    it.rig.found();
+    EXPECT_TRUE(it.await_ready());
+    it.rig.read_from("later");
+  }
+
+  /// As a publisher does. Nothing if the query fails.
+  std::optional<std::vector<std::string>> read_both() {
+    const auto records = it.rig.query<wire::Record>([&](Archive& log, auto each, auto done) {
+      return log.catalog_entries(places, each, done);
+    });
+    if (!records) return {};
+    std::vector<std::string> found;
+    for (const wire::Record& record : *records) {
+      wire::CatalogChange change;
+      change.ParseFromString(record.catalog());
+      found.push_back(change.writes(0).attachment());
+    }
+    return found;
+  }
+
+  Archived it{1};
+  /// The indexes of those up to the first book's.
+  std::vector<std::string> uploads;
+  std::vector<std::pair<std::uint64_t, std::string>> places;
+};
+
+TEST_F(ArchivedBook, WhoseObjectsAreLostIsLeftOutUntilTheyAreBack) {
+  const auto sound = it.rig.store->objects;
+  for (const std::string& index : uploads) {
+    for (const char* kind : {archive::kEntries, archive::kHistory}) {
+      it.rig.store->objects.erase(index.substr(0, index.rfind('.')) + kind);
+    }
+  }
+  EXPECT_THAT(read_both(), testing::Optional(testing::ElementsAre("book/sound")));
+  it.rig.store->objects.insert(sound.begin(), sound.end());
+  EXPECT_THAT(read_both(), testing::Optional(testing::ElementsAre("book/lost", "book/sound")));
+}
+
+TEST_F(ArchivedBook, IsNotCalledLostWhileItsPlaceIsDownOrEmpty) {
+  it.rig.store->faults.fails = 1;
+  EXPECT_EQ(read_both(), std::nullopt);
+  it.rig.store->faults = {};
+  const auto sound = std::exchange(it.rig.store->objects, {});
+  EXPECT_EQ(read_both(), std::nullopt);
+  it.rig.store->objects = sound;
+  EXPECT_THAT(read_both(), testing::Optional(testing::SizeIs(2)));
+}
+
 TEST(Upkeep, DamageThatNoCopyMendsIsShownByEveryGatewayUntilItIsPutRight) {
   Archived it(1);
   it.start();

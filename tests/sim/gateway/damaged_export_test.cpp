@@ -14,6 +14,7 @@ class DamagedExport : public testing::TestWithParam<bool> {
     std::map<std::int64_t, std::string> symbol_of_bid;
     int skips = 0;
     bool is_start_lost = false;
+    bool has_left_out_sound = false;
   };
 
   DamagedExport()
@@ -141,6 +142,7 @@ class DamagedExport : public testing::TestWithParam<bool> {
       return std::nullopt;
     }
     sure.finish();
+    exported.has_left_out_sound = sure.has_left_out();
     EXPECT_FALSE(GetParam() && sure.has_left_out());
     EXPECT_TRUE(std::ranges::includes(sent, exported.symbol_of_bid));
     EXPECT_EQ(exported.symbol_of_bid.contains(sent.begin()->first), has_start);
@@ -174,6 +176,7 @@ TEST_P(DamagedExport, PassesSeveralEntriesOfOneStepThatEveryGatewayHasDamaged) {
     for (const int n : {12, 10, 8, 6}) damage(has_quotes, n);
   });
   EXPECT_THAT(count_left_out(), testing::AllOf(testing::Ge(4U), testing::Le(32U)));
+  EXPECT_FALSE(export_quotes().value().has_left_out_sound);
 }
 
 TEST_P(DamagedExport, LeavesOutTheQuotesThatOnlyADamagedSealCouldName) {

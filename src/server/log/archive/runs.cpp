@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "log/archive/ownership.hpp"
+
 namespace comove::archive {
 namespace {
 
@@ -17,6 +19,13 @@ constexpr std::size_t kMaxSpans = 2048;
 constexpr int kBlobsInARead = 8;
 
 std::uint64_t end_of(const wire::ArchiveBlob& blob) { return blob.offset() + blob.bytes(); }
+
+/// A place that is not mounted lacks every object, and has lost none.
+bool has_every_place(const Blobs& blobs, const wire::ArchiveRun& leaf) {
+  const std::string owner = owner_name(leaf.stem().substr(0, leaf.stem().find('/')));
+  return std::ranges::all_of(blobs.stores(),
+                             [&](const auto& store) { return store->size(owner).has_value(); });
+}
 
 void widen(Span& span, const Span& other) {
   if (span.last_stream() < other.last_stream()) span.set_last_stream(other.last_stream());
@@ -256,13 +265,13 @@ Read read_some(Blobs& blobs, const wire::ArchiveRuns& runs, const log::Selection
     }
     try {
       return take(find_span(leaf, selection.stream)->entries(), leaf.last());
-    } catch (const Damage& first) {
+    } catch (const Damage&) {
       // The slices have every entry too, until they expire.
       try {
         if (!leaf.slices().empty()) return std::ranges::all_of(leaf.slices(), take_slice);
-      } catch (const Damage&) {
-        throw Damage(first);
+      } catch (const Damage&) {  // NOLINT(bugprone-empty-catch): the first is reported.
       }
+      if (has_every_place(blobs, leaf)) read.damage_ends = leaf.last() + 1;
       throw;
     }
   };

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "log/archive/ownership.hpp"
-#include "log/archive/restore_point.hpp"
 #include "log/storage/checkpoints.hpp"
 #include "log/storage/eras.hpp"
 #include "wire/era.hpp"
@@ -98,6 +97,7 @@ bool is_durable(const wire::ArchivePlan& plan) {
 }
 
 void Upload::run(Blobs& blobs) {
+  places_ = blobs.stores();
   choose_places(blobs);
   if (!state.has_lag()) return go_on(blobs);
   Blobs whole(without_lagging(blobs.stores(), state));
@@ -115,9 +115,11 @@ void Upload::go_on(Blobs& blobs) {
     }
     // A folder that only one machine has would be no copy for the others.
     const auto has_root = [&](const auto& store) { return has_blob(*store, state.root()); };
-    sees_all = !state.has_lag() &&
+    sees_all = reaches_all_ &&
                (blobs.stores().size() == 1 || std::ranges::all_of(blobs.stores(), has_root));
-    if (sees_all && (is_alone || state.uploader() != rank)) state.set_shared(state.last());
+    if (sees_all && !state.has_lag() && (is_alone || state.uploader() != rank)) {
+      state.set_shared(state.last());
+    }
   }
   state.set_uploader(rank);
   try {
@@ -127,7 +129,7 @@ void Upload::go_on(Blobs& blobs) {
     // The store may be full, so what expires cannot wait for an upload.
     const auto doomed = state.doomed();
     tend(blobs);
-    if (std::ranges::equal(doomed, state.doomed())) throw;
+    if (!has_copied_ && std::ranges::equal(doomed, state.doomed())) throw;
     trouble = failure.what();
     return;
   }
@@ -149,21 +151,32 @@ void Upload::claim_place(const Blobs& blobs, std::size_t place) const {
 void Upload::choose_places(Blobs& blobs) {
   for (std::size_t place = 0; place < blobs.stores().size(); ++place) {
     const bool lags = state.has_lag() && state.lag().place() == place;
+    bool has_answered = false;
     try {
       claim_place(blobs, place);
+      has_answered = true;
       if (lags) catch_up(blobs);
     } catch (const Foreign&) {
       throw;
     } catch (const Error& failure) {
-      if (!lags && (blobs.stores().size() == 1 || state.has_lag() || state.point() == 0)) throw;
-      if (!lags) {
-        state.mutable_lag()->set_place(place);
-        state.mutable_lag()->set_last(state.last());
-      }
-      trouble = fmt::format("uploads go only to {} for now: {}", url_of(state.plan(), 1 - place),
-                            failure.what());
+      if (!may_lag(place)) throw;
+      let_lag(place, failure);
+      reaches_all_ = has_answered;
     }
   }
+}
+
+bool Upload::may_lag(std::size_t place) const {
+  return state.has_lag() ? state.lag().place() == place : places_.size() == 2 && state.point() != 0;
+}
+
+void Upload::let_lag(std::size_t place, const Error& failure) {
+  if (!state.has_lag()) {
+    state.mutable_lag()->set_place(place);
+    state.mutable_lag()->set_last(state.last());
+  }
+  trouble = fmt::format("uploads go only to {} for now: {}", url_of(state.plan(), 1 - place),
+                        failure.what());
 }
 
 /// What the other place has lost meanwhile is found before its release, as any damage is.
@@ -175,6 +188,7 @@ void Upload::catch_up(Blobs& blobs) {
     const Located leaf = locate(blobs, state.root(), next);
     copying.check(state, leaf);
     state.mutable_lag()->set_last(leaf.run->last());
+    has_copied_ = true;
   }
   state.clear_lag();
 }
@@ -189,27 +203,36 @@ void Upload::add_part(Blobs& blobs, wire::ArchiveRuns root) {
   leaf.objects.push_back({stem + kIndexCopy, index.content});
   leaf.objects.push_back(std::move(index));
   const UploadNote note(state, rank);
+  const Stores& stores = blobs.stores();
+  std::optional<std::pair<std::size_t, Error>> refusal;
   try {
-    for (const auto& store : blobs.stores()) {
-      note.clean_up(*store, blobs, state);
-      note.write(*store, part.range.first, stem);
-      for (const Draft& object : leaf.objects) {
-        object.upload(*store);
-        if (is_overtaken) throw Error("another gateway was quicker");
+    for (std::size_t place = 0; place < stores.size(); ++place) {
+      note.clean_up(*stores[place], blobs, state);
+      try {
+        note.write(*stores[place], part.range.first, stem);
+        for (const Draft& object : leaf.objects) {
+          object.upload(*stores[place]);
+          if (is_overtaken) throw Error("another gateway was quicker");
+        }
+      } catch (const Error& failure) {
+        if (refusal || is_overtaken || state.has_lag() || !may_lag(place)) throw;
+        refusal.emplace(place, failure);
       }
     }
-    for (const auto& store : blobs.stores()) note.remove(*store);
+    // The objects that it has got stay, as it will need them when it catches up.
+    for (const auto& store : stores) note.remove(*store);
   } catch (const Error&) {
-    for (const auto& store : blobs.stores()) {
+    for (const auto& store : stores) {
       for (const Draft& object : leaf.objects) store->remove(object.name);
     }
     throw;
   }
+  if (refusal) let_lag(refusal->first, refusal->second);
   *state.mutable_root() = new_root;
   state.set_last(part.range.last);
 }
 
-void Upload::add_point(const Blobs& blobs) {
+void Upload::add_point() {
   wire::RestorePoint point;
   wire::ArchiveState& saved = *point.mutable_state() = state;
   saved.set_point(state.last());
@@ -217,8 +240,9 @@ void Upload::add_point(const Blobs& blobs) {
   *saved.mutable_kept() = checkpoint->kept();
   *point.mutable_lineage() = lineage;
   point.set_term(checkpoint->term());
-  for (const auto& store : blobs.stores()) claim(*store, state.plan().folder(), lineage);
-  for (const auto& store : blobs.stores()) save_point(*store, rank, point, *checkpoint);
+  const Stores level = without_lagging(places_, state);
+  for (const auto& store : level) claim(*store, state.plan().folder(), lineage);
+  for (const auto& store : level) save_point(*store, rank, point, *checkpoint);
   state = saved;
   has_new_point_ = true;
 }
@@ -231,27 +255,27 @@ void Upload::tend(Blobs& blobs) {
       if (trouble.empty()) trouble = failure.what();
     }
   };
-  if (state.last() == checkpoint->index()) attempt([&] { add_point(blobs); });
-  // The older restore points of a place that lags must stay whole, and one place is one copy.
-  if (state.has_lag()) return;
-  attempt([&] { delete_doomed(blobs); });
-  attempt([&] { release(blobs); });
+  if (state.last() == checkpoint->index()) attempt([&] { add_point(); });
+  if (!reaches_all_) return;
+  attempt([&] { delete_doomed(); });
+  // One place is one copy. But the other may lag because it is full, so things still expire.
+  if (!state.has_lag()) attempt([&] { release(blobs); });
   attempt([&] { expire(blobs); });
-  if (has_new_point_) attempt([&] { scrub(blobs); });
+  if (has_new_point_ && !state.has_lag()) attempt([&] { scrub(blobs); });
 }
 
-void Upload::delete_doomed(const Blobs& blobs) {
+void Upload::delete_doomed() {
   if (state.doomed().empty()) return;
   // There may be no room for that before the deletions, or even after the first of them.
   const auto try_to_note = [this](ObjectStore& store) {
     try {
-      if (!has_new_point_) note_expiry(store, rank, state);
+      if (!has_new_point_ || state.has_lag()) note_expiry(store, rank, state);
       return true;
     } catch (const Error&) {
       return false;
     }
   };
-  for (const auto& store : blobs.stores()) {
+  for (const auto& store : places_) {
     const bool is_noted = try_to_note(*store);
     claim(*store, state.plan().folder(), lineage);
     for (const std::string& name : state.doomed()) store->remove(name);
@@ -264,19 +288,20 @@ bool Upload::is_older(const wire::ArchiveRun& run, std::uint64_t seconds) const 
   return earliest && to_time(run.sealed_ns()) + std::chrono::seconds(seconds) < *earliest;
 }
 
-/// The log may not rest on it. A restore from the newest point needs history, but no quotes.
+/// The log may not rest on it. A restore from a place's newest point needs history, but no quotes.
 bool Upload::has_expired(const wire::ArchiveRun& run, std::string_view kind) const {
   const wire::ArchivePlan& plan = state.plan();
   const auto is_past = [&](std::uint64_t limit_s) {
     return limit_s != 0 && is_older(run, std::max(limit_s, plan.local_s()));
   };
   const bool is_old = is_past(plan.history_s()) || (kind == kEntries && is_past(plan.quotes_s()));
-  if (!is_old || run.last() >= state.point()) return false;
-  std::vector<log::Mark> marks = log::kept_marks(*checkpoint);
-  if (kind == kHistory) {
-    for (const auto& kept : state.kept()) marks.push_back({kept.stream(), kept.key()});
-  }
-  return !is_kept(run, marks);
+  const auto is_needed = [&](const wire::ArchiveState& saved) {
+    std::vector<log::Mark> marks;
+    for (const auto& kept : saved.kept()) marks.push_back({kept.stream(), kept.key()});
+    return run.last() >= saved.point() || (kind == kHistory && is_kept(run, marks));
+  };
+  return is_old && !is_kept(run, log::kept_marks(*checkpoint)) && !is_needed(state) &&
+         !(lagging_point_ && is_needed(lagging_point_->point.state()));
 }
 
 /// The gateways' copies are the last from which damage can be mended, so it is looked for again.
@@ -296,6 +321,9 @@ void Upload::release(Blobs& blobs) {
 }
 
 void Upload::expire(Blobs& blobs) {
+  if (state.has_lag()) {
+    lagging_point_ = find_newest(*places_[state.lag().place()], state.plan().folder());
+  }
   const auto has_room = [this] { return state.doomed_size() < kMaxDoomed; };
   while (has_room() && state.first_whole() < state.last()) {
     const Located leaf = locate(blobs, state.root(), state.first_whole());

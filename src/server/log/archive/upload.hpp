@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "log/archive/inspection.hpp"
+#include "log/archive/restore_point.hpp"
 
 namespace comove::archive {
 
@@ -42,17 +43,20 @@ struct Upload {
 
  private:
   void claim_place(const Blobs& blobs, std::size_t place) const;
-  /// Claims the places. One of two may be out of reach, and then lags until it has caught up.
+  /// Claims the places. One of two may be out of reach or full, and then lags until it has caught
+  /// up.
   void choose_places(Blobs& blobs);
+  bool may_lag(std::size_t place) const;
+  void let_lag(std::size_t place, const Error& failure);
   /// Copies some of what the place that lags has missed.
   void catch_up(Blobs& blobs);
-  /// Uploads to the places that do not lag.
+  /// Uploads to the places that do not lag, which are those of `blobs`.
   void go_on(Blobs& blobs);
   void add_part(Blobs& blobs, wire::ArchiveRuns root);
-  void add_point(const Blobs& blobs);
+  void add_point();
   /// All but the part. It leaves any failure in `trouble`.
   void tend(Blobs& blobs);
-  void delete_doomed(const Blobs& blobs);
+  void delete_doomed();
   void release(Blobs& blobs);
   void expire(Blobs& blobs);
   void scrub(Blobs& blobs);
@@ -64,6 +68,13 @@ struct Upload {
   bool is_older(const wire::ArchiveRun& run, std::uint64_t seconds) const;
   bool has_expired(const wire::ArchiveRun& run, std::string_view kind) const;
 
+  /// All of them, in the plan's order.
+  Stores places_;
+  /// Whether every one has answered, though one may lag.
+  bool reaches_all_ = true;
+  /// The newest restore point of the place that lags, if it has one. It must stay whole.
+  std::optional<Restorable> lagging_point_;
+  bool has_copied_ = false;
   bool has_new_point_ = false;
 };
 

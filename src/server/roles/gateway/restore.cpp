@@ -56,7 +56,7 @@ Restored finish(const log::Folder& into, const log::Config& config, log::Joined 
   if (wire::ArchiveState state; use == RestoreUse::kTakeOver &&
                                 state.ParseFromString(saved.archive_entry().value()) &&
                                 state.has_plan() && !state.plan().is_read_only()) {
-    restored.archive = state.plan();
+    restored.archive = std::move(state);
   }
   log::finish_folder(into, joined, roster, config);
   restored.joined = std::move(joined);

@@ -26,7 +26,7 @@ struct Restored {
   /// The last that it has.
   Version sealed{};
   /// The archive that the new log will write to, and so has to take over.
-  std::optional<wire::ArchivePlan> archive;
+  std::optional<wire::ArchiveState> archive;
 };
 
 /// `lot` is random.

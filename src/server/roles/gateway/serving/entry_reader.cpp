@@ -32,7 +32,10 @@ class EntryReader {
     const auto is_gap = [](std::uint64_t one, std::uint64_t next) { return next > one + kNear; };
     const std::uint64_t last = *std::min(std::adjacent_find(first, end, is_gap), end - 1);
     const auto done = [=, this](const log::ReadResult& read) {
-      if (!read.error.empty() && page_.records().empty()) page_.set_error(read.error);
+      if (!read.error.empty() && page_.records().empty()) {
+        page_.set_error(read.error);
+        if (read.damage_ends != 0) page_.set_damage_ends(from + 1);
+      }
       if (!read.error.empty()) return stop_at(from);
       for (const log::Record& stored : read.records) add(stored);
       read_from(1 + (read.more && !read.records.empty() ? read.records.back().key : last));
