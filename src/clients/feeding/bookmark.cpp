@@ -7,15 +7,13 @@
 #include <ranges>
 #include <sstream>
 
+#include "feeding/legacy.hpp"
+
 namespace comove::feeding {
 namespace {
 
 /// The cursor's first word. It names the format, and with it the way of hashing.
 constexpr std::string_view kFormat = "file/3";
-/// Of release 0.6.0, which listed refused quotes itself.
-constexpr std::string_view kSecondFormat = "file/2";
-/// Until release 0.5.0. Only its first row is read: the others are of the line's earlier sources.
-constexpr std::string_view kFirstFormat = "file/1";
 
 constexpr std::string_view kPrices = "\nprices ";
 constexpr std::string_view kMissed = "\nmissed";
@@ -30,6 +28,25 @@ std::int64_t read_number(std::istream& words) {
   std::int64_t value = 0;
   words >> std::dec >> value >> std::hex;
   return value;
+}
+
+/// Reads what follows the format, up to the quotes that are not stored.
+std::optional<Bookmark> read_head(std::istream& words) {
+  Bookmark bookmark;
+  bookmark.floor = to_time(read_number(words));
+  bookmark.after = to_time(read_number(words));
+  bookmark.left_out = read_number(words);
+  bookmark.quotes = read_number(words);
+  bookmark.shift = std::chrono::seconds{read_number(words)};
+  if (!(words >> bookmark.opening >> bookmark.digest)) return std::nullopt;
+  words >> bookmark.loose_opening >> bookmark.loose_digest;
+  bookmark.delay = Duration{read_number(words)};
+  bookmark.open.resize(std::min<std::size_t>(read_number(words), kMaxOpen));
+  for (OpenQuote& quote : bookmark.open) {
+    quote.time = to_time(read_number(words));
+    words >> quote.place >> quote.symbol >> quote.prices >> quote.whole;
+  }
+  return bookmark;
 }
 
 std::vector<std::uint32_t> parse_missed(std::string_view cursor) {
@@ -141,31 +158,10 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) 
   std::istringstream words{std::string{cursor.substr(0, cursor.find('\n'))}};
   std::string format;
   words >> format;
-  Bookmark bookmark;
-  if (format == kFormat || format == kSecondFormat) {
-    bookmark.floor = to_time(read_number(words));
-    bookmark.after = to_time(read_number(words));
-    bookmark.left_out = read_number(words);
-  } else if (format != kFirstFormat) {
-    return std::nullopt;
-  }
-  bookmark.quotes = read_number(words);
-  bookmark.shift = std::chrono::seconds{read_number(words)};
-  words >> bookmark.opening >> bookmark.digest;
-  if (!words || bookmark.quotes == 0) return std::nullopt;
-  // Releases before 0.5 wrote no more.
-  words >> bookmark.loose_opening >> bookmark.loose_digest;
-  if (format == kFormat) {
-    bookmark.delay = Duration{read_number(words)};
-    bookmark.open.resize(std::min<std::size_t>(read_number(words), kMaxOpen));
-    for (OpenQuote& quote : bookmark.open) {
-      quote.time = to_time(read_number(words));
-      words >> quote.place >> quote.symbol >> quote.prices >> quote.whole;
-    }
-  } else {
-    words >> bookmark.open_digest;
-  }
-  if (std::string unused; format == kFirstFormat) words >> unused >> unused;
+  std::optional<Bookmark> head =
+      format == kFormat ? read_head(words) : legacy::read_head(format, words);
+  if (!head || head->quotes == 0) return std::nullopt;
+  Bookmark& bookmark = *head;
   words >> bookmark.unstored.untraced;
   for (std::uint64_t first = 0, size = 0; words >> first >> size;) {
     bookmark.unstored.add(first, first + size);
@@ -176,10 +172,8 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) 
   }
   bookmark.missed_splits = parse_missed(cursor);
   bookmark.aside = parse_aside(cursor);
-  if (has_sites && format == kFirstFormat) {
-    bookmark.left_out = bookmark.quotes - std::min(bookmark.quotes, bookmark.unstored.size());
-  }
-  return bookmark;
+  if (has_sites) legacy::allow_for_a_move(format, bookmark);
+  return head;
 }
 
 void BookmarkKeeper::open(std::span<const Quote> first, std::span<const std::string> symbols,

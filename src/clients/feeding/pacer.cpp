@@ -490,18 +490,6 @@ std::optional<PlacedQuotes> Pacer::skip_to(const Bookmark& stored) {
   return unstored;
 }
 
-/// For a bookmark of release 0.6.0 or earlier, of which all but the last quote have been passed.
-bool Pacer::was_last_torn(const Bookmark& stored) {
-  if (stored.open_digest == 0 || peek().empty()) return false;
-  const auto digest_with = [&](const Quote& quote) {
-    return fold(keeper_.bookmark().digest, keeper_.describe(quote, 0, source_.symbols()).whole);
-  };
-  const std::span<const Quote> ties = next_ties();
-  return digest_with({.time = ties.front().time, .symbol = ties.front().symbol}) ==
-             stored.open_digest &&
-         std::ranges::find(ties, stored.digest, digest_with) == ties.end();
-}
-
 void Pacer::pass(std::uint64_t end, const Bookmark& stored, PlacedQuotes& unstored,
                  TornRows& torn) {
   auto owed = stored.unstored.places.begin();

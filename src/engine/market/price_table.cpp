@@ -18,9 +18,6 @@ constexpr std::size_t kBytesPerGap = 7;
 constexpr std::uint32_t kFirstFormatWithPastTimes = 4;
 constexpr std::uint32_t kFirstFormatWithQuietTurns = 4;
 
-/// Whatever the settings were, an instrument whose price is older has no move within reach.
-constexpr std::int64_t kLongestMemorySteps = wire::kMaxWindow + wire::kMaxHorizon + wire::kMaxGap;
-
 }  // namespace
 
 void mark_quiet(wire::Step& step, std::uint32_t slot) {
@@ -179,14 +176,6 @@ wire::Step PriceTable::seal(Version version, std::uint32_t slot_limit, wire::Tra
   return seal(version, slot_limit, trail, kFirstFormatWithPastTimes);
 }
 
-wire::Step PriceTable::seal_format_3(Version version, std::uint32_t slot_limit) {
-  return seal(version, slot_limit, nullptr, 3);
-}
-
-wire::Step PriceTable::seal_format_2(Version version, std::uint32_t slot_limit) {
-  return seal(version, slot_limit, nullptr, 2);
-}
-
 /// A seal of format 2 leaves the hours and the past prices empty, as its checkpoints have them.
 wire::Step PriceTable::seal(Version version, std::uint32_t slot_limit, wire::Trail* trail,
                             std::uint32_t format) {
@@ -251,23 +240,6 @@ std::vector<Tick> PriceTable::take_ticks(Version version) {
   return ticks;
 }
 
-wire::Step PriceTable::seal_format_1(Version version) {
-  invariant(trail_from_ == Version{}, "no seal of format 1 follows a later one");
-  wire::Step step = begin_step(version);
-  sealed_ = version;
-  const std::size_t known = listings_.all().size();
-  const std::vector<Move> moves =
-      listings_.update(open_.take(version), version, settings_, splits_, symbols_).moves;
-  const std::vector<SymbolId> slots = holders();
-  for (const SymbolId symbol : std::span{slots}.subspan(known)) {
-    step.add_new_symbols(symbols_.name(symbol));
-  }
-  step.mutable_returns()->Resize(slots.size(), 0);
-  for (const Move& move : moves) step.set_returns(listings_.position(move.symbol), move.value);
-  write_quiet(step, [this](SymbolId symbol) { return listings_.position(symbol); });
-  return step;
-}
-
 void PriceTable::write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed) {
   std::size_t bytes = 0;
   for (auto [symbol, turn, from] : resumed) {
@@ -301,20 +273,6 @@ wire::Step PriceTable::begin_step(Version version) const {
   *step.mutable_settings() = settings_;
   step.mutable_settings()->set_max_spread_e4(spreads_.at(version));
   return step;
-}
-
-/// A replica may have come here from a checkpoint of format 1, which has only the prices. So every
-/// replica starts from those alone, and assumes the most of what they leave open.
-void PriceTable::leave_format_1() {
-  const Version oldest = sealed_ - kLongestMemorySteps * wire::step_of(settings_);
-  std::vector<SymbolId> busy;
-  for (const auto& [tick, seen] : listings_.all()) {
-    if (std::chrono::floor<std::chrono::seconds>(to_time(tick.time_ns)) >= oldest) {
-      busy.push_back(tick.symbol);
-    }
-  }
-  universe_ = Universe(sealed_, settings_, holders(), busy);
-  listings_.mark_all_seen(sealed_);
 }
 
 /// The symbols that are not listed, and have no quote in an open window either.

@@ -73,7 +73,6 @@ bool keeps_as_much(const wire::LogHoldings& a, const wire::LogHoldings& b) {
 bool covers_entries(const wire::LogHoldings& stayer, const wire::LogHoldings& leaver) {
   if (stayer.first() <= leaver.first_kept()) return true;
   if (stayer.is_at_limit() && keeps_as_much(stayer, leaver)) return true;
-  // A release up to 0.6.0 does not say what it has shelved.
   return stayer.first() <= leaver.first_unbroken() &&
          contains(wire::set_of(stayer.earlier()),
                   wire::part_of(wire::set_of(leaver.earlier()), Stretch(0, stayer.first() - 1)));
