@@ -220,6 +220,7 @@ options that lost.
 | [audit-0.4.0](audit-0.4.0.md) | Checking release 0.4.0 from outside, and what a half-upgraded cluster did |
 | [last-checks-0.5.0](last-checks-0.5.0.md) | The long campaigns, the drill and half an hour of faults on release 0.5.0 |
 | [fuzzing-and-review](fuzzing-and-review.md) | Fuzzing, and reading the code against its libraries |
+| [manual-and-layouts-0.8.0](manual-and-layouts-0.8.0.md) | The manual's commands, the packages, 500 searchers and 1,000 nodes as processes, and the broker in one command |
 | [outside-the-checkout](outside-the-checkout.md) | The packages of 0.4.0 in a fresh Debian root; two causes that the code had guessed |
 | [as-a-user-0.6.0](as-a-user-0.6.0.md) | The upgrade, the dialogs, the clients and the packages of 0.6.0, tried by a model that wrote none of them |
 | [outside-tests-0.8.0](outside-tests-0.8.0.md) | Restores, rules, files and the speed work, tried by a model that wrote none of them |
