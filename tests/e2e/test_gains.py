@@ -11,7 +11,7 @@ from reference.exposure import exposure
 from support import LocalCluster, json_lines, wait_for
 from support.api import ask, get
 from support.made_days import MINUTES, STEP, draw_books, trading_days, write_books
-from support.made_market import write_quotes
+from support.made_market import START, write_quotes
 from support.small_market import BANKS, ENERGY, start_feed
 
 PRICES = trading_days(3)
@@ -156,6 +156,29 @@ def test_the_command_and_the_csv_have_the_same_figures(cluster):
 def test_a_bad_question_is_refused(cluster, query, status, words):
     given, error, _ = ask(cluster, "GET", f"/v1/pnl?{query}")
     assert given == status and words in error["reason"]
+
+
+def test_a_misprint_and_its_correction_cancel_wherever_a_range_is_cut(tmp_path):
+    """Each book holds one name. `late` is corrected across a gap, and `never` too late."""
+    prices = pd.DataFrame(100.0, pd.RangeIndex(START, START + 400), [
+        "low", "high", "twice", "near", "late", "never"])
+    prices.iloc[10] = [10, 10_000, 50, 89.5, 10, 50]
+    prices.iloc[12, 2], prices.iloc[11:, 3] = 1000, 98
+    prices.iloc[11:100, 4], prices.iloc[11:390, 5] = None, 50
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as running:
+        wait_for(lambda: running.get("/v1/cluster")[0] == 200)
+        for name in prices:
+            put(running, f"books/{name}", {"positions": {name: 1e6}})
+        running.run("feed", write_quotes(tmp_path / "quotes.csv", prices))
+        wait_for(lambda: running.get(f"/v1/results/{START + 400}")[0] == 200)
+
+        def gained(since, until):
+            books = get(running, f"/v1/pnl?from={START + since}&to={START + until}")["books"]
+            return pd.Series({it["name"]: it["gain"] for it in books})[prices.columns]
+
+        assert list(gained(0, 400)) == pytest.approx([0, 0, 0, -20_202, 0, 500_000], abs=1)
+        assert gained(0, 11)["low"] == pytest.approx(-900_000, abs=1)
+        assert list(gained(0, 11) + gained(11, 400)) == pytest.approx(list(gained(0, 400)))
 
 
 def test_live_alerts_equal_the_replays_and_the_apis_figures(tmp_path):

@@ -154,22 +154,24 @@ def test_a_lasting_breach_is_one_alert_with_all_its_members_and_an_end(running):
         alert | {"lasts": False, "ended": end["version"]}]
 
 
-def feed_with_past(cluster, longer_s):
-    """Two earlier days, which go on for that much longer than today's 20 live seconds."""
+def feed_with_past(cluster, longer_s, later_s):
+    """Two earlier days, which go on for that much longer than today's 20 live seconds, and whose
+    hours are that much later."""
     path = write_prices(cluster.folder / "days.csv", (ENERGY, BANKS), seconds=100 + longer_s)
     with open(path, newline="") as file:
         header, *rows = csv.reader(file)
-    days = [[[int(row[0]) - ago * DAY, *row[1:]] for row in (rows if ago else rows[:100])]
+    days = [[[int(row[0]) - ago * DAY + (later_s if ago else 0), *row[1:]]
+             for row in (rows if ago else rows[:100])]
             for ago in (2, 1, 0)]
     with open(path, "w", newline="") as file:
         csv.writer(file).writerows([header, *days[0], *days[1], *days[2]])
     return cluster.spawn("feed", path, "--live-from", START + 80)
 
 
-@pytest.mark.parametrize("longer_s", [0, 180])
-def test_a_feed_that_stops_is_one_notice_unless_it_usually_stops_then(tmp_path, longer_s):
+@pytest.mark.parametrize(("longer_s", "later_s"), [(0, 0), (0, 3600), (2, 0), (180, 0)])
+def test_a_feed_that_stops_is_one_notice_unless_it_usually_stops_then(tmp_path, longer_s, later_s):
     with LocalCluster(tmp_path, *FLAGS) as cluster, Webhook() as hook:
-        feed = feed_with_past(cluster, longer_s)
+        feed = feed_with_past(cluster, longer_s, later_s)
         wait_for(lambda: (result := cluster.latest()) and not result["late"])
         put(cluster, "destinations/hook", {"kind": "webhook", "url": hook.url, "secret": "s" * 16})
         for name in BOOKS:

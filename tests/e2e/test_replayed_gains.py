@@ -112,6 +112,14 @@ def test_a_crash_or_a_takeover_loses_just_its_share_of_the_position(tmp_path, pa
     assert losses == pytest.approx([-700_000, -1_000_000], abs=0.2)
 
 
+def test_a_corrected_misprint_leaves_no_loss_for_a_rule(tmp_path):
+    prices = pd.DataFrame({"A": [100, 100, 10, 100, 100]}, pd.RangeIndex(START, START + 5))
+    quotes = write_quotes(tmp_path / "quotes.csv", prices)
+    (tmp_path / "books.csv").write_text("book,symbol,value\nlong,A,1000000\nshort,A,-1000000\n")
+    flags = "--rule", '{"when":"pnl","above":1}', "--books", tmp_path / "books.csv", "--json"
+    assert [it["book"] for it in json_lines(comove("replay", quotes, *flags).stdout)] == ["long"]
+
+
 def test_every_row_of_a_plain_file_counts(tmp_path):
     returns = noise(20, 4)
     returns[10] = -100

@@ -154,6 +154,33 @@ def test_a_cluster_has_the_windows_of_the_file_and_keeps_them(tmp_path: Path, ma
         assert f"c digest {whole[UNWOUND]['digest']}" in graph
 
 
+def test_an_exposure_has_the_longs_and_shorts_in_each_side(tmp_path: Path, market: Path) -> None:
+    random = np.random.default_rng(3)
+    books = pd.DataFrame(random.integers(-99, 100, (NAMES, 5)), SYMBOLS).add_prefix("b")
+    books["crowded"] = 50 * (books.index.isin(LONGS).astype(int) - books.index.isin(SHORTS))
+    with LocalCluster(tmp_path, *FLAGS) as cluster:
+        cluster.run("views", "list")
+        for name, book in books.items():
+            body = {"positions": {symbol: int(value) for symbol, value in book.items() if value}}
+            assert ask(cluster, "PUT", f"/v1/books/{name}", body)[0] == 201
+        cluster.run("feed", market)
+        result = history(cluster, "unwinds")[UNWOUND]
+        assert_is_the_unwind(result)
+        group = result["groups"][0]
+        answer = get(cluster, f"/v1/results/{UNWOUND}/groups/{group['id']}/exposure?view=unwinds")
+
+    def sides(held: pd.DataFrame) -> list[dict]:
+        planted = (held[held.index.isin({*side} & {*group["members"]})] for side in (SHORTS, LONGS))
+        return [{"long": it[it > 0].sum().sum(), "short": it[it < 0].sum().sum()} for it in planted]
+
+    assert {it["name"]: it["sides"] for it in answer["books"]} == {
+        name: sides(books[[name]]) for name in books}
+    assert answer["total"]["sides"] == sides(books)
+    assert all(amount for side in sides(books) for amount in side.values())
+    worst = answer["books"][0]
+    assert worst["name"] == "crowded" and worst["gain_per_sd"] < 0
+
+
 def check_detail(cluster: LocalCluster, result: dict, window: ResidualWindow) -> None:
     group = result["groups"][0]
     members = window.columns(group["members"])

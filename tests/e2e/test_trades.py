@@ -66,6 +66,28 @@ def test_a_condition_sees_trades(cluster):
     assert held(cluster, "a") == {"OLD": 1, "XOM": 1, "CVX": 1}
 
 
+@pytest.mark.parametrize("method", ["PUT", "PATCH", "DELETE"])
+@pytest.mark.parametrize("place", [{}, {"sequence": 1}])
+def test_a_change_that_was_given_up_undoes_no_later_trade(cluster, method, place):
+    put(cluster, "a", "b")
+    seen = str(get(cluster, "/v1/views")["revision"])
+    place = place and place | {"stream": f"after-{method}"}
+    assert trade(cluster, {"a": {"XOM": 2}}, 1, **place)[0] == 200
+    body = {"positions": {"XOM": 1}} if method != "DELETE" else None
+    status, answer, _ = ask(cluster, method, "/v1/books/a", body, Seen_Revision=seen)
+    assert status == 412 and answer["cause"] == "overtaken"
+    assert held(cluster, "a") == {"OLD": 1, "XOM": 2}
+    assert ask(cluster, method, "/v1/books/b", body, Seen_Revision=seen)[0] in (200, 204)
+
+
+def test_the_condition_of_a_drop_sees_trades(cluster):
+    put(cluster, "a")
+    before = get(cluster, "/v1/books/a")["revision"]
+    after = trade(cluster, {"a": {"XOM": 1}})[1]["revision"]
+    assert ask(cluster, "DELETE", "/v1/books/a", If_Match=f'"{before}"')[0] == 412
+    assert ask(cluster, "DELETE", "/v1/books/a", If_Match=f'"{after}"')[0] == 204
+
+
 def test_a_new_book_has_no_trades_of_a_former_one(cluster):
     put(cluster, "again")
     trade(cluster, {"again": {"XOM": 1}})

@@ -67,6 +67,7 @@ void GainLedger::sweep() {
 
 void GainLedger::absorb(GainLedger& other) {
   other.settle();
+  reader_.absorb(other.reader_);
   last_ = std::max(last_, other.last_);
   symbols_.merge(other.symbols_);
   for (const AccountPtr& account : other.accounts_) shift(*account, 1);

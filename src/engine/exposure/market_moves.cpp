@@ -23,7 +23,33 @@ std::int32_t of_earlier_price(double change) {
   return static_cast<std::int32_t>(std::lround(std::min(change / earlier, kLargestChange)));
 }
 
+/// The return from the price before one to that after the other.
+double joined(double first, double second) {
+  const double limit = kWholeReturnLimit;
+  return (first + second) / std::max(1 + first * second / (limit * limit), kReturnUnit);
+}
+
 }  // namespace
+
+std::int32_t MoveReader::worth(std::uint64_t key, std::int32_t size, bool is_gap, Version version) {
+  if (const auto jump = jumps_.empty() ? jumps_.end() : jumps_.find(key); jump != jumps_.end()) {
+    const std::int32_t first = jump->second.size;
+    const double left = joined(first, size);
+    if (std::abs(left) <= std::min<double>(kReturnLimit, std::abs(first) / 2.0)) {
+      jumps_.erase(jump);
+      return static_cast<std::int32_t>(std::lround(left)) - of_earlier_price(first);
+    }
+  }
+  const bool is_jump = std::abs(size) > kReturnLimit;
+  if (is_jump) jumps_[key] = {version, size};
+  return is_jump || is_gap ? of_earlier_price(size) : size;
+}
+
+void MoveReader::absorb(const MoveReader& other) {
+  if (other.first_ >= first_) return;
+  first_ = other.first_;
+  jumps_ = other.jumps_;
+}
 
 MovesPtr MoveReader::take(const wire::Step& step) {
   follow_slots(step);
@@ -32,11 +58,14 @@ MovesPtr MoveReader::take(const wire::Step& step) {
     numbering_ = std::make_shared<Numbering>();
     for (Slot& slot : slots_) slot.number = 0;
   }
+  const Version version = to_version(step.version());
+  first_ = std::min(first_, version);
+  const Version oldest = version - undoing_time(wire::step_of(step.settings()));
+  absl::erase_if(jumps_, [&](const auto& each) { return each.second.version < oldest; });
   std::vector<Change> changes(numbering_->keys.size());
   const auto note = [&](std::uint32_t at, std::int32_t size, bool is_gap) {
     if (at >= changes.size()) changes.resize(at + 1);
-    const bool is_exact = is_gap || size > kReturnLimit || size < -kReturnLimit;
-    changes[at] = {is_exact ? of_earlier_price(size) : size, is_gap};
+    changes[at] = {size != 0 ? worth(numbering_->keys[at], size, is_gap, version) : 0, is_gap};
   };
   for (int i = 0; Slot & slot : slots_) {
     const std::int32_t size = step.returns(i++);
@@ -53,7 +82,6 @@ MovesPtr MoveReader::take(const wire::Step& step) {
     note(number(symbol), step.gap_returns(i++), true);
   }
   is_shared_ = true;
-  const Version version = to_version(step.version());
   if (last_change_ == Version{}) last_change_ = version;
   const bool is_usual = step.usual().size() > 0 && step.usual().days() > 0;
   auto moves = std::make_shared<const StepMoves>(

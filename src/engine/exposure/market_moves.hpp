@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -36,7 +37,8 @@ struct Numbering {
 };
 
 /// An instrument's one-step return or else its gap, which no step has both of. A gap, and a return
-/// beyond kReturnLimit, is a share of the earlier price here, and not of the two prices' mean.
+/// beyond kReturnLimit, is a share of the earlier price here, and not of the two prices' mean. One
+/// that undoes a jump takes back what that counted for.
 class Change {
  public:
   Change() = default;
@@ -67,6 +69,12 @@ struct StepMoves {
 };
 using MovesPtr = std::shared_ptr<const StepMoves>;
 
+/// How long after a jump a change can undo it. A reader starts this much before what it is to
+/// count.
+inline std::chrono::seconds undoing_time(std::chrono::seconds step) {
+  return std::max<std::chrono::seconds>(5min, step);
+}
+
 /// Follows a chain of steps.
 class MoveReader {
  public:
@@ -74,7 +82,15 @@ class MoveReader {
   /// step is malformed.
   MovesPtr take(const wire::Step& step);
 
+  /// Learns what a reader that has come as far knows of the time before our first step.
+  void absorb(const MoveReader& other);
+
  private:
+  /// A change beyond kReturnLimit that has not been undone.
+  struct Jump {
+    Version version;
+    std::int32_t size = 0;
+  };
   struct Slot {
     std::string symbol;
     /// 0 until it is needed.
@@ -83,12 +99,17 @@ class MoveReader {
 
   void follow_slots(const wire::Step& step);
   std::uint32_t number(const std::string& symbol);
+  /// What that return or gap of the instrument counts for.
+  std::int32_t worth(std::uint64_t key, std::int32_t size, bool is_gap, Version version);
 
   std::vector<Slot> slots_;
   std::shared_ptr<Numbering> numbering_ = std::make_shared<Numbering>();
   /// Whether a step has the numbering, which therefore must not change.
   bool is_shared_ = false;
   Version last_change_;
+  Version first_ = Version::max();
+  /// By key.
+  absl::flat_hash_map<std::uint64_t, Jump> jumps_;
 };
 
 /// The moves of the steps within the cluster's reach.

@@ -54,6 +54,12 @@ void measure(const wire::Step& step, wire::Usual& usual) {
 
 }  // namespace
 
+std::int64_t change_of_clocks(std::int64_t earlier_start, std::int64_t later_start) {
+  const std::int64_t later = modulo(later_start - earlier_start + kDay / 2, kDay) - kDay / 2;
+  if (std::abs(std::abs(later) - kHour) > kStartSlack) return 0;
+  return later > 0 ? kHour : -kHour;
+}
+
 Clock::Clock(std::string_view state) {
   wire::ClockState parsed;
   invariant(parsed.ParseFromArray(state.data(), static_cast<int>(state.size())), "a clock parses");
@@ -90,8 +96,7 @@ std::int64_t Clock::day_of(std::int64_t version) const {
 
 std::uint64_t Clock::Day::size_at(std::int64_t version, std::int64_t today,
                                   std::int64_t bar_s) const {
-  const std::int64_t later = modulo(today - start + kDay / 2, kDay) - kDay / 2;
-  if (std::abs(std::abs(later) - kHour) <= kStartSlack) version -= later > 0 ? kHour : -kHour;
+  version -= change_of_clocks(start, today);
   // The same time of day, within the 24 hours from the beginning of the first bar.
   const std::int64_t first = floor_div(start - 1, bar_s) * bar_s + 1;
   const std::int64_t at = bar_index(first + modulo(version - first, kDay), start, bar_s);

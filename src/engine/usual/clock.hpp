@@ -10,6 +10,10 @@
 
 namespace comove::usual {
 
+/// If the two days' starts show that the clocks have changed between them, how many seconds later
+/// in UTC the second one's hours are. Otherwise 0.
+std::int64_t change_of_clocks(std::int64_t earlier_start, std::int64_t later_start);
+
 /// Cuts steps into market days, and knows how much the market moved at each time of the last few.
 /// It needs no time zone and no calendar, and holds under 200 KB. spec/usual.md has the rules.
 class Clock {

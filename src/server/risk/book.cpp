@@ -192,6 +192,14 @@ void Revision::set(const Positions& before, Positions changes) {
   }
 }
 
+void require_untraded(const BookHead& head, Trades trades, wire::CatalogChange& change) {
+  wire::CatalogChange::Condition& untraded = *change.add_conditions();
+  untraded.set_key(kTradesPrefix);
+  untraded.set_is_prefix(true);
+  untraded.set_revision(trades.empty() ? head.entry.revision() : trades.back().revision);
+  untraded.add_mentions(mention_of(head.id()));
+}
+
 Draft draft_revision(std::string_view id, const users::Thing& thing, const BookHead* former,
                      const Revision* kept, const Values& given, const Aliases& aliases,
                      Version shown, Trades trades) {
@@ -209,13 +217,7 @@ Draft draft_revision(std::string_view id, const users::Thing& thing, const BookH
   succeed(former, trades, entry.key(), book, draft.change);
   book.clear_through();
   book.clear_sealed();
-  if (former != nullptr) {
-    wire::CatalogChange::Condition& untraded = *draft.change.add_conditions();
-    untraded.set_key(kTradesPrefix);
-    untraded.set_is_prefix(true);
-    untraded.set_revision(trades.empty() ? former->entry.revision() : trades.back().revision);
-    untraded.add_mentions(mention_of(id));
-  }
+  if (former != nullptr) require_untraded(*former, trades, draft.change);
 
   std::shared_ptr<Revision> revision;
   if (kept != nullptr) {

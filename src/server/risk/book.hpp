@@ -124,6 +124,9 @@ struct Draft {
   wire::CatalogChange change;
 };
 
+/// Makes the change void if the book has any trade after these, which follow its entry.
+void require_untraded(const BookHead& head, Trades trades, wire::CatalogChange& change);
+
 /// The revision of the book `id` that follows `former`, which is null for a new book, and the
 /// `trades` since. It has the positions of `kept`, which is null or else the book after those, with
 /// those `given` in their place. `shown` is the newest version that screens have. Throws Error as

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "usual/clock.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::risk {
@@ -26,27 +27,48 @@ bool is_weekend(Version time) {
   return std::chrono::weekday{day}.iso_encoding() > 5;
 }
 
+/// How much later in UTC the market's hours are today than they were at that time. A time before
+/// the days that `usual` names goes with the oldest of them.
+seconds change_since(Version time, const wire::Usual& usual) {
+  const auto& past = usual.past_days();
+  const auto own = std::ranges::upper_bound(past, count(time - 16h));
+  return seconds{own != past.end() ? usual::change_of_clocks(*own, usual.day()) : 0};
+}
+
 }  // namespace
 
+std::vector<EarlierDay> days_before(Version stop, const wire::Usual& usual) {
+  std::vector<EarlierDay> earlier;
+  for (const int each : kDaysAgo) {
+    const days ago{each};
+    earlier.push_back({ago, stop - ago - change_since(to_version(usual.day()) - ago, usual)});
+  }
+  return earlier;
+}
+
 std::optional<Version> usual_opening(Version stop, std::span<const EarlierDay> earlier,
-                                     seconds step) {
+                                     const wire::Usual& usual, seconds step) {
   // A session that opens late on a Sunday in UTC is a Monday's.
   constexpr auto kIntoSession = 3h;
   if (step > kLongestStep) return std::nullopt;
   std::vector<seconds> daily;
   std::vector<seconds> weekly;
   std::size_t trading = 0;
+  std::size_t later = 0;
   bool trades_at_weekends = false;
   for (const EarlierDay& day : earlier) {
-    const seconds length = day.next - (stop - day.ago);
+    const seconds length = day.next + change_since(day.next, usual) - (stop - day.ago);
     if (day.went_on) {
       ++trading;
     } else if (day.was_open && length >= kShortestClose) {
       daily.push_back(length % days{1});
+      later += day.outlasted ? 1 : 0;
       if (day.ago % days{7} == days{0}) weekly.push_back(length);
       trades_at_weekends |= is_weekend(day.next + kIntoSession);
     }
   }
+  // A feed that dies just before the close is earlier than nearly every close.
+  if (4 * later >= 3 * daily.size()) return std::nullopt;
   if (weekly.size() == 2) return stop + std::ranges::min(weekly);
   if (daily.size() <= trading) return std::nullopt;
   std::ranges::sort(daily);
@@ -66,20 +88,21 @@ std::optional<Closes::Finding> Closes::latest(const wire::Settings& settings, Ve
   asked_at_ = env_.now();
   newest_ = newest;
   stop_ = newest;
+  usual_.Clear();
   finding_.reset();
   const seconds step = wire::step_of(settings);
   // While a producer runs, steps go on for this long after its last quote.
   const seconds tail = (settings.max_gap() + 1) * step;
   const auto take = [this](const wire::Step& each) {
     if (has_moves(each)) stop_ = to_version(each.version());
+    usual_ = each.usual();
   };
   const auto read_days = [this, step, tail](const std::optional<Error>& error) {
     if (error || stop_.time_since_epoch() <= days{kDaysAgo.back() + 1}) {
       finding_.emplace();
       return;
     }
-    days_.clear();
-    for (const int ago : kDaysAgo) days_.push_back({days{ago}});
+    days_ = days_before(stop_, usual_);
     unanswered_ = 0;
     for (EarlierDay& day : days_) read_day(day, step, tail);
   };
@@ -89,7 +112,7 @@ std::optional<Closes::Finding> Closes::latest(const wire::Settings& settings, Ve
 }
 
 void Closes::read_day(EarlierDay& day, seconds step, seconds tail) {
-  const Version then = stop_ - day.ago;
+  const Version then = day.then;
   const Version limit = then + leeway(step);
   const auto read = [&](Version from, std::function<void(Version, bool)> take) {
     ++unanswered_;
@@ -99,6 +122,7 @@ void Closes::read_day(EarlierDay& day, seconds step, seconds tail) {
     queries_.push_back(archive_.first_step(from, each, count_down(step)));
   };
   read(then - kLongestOverrun, [&day, limit](Version at, bool) { day.was_open = at <= limit; });
+  read(then + 1s, [&day, limit](Version at, bool moves) { day.outlasted = moves && at <= limit; });
   read(limit + 1s,
        [&day, then](Version at, bool moves) { day.went_on = moves && at < then + kShortestClose; });
   read(limit + tail + 1s, [&day](Version at, bool) { day.next = at; });
@@ -109,7 +133,7 @@ Archive::Done Closes::count_down(seconds step) {
     if (error) {
       finding_.emplace();
     } else if (--unanswered_ == 0) {
-      finding_ = {stop_, usual_opening(stop_, days_, step)};
+      finding_ = {stop_, usual_opening(stop_, days_, usual_, step)};
     }
   };
 }

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "client/archive.hpp"
-#include "comove/settings.pb.h"
+#include "comove/step.pb.h"
 
 namespace comove::risk {
 
@@ -16,9 +16,12 @@ namespace comove::risk {
 /// some are never computed.
 struct EarlierDay {
   std::chrono::days ago{};
+  /// That time: so many days before the stop, by the market's clocks.
+  Version then;
   /// There were quotes within kLongestOverrun before that time.
   bool was_open = false;
-  /// Prices still moved after that time and the leeway.
+  /// Prices still moved just after that time, and after the leeway too.
+  bool outlasted = false;
   bool went_on = false;
   /// The first version with quotes, after those that only follow the last quote before then.
   Version next;
@@ -27,13 +30,17 @@ struct EarlierDay {
 /// A closing auction, or the last stragglers, may take this much longer than on another day.
 inline constexpr std::chrono::seconds kLongestOverrun = 15min;
 
-/// How much earlier than usual a market may close, or later open.
+/// How much a market's close may vary from day to day, or how much later it may open.
 inline std::chrono::seconds leeway(std::chrono::seconds step) { return 1min + step; }
+
+/// The days to be asked about for a stop whose last step has that `usual`. Only their
+/// first two fields are set.
+std::vector<EarlierDay> days_before(Version stop, const wire::Usual& usual);
 
 /// If prices usually stop moving at this time, the version at which they usually move again.
 /// spec/api.md has the rule.
 std::optional<Version> usual_opening(Version stop, std::span<const EarlierDay> days,
-                                     std::chrono::seconds step);
+                                     const wire::Usual& usual, std::chrono::seconds step);
 
 /// Reads from the log whether the market's latest stop is its usual close.
 class Closes {
@@ -66,6 +73,7 @@ class Closes {
   Version newest_;
   std::optional<Instant> asked_at_;
   Version stop_;
+  wire::Usual usual_;
   std::vector<EarlierDay> days_;
   int unanswered_ = 0;
   std::optional<Finding> finding_;

@@ -166,9 +166,8 @@ Outages::Verdict Outages::judge(wire::Outage& outage) {
   const std::optional<Closes::Finding> found =
       closes_.latest(market_.settings(), newest->version());
   if (!found) return Verdict::kWait;
-  if (!found->opens || to_version(outage.untold()) < found->stop - leeway(market_.step())) {
-    return Verdict::kTell;
-  }
+  // A close does not excuse a version in which prices moved.
+  if (!found->opens || to_version(outage.untold()) <= found->stop) return Verdict::kTell;
   outage.set_opens(count(*found->opens));
   outage.set_closed(count(found->stop));
   return Verdict::kClosed;

@@ -60,10 +60,7 @@ Service::Parts& Service::parts() {
 }
 
 Gains& Service::gains() {
-  const auto newest = [this] {
-    return market().newest() ? market().newest()->version() : Version{};
-  };
-  if (!gains_) gains_.emplace(env_, cluster_, self_.name, catalog_, books(), newest, on_news_);
+  if (!gains_) gains_.emplace(env_, cluster_, self_.name, catalog_, books(), market(), on_news_);
   return *gains_;
 }
 

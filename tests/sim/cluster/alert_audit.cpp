@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <cmath>
 #include <list>
+#include <map>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "risk/json.hpp"
 #include "screen/json.hpp"
@@ -34,14 +36,19 @@ double value_of(const wire::Rule& rule, const wire::Group& group, const risk::Va
 /// One rule's alerts.
 struct Raised {
   Raised(const AlertHistory& history, const std::string& rule) {
+    // By whether they are of an outage: the places of the interruptions that have not ended.
+    std::map<bool, std::vector<std::size_t>> open;
     for (const wire::Alert& alert : history.recorded) {
       const bool is_of_outage =
           alert.rule().empty() && alert.owner() == history.rules.at(rule).terms.owner();
       if (alert.rule() != rule && !is_of_outage) continue;
       if (alert.kind() == wire::Alert::INTERRUPTED) {
+        open[is_of_outage].push_back(interruptions.size());
         interruptions.emplace_back(alert.version(), INT64_MAX);
-      } else if (alert.kind() == wire::Alert::RESUMED) {
-        if (!interruptions.empty()) interruptions.back().second = alert.version();
+      } else if (alert.kind() == wire::Alert::RESUMED || is_of_outage) {
+        for (const std::size_t at : std::exchange(open[is_of_outage], {})) {
+          interruptions[at].second = alert.version();
+        }
       } else if (alert.kind() != wire::Alert::ENDED) {
         groups.emplace(alert.version(), alert.group());
         for (const std::uint64_t group : alert.other_groups())

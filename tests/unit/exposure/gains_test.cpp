@@ -41,6 +41,11 @@ TEST(GainLedger, EqualsThePlainSumsWheneverAnAccountOpensOrChangesLedgers) {
     const auto late = std::make_shared<Account>(1min);
     const std::size_t opens = 10 * seed;
     const std::size_t joins = opens + 50;
+    const std::size_t reads =
+        std::ranges::lower_bound(trading.moments,
+                                 trading.moments[opens].version() - undoing_time(1s), {},
+                                 &Trading::Moment::version) -
+        trading.moments.begin();
     GainLedger main;
     GainLedger other;
     for (std::size_t at = 0; at < trading.moments.size(); ++at) {
@@ -48,8 +53,8 @@ TEST(GainLedger, EqualsThePlainSumsWheneverAnAccountOpensOrChangesLedgers) {
       book(main, early, trading, 0, at);
       if (at >= opens) book(at < joins ? other : main, late, trading, opens, at);
       main.take(trading.moments[at].step);
-      if (at == opens) other.take(trading.moments[at].named());
-      if (at > opens && at < joins) other.take(trading.moments[at].step);
+      if (at == reads) other.take(trading.moments[at].named());
+      if (at > reads && at < joins) other.take(trading.moments[at].step);
     }
     const Version now = trading.moments.back().version();
     for (const auto& [account, first] : {std::pair{early, std::size_t{0}}, {late, opens}}) {
@@ -69,6 +74,26 @@ TEST(GainLedger, EqualsThePlainSumsWheneverAnAccountOpensOrChangesLedgers) {
       }
     }
   }
+}
+
+TEST(GainLedger, CancelsAMisprintThatOnlyTheLedgerWhichItTakesOverHasSeen) {
+  const auto step = [](std::int64_t version, std::int32_t size) {
+    wire::Step made;
+    made.set_version(version);
+    made.add_unslotted_symbols("A");
+    made.add_unslotted_returns(size);
+    return made;
+  };
+  const auto account = std::make_shared<Account>(0s);
+  GainLedger young;
+  GainLedger old;
+  old.open(account, {{symbol_key("A"), 1000}});
+  old.take(step(1, -10'000'000));
+  EXPECT_NEAR(old.sums(*account).gain, -666.67, 0.01);
+  for (GainLedger* each : {&old, &young}) each->take(step(2, 0));
+  young.absorb(old);
+  young.take(step(3, 10'000'000));
+  EXPECT_NEAR(young.sums(*account).gain, 0, kSlack);
 }
 
 BookPast past_of(const Trading& trading, Version since, Version until) {
@@ -138,10 +163,14 @@ TEST(RecentGains, WeighEachStepByThePositionsThatItHadAlsoAsADayTurns) {
   LastMoves moves;
   RecentGains gains;
   int checked = 0;
-  for (Trading::Moment& moment : trading.moments) {
-    moment.step.set_previous(steps.empty() ? 0 : steps.back().version());
-    moment.step.set_version(kStep * (1 + std::ssize(steps)));
+  for (std::int64_t previous = 0; Trading::Moment & moment : trading.moments) {
+    moment.step.set_previous(previous);
+    moment.step.set_version(previous + kStep);
     for (NewValue& trade : moment.trades) trade.after = moment.version() - 1s;
+    previous = moment.step.version();
+  }
+  trading.count_changes(std::chrono::seconds{kStep});
+  for (const Trading::Moment& moment : trading.moments) {
     wire::Step& step = steps.emplace_back(moment.step);
     step.mutable_settings()->set_step_s(kStep);
     step.mutable_settings()->set_whole_returns(true);

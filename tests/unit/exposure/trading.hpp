@@ -7,6 +7,7 @@
 #include <cmath>
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/random.hpp"
@@ -26,6 +27,8 @@ struct Trading {
     wire::Step step;
     /// The holder of each slot.
     std::vector<std::string> holders;
+    /// As the step has them, with whether each is a gap, and then as money counts them.
+    std::map<std::uint64_t, std::pair<std::int32_t, bool>> sizes;
     std::map<std::uint64_t, std::int32_t> returns;
     std::map<std::uint64_t, std::int32_t> gaps;
     /// Those since the step before, and the book after them.
@@ -57,6 +60,36 @@ struct Trading {
       trade(moment);
     }
     moments.front().step = moments.front().named();
+    count_changes(300s);
+  }
+
+  /// Call it again once the versions have changed.
+  void count_changes(std::chrono::seconds undoing_time) {
+    struct Jump {
+      Version version;
+      double size = 0;
+      std::int32_t counted = 0;
+    };
+    const auto ratio = [](double size) { return (2e7 + size) / (2e7 - size); };
+    std::map<std::uint64_t, Jump> jumps;
+    for (Moment& moment : moments) {
+      for (const auto& [key, change] : moment.sizes) {
+        const auto [size, is_gap] = change;
+        std::int32_t& counted = (is_gap ? moment.gaps : moment.returns)[key];
+        const auto exact = static_cast<std::int32_t>(std::lround(2e7 * size / (2e7 - size)));
+        Jump& jump = jumps[key];
+        const double both = ratio(jump.size) * ratio(size);
+        const double left = 2e7 * (both - 1) / (both + 1);
+        if (moment.version() - jump.version <= undoing_time &&
+            std::abs(left) <= std::min(1e6, std::abs(jump.size) / 2)) {
+          counted = static_cast<std::int32_t>(std::lround(left)) - std::exchange(jump, {}).counted;
+        } else if (std::abs(size) > 1'000'000) {
+          jump = {moment.version(), 1.0 * size, counted = exact};
+        } else {
+          counted = is_gap ? exact : size;
+        }
+      }
+    }
   }
 
   /// By key, of the steps after one version and up to another.
@@ -89,15 +122,13 @@ struct Trading {
     moment.holders.assign(names.begin(), names.begin() + kSlots);
     for (int at = 0; const std::string& name : names) {
       const auto size = static_cast<std::int32_t>(random.below(6'000'000)) - 3'000'000;
-      const auto exact = static_cast<std::int32_t>(std::lround(2e7 * size / (2e7 - size)));
       const bool is_gap = random.chance(0.1);
       const bool moves = !is_gap && random.chance(0.7);
       if (is_gap) {
         step.add_gap_symbols(name);
         step.add_gap_returns(size);
-        moment.gaps[symbol_key(name)] = exact;
       }
-      if (moves) moment.returns[symbol_key(name)] = std::abs(size) > 1'000'000 ? exact : size;
+      if (moves || is_gap) moment.sizes[symbol_key(name)] = {size, is_gap};
       if (at++ < kSlots) {
         step.add_returns(moves ? size : 0);
       } else if (moves) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <utility>
 
 namespace comove::risk {
 namespace {
@@ -24,17 +25,25 @@ bool new_york(Version time) {
 /// As the log of such a market, which began at `first`, would answer.
 std::optional<Version> opening(Version stop, const IsOpen& is_open, Version first = {}) {
   first = std::max(first, stop - days{20});
-  std::vector<EarlierDay> earlier;
-  for (const int ago : {1, 2, 3, 4, 5, 6, 7, 14}) {
-    const Version then = stop - days{ago};
-    EarlierDay& day = earlier.emplace_back(EarlierDay{days{ago}});
+  std::vector<std::int64_t> starts;
+  for (Version time = first, last; time <= stop; time += 1min) {
+    if (is_open(time) && time - std::exchange(last, time) > 4h) starts.push_back(count(time));
+  }
+  wire::Usual usual;
+  usual.set_day(starts.back());
+  usual.mutable_past_days()->Add(starts.end() - std::min<std::ptrdiff_t>(std::ssize(starts), 6),
+                                 starts.end() - 1);
+  std::vector<EarlierDay> earlier = days_before(stop, usual);
+  for (EarlierDay& day : earlier) {
+    const Version then = day.then;
+    day.outlasted = then >= first && is_open(then + 1min);
     for (Version time = first; time <= stop && day.next == Version{}; time += 1min) {
       if (!is_open(time) || time < then - 15min) continue;
       if (time < then + 20min) (time <= then + 2min ? day.was_open : day.went_on) = true;
       if (time > then + 13min) day.next = time;
     }
   }
-  return usual_opening(stop, earlier, 60s);
+  return usual_opening(stop, earlier, usual, 60s);
 }
 
 TEST(AUsualClose, LastsUntilTheNextMorning) {
@@ -53,6 +62,36 @@ TEST(AUsualClose, IsNoStopAtAnotherTimeOrOnTheFirstDay) {
     EXPECT_EQ(opening(kMonday + time, new_york), std::nullopt) << time.count();
   }
   EXPECT_EQ(opening(kMonday + 21h, new_york, kMonday), std::nullopt);
+}
+
+TEST(AUsualClose, IsNoStopJustBeforeItAlsoAfterOneSuchStop) {
+  const Version stop = kMonday + days{2} + 21h - 1min;
+  EXPECT_EQ(opening(stop, new_york), std::nullopt);
+  const auto died_yesterday = [&](Version time) {
+    return new_york(time) && time != stop - days{1} + 1min;
+  };
+  EXPECT_EQ(opening(stop, died_yesterday), std::nullopt);
+}
+
+TEST(AUsualClose, MayVaryFromDayToDay) {
+  const auto ragged = [](Version time) {
+    return new_york(time) || (day_of(time) % 2 != 0 && new_york(time - 1min));
+  };
+  EXPECT_EQ(opening(kMonday + days{2} + 21h, ragged), kMonday + days{3} + 14h + 30min);
+}
+
+TEST(AUsualClose, MovesWithTheClocks) {
+  for (const auto change : {-1h, 1h}) {
+    const auto changed = [&](Version time) {
+      return new_york(time >= kMonday ? time - change : time);
+    };
+    for (const int day : {0, 1, 2, 3, 4, 7, 8, 11, 14, 18}) {
+      const Version midnight = kMonday + days{day} + change;
+      EXPECT_EQ(opening(midnight + 21h, changed), midnight + days{day % 7 == 4 ? 3 : 1} + 870min)
+          << day << " " << change.count();
+      EXPECT_EQ(opening(midnight + 20h, changed), std::nullopt) << day << " " << change.count();
+    }
+  }
 }
 
 TEST(AUsualClose, IsNotLearntFromOneOutageOrLengthenedByOneHoliday) {

@@ -45,9 +45,7 @@ void RiskApi::handle_book(const Request& request, const Target& target, const Ca
     return read(asker, [=, this] { return get_book(call, version); });
   }
   if (given) throw Error("a change applies from the next version; leave out version");
-  if (call.is_delete) {
-    return change(asker, call, [=, this] { return remove(call, kHeldPrefix + call.key); });
-  }
+  if (call.is_delete) return change(asker, call, [=, this] { return drop_book(call); });
   const bool is_patch = request.method() == Verb::patch;
   risk::BookBody body = risk::parse_book(request.body());
   if (!body.positions && !is_patch) throw Error("positions is missing; a PUT gives the whole book");
@@ -126,6 +124,7 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
     return same;
   }
   if (!is_as_expected) return changed("book", call.name);
+  if (is_overtaken_by_trades(call)) return overtaken();
   if (auto refusal = refuse_growth(books, thing.owner, former.get(), wanted->positions.size(),
                                    wanted->bytes(), present.get())) {
     return *refusal;
@@ -142,6 +141,28 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   std::string what = fmt::format("{} book {}", former ? "changed" : "created", call.id);
   if (body.shares) what += fmt::format(", shared with [{}]", fmt::join(thing.shares, ", "));
   return Jobs::Commit{std::move(draft.change), std::move(what), answer};
+}
+
+Jobs::Step RiskApi::drop_book(const Call& call) {
+  risk::Books& books = service_.books();
+  const risk::HeadPtr head = books.head_of(call.id);
+  Step step = remove(call, kHeldPrefix + call.key, head ? books.revision_of(*head) : 0);
+  auto* commit = std::get_if<Jobs::Commit>(&step);
+  if (!head || commit == nullptr) return step;
+  if (is_overtaken_by_trades(call)) return overtaken();
+  risk::require_untraded(*head, books.trades_in(call.id), commit->change);
+  return step;
+}
+
+/// Trades that the book's entry has taken in are left to that entry's revision.
+bool RiskApi::is_overtaken_by_trades(const Call& call) {
+  const std::optional<std::uint64_t> seen = call.preconditions.seen();
+  const risk::Trades trades = service_.books().trades_in(call.id);
+  if (!seen || trades.empty() || trades.back().revision <= *seen) return false;
+  return std::ranges::any_of(
+      catalog().starting_with(prefix_of(KeyKind::kTradeStream)), [&](const auto& stream) {
+        return stream.second.revision() > *seen && owner_in(stream.first) == call.who.name;
+      });
 }
 
 void RiskApi::gather(const Asker& asker, Version version,

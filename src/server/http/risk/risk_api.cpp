@@ -60,12 +60,13 @@ Jobs::Attempt RiskApi::when_ready(Jobs::Attempt attempt) {
   };
 }
 
-Jobs::Step RiskApi::remove(const Call& call, const std::string& other) {
+Jobs::Step RiskApi::remove(const Call& call, const std::string& other, std::uint64_t revision) {
   const wire::CatalogEntry* entry = catalog().find(call.key);
   // Nobody but its owner could bring it back, and others must not learn whether it is there.
   if (entry == nullptr && call.kind != KeyKind::kDestination && !call.is_own()) return no_content();
   if (entry == nullptr) return Jobs::as_it_is(no_content());
-  if (!call.preconditions.hold(entry->revision())) return changed(call.noun(), call.name);
+  if (!call.preconditions.hold(revision != 0 ? revision : entry->revision()))
+    return changed(call.noun(), call.name);
   Jobs::Commit commit{.what = fmt::format("deleted {} {}", call.noun(), call.id),
                       .answer = [](const wire::CatalogEntry&) { return no_content(); }};
   risk::add_write(commit.change, call.key, nullptr);

@@ -44,8 +44,9 @@ class RiskApi {
     jobs_.change(asker, call, when_ready(std::move(attempt)));
   }
   const Catalog& catalog() { return service_.catalog().copy(); }
-  /// Removes the call's entry, and another that goes with it.
-  Step remove(const Call& call, const std::string& other);
+  /// Removes the call's entry, and another that goes with it. `revision` is the thing's, if that is
+  /// not its entry's.
+  Step remove(const Call& call, const std::string& other, std::uint64_t revision = 0);
 
   void handle_book(const Request& request, const Target& target, const Call& call,
                    const Asker& asker);
@@ -54,6 +55,9 @@ class RiskApi {
   /// It needs no positions, so a book that has lost them can still be replaced or dropped.
   Step get_revision(const Call& call);
   Step change_book(const Call& call, const risk::BookBody& body, bool is_patch);
+  Step drop_book(const Call& call);
+  /// Whether the caller may have traded in the book since the call's Seen-Revision.
+  bool is_overtaken_by_trades(const Call& call);
   boost::json::object describe(const users::Caller& who, const risk::BookHead& head,
                                const risk::Positions& positions, const users::Thing& thing);
   /// Calls `then` with the revisions that applied at `version`, of the books that existed then and
