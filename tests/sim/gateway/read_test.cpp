@@ -264,6 +264,26 @@ TEST(OlderProgram, IsGivenNoStepsAndChangesNoSettings) {
               testing::HasSubstr("upgrade"));
 }
 
+/// Its `feed` reads steps for their prices, and it makes no window of one with later rules.
+TEST(OlderProgram, ThatKnowsNoResidualViewsIsGivenNoRecordsAndNoStepThatItWouldUse) {
+  constexpr std::uint32_t kKnown = 1;
+  Rig rig(4);
+  rig.produce("a", {});
+  const Watcher& watcher = rig.watch("watcher");
+  rig.world.run_for(3s);
+  Operator old(rig, kKnown);
+  const auto read = [&](wire::Query::Kind kind) {
+    return old.ask([&](wire::ArchiveMessage& message) {
+      message.mutable_query()->set_kind(kind);
+      message.mutable_query()->set_to(1);
+    });
+  };
+  EXPECT_THAT(old.apply(60, 0), testing::HasSubstr("upgrade"));
+  EXPECT_THAT(read(wire::Query::RECORDS), testing::HasSubstr("upgrade"));
+  EXPECT_EQ(read(wire::Query::STEPS), "");
+  EXPECT_GT(watcher.steps.back().rules(), kKnown);
+}
+
 TEST(Settings, AChangeRidesInTheStepsFromOneVersionOn) {
   Rig rig(4);
   rig.produce("a", {});

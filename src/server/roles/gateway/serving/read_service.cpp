@@ -15,6 +15,8 @@ namespace {
 
 constexpr const char* kMisreadsSteps =
     "this program is older than the cluster, and would make wrong windows of its steps: upgrade it";
+constexpr const char* kMisreadsRecords =
+    "this program is older than the cluster, and cannot read its records: upgrade it";
 constexpr const char* kClearsSettings =
     "this program is older than the cluster, and would clear settings that it does not know: "
     "upgrade it";
@@ -35,9 +37,8 @@ void ReadService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello,
   const bool may_propose = hello.purpose() == wire::Hello::PROPOSE;
   if (readers_.size() == kMaxReaders)
     throw Error("this gateway has {} readers already", kMaxReaders);
-  const auto reader =
-      readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
-                      {std::move(link), hello.name(), may_propose, hello.rules() < wire::kRules});
+  const auto reader = readers_.insert(is_urgent ? readers_.begin() : readers_.end(),
+                                      {std::move(link), hello.name(), may_propose, hello.rules()});
   reader->link->set_max_frame_bytes(may_propose ? wire::kMaxResultBytes : wire::kMaxHelloBytes);
   reader->link->set_handlers({
       .on_message =
@@ -49,7 +50,7 @@ void ReadService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello,
 void ReadService::receive(Reader& reader, wire::ArchiveMessage& message) {
   if (message.has_query()) return query(reader, message.query());
   if (message.has_follow()) {
-    if (reader.is_outdated && message.follow().steps()) throw Error("{}", kMisreadsSteps);
+    if (reader.rules == 0 && message.follow().steps()) throw Error("{}", kMisreadsSteps);
     reader.follow = message.follow();
     reader.greeted = false;
     return greet(reader);
@@ -58,7 +59,7 @@ void ReadService::receive(Reader& reader, wire::ArchiveMessage& message) {
     throw Error("a reader may send only Follow, Query and proposals");
   }
   if (!reader.may_propose) throw Error("proposing results or settings needs the node token");
-  if (reader.is_outdated && message.has_settings()) {
+  if (reader.rules < wire::kRules && message.has_settings()) {
     message.set_refusal(kClearsSettings);
   } else {
     propose_(message);
@@ -91,8 +92,11 @@ void ReadService::query(Reader& reader, const wire::Query& query) {
     reply(page);
   };
   // One step makes no window, and tells any reader whether the log is still the same.
-  if (reader.is_outdated && query.kind() == wire::Query::STEPS && !query.only_first()) {
+  if (reader.rules == 0 && query.kind() == wire::Query::STEPS && !query.only_first()) {
     return decline(kMisreadsSteps);
+  }
+  if (reader.rules < wire::kRules && query.kind() == wire::Query::RECORDS) {
+    return decline(kMisreadsRecords);
   }
   if (reader.queries.size() == kMaxQueries) {
     return decline("the gateway is busy with this reader's other queries");

@@ -75,8 +75,8 @@ class ReadService {
     std::unique_ptr<Link> link;
     std::string name;
     bool may_propose = false;
-    /// It does not know wire::kRules.
-    bool is_outdated = false;
+    /// The newest wire::kRules that it knows.
+    std::uint32_t rules = 0;
     std::optional<wire::Follow> follow;
     bool greeted = false;
     std::map<std::uint64_t, Handle> queries;
