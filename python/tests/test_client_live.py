@@ -184,6 +184,27 @@ def test_stamps_keep_to_the_cluster_while_the_machines_clock_is_set(secured, mon
     assert feed.totals().refused == 0
 
 
+def test_each_step_of_the_clock_gets_a_wait_of_its_own(secured, monkeypatch):
+    true_ns = time.time_ns
+    with comove.Feed(secured.file) as feed:
+        feed.flush()
+        for hours in 1, 2, 3:
+            monkeypatch.setattr(time, "time_ns", lambda h=hours: true_ns() + h * 3600 * 10**9)
+            start = time.monotonic()
+            assert abs(feed.now_ns() - true_ns()) < 600 * 10**9 or time.monotonic() - start >= 1
+            # No call sees the answer, and the last wait runs out.
+            wait_for(lambda: feed._line.clock.read()[1] and time.monotonic() - start > 1)
+
+
+def test_a_step_back_of_the_clock_is_undone_without_a_leader(secured, monkeypatch):
+    true_ns = time.time_ns
+    with comove.Feed(secured.file) as feed:
+        wait_for(lambda: feed._line.clock.read()[1])
+        monkeypatch.setattr(feed._line.clock, "take", lambda answer: None)
+        monkeypatch.setattr(time, "time_ns", lambda: true_ns() - 3600 * 10**9)
+        assert abs(feed.now_ns() - true_ns()) < 600 * 10**9
+
+
 def test_a_newer_run_fences_the_old_and_a_future_quote_is_refused(secured, caplog):
     old = comove.Feed(secured.file)
     old.send("A", 1, time_ns=time.time_ns() + 3600 * 10**9)

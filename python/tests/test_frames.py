@@ -20,7 +20,6 @@ from support.nodes import NodeCluster
 
 pytestmark = pytest.mark.filterwarnings("error::UserWarning")
 
-ROOT = Path(__file__).parents[2]
 ZONE = "America/New_York"
 SETTINGS = {"step": 60, "window": 20, "min_moves": 5, "threshold": 0.9}
 CROWD = ["600103", 'A,"B"', "NA", "É", "V", "W", "X", "Y"]
@@ -354,6 +353,40 @@ def test_a_frames_split_goes_into_the_log_and_its_prices_stay(tmp_path, cut):
     assert [float(row["bid"]) for row in rows if not row["split"]] == frame.close.tolist()
 
 
+def test_frames_keep_to_their_lines_kind_of_price(tmp_path: Path) -> None:
+    days = pd.date_range("2025-03-10", periods=4)
+    adjusted = pd.DataFrame({"date": days, "symbol": "A", "adj_close": [66, 67, 68, 69]})
+    traded = pd.DataFrame({"date": days[2:], "symbol": "A", "close": [102, 103]})
+    traded.to_csv(file := tmp_path / "traded.csv", index=False)
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--step", 86400) as cluster:
+        for day in 0, 1:
+            with comove.Feed(cluster.file, history=True) as feed:
+                assert feed.stored_cursor() == b""
+                if day == 0:
+                    comove.send_frame(feed, adjusted[:2], binary=BINARY)
+                with pytest.raises(comove.FrameError, match="the line has adjusted prices"):
+                    comove.send_frame(feed, traded, prices="traded", binary=BINARY)
+        done = cluster.run("feed", file, "--prices", "traded", check=False)
+        assert done.returncode == 1 and "the line has adjusted prices" in done.stderr
+        with comove.Feed(cluster.file, history=True) as feed:
+            comove.send_frame(feed, adjusted[2:], binary=BINARY)
+        rows = csv.DictReader(cluster.run("export", "quotes").stdout.splitlines())
+        assert [float(row["bid"]) for row in rows] == adjusted.adj_close.tolist()
+
+
+def test_a_kind_of_price_never_displaces_a_callers_cursor(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"date": pd.date_range("2025-03-10", periods=2), "symbol": "A",
+                          "adj_close": [66, 67]})
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--step", 86400) as cluster:
+        for day in 0, 1:
+            with comove.Feed(cluster.file, history=True) as feed:
+                if day == 0:
+                    feed.send_many([], [], cursor="own")
+                comove.send_frame(feed, frame[day:day + 1], binary=BINARY)
+        with comove.Feed(cluster.file, history=True) as feed:
+            assert feed.stored_cursor() == b"own"
+
+
 def test_a_stated_split_is_logged_though_its_frame_has_no_earlier_price(tmp_path):
     frame = pd.DataFrame({"date": pd.date_range("2025-03-10", periods=3), "symbol": "A",
                           "close": [150, 151, 76], "split_ratio": [1, 2, 2]})
@@ -473,50 +506,28 @@ def test_a_frame_of_groups_is_saved_as_parquet(tmp_path, arrow_python):
     assert saved.split() == replay(closes()).digest.tolist() != []
 
 
-def send_parquet(python, cluster, folder, quotes):
-    """Runs the example on a file that always has the same name."""
-    quotes.to_csv(folder / "quotes.csv", index=False)
-    convert = (
-        "import pandas; frame = pandas.read_csv('quotes.csv', keep_default_na=False);"
-        "frame['ts'] = pandas.to_datetime(frame.ts, utc=True).dt.as_unit('ms');"
-        "frame.to_parquet('quotes.parquet')"
-    )
-    subprocess.run([python, "-c", convert], cwd=folder, check=True)
-    command = [python, ROOT / "python/examples/parquet_feed.py", cluster.file, "quotes.parquet"]
-    subprocess.run(command, cwd=folder, check=True, timeout=300)
+def send_in_pieces(cluster: LocalCluster, quotes: pd.DataFrame) -> None:
+    pieces = (quotes[first:first + 5000] for first in range(0, len(quotes), 5000))
+    comove.feed_frames(cluster.file, pieces, binary=BINARY)
 
 
-def test_the_parquet_example_sends_a_new_file_of_an_old_name_in_time_order(tmp_path, arrow_python):
-    quotes = long_form(closes(6100))
+def test_the_pieces_of_a_new_table_are_sent_in_time_order(tmp_path: Path) -> None:
+    quotes = long_form(closes(1000))
     old, new = quotes[:1200], quotes[1200:].sort_values("symbol", kind="stable")
     with cluster_for_bars(tmp_path / "cluster") as cluster:
-        for file in (old, new):
-            send_parquet(arrow_python, cluster, tmp_path, file)
+        for table in (old, new):
+            send_in_pieces(cluster, table)
         stored = list(csv.DictReader(cluster.run("export", "quotes").stdout.splitlines()))
     assert [int(row["ts"]) for row in stored] == [ts.value for ts in quotes.ts]
     assert {int(row["version"]) - int(row["ts"]) // 10**9 for row in stored} == {60}
 
 
-def test_the_parquet_example_sends_each_row_once(tmp_path, arrow_python):
-    quotes = long_form(closes(6000)).rename(columns={"price": "bid"})
+def test_each_row_of_a_table_in_pieces_is_sent_once(tmp_path: Path) -> None:
+    quotes = long_form(closes(1000)).rename(columns={"price": "bid"})
     with cluster_for_bars(tmp_path / "cluster") as cluster:
         for rows in (777, len(quotes), len(quotes)):
-            send_parquet(arrow_python, cluster, tmp_path, quotes.assign(ask=quotes.bid)[:rows])
+            send_in_pieces(cluster, quotes.assign(ask=quotes.bid)[:rows])
         stored = csv.DictReader(cluster.run("export", "quotes").stdout.splitlines())
     assert [(int(row["ts"]), row["symbol"], float(row["bid"])) for row in stored] == [
         (ts.value, symbol, bid) for ts, symbol, bid in quotes.itertuples(index=False)
     ]
-
-
-def test_a_parquet_file_may_lack_a_time(tmp_path, arrow_python):
-    write = (
-        "import pyarrow, pyarrow.parquet; pyarrow.parquet.write_table(pyarrow.table({"
-        "'ts': [1700000000123456789, None], 'symbol': ['A', 'A'], 'price': [1.5, 2.5]"
-        "}), 'quotes.parquet')"
-    )
-    subprocess.run([arrow_python, "-c", write], cwd=tmp_path, check=True)
-    with cluster_for_bars(tmp_path / "cluster") as cluster:
-        example = [ROOT / "python/examples/parquet_feed.py", cluster.file, "quotes.parquet"]
-        subprocess.run([arrow_python, *example], cwd=tmp_path, check=True, timeout=300)
-        (row,) = csv.DictReader(cluster.run("export", "quotes").stdout.splitlines())
-    assert row["ts"] == "1700000000123456789"

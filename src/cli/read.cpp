@@ -94,6 +94,9 @@ void read(Options& options) {
     write_quote_file(options.out, *quotes);
   }
   fmt::print(stderr, "{}", to_string(quotes->report()));
+  if (const auto prices = quotes->report().prices; prices && options.packed) {
+    fmt::print(stderr, "  the prices were taken as {}\n", to_string(*prices));
+  }
 }
 
 }  // namespace

@@ -58,6 +58,9 @@ FRAMES = {
     "wide with no name": lambda: bars().rename_axis(None),
     "midnights in a zone": lambda: bars().tz_localize("Asia/Tokyo"),
     "two levels": lambda: with_fields(bars()),
+    "two levels with apostrophes": lambda: with_fields(
+        bars().set_axis(["O'R", "L'O \"A\", B", "C\\D"], axis=1)),
+    "two levels with numbers": lambda: with_fields(bars().set_axis([7203, 6758, 9984], axis=1)),
 }
 
 
@@ -95,6 +98,12 @@ def test_decimals_and_nanoseconds_are_exact(kind, tmp_path):
         "1773100800000000999,A,123456789.123456791,123456789.123456791"]
 
 
+def test_a_missing_time_rounds_no_other(tmp_path):
+    pq.write_table(pa.table({"ts": [1700000000123456789, None], "symbol": ["A", "A"],
+                             "price": [1.5, 2.5]}), tmp_path / "quotes.parquet")
+    assert read(tmp_path / "quotes.parquet").split()[1:] == ["1700000000123456789,A,1.5,1.5"]
+
+
 def test_a_partitioned_table_a_zip_and_a_pipe(tmp_path):
     frame = ticks()
     frame.to_parquet(tmp_path / "one.parquet")
@@ -111,6 +120,17 @@ def test_a_partitioned_table_a_zip_and_a_pipe(tmp_path):
     piped = subprocess.run([BINARY, "read", "-"], input=(tmp_path / "one.parquet").read_bytes(),
                            capture_output=True)
     assert piped.stdout.decode() == wanted
+
+
+def test_a_partition_is_a_column_once_a_flag_names_it(tmp_path):
+    frame = ticks(symbols=(10107, 14593, 11850)).rename(columns={"symbol": "permno"})
+    frame["board"] = np.where(frame["size"] > 30, "main", "odd")
+    frame.to_parquet(tmp_path / "one.parquet")
+    pq.write_to_dataset(pa.table(frame), tmp_path / "table", ["board", "permno"])
+    flags = "--symbol-column", "permno", "--where", "board=main"
+    assert read(tmp_path / "table", *flags) == read(tmp_path / "one.parquet", *flags)
+    comove("describe", tmp_path / "table", *flags, "--out", schema := tmp_path / "schema.toml")
+    assert read(tmp_path / "table", "--schema", schema) == read(tmp_path / "one.parquet", *flags)
 
 
 def test_a_file_is_named_for_its_symbol(tmp_path):

@@ -317,3 +317,14 @@ def test_alerts_reach_kafka_with_no_gap_across_a_kill(cluster, tmp_path):
         wait_for(lambda: has(missed))
         watcher.kill()
         assert not has(earlier)
+
+
+@pytest.mark.parametrize("text, words", [
+    ("symbol,book,value\nXOM,alpha,1\n", "in that order"),
+    ("alpha,CVX,1\nalpha,XOM,(5)\n", 'the value "(5)" is not a plain number'),
+    ("alpha,CVX,1\n,,\nalpha,XOM,1,250\n", "line 3 of"),
+])
+def test_a_plain_line_that_is_refused_is_told_why(tmp_path: Path, text: str, words: str) -> None:
+    (file := tmp_path / "lines.csv").write_text(text)
+    done = comove("books", "read", "--all", "--plain", file, check=False)
+    assert done.returncode == 1 and words in done.stderr

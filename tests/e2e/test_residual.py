@@ -244,6 +244,10 @@ def test_a_live_rule_is_interrupted_until_a_table_has_the_market(tmp_path: Path)
     ("\ufeffTicker,market\r\n" + "".join(f"{name} US,1\r\n" for name in SYMBOLS),
      "has 0 of the market's 100 symbols"),
     ("symbol,market\nA,1\nA,2\n", "A comes twice"),
+    ("symbol,market\n", "no rows"),
+    ("symbol,market\nA,1\nTotal,1\n", 'line 3: "Total" may be a sum'),
+    ("symbol;market\nA;1,250\n", 'line 2: market is "1,250"'),
+    ("symbol;market\nA;0,5\nB;1.250\n", 'line 3: market is "1.250"'),
     ("symbol,market\n" + "".join(f"{name},0\n" for name in SYMBOLS), "every exposure is 0"),
 ])
 def test_a_bad_model_is_refused(tmp_path: Path, market: Path, text: str, reason: str) -> None:
@@ -251,3 +255,19 @@ def test_a_bad_model_is_refused(tmp_path: Path, market: Path, text: str, reason:
     refused = comove("replay", market, "--residual", "--factors", tmp_path / "model.csv",
                      check=False)
     assert refused.returncode != 0 and reason in refused.stderr
+
+
+def test_a_model_is_read_as_spreadsheets_save_it(tmp_path: Path, market: Path) -> None:
+    def digests(text: str) -> list[str]:
+        (file := tmp_path / "model.csv").write_bytes(text.encode())
+        done = comove("replay", market, "--residual", "--factors", file, "--json")
+        return [line["digest"] for line in json_lines(done.stdout) if "digest" in line]
+
+    plain = "symbol,market,oil\n" + "".join(
+        f"{name},1.25,{(place % 7 - 3) / 4}\n" for place, name in enumerate(SYMBOLS))
+    wanted = digests(plain)
+    assert wanted
+    for saved in (plain.replace(",", ";").replace(".", ","), plain.replace(",", "\t"),
+                  plain.replace("\n", "\r"), plain.replace("-", "\u2212"),
+                  f"Risk model,,\n,,\n{plain},,\n", plain.replace("\n", ",\n")):
+        assert digests(saved) == wanted, saved[:60]

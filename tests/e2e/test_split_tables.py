@@ -93,6 +93,23 @@ def test_a_line_has_one_kind_of_price(
     assert cluster.run("export", "quotes").stdout == stored
 
 
+@pytest.mark.parametrize("twin", [[], ["--twin", "pair"]])
+@pytest.mark.parametrize("first, second", [("traded", "adjusted"), ("adjusted", "traded")])
+def test_a_pipe_gives_its_line_a_kind_of_price(
+    cluster: LocalCluster, tmp_path: Path, first: str, second: str, twin: list[str]
+) -> None:
+    path = tmp_path / "a.csv"
+    pipe(cluster, save(path, "close", 0, "100,1", "101,1").read_text(), "--prices", first, *twin)
+    pipe(cluster, save(path, "close", 2, "102,1").read_text())
+    done = cluster.run("feed", save(path, "close", 3, "68,1"), "--prices", second, check=False)
+    assert done.returncode == 1 and f"the line has {first} prices" in done.stderr
+    code, said = follow(cluster, f"date,symbol,close\n{date(3)},A,68\n", "", "--prices", second)
+    assert code == 1 and f"the line has {first} prices" in said
+    cluster.run("feed", save(path, "close", 3, "103,1"), "--prices", first)
+    rows = cluster.run("export", "quotes").stdout.split()[1:]
+    assert [row.split(",")[2] for row in rows] == ["100", "101", "102", "103"]
+
+
 @pytest.mark.parametrize("price", [100, 120])
 def test_adjusted_prices_that_skip_the_logs_last_one_store_no_false_move(
     cluster: LocalCluster, tmp_path: Path, price: int

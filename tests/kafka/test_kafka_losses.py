@@ -193,6 +193,16 @@ def test_a_side_outlasts_a_restart_however_many_messages_ago_it_came(
     assert cluster.stored()[-1][3] == "104"
 
 
+def test_a_topic_keeps_to_its_lines_kind_of_price(cluster: NodeCluster, broker: Broker) -> None:
+    broker.write(*quotes(1))
+    relay_until(cluster, broker, [1], "--prices", "traded")
+    broker.write(*quotes(2))
+    relay_until(cluster, broker, [1, 2])
+    broker.write(*quotes(3))
+    assert "the line has traded prices" in failure_of(cluster, broker, "--prices", "adjusted")
+    relay_until(cluster, broker, [1, 2, 3], "--prices", "traded")
+
+
 def test_rows_that_wait_in_a_repeated_hour_outlast_a_restart(
     cluster: NodeCluster, broker: Broker
 ) -> None:

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import operator
 import os
+import re
 import threading
 from collections.abc import Callable, Iterable, Sized
 from types import TracebackType
@@ -22,6 +23,8 @@ from comove.values import Cursor, Price, listed, to_cursor, to_nanos, to_prices,
 
 CLOCK_PATIENCE_S = 1.0
 """How long a feed waits for the cluster's time, before it stamps by this machine's."""
+_PRICES_NOTE = re.compile(rb"\nprices (traded|adjusted)")
+"""As the comove program writes it in a line's cursor."""
 _running: set[Line] = set()
 """The lines of this process's feeds."""
 
@@ -80,7 +83,8 @@ class Feed:
         self._patience_s = min(patience_s, threading.TIMEOUT_MAX)
         self._failure = ""
         self._is_refused = False
-        self._clock_due_at: float | None = steady_now() + CLOCK_PATIENCE_S
+        self._clock_wait = (0, steady_now() + CLOCK_PATIENCE_S)  # After so many answers; its end.
+        self._prices: str | None = None
         self._lone_cursor = [0]  # Gets the serial of the last that came without quotes.
         self._whole = whole
         self._awaited = AwaitedResults(whole) if every_version else None
@@ -94,7 +98,8 @@ class Feed:
         """Waits until the line is open, and returns the last cursor that an earlier run stored, or
         b"". A producer that continues its source from there leaves no gap and repeats nothing."""
         self._wait(lambda: self._line.stored_cursor is not None)
-        return self._line.stored_cursor or b""
+        cursor = self._line.stored_cursor or b""
+        return b"" if _PRICES_NOTE.fullmatch(cursor) else cursor
 
     def stored_number(self) -> int:
         """Waits until the line is open, and returns the last number that twins had stored by then,
@@ -120,19 +125,17 @@ class Feed:
     def now_ns(self) -> int:
         """The cluster's time. At first, and after a step of this machine's clock, it waits up to a
         second for a leader to tell it."""
-        # An answer may come at any moment, so the clock must be known on both sides of a reading.
-        if self._line.knows_clock():
-            now_ns = self._line.clock.now_ns()
-            if self._line.knows_clock():
-                self._clock_due_at = None
-                return now_ns
-        due_at = self._clock_due_at = self._clock_due_at or steady_now() + CLOCK_PATIENCE_S
-        while (left_s := due_at - steady_now()) > 0:
+        now_ns, is_known = self._line.read_clock()
+        if is_known:
+            return now_ns
+        if (answers := self._line.clock.answers) != self._clock_wait[0]:
+            self._clock_wait = answers, steady_now() + CLOCK_PATIENCE_S
+        while True:
             bell = self._inbox.bell()
-            if self._line.knows_clock() or self._failure:
-                break
+            now_ns, is_known = self._line.read_clock()
+            if is_known or self._failure or (left_s := self._clock_wait[1] - steady_now()) <= 0:
+                return now_ns
             bell.acquire(timeout=left_s)
-        return self._line.clock.now_ns()
 
     def step_s(self) -> int:
         """Waits until the line is open, and returns the cluster's step."""
@@ -150,6 +153,24 @@ class Feed:
     def place_flags(self) -> dict[str, object]:
         """The cluster's file and the line, as the program's flags."""
         return self._place
+
+    def join_prices(self, kind: str, may_note: bool) -> str:
+        """Returns the line's kind of prices, "traded" or "adjusted". If it has none, it gets this
+        one, which is noted in its cursor unless the caller or another source has used that."""
+        def note() -> None:
+            if not self._outbox.marks.cursor:
+                self._outbox.add_columns([], [], [], [], f"\nprices {kind}".encode())
+
+        self.stored_cursor()
+        stored = self._line.stored_cursor or b""
+        with self._lock():
+            self._require_open()
+            if not self._prices:
+                noted = _PRICES_NOTE.search(stored)
+                self._prices = noted[1].decode() if noted else kind
+                if may_note and not stored:
+                    self._put(note)
+            return self._prices
 
     def send(
         self,

@@ -110,9 +110,10 @@ class Line:
         """Raises Error once the run cannot go on, and never returns."""
         await asyncio.gather(self._link.run(), self._pump(), self._beat(), self._watch())
 
-    def knows_clock(self) -> bool:
-        """Whether a leader has told the cluster's time, or is too old to."""
-        return self.clock.is_known or (self.stored_cursor is not None and not self._tells_time)
+    def read_clock(self) -> tuple[int, bool]:
+        """The cluster's time, and whether a leader has told it or is too old to."""
+        now_ns, is_known = self.clock.read()
+        return now_ns, is_known or (self.stored_cursor is not None and not self._tells_time)
 
     def on_way(self, link: Link, leadership: Leadership) -> None:
         if leadership.HasField("head"):
@@ -149,7 +150,7 @@ class Line:
                 cause = ", or a twin has yet to send earlier quotes" if self.outbox.twin else ""
                 self._enter(Status.OPEN, f"the leader is not acknowledging{cause}")
         elif message.HasField("clock"):
-            was_known = self.clock.is_known
+            _, was_known = self.clock.read()
             self.clock.take(message.clock)
             if not was_known:
                 self.inbox.ring()
@@ -263,12 +264,12 @@ class Line:
             if self.inbox:  # A caller may have been stopped before it woke the loop.
                 self.inbox.drain()
                 self.work.set()
-            now, clock_ns = steady_now(), self.clock.now_ns()
+            now, (clock_ns, is_known) = steady_now(), self.clock.read()
             self._check_clock(now)
             self.pulse.beat(now)
             if self.phase is not Phase.LIVE or self.inbox.is_held():
                 continue
-            may_vouch = self.clock.is_known or not self._tells_time
+            may_vouch = is_known or not self._tells_time
             if may_vouch and self.pulse.take_heartbeat(now, clock_ns):
                 self.outbox.marks = self.outbox.marks._replace(heartbeat_ns=clock_ns)
                 self.vouched_ns = clock_ns
@@ -285,7 +286,7 @@ class Line:
 
     async def _await_beat(self) -> None:
         """A heartbeat's delay is that of every result, so the loop itself waits out the end."""
-        clock_ns = self.clock.now_ns()
+        clock_ns, _ = self.clock.read()
         wait_s = self.pulse.until_beat_s(clock_ns)
         if not self.pulse.vouches_at_next_beat(clock_ns):
             return await asyncio.sleep(wait_s)

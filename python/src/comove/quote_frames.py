@@ -68,7 +68,11 @@ def send_frame(
         feed.flush()
     with feed.holding_quotes():
         flags |= feed.reading_flags() | {"packed": True}
-        packed = _run(binary, "read", [frame], flags)
+        packed, report = _run(binary, "read", [frame], flags)
+        if shown := re.search(r"^  the prices were taken as (\w+)$", report, re.MULTILINE):
+            if (own := feed.join_prices(shown[1], may_note=cursor is None)) != shown[1]:
+                raise FrameError(f"the line has {own} prices, and these are {shown[1]}; send {own} "
+                                 "ones, or use another line")
         count = int.from_bytes(packed[-8:], "little")
         times, places, bids, asks = numpy.frombuffer(packed, "<i8", 4 * count).reshape(-1, 4).T
         names = numpy.array(packed[32 * count:-8].decode().split("\n"), dtype=object)[places]
@@ -102,7 +106,7 @@ def feed_frames(
     """Runs `comove feed` on the pieces of one table, which may be larger than memory and in any
     order. It goes on from where an earlier run was stopped, and waits for the results."""
     flags |= {"cluster": os.fspath(cluster_file), "json": True}
-    totals = json.loads(_run(binary, "feed", pieces, flags))
+    totals = json.loads(_run(binary, "feed", pieces, flags)[0])
     return Totals(totals["sent"], totals["acked"], totals["refused"])
 
 
@@ -119,7 +123,7 @@ def replay(
         if symbols is not None:
             flags["symbols_file"] = [_saved(symbols, Path(folder) / "symbols.csv"),
                                      flags.get("symbols_file")]
-        lines = _run(binary, "replay", [frame], flags | {"json": True}).splitlines()
+        lines = _run(binary, "replay", [frame], flags | {"json": True})[0].splitlines()
     if lines and (unknown := json.loads(lines[-1]).get("unknown_symbols")):
         warnings.warn(f"some symbols have no price in the frame: {', '.join(unknown)}",
                       stacklevel=2)
@@ -138,8 +142,8 @@ def _saved(symbols: Symbols, file: Path) -> Path:
 
 def _run(
     binary: Program, command: str, pieces: Iterable["DataFrame"], flags: dict[str, object]
-) -> bytes:
-    """Returns what the program prints, and makes a warning of whatever else it has to say."""
+) -> tuple[bytes, str]:
+    """Returns what the program prints and reports, and makes a warning of what is unusual."""
     with tempfile.TemporaryDirectory(prefix="comove-") as folder:
         file = Path(folder) / ".csv"  # With no name, which would be taken for a symbol.
         flags = {"separator": ",", "time_column": write_frames(pieces, file)} | flags
@@ -157,4 +161,4 @@ def _run(
         raise Error("a signal stopped `comove feed` part-way; the same call waits for the results")
     if remarks := [line.strip() for line in report if not _ROUTINE.match(line)]:
         warnings.warn(as_keywords(remarks), stacklevel=3)
-    return done.stdout
+    return done.stdout, "\n".join(report)

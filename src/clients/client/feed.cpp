@@ -7,17 +7,14 @@
 #include <condition_variable>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <thread>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/error.hpp"
+#include "client/awaited_results.hpp"
 #include "client/blocking.hpp"
-#include "client/lacking_results.hpp"
-#include "client/result_watch.hpp"
-#include "market/prices.hpp"
 #include "market/quote_codec.hpp"
 #include "system/system_env.hpp"
 
@@ -29,21 +26,6 @@ std::uint64_t forks() {
   static std::uint64_t count = 0;
   [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { ++count; });
   return count;
-}
-
-/// History that comes after its versions were sealed gives them no result.
-void require_quotes_in(const Cluster& cluster, Version version) {
-  SystemEnv env{cluster.credentials};
-  Archive archive{env, cluster, "feed"};
-  const auto check = [&](const wire::Step& next) {
-    if (next.previous() >= count(version) || next.version() == count(version)) return;
-    throw Error(
-        "the quotes are stored, but some came after their versions were sealed, so version {} "
-        "has no result",
-        count(version));
-  };
-  await_query(
-      env, [&](Archive::Done done) { return archive.first_step(version, check, std::move(done)); });
 }
 
 }  // namespace
@@ -96,11 +78,15 @@ class Feed::Worker {
 
   UnixNanos now() {
     std::unique_lock lock(mutex_);
-    if (!std::exchange(has_awaited_clock_, true)) {
-      changed_.wait_for(lock, kClockPatience,
-                        [&] { return state_.clock_correction || state_.ended; });
+    Clocks clocks;
+    const auto is_settled = [&] {
+      clocks = Clocks::read(env_);
+      return !state_.clock || state_.clock->is_known(clocks) || state_.ended;
+    };
+    if (!is_settled() && !has_awaited_clock_) {
+      has_awaited_clock_ = !changed_.wait_for(lock, kClockPatience, is_settled);
     }
-    return std::chrono::system_clock::now() + state_.clock_correction.value_or(0s);
+    return clocks.wall + (state_.clock ? state_.clock->get(clocks) : 0s);
   }
 
   std::uint64_t stored_number() {
@@ -132,7 +118,7 @@ class Feed::Worker {
     check_placing(placing, quotes.size(), cursor);
     check_send(options_, symbols_.size(), quotes, cursor);
     check_numbers(options_, last_number_, quotes.size(), numbers);
-    if (options_.every_version) await_results_of(quotes);
+    if (options_.every_version) awaited_.note(quotes, step());
     std::unique_lock lock(mutex_);
     wait(lock, [&] { return sent_ == state_.through || !is_full(); });
     if (state_.ended) throw Error("the line has ended, and takes no more quotes");
@@ -172,33 +158,13 @@ class Feed::Worker {
   void wait_for_results() {
     // An earlier run may have been killed while it waited here.
     if (options_.every_version && totals().sent == 0) {
-      unplaced_.emplace_back(to_time(stored_floor().time_ns()), true);
+      awaited_.note_earlier(to_time(stored_floor().time_ns()));
     }
-    const std::chrono::seconds step = await_results_of({});
-    if (oldest_ > newest_ || !ResultWatch::is_allowed(cluster_)) return;
-    const Version first = first_version(oldest_, {}, step);
-    const Version last = first_version(newest_, {}, step);
-    ResultWatch results(cluster_);
-    results.wait_for(first, last);
-    const bool has_late = totals().late != 0;
-    history_.merge(behind_);
-    if (has_late && !history_.empty()) {
-      require_quotes_in(cluster_, *history_.begin());
-      require_quotes_in(cluster_, first_version(history_until_, {}, step));
-    }
-    const auto check_gap = [&](Version after, Version until) {
-      const auto own = history_.upper_bound(after);
-      if (has_late && own != history_.end() && *own <= until) require_quotes_in(cluster_, *own);
-    };
-    require_no_jump(cluster_, results.views_at(last), first,
-                    first_version(history_until_, {}, step), check_gap);
-    if (const auto jump = results.list_jump(first, first_version(history_until_, {}, step))) {
-      throw Error(*jump);
-    }
+    awaited_.wait(cluster_, step(), totals().late != 0);
   }
 
   void go_live() {
-    is_live_ = true;
+    awaited_.go_live();
     then(&FeedClient::go_live);
   }
 
@@ -251,42 +217,13 @@ class Feed::Worker {
     wire::Floor stored_floor;
     std::shared_ptr<const wire::Receipt> first_receipt;
     std::chrono::seconds step{};
-    std::optional<Duration> clock_correction;
+    std::optional<ClockCorrection> clock = ClockCorrection{};
   };
 
-  /// A window that has yet to close is left out, since that may take a whole step. Returns the
-  /// step, which is 0 until the line is open.
-  std::chrono::seconds await_results_of(std::span<const Quote> quotes) {
-    for (const Quote& quote : quotes) unplaced_.emplace_back(quote.time, is_live_);
+  /// It is 0 until the line is open.
+  std::chrono::seconds step() {
     const std::lock_guard lock(mutex_);
-    const std::chrono::seconds step = state_.step;
-    if (step == 0s) return step;
-    const UnixNanos open_from = first_version(std::chrono::system_clock::now(), {}, step) - step;
-    for (const auto& [time, is_live] : unplaced_) {
-      if (time < kEarliestStamp || time >= open_from) continue;
-      oldest_ = std::min(oldest_, time);
-      newest_ = std::max(newest_, time);
-      if (is_live) continue;
-      history_until_ = newest_;
-      if (time >= noted_ || time < noted_ - step) {
-        noted_ = first_version(time, {}, step);
-        note_in_history(noted_);
-      }
-    }
-    unplaced_.clear();
-    return step;
-  }
-
-  void note_in_history(Version version) {
-    if (!history_.empty() && version < *history_.rbegin()) {
-      behind_.insert(version);
-      return;
-    }
-    // Strays from before the history, as any line may have, are only late quotes.
-    if (behind_.size() == 1 && *behind_.begin() < *history_.begin()) behind_.clear();
-    history_.merge(behind_);
-    behind_.clear();
-    history_.insert(history_.end(), version);
+    return state_.step;
   }
 
   bool is_full() const { return sent_ - state_.through >= options_.max_unacked; }
@@ -381,7 +318,8 @@ class Feed::Worker {
     state_.stored_floor = client_.stored_floor();
     state_.first_receipt = client_.first_receipt();
     state_.step = client_.step();
-    state_.clock_correction = client_.clock_correction();
+    state_.clock = client_.correction();
+    if (client_.clock_correction()) has_awaited_clock_ = false;
     changed_.notify_all();
   }
 
@@ -420,26 +358,14 @@ class Feed::Worker {
   std::uint64_t last_number_ = 0;
   std::uint64_t cursors_ = 0;
   std::uint64_t awaited_cursor_ = 0;
-  /// Of the quotes whose results finish() waits for.
-  UnixNanos oldest_ = UnixNanos::max();
-  UnixNanos newest_;
-  /// The newest when the line went live. Later versions may be skipped as on any live line.
-  UnixNanos history_until_;
-  /// The versions that the history's quotes are of, and the last quote's.
-  std::set<Version> history_;
-  Version noted_;
-  /// The versions since the history last had its newest one.
-  std::set<Version> behind_;
-  bool is_live_ = false;
-  bool has_awaited_clock_ = false;
-  /// The times of those that were sent before the step was known, and whether they were live.
-  std::vector<std::pair<UnixNanos, bool>> unplaced_;
+  AwaitedResults awaited_;
 
   std::mutex mutex_;
   std::condition_variable changed_;
   Inbox inbox_;
   State state_;
   std::uint64_t sent_ = 0;
+  bool has_awaited_clock_ = false;  ///< In vain, since it was last known.
   bool is_caller_waiting_ = false;
   bool has_caller_waited_ = false;  ///< Since holds_quotes() was last asked.
 

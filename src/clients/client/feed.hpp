@@ -68,8 +68,8 @@ class Feed {
   }
   void note_gap();
 
-  /// The cluster's time, however wrong this machine's clock is. The first call waits up to a second
-  /// for a leader to tell it, and until one has it is this machine's time.
+  /// The cluster's time, however wrong this machine's clock is. At first, and after a step of that
+  /// clock, it waits up to a second for a leader to tell it. Until one has, it is this machine's.
   UnixNanos now();
 
   /// These three tell of the source's time, and are explained in FeedClient.

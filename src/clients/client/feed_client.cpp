@@ -178,15 +178,25 @@ void FeedClient::beat() {
   });
 }
 
+UnixNanos FeedClient::now() const {
+  const Clocks clocks = Clocks::read(env_);
+  return clocks.wall + correction_.get(clocks);
+}
+
 std::optional<Duration> FeedClient::clock_correction() const {
-  if (!correction_.is_known() && (tells_time_ || !has_opened())) return std::nullopt;
-  return correction_.get();
+  const Clocks clocks = Clocks::read(env_);
+  if (correction() && !correction_.is_known(clocks)) return std::nullopt;
+  return correction_.get(clocks);
+}
+
+std::optional<ClockCorrection> FeedClient::correction() const {
+  return tells_time_ || !has_opened() ? std::optional{correction_} : std::nullopt;
 }
 
 void FeedClient::check_clock() {
   const std::vector<LeaderLink::Way> ways = ways_in_use();
   if (!tells_time_ || ways.empty()) return;
-  const auto check = correction_.ask(env_.now(), env_.wall_clock());
+  const auto check = correction_.ask(Clocks::read(env_));
   if (!check) return;
   wire::Message message;
   *message.mutable_feed()->mutable_clock() = *check;
@@ -264,7 +274,7 @@ void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) 
   if (message.has_receipt()) {
     if (message.receipt().term() == term_) take_receipt(way, message.receipt());
   } else if (message.has_clock()) {
-    correction_.take(message.clock(), env_.wall_clock());
+    correction_.take(message.clock(), Clocks::read(env_));
     if (handlers_.on_clock) handlers_.on_clock();
   } else if (message.has_notice()) {
     if (message.notice().fatal()) return finish(message.notice().text());
@@ -321,7 +331,7 @@ void FeedClient::acknowledge(const wire::Receipt& receipt) {
               : "the leader is not acknowledging, or a twin has yet to send earlier quotes");
   }
   link_.keep_spare();
-  if (!correction_.is_known()) check_clock();
+  if (!clock_correction()) check_clock();
   pump();
   for (const wire::RefusedQuotes& quotes : refusals) {
     if (handlers_.on_refused) handlers_.on_refused(quotes);

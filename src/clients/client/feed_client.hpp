@@ -111,9 +111,12 @@ class FeedClient {
   void end();
 
   /// The cluster's time, or this machine's until a leader has told it.
-  UnixNanos now() const { return env_.wall_clock() + correction_.get(); }
-  /// What now() adds to this machine's clock. Empty while a leader has yet to tell.
+  UnixNanos now() const;
+  /// What now() adds to this machine's clock. Empty while a leader has yet to tell, as after a step
+  /// of that clock.
   std::optional<Duration> clock_correction() const;
+  /// For another thread to keep a copy of. Empty if the leader is too old to tell the time.
+  std::optional<ClockCorrection> correction() const;
 
   bool is_full() const { return sent() - acked() >= options_.max_unacked; }
   /// Whether a leader has the line open.

@@ -7,6 +7,8 @@
 #include <ranges>
 #include <sstream>
 
+#include "feeding/line_prices.hpp"
+
 namespace comove::feeding {
 namespace {
 
@@ -17,7 +19,6 @@ constexpr std::string_view kSecondFormat = "file/2";
 /// Until release 0.5.0. Only its first row is read: the others are of the line's earlier sources.
 constexpr std::string_view kFirstFormat = "file/1";
 
-constexpr std::string_view kPrices = "\nprices ";
 constexpr std::string_view kMissed = "\nmissed";
 constexpr std::string_view kAside = "\nafter ";
 
@@ -114,9 +115,7 @@ std::string to_cursor(const Bookmark& bookmark) {
     open.insert(0, words);
     ++opened;
   }
-  const std::string prices =
-      bookmark.prices ? fmt::format("{}{}", kPrices, to_string(*bookmark.prices)) : "";
-  const std::string notes = with_missed(prices, bookmark.missed_splits);
+  const std::string notes = with_missed(prices_note(bookmark.prices), bookmark.missed_splits);
   return fmt::format("{} {} {} {} {} {} {:x} {:x} {:x} {:x} {} {}{} {:x}{}{}", kFormat,
                      count(bookmark.floor), count(bookmark.after), bookmark.left_out,
                      bookmark.quotes, bookmark.shift.count(), bookmark.opening, bookmark.digest,
@@ -170,10 +169,7 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) 
   for (std::uint64_t first = 0, size = 0; words >> first >> size;) {
     bookmark.unstored.add(first, first + size);
   }
-  for (const PriceKind kind : {PriceKind::kTraded, PriceKind::kAdjusted}) {
-    if (cursor.find(fmt::format("{}{}", kPrices, to_string(kind))) != cursor.npos)
-      bookmark.prices = kind;
-  }
+  bookmark.prices = prices_in(cursor);
   bookmark.missed_splits = parse_missed(cursor);
   bookmark.aside = parse_aside(cursor);
   if (has_sites && format == kFirstFormat) {

@@ -33,11 +33,12 @@ class MessageReader : public QuoteSource {
   /// as that run would have done.
   void trust_flags() { trusts_flags_ = true; }
 
-  /// Whether any message has given a quote. The next three need that.
+  /// Whether any message has given a quote. The next five need that.
   bool has_quotes() const { return has_quotes_; }
   std::span<const std::string> symbols() const override { return stream_->symbols(); }
   std::span<const ShareSplit> splits() const override { return stream_->splits(); }
   bool joins_rows() const { return stream_->joins_rows(); }
+  std::optional<PriceKind> prices() const { return stream_->report().prices; }
   /// Where another reader must start, to read what follows the last message as this one will.
   std::int64_t lead_in_offset() const;
   bool holds_rows() const { return stream_ && stream_->holds_rows(); }

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "feeding/line_prices.hpp"
 #include "files/read/time_text.hpp"
 #include "market/number_ranges.hpp"
 #include "market/prices.hpp"
@@ -167,7 +168,7 @@ std::vector<std::uint32_t> Pacer::missed_splits() const {
 
 /// A line that goes on may be correcting what it sent, or completing its last window.
 std::uint64_t Pacer::excused_late_quotes() {
-  if (feed_.stored_cursor().empty()) return 0;
+  if (before_prices(feed_.stored_cursor()).empty()) return 0;
   const std::uint64_t sent = feed_.totals().sent;
   const bool is_correction = schedule_.after && *schedule_.after < line_floor();
   if (schedule_.bookmarks != Bookmarks::kResume || is_correction) return sent;
@@ -332,7 +333,7 @@ std::uint64_t Pacer::start() {
     open_keeper(bar_delay());
     inherited_ = parse_bookmark(feed_.stored_cursor());
   }
-  line_prices_ = parse_bookmark(feed_.stored_cursor()).value_or(Bookmark{}).prices;
+  line_prices_ = prices_in(feed_.stored_cursor());
   try {
     price_kind();
   } catch (const Error&) {
@@ -593,12 +594,7 @@ void Pacer::send_again(const PlacedQuotes& quotes) {
 }
 
 std::optional<PriceKind> Pacer::price_kind() const {
-  const std::optional<PriceKind> own = schedule_.prices ? schedule_.prices() : std::nullopt;
-  if (own && line_prices_ && own != line_prices_) {
-    throw Error("the line has {0} prices, and these are {1}; send {0} ones, or give another --line",
-                to_string(*line_prices_), to_string(*own));
-  }
-  return own ? own : line_prices_;
+  return join_prices(line_prices_, schedule_.prices ? schedule_.prices() : std::nullopt);
 }
 
 std::string Pacer::cursor() const {
@@ -653,7 +649,12 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
 
 void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                       std::uint64_t place, std::optional<UnixNanos> due) {
-  price_kind();  // A stream may show its kind at any row.
+  // A stream may show its kind at any row.
+  const std::optional<PriceKind> prices = price_kind();
+  if (schedule_.bookmarks == Bookmarks::kNone && std::exchange(line_prices_, prices) != prices &&
+      feed_.stored_cursor().empty()) {
+    feed_.send(std::span<const Quote>{}, prices_note(prices));
+  }
   splits_.announce_before(quotes, schedule_.shift);
   shifted_.assign(quotes.begin(), quotes.end());
   for (Quote& quote : shifted_) quote.time += schedule_.shift;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "feeding/line_prices.hpp"
 #include "feeding/log_prices.hpp"
 #include "market/quote_codec.hpp"
 
@@ -61,7 +62,8 @@ FeedClient::Handlers PartitionRelay::handlers() {
 }
 
 void PartitionRelay::open() {
-  if (const std::string text = feed_.stored_cursor(); !text.empty()) {
+  prices_ = prices_in(feed_.stored_cursor());
+  if (const std::string text{before_prices(feed_.stored_cursor())}; !text.empty()) {
     const std::optional<TopicCursor> stored = parse_topic_cursor(text);
     if (!stored) {
       throw Error("{}: its line was fed from something else than Kafka; give another --line",
@@ -123,6 +125,7 @@ bool PartitionRelay::take(std::int64_t offset, std::string_view value) {
   is_sending_.store(true, std::memory_order_relaxed);
   if (cursor_.read.position.next < 0) cursor_.read.position.next = offset;
   const std::span<const Quote> quotes = reader_.read(offset, value);
+  if (!quotes.empty()) prices_ = join_prices(prices_, reader_.prices());
   if (is_twin() && !quotes.empty() && (quotes.size() > 1 || reader_.joins_rows())) {
     throw Error("{}, offset {}: with --twin, each message must be one whole quote",
                 partition_.name(), offset);
@@ -191,7 +194,8 @@ void PartitionRelay::send_part(std::size_t begin, std::size_t end, const Point& 
                         .through = cursor_.through,
                         .continues = continues_};
   // A cursor with no placing has the log forget what is owed.
-  feed_.send_numbered(std::span{quotes_}.subspan(begin, end - begin), numbers, to_string(cursor_),
+  feed_.send_numbered(std::span{quotes_}.subspan(begin, end - begin), numbers,
+                      to_string(cursor_) + prices_note(prices_),
                       options_.read.skip_bad_rows ? std::nullopt : std::optional{placing});
 }
 

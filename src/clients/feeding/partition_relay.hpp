@@ -80,6 +80,7 @@ class PartitionRelay {
   SplitAnnouncer splits_;
 
   TopicCursor cursor_;
+  std::optional<PriceKind> prices_;
   /// Until the messages that earlier runs have sent are read again: where those ended.
   std::optional<Point> earlier_end_;
   bool continues_ = false;

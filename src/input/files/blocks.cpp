@@ -14,6 +14,15 @@ namespace {
 
 /// Beside its quotes, a folder often has a description of them: one JSON document, on one line or
 /// on many.
+std::vector<std::string> named_columns(const Schema& schema) {
+  std::vector<std::string> names{schema.symbol_column, schema.venue_column, schema.date_column,
+                                 schema.time_column};
+  for (const std::string& filter : schema.where)
+    names.push_back(filter.substr(0, filter.find('=')));
+  std::erase(names, "");
+  return names;
+}
+
 bool holds_messages(std::string_view start, const Input& input) {
   if (!is_json_lines(start)) return false;
   const std::size_t end = std::min(start.find('\n', start.find('{')), start.size());
@@ -29,7 +38,9 @@ BlockReader::BlockReader(const std::filesystem::path& path, const ReadOptions& o
     : path_(path),
       options_(options),
       report_(report),
-      input_(path, [&report](const std::string& what) { report.skip(Skip::kMember, 1, what); }) {}
+      input_(
+          path, [&report](const std::string& what) { report.skip(Skip::kMember, 1, what); },
+          named_columns(options)) {}
 
 std::optional<Block> BlockReader::next(std::string buffer) {
   if (!file_ended_) {

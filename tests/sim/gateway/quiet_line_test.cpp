@@ -64,6 +64,16 @@ TEST_F(QuietLine, KeepsToTheClustersClockHoweverItsOwnIsSet) {
   EXPECT_EQ(producer.client.clock_correction(), 0s);
 }
 
+TEST_F(QuietLine, NeverVouchesForAClockThatHasJustBeenSetForward) {
+  start("a", {.cluster_stamped = true});
+  for (int step = 1; step <= 20; ++step) {
+    rig.world.machine("a").conditions.clock_error = step * 2s;
+    rig.world.run_for(370ms);
+    EXPECT_LE(vouched, rig.world.true_time() + 10ms);
+  }
+  EXPECT_GE(vouched, rig.world.true_time() - 2s);
+}
+
 TEST_F(QuietLine, SaysNothingDuringHistory) {
   Producer& producer = start("a", {.every_version = true});
   EXPECT_EQ(idles_in(2s), 0);

@@ -31,6 +31,13 @@ TEST_F(Market, AVenueStandsUntilItWithdraws) {
   EXPECT_EQ(read_text(text)[1], "1739284201 A 11 14");
 }
 
+TEST_F(Market, AVenueStandsUntilItsSymbolIsSilentForANight) {
+  EXPECT_THAT(read_text(kVenues + "1739280000,A,N,10,13\n1739290000,A,M,9,14\n"
+                                  "1739300000,A,M,8,14\n1739314400,A,M,7,14\n"),
+              ElementsAre("1739280000 A 10 13", "1739290000 A 10 13", "1739300000 A 10 13",
+                          "1739314400 A 7 14"));
+}
+
 TEST_F(Market, VenuesInSeparateFilesAreJoined) {
   write("all/n.csv", kVenues + "1739284200,A,N,10,13\n1739284202,A,N,9,12\n");
   write("all/m.csv", kVenues + "1739284201,A,M,11,14\n");

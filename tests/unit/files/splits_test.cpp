@@ -190,6 +190,14 @@ TEST_F(FileSplits, ARowOfTheTableThatIsSpeltOtherwiseIsNamed) {
   }
 }
 
+TEST_F(FileSplits, ARowOfTheTableWithNoRatioIsNamed) {
+  for (const std::string ratio : {"", "NaN", "０"}) {
+    give_table("symbol,date,ratio\nB,2024-03-06,2\nA,2024-03-06," + ratio + "\n");
+    const auto file = open_quote_file(write("quotes.csv", two_days(150, 100, "")), options);
+    EXPECT_THAT(to_string(file->report()), HasSubstr("count for nothing: 1, the first on line 3"));
+  }
+}
+
 TEST_F(FileSplits, TheTableCanCallAJumpATrueMove) {
   give_table("symbol,date,ratio\nA,2024-03-06,1:1\n");
   EXPECT_THAT(splits_in(two_days(100, 20, "")), IsEmpty());

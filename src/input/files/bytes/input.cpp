@@ -143,7 +143,7 @@ class Input::Layer {
     open();
   }
 
-  bool next_entry(const LeftOut& left_out) {
+  bool next_entry(const LeftOut& left_out, std::span<const std::string> named_columns) {
     archive_entry* entry = nullptr;
     for (finish_entry();
          !is_plain() && check(archive_read_next_header(archive_.get(), &entry)) != ARCHIVE_EOF;
@@ -156,7 +156,7 @@ class Input::Layer {
       const bool is_file =
           archive_entry_filetype(entry) == AE_IFREG && archive_entry_hardlink(entry) == nullptr;
       if (is_file && !is_hidden(entry_)) {
-        open_entry();
+        open_entry(named_columns);
         return true;
       }
       left_out(fmt::format("{}/{}: {}", name_, entry_,
@@ -192,7 +192,7 @@ class Input::Layer {
     check(archive_read_open(archive_.get(), this, nullptr, &read_source, nullptr));
   }
 
-  void open_entry() {
+  void open_entry(std::span<const std::string> named_columns) {
     plain_ = archive_format(archive_.get()) == ARCHIVE_FORMAT_RAW;
     peeked_ = plain_ ? read_stored() : std::string_view{};
     const auto source = [this] { return read_stored(); };
@@ -203,7 +203,8 @@ class Input::Layer {
     } else if (is_parquet(peeked_)) {
       is_read_in_place_ = !path_.empty() && archive_filter_count(archive_.get()) == 1;
       if (is_read_in_place_) file_bytes_ = static_cast<double>(fs::file_size(path_));
-      decompressor_ = is_read_in_place_ ? open_parquet(name_, path_) : open_parquet(name_, source);
+      decompressor_ = is_read_in_place_ ? open_parquet(name_, path_, named_columns)
+                                        : open_parquet(name_, source, named_columns);
     }
   }
 
@@ -360,8 +361,9 @@ class Input::Layer {
   std::unique_ptr<Decompressor> decompressor_;
 };
 
-Input::Input(const fs::path& path, LeftOut left_out)
+Input::Input(const fs::path& path, LeftOut left_out, std::vector<std::string> named_columns)
     : left_out_(left_out ? std::move(left_out) : [](const std::string&) {}),
+      named_columns_(std::move(named_columns)),
       is_folder_(fs::is_directory(path)) {
   paths_ = is_folder_ ? files_below(path, left_out_) : std::vector{path};
   for (const fs::path& file : paths_) {
@@ -377,7 +379,7 @@ bool Input::next_file() {
       layers_.push_back(std::make_unique<Layer>(paths_[next_path_++]));
     }
     Layer& layer = *layers_.back();
-    if (!layer.next_entry(left_out_)) {
+    if (!layer.next_entry(left_out_, named_columns_)) {
       bytes_finished_ += layers_.size() == 1 ? layer.bytes_read() : 0;
       layers_.pop_back();
     } else if (layer.is_innermost()) {

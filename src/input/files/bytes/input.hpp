@@ -22,7 +22,10 @@ class Input {
   /// Is told of each member that gives no file, with its name and the cause. May be empty.
   using LeftOut = std::function<void(const std::string& what)>;
 
-  explicit Input(const std::filesystem::path& path, LeftOut left_out = {});
+  /// A folder KEY=VALUE above a Parquet file is a column of it if KEY heads symbols or venues, or
+  /// is among `named_columns`.
+  explicit Input(const std::filesystem::path& path, LeftOut left_out = {},
+                 std::vector<std::string> named_columns = {});
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
   ~Input();
@@ -47,6 +50,7 @@ class Input {
   class Layer;
 
   LeftOut left_out_;
+  std::vector<std::string> named_columns_;
   std::vector<std::filesystem::path> paths_;
   std::size_t next_path_ = 0;
   bool is_folder_ = false;

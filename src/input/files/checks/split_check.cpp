@@ -65,7 +65,9 @@ std::string stem_of(std::string_view symbol) {
 SplitCheck::SplitCheck(const ReadOptions& options) : options_(options) {
   if (options.jumps == JumpRule::kRescale) likely_kind_ = PriceKind::kTraded;
   if (options.splits.empty()) return;
-  for (ShareSplit& split : read_split_table(options)) add(std::move(split), true);
+  SplitTable table = read_split_table(options);
+  for (ShareSplit& split : table.splits) add(std::move(split), true);
+  lines_without_ratio_ = std::move(table.without_ratio);
 }
 
 bool SplitCheck::follows_jumps(const ReadOptions& options) {
@@ -197,7 +199,7 @@ void SplitCheck::settle(Census& census) {
 void SplitCheck::finish(Census& census) {
   take_stated(census);
   settle(census);
-  note_misspelt(census);
+  note_unused_rows(census);
   if (options_.has_sequel && !symbols_.empty()) {
     read_log();
     for (auto& [name, symbol] : symbols_) apply_until(symbol, UnixNanos::max(), census);
@@ -207,8 +209,13 @@ void SplitCheck::finish(Census& census) {
   }
 }
 
-void SplitCheck::note_misspelt(Census& census) const {
+void SplitCheck::note_unused_rows(Census& census) const {
   if (options_.splits.empty()) return;
+  if (!lines_without_ratio_.empty()) {
+    census.report().note(
+        fmt::format("rows of {} that state no ratio count for nothing: {}, the first on line {}",
+                    options_.splits, lines_without_ratio_.size(), lines_without_ratio_.front()));
+  }
   const auto has_prices = [](const Symbol& symbol) { return symbol.first <= symbol.last; };
   std::map<std::string, std::string_view> unlisted;
   for (const auto& [name, symbol] : symbols_) {

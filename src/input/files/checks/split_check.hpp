@@ -108,8 +108,8 @@ class SplitCheck {
 
   /// Gives the census the symbol's splits up to that time, if its prices are as they traded.
   void apply_until(Symbol& symbol, UnixNanos until, Census& census);
-  /// Tells of a symbol in the table of splits that the input may spell otherwise.
-  void note_misspelt(Census& census) const;
+  /// Tells of the table's rows with no ratio, and of symbols that the input may spell otherwise.
+  void note_unused_rows(Census& census) const;
   void check_range(const Series& series, const std::string& symbol) const;
 
   const ReadOptions& options_;
@@ -126,6 +126,7 @@ class SplitCheck {
   std::optional<UnixNanos> log_start_ = UnixNanos::min();
   /// For prices whose kind nothing has proven.
   std::optional<PriceKind> likely_kind_;
+  std::vector<std::uint64_t> lines_without_ratio_;
   std::size_t jumps_ = 0;
 };
 

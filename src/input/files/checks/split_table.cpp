@@ -72,14 +72,14 @@ std::optional<Columns> find_columns(const Row& keys) {
   return Columns{*symbol, *date, *shares, per};
 }
 
-std::vector<ShareSplit> read_rows(CsvRows& rows, const Columns& columns, char decimal_mark,
-                                  const ReadOptions& options) try {
+SplitTable read_rows(CsvRows& rows, const Columns& columns, char decimal_mark,
+                     const ReadOptions& options) try {
   const bool is_daily = options.step >= 24h;
   TimeStyle style{.date_order = options.date_order};
   if (!is_daily && !options.zone.empty()) style.zone = parse_zone(options.zone);
   TimeParser times{style};
   std::map<std::pair<std::string, UnixNanos>, double> seen;
-  std::vector<ShareSplit> splits;
+  SplitTable table;
   while (rows.next()) {
     const auto cell = [&](std::size_t column) {
       if (column >= rows.cells().size()) throw Error("the row lacks a cell; is it cut short?");
@@ -87,7 +87,10 @@ std::vector<ShareSplit> read_rows(CsvRows& rows, const Columns& columns, char de
     };
     const std::string ratio = cell(columns.shares) + (columns.per ? ":" + cell(*columns.per) : "");
     std::optional<ShareSplit> split = parse_ratio(ratio, decimal_mark);
-    if (!split) continue;
+    if (!split) {
+      if (!cell(columns.symbol).empty()) table.without_ratio.push_back(rows.line());
+      continue;
+    }
     const std::optional<UnixNanos> time = times.parse(cell(columns.date));
     if (!time) throw Error("the split has no date");
     if (const std::string& date = times.seen().dates.unclear; !date.empty()) {
@@ -102,9 +105,9 @@ std::vector<ShareSplit> read_rows(CsvRows& rows, const Columns& columns, char de
         split->ratio()) {
       throw Error("{} has another ratio for that date above", shown(split->symbol));
     }
-    splits.push_back(std::move(*split));
+    table.splits.push_back(std::move(*split));
   }
-  return splits;
+  return table;
 } catch (const Error& error) {
   throw Error("{}:{}: {}", options.splits, rows.line(), error.what());
 }
@@ -135,7 +138,7 @@ std::optional<ShareSplit> parse_ratio(std::string_view cell, char usual_mark) {
   return ShareSplit{.shares = shares / common, .per = per / common};
 }
 
-std::vector<ShareSplit> read_split_table(const ReadOptions& options) {
+SplitTable read_split_table(const ReadOptions& options) {
   std::string text;
   Input input{options.splits};
   if (input.next_file()) {

@@ -15,8 +15,14 @@ namespace comove {
 /// Nothing if the cell is 0 or says that it has no value. Throws Error if it cannot be read.
 std::optional<ShareSplit> parse_ratio(std::string_view cell, char usual_mark);
 
+struct SplitTable {
+  std::vector<ShareSplit> splits;
+  /// The lines of the rows that have a symbol and no ratio, as a dividend's may.
+  std::vector<std::uint64_t> without_ratio;
+};
+
 /// The rows of the file `options.splits`. Throws Error.
-std::vector<ShareSplit> read_split_table(const ReadOptions& options);
+SplitTable read_split_table(const ReadOptions& options);
 
 inline constexpr std::string_view kSplitHeadings = "symbol,date,ratio";
 

@@ -24,6 +24,7 @@ constexpr std::size_t kMaxColumns = 256;
 /// Far more than a view takes, and few enough to read in a moment.
 constexpr std::size_t kMaxRows = 30'000;
 constexpr std::size_t kMaxCells = 500'000;
+constexpr std::string_view kSeveral = "several columns may hold the symbols";
 
 std::size_t prefix_size(std::string_view text, const std::regex& form) {
   const std::string start{text.substr(0, 40)};
@@ -226,7 +227,14 @@ class ListReader {
     const Columns found = candidates(all_columns(columns), rows_.size() + 1);
     const bool is_ragged =
         std::ranges::any_of(rows_, [&](const Row& row) { return row.size() != columns; });
-    if (found.size() == 1 && !is_ragged) return true;
+    if (found.size() == 1 && !is_ragged) {
+      // The feed may be yet to carry those of a column that looks the same. Numbers are quantities.
+      const Look form = form_of(found[0]);
+      Columns alike = possible(all_columns(columns));
+      std::erase_if(alike, [&](std::size_t column) { return form_of(column) != form; });
+      if (alike.size() > 1 && form > Look::kNumericCode) throw unclear(kSeveral, alike);
+      return true;
+    }
     // Numbers may be quantities, and words in lower case anything, where others are symbols.
     const auto best_in = [&](std::size_t column) {
       Look best = Look::kMissing;
@@ -236,6 +244,13 @@ class ListReader {
     return std::ranges::any_of(all_columns(columns), [&](std::size_t column) {
       return best_in(column) != best_in(0) || best_in(column) == Look::kNumericCode;
     });
+  }
+
+  /// The likeliest look in the column, whatever the market has.
+  Look form_of(std::size_t column) const {
+    Look best = Look::kMissing;
+    for (const Row& row : rows_) best = std::max(best, look_of(cell_at(row, column)));
+    return best;
   }
 
   static Columns all_columns(std::size_t count) {
@@ -279,14 +294,19 @@ class ListReader {
     });
   }
 
-  /// Those that hold the market's symbols. If none does, those that could. A side, a currency or
-  /// a fund's own ticker repeats itself, and is none.
-  Columns candidates(Columns columns, std::size_t parts = 3) const {
+  /// Those that could hold symbols. A side, a currency or a fund's own ticker repeats itself.
+  Columns possible(Columns columns) const {
     std::erase_if(columns, [&](std::size_t column) {
       return heading_of(cell_at(headings_, column)) < Heading::kQualified &&
              !may_hold_symbols(column);
     });
     keep_richest(columns, Look::kWords, 2);
+    return columns;
+  }
+
+  /// Of those, the ones that hold the market's symbols, if any does.
+  Columns candidates(Columns columns, std::size_t parts = 3) const {
+    columns = possible(std::move(columns));
     keep_richest(columns, Look::kKnown, parts);
     return columns;
   }
@@ -318,8 +338,7 @@ class ListReader {
                  2 >
              std::ssize(rows_);
     };
-    if (std::ranges::any_of(found, differs))
-      throw unclear("several columns may hold the symbols", found);
+    if (std::ranges::any_of(found, differs)) throw unclear(kSeveral, found);
     // Numbers after the first column may as well be quantities.
     if (found.empty() || heading(found[0]) == Heading::kForeign ||
         (found[0] != 0 && heading(found[0]) < Heading::kPossible &&

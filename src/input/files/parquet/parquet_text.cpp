@@ -30,7 +30,8 @@ constexpr unsigned kMostBatchesAhead = 8;
 
 class ParquetText final : public Decompressor {
  public:
-  ParquetText(const std::string& name, arrow::Result<std::shared_ptr<arrow::io::ReadableFile>> file)
+  ParquetText(const std::string& name, arrow::Result<std::shared_ptr<arrow::io::ReadableFile>> file,
+              std::span<const std::string> named_columns)
       : name_(name),
         failure_(name + ": cannot be read as Parquet, and may be damaged or cut short") {
     parquet::ReaderProperties stored;
@@ -52,7 +53,7 @@ class ParquetText final : public Decompressor {
     }
     rows_ = metadata->num_rows();
     batches_ = take(file_->GetRecordBatchReader(), failure_);
-    shape_ = parquet_files::shape_of(*batches_->schema(), name);
+    shape_ = parquet_files::shape_of(*batches_->schema(), name, named_columns);
     if (shape_.columns.empty()) throw Error("{}: has only nested columns; flatten them", name);
   }
 
@@ -131,17 +132,21 @@ class ParquetText final : public Decompressor {
 bool is_parquet(std::string_view start) { return start.starts_with("PAR1\x15"); }
 
 std::unique_ptr<Decompressor> open_parquet(const std::string& name,
-                                           const std::filesystem::path& file) {
-  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(file.string()));
+                                           const std::filesystem::path& file,
+                                           std::span<const std::string> named_columns) {
+  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(file.string()),
+                                       named_columns);
 }
 
 std::unique_ptr<Decompressor> open_parquet(const std::string& name,
-                                           const std::function<std::string_view()>& source) {
+                                           const std::function<std::string_view()>& source,
+                                           std::span<const std::string> named_columns) {
   ScratchFile copy("unpack Parquet");
   for (std::string_view bytes = source(); !bytes.empty(); bytes = source()) {
     copy.append(std::as_bytes(std::span(bytes)));
   }
-  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(copy.share()));
+  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(copy.share()),
+                                       named_columns);
 }
 
 }  // namespace comove

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -13,13 +14,15 @@ namespace comove {
 bool is_parquet(std::string_view start);
 
 // These give a Parquet table as CSV, so that it is described and checked like any other. Other
-// threads decode a few batches ahead. Messages say `name`.
+// threads decode a few batches ahead. Messages say `name`. `named_columns` are as for Input.
 
 std::unique_ptr<Decompressor> open_parquet(const std::string& name,
-                                           const std::filesystem::path& file);
+                                           const std::filesystem::path& file,
+                                           std::span<const std::string> named_columns);
 
 /// Parquet is read from its end, so what `source` gives is first copied to a temporary file.
 std::unique_ptr<Decompressor> open_parquet(const std::string& name,
-                                           const std::function<std::string_view()>& source);
+                                           const std::function<std::string_view()>& source,
+                                           std::span<const std::string> named_columns);
 
 }  // namespace comove

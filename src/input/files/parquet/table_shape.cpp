@@ -44,11 +44,21 @@ Frame frame_of(const arrow::Schema& schema) {
   return frame;
 }
 
-/// pandas stores the heading of several levels as ('Close', 'XOM').
+/// pandas stores the heading of several levels as Python prints it: ('Close', "O'R").
 Row levels_of(const std::string& heading, std::size_t count) {
-  Row parts{heading};
-  if (count > 1 && heading.size() >= 4 && heading.starts_with("('") && heading.ends_with("')")) {
-    parts = absl::StrSplit(heading.substr(2, heading.size() - 4), "', '");
+  if (count == 1 || !heading.starts_with('(') || !heading.ends_with(')')) return {heading};
+  Row parts(1);
+  char quote = 0;
+  for (std::size_t at = 1; at + 1 < heading.size(); ++at) {
+    const char c = heading[at];
+    if (quote == 0 ? c == '\'' || c == '"' : c == quote) {
+      quote = quote == 0 ? c : '\0';
+    } else if (quote == 0 && c == ',') {
+      parts.emplace_back();
+    } else if (quote != 0 || c != ' ') {
+      const bool escapes = c == '\\' && (heading[at + 1] == c || heading[at + 1] == quote);
+      parts.back() += escapes ? heading[++at] : c;
+    }
   }
   parts.resize(count);
   return parts;
@@ -56,7 +66,8 @@ Row levels_of(const std::string& heading, std::size_t count) {
 
 /// The folders of a partitioned table, whose files lack those columns.
 std::vector<std::pair<std::string, std::string>> partitions(const std::filesystem::path& path,
-                                                            const arrow::Schema& schema) {
+                                                            const arrow::Schema& schema,
+                                                            const Row& named_keys) {
   std::vector<std::pair<std::string, std::string>> found;
   for (const std::filesystem::path& folder :
        std::filesystem::absolute(path).lexically_normal().parent_path()) {
@@ -65,7 +76,9 @@ std::vector<std::pair<std::string, std::string>> partitions(const std::filesyste
     const auto value = boost::urls::make_pct_string_view(pair.second);
     const Row key{heading_key(pair.first)};
     if (pair.second.empty() || !value || schema.GetFieldIndex(pair.first) >= 0) continue;
-    if (!find_heading(key, headings::kSymbol) && !find_heading(key, headings::kVenue)) continue;
+    if (!find_heading(key, headings::kSymbol) && !find_heading(key, headings::kVenue) &&
+        std::ranges::count(named_keys, key[0]) == 0)
+      continue;
     const bool is_null = pair.second == "__HIVE_DEFAULT_PARTITION__";
     found.emplace_back(pair.first, is_null ? "" : value->decode());
   }
@@ -81,7 +94,8 @@ void append_row(std::string& text, const Row& cells) {
 
 }  // namespace
 
-TableShape shape_of(const arrow::Schema& schema, const std::string& path) {
+TableShape shape_of(const arrow::Schema& schema, const std::string& path,
+                    std::span<const std::string> named_columns) {
   const Frame frame = frame_of(schema);
   const auto is_index = [&](int column) {
     return std::ranges::count(frame.index, schema.field(column)->name()) > 0;
@@ -109,7 +123,8 @@ TableShape shape_of(const arrow::Schema& schema, const std::string& path) {
     cells.resize(rows.size());
     for (std::size_t i = 0; i < rows.size(); ++i) rows[i].push_back(cells[i]);
   }
-  for (const auto& [heading, value] : partitions(path, schema)) {
+  const Row named_keys = keys_of({named_columns.begin(), named_columns.end()});
+  for (const auto& [heading, value] : partitions(path, schema, named_keys)) {
     for (Row& row : rows) row.push_back(&row == rows.data() ? heading : "");
     append_text(shape.row_end += ',', value);
   }

@@ -10,6 +10,7 @@ void BestQuotes::apply(std::vector<Quote>& rows, std::span<const SymbolId> symbo
   for (const Quote& row : rows) {
     const SymbolId symbol = symbol_of[index(row.symbol)];
     std::vector<Listing>& venues = venues_[index(symbol)];
+    if (!has_row_since(venues, row.time - kCarriedFor)) venues.clear();
     const Listing& latest = update(venues, row);
     Quote quote{row.time, symbol, latest.bid, latest.ask};
     // A venue that crosses itself is in error. Its quote is passed on, and moves no price.
@@ -42,16 +43,19 @@ BestQuotes::Listing& BestQuotes::update(std::vector<Listing>& venues, const Quot
 }
 
 std::uint64_t BestQuotes::spent_rows() const {
-  const auto is_recent = [this](const Listing& each) { return latest_ - each.time < kCarriedFor; };
   std::uint64_t spent = rows_;
   for (const std::vector<Listing>& venues : venues_) {
-    if (std::ranges::none_of(venues, is_recent)) continue;
+    if (!has_row_since(venues, latest_ - kCarriedFor - kMostDisorder)) continue;
     for (const Listing& each : venues) {
       if (each.bid != kWithdrawn) spent = std::min(spent, each.bid_row);
       if (each.ask != kWithdrawn) spent = std::min(spent, each.ask_row);
     }
   }
   return spent;
+}
+
+bool BestQuotes::has_row_since(std::span<const Listing> venues, UnixNanos time) {
+  return std::ranges::any_of(venues, [time](const Listing& each) { return each.time > time; });
 }
 
 void BestQuotes::take_best(std::span<Listing> venues, const Listing& latest, Quote& quote) {

@@ -22,7 +22,7 @@ class BestQuotes {
   /// A quote that another venue trades through is out of date once it is this old. Until then the
   /// market is really crossed, as separate exchanges often are, and its middle is still the price.
   static constexpr Duration kCrossedFor = 1s;
-  /// A side is not carried across a silence as long as a night.
+  /// Neither a side nor a symbol's venues are carried across a silence as long as a night.
   static constexpr Duration kCarriedFor = 4h;
 
   /// Replaces each row, in time order, with its symbol's quote as of that row. It removes those
@@ -31,11 +31,13 @@ class BestQuotes {
 
   /// How many rows it has had.
   std::uint64_t rows() const { return rows_; }
-  /// How many of the first rows no later quote depends on, except one of a symbol that has been
-  /// silent for kCarriedFor. It looks at every listing.
+  /// How many of the first rows no later quote depends on. It looks at every listing.
   std::uint64_t spent_rows() const;
 
  private:
+  /// A stream's later row may be stamped so much earlier than this one.
+  static constexpr Duration kMostDisorder = 1h;
+
   struct Listing {
     UnixNanos time;
     std::uint32_t number = 0;
@@ -49,6 +51,7 @@ class BestQuotes {
   };
 
   Listing& update(std::vector<Listing>& venues, const Quote& row);
+  static bool has_row_since(std::span<const Listing> venues, UnixNanos time);
   static void take_best(std::span<Listing> venues, const Listing& latest, Quote& quote);
 
   /// By symbol.

@@ -1,0 +1,1 @@
+comove_test(stepped_clock comove::client)
