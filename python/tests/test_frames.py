@@ -3,6 +3,7 @@
 import csv
 import os
 import subprocess
+import warnings
 from decimal import Decimal
 from pathlib import Path
 
@@ -522,10 +523,10 @@ def test_the_pieces_of_a_new_table_are_sent_in_time_order(tmp_path: Path) -> Non
     assert {int(row["version"]) - int(row["ts"]) // 10**9 for row in stored} == {60}
 
 
-@pytest.mark.filterwarnings("ignore:the cluster has sealed")  # The first table ends within a bar.
 def test_each_row_of_a_table_in_pieces_is_sent_once(tmp_path: Path) -> None:
     quotes = long_form(closes(1000)).rename(columns={"price": "bid"})
-    with cluster_for_bars(tmp_path / "cluster") as cluster:
+    with cluster_for_bars(tmp_path / "cluster") as cluster, warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # The first table ends within a bar, so the next is late.
         for rows in (777, len(quotes), len(quotes)):
             send_in_pieces(cluster, quotes.assign(ask=quotes.bid)[:rows])
         stored = csv.DictReader(cluster.run("export", "quotes").stdout.splitlines())
