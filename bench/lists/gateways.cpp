@@ -34,6 +34,7 @@ struct Options {
   int publishers = 6;
   int books = 0;
   int trades = 0;
+  int batch = 10;
   int bystanders = 40;
   int seconds = 15;
 };
@@ -221,7 +222,8 @@ class Publisher {
   ListFollower results_;
 };
 
-/// A publisher's books: it follows all, and makes and times its share of the trades.
+/// A publisher's books: it follows all, and makes and times its share of the batches of trades.
+/// Each is conditional on its books, and rewrites two of them, as folding would later.
 class Trader {
  public:
   Trader(Env& env, Firm& firm, int rank, std::vector<double>& millis)
@@ -229,25 +231,40 @@ class Trader {
         firm_(firm),
         millis_(millis),
         random_(rank),
-        catalog_(env, firm.cluster, "trader", {risk::kBookPrefix, lists::kViewPrefix}, {}),
+        catalog_(env, firm.cluster, "trader",
+                 {risk::kBookPrefix, prefix_of(KeyKind::kTrades), lists::kViewPrefix}, {}),
         due_at_(env.now()),
         trading_(env.every(1ms, [this] { trade(); })) {}
 
  private:
+  wire::CatalogChange draw_batch() {
+    const Options& options = firm_.options;
+    wire::CatalogChange change;
+    for (int trade = 0; trade < options.batch; ++trade) {
+      // The books' shares follow Zipf's law.
+      const double book = std::pow(options.books, std::uniform_real_distribution()(random_));
+      catalog_.copy().require_unchanged(change, book_entry(static_cast<int>(book) - 1).key());
+    }
+    const int folded = static_cast<int>(random_() % options.books);
+    *change.add_writes() = book_entry(folded);
+    *change.add_writes() = book_entry((folded + options.books / 2) % options.books);
+    wire::CatalogEntry& trades = *change.add_writes();
+    trades.set_key(fmt::format("{}{}", prefix_of(KeyKind::kTrades), random_() % 4096));
+    trades.set_value(std::string(std::size_t{40} * options.batch, 't'));
+    return change;
+  }
+
   void trade() {
     const Options& options = firm_.options;
     if (!catalog_.has_copy()) due_at_ = env_.now();
     while (options.trades > 0 && due_at_ < env_.now()) {
-      const double rate = 1.0 * options.trades / options.publishers;
+      const double rate = 1.0 * options.trades / options.batch / options.publishers;
       due_at_ += std::llround(1e9 * std::exponential_distribution(rate)(random_)) * 1ns;
-      // The books' shares follow Zipf's law.
-      const double book = std::pow(options.books, std::uniform_real_distribution()(random_));
-      wire::CatalogChange change;
-      *change.add_writes() = book_entry(static_cast<int>(book) - 1);
+      const wire::CatalogChange change = draw_batch();
       const auto slot = open_.emplace(open_.end());
       *slot = catalog_.change(change, [this, slot, since = env_.now()](const auto& outcome) {
-        const bool is_made = outcome.verdict() == wire::CatalogOutcome::MADE;
-        const double millis = is_made ? (env_.now() - since) / 1.0ms : 1e9;
+        const bool is_decided = outcome.verdict() != wire::CatalogOutcome::UNKNOWN;
+        const double millis = is_decided ? (env_.now() - since) / 1.0ms : 1e9;
         if (since > firm_.measured_from) millis_.push_back(millis);
         open_.erase(slot);
       });
@@ -343,6 +360,7 @@ int main(int argc, char** argv) try {
   app.add_option("--publishers", options.publishers);
   app.add_option("--books", options.books);
   app.add_option("--trades", options.trades, "In a second")->needs("--books");
+  app.add_option("--batch", options.batch, "Trades in one change")->check(CLI::PositiveNumber);
   app.add_option("--bystanders", options.bystanders, "Followers of other parts of the catalog");
   app.add_option("--seconds", options.seconds);
   CLI11_PARSE(app, argc, argv);
