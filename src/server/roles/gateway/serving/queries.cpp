@@ -11,7 +11,9 @@
 #include "roles/gateway/lists/list_queries.hpp"
 #include "roles/gateway/serving/entry_reader.hpp"
 #include "roles/gateway/state/past_names.hpp"
+#include "roles/gateway/state/stored_seal.hpp"
 #include "wire/result.hpp"
+#include "wire/varints.hpp"
 
 namespace comove {
 namespace {
@@ -32,6 +34,15 @@ wire::Record parse(const log::Record& stored) {
   invariant(record.ParseFromString(stored.payload), "a stored record parses");
   return record;
 }
+
+/// A message that is only to be sent can take fields that are encoded already. They go out after
+/// the others, as those do that the library does not know.
+struct Encoded : google::protobuf::MessageLite {
+  static void add(int field, std::string_view bytes, MessageLite& message) {
+    auto& metadata = message.*&Encoded::_internal_metadata_;
+    wire::append_field(field, bytes, *metadata.mutable_unknown_fields<std::string>());
+  }
+};
 
 /// A callback that lets `add` put each record on a page, and then replies with it.
 log::ReplicatedLog::ReadCallback paged(std::function<void(log::Record&, wire::Page&)> add,
@@ -55,7 +66,9 @@ Handle summary(const wire::Query& query, const log::Status& status, const Ledger
   wire::Page page;
   wire::Summary& summary = *page.mutable_summary();
   *summary.mutable_head() = ledger.head();
-  for (const std::string& name : ledger.book().symbols().names()) summary.add_symbols(name);
+  for (const std::string& name : ledger.book().symbols().names()) {
+    Encoded::add(wire::Summary::kSymbolsFieldNumber, name, summary);
+  }
   if (query.last_prices()) {
     const auto add = [&](const Tick& tick, auto& prices) {
       if (tick.price == 0) return;
@@ -113,8 +126,12 @@ Handle name_slots(wire::Page& first, log::ReplicatedLog& log, const Ledger& ledg
 
 Handle steps(const wire::Query& query, log::ReplicatedLog& log, const Ledger& ledger,
              const Reply& reply) {
-  const auto add = [](log::Record& stored, wire::Page& page) {
-    *page.add_steps() = std::move(*parse(stored).mutable_seal());
+  const auto add = [names_first = query.all_symbols()](log::Record& stored, wire::Page& page) {
+    if (names_first && page.steps().empty()) {
+      *page.add_steps() = std::move(*parse(stored).mutable_seal());
+    } else {
+      Encoded::add(wire::Page::kStepsFieldNumber, StoredSeal(stored.payload).step, page);
+    }
     page.set_next(stored.key + 1);
   };
   const auto read = [&](const Reply& next) {
@@ -260,8 +277,8 @@ Handle find_sealed_before(wire::Page& first, log::Index start, log::ReplicatedLo
   if (!first.error().empty()) return reply_now(first, reply);
   const std::int64_t newest = count(ledger.sealed());
   const auto done = [page = std::move(first), newest, reply](const log::ReadResult& seals) mutable {
-    page.set_sealed_before(seals.records.empty() ? newest
-                                                 : parse(seals.records[0]).seal().previous());
+    page.set_sealed_before(
+        seals.records.empty() ? newest : count(StoredSeal(seals.records[0].payload).previous));
     note_failure(page, seals.error, seals.damage_ends);
     reply(page);
   };

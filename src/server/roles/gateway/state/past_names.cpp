@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "market/trail.hpp"
+#include "roles/gateway/state/stored_seal.hpp"
 
 namespace comove {
 namespace {
@@ -45,17 +46,17 @@ class Search : public std::enable_shared_from_this<Search> {
       return finish({.error = result.error, .damage_ends = result.damage_ends});
     }
     if (result.records.empty()) return finish({.resumes_at = ledger_.book().sealed()});
-    wire::Record record;
+    wire::Trail trail;
     for (const log::Record& stored : result.records) {
       if (reader_.is_complete()) break;
-      invariant(record.ParseFromString(stored.payload), "a stored record parses");
-      const Version version = to_version(record.seal().version());
-      if (to_version(record.seal().previous()) != reached_ &&
-          version != ledger_.book().trail_from()) {
-        return finish({.damage_ends = stored.index, .resumes_at = version});
+      const StoredSeal seal(stored.payload);
+      if (seal.previous != reached_ && seal.version != ledger_.book().trail_from()) {
+        return finish({.damage_ends = stored.index, .resumes_at = seal.version});
       }
-      reached_ = version;
-      reader_.take(of_slots() ? record.trail().slots() : record.trail().table());
+      reached_ = seal.version;
+      invariant(trail.ParseFromArray(seal.trail.data(), static_cast<int>(seal.trail.size())),
+                "a stored trail parses");
+      reader_.take(of_slots() ? trail.slots() : trail.table());
     }
     go_on();
   }
