@@ -266,14 +266,17 @@ void ListTable::date_definitions(wire::CatalogChange& change, std::int64_t step_
 }
 
 void ListTable::keep_formers(wire::CatalogChange& change, const Catalog& catalog) const {
-  if (open_.empty()) return;
+  const auto is_view = [](const auto& entry) {
+    return entry.key().starts_with(lists::kViewPrefix);
+  };
+  if (open_.empty() || std::ranges::none_of(change.writes(), is_view)) return;
   const std::int64_t sealed = open_.back().version;
   std::size_t bytes = 0;
   for (const auto& [key, entry] : catalog.starting_with(lists::kFormerPrefix)) {
     bytes += entry.ByteSizeLong();
   }
   for (int i = 0, asked = change.writes_size(); i < asked; ++i) {
-    if (!change.writes(i).key().starts_with(lists::kViewPrefix)) continue;
+    if (!is_view(change.writes(i))) continue;
     const std::string view = change.writes(i).key().substr(lists::kViewPrefix.size());
     if (change.writes(i).removed()) {
       for (const auto& [until, list] : formers(view)) remove_former(change, view, until);
