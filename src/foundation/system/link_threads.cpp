@@ -20,6 +20,11 @@ constexpr double kMemory = 5;
 constexpr double kFairShare = 1.0 / 64;
 constexpr unsigned kMaxThreads = 4;
 
+/// The loop wakes each thread for each round of messages, so it has no more than it could fill.
+unsigned count_threads(unsigned cores) {
+  return cores < 4 ? 1 : std::clamp(cores / 4, 2U, kMaxThreads);
+}
+
 }  // namespace
 
 class LinkThreads::Thread {
@@ -141,7 +146,7 @@ void LinkThreads::review() {
 
 LinkThreads::Thread& LinkThreads::least_busy_thread() {
   if (threads_.empty()) {
-    threads_.resize(std::clamp(env_.cores() / 2, 1U, kMaxThreads));
+    threads_.resize(count_threads(env_.cores()));
     for (auto& thread : threads_) thread = std::make_unique<Thread>();
   }
   return **std::ranges::min_element(threads_, {}, &Thread::bytes_per_s);
