@@ -450,7 +450,12 @@ class Log final : public ReplicatedLog {
     // Until then it may not know that the log has an archive.
     if (applier_.applied() >= store_.checkpoints().latest()->index()) retainer_.poll();
     start_record_.poll();
-    member_.pump();
+    if (const std::optional<Instant> until = member_.pump(); until && !shipment_) {
+      shipment_ = env_.after(*until - env_.now(), [this] {
+        shipment_.reset();
+        turn();
+      });
+    }
     if (told_reign_ && told_reign_ != member_.reign()) {
       told_reign_.reset();
       pending_.clear();
@@ -591,6 +596,7 @@ class Log final : public ReplicatedLog {
   Instant alarm_at_;
   Handle alarm_;
   Handle turn_;
+  Handle shipment_;
   Handle ticker_;
   Handle checkpoint_asker_;
 };

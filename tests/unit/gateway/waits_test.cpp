@@ -1,4 +1,6 @@
 // Each wait for a line has a reason and an end.
+#include <gtest/gtest-spi.h>
+
 #include "unit/gateway/seal_bench.hpp"
 
 namespace comove {
@@ -86,6 +88,19 @@ TEST_P(BriefElection, DoesNotDoubleItBesideAQuietLine) {
 }
 
 INSTANTIATE_TEST_SUITE_P(At, BriefElection, testing::Range(10'090, 12'600, 200));
+
+/// A known issue, so it is expected to fail. The new leader cannot tell the lull from an outage.
+TEST_F(Waits, ABriefElectionDoesNotDoubleItIfAnotherLineIsSlowToReachTheNewLeader) {
+  play({.line = "near", .lag = 20ms, .every = 5s, .from = 3s});
+  play({.line = "slow", .lag = 20ms, .every = 5s, .from = 3s, .alive_until = 11'290ms});
+  idle("slow", 12s, 40s);
+  play({.line = "far", .lag = 900ms, .until = 9250ms});
+  run_until(11'290ms);
+  change_leader(now + 30ms);
+  run_until(20s);
+  EXPECT_THAT(step(10).missing_lines(), ElementsAre("far"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst_delay_ms(10, 11), 1500 + 30 + 250), "worst_delay_ms");
+}
 
 TEST_F(Waits, ALineGetsAsLongAgainAsTheLogHadNoLeader) {
   play({.line = "near", .lag = 20ms});

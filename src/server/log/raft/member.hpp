@@ -23,6 +23,7 @@
 #include "log/raft/pledges.hpp"
 #include "log/raft/shipper.hpp"
 #include "log/raft/sorter.hpp"
+#include "log/raft/spacing.hpp"
 #include "log/raft/usher.hpp"
 #include "log/raft/vetting.hpp"
 
@@ -72,8 +73,8 @@ class Member {
   /// Beats or stands, if it is time. The call comes `lateness` after the time that it was set for.
   void ring(Duration lateness);
 
-  /// Sends what is due to the followers.
-  void pump();
+  /// Sends what is due to the followers. If it holds that back, it returns when to call again.
+  std::optional<Instant> pump();
 
   /// A stretch of time in which this replica takes entries. It starts at this index.
   const std::optional<Index>& reign() const { return reign_; }
@@ -262,6 +263,7 @@ class Member {
   Instant elected_at_{};
   std::map<std::size_t, Shipper> shippers_;
   Dispatcher dispatcher_{env_, config_, health_};
+  Spacing spacing_;
   std::optional<Index> reign_;
   /// Exists during a reign.
   std::optional<Usher> usher_;
