@@ -17,8 +17,6 @@ struct ArenaLimits {
   /// From this many instruments on, only about `prospects` of a sparse graph's slots are searched.
   std::size_t least_to_prospect = 16'000;
   std::size_t prospects = 4096;
-  /// From this many on, a later group whose ring was not drawn before the close is only mended.
-  std::size_t least_to_hurry = 25'000;
   /// From this many on, a judge leaves a costly view to its own judge, unless that is late.
   std::size_t least_to_rest = 50'000;
 

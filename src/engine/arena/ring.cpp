@@ -10,8 +10,6 @@
 
 #include "search/vertex_set.hpp"
 
-#include "arena/near_clique.hpp"
-
 namespace comove {
 namespace {
 
@@ -397,26 +395,6 @@ std::optional<Slots> Ring::hopefuls_outside(const Clique& clique, const Places& 
            std::ranges::binary_search(clique, v);
   });
   return left;
-}
-
-Clique mend_unprepared(const KnownSeries& series, Clique set) {
-  std::erase_if(set, [&](Vertex v) { return !series.is_eligible(v); });
-  std::vector<std::vector<Edge>> missing(count_tiles(set.size()));
-  for_each_tile(series, set.size(), [&](std::size_t b) {
-    const Vertex first = b * kTile;
-    const auto columns = piece<Vertex>(set, b, kTile);
-    const auto rows = std::span<const Vertex>(set).subspan(first);
-    const std::vector<Misses> misses = series.find_misses(columns, rows);
-    for (Vertex i = 0; i < rows.size(); ++i) {
-      for (auto rest = series.settle(columns, rows[i], misses[i], low_bits(i)); rest != 0;
-           rest &= rest - 1)
-        missing[b].push_back({first + i, first + std::countr_zero(rest)});
-    }
-  });
-  NearClique near{.slots = std::move(set)};
-  for (const auto& some : missing)
-    near.missing.insert(near.missing.end(), some.begin(), some.end());
-  return clique_within(near, {}, 0, 0).members;
 }
 
 Clique extend_unprepared(const KnownSeries& series, Clique clique, const FreeSlots& free) {

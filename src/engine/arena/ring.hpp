@@ -79,9 +79,6 @@ class Ring {
   std::vector<KnownSeries::Products<kTile>> near_products_;
 };
 
-/// What is left of a set in the closed window, once the few that miss most edges have been dropped.
-Clique mend_unprepared(const KnownSeries& series, Clique set);
-
 /// As Ring::extend(), for a clique that has no ring. It takes a pass over the whole market.
 Clique extend_unprepared(const KnownSeries& series, Clique clique, const FreeSlots& free);
 

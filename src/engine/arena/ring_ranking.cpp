@@ -31,7 +31,12 @@ constexpr std::size_t kLeadDivisor = 32;
 constexpr std::size_t kSeedRoom = 512;
 constexpr std::size_t kSeedMisses = 16;
 /// Leads from a sample are tried until this many have taken no rank.
-constexpr int kMostFailures = 2;
+constexpr std::size_t kMostFailures = 2;
+/// No lead tells of a group that has grown slowly, so the market is sampled after this many
+/// versions. If there was no time for that before the close, it is done after it, for one group a
+/// version.
+constexpr std::size_t kSampleDue = 8;
+constexpr std::size_t kSampleOverdue = 12;
 
 /// How many slots a ring has beside its lead. Only the first group has to be the largest exactly.
 std::size_t count_around(std::size_t members, bool may_be_first) {
@@ -39,7 +44,7 @@ std::size_t count_around(std::size_t members, bool may_be_first) {
 }
 
 /// A later group is mostly settled before the close, and keeps its members unless a change pays.
-Contest::Effort effort_for(bool may_be_first, bool is_closed, Work work) {
+Contest::Effort effort_for(bool may_be_first, bool is_brief, Work work) {
   const Contest::Effort first_before{.room_per_member = 0.5,
                                      .room = 256,
                                      .misses_per_member = 0.04,
@@ -66,7 +71,7 @@ Contest::Effort effort_for(bool may_be_first, bool is_closed, Work work) {
                                     .work_per_vertex = 200,
                                     .most_work = work / 32,
                                     .newcomers_per_gain = 8};
-  if (is_closed) return may_be_first ? first_after : later_after;
+  if (is_brief) return may_be_first ? first_after : later_after;
   return may_be_first ? first_before : later_before;
 }
 
@@ -126,14 +131,23 @@ void RingRanking::add_lead(const Clique& lead) {
 Groups RingRanking::rank(Task task) {
   task_ = std::move(task);
   begin();
+  if (!series_.is_closed() || !was_prepared_) search_side_by_side();
   fill_ranks();
   if (series_.is_closed()) {
     try_moves(Shift::kRise);
     try_moves(Shift::kFall);
   }
   if (!series_.is_closed() || !was_prepared_) try_moves(Shift::kLeaving);
-  if (task_.is_lost || ranked_.size() < task_.rules.groups) try_sample();
   was_prepared_ = !series_.is_closed() && !task_.stop.stop_requested();
+  if (series_.is_closed()) ++unsampled_;
+  if (task_.is_lost || ranked_.size() < task_.rules.groups ||
+      (!series_.is_closed() && unsampled_ >= kSampleDue)) {
+    if (const auto gains = try_sample(SIZE_MAX)) unsampled_ = *gains > 0 ? kSampleDue : 0;
+  } else if (series_.is_closed() && unsampled_ > kSampleOverdue && try_sample(1) == 0) {
+    unsampled_ = 0;
+  }
+  // A sweep finds only some of what a new large group leaves.
+  if (!task_.found.empty()) unsampled_ = kSampleOverdue;
 
   Groups groups;
   for (const Entry* entry : ranked_) groups.push_back(entry->found);
@@ -228,11 +242,6 @@ bool RingRanking::advance(Entry& entry) {
     if (is_whole && entry.is_maximal) return false;
     if (series_.is_closed())
       entry.found = extend_unprepared(series_, std::move(entry.found), free_);
-  } else if (series_.is_closed() && series_.slots() >= least_to_hurry_ && !entry.ring &&
-             !ranked_.empty() && !is_seed(entry)) {
-    entry.found = mend_unprepared(series_, free_part(std::exchange(entry.lead, {})));
-    if (!entry.found.empty())
-      entry.found = extend_unprepared(series_, std::move(entry.found), free_);
   } else if (!is_whole || (ranked_.empty() && !entry.was_searched_as_first)) {
     const Clique before = is_whole ? entry.found : Clique{};
     if (is_whole) entry.lead = before;
@@ -249,17 +258,17 @@ bool RingRanking::advance(Entry& entry) {
   return true;
 }
 
-void RingRanking::draw(Entry& entry, const Clique& centre) {
+void RingRanking::draw(Entry& entry, const Clique& centre, const Turn& turn) const {
   entry.ring.reset();
   entry.ring.emplace(
-      series_, centre, entry.favoured, free_,
-      is_seed(entry) ? kSeedRoom + centre.size() : count_around(centre.size(), ranked_.empty()));
+      series_, centre, entry.favoured, turn.free,
+      is_seed(entry) ? kSeedRoom + centre.size() : count_around(centre.size(), turn.may_be_first));
   entry.drawn_size = centre.size();
 }
 
-Clique RingRanking::search_ring(const Entry& entry, Clique start) {
-  const bool may_be_first = ranked_.empty();
-  Contest::Effort effort = effort_for(may_be_first, series_.is_closed(), task_.work);
+Clique RingRanking::search_ring(const Entry& entry, Clique start, const Turn& turn) const {
+  const bool may_be_first = turn.may_be_first;
+  Contest::Effort effort = effort_for(may_be_first, turn.is_brief, task_.work);
   if (is_seed(entry)) {
     effort.room += kSeedRoom;
     effort.misses = std::max(effort.misses, kSeedMisses);
@@ -268,10 +277,10 @@ Clique RingRanking::search_ring(const Entry& entry, Clique start) {
     if (may_be_first && &other != &entry) effort.rival = std::max(effort.rival, other.found.size());
   }
   for (int spell = 1;; ++spell) {
-    Clique found = contest_.run(*entry.ring, free_, start, entry.favoured, effort);
+    Clique found = turn.contest.run(*entry.ring, turn.free, start, entry.favoured, effort);
     // A clique that has moved far has other outsiders near it, which the next spell contests.
     const bool is_settled =
-        series_.is_closed() && kFarDivisor * (found.size() - overlap(found, start)) <= found.size();
+        turn.is_brief && kFarDivisor * (found.size() - overlap(found, start)) <= found.size();
     if (!may_be_first || is_settled || !Contest::may_beat(found.size(), effort) ||
         spell == kSpells || task_.stop.stop_requested())
       return found;
@@ -280,23 +289,27 @@ Clique RingRanking::search_ring(const Entry& entry, Clique start) {
 }
 
 void RingRanking::search(Entry& entry) {
-  const bool may_be_first = ranked_.empty();
-  const bool is_closed = series_.is_closed();
+  const Turn turn{free_, contest_, ranked_.empty(), series_.is_closed()};
   Clique start = std::max(free_part(entry.lead), free_part(entry.found),
                           [](const Clique& a, const Clique& b) { return a.size() < b.size(); });
-  start.resize(std::min(start.size(), most_members_));
-  if (!is_closed && entry.was_searched_as_first && !may_be_first) {
+  if (!series_.is_closed() && entry.was_searched_as_first && !turn.may_be_first) {
     // It has lost the first rank, but may win it at the close.
     Entry& rival = entries_.emplace_back(std::exchange(entry, {entry.lead, entry.given_size}));
     entry.favoured = rival.favoured;
     rival.lead = rival.found;
     rival.hope = 0;
   }
-  if (!entry.ring || !is_closed) draw(entry, start);
+  search_from(entry, std::move(start), turn);
+}
+
+void RingRanking::search_from(Entry& entry, Clique start, const Turn& turn) const {
+  const bool is_closed = series_.is_closed();
+  start.resize(std::min(start.size(), most_members_));
+  if (!entry.ring || !is_closed) draw(entry, start, turn);
   entry.ring->catch_up();
   for (int draws = 1;; ++draws) {
-    Clique found = search_ring(entry, start);
-    if (is_closed && !found.empty()) found = entry.ring->extend(std::move(found), free_);
+    Clique found = search_ring(entry, start, turn);
+    if (is_closed && !found.empty()) found = entry.ring->extend(std::move(found), turn.free);
     // A ring that was prepared is left only by a group that has outgrown it.
     const bool has_left =
         is_closed && !entry.ring->is_drawn_closed()
@@ -307,11 +320,47 @@ void RingRanking::search(Entry& entry) {
     if (!has_left || is_hopeless || draws == kMostDraws || start.size() >= most_members_ ||
         task_.stop.stop_requested())
       break;
-    draw(entry, start);
+    draw(entry, start, turn);
   }
   entry.found = std::move(start);
-  entry.was_searched_as_first = may_be_first;
+  entry.was_searched_as_first = turn.may_be_first;
   if (entry.found.empty()) entry.lead.clear();
+}
+
+/// Each may take slots from the leads below it. If two take the same, the smaller is searched again
+/// when its turn comes.
+void RingRanking::search_side_by_side() {
+  std::vector<Entry*> order;
+  for (Entry& entry : entries_) {
+    if (!entry.is_ranked && !entry.lead.empty()) order.push_back(&entry);
+  }
+  std::ranges::stable_sort(order, std::greater{}, &Entry::hope);
+  struct Job {
+    Entry* entry;
+    Clique start;
+    FreeSlots free;
+    std::uint64_t seed;
+  };
+  std::vector<Job> jobs;
+  FreeSlots free = free_;
+  std::size_t last_size = SIZE_MAX;
+  for (std::size_t rank = ranked_.size(); Entry * entry : order) {
+    Clique start = entry->lead;
+    std::erase_if(start, [&](Vertex v) { return free[v] == 0; });
+    if (2 * start.size() <= entry->lead.size()) continue;
+    if (rank >= task_.rules.groups && entry->hope <= last_size) break;
+    if (rank < task_.rules.groups) last_size = start.size();
+    if (rank++ > 0 && !entry->ring) jobs.push_back({entry, start, free, random_()});
+    for (const Vertex v : start) free[v] = 0;
+  }
+  crew_.for_each(jobs.size(), [&](std::size_t i) {
+    if (task_.stop.stop_requested()) return;
+    Job& job = jobs[i];
+    Contest contest(series_, job.seed);
+    search_from(*job.entry, std::move(job.start), {job.free, contest});
+    job.entry->is_maximal = false;
+    job.entry->hope = job.entry->found.size();
+  });
 }
 
 void RingRanking::take_rank(Entry& entry) {
@@ -352,25 +401,29 @@ void RingRanking::try_moves(Shift shift) {
   }
 }
 
-void RingRanking::try_sample() {
-  if (task_.stop.stop_requested()) return;
+/// Returns how many groups it has added, unless it was stopped.
+std::optional<std::size_t> RingRanking::try_sample(std::size_t most_gains) {
+  if (task_.stop.stop_requested()) return {};
   MarketSample found = survey(series_, free_, random_, crew_);
   std::ranges::stable_sort(found.apart, std::greater{}, &Clique::size);
+  std::size_t gains = 0;
   for (std::size_t tries = 0; Clique & lead : found.apart) {
     if (lead.size() >= most_members_) lead.resize(most_members_ / 2);
     if (Clique part = free_part(lead);
         2 * part.size() > lead.size() && part.size() > size_to_beat()) {
-      if (++tries > 2 * task_.rules.groups) break;
-      try_lead(std::move(part));
+      if (++tries > 2 * task_.rules.groups || gains == most_gains) break;
+      gains += try_lead(std::move(part)) ? 1 : 0;
     }
   }
-  for (int failures = 0; failures < kMostFailures;) {
+  for (std::size_t failures = 0; failures < kMostFailures && gains < most_gains;) {
     std::vector<Vertex> hubs = free_part(found.hubs);
     hubs.resize(std::min(hubs.size(), kLeadSample));
     const Clique lead = lead_among(series_, std::move(hubs));
     std::erase_if(found.hubs, [&](Vertex v) { return std::ranges::binary_search(lead, v); });
-    failures += try_lead(lead) ? 0 : 1;
+    ++(try_lead(lead) ? gains : failures);
   }
+  if (task_.stop.stop_requested()) return {};
+  return gains;
 }
 
 Groups RingRanking::runners_up() const {

@@ -21,15 +21,14 @@ namespace comove {
 /// It does so twice for a version. Before the close it draws the rings and searches them at length.
 /// After it, it mends what it found with a short search, and makes each group maximal in the whole
 /// market. A ring is drawn when it is first needed, so whatever was not prepared is done then.
-/// In a wide market that could take longer than a step, and the judge would never catch up. So
-/// there a later group that has no ring at the close goes without.
+/// One by one that could take longer than a step, and the judge would never catch up. So the later
+/// groups that missed their long search get it side by side.
 class RingRanking {
  public:
   /// A large lead gets no ring. The series and the crew are borrowed.
   RingRanking(const KnownSeries& series, const ArenaLimits& limits, std::uint64_t seed, Crew& crew)
       : series_(series),
         most_members_(limits.large),
-        least_to_hurry_(limits.least_to_hurry),
         random_(seed),
         contest_(series, random_()),
         crew_(crew) {}
@@ -87,6 +86,14 @@ class RingRanking {
     std::size_t hope = 0;
   };
 
+  /// What one entry's search may use, and how hard it tries.
+  struct Turn {
+    const FreeSlots& free;
+    Contest& contest;
+    bool may_be_first = false;
+    bool is_brief = false;
+  };
+
   /// A *seed* is a lead of which nothing is known until it has been searched, so it goes first.
   static constexpr std::size_t kSeedsHope = SIZE_MAX;
   static bool is_seed(const Entry& entry) { return entry.hope == kSeedsHope; }
@@ -96,13 +103,15 @@ class RingRanking {
   void fill_ranks();
   bool advance(Entry& entry);
   void search(Entry& entry);
-  Clique search_ring(const Entry& entry, Clique start);
-  void draw(Entry& entry, const Clique& centre);
+  void search_side_by_side();
+  void search_from(Entry& entry, Clique start, const Turn& turn) const;
+  Clique search_ring(const Entry& entry, Clique start, const Turn& turn) const;
+  void draw(Entry& entry, const Clique& centre, const Turn& turn) const;
   void take_rank(Entry& entry);
   void give_back_ranks_below(std::size_t size);
   bool try_lead(Clique lead);
   void try_moves(Shift shift);
-  void try_sample();
+  std::optional<std::size_t> try_sample(std::size_t most_gains);
   std::size_t hope_of(const Entry& entry) const;
   std::pair<std::size_t, bool> claim_of(const Entry& entry) const;
   std::size_t size_to_beat() const;
@@ -110,12 +119,13 @@ class RingRanking {
 
   const KnownSeries& series_;
   std::size_t most_members_;
-  std::size_t least_to_hurry_;
   Random random_;
   Contest contest_;
   Crew& crew_;
   std::list<Entry> entries_;
   bool was_prepared_ = false;
+  /// Closes since a sample of the market showed nothing new.
+  std::size_t unsampled_ = 0;
 
   /// The rest is of the last call of rank().
   Task task_;

@@ -9,7 +9,7 @@ namespace {
 
 /// Every group is large, so both views are costly. The first judge owns the first.
 constexpr ArenaLimits kVeryWide{
-    .steady_members = 0, .most_products = 0, .least_to_hurry = 0, .least_to_rest = 0, .large = 3};
+    .steady_members = 0, .most_products = 0, .least_to_rest = 0, .large = 3};
 
 class RestingJudges : public Seeded {
  protected:

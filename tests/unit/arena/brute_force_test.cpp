@@ -116,9 +116,8 @@ TEST(AgainstBruteForce, ProspectsAreSoundThoughTheyHaveHardlyAnyRoom) {
   play({.least_to_prospect = 0, .prospects = 4});
 }
 
-TEST(AgainstBruteForce, RingsOfAWideMarketAreSoundInHasteAndSayWhenTheirListMayBeShort) {
-  play(
-      {.steady_members = 0, .most_products = 0, .most_products_for_proof = 0, .least_to_hurry = 0});
+TEST(AgainstBruteForce, RingsOfAWideMarketAreSoundAndSayWhenTheirListMayBeShort) {
+  play({.steady_members = 0, .most_products = 0, .most_products_for_proof = 0});
 }
 
 // These two ways are for groups that last, so among these they promise only to be sound.

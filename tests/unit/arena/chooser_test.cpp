@@ -233,18 +233,51 @@ TEST(Chooser, CallsAShortListCompleteInAWideMarketOnlyOnceItHasForeseenAllPairs)
   EXPECT_TRUE(prepared.complete);
 }
 
-TEST(Chooser, MendsAWideMarketsLaterGroupsWithoutRingsIfNothingWasPrepared) {
+TEST(Chooser, FindsAGroupThatNoLeadTellsOfThoughItNeverPrepares) {
   wire::Settings settings = settings_for({}, 100, 5500);
   settings.set_groups(3);
   Market market(5, 900, settings);
-  market.groups = {range(0, 200), range(300, 150), range(600, 70)};
+  market.groups = {range(0, 200), range(300, 150), range(600, 70), range(800, 40)};
   market.run(100);
+  Chooser chooser(1, Crew::alone(), kSmall);
   // Each later one has lost some members, and has some strangers.
-  const Chooser::Hints hints{{range(0, 200), range(290, 140), range(610, 70)}};
-  const Chooser::Choice choice =
-      Chooser(1, Crew::alone(), {.least_to_hurry = 0}).choose(market.window(), hints, kWork);
-  EXPECT_EQ(choice.groups, market.groups);
-  EXPECT_LT(choice.searched, 250);
+  Chooser::Hints hints{{range(0, 200), range(610, 70), range(795, 40)}};
+  for (int i = 0; i < 15; ++i) {
+    market.run(1);
+    hints.previous = chooser.choose(market.window(), hints, kWork).groups;
+    market.expect_sound(hints.previous);
+  }
+  EXPECT_THAT(hints.previous, ElementsAre(range(0, 200), range(300, 150), range(600, 70)));
+}
+
+TEST(Chooser, KeepsItsQualityWithoutPreparingOnACrewOfAnySize) {
+  // So near their correlation, each group is a tangle that must be searched anew in every version.
+  wire::Settings settings = settings_for({}, 100, 7700);
+  settings.set_groups(4);
+  Market market(5, 1000, settings);
+  market.groups = {range(0, 250), range(250, 250), range(500, 250), range(750, 250)};
+  market.run(100);
+  Crew crew{3};
+  struct Judge {
+    Chooser chooser;
+    Chooser::Hints hints;
+    std::size_t members = 0;
+  };
+  const ArenaLimits rings{.steady_members = 0, .most_products = 0};
+  Judge prompt{{1, crew, rings}};
+  Judge late{{1, crew, rings}};
+  Judge lone{{1, Crew::alone(), rings}};
+  for (int i = 0; i < 20; ++i) {
+    market.run(1);
+    for (Judge* judge : {&prompt, &late, &lone}) {
+      judge->hints.previous = judge->chooser.choose(market.window(), judge->hints, kWork).groups;
+      for (const Clique& group : judge->hints.previous) judge->members += group.size();
+    }
+    prompt.chooser.prepare(market.window(), prompt.hints, kWork);
+    market.expect_sound(late.hints.previous);
+    EXPECT_EQ(lone.hints, late.hints);
+  }
+  EXPECT_GE(100 * late.members, 99 * prompt.members);
 }
 
 TEST_F(Choosing, DoesAtTheCloseWhatItWasStoppedFromPreparing) {
