@@ -8,7 +8,7 @@ import pytest
 
 from comove.lean import LeanReader
 from comove.messages import parse_message
-from comove.tracker import Tracker
+from comove.tracker import Service, Tracker
 
 TRACES = sorted((Path(__file__).parents[2] / "tests" / "traces").glob("*.json"))
 LEAN_CASES = json.loads((TRACES[0].parent / "lean" / "cases.json").read_bytes())
@@ -23,20 +23,24 @@ def as_document(message):
     return fields | {"type": type(message).__name__.lower().replace("groups", "result")}
 
 
-def take(tracker, step):
+def take(tracker, services, step):
     now = step["at"] / 1000
     match step["do"]:
         case "dial":
             tracker.dialing(step["link"], now)
+            services[step["link"]] = Service()
         case "close":
             tracker.closed(step["link"])
         case "probe":
             tracker.probing(step["link"], now)
         case "advise":
             assert tracker.may_leave(step["link"], now) == step["leaves"], step
+        case "weigh":
+            assert services[step["link"]].should_move(now) == step["leaves"], step
         case "receive":
             sent = step["message"]
             message = parse_message(UNREAD | sent if sent["type"] == "result" else sent)
+            services[step["link"]].note(message, now)
             return tracker.receive(step["link"], message, now) + tracker.check(now)
         case "check":
             return tracker.check(now)
@@ -47,8 +51,9 @@ def take(tracker, step):
 def test_trace(path):
     trace = json.loads(path.read_text())
     tracker = Tracker(trace["step"], 0, trace.get("after"), trace["view"])
+    services = {}
     for step in trace["steps"]:
-        shown = [as_document(message) for message in take(tracker, step)]
+        shown = [as_document(message) for message in take(tracker, services, step)]
         expected = step.get("show", [])
         assert len(shown) == len(expected), (step, shown)
         for got, wanted in zip(shown, expected):

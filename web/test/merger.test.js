@@ -14,6 +14,7 @@ const ACTIONS = {
   probe: (merger, { link, at }) => assert.ok(merger.takeProbe(link, at)),
   receive: (merger, { link, message, at }) => merger.receive(link, message, at),
   advise: (merger, { link, at, leaves }) => assert.equal(merger.mayLeave(link, at), leaves),
+  weigh: (merger, { link, at, leaves }) => assert.equal(merger.shouldMove(link, at), leaves),
   check: (merger, { at }) => merger.check(at),
 };
 

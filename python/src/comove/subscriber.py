@@ -22,7 +22,7 @@ from comove.loop import iterate
 from comove.messages import Groups, GroupsFirstMessage, Heartbeat, Message, Stale, parse_message
 from comove.publishers import Publishers
 from comove.rotation import Rotation
-from comove.tracker import MAX_SILENCE_S, Incoming, Tracker, aged
+from comove.tracker import MAX_SILENCE_S, Incoming, Service, Tracker, aged
 from comove.websocket import Declined, Socket, open_socket
 
 LINKS = 2
@@ -37,8 +37,6 @@ MAX_DIAL_S = 24.0
 PROBE = "time, moves"
 """It asks for the time, and says that we take advice to move."""
 PROBE_PERIOD_S = 5.0
-STALE_PATIENCE_S = 2.0
-"""How long a new connection stays with a publisher that is stale."""
 MAX_MESSAGE_BYTES = 16 << 20
 MAX_VIEWS = 256
 MAX_QUERY_BYTES = 12_000
@@ -381,13 +379,12 @@ class _Reader:
     async def _follow(self, link: int, socket: Socket) -> str:
         """Returns why another publisher is worth trying."""
         has_spare = len(self._cluster.publishers) > LINKS
-        patient_until = _now() + STALE_PATIENCE_S
         asked = -PROBE_PERIOD_S
         probing = False
-        stale: dict[str, str] = {}
+        services = {view: Service() for view in self.trackers}
         leans = {view: LeanReader() for view in self.trackers}
         first, shared_at = next(iter(leans)), _now()
-        while not (len(stale) == len(leans) and has_spare and _now() >= patient_until):
+        while not (has_spare and all(each.should_move(_now()) for each in services.values())):
             if not probing and _now() >= asked + PROBE_PERIOD_S:
                 asked, probing = _now(), True
                 await socket.send(PROBE)
@@ -399,13 +396,9 @@ class _Reader:
             message = parse_message(leans[view].read(document))
             if not self.trackers[view].admits(message):
                 return "another view is its first"
-            match message:
-                case Groups():
-                    stale.pop(view, None)
-                case Stale():
-                    stale[view] = message.reason or "stale"
-                case Heartbeat() if message.time_ms is not None:
-                    probing = False
+            services[view].note(message, _now())
+            if isinstance(message, Heartbeat) and message.time_ms is not None:
+                probing = False
             if len(leans) > 1 and _now() > shared_at + CHECK_PERIOD_S:
                 # Any view's message shows all of them that the publisher is there.
                 shared_at = _now()
@@ -414,7 +407,7 @@ class _Reader:
                 await self._tell_all(_take_heartbeat, link, message)
             else:
                 await self._news.put(partial(self._deliver, link, view, message))
-        return stale[first]
+        return services[first].stale
 
     def _leaves(self, link: int, addresses: list[str]) -> bool:
         # The trackers hear only later that the other link has left.

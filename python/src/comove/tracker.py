@@ -8,6 +8,8 @@ from comove.messages import Graph, Groups, GroupsFirstMessage, Heartbeat, Result
 
 LATE_AFTER_MS = 2000
 STALE_MARGIN_S = 1.0
+STALE_PATIENCE_S = 5.0
+"""A late version makes all publishers stale, and whoever left them would get it later still."""
 HEARTBEAT_PERIOD_S = 1.5
 MAX_SILENCE_S = 2 * HEARTBEAT_PERIOD_S
 MAX_AWAITED = 64
@@ -22,6 +24,30 @@ def aged(result: Groups, seconds: float) -> Groups:
     # A float of today's Unix time is exact only to a microsecond, so the rest is noise.
     age_ms = math.ceil(round(result.age_ms + seconds * 1000, 3))
     return replace(result, age_ms=age_ms, late=result.late or age_ms > LATE_AFTER_MS)
+
+
+@dataclass
+class Service:
+    """How one connection has been served with one view."""
+
+    stale: str = ""
+    stale_since: float = 0
+    had_result: bool = False
+
+    def note(self, message: Incoming, now: float) -> None:
+        if isinstance(message, Groups):
+            self.stale, self.had_result = "", True
+        elif isinstance(message, Stale):
+            if not self.stale:
+                self.stale_since = now
+            self.stale = message.reason or "stale"
+
+    def should_move(self, now: float) -> bool:
+        """Whether another publisher might do better. None can if the log lacks quotes or graphs."""
+        if self.stale in ("", "no quotes", "no graph"):
+            return False
+        has_lost_log = self.stale == "no quorum" and self.had_result
+        return has_lost_log or now - self.stale_since > STALE_PATIENCE_S
 
 
 @dataclass

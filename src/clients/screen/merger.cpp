@@ -87,6 +87,7 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
       hold_graph(std::move(message));
       break;
     case Message::Type::kStale:
+      if (!state.stale) state.stale_since = now;
       state.stale = std::move(message.reason);
       break;
     case Message::Type::kHeartbeat:
@@ -240,7 +241,9 @@ bool Merger::may_leave(std::size_t link, Instant now) const {
 
 bool Merger::should_move(std::size_t link, Instant now) const {
   const LinkState& state = links_.at(link);
-  return state.stale && (state.had_result || now - state.dialed > kStalePatience);
+  if (!state.stale || state.stale == "no quotes" || state.stale == "no graph") return false;
+  return (state.stale == "no quorum" && state.had_result) ||
+         now - state.stale_since > kStalePatience;
 }
 
 }  // namespace comove::screen

@@ -30,7 +30,8 @@ class Merger {
   /// A result is overdue from this long after the time at which the last would have had it come.
   static constexpr Duration kOverdue = 250ms;
   static constexpr Duration kProbePeriod = 5s;
-  /// How long we stay with a publisher that has been stale from the start.
+  /// A late version makes all publishers stale, and screens that left them would get it later
+  /// still.
   static constexpr Duration kStalePatience = 5s;
 
   Merger(std::chrono::seconds step, std::size_t links, Instant now,
@@ -78,7 +79,8 @@ class Merger {
   /// Whether the link carries another view. It is not listened to, and must be dialled anew.
   bool is_astray(std::size_t link) const { return links_.at(link).astray; }
 
-  /// Whether the link's publisher is stale and another, if there is one, should be tried.
+  /// Whether the link's publisher is stale and another, if there is one, might do better. None can
+  /// if the log itself lacks quotes or graphs.
   bool should_move(std::size_t link, Instant now) const;
 
   /// Whether the link can follow a publisher's advice now: all others are serving meanwhile.
@@ -95,6 +97,7 @@ class Merger {
     bool is_unused = false;
     /// The publisher's reason, while it says that it is stale.
     std::optional<std::string> stale;
+    Instant stale_since;
     std::optional<Instant> probed;
     bool probe_pending = false;
     Version graphed;  ///< Of its last graph. They come in order.

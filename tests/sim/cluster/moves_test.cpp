@@ -65,7 +65,7 @@ class Moves : public Seeded {
   Version now() const { return std::chrono::floor<std::chrono::seconds>(world.true_time()); }
 
   void feed() {
-    log->decide(now());
+    if (is_fed) log->decide(now());
     world.after(1s, [this] { feed(); });
   }
 
@@ -111,6 +111,7 @@ class Moves : public Seeded {
   std::array<std::shared_ptr<publisher::Counts>, kPublishers> counts;
   World world{GetParam()};
   std::shared_ptr<FakeLog> log;
+  bool is_fed = true;
 };
 
 TEST_P(Moves, AHealthyClusterMakesNoneEvenAfterAPause) {
@@ -147,6 +148,35 @@ TEST_P(Moves, StayAwayForLongerFromAPublisherThatIsSlowAgain) {
     EXPECT_EQ(connections()[0], 0);
     world.run_for(20s);
     EXPECT_GT(connections()[0], 0);
+  }
+}
+
+TEST_P(Moves, BringNobodyBackToASlowPublisherWhileItsHostStaysNoisy) {
+  start(0, 3);
+  connect(100, 2);
+  afflict(world, Ailment::kStalls, {host(0)}, 25s);
+  world.run_for(45s);
+  const std::size_t made = history.written.size();
+  for (int burst = 0; burst < 4; ++burst) {
+    afflict(world, Ailment::kStalls, {host(0)}, 8s);
+    world.run_for(30s);
+  }
+  EXPECT_EQ(connections()[0], 0);
+  EXPECT_EQ(history.written.size(), made);
+}
+
+TEST_P(Moves, NobodyLeavesForAVersionThatIsLateEverywhere) {
+  start(0, kPublishers);
+  const Version from = connect(60, 2);
+  const std::size_t made = history.written.size();
+  is_fed = false;
+  world.run_for(3s);
+  is_fed = true;
+  world.run_for(10s);
+  EXPECT_EQ(history.written.size(), made);
+  for (const auto& [name, shown] : history.shown) {
+    EXPECT_THAT(flaw_in(shown, from, now() - 1s, 100ms), testing::HasSubstr("no new version"));
+    EXPECT_EQ(screen::decode(shown.messages.back().text).type, screen::Message::Type::kResult);
   }
 }
 

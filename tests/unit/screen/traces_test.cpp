@@ -27,6 +27,9 @@ json::array take(Merger& merger, const json::object& step) {
   if (action == "advise") {
     EXPECT_EQ(merger.may_leave(link, now), step.at("leaves").as_bool()) << step;
   }
+  if (action == "weigh") {
+    EXPECT_EQ(merger.should_move(link, now), step.at("leaves").as_bool()) << step;
+  }
   if (action == "receive") {
     const std::string text = json::serialize(step.at("message"));
     for (const Message& message : merger.receive(link, decode(text), now)) {

@@ -17,6 +17,7 @@
  * @property {boolean} hadResult
  * @property {number} graphed The version of its last graph. They come in order.
  * @property {string | null} stale The publisher's reason, while it says that it is stale.
+ * @property {number} staleSince
  */
 
 const LATE_MS = 2000;
@@ -25,6 +26,7 @@ const HEARTBEAT_PERIOD_MS = 1500;
 const MAX_SILENCE_MS = 2 * HEARTBEAT_PERIOD_MS;
 const MAX_DIAL_MS = 24_000;
 const PROBE_PERIOD_MS = 5000;
+/** A late version makes all publishers stale, and screens that left them would get it later still. */
 const STALE_PATIENCE_MS = 5000;
 const OFFSETS_KEPT = 4;
 /** No publisher keeps more results. */
@@ -84,6 +86,7 @@ export class Merger {
       hadResult: false,
       graphed: 0,
       stale: null,
+      staleSince: now,
     };
   }
 
@@ -117,6 +120,7 @@ export class Merger {
       const before = this.#skipTo(message.from - this.#step, "changed publisher");
       shown = [...before, ...this.#skipTo(message.to, message.reason)];
     } else if (message.type === "stale") {
+      if (link.stale === null) link.staleSince = now;
       link.stale = message.reason;
     } else if (message.time_ms && link.probing) {
       link.probing = false;
@@ -187,13 +191,15 @@ export class Merger {
   }
 
   /**
-   * Whether the link's publisher is stale and another, if there is one, should be tried.
+   * Whether the link's publisher is stale and another, if there is one, might do better. None can
+   * if the log itself lacks quotes or graphs.
    * @param {number} index
    * @param {number} now
    */
   shouldMove(index, now) {
-    const { stale, hadResult, dialed } = this.#links[index];
-    return stale !== null && (hadResult || now - dialed > STALE_PATIENCE_MS);
+    const { stale, staleSince, hadResult } = this.#links[index];
+    if (stale === null || stale === "no quotes" || stale === "no graph") return false;
+    return (stale === "no quorum" && hadResult) || now - staleSince > STALE_PATIENCE_MS;
   }
 
   /**

@@ -65,8 +65,8 @@ class Publisher final : public Role {
   publisher::Topic* find_any(const std::string& view);
   publisher::Topic new_topic(const std::string& view);
   publisher::Moment moment() const { return {env_.now(), clock_.latest()}; }
-  /// Which views are stale and why. Empty if none is.
-  std::string trouble() const;
+  /// Which views are stale in that form, and why. Empty if none is.
+  std::string trouble(publisher::Form form) const;
   void apply(const wire::Settings& settings);
   void rewind();
   void publish(const wire::Result& result);

@@ -100,7 +100,8 @@ void Usher::judge(Member& member) {
   }
   const Instant now = env_.now();
   if (!member.slow_since) member.slow_since = now;
-  if (now < *member.slow_since + kSlowFor) return;
+  const bool is_on_probation = member.probation > 0s && now < member.trusted_from;
+  if (!is_on_probation && now < *member.slow_since + kSlowFor) return;
   if (now >= member.trusted_from + kLongestProbation) member.probation = {};
   if (now >= member.trusted_from || member.probation == 0s) {
     member.probation = std::clamp(2 * member.probation, kProbation, kLongestProbation);
