@@ -105,21 +105,6 @@ void keep_new(Series earlier, Bundles& bundles, Crew& crew) {
 
 }  // namespace
 
-std::vector<Bundle> link_rows(const RoundedSeries& rounded, std::span<const Vertex> rows,
-                              std::span<const Vertex> columns) {
-  const SlotSeries& returns = rounded.series();
-  thread_local std::vector<RoundedSeries::Find> room;
-  const auto finds = rounded.scan(rounded.pack(rows), columns, Rare::kAbove, room);
-  std::vector<Bundle> bundles(finds.size());
-  for (std::size_t i = 0; i < finds.size(); ++i) {
-    if (i + kFetchAhead < finds.size() && finds[i + kFetchAhead].doubtful != 0)
-      returns.prefetch(columns[finds[i + kFetchAhead].column]);
-    const auto [c, sure, doubtful] = finds[i];
-    bundles[i] = {columns[c], sure | returns.linked_among(rows, doubtful, columns[c])};
-  }
-  return bundles;
-}
-
 Bundles scan_pairs(const SlotSeries& recent, const SlotSeries* earlier, Crew& crew) {
   Series series(recent);
   series.round(crew);

@@ -30,9 +30,11 @@ constexpr std::uint64_t bits_from(Vertex first) { return first < kTile ? UINT64_
 }  // namespace
 
 /// The steps between two renewals of a block. A renewal takes time in proportion to the window,
-/// and an estimate in proportion to the steps since.
+/// and an estimate in proportion to the steps since. Only the estimate delays the graph, but in a
+/// very wide market their sum counts for more.
 std::uint32_t PairSketch::period() const {
-  return std::clamp(series_.window().length() / 32, 4U, 48U);
+  const bool is_wide = series_.window().instruments() > kMostSlotsForOneHand;
+  return std::clamp(series_.window().length() / (is_wide ? 20 : 32), 4U, 48U);
 }
 
 void PairSketch::begin(WindowPtr window, Crew& crew) {

@@ -183,4 +183,20 @@ std::span<const RoundedSeries::Find> RoundedSeries::scan(const Block& block,
           kernel::scan_rows(block, shelf(), columns, rare, bar, slack(window), room.data())};
 }
 
+std::vector<Bundle> link_rows(const RoundedSeries& rounded, std::span<const Vertex> rows,
+                              std::span<const Vertex> columns) {
+  constexpr std::size_t kFetchAhead = 4;
+  const SlotSeries& returns = rounded.series();
+  thread_local std::vector<RoundedSeries::Find> room;
+  const auto finds = rounded.scan(rounded.pack(rows), columns, RoundedSeries::Rare::kAbove, room);
+  std::vector<Bundle> bundles(finds.size());
+  for (std::size_t i = 0; i < finds.size(); ++i) {
+    if (i + kFetchAhead < finds.size() && finds[i + kFetchAhead].doubtful != 0)
+      returns.prefetch(columns[finds[i + kFetchAhead].column]);
+    const auto [c, sure, doubtful] = finds[i];
+    bundles[i] = {columns[c], sure | returns.linked_among(rows, doubtful, columns[c])};
+  }
+  return bundles;
+}
+
 }  // namespace comove

@@ -69,4 +69,15 @@ class RoundedSeries {
   std::vector<kernel::RoundedTerms> terms_;
 };
 
+/// The edges between one slot and up to kTile others, as a bit for each of those.
+struct Bundle {
+  Vertex slot;
+  std::uint64_t rows;
+};
+
+/// The exact edges between up to kTile `rows` and the `columns`, in their order. A bundle's bits
+/// are places among the rows. A slot that is in both lists may be given as linked with itself.
+std::vector<Bundle> link_rows(const RoundedSeries& rounded, std::span<const Vertex> rows,
+                              std::span<const Vertex> columns);
+
 }  // namespace comove

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <functional>
+#include <numeric>
 #include <span>
 #include <utility>
 
@@ -43,13 +44,17 @@ void write_block(EdgeSetWriter& writer, BlockId block, Vertex slots, const Words
   }
 }
 
+std::vector<Vertex> list_rows(BlockId block, Vertex slots) {
+  std::vector<Vertex> rows(block.rows_before(slots));
+  for (Vertex i = 0; i < rows.size(); ++i) rows[i] = block.row(i);
+  return rows;
+}
+
 /// As PairSketch::test_block(), in a residual view.
 void link_block(const SignedLinks& links, BlockId block, Vertex slots, Words& columns) {
-  std::vector<Vertex> rows;
-  rows.reserve(kTile);
-  for (Vertex i = 0; i < block.rows_before(slots); ++i) rows.push_back(block.row(i));
   columns.assign(block.tiles(slots) * kTile, 0);
-  links.before(rows, [&](Vertex column, std::uint64_t linked) { columns[column] = linked; });
+  links.before(list_rows(block, slots),
+               [&](Vertex column, std::uint64_t linked) { columns[column] = linked; });
 }
 
 /// Has the crew `write` each block, and joins the pieces.
@@ -63,14 +68,36 @@ std::string write_blocks(std::size_t blocks, Crew& crew,
 
 }  // namespace
 
+void Stripe::Scan::begin(WindowPtr window, Crew& crew) {
+  slots.resize(window->instruments());
+  std::iota(slots.begin(), slots.end(), 0);
+  series.move_to(std::move(window), 1, crew);
+  series.keep_last_steps(0);
+  rounded.round(series, {}, RoundedSeries::grain_for(series), crew);
+}
+
+void Stripe::Scan::test_block(BlockId block, Words& linked) const {
+  const std::vector<Vertex> rows = list_rows(block, slots.size());
+  linked.assign(block.tiles(slots.size()) * kTile, 0);
+  for (const auto [column, bits] : link_rows(rounded, rows, std::span(slots).first(rows.back()))) {
+    linked[column] =
+        column < rows.front() ? bits : bits & UINT64_MAX << block.rows_before(column + 1);
+  }
+}
+
 wire::StripeUpdate Stripe::advance(WindowPtr window) {
   if (window_ && window->instruments() < window_->instruments()) *this = Stripe(id_, *crew_);
   const WindowPtr before = std::exchange(window_, std::move(window));
   const Vertex slots = window_->instruments();
   edges_.resize(count_blocks(id_, slots));
   std::optional<SignedLinks> signed_links;
-  if (window_->view().residual()) {
-    signed_links.emplace(*window_);
+  if (window_->view().residual()) signed_links.emplace(*window_);
+  if (!signed_links && window_->earlier() && kernel::is_short(window_->length())) {
+    (scan_ ? *scan_ : scan_.emplace()).begin(window_, *crew_);
+  } else {
+    scan_.reset();
+  }
+  if (signed_links || scan_) {
     recent_ = PairSketch(id_);
   } else {
     recent_.begin(window_, *crew_);
@@ -85,6 +112,7 @@ wire::StripeUpdate Stripe::advance(WindowPtr window) {
     thread_local Words scratch;
     Words& words = scratch;
     signed_links ? link_block(*signed_links, {id_, block}, slots, words)
+    : scan_      ? scan_->test_block({id_, block}, words)
                  : recent_.test_block(block, words);
     if (earlier_) keep_new(block, words);
     Words& edges = edges_[block];

@@ -9,6 +9,7 @@
 #include "comove/farm.pb.h"
 #include "graph/stripes.hpp"
 #include "measure/pair_sketch.hpp"
+#include "measure/rounded_series.hpp"
 #include "view/window.hpp"
 
 namespace comove {
@@ -37,6 +38,19 @@ class Stripe {
   const WindowPtr& window() const { return window_; }
 
  private:
+  /// In place of a sketch, for an emerging view's short window. Every step changes so much of that
+  /// that it is quicker to multiply all pairs afresh.
+  struct Scan {
+    void begin(WindowPtr window, Crew& crew);
+    /// As that of a PairSketch.
+    void test_block(BlockId block, std::vector<std::uint64_t>& linked) const;
+
+    SlotSeries series;
+    RoundedSeries rounded;
+    /// All, in rising order.
+    std::vector<Vertex> slots;
+  };
+
   void keep_new(std::uint32_t index, std::vector<std::uint64_t>& linked);
   wire::StripeUpdate describe(const Window* base, std::string flips) const;
 
@@ -44,6 +58,7 @@ class Stripe {
   Crew* crew_;
   WindowPtr window_;
   PairSketch recent_;
+  std::optional<Scan> scan_;
   /// For an emerging view.
   std::optional<PairSketch> earlier_;
   /// For each block, a word for each column.
