@@ -154,6 +154,33 @@ def test_a_cluster_has_the_windows_of_the_file_and_keeps_them(tmp_path: Path, ma
         assert f"c digest {whole[UNWOUND]['digest']}" in graph
 
 
+def test_an_exposure_has_the_longs_and_shorts_in_each_side(tmp_path: Path, market: Path) -> None:
+    random = np.random.default_rng(3)
+    books = pd.DataFrame(random.integers(-99, 100, (NAMES, 5)), SYMBOLS).add_prefix("b")
+    books["crowded"] = 50 * (books.index.isin(LONGS).astype(int) - books.index.isin(SHORTS))
+    with LocalCluster(tmp_path, *FLAGS) as cluster:
+        cluster.run("views", "list")
+        for name, book in books.items():
+            body = {"positions": {symbol: int(value) for symbol, value in book.items() if value}}
+            assert ask(cluster, "PUT", f"/v1/books/{name}", body)[0] == 201
+        cluster.run("feed", market)
+        result = history(cluster, "unwinds")[UNWOUND]
+        assert_is_the_unwind(result)
+        group = result["groups"][0]
+        answer = get(cluster, f"/v1/results/{UNWOUND}/groups/{group['id']}/exposure?view=unwinds")
+
+    def sides(held: pd.DataFrame) -> list[dict]:
+        planted = (held[held.index.isin({*side} & {*group["members"]})] for side in (SHORTS, LONGS))
+        return [{"long": it[it > 0].sum().sum(), "short": it[it < 0].sum().sum()} for it in planted]
+
+    assert {it["name"]: it["sides"] for it in answer["books"]} == {
+        name: sides(books[[name]]) for name in books}
+    assert answer["total"]["sides"] == sides(books)
+    assert all(amount for side in sides(books) for amount in side.values())
+    worst = answer["books"][0]
+    assert worst["name"] == "crowded" and worst["gain_per_sd"] < 0
+
+
 def check_detail(cluster: LocalCluster, result: dict, window: ResidualWindow) -> None:
     group = result["groups"][0]
     members = window.columns(group["members"])
@@ -244,6 +271,10 @@ def test_a_live_rule_is_interrupted_until_a_table_has_the_market(tmp_path: Path)
     ("\ufeffTicker,market\r\n" + "".join(f"{name} US,1\r\n" for name in SYMBOLS),
      "has 0 of the market's 100 symbols"),
     ("symbol,market\nA,1\nA,2\n", "A comes twice"),
+    ("symbol,market\n", "no rows"),
+    ("symbol,market\nA,1\nTotal,1\n", 'line 3: "Total" may be a sum'),
+    ("symbol;market\nA;1,250\n", 'line 2: market is "1,250"'),
+    ("symbol;market\nA;0,5\nB;1.250\n", 'line 3: market is "1.250"'),
     ("symbol,market\n" + "".join(f"{name},0\n" for name in SYMBOLS), "every exposure is 0"),
 ])
 def test_a_bad_model_is_refused(tmp_path: Path, market: Path, text: str, reason: str) -> None:
@@ -251,3 +282,19 @@ def test_a_bad_model_is_refused(tmp_path: Path, market: Path, text: str, reason:
     refused = comove("replay", market, "--residual", "--factors", tmp_path / "model.csv",
                      check=False)
     assert refused.returncode != 0 and reason in refused.stderr
+
+
+def test_a_model_is_read_as_spreadsheets_save_it(tmp_path: Path, market: Path) -> None:
+    def digests(text: str) -> list[str]:
+        (file := tmp_path / "model.csv").write_bytes(text.encode())
+        done = comove("replay", market, "--residual", "--factors", file, "--json")
+        return [line["digest"] for line in json_lines(done.stdout) if "digest" in line]
+
+    plain = "symbol,market,oil\n" + "".join(
+        f"{name},1.25,{(place % 7 - 3) / 4}\n" for place, name in enumerate(SYMBOLS))
+    wanted = digests(plain)
+    assert wanted
+    for saved in (plain.replace(",", ";").replace(".", ","), plain.replace(",", "\t"),
+                  plain.replace("\n", "\r"), plain.replace("-", "\u2212"),
+                  f"Risk model,,\n,,\n{plain},,\n", plain.replace("\n", ",\n")):
+        assert digests(saved) == wanted, saved[:60]
