@@ -294,7 +294,9 @@ def test_producers_find_gateways_that_a_restore_has_moved_back(cluster):
 
 
 @pytest.mark.parametrize("client", ["watch", "python"])
-def test_a_follower_with_a_position_is_told_which_results_are_void(cluster, client):
+@pytest.mark.parametrize("newest_is_the_same", [False, True])
+def test_a_follower_with_a_position_is_told_which_results_are_void(
+        cluster, client, newest_is_the_same):
     start = START_NS // 10**9
 
     def store_seconds(seconds, seed):
@@ -324,8 +326,13 @@ def test_a_follower_with_a_position_is_told_which_results_are_void(cluster, clie
     back_up(cluster, "backup")
     store_seconds(range(20, 30), 2)
     assert follow(20) == list(range(start + 11, start + 31))
+    if newest_is_the_same:  # Its window has none of the seconds that will differ.
+        store_seconds(range(30, 70), 4)
+        assert follow(40) == list(range(start + 31, start + 71))
     put_back(cluster, "backup", *GATEWAYS)
-    store_seconds(range(20, 35), 3)
+    store_seconds(range(20, 30), 3)
+    store_seconds(range(30, 70), 4)
+    store_seconds(range(70, 90), 5)
     notice, *again = follow(15)
-    assert start + 10 <= -notice <= start + 20
+    assert start + (0 if newest_is_the_same else 10) <= -notice <= start + 20
     assert again == list(range(1 - notice, 16 - notice))

@@ -1,7 +1,6 @@
 #include "cli/result_trail.hpp"
 
-#include <boost/crc.hpp>
-#include <boost/json/parse.hpp>
+#include <cmath>
 #include <ranges>
 #include <thread>
 
@@ -20,14 +19,9 @@ constexpr Duration kWait = 200ms;
 std::int64_t version_of(const json::value& mark) { return mark.at(0).as_int64(); }
 
 json::array mark_of(const json::object& result) {
-  boost::crc_32_type crc;
-  for (const json::value& each : result.at("groups").as_array()) {
-    const json::object& group = each.as_object();
-    const std::string text = fmt::format("{} {} {};", cell_of(group, "id"), cell_of(group, "since"),
-                                         cell_of(group, "members"));
-    crc.process_bytes(text.data(), text.size());
-  }
-  return {result.at("version"), cell_of(result, "digest").c_str(), std::int64_t{crc.checksum()}};
+  const json::value* stages = result.if_contains("stages_ms");
+  const double decided_ms = stages != nullptr ? stages->at("decided").to_number<double>() : 0;
+  return {result.at("version"), cell_of(result, "digest").c_str(), std::llround(decided_ms * 100)};
 }
 
 /// Nothing if no publisher can say. `waits` counts those for versions that history has yet to
@@ -60,7 +54,7 @@ ResultTrail::ResultTrail(json::array marks) : marks_(std::move(marks)) {
 }
 
 void ResultTrail::add(const screen::Message& result) {
-  marks_.emplace_back(mark_of(json::parse(screen::encode(result)).as_object()));
+  marks_.emplace_back(mark_of(screen::head_of(result)));
   const std::int64_t newest = count(result.to);
   for (std::size_t next = marks_.size() - 1; next >= 2; --next) {
     const std::int64_t version = version_of(marks_[next]);

@@ -10,7 +10,8 @@
 namespace comove::cli {
 
 /// Marks of some of the results that were passed on, by which to tell if a restore has voided any.
-/// They are ever fewer with age. Each is [version, digest, checksum of the groups].
+/// They are ever fewer with age. Each is [version, digest, when the log took it]. So a result that
+/// is made again has another mark, and one that stands vouches for all before it.
 class ResultTrail {
  public:
   struct Verdict {

@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import time
-import zlib
 from collections.abc import Generator, Iterator
 from pathlib import Path
 
@@ -25,7 +24,8 @@ MOST_LAG_S = 3
 """The publisher that is asked may be a little behind the one whose stream had a result."""
 
 Mark = tuple[int, str, int]
-"""A result's version, its digest, and a checksum of its groups."""
+"""A result's version, its digest, and when the log took it. So a result that is made again has
+another mark, and one that stands vouches for all before it."""
 
 
 def follow(
@@ -71,8 +71,7 @@ def _until_restored(
 
 
 def _mark_of(result: Result) -> Mark:
-    text = "".join(f"{it.id} {it.since} {','.join(it.members)};" for it in result.groups)
-    return result.version, result.digest or "", zlib.crc32(text.encode())
+    return result.version, result.digest or "", round(result.stages_ms.get("decided", 0) * 100)
 
 
 def _void_after(publishers: Publishers, view: str, marks: list[Mark]) -> int | None:
@@ -150,7 +149,7 @@ class _Position:
             self.views = {view: int(version) for view, version in saved["views"].items()}
             if saved["cluster"] != cluster_id:
                 raise Error(f"{path} is a position in another cluster, {saved['cluster']}")
-            self.marks = {view: [(int(version), digest, crc) for version, digest, crc in marks]
+            self.marks = {view: [(int(version), digest, at) for version, digest, at in marks]
                           for view, marks in saved["marks"].items()}
         except (ValueError, LookupError, TypeError, AttributeError):
             raise Error(f"{path} is no position that comove has saved") from None

@@ -70,6 +70,7 @@ class Groups:
     disputed: list[int] = field(default_factory=list)
     unmoved_steps: int = 0
     overdue_lines: list[str] = field(default_factory=list)
+    stages_ms: dict[str, float] = field(default_factory=dict, compare=False, repr=False)
     history: bool = False
     """`follow` got it from history, and not from the stream."""
     view_id: str = ""
