@@ -23,7 +23,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import load
@@ -70,6 +70,7 @@ def parse_options() -> argparse.Namespace:
 
 
 class Webhook(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
     posts: list[tuple[float, bytes]] = []
 
     def do_POST(self) -> None:
@@ -260,7 +261,7 @@ def measure(comove: Comove, options: argparse.Namespace, webhook: str, crash: in
 def main() -> None:
     options = parse_options()
     with contextlib.ExitStack() as stack:
-        hook = stack.enter_context(HTTPServer(("127.0.0.1", 0), Webhook))
+        hook = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Webhook))
         threading.Thread(target=hook.serve_forever, daemon=True).start()
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         comove = Comove(options.binary, folder / "data" / "cluster.toml")

@@ -142,8 +142,9 @@ class Office:
     def keep_samples(self) -> None:
         options, desks = self.options, self.desks
         versions = [options.start + second for second in options.sample_at]
-        alerts = [[it["version"] - options.start, it["kind"], round(it["ms"])]
-                  for it in Webhook.alerts()]
+        # An interruption's kind is followed by its reason.
+        alerts = [[it["version"] - options.start, f"{it['kind']} {it.get('reason', '')}".strip(),
+                   round(it["ms"])] for it in Webhook.alerts()]
         (options.out / "alerts.json").write_text(json.dumps(alerts))
         self.say("alerts", **{kind: summary([ms for _, own, ms in alerts if own == kind])
                               for kind in {kind for _, kind, _ in alerts}})

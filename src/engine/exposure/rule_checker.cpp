@@ -38,9 +38,12 @@ wire::Alert::Kind kind_of(const events::Event& event) {
   return event.kind == events::Event::Kind::kGrew ? wire::Alert::GREW : wire::Alert::BROKE_UP;
 }
 
-std::string joined(const wire::Group& group) {
+std::string joined(const wire::Group& group, std::size_t most) {
   std::string names;
-  for (const std::string_view name : wire::members_of(group)) names.append(name).push_back('\n');
+  for (const std::string_view name : wire::members_of(group)) {
+    if (most-- == 0) break;
+    names.append(name).push_back('\n');
+  }
   return names;
 }
 
@@ -170,7 +173,7 @@ wire::Alert RuleChecker::alert_on(const wire::Rule& rule, wire::Alert::Kind kind
        group.members() | std::views::take(events::GroupOutline::kSampleMembers)) {
     alert.add_sample(name);
   }
-  alert.set_members(joined(group));
+  alert.set_members(joined(group, most_members_));
   alert.set_market_neutral(result_->market_neutral());
   return alert;
 }
@@ -307,7 +310,7 @@ void RuleChecker::remember_members() {
     if (!group.has_trend()) continue;
     Listings& listings = listings_[group.id()];
     listings.last = version_;
-    std::string members = joined(group);
+    std::string members = joined(group, most_members_);
     if (!listings.members.empty() && listings.members.rbegin()->second == members) continue;
     listings.members[version_] = std::move(members);
     if (listings.members.size() > kListingsKept) listings.members.erase(listings.members.begin());

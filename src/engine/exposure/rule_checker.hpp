@@ -46,6 +46,9 @@ struct CheckedBook {
 /// market, the book and the rule's state, so another checker can go on from any of those states.
 class RuleChecker {
  public:
+  /// An alert names at most so many of its group's members.
+  explicit RuleChecker(std::size_t most_members = SIZE_MAX) : most_members_(most_members) {}
+
   /// As GroupRisks::move_to(). The events are borrowed too.
   void move_to(const wire::Result& result, std::span<const events::Event> events,
                HistoryPtr history);
@@ -82,6 +85,7 @@ class RuleChecker {
                       wire::RuleState& state);
   void remember_members();
 
+  std::size_t most_members_;
   const wire::Result* result_ = nullptr;
   Version version_;
   std::span<const events::Event> events_;

@@ -30,16 +30,6 @@ std::uint64_t dropped_of(const AlertLog::Alerts& own, const wire::Alerting& aler
   return std::min(alerting.dropped_through(), std::max(surplus, too_old(alerting.last_id())));
 }
 
-void add_to(wire::AlertPage& page, wire::Alert alert) {
-  if (!alert.members().empty()) {
-    const auto place = std::ranges::find(page.members(), alert.members()) - page.members().begin();
-    if (place == page.members_size()) page.add_members(std::move(*alert.mutable_members()));
-    alert.set_members_at(static_cast<std::uint32_t>(place) + 1);
-    alert.clear_members();
-  }
-  *page.add_alerts() = std::move(alert);
-}
-
 /// Writes the alerts behind those of `open`. `mark` ends the pages' keys.
 void write_pages(wire::AlertPage open, std::vector<wire::Alert> alerts, const std::string& mark,
                  wire::CatalogChange& change) {
@@ -57,6 +47,23 @@ void write_pages(wire::AlertPage open, std::vector<wire::Alert> alerts, const st
 }
 
 }  // namespace
+
+void add_to(wire::AlertPage& page, wire::Alert alert) {
+  if (!alert.members().empty()) {
+    const auto place = std::ranges::find(page.members(), alert.members()) - page.members().begin();
+    if (place == page.members_size()) page.add_members(std::move(*alert.mutable_members()));
+    alert.set_members_at(static_cast<std::uint32_t>(place) + 1);
+    alert.clear_members();
+  }
+  *page.add_alerts() = std::move(alert);
+}
+
+wire::Alert with_members(wire::Alert alert, const wire::AlertPage& page) {
+  if (alert.members_at() == 0) return alert;
+  alert.set_members(page.members().at(static_cast<int>(alert.members_at()) - 1));
+  alert.clear_members_at();
+  return alert;
+}
 
 void AlertLog::Page::fill(const std::string& bytes) {
   by_owner.clear();
@@ -143,13 +150,10 @@ std::optional<AlertLog::Alerts> AlertLog::of_owner(const std::string& owner,
 }
 
 wire::Alert AlertLog::whole(const wire::Alert& alert) const {
-  wire::Alert copy = alert;
-  if (alert.members_at() == 0) return copy;
+  if (alert.members_at() == 0) return alert;
   // This sorts behind the key of a page that starts with the alert, whatever its mark.
   const Page& page = std::prev(pages_.upper_bound(key_of(alert.id()) + '~'))->second;
-  copy.set_members(page.content.value().members().at(static_cast<int>(alert.members_at()) - 1));
-  copy.clear_members_at();
-  return copy;
+  return with_members(alert, page.content.value());
 }
 
 std::vector<wire::Alert> AlertLog::whole(const Alerts& alerts, std::size_t most_bytes) const {

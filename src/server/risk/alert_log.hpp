@@ -21,6 +21,10 @@ namespace comove::risk {
 
 inline const std::string kAlertPrefix = prefix_of(KeyKind::kAlerts);
 
+/// A page has each group's members once.
+void add_to(wire::AlertPage& page, wire::Alert alert);
+wire::Alert with_members(wire::Alert alert, const wire::AlertPage& page);
+
 /// A publisher's copy of the recorded alerts. They are entries of the catalog, a page at a time.
 /// The newest kMostPages are whole. Of older ones, what is still needed is packed into pages of its
 /// own. That includes each owner's newest, so that nobody's flood empties another's inbox.

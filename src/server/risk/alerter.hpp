@@ -19,9 +19,9 @@ namespace comove::risk {
 inline const std::string kAlertingKey = prefix_of(KeyKind::kAlerting);
 inline const std::string kShardPrefix = prefix_of(KeyKind::kRuleShard);
 
-/// Checks the rules of the shards whose leases its publisher holds, and records their alerts. The
-/// holder of shard 0 also sends all alerts. It takes over the shards that fall to it: at once if
-/// their holders are gone, and otherwise when it has what they need.
+/// Checks the rules of the shards whose leases its publisher holds, and logs what it finds. The
+/// holder of shard 0 gives all alerts their ids, and sends them. It takes over the shards that fall
+/// to it: at once if their holders are gone, and otherwise when it has what they need.
 ///
 /// Each change is on the condition that its shards' leases are as our last change left them. So of
 /// two that think they hold one, only one records. After any doubt it starts again from what is
@@ -81,6 +81,8 @@ class Alerter {
   bool may_claim(std::size_t shard) const;
   void record(UnixNanos now);
   void add_outcomes(Shard& shard, Draft& draft);
+  /// Records the draft's alerts and those of other publishers, or else leaves them to the sender.
+  void add_alerts(Draft& draft, bool is_due, UnixNanos now);
   void conclude(const wire::CatalogOutcome& outcome);
   void find_orphans();
   void trim_results();

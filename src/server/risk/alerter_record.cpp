@@ -3,47 +3,61 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
-#include <tuple>
 #include <utility>
 
 #include "risk/alerter.hpp"
+#include "risk/findings.hpp"
 
 namespace comove::risk {
 namespace {
 
 constexpr std::size_t kMostBytesAtOnce = 256 << 10;
+constexpr std::size_t kMostCollectedBytes = 512 << 10;
+/// While so many wait for their ids, further outcomes wait in their publishers.
+constexpr std::size_t kMostFoundBytes = 4 << 20;
 constexpr std::size_t kMostOrphansAtOnce = 1024;
 
 }  // namespace
 
 struct Alerter::Draft {
-  void add(wire::Alert alert) {
-    // A page has each group's members once.
-    if (alerts.size() % AlertLog::kPageAlerts == 0) groups.clear();
-    const bool is_new = groups.insert(std::hash<std::string>{}(alert.members())).second;
-    bytes += alert.ByteSizeLong() - (is_new ? 0 : alert.members().size());
-    alerts.push_back(std::move(alert));
-  }
-
   wire::CatalogChange change;
   std::map<std::string, const wire::RuleState*> states;
-  std::vector<wire::Alert> alerts;
-  std::set<std::size_t> groups;
-  std::size_t bytes = 0;
+  Findings findings;
+  std::size_t state_bytes = 0;
+  /// It takes no more outcomes once it has so many bytes.
+  std::size_t most_bytes = 0;
 };
 
 void Alerter::add_outcomes(Shard& shard, Draft& draft) {
   for (const Evaluation::Outcome& outcome : shard.evaluation->outcomes()) {
-    if (draft.bytes >= kMostBytesAtOnce) return;
+    if (draft.state_bytes + draft.findings.bytes() >= draft.most_bytes) return;
     shard.committing = shard.committing.value_or(0) + 1;
     for (wire::Alert alert : outcome.alerts) {
       alert.set_rule(std::string{rule_in(outcome.rule)});
-      draft.add(std::move(alert));
+      draft.findings.add(std::move(alert));
     }
     if (!outcome.state) continue;
-    draft.bytes += 2 * outcome.rule.size() + outcome.state->ByteSizeLong();
+    draft.state_bytes += 2 * outcome.rule.size() + outcome.state->ByteSizeLong();
     draft.states[outcome.rule] = &*outcome.state;
+  }
+}
+
+void Alerter::add_alerts(Draft& draft, bool is_due, UnixNanos now) {
+  const Catalog& catalog = sources_.catalog;
+  Findings all;
+  const bool is_whole = is_sender() && all.collect(catalog, kMostCollectedBytes, draft.change);
+  // Ours must not pass those that were found before.
+  if (!is_whole) draft.findings.leave(fmt::format("{:016x}", env_.entropy()), draft.change);
+  for (wire::Alert& alert : draft.findings.take()) all.add(std::move(alert));
+  const bool has_alerts = !all.empty();
+  if (!is_sender() || (!is_due && !has_alerts)) return;
+  const wire::CatalogEntry* entry = catalog.find(kAlertingKey);
+  auto head = value_in<wire::Alerting>(entry);
+  sender_.report(catalog, head);
+  if (recorder_.record(all.take(), now, is_whole, head, draft.change) || has_alerts ||
+      head.SerializeAsString() != (entry != nullptr ? entry->value() : "")) {
+    catalog.require_unchanged(draft.change, kAlertingKey);
+    add_write(draft.change, kAlertingKey, &head);
   }
 }
 
@@ -51,7 +65,7 @@ void Alerter::record(UnixNanos now) {
   const Catalog& catalog = sources_.catalog;
   const bool is_due = env_.now() >= progress_at_ + (is_paused_ ? 2 : 1) * kProgressPeriod;
   if (is_due) progress_at_ = env_.now();
-  Draft draft;
+  Draft draft{.most_bytes = found_bytes(catalog) < kMostFoundBytes ? kMostBytesAtOnce : 0};
   wire::CatalogChange& change = draft.change;
   for (std::size_t left = kMostOrphansAtOnce; !orphans_.empty() && left > 0; --left) {
     const std::string id = std::move(orphans_.back());
@@ -93,17 +107,7 @@ void Alerter::record(UnixNanos now) {
     catalog.require_unchanged(change, key);
     add_write(change, kRuleStatePrefix + id, state);
   }
-  const bool tends = is_sender() && (is_due || !draft.alerts.empty());
-  if (tends || !draft.alerts.empty()) {
-    const wire::CatalogEntry* entry = catalog.find(kAlertingKey);
-    auto head = value_in<wire::Alerting>(entry);
-    if (tends) sender_.report(catalog, head);
-    if (recorder_.record(std::move(draft.alerts), now, tends, head, change) ||
-        head.SerializeAsString() != (entry != nullptr ? entry->value() : "")) {
-      catalog.require_unchanged(change, kAlertingKey);
-      add_write(change, kAlertingKey, &head);
-    }
-  }
+  add_alerts(draft, is_due, now);
   if (change.writes().empty()) return;
   committing_ = catalog_.change(std::move(change), std::bind_front(&Alerter::conclude, this));
 }

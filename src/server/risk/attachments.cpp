@@ -62,6 +62,7 @@ void Attachments::start(std::list<Batch>::iterator batch) {
     batches_.erase(batch);
     wire::CatalogChange none;
     if (!error) hand_over(over, UINT64_MAX, none);
+    failures_ += error ? 1 : 0;
     // A change that cannot be read must not take the later ones with it each time.
     for (std::size_t at = over.taken; at < over.places.size(); ++at) {
       const Place& place = over.places[at];

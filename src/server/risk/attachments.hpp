@@ -27,6 +27,9 @@ class Attachments {
   /// last that was asked for goes first. If no gateway answers, `take` is not called: ask again.
   void read(std::uint64_t revision, const std::string& key, Take take);
 
+  /// How many queries have got no whole answer.
+  std::uint64_t failures() const { return failures_; }
+
  private:
   using Place = std::pair<std::uint64_t, std::string>;
   struct Reading {
@@ -51,6 +54,7 @@ class Attachments {
   std::map<Place, Reading> readings_;
   std::list<Place> waiting_;
   std::list<Batch> batches_;
+  std::uint64_t failures_ = 0;
   Handle starting_;
 };
 

@@ -19,6 +19,8 @@
 namespace comove::risk {
 
 inline const std::string kTradesPrefix = prefix_of(KeyKind::kTrades);
+/// Written as any book is dropped or shared otherwise, so that a batch needs no condition on each.
+inline const std::string kBookAccessKey = prefix_of(KeyKind::kFence) + "book-access";
 
 /// Other names for instruments.
 class Aliases {

@@ -110,6 +110,9 @@ class Books {
   Changes changes(const HeadPtr& head, Version from, Version to,
                   const users::Caller* who = nullptr);
 
+  /// While this stays the same, what is coming only waits for its turn or its answer.
+  std::uint64_t failed_reads() const { return attachments_.failures(); }
+
   /// Saves reading the attachment of a revision that we are about to make.
   void expect(const RevisionPtr& revision);
 

@@ -12,6 +12,8 @@ constexpr Duration kNewestKeepTime = 5min;
 constexpr Duration kBuiltKeepTime = 2s;
 constexpr std::size_t kMostBuilt = 4;
 
+constexpr auto kIsHeld = [](const auto& kept) { return kept.value.use_count() > 1; };
+
 /// Those that count at that version.
 Trades counting_at(Trades trades, Version version) {
   return {trades.begin(), std::ranges::lower_bound(trades, count(version), {}, &Trade::sealed)};
@@ -218,8 +220,9 @@ void Books::keep(Book& book, RevisionPtr revision) {
   auto& built = book.built;
   if (built.empty()) loaded_.emplace(revision->head->id());
   if (built.size() >= kMostBuilt) {
-    built.erase(
-        std::ranges::min_element(built.begin(), built.end() - 1, {}, &Kept<RevisionPtr>::used_at));
+    built.erase(std::ranges::min_element(built.begin(), built.end() - 1, {}, [](const auto& it) {
+      return std::pair{kIsHeld(it), it.used_at};
+    }));
   }
   const auto place = std::ranges::upper_bound(
       built, revision->head->revision, {}, [](const auto& it) { return it.value->head->revision; });
@@ -245,7 +248,9 @@ void Books::tidy_up() {
     const auto is_unused = [&](const auto& kept) {
       return now - kept.used_at > (&kept == &built.back() ? kNewestKeepTime : kBuiltKeepTime);
     };
-    built.erase(std::remove_if(built.begin(), built.end(), is_unused), built.end());
+    // A rule that has fallen behind goes on from the one that it holds.
+    const auto held = std::ranges::find_if(built, kIsHeld);
+    built.erase(std::remove_if(built.begin(), held, is_unused), held);
     return built.empty();
   });
   const auto is_unused = [&](const auto& each) {

@@ -92,10 +92,11 @@ bool Evaluation::lacks_history(const Rules::OfView& rules, Version version) cons
 /// Having fallen behind is no reason to call a book unreadable, but one that was so the last time
 /// must not hold the others up again.
 bool Evaluation::may_wait_late(const Subject& subject, Version version) {
-  auto& [own, since] = subject.view.waiting;
-  if (subject.memory.state.interrupted_from() != 0 || subject.memory.has_told) return false;
-  if (std::exchange(own, version) != version) since = env_.now();
-  return env_.now() < since + kPatience;
+  auto& [own, since, failures] = subject.view.waiting;
+  if (subject.memory.book && !*subject.memory.book) return false;
+  const std::uint64_t failed = sources_.books.failed_reads();
+  if (own != version) subject.view.waiting = {version, env_.now(), failed};
+  return env_.now() < since + (failed == failures ? kPatienceWithReads : kPatience);
 }
 
 /// Those of the later rules are asked for too, so that all are read together.
@@ -159,6 +160,7 @@ Evaluation::Progress Evaluation::check_all(View& view, const Rules::OfView& rule
         ask_for_books(view, rules, version);
         return Progress::kWaiting;
       }
+      if (obstacle == kBookComing) subject.memory.book = nullptr;
       if (obstacle == kBookUnreadable) {
         stop(subject, obstacle);
       } else if (!obstacle.empty()) {
@@ -238,6 +240,7 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
     }
     found = past_of(view, terms, rights.book, rights.reader, version);
     if (found.is_coming || found.is_lost) return found.is_lost ? kBookUnreadable : kBookComing;
+    memory.book = revision;
     book = {{revision, &revision->positions},
             rights.book->counts_after(rights.reader),
             found.past.get()};
@@ -258,6 +261,7 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
       ++memory.steady_results >= kSteadyResults) {
     alerts.push_back(alert_of(terms, wire::Alert::RESUMED, version));
     alerts.back().set_since(state.interrupted_from());
+    alerts.back().set_reason(state.reason());
     state.clear_interrupted_from();
     state.clear_reason();
   }

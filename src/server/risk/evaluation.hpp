@@ -24,10 +24,14 @@ class Evaluation {
   static constexpr Duration kStaleMargin = 3s;
   /// How long a result waits for a book or the returns, before the rules that need them miss it.
   static constexpr Duration kPatience = 2s;
+  /// The same for a book, while no read fails. A new holder of a shard has hundreds to read.
+  static constexpr Duration kPatienceWithReads = 20s;
   /// A version that is sealed this long after its close is history.
   static constexpr Duration kBackfillAge = 30min;
   /// An interrupted rule has resumed after this many results in a row.
   static constexpr int kSteadyResults = 5;
+  /// A crash fires thousands of rules on a group of thousands, and each alert goes out by itself.
+  static constexpr std::size_t kMostMembers = 500;
 
   /// They outlive it.
   struct Sources {
@@ -81,11 +85,14 @@ class Evaluation {
     int steady_results = 0;
     /// Of a part: whether its owner has been told that it missed a version, since it last had one.
     bool has_told = false;
+    /// Its book as it was last checked, which Books then keeps. Null once that has not come in
+    /// time.
+    std::optional<RevisionPtr> book;
   };
   struct View {
     Version last;
     Instant moved_at;
-    RuleChecker checker;
+    RuleChecker checker{kMostMembers};
     std::map<std::string, Memory> memories;
     /// When its rules were last told of a silence.
     Instant noticed_at;
@@ -97,8 +104,9 @@ class Evaluation {
     /// The rule to go on from, if it has paused in that result.
     std::string next_rule;
     Instant asked_at = Instant::min();
-    /// The last version that it has waited with for a book although it was late, and since when.
-    std::pair<Version, Instant> waiting;
+    /// The last version that it has waited with for a book although it was late, since when, and
+    /// how many reads had failed by then.
+    std::tuple<Version, Instant, std::uint64_t> waiting;
   };
   enum class Progress : std::uint8_t { kDone, kPaused, kWaiting };
   /// One rule as it is checked.

@@ -124,17 +124,12 @@ std::int64_t Outages::missed_from(const std::string& rule) const {
 }
 
 void Outages::fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft) const {
-  // By rule, whether its last interruption among these is of an outage.
-  std::map<std::string, bool> latest;
   std::vector<wire::Alert> others;
   for (wire::Alert& alert : alerts) {
-    const bool interrupts = alert.kind() == wire::Alert::INTERRUPTED;
-    if (interrupts) latest[alert.rule()] = is_of_outage(alert.reason());
-    if (interrupts && latest[alert.rule()]) {
+    const bool is_folded = is_of_outage(alert.reason());
+    if (is_folded && alert.kind() == wire::Alert::INTERRUPTED) {
       note_interruption(alert, now, entry_of(alert.owner(), draft));
-    } else if (alert.kind() == wire::Alert::RESUMED &&
-               (latest.contains(alert.rule()) ? latest[alert.rule()]
-                                              : missed_from(alert.rule()) != 0)) {
+    } else if (is_folded) {
       note_resumption(alert, entry_of(alert.owner(), draft));
     } else {
       others.push_back(std::move(alert));
@@ -173,7 +168,7 @@ Outages::Verdict Outages::judge(wire::Outage& outage) {
   return Verdict::kClosed;
 }
 
-void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft) {
+void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_whole, Draft& draft) {
   find_witnesses();
   std::map<std::string, wire::Outage> all;
   for (const auto& [key, entry] : catalog_.starting_with(kOutagePrefix)) {
@@ -182,8 +177,8 @@ void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& dra
   for (const auto& [owner, outage] : draft) all[owner] = outage.value();
   std::vector<wire::Alert> notices;
   for (auto& [owner, outage] : all) {
-    // The catalog lacks the states of the rules that have just been folded.
-    const bool is_settled = !draft.contains(owner);
+    // Otherwise the rules' states in the catalog may be behind the outage's entry, or ahead of it.
+    const bool is_settled = is_whole && !draft.contains(owner);
     const auto witness = witnesses_.find(owner);
     const std::int64_t latest = witness != witnesses_.end() ? witness->second.from : 0;
     if (outage.opens() != 0 && is_settled && latest < outage.untold()) {

@@ -25,8 +25,8 @@ inline bool is_an_end(const wire::Alert& alert) {
 bool still_holds(const wire::Alert& alert, const Catalog& catalog);
 
 /// Makes one notice for each owner of the interruptions that will pass by themselves, such as those
-/// of a feed that stops, and none of a market's usual close. Any publisher may fold them into the
-/// catalog's entries. One reviews those, and tells the owners.
+/// of a feed that stops, and none of a market's usual close. It folds them into the catalog's
+/// entries, reviews those, and tells the owners.
 class Outages {
  public:
   /// Rules that are interrupted this soon after a notice are part of its outage.
@@ -40,13 +40,13 @@ class Outages {
           const LiveMarket& market)
       : catalog_(catalog), market_(market), closes_(env, cluster, name) {}
 
-  /// Takes such interruptions, and their ends, out of the alerts. The catalog does not yet have the
-  /// states of the rules that go with them.
+  /// Takes such interruptions, and their ends, out of the alerts.
   void fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft) const;
 
   /// Adds the notices that are due, and the ends of those that are over. It leaves the draft's
-  /// owners for the next time, unless they are only to be told.
-  void review(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft);
+  /// owners for the next time, unless they are only to be told. So it does with all, unless all
+  /// that has been found `is_whole` in the entries and the draft.
+  void review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_whole, Draft& draft);
 
  private:
   /// Of an owner's rules in an outage, the one that was interrupted last.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "risk/findings.hpp"
 #include "risk/sender.hpp"
 
 namespace comove::risk {
@@ -13,12 +14,12 @@ constexpr Duration kCountPeriod = 1s;
 
 }  // namespace
 
-bool Recorder::record(std::vector<wire::Alert> alerts, UnixNanos now, bool tends,
+bool Recorder::record(std::vector<wire::Alert> alerts, UnixNanos now, bool is_whole,
                       wire::Alerting& head, wire::CatalogChange& change) {
   const int writes = change.writes_size();
   Outages::Draft outages;
   outages_.fold(alerts, now, outages);
-  if (tends) outages_.review(alerts, now, outages);
+  outages_.review(alerts, now, is_whole, outages);
   for (const auto& [owner, outage] : outages) {
     add_write(change, kOutagePrefix + owner, outage ? &*outage : nullptr);
   }
@@ -29,17 +30,19 @@ bool Recorder::record(std::vector<wire::Alert> alerts, UnixNanos now, bool tends
     alert.set_id(head.last_id());
   }
   log_.append(std::move(alerts), change);
-  if (tends) {
-    const bool is_outdated = recorded_id > counted_id_ && now >= counted_at_ + kCountPeriod;
-    // A log that has lost its end has fewer alerts than were counted.
-    if (!is_owners_newest_ || is_outdated || recorded_id < counted_id_) {
-      is_owners_newest_ = log_.owners_newest(recorded_id);
-      counted_at_ = now;
-      counted_id_ = recorded_id;
-    }
-    make_room(head, change);
+  const bool is_outdated = recorded_id > counted_id_ && now >= counted_at_ + kCountPeriod;
+  // A log that has lost its end has fewer alerts than were counted.
+  if (!is_owners_newest_ || is_outdated || recorded_id < counted_id_) {
+    is_owners_newest_ = log_.owners_newest(recorded_id);
+    counted_at_ = now;
+    counted_id_ = recorded_id;
   }
+  make_room(head, change);
   return change.writes_size() > writes;
+}
+
+bool Recorder::has_duties() const {
+  return !catalog_.starting_with(kOutagePrefix).empty() || found_bytes(catalog_) > 0;
 }
 
 void Recorder::make_room(wire::Alerting& head, wire::CatalogChange& change) {

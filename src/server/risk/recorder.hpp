@@ -14,7 +14,7 @@ namespace comove::risk {
 ///
 /// `head` is the entry "alerting" as the catalog has it. If a call returns true, the change must
 /// write it, on the condition that it is still as it was. So ids rise and an outage is told once,
-/// however many publishers record. If the change is not made, nothing needs to be undone here.
+/// even if two think that they record. If the change is not made, nothing needs to be undone here.
 class Recorder {
  public:
   /// The references outlive this.
@@ -22,13 +22,13 @@ class Recorder {
            const LiveMarket& market, AlertLog& log)
       : catalog_(catalog), log_(log), outages_(env, cluster, name, catalog, market) {}
 
-  /// Gives the alerts their ids, and adds them to the change. One publisher `tends` the log, at
-  /// least once a second while has_duties() or there are rules: it tells of outages, and drops old
-  /// alerts.
-  bool record(std::vector<wire::Alert> alerts, UnixNanos now, bool tends, wire::Alerting& head,
+  /// Gives the alerts their ids, adds them to the change, tells of outages, and drops old alerts.
+  /// Call it at least once a second while has_duties() or there are rules. `is_whole` says that no
+  /// further alert has been found.
+  bool record(std::vector<wire::Alert> alerts, UnixNanos now, bool is_whole, wire::Alerting& head,
               wire::CatalogChange& change);
 
-  bool has_duties() const { return !catalog_.starting_with(kOutagePrefix).empty(); }
+  bool has_duties() const;
 
  private:
   void make_room(wire::Alerting& head, wire::CatalogChange& change);

@@ -118,9 +118,11 @@ void Sender::send_to(Route& route, const wire::CatalogEntry& entry, const Catalo
   } else if (is_alertmanager) {
     page(route, destination, *alerts, std::move(repeats), now);
   } else {
-    const std::vector<wire::Alert> batch = log_.whole(*alerts, kMostBytesInOnePost);
-    post(route, webhook_post(destination, batch, cluster_, now), batch.size(),
-         [&route, last = batch.back().id()] { route.through = last; });
+    const auto batch =
+        std::make_shared<const std::vector<wire::Alert>>(log_.whole(*alerts, kMostBytesInOnePost));
+    post(
+        route, [=, this] { return webhook_post(destination, *batch, cluster_, now); },
+        batch->size(), [&route, last = batch->back().id()] { route.through = last; });
   }
 }
 
@@ -159,10 +161,13 @@ void Sender::page(Route& route, const wire::Destination& destination,
     route.firing->pass(repeats, now);
   };
   if (notices.empty()) return on_taken();
-  post(route, alertmanager_post(destination, notices, cluster_), route.batch, on_taken);
+  post(
+      route, [made = alertmanager_post(destination, notices, cluster_)] { return made; },
+      route.batch, on_taken);
 }
 
-void Sender::post(Route& route, Post post, std::size_t size, std::function<void()> on_taken) {
+void Sender::post(Route& route, std::function<Post()> make, std::size_t size,
+                  std::function<void()> on_taken) {
   if (!route.lane) route.lane = env_.make_lane("delivery");
   route.is_busy = true;
   const auto reply = std::make_shared<Reply>();
@@ -186,7 +191,7 @@ void Sender::post(Route& route, Post post, std::size_t size, std::function<void(
     on_sent_();
   };
   route.lane->post(
-      [this, reply, post = std::move(post)] { *reply = transport_(post, stop_.get_token()); },
+      [this, reply, make = std::move(make)] { *reply = transport_(make(), stop_.get_token()); },
       done);
 }
 

@@ -88,8 +88,10 @@ class Sender {
                                UnixNanos now);
   void page(Route& route, const wire::Destination& destination, const AlertLog::Alerts& alerts,
             Firing::Round repeats, UnixNanos now);
-  /// `size` is how many alerts it has. `on_taken` is called if it is taken.
-  void post(Route& route, Post post, std::size_t size, std::function<void()> on_taken);
+  /// `make` is called on the lane. `size` is how many alerts the post has, and `on_taken` is called
+  /// if it is taken.
+  void post(Route& route, std::function<Post()> make, std::size_t size,
+            std::function<void()> on_taken);
 
   Env& env_;
   std::string cluster_;

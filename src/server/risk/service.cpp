@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "risk/findings.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
 
@@ -82,7 +83,9 @@ void Service::take(const std::vector<std::string>& keys) {
       parts().rules.take(key, entry, aliases_);
       parts_->alerter.take_rule(key.substr(kRulePrefix.size()));
     }
-    if (key == kAlertingKey && parts_ && parts_->alerter.is_sender()) parts_->alerter.wake();
+    if (key.starts_with(kFoundPrefix) && entry != nullptr) parts();
+    const bool is_senders = key == kAlertingKey || key.starts_with(kFoundPrefix);
+    if (is_senders && parts_ && parts_->alerter.is_sender()) parts_->alerter.wake();
   }
 }
 

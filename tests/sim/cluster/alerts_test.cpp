@@ -1,4 +1,5 @@
 // Books and rules, from a trader's changes to the destinations that take the alerts.
+#include "risk/findings.hpp"
 #include "sim/cluster/risk_firm.hpp"
 
 namespace comove::sim {
@@ -58,6 +59,84 @@ TEST(Alerts, TellEachOwnerOnceOfAStaleViewAndNameADeadDestination) {
   firm.world.run_for(10s);
   EXPECT_THAT(firm.audit(), IsEmpty());
   EXPECT_EQ(firm.count_of(wire::Alert::RESUMED), 60);
+}
+
+TEST(Alerts, OfSeveralPublishersAreNumberedByOneSoThatNoneConflict) {
+  RiskFirm firm(1);
+  firm.world.run_for(8s);
+  std::set<std::string> finders;
+  std::set<std::string> recorders;
+  firm.world.network().inspector = [&](auto& from, auto&, wire::Message& message) {
+    wire::CatalogMessage inner;
+    if (!from.starts_with("risk") || !inner.ParseFromString(message.catalog())) return true;
+    for (const wire::CatalogEntry& entry : inner.change().writes()) {
+      if (entry.key() == risk::kAlertingKey) recorders.emplace(from);
+      if (entry.key().starts_with(risk::kFoundPrefix) && !entry.removed()) finders.emplace(from);
+    }
+    return true;
+  };
+  firm.world.run_for(40s);
+  firm.world.network().inspector = nullptr;
+  EXPECT_THAT(recorders, testing::ElementsAre(firm.holder().host()));
+  EXPECT_THAT(finders, Not(IsEmpty()));
+  EXPECT_THAT(firm.audit(), IsEmpty());
+  EXPECT_EQ(risk::found_bytes(firm.catalog()), 0);
+}
+
+/// Leaves so many entries of 1,000 alerts, whose versions count up from 1, while no service runs.
+void leave_found(RiskFirm& firm, int entries) {
+  firm.stop_services();
+  wire::Alert alert;
+  alert.set_owner("finder");
+  alert.set_rule("crash");
+  for (; entries > 0; --entries) {
+    risk::Findings findings;
+    for (int left = 1000; left > 0; --left) {
+      alert.set_version(alert.version() + 1);
+      alert.set_members(std::string(1000, 'A') + std::to_string(alert.version() / 5));
+      findings.add(alert);
+    }
+    wire::CatalogChange change;
+    findings.leave(std::to_string(entries), change);
+    firm.make(change);
+  }
+}
+
+std::vector<wire::Alert> recorded_for_finder(RiskFirm& firm) {
+  EXPECT_THAT(firm.audit(), IsEmpty());
+  std::erase_if(firm.seen.recorded, [](const auto& alert) { return alert.owner() != "finder"; });
+  return firm.seen.recorded;
+}
+
+TEST(Alerts, ThatWereFoundInAFloodAreRecordedOnceAndInOrderThoughTheirSenderDies) {
+  RiskFirm firm(1);
+  firm.world.run_for(3s);
+  leave_found(firm, 20);
+  const std::size_t all = risk::found_bytes(firm.catalog());
+  firm.restart_services();
+  ASSERT_TRUE(firm.world.run_until([&] { return risk::found_bytes(firm.catalog()) < all; }, 10s));
+  ASSERT_GT(risk::found_bytes(firm.catalog()), all / 2);
+  firm.holder().kill();
+  const std::vector<wire::Alert> alerts = recorded_for_finder(firm);
+  ASSERT_EQ(alerts.size(), 20'000);
+  for (std::int64_t version = 0; const wire::Alert& alert : alerts) {
+    ASSERT_EQ(alert.version(), ++version);
+    ASSERT_EQ(alert.members(), std::string(1000, 'A') + std::to_string(version / 5));
+  }
+}
+
+TEST(Alerts, ThatALostLogMayHaveSentAreToldAsAnInterruption) {
+  RiskFirm firm(1);
+  firm.world.run_for(3s);
+  leave_found(firm, 1);
+  const wire::Alerting nothing;
+  firm.write(std::string{Catalog::kRestoredKey}, &nothing);
+  firm.restart_services();
+  const std::vector<wire::Alert> alerts = recorded_for_finder(firm);
+  ASSERT_EQ(alerts.size(), 2);
+  EXPECT_EQ(alerts[0].reason(), "restored");
+  EXPECT_EQ(alerts[0].version(), 1);
+  EXPECT_EQ(alerts[1].kind(), wire::Alert::ENDED);
 }
 
 wire::Alert to_dead(const std::string& rule) {
@@ -229,6 +308,10 @@ TEST(AlertSabotage, ASuccessorThatForgetsWhatHasFiredIsCaught) {
 
 TEST(AlertSabotage, ARuleThatFiresWithNoAlertRecordedIsCaught) {
   EXPECT_THAT(run_without(risk::kAlertPrefix), Contains(HasSubstr("lost")));
+}
+
+TEST(AlertSabotage, AlertsThatAreNotLeftForTheSenderAreCaught) {
+  EXPECT_THAT(run_without(risk::kFoundPrefix), Contains(HasSubstr("lost")));
 }
 
 TEST(AlertSabotage, ADeliveryThatIsNotedBeforeItIsMadeIsCaught) {

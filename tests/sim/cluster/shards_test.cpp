@@ -1,4 +1,5 @@
 // How publishers share the rules out, and rules that cover each book.
+#include "risk/findings.hpp"
 #include "sim/cluster/risk_firm.hpp"
 
 namespace comove::sim {
@@ -31,6 +32,10 @@ TEST(Shares, AreEvenAndMoveLittleAsAPublisherComes) {
     EXPECT_GE(kept, size > 1 ? risk::kShards / 2 : 0) << size;
     before = shares;
   }
+}
+
+bool is_lease(const std::string& key) {
+  return key.starts_with(risk::kShardPrefix) && !key.starts_with(risk::kFoundPrefix);
 }
 
 /// How many shards each holder has.
@@ -68,7 +73,7 @@ TEST(Shards, StayWithTheirHoldersThroughAnOutageOfTheLog) {
     wire::CatalogMessage inner;
     inner.ParseFromString(message.catalog());
     for (const wire::CatalogEntry& entry : inner.change().writes()) {
-      if (!entry.key().starts_with(risk::kShardPrefix)) continue;
+      if (!is_lease(entry.key())) continue;
       const std::size_t shard = std::stoul(entry.key().substr(risk::kShardPrefix.size()));
       moves += risk::value_in<wire::RuleShard>(&entry).holder() != firm.holder_of(shard) ? 1 : 0;
     }
@@ -104,7 +109,7 @@ std::vector<std::string> run_with_a_deposed_holder(const RiskFirm::Spoiler& spoi
       auto& entries = *update.mutable_entries();
       const auto is_others_lease = [&](const wire::CatalogEntry& entry) {
         const std::string holder = risk::value_in<wire::RuleShard>(&entry).holder();
-        return to == deposed && entry.key().starts_with(risk::kShardPrefix) &&
+        return to == deposed && is_lease(entry.key()) &&
                kHosts.at(firm.cluster.rank(firm.cluster.node(holder))) != deposed;
       };
       entries.erase(std::remove_if(entries.begin(), entries.end(), is_others_lease), entries.end());
@@ -128,11 +133,40 @@ TEST(Shards, RecordNothingOfADeposedHolder) {
 TEST(ShardSabotage, ADeposedHolderThatRecordsIsCaught) {
   const auto unfence = [](wire::CatalogChange& change) {
     auto& conditions = *change.mutable_conditions();
-    const auto is_lease = [](const auto& it) { return it.key().starts_with(risk::kShardPrefix); };
-    conditions.erase(std::remove_if(conditions.begin(), conditions.end(), is_lease),
+    const auto is_of_lease = [](const auto& it) { return is_lease(it.key()); };
+    conditions.erase(std::remove_if(conditions.begin(), conditions.end(), is_of_lease),
                      conditions.end());
   };
   EXPECT_THAT(run_with_a_deposed_holder(unfence), Contains(HasSubstr("twice")));
+}
+
+TEST(Shards, WaitForTheBooksThatANewHolderIsSlowToRead) {
+  constexpr int kBooks = 2000;
+  RiskFirm firm(1);
+  risk::Values values;
+  for (std::size_t at = 0; at < kInstruments; ++at) values[fmt::format("S{}", at)] = 1;
+  wire::Rule rule;
+  rule.set_owner("anyone");
+  rule.set_grant(users::grant_of({.name = "anyone"}));
+  rule.set_view("default");
+  rule.set_above(2);
+  // Few such names fit in one query.
+  wire::CatalogChange change;
+  for (int number = 0; number < kBooks; ++number) {
+    const std::string id = fmt::format("{:0200}", number);
+    const users::Thing thing{users::Thing::Kind::kBook, "anyone"};
+    change.MergeFrom(risk::draft_revision(id, thing, nullptr, nullptr, values, {}).change);
+    if (number % 100 == 99) firm.make(std::exchange(change, {}));
+  }
+  firm.write(risk::kRulePrefix + "all", &rule);
+  firm.world.run_for(5s);
+  firm.stop_services();
+  firm.world.network().conditions.extra_delay[kHosts[2]] = 100ms;
+  firm.world.machine(kHosts[2]).reboot();
+  firm.world.run_for(30s);
+  EXPECT_EQ(firm.holder_of(0), "publisher-3");
+  const auto is_missed = [](const wire::Alert& it) { return it.reason() == "book unreadable"; };
+  EXPECT_EQ(firm.services[2]->alerts().after(0, SIZE_MAX, is_missed).value().size(), 0);
 }
 
 TEST(RulesOnEachBook, FireOnceForEachThatIsSharedWhoeverChecksIt) {

@@ -132,6 +132,9 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
 
   // Shares that a restore holds outlast a change of positions, and end when shares are stated.
   if (held != nullptr) (*draft.change.add_writes() = *held).set_removed(body.shares.has_value());
+  if (former && thing.shares != former->thing().shares) {
+    draft.change.add_writes()->set_key(risk::kBookAccessKey);
+  }
   books.expect(wanted);
   const auto answer = [=, this, who = call.who](wire::CatalogEntry entry) {
     entry.MergeFrom(wanted->head->entry);
@@ -151,6 +154,7 @@ Jobs::Step RiskApi::drop_book(const Call& call) {
   if (!head || commit == nullptr) return step;
   if (is_overtaken_by_trades(call)) return overtaken();
   risk::require_untraded(*head, books.trades_in(call.id), commit->change);
+  commit->change.add_writes()->set_key(risk::kBookAccessKey);
   return step;
 }
 

@@ -100,9 +100,6 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
       return naming(given.book(), std::move(*refusal));
     }
     if (obstacle) wait = std::move(obstacle);
-    wire::CatalogChange::Condition& unchanged = *commit.change.add_conditions();
-    unchanged.set_key(head->entry.key());
-    unchanged.set_revision(head->entry.revision());
     (*trades.add_books() = given).set_book(id);
     commit.things.push_back(id);
   }
@@ -112,6 +109,8 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
     throw Error("book {} is given twice, by its name and by its id", *twice);
   }
 
+  catalog().require_unchanged(commit.change, risk::kBookAccessKey);
+  catalog().require_unchanged(commit.change, std::string{Catalog::kRestoredKey});
   risk::add_write(commit.change, risk::kTradesPrefix, &trades);
   if (entry == nullptr) make_room_for_stream(catalog(), call, commit.change);
   stream.set_sequence(body.sequence);
