@@ -69,16 +69,6 @@ PositionsPtr unit_of_each(const wire::Group& group) {
 
 }  // namespace
 
-void Stake::add(const Position& position) {
-  add(Stake{1, position.value, std::abs(position.value)});
-}
-
-void Stake::add(const Stake& other) {
-  size += other.size;
-  net += other.net;
-  gross += other.gross;
-}
-
 Stake total_of(const Positions& positions) {
   Stake total;
   for (const Position& position : positions) total.add(position);
@@ -121,19 +111,6 @@ std::vector<Stake> GroupRisks::stakes(const Positions& positions) {
   }
   stakes.push_back(total_of(positions));
   return stakes;
-}
-
-std::array<Side, 2> GroupRisks::sides(std::size_t rank, const Positions& positions) const {
-  std::array<Side, 2> sides;
-  const wire::Group& group = result_->groups(static_cast<int>(rank));
-  for (std::size_t at = 0; const std::string_view name : wire::members_of(group)) {
-    Side& side = sides.at(wire::is_falling(group, at++) ? 1 : 0);
-    for (const Position& held :
-         std::ranges::equal_range(positions, symbol_key(name), {}, &Position::key)) {
-      (held.value > 0 ? side.longs : side.shorts) += held.value;
-    }
-  }
-  return sides;
 }
 
 double GroupRisks::gain_per_sd(std::size_t rank, std::span<const double> gains) {

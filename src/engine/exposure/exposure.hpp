@@ -1,7 +1,7 @@
 // What a book has at stake in the groups of a result. See docs/books-and-alerts.md.
 #pragma once
 
-#include <array>
+#include <cmath>
 #include <optional>
 
 #include "comove/result.pb.h"
@@ -15,15 +15,13 @@ struct Stake {
   double net = 0;
   double gross = 0;
 
-  void add(const Position& position);
-  void add(const Stake& other);
+  void add(const Position& position) { add(Stake{1, position.value, std::abs(position.value)}); }
+  void add(const Stake& other) {
+    size += other.size;
+    net += other.net;
+    gross += other.gross;
+  }
   double share_of(const Stake& whole) const { return whole.gross > 0 ? gross / whole.gross : 0; }
-};
-
-/// The sums of the long and of the short positions in one side of a group.
-struct Side {
-  double longs = 0;
-  double shorts = 0;
 };
 
 /// The standard deviation of a group's return over its view's period, as a fraction.
@@ -51,9 +49,6 @@ class GroupRisks {
 
   /// By rank, the positions in each group's members. Last come all the positions together.
   std::vector<Stake> stakes(const Positions& positions);
-
-  /// The rising side, and then the falling one.
-  std::array<Side, 2> sides(std::size_t rank, const Positions& positions) const;
 
   const Deviation& deviation(std::size_t rank) { return factor(rank).deviation; }
 

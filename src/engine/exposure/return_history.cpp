@@ -69,23 +69,27 @@ std::size_t ReturnHistory::overlap(const ReturnHistory& earlier) const {
   return places;
 }
 
-void ReturnHistory::add_gains(std::span<const Position> positions, std::size_t first,
-                              std::span<double> series) const {
-  if (first == length()) return;
-  std::vector<Column> columns;
-  std::vector<double> values;
-  columns.reserve(positions.size());
-  values.reserve(positions.size());
+ReturnHistory::Holdings ReturnHistory::holdings(std::span<const Position> positions) const {
+  Holdings held;
+  held.columns.reserve(positions.size());
+  held.values.reserve(positions.size());
   for (const Position& position : positions) {
     const auto found = index_->columns.find(position.key);
     if (found == index_->columns.end()) continue;
-    columns.push_back(found->second);
-    values.push_back(position.value);
+    held.columns.push_back(found->second);
+    held.values.push_back(position.value);
   }
+  return held;
+}
+
+void ReturnHistory::add_gains(const Holdings& held, std::size_t first,
+                              std::span<double> series) const {
+  if (first == series.size()) return;
+  const auto& [columns, values] = held;
   // Each return misses the cache, so they are fetched together and apart from the sum.
   std::vector<std::int32_t> returns(columns.size());
   std::vector<double> clamped(columns.size());
-  for (std::size_t place = first; place < length(); ++place) {
+  for (std::size_t place = first; place < series.size(); ++place) {
     slices_[place]->read(columns, returns.data());
     vectorised([limit = limit_, in = std::span(returns), out = clamped.data()] {
       for (std::size_t at = 0; at < in.size(); ++at) out[at] = std::clamp(in[at], -limit, limit);
@@ -111,11 +115,16 @@ absl::flat_hash_map<std::uint64_t, double> ReturnHistory::weighted_sums(
 std::span<const double> GainSeries::follow(const HistoryPtr& history,
                                            const PositionsPtr& positions) {
   const std::size_t kept = history_ ? history->overlap(*history_) : 0;
-  if (kept == 0) positions_ = positions;
   series_.erase(series_.begin(), series_.end() - static_cast<std::ptrdiff_t>(kept));
   series_.resize(history->length());
-  history->add_gains(*positions_, kept, series_);
-  if (positions != positions_) history->add_gains(difference(*positions_, *positions), 0, series_);
+  if (kept > 0 && positions != positions_) {
+    history->add_gains(history->holdings(difference(*positions_, *positions)), 0,
+                       std::span(series_).first(kept));
+  }
+  if (kept == 0 || positions != positions_ || !history->has_columns_of(*history_)) {
+    held_ = history->holdings(*positions);
+  }
+  history->add_gains(held_, kept, series_);
   history_ = history;
   positions_ = positions;
   return series_;

@@ -53,9 +53,16 @@ class ReturnHistory {
   /// How many of its first places are the last of `earlier`.
   std::size_t overlap(const ReturnHistory& earlier) const;
 
-  /// Adds each position's value times its return to `series`, from place `first` on.
-  void add_gains(std::span<const Position> positions, std::size_t first,
-                 std::span<double> series) const;
+  /// The positions whose instruments it knows. They serve every history that has_columns_of() it.
+  struct Holdings {
+    std::vector<Column> columns;
+    std::vector<double> values;
+  };
+  Holdings holdings(std::span<const Position> positions) const;
+  bool has_columns_of(const ReturnHistory& other) const { return index_ == other.index_; }
+
+  /// Adds each position's value times its return to `series`, from place `first` to its end.
+  void add_gains(const Holdings& held, std::size_t first, std::span<double> series) const;
 
   /// By the key of each instrument that it knows: the sum of its returns, each times its place's
   /// weight.
@@ -90,6 +97,8 @@ class GainSeries {
  private:
   HistoryPtr history_;
   PositionsPtr positions_;
+  /// Looking them up takes far longer than a step.
+  ReturnHistory::Holdings held_;
   std::vector<double> series_;
 };
 

@@ -44,6 +44,8 @@ class Alerter {
   void start_again();
 
   const Checkers& checkers() const { return checkers_; }
+  /// Whether it is in the middle of a result.
+  bool is_busy() const { return is_paused_; }
   bool is_sender() const { return shards_[0].evaluation.has_value(); }
   /// Whether there are rules, and no publisher has recorded anything for kAbandoned.
   bool is_abandoned() const { return env_.now() - alive_at_ > kAbandoned; }

@@ -1,6 +1,7 @@
 #include "risk/reports.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <functional>
 #include <ranges>
@@ -10,6 +11,9 @@
 #include "documents/documents.hpp"
 #include "exposure/exposure.hpp"
 #include "screen/json.hpp"
+#include "view/digest.hpp"
+#include "wire/members.hpp"
+#include "wire/sides.hpp"
 
 namespace comove::risk {
 namespace {
@@ -32,6 +36,20 @@ json::object describe_unmatched(const Stake& stake) {
   return {{"size", stake.size}, {"gross", figure(stake.gross)}};
 }
 
+/// What one instrument is to a group.
+struct Instrument {
+  double unit_gain = 0;
+  bool is_known = false;
+  bool is_member = false;
+  bool is_falling = false;
+};
+
+/// The sums of the long and of the short positions in one side of a group.
+struct Side {
+  double longs = 0;
+  double shorts = 0;
+};
+
 /// Of one book, or of several together.
 struct Exposure {
   const BookHead* head = nullptr;
@@ -39,8 +57,19 @@ struct Exposure {
   Stake all;
   Stake unmatched;
   double gain_per_sd = 0;
-  /// Only if the group has two.
+  /// Only if the group has two: the rising one, and then the falling one.
   std::optional<std::array<Side, 2>> sides;
+
+  void add(const Position& position, const Instrument& instrument) {
+    all.add(position);
+    gain_per_sd += position.value * instrument.unit_gain;
+    if (!instrument.is_known) unmatched.add(position);
+    if (!instrument.is_member) return;
+    members.add(position);
+    if (!sides) return;
+    Side& side = sides->at(instrument.is_falling ? 1 : 0);
+    (position.value > 0 ? side.longs : side.shorts) += position.value;
+  }
 
   void add(const Exposure& other) {
     members.add(other.members);
@@ -114,29 +143,31 @@ json::object describe_exposure(const wire::Result& result, std::size_t rank,
                                Ranking ranking, std::size_t limit) {
   GroupRisks groups;
   groups.move_to(result, history);
-  const auto unit_gains = groups.unit_gains_per_sd(rank);
+  const wire::Group& group = result.groups(static_cast<int>(rank));
+  // Each position is looked up once, since that is nearly all the work.
+  absl::flat_hash_map<std::uint64_t, Instrument> instruments;
+  for (const auto& [key, gain] : groups.unit_gains_per_sd(rank)) instruments[key] = {gain, true};
+  for (std::size_t at = 0; const std::string_view name : wire::members_of(group)) {
+    Instrument& member = instruments[symbol_key(name)];
+    member.is_member = true;
+    member.is_falling = wire::is_falling(group, at++);
+  }
   std::vector<Exposure> exposures;
   Exposure total;
   if (result.residual()) total.sides.emplace();
   for (const RevisionPtr& book : books) {
     Exposure& exposure = exposures.emplace_back(Exposure{book->head.get()});
-    const std::vector<Stake> stakes = groups.stakes(book->positions);
-    exposure.members = stakes[rank];
-    exposure.all = stakes.back();
-    if (result.residual()) exposure.sides = groups.sides(rank, book->positions);
+    if (result.residual()) exposure.sides.emplace();
+    for (const Position& position : book->positions) instruments.prefetch(position.key);
     for (const Position& position : book->positions) {
-      if (const auto found = unit_gains.find(position.key); found != unit_gains.end()) {
-        exposure.gain_per_sd += position.value * found->second;
-      } else {
-        exposure.unmatched.add(position);
-      }
+      const auto found = instruments.find(position.key);
+      exposure.add(position, found != instruments.end() ? found->second : Instrument{});
     }
     total.add(exposure);
   }
   std::ranges::stable_sort(exposures, std::greater{},
                            [&](const Exposure& each) { return each.size_by(ranking); });
 
-  const wire::Group& group = result.groups(static_cast<int>(rank));
   json::object fields{{"view", documents::name_of(result.view())},
                       {"version", result.version()},
                       {"id", group.id()},

@@ -44,6 +44,8 @@ class Service {
   }
 
   Status status();
+  /// Whether alerts wait for this thread.
+  bool is_checking() const { return parts_ && parts_->alerter.is_busy(); }
 
   /// Gives the user's rules the teams and rights of this sign-on. `done` is told, later, whether
   /// they have them.

@@ -149,7 +149,6 @@ TEST(Shards, WaitForTheBooksThatANewHolderIsSlowToRead) {
   rule.set_owner("anyone");
   rule.set_grant(users::grant_of({.name = "anyone"}));
   rule.set_view("default");
-  rule.set_above(2);
   // Few such names fit in one query.
   wire::CatalogChange change;
   for (int number = 0; number < kBooks; ++number) {
@@ -158,15 +157,20 @@ TEST(Shards, WaitForTheBooksThatANewHolderIsSlowToRead) {
     change.MergeFrom(risk::draft_revision(id, thing, nullptr, nullptr, values, {}).change);
     if (number % 100 == 99) firm.make(std::exchange(change, {}));
   }
-  firm.write(risk::kRulePrefix + "all", &rule);
-  firm.world.run_for(5s);
   firm.stop_services();
-  firm.world.network().conditions.extra_delay[kHosts[2]] = 100ms;
+  firm.write(risk::kRulePrefix + "all", &rule);
+  firm.world.network().conditions.extra_delay[kHosts[2]] = 200ms;
   firm.world.machine(kHosts[2]).reboot();
   firm.world.run_for(30s);
-  EXPECT_EQ(firm.holder_of(0), "publisher-3");
-  const auto is_missed = [](const wire::Alert& it) { return it.reason() == "book unreadable"; };
-  EXPECT_EQ(firm.services[2]->alerts().after(0, SIZE_MAX, is_missed).value().size(), 0);
+  const auto alerts = firm.services[2]->alerts().after(
+      0, SIZE_MAX, [](const wire::Alert& alert) { return alert.rule() == "all"; });
+  std::map<std::string, std::int64_t> first_versions;
+  for (const wire::Alert* alert : alerts.value()) {
+    ASSERT_EQ(alert->kind(), wire::Alert::SHARE) << alert->reason();
+    first_versions.try_emplace(alert->book(), alert->version());
+  }
+  ASSERT_EQ(first_versions.size(), kBooks);
+  EXPECT_THAT(first_versions, Each(testing::Pair(testing::_, first_versions.begin()->second)));
 }
 
 TEST(RulesOnEachBook, FireOnceForEachThatIsSharedWhoeverChecksIt) {

@@ -21,8 +21,11 @@ using users::Action;
 constexpr std::size_t kMostShares = 32;
 /// How many of a request's books are being read from the log at once.
 constexpr std::size_t kReadAhead = 2048;
-/// A request that has worked through so many positions lets other work in.
-constexpr std::size_t kPositionsInASlice = 100'000;
+/// A request that has worked through so many positions lets other work in. A book that is coming
+/// counts as a few.
+constexpr std::size_t kPositionsInASlice = 40'000;
+constexpr std::size_t kPositionsBesideRules = 2000;
+constexpr std::size_t kComingWeight = 10;
 
 json::object describe_lost(const users::Caller& who, const risk::BookHead& head) {
   return {{"name", documents::name_of(head.id())},
@@ -195,16 +198,16 @@ void RiskApi::gather(const Asker& asker, Version version,
     if (heads.empty()) return then({}, {});
     std::vector<std::size_t> coming;
     std::size_t work = 0;
-    for (; !open.empty() && coming.size() < kReadAhead && work < kPositionsInASlice;
-         open.pop_back()) {
+    const std::size_t slice = service_.is_checking() ? kPositionsBesideRules : kPositionsInASlice;
+    for (; !open.empty() && coming.size() < kReadAhead && work < slice; open.pop_back()) {
       const auto [revision, is_coming] = books.shown_to(who, heads[open.back()], version);
       if (is_coming) coming.push_back(open.back());
       found[open.back()] = revision;
-      work += revision ? revision->positions.size() : 0;
+      work += revision ? revision->positions.size() : kComingWeight;
     }
     open.insert(open.end(), coming.rbegin(), coming.rend());
     if (!open.empty() || service_.market().is_filling()) {
-      return Jobs::Wait{.is_pause = work >= kPositionsInASlice};
+      return Jobs::Wait{.is_pause = work >= slice};
     }
     json::array unread;
     for (std::size_t at = 0; at < heads.size(); ++at) {
