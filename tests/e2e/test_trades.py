@@ -88,6 +88,14 @@ def test_the_condition_of_a_drop_sees_trades(cluster):
     assert ask(cluster, "DELETE", "/v1/books/a", If_Match=f'"{after}"')[0] == 204
 
 
+def test_no_trade_is_confirmed_in_a_book_that_another_publisher_has_dropped(cluster):
+    for _ in range(20):
+        put(cluster, "gone")
+        assert trade(cluster, {"gone": {"XOM": 1}}, 1)[0] == 200
+        assert ask(cluster, "DELETE", "/v1/books/gone")[0] == 204
+        assert trade(cluster, {"gone": {"XOM": 2}}, 1)[0] == 404
+
+
 def test_a_new_book_has_no_trades_of_a_former_one(cluster):
     put(cluster, "again")
     trade(cluster, {"again": {"XOM": 1}})
