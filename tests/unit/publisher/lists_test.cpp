@@ -83,6 +83,46 @@ TEST_F(ListsTest, AScreenWaitsForThePastAsLongAsInTheWholeMarket) {
   EXPECT_THAT(screen.take(), testing::HasSubstr("not kept; 5 late; "));
 }
 
+/// So many screens of different views resume at once that their pasts take long to read.
+class CrowdOfListsTest : public ListsTest {
+ protected:
+  CrowdOfListsTest() {
+    for (int i = 0; i < 280; ++i) log->define(views.emplace_back(fmt::format("list-{}", i)));
+    compute_to(5, views);
+  }
+
+  void resume() {
+    for (const std::string& view : views) {
+      attach(screens.emplace_back(), {.view = view,
+                                      .after = sim::World::kStart + 3s,
+                                      .watch = publisher->outlook().watch(view)});
+    }
+  }
+
+  std::vector<std::string> views;
+  std::deque<Screen> screens;
+};
+
+TEST_F(CrowdOfListsTest, NobodyIsToldOfASkipWhileTheGatewaysAnswerHoweverSlowly) {
+  log->on_query = [&](const wire::Query& query) { log->mute = !log->asked.contains(query.id()); };
+  resume();
+  compute_to(23, views);
+  EXPECT_TRUE(std::ranges::any_of(screens, [](Screen& each) { return each.messages.empty(); }));
+  compute_to(55, views);
+  for (const Screen& each : screens) {
+    ASSERT_EQ(each.messages.size(), 55 - 3);
+    EXPECT_THAT(each.messages,
+                testing::Each(testing::Field(&screen::Message::type, Screen::Type::kResult)));
+  }
+}
+
+TEST_F(CrowdOfListsTest, NobodyWaitsForItsTurnIfNoGatewayAnswers) {
+  log->mute = true;
+  resume();
+  compute_to(11, views);
+  for (Screen& each : screens) EXPECT_THAT(each.take(), HasSubstr("not kept; 5 late; "));
+}
+
 TEST_F(ListsTest, ThePastIsReadAgainAfterTheLogWasInDoubt) {
   compute_to(5);
   watch({.after = sim::World::kStart + 3s});

@@ -194,11 +194,19 @@ void ListTopics::read_past(const std::string& view, Version after, Version last)
     // Without the time, none counts as one that a screen could have read in time.
     older->add(result, {env_.now()}, Outlines{1}.add(result, cluster_.settings));
   };
-  const auto done = [=, this](const std::optional<Error>&) {
+  const auto done = [=, this, asked = env_.now()](const std::optional<Error>& error) {
     change(view, [older, after = from == after + 1s ? after : Version{}](ListTopic& topic) {
       topic.own_channel().extend_back(*older);
       topic.past_after = after;
     });
+    // If no gateway answers, those that wait for their turn would fare no better.
+    while (error && env_.now() >= asked + Archive::kPatience) {
+      const auto wanted = state_.watchlist->take_wanted();
+      if (!wanted) break;
+      change(wanted->first, [after = wanted->second](ListTopic& topic) {
+        topic.past_after = std::min(topic.past_after, after);
+      });
+    }
     reads_.erase(view);
     read_pasts();
   };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "client/archive.hpp"
 #include "screen/json.hpp"
 #include "wire/settings.hpp"
 #include "wire/versions.hpp"
@@ -11,8 +10,9 @@
 namespace comove::publisher {
 namespace {
 
-/// After this, a screen that resumes is told of a skip, and no longer kept from the newest groups.
-constexpr Duration kPastPatience = Archive::kPatience;
+/// A screen that resumes waits for its past while the gateways answer, but no longer than results
+/// of a second are kept.
+constexpr Duration kPastPatience = Channel::kKeptResults * 1s;
 
 }  // namespace
 
@@ -167,7 +167,10 @@ std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const 
   if (cursor_.covered && *cursor_.covered < std::min(channel.follows(), topic->past_after)) {
     if (!past_by_) past_by_ = moment.now + kPastPatience;
     bulletin.watchlist->want_past(*wish_.watch, *cursor_.covered);
-    if (moment.now < *past_by_) return {};
+    if (moment.now < *past_by_) {
+      channel.excuse(cursor_);
+      return channel.is_current(moment) ? std::nullopt : stale(bulletin, &channel, moment);
+    }
   } else {
     past_by_.reset();
   }
