@@ -151,3 +151,26 @@ I had measured each view alone, and always prepared. I see two causes, by readin
 A sweep that stopped at a deadline could stay maximal only by taking in a loose member that shuts thousands out. That would show a group far smaller than the true one for several versions, so I did not build it.
 
 Correlators were not made cheaper. `plan` allows 0.7 ns a pair, and those machines took about 1.6.
+
+## Cheaper correlators
+
+Session 4. A [late judge](late-judges.md) now searches its groups again. These are ms of processor time in each step, for a sixth of 100,000 instruments, in one run each:
+
+    build/bench_correlation --profile stress --instruments 100000 --tails 4 --stripes 6 --threads 8 --steps 20 --views emerging [--avx2]
+
+| | AVX2, before | Now | AVX-512, before | Now |
+|---|--:|--:|--:|--:|
+| An emerging view | 1,181 | 380 | 673 | 253 |
+| A plain view: the step, and eight times the time to prepare | 732 + 1,366 | 708 + 967 | 380 + 633 | 453 + 542 |
+
+- **An emerging view's short window was sketched anew at every step,** in floats, and its cells were then read once. Its pairs are now multiplied in bytes, as a judge does. That also frees 770 MB.
+  The price is that the graph which checks a judge's emerging groups comes from the same kernel. Tests compare both with brute force.
+- **Beyond 50,000 instruments a block is renewed every 15 steps, and not 9.** Every 21 gave 832 + 719, but took 1,950 ms to recover from a crash, against 1,020.
+
+With a market-neutral view taken as a plain one, three views go from 5.4 cores to 3.7 with AVX2, and from 2.7 to 2.2 with AVX-512.
+Renewing runs at about 41 G multiplications a second on a core, which is near what floats allow. What is left, and was not built: renewing in 16 bits, which could halve it, and one product for both the plain and the neutral view.
+
+A judge's calm close of the emerging view takes 130 ms at 100,000 with AVX2: 12 to close the series, 12 to round them, 48 for the links, 20 to list them, 17 for the dives and 16 to search.
+No part stands out, so it was left. In a crash, 490 of its 610 are the scan of all pairs.
+
+**The farm** was heard in 90 of a crash's first 93 versions, at 40,000 with one view and all nodes on 16 cores. The three were the first. The worst screen had the crash's groups after 222 ms. The leaving was not in that run.
