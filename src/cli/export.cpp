@@ -42,10 +42,7 @@ struct Wanted {
   /// Their symbols as cells, or none for all.
   std::set<std::string> cells;
 
-  bool has(Version version, const std::string& cell) const {
-    return from <= count(version) && count(version) <= to &&
-           (cells.empty() || cells.contains(cell));
-  }
+  bool has(Version version) const { return from <= count(version) && count(version) <= to; }
 };
 
 /// Prints the quotes of one log's records, which it takes in order. The main log's records also
@@ -74,6 +71,7 @@ class QuotePrinter {
     const bool is_known = stored_.is_in_loss();
     const Version before = stored_.sealed();
     stored_.start(start);
+    is_wanted_.clear();
     // A copy of the quotes before an outage does not show whether limits or damage left a gap in
     // it.
     if (start.is_start_lost || start.is_after_loss) is_undamaged_ = false;
@@ -93,6 +91,9 @@ class QuotePrinter {
     if (record.has_prices()) passed_up_ = record.prices().part().number();
     const wire::QuotesRecord& batch = record.quotes();
     const std::span<const Quote> quotes = stored_.take(record);
+    for (const std::uint32_t symbol : batch.new_ids()) {
+      if (symbol < is_wanted_.size()) is_wanted_[symbol].reset();
+    }
     if (ties_ != nullptr) ties_->take(record, quotes, stored_, own_ == nullptr);
     text_.clear();
     row_ends_.clear();
@@ -124,10 +125,18 @@ class QuotePrinter {
   bool is_undamaged() const { return is_undamaged_; }
 
  private:
+  bool wants_symbol(const Quote& quote) {
+    if (index(quote.symbol) >= is_wanted_.size()) is_wanted_.resize(index(quote.symbol) + 1);
+    std::optional<bool>& known = is_wanted_[index(quote.symbol)];
+    if (!known) known = wanted_.cells.empty() || wanted_.cells.contains(stored_.cell(quote));
+    return *known;
+  }
+
   void format_rows(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
     for (const Quote& quote : quotes) {
-      Version version = first_version(quote.time, stored_.sealed(), step_);
-      if (!wanted_.has(version, stored_.cell(quote))) {
+      const bool is_wanted = wants_symbol(quote);
+      Version version = is_wanted ? first_version(quote.time, stored_.sealed(), step_) : Version{};
+      if (!is_wanted || !wanted_.has(version)) {
         row_ends_.push_back(text_.size());
         continue;
       }
@@ -174,6 +183,8 @@ class QuotePrinter {
   bool is_undamaged_ = true;
   std::int64_t passed_up_ = 0;  ///< In the log of a site, the number of the last part.
   StoredQuotes stored_;
+  /// By a symbol's number, which the log may give to another.
+  std::vector<std::optional<bool>> is_wanted_;
   SiteTies* ties_;
   TieOrder order_;
   std::string text_;

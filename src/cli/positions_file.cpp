@@ -32,6 +32,8 @@ constexpr std::size_t kTotalsChecked = 100;
 constexpr std::string_view kValues =
     " value exposure netexposure marketvalue mktvalue netvalue netmarketvalue currentvalue "
     "positionvalue mktval mv nmv notional ";
+constexpr std::string_view kOtherAmounts =
+    " book cost purchase average avg entry prior previous prev opening par face strike target ";
 constexpr std::string_view kQuantities = " quantity qty shares units ";
 constexpr std::string_view kPrices =
     " lastprice marketprice currentprice markprice price last mark closeprice close px ";
@@ -127,11 +129,24 @@ class Reader {
     }
     for (const std::string& name : flags_.times)
       amounts_.push_back(table_.column(name, "", "--times"));
-    if (std::ranges::count(amounts_, kNone) == 0) return;
+    if (std::ranges::count(amounts_, kNone) == 0) return require_whole_headings();
     throw Error(
         "name the values with --value-column, and any price or rate to multiply them by with "
         "--times. The columns are {}",
         fmt::join(table_.headings, ", "));
+  }
+
+  /// A heading may take two rows, and Book above Value is no market value. A title is in the first
+  /// column.
+  void require_whole_headings() const {
+    if (!flags_.value_column.empty()) return;
+    for (const std::size_t at : amounts_) {
+      if (at == 0 || !is_headed(table_.above.at(at), kOtherAmounts)) continue;
+      throw Error(
+          "\"{} {}\" may be one heading; name the values with --value-column, and any price with "
+          "--times",
+          table_.above.at(at), table_.headings[at]);
+    }
   }
 
   void keep_only(const std::string& condition) {

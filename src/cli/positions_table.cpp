@@ -69,6 +69,7 @@ void Table::find(const Cells& lines, const std::string& named) {
       if (!is_bare && std::ranges::none_of(headings, heads_symbols)) continue;
       if (is_bare) headings = {"Symbol", "Value"};
       separator = mark;
+      if (at > 0) above = {at, cells_of(lines[at - 1], mark)};
       for (std::size_t below = is_bare ? 0 : at + 1; below < lines.size(); ++below) {
         rows.push_back({below + 1, cells_of(lines[below], mark)});
       }

@@ -66,6 +66,8 @@ class Table {
   std::string titles;
   std::string separator;
   Cells headings;
+  /// The cells of the line just above them.
+  Row above;
   std::vector<Row> rows;
   std::size_t symbol = kNone;
   std::size_t book = kNone;

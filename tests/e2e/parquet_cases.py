@@ -133,6 +133,19 @@ def test_a_partition_is_a_column_once_a_flag_names_it(tmp_path):
     assert read(tmp_path / "table", "--schema", schema) == read(tmp_path / "one.parquet", *flags)
 
 
+@pytest.mark.parametrize("name", ["part-0000{0}-8f2c1a7{0}.c000.snappy.parquet", "part-{0}.csv",
+                                  "d5c39a73a04e4561852d28f7a803bc0{0}-0.parquet"])
+def test_a_piece_of_a_partitioned_table_is_not_named_for_a_symbol(name, tmp_path):
+    for number in 1, 2:
+        (file := tmp_path / f"permno={number}" / name.format(number)).parent.mkdir()
+        frame = ticks(10 * number).drop(columns="symbol")
+        (frame.to_csv if name.endswith("csv") else frame.to_parquet)(file, index=False)
+    done = comove("read", tmp_path, check=False)
+    assert done.returncode == 1 and "--symbol-pattern 'permno=([^/]+)'" in done.stderr
+    rows = read(tmp_path, "--symbol-pattern", "permno=([^/]+)").split()[1:]
+    assert sorted(row.split(",")[1] for row in rows) == ["1"] * 10 + ["2"] * 20
+
+
 def test_a_file_is_named_for_its_symbol(tmp_path):
     for name in ("XOM.parquet", "CVX.snappy.parquet", "COP.parquet.gzip", "APA.pq"):
         ticks(10).drop(columns="symbol").assign(id=b"\xff\0").to_parquet(tmp_path / name)

@@ -48,6 +48,7 @@ def read(file, flags=""):
     "Ticker\tSide\tNotional\nXOM\tLong\t1\u00a0250\u00a0000,5\nCVX\tShort\t500\nCash\t\t7",
     'Symbol,Note,"Market\nValue"\r\nXOM,"a ""b""\n\nc\n",1250000.5\r\nCVX,12" pipe,-500',
     "XOM,1.2500005e6\nCVX,-500",
+    ",Market\nSymbol,Value\nXOM,1250000.5\nCVX,-500",
     json.dumps({"positions": OIL}),
 ])
 def test_a_plain_file_needs_no_flag(tmp_path, text, encoding):
@@ -64,6 +65,8 @@ def test_a_plain_file_needs_no_flag(tmp_path, text, encoding):
     ("Symbol,Side,Value\nXOM,Long,-1", "no side"),
     ("Symbol,Value,Exposure\nXOM,1,-1", "--value-column"),
     ("Symbol,Shares\nXOM,-1", "--times"),
+    (",,Book,Market\nSymbol,Qty,Value,Price\nXOM,-2,-100,80", '"Book Value" may be one heading'),
+    (",,Cost\nSymbol,Qty,Price\nXOM,-2,50", '"Cost Price" may be one heading'),
     ("Symbol,Value\nXOM,80\nCVX,-65\nGrand Total,1", "--skip 'Grand Total'"),
     ("Symbol,Value\nXOM,80\nCVX,-65\nALL,15", "--skip 'ALL'"),
     ("Symbol,Type,Value\nXOM,Margin,80\nCVX,Short,65\nKO,Loan,-1", "line 3: Type"),

@@ -39,6 +39,10 @@ def test_churn_and_junk_block_no_listing_live_or_in_replay(tmp_path):
         exported = [row.split(",") for row in cluster.run("export", "quotes").stdout.split()[1:]]
         names = [(int(ts) // 10**9 - START, name) for ts, name, *_ in exported if name[0] == "S"]
         assert names == [(second, name) for second in range(100) for name in listed(second)]
+        # The log has given their numbers to others by the end.
+        chosen = {"S0.0", "S3.5", "S6.7", "S9.19"}
+        some = cluster.run("export", "quotes", "--symbols", ",".join(chosen)).stdout.split()[1:]
+        assert [row.split(",") for row in some] == [row for row in exported if row[1] in chosen]
 
 
 def test_settings_that_do_not_fit_are_refused_with_a_remedy(tmp_path):

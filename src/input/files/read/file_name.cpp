@@ -53,6 +53,14 @@ std::string symbol_in_name(std::string_view file) {
   return std::regex_replace(name, kPeriod, "");
 }
 
+std::string partition_key(std::string_view file) {
+  static const std::regex kPiece{
+      R"((?:^|/)(\w+)=[^/]+/(?:part[-._]\d[^/]*|data_\d+|[0-9a-f]{32}(?:-\d+)?|0+)$)"};
+  const std::string path = without_extensions(file);
+  std::smatch match;
+  return std::regex_search(path, match, kPiece) ? match.str(1) : "";
+}
+
 std::string find_in_path(std::string_view file, std::string_view flag,
                          const std::string& pattern) try {
   const std::string path = tail_of(file);

@@ -13,6 +13,10 @@ namespace comove {
 /// for its date alone has its folder's symbol.
 std::string symbol_in_name(std::string_view file);
 
+/// The KEY of the folder KEY=VALUE that holds the file, if a job has named that as one of a table's
+/// pieces, as with part-00000.csv. Otherwise empty.
+std::string partition_key(std::string_view file);
+
 /// What the first group of a regular expression matches in the path. Throws Error.
 std::string find_in_path(std::string_view file, std::string_view flag, const std::string& pattern);
 

@@ -43,6 +43,13 @@ void take_long_columns(Layout& layout, const Header& header, const Schema& schem
     layout.suffix = find_heading(header.keys, headings::kSuffix);
     return;
   }
+  if (const std::string key = partition_key(layout.file);
+      !key.empty() && schema.symbol_pattern.empty()) {
+    throw Error(
+        "found no symbol among the headings {0}; give --symbol-column or --symbol, or "
+        "--symbol-pattern '{1}=([^/]+)' if the folders name it",
+        listed(header), key);
+  }
   layout.is_named_for_symbol = true;
   series.symbol = schema.symbol_pattern.empty()
                       ? symbol_in_name(layout.file)
