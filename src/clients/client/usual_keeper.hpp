@@ -24,9 +24,6 @@ class UsualKeeper {
   usual::PastPtr past_of(const wire::Step& step) { return memory_.past_of(step); }
   usual::PastPtr past() { return memory_.past(); }
 
-  /// Whether it has yet to read some steps.
-  bool is_recalling() const { return is_recalling_; }
-
   /// For a LogFollower's on_rewind.
   void forget();
 

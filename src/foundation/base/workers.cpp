@@ -45,11 +45,6 @@ void Workers::post(Job job) {
   bell.post();
 }
 
-std::deque<Workers::Job> Workers::recall() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(jobs_, {});
-}
-
 void Workers::work(Semaphore& bell, Duration spin) {
   while (true) {
     std::unique_lock lock(mutex_);

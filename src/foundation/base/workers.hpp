@@ -44,10 +44,8 @@ class Workers {
   /// Waits for the jobs that have begun, and drops the rest.
   ~Workers();
 
-  /// Any thread may call these two.
+  /// Any thread may call it.
   void post(Job job);
-  /// Takes back the jobs that have not begun.
-  std::deque<Job> recall();
 
   std::span<std::thread> threads() { return threads_; }
 

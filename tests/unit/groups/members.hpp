@@ -20,10 +20,4 @@ inline void add_member(wire::Group& group, std::string name) {
   wire::set_members(group, names);
 }
 
-inline void drop_last_member(wire::Group& group) {
-  std::vector<std::string> names = names_of(group);
-  names.pop_back();
-  wire::set_members(group, names);
-}
-
 }  // namespace comove

@@ -18,9 +18,6 @@ class OpenEntries {
  public:
   explicit OpenEntries(std::span<const StoppedFolder> folders);
 
-  /// The last entry of that log, which may itself be lost.
-  Position tip() const { return tip_; }
-
   /// Takes note of committed entries, which may prove more.
   void learn(const Entries& committed);
 
