@@ -10,6 +10,8 @@ import time
 import traceback
 from pathlib import Path
 
+from faults.firm import earlier_release, tapes
+from faults.firm.broker import Broker
 from faults.firm.checks import Checks
 from faults.firm.forgeries import FORGERIES, unnoticed
 from faults.firm.market import PLACE, Market
@@ -30,8 +32,9 @@ def _insist(world, host, path):
     return {"host": host, "path": path, "status": status, "answer": answer}
 
 
-def _collect(world, people, start):
+def _collect(world, people, broker, start):
     people.stop_writing()
+    broker.stop_writing()
     last = int(time.time())
     time.sleep(8)
     world.note("end", first=start, last=last)
@@ -51,6 +54,7 @@ def _collect(world, people, start):
         for book in BOOKS:
             for version in people.draw.sample(range(start, last), 12):
                 keep("past book", f"/v1/books/{book}?version={version}", book=book, version=version)
+    broker.collect(start, last)
     time.sleep(4)
     for command in people.commands:
         if command.poll() is not None:
@@ -83,6 +87,8 @@ def play(options):
     world.note("market", seed=options.seed, first=market.first, tuning=tuning)
     people = People(world, market, options.seed)
     people.arrive()
+    tapes.start(people)
+    broker = Broker(world, people)
     time.sleep(3)
     start = int(time.time())
     try:
@@ -90,21 +96,32 @@ def play(options):
     except Exception:
         world.note("trouble", text=traceback.format_exc())
     time.sleep(8)
-    _collect(world, people, start)
+    _collect(world, people, broker, start)
     world.close()
     os._exit(0)  # The namespaces take all else with them.
 
 
-def run(options):
+def _apart(options, *words):
     options.folder.mkdir(parents=True)
     namespaces = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
     settings = {name: value for name, value in os.environ.items() if "proxy" not in name.lower()}
     with (options.folder / "story.log").open("w") as log:
-        subprocess.run([*namespaces, sys.executable, "-m", "faults.firm", "play", options.story,
+        subprocess.run([*namespaces, sys.executable, "-m", *words,
                         options.folder.resolve(), "--seed", str(options.seed)],
                        env=settings | {"OPENBLAS_NUM_THREADS": "1"}, stdout=log, stderr=log,
                        timeout=900, check=True)
+
+
+def run(options):
+    _apart(options, "faults.firm", "play", options.story)
     check(options)
+
+
+def upgrade(options):
+    _apart(options, earlier_release.__name__, options.checkout.resolve())
+    report = (options.folder / "report").read_text()
+    print(report)
+    sys.exit("BREACH" in report)
 
 
 def check(options):
@@ -123,11 +140,14 @@ def forge(options):
 def main():
     parser = argparse.ArgumentParser("firm", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for action in run, play, check, forge:
+    for action in run, play, check, forge, upgrade:
         command = commands.add_parser(action.__name__)
         command.set_defaults(action=action)
         if action in (run, play):
             command.add_argument("story", choices=STORIES)
+        if action is upgrade:
+            command.add_argument("checkout", type=Path, help="of release 0.7.0, built")
+        if action in (run, play, upgrade):
             command.add_argument("--seed", type=int, default=1,
                                  help="if even, three gateways and a site; else five gateways")
         command.add_argument("folder", type=Path)

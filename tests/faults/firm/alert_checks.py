@@ -1,12 +1,10 @@
 """Alerts are recorded once, delivered under one id, true, and raised when due or else excused."""
 
-import re
-from collections import Counter, defaultdict
+from collections import Counter
 from datetime import datetime
 
+from faults.firm.breaches import Breaches, Over
 from faults.firm.market import WINDOW, Window
-
-REARM_STEPS = 30
 
 
 def check(checks):
@@ -79,47 +77,22 @@ def _values(checks, rule, version, group):
 
 
 def _check_rule(checks, name, rule, alerts):
-    hold = checks.hold
-    # An outage's notice names no rule. One interruption may be told again, and ends once.
-    for rule_named in {alert["rule"] for alert in alerts}:
-        pauses = "".join(a["kind"][0] for a in alerts
-                         if a["rule"] == rule_named and a["kind"] in ("interrupted", "resumed"))
-        hold("alerted: each interruption ends", re.fullmatch("(i+r)*", pauses), name, pauses)
-    excused = {version for alert in alerts if alert["kind"] == "resumed"
-               for version in range(alert["since"], alert["version"])}
-    fired = {(alert["version"], group): alert for alert in alerts if alert["kind"] == rule["when"]
-             for group in [alert["group"], *alert["other_groups"]]}
-    maybe_over, surely_over, members = {}, {}, defaultdict(set)
+    breaches = Breaches(checks.hold, rule["when"], alerts, checks.first, checks.last)
     for version in range(checks.first, checks.last + 1):
         result = checks.history.get((rule["view"], version))
-        hold("a rule that was not checked says so", result or version in excused, name, version)
-        if version in excused:  # Nobody saw a group go under the limit.
-            maybe_over |= {each: version for each, at in maybe_over.items() if at == version - 1}
-        now_over = []
+        checks.hold("a rule that was not checked says so", result or version in breaches.excused,
+                    name, version)
+        overs, values = [], {}
         for group in result["groups"] if result else ():
-            least, most = _values(checks, rule, version, group)
-            alert = fired.pop((version, group["id"]), None)
-            is_over = least > rule["above"] * 1.01 and version not in excused and not (
-                "rests_on" in group and len(group["members"]) < 10)
-            if alert:
-                value = abs(alert["value"]) if alert["group"] == group["id"] else most
-                hold("alerted: true", most > rule["above"] * 0.99
-                     and least * 0.99 <= value <= most * 1.01, alert, least, most)
-                hold("alerted: not again before it rearms",
-                     version - surely_over.get(group["id"], 0) >= REARM_STEPS, alert)
-            # Another group may have begun the breach: one with the same names, or for a
-            # sensitivity any.
-            kin = [at for each, at in maybe_over.items() if (
-                rule["when"] == "sensitivity" or each == group["id"]
-                or not members[each].isdisjoint(group["members"]))]
-            if is_over and version - max(kin, default=checks.first) > REARM_STEPS + 1:
-                hold("alerted: raised when due", alert, name, version, group["id"], least)
+            least, most = values[group["id"]] = _values(checks, rule, version, group)
+            is_firm = not ("rests_on" in group and len(group["members"]) < 10)
+            members = frozenset(group["members"])
+            books = checks.books_at(rule["book"], version) if "book" in rule else ()
             if most > rule["above"] * 0.99:
-                now_over.append(group["id"])
-                members[group["id"]].update(group["members"])
-            if alert or (is_over and version - surely_over.get(group["id"], 0) < REARM_STEPS):
-                surely_over[group["id"]] = version
-        maybe_over |= dict.fromkeys(now_over, version)
-    for (version, _), alert in fired.items():
-        hold("alerted: about a group that was shown",
-             not checks.first <= version <= checks.last, alert)
+                overs.append(Over(group["id"], least > rule["above"] * 1.01 and is_firm, members,
+                                  members & {symbol for book in books for symbol in book}))
+        for over, alert in breaches.take(version, overs):
+            least, most = values[over.group]
+            checks.hold("alerted: true", alert["group"] != over.group
+                        or least * 0.99 <= abs(alert["value"]) <= most * 1.01, alert, least, most)
+    breaches.finish()

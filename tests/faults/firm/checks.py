@@ -5,8 +5,9 @@ import functools
 import itertools
 from collections import Counter, defaultdict
 
-from faults.firm import alert_checks
+from faults.firm import alert_checks, broker_checks, crowd, tapes
 from faults.firm.market import LINES, SYMBOLS, WINDOW, Market, Window
+from faults.firm.verdict import Verdict
 from faults.firm.world import THRESHOLD
 
 MARKS = ("missing_lines", "overdue_lines", "silent_lines", "late_quotes")
@@ -17,17 +18,18 @@ def _essence(result):
     return [result.get(key) for key in ("groups", "definition", "proven", "threshold", *MARKS)]
 
 
-class Checks:
+class Checks(Verdict):
     """An *era* lasts from one restore to the next. What a restore dropped is held only to truth."""
 
     def __init__(self, notes):
-        self.notes, self.breaches, self.counts = defaultdict(list), defaultdict(list), Counter()
+        super().__init__()
+        self.notes = defaultdict(list)
         for note in notes:
             self.notes[note["kind"]].append(note)
         market, end = self.notes["market"][0], self.notes["end"][0]
         self.market, self.tuning = Market(market["seed"], market["first"]), market["tuning"]
         self.deletes = "retention_bytes" in self.tuning
-        self.first, self.last, self.seen = end["first"], end["last"], Counter()
+        self.first, self.last = end["first"], end["last"]
         self.as_a_file = self.market.returns_as_a_file()
         self.writes = defaultdict(list)
         for note in self.notes["written"]:
@@ -38,14 +40,19 @@ class Checks:
         self.shown += [(n, n["answer"]) for n in self.notes["latest"] if n["status"] == 200]
         for check in (self._one_answer, self._durable_quotes, self._durable_changes, self._true,
                       self._replayable, self._ordered, self._timely, self._private, self._spells,
-                      self._events):
+                      self._events, self._moved):
             check()
         alert_checks.check(self)
+        broker_checks.check(self)
+        tapes.check(self)
         for note in self.notes["trouble"]:
             self.hold("procedures work", False, note["at"], note["text"])
 
     @functools.cached_property
     def as_stored(self):
+        return self.stored_returns()
+
+    def stored_returns(self, with_gaps=False):
         """A restored site exports the version at which a quote came the second time."""
         def counted_for(time, version):
             due = time // 10**9 + 1
@@ -54,14 +61,8 @@ class Checks:
             return due if was_complete and self.may_be_dropped(due) else version
 
         return self.market.returns_as_stored(
-            (time, symbol, price, counted_for(time, version))
-            for time, symbol, price, version in self.notes["export"][0]["quotes"])
-
-    def hold(self, promise, holds, *evidence):
-        self.counts[promise] += 1
-        if not holds:
-            self.breaches[promise].append(evidence)
-        return holds
+            ((time, symbol, price, counted_for(time, version))
+             for time, symbol, price, version in self.notes["export"][0]["quotes"]), with_gaps)
 
     def era(self, time):
         return bisect.bisect([note["at"] for note in self.notes["restoring"]], time)
@@ -155,6 +156,9 @@ class Checks:
             while len(before) > 1 and self.may_be_dropped(before[-1]["at"]) and (
                     self.era(before[-1]["at"]) < self.era(note["at"])):
                 before.pop()
+            if note["status"] == 404 and self.may_be_dropped(before[0]["at"]) and (
+                    self.era(before[-1]["at"]) < self.era(note["at"])):
+                continue  # A restore has dropped every write.
             tried = [each["body"] for each in self.notes["writing"]
                      if each["key"] == note["key"] and before[-1]["at"] < each["at"] < note["at"]]
             self.hold("durable: confirmed changes are honoured", any(
@@ -241,6 +245,17 @@ class Checks:
                               or result.get("no_quotes") or self.is_void(skip, version),
                               screen, view, version, skip)
 
+    def _moved(self) -> None:
+        for note in self.notes["crowd"]:
+            for view, covers in note["screens"]:
+                self.hold("screens go on", covers[-1][1] > note["until"] - 9, view, covers[-1])
+                for before, (first, last, content) in zip(covers, covers[1:]):
+                    self.hold("ordered", first == before[1] + 1, view, before, first)
+                    result = self.history.get((view, last))
+                    self.hold("one answer: moved screens",
+                              content == crowd.mark(result["digest"], result["groups"]) if result
+                              else content == "pipeline behind", view, first, last, content)
+
     def _timely(self):
         for note, result in self.shown:
             age = note["at"] - result["version"]
@@ -249,7 +264,10 @@ class Checks:
                           or note["asked"] - result["version"] <= LATE_S, note["view"], note["at"])
             elif not any(each["start"] <= note["at"] <= each["at"] + 1
                          for each in self.notes["held"]):
-                self.hold("timely or marked", result["late"] or 0 <= age <= LATE_S + READING_S,
+                still = sum(max(0, min(each["at"], note["at"]) - max(each["start"], note["at"] - age))
+                            for each in self.notes["stood still"])
+                self.hold("timely or marked",
+                          result["late"] or 0 <= age <= LATE_S + READING_S + still,
                           note["view"], note["host"], result["version"], age, result["age_ms"])
         decided = [result["stages_ms"].get("decided", 0) for result in self.history.values()]
         self.seen["slowest decision, ms"] = round(max(decided, default=0))
@@ -294,14 +312,6 @@ class Checks:
                         self.seen["events compared"] += len(listed)
                         self.hold("one answer: events", listed == result["events"], note["host"],
                                   note["view"], listed, result["events"])
-
-    def report(self):
-        lines = [f"{count:8} {promise}" for promise, count in sorted(self.counts.items())]
-        lines.append(f"Seen: {dict(sorted(self.seen.items()))}")
-        for promise, cases in self.breaches.items():
-            lines.append(f"BREACH of {promise}: {len(cases)}")
-            lines += [f"    {str(case)[:500]}" for case in cases[:3] + cases[3:][-1:]]
-        return "\n".join(lines)
 
 
 def _shows(answer, body):

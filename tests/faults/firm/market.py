@@ -8,6 +8,8 @@ LINES = {"near": range(0, 240, 2), "far": range(1, 240, 2)}
 SECTORS = [SYMBOLS[first:first + 22 - first // 30] for first in range(0, 240, 30)]
 WINDOW, MIN_MOVES, LENGTH = 40, 10, 1500
 CRASH_EVERY, CRASH_STEPS = 60, 8
+LONERS = [symbol for symbol in SYMBOLS if not any(symbol in sector for sector in SECTORS)]
+UNWIND_EVERY, UNWIND_STEPS, UNWIND_SIZE = 45, 22, 12
 STAMP_NS = 200_000_000  # Into the second before the version.
 
 
@@ -42,6 +44,10 @@ class Market:
         crashes = np.arange(LENGTH)[:, None] % CRASH_EVERY < CRASH_STEPS
         moves += np.where(crashes, random.normal(-4, 6, (LENGTH, 1)),
                           random.normal(0, 0.4, (LENGTH, 1)))
+        for first in range(0, LENGTH - UNWIND_STEPS, UNWIND_EVERY):
+            crowd = [PLACE[each] for each in random.choice(LONERS, UNWIND_SIZE, replace=False)]
+            moves[first:first + UNWIND_STEPS, crowd] += np.outer(
+                random.normal(0, 4, UNWIND_STEPS), np.resize([1, -1], UNWIND_SIZE))
         self.prices = np.rint(1e6 * np.exp(np.cumsum(moves * 3e-4, 0))).astype(np.int64)
 
     def stamp(self, version):
@@ -50,7 +56,7 @@ class Market:
     def returns_as_a_file(self):
         return np.vstack([0 * self.prices[:1], _return(self.prices[:-1], self.prices[1:])])
 
-    def returns_as_stored(self, quotes):
+    def returns_as_stored(self, quotes, with_gaps=False):
         """From exported (time, symbol, price, version), of which some may have been late."""
         arrivals = {}
         for time, symbol, price, version in quotes:
@@ -62,7 +68,7 @@ class Market:
             for time, place, price in arrivals.get(self.first + k, ()):
                 if time >= times[place]:
                     times[place], prices[place] = time, price
-            returns[k] = np.where(fresh, _return(before, prices), 0)
+            returns[k] = np.where(fresh | with_gaps & (before > 1), _return(before, prices), 0)
         return returns
 
 
@@ -75,8 +81,10 @@ class Window:
         series, market = raw - raw.mean(0), self.all.sum(1) - self.all.sum(1).mean()
         if view.get("market_neutral") and market.any():
             series = series - np.outer(market, market @ series / (market @ market))
+        if view.get("residual"):  # Then `returns` are residuals.
+            series = raw
         series = series / np.maximum(np.sqrt((series * series).sum(0)), 1e-9)
-        self.correlations = series.T @ series
+        self.correlations = abs(series.T @ series) if view.get("residual") else series.T @ series
         moved = (raw != 0).sum(0) >= MIN_MOVES
         self.edges = (self.correlations >= view["threshold"]) & moved & moved[:, None]
         np.fill_diagonal(self.edges, False)

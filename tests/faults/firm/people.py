@@ -61,7 +61,7 @@ class People:
 
     def arrive(self):
         world = self.world
-        self.producers = [self.spawn(self._produce, line) for line in LINES]
+        self.producers = [self.spawn(self.produce, line) for line in LINES]
         ann = world.mint("ann")
         world.mint("bob", "read,create,export")
         world.mint("operator", "read,operate")
@@ -81,7 +81,7 @@ class People:
         for view in VIEWS:
             self.spawn(self.watch, "ann", view, world.publishers)
         self._writers = list(map(self.spawn, (self._trade, self._change_a_view, self._make_noise)))
-        for work in self._read_inbox, self._pry, self._read_back:
+        for work in self._read_inbox, self._pry, self._read_back, self._note_stalls:
             self.spawn(work)
         self.commands = [
             subprocess.Popen([world.binary, "watch", "--cluster", ann, "--json", *flags],
@@ -89,12 +89,20 @@ class People:
             for name, flags in (("watched", ["--view", "default,list0,moving", "--fill"]),
                                 ("watched-alerts", ["--alerts", "--after", "0"]))]
 
+    def _note_stalls(self) -> None:
+        """While this process stands still, messages grow old in its sockets."""
+        while not self.ended:
+            start = time.time()
+            time.sleep(0.02)
+            if time.time() - start > 0.2:
+                self.note("stood still", start=start)
+
     def stop_writing(self):
         self.ending = True
         for writer in self._writers:
             writer.join(60)
 
-    def _produce(self, line):
+    def produce(self, line):
         import comove
         names = [SYMBOLS[place] for place in LINES[line]]
         while not self.ended:
@@ -134,7 +142,9 @@ class People:
                 return self._read(key)
             if status not in (0, 503):
                 self.note("refused", key=key, status=status, answer=answer)
-                self._revisions[key] = self._read(key).get("revision", known)
+                now = self._read(key)
+                is_gone = now.get("cause", "").startswith("no such")
+                self._revisions[key] = None if is_gone else now.get("revision", known)
             time.sleep(0.2)
 
     def _read(self, key):

@@ -7,10 +7,13 @@ import os
 import re
 import shutil
 import signal
+import subprocess
+import sys
 import time
 
 from faults.firm.market import CRASH_EVERY, SYMBOLS
-from faults.firm.world import ZONES
+from faults.firm.people import People
+from faults.firm.world import ZONES, World
 from support.cluster import BINARY, NEXT_BINARY, comove
 
 
@@ -464,13 +467,47 @@ def stutter(world, people):
         world.ready()
 
 
+def ailing(world: World, people: People) -> None:
+    """The machine that leads, or one that publishes, syncs slowly or loses packets."""
+    for pick in world.leader, lambda: world.machine(people.any_publisher()):
+        for name, ail in (
+                ("syncs slowly", lambda at: at.shimmed("sync_delay_ms", 300)),
+                ("loses packets", lambda at: at.dropping("iifname != lo numgen random mod 100 < 15"))):
+            machine = pick()
+            if not any(node["host"] == machine.host for node in world.nodes("gateway")):
+                machine = world.leader()
+            world.say(f"{machine.host} {name}")
+            with _holding(world), ail(machine):
+                time.sleep(25)
+            world.ready()
+
+
+def moves(world: World, people: People) -> None:
+    """Our clients crowd two publishers, and are moved to the third as it comes and goes."""
+    crowd = subprocess.Popen([sys.executable, "-m", "faults.firm.crowd", world.folder],
+                             stdout=subprocess.PIPE, stdin=subprocess.PIPE, text=True)
+    time.sleep(12)
+    for host in people.draw.sample(world.publishers, 3):
+        world.say(f"{host} is lost, returns, and is paused as screens move to it")
+        with world.lost([world.machine(host)]):
+            time.sleep(8)
+        time.sleep(people.draw.uniform(5, 9))
+        with _holding(world):
+            world.send([world.machine(host)], signal.SIGSTOP)
+            time.sleep(3)
+            world.send([world.machine(host)], signal.SIGCONT)
+        world.ready()
+        time.sleep(8)
+    world.note("crowd", until=time.time(), screens=json.loads(crowd.communicate("")[0]))
+
+
 def calm(world, people):
     time.sleep(35)
 
 
 STORIES = {story.__name__: (story, {}) for story in (
-    archive, blackout, calm, clocks, crash, drill, latecomer, machines, medley, outage,
-    relocation, restarts, restore, revoke, stutter, upgrade,
+    ailing, archive, blackout, calm, clocks, crash, drill, latecomer, machines, medley, moves,
+    outage, relocation, restarts, restore, revoke, stutter, upgrade,
 )} | {  # With the cluster file's tuning.
     "thinning": (retention, {"retention_quote_bytes": 1_000_000}),
     "deletion": (retention, {"retention_bytes": 1_000_000}),

@@ -22,8 +22,8 @@ THRESHOLD = 0.5
 
 
 class World:
-    def __init__(self, folder, flags=(), tuning=None):
-        self.folder, self.file, self.binary = folder, folder / "plan/cluster.toml", BINARY
+    def __init__(self, folder, flags=(), tuning=None, binary=BINARY):
+        self.folder, self.file, self.binary = folder, folder / "plan/cluster.toml", binary
         self._record, self._lock = (folder / "record").open("w"), threading.Lock()
         self._local, self._ups = threading.local(), {}
         run("mount", "-t", "tmpfs", "run", "/run")
@@ -34,9 +34,11 @@ class World:
         run("cc", "-O2", "-shared", "-fPIC", "-o", shim, Path(__file__).parents[1] / "shim.c")
         built = [Machine(n + 1, folder, shim, ZONES[n % 3]) for n in range(7)]
         self.wan, self.machines, self.spare = Wan(built), built[:6], built[6]
+        for at in built:
+            at.binary = binary
         hosts = folder / "hosts"
         hosts.write_text("".join(f"{at.host} 2 8 zone={at.zone}\n" for at in self.machines))
-        run(BINARY, "plan", "--hosts", hosts, "--out", self.file, "--searchers", 1,
+        run(binary, "plan", "--hosts", hosts, "--out", self.file, "--searchers", 1,
             "--instruments", 500, "--window", WINDOW, "--min-moves", MIN_MOVES, "--threshold",
             THRESHOLD, *(word for line in LINES for word in ("--line", line)), *flags)
         for key, value in (tuning or {}).items():
