@@ -74,7 +74,8 @@ class Broker:
                          "sequence": serial})
             began = time.time()
             status, answer = self.ask("books", "PATCH", sent[-1], timeout=1)
-            self.note("batch", serial=serial, began=began, books=books, status=status, answer=answer)
+            self.note("batch", serial=serial, began=began, books=books, status=status,
+                      answer=answer)
             if self.draw.random() < 0.1:
                 copy = self.draw.choice([sent[-1], *sent[-9:-1][:1]])
                 status, answer = self.ask("books", "PATCH", copy, timeout=1)
@@ -98,7 +99,8 @@ class Broker:
         while not self.people.ending:
             if alerts := self.ask("inbox", timeout=2)[1].get("alerts"):
                 alert = self.draw.choice(alerts)["id"]
-                status, answer = self.ask("inbox", "PATCH", {"state": "acknowledged", "ids": [alert]})
+                body = {"state": "acknowledged", "ids": [alert]}
+                status, answer = self.ask("inbox", "PATCH", body)
                 self.note("marked", id=alert, status=status, answer=answer)
             time.sleep(5)
 
@@ -109,7 +111,7 @@ class Broker:
         return str(done.stdout.strip())
 
     def _lend(self) -> None:
-        """A client's rules watch two books. The second passes their limits once it is not theirs."""
+        """A client's rules watch two books. One passes their limits only once it is taken away."""
         for number in itertools.takewhile(lambda _: not self.people.ending, itertools.count()):
             user, began = f"client{number}", time.time()
             how = self.draw.choice(["unshared", "token", "user"])
@@ -123,8 +125,8 @@ class Broker:
             rule = {"when": "share", "above": 0.1}
             self.put(f"books/{user}-open", hot | {"shares": shares})
             self.put(f"books/{user}-shut", {"positions": {"CASH": 1}, "shares": shares})
-            self.put(f"views/{user}", {"symbols": SYMBOLS[:30], "threshold": 0.999, "window": WINDOW,
-                                       "shares": shares})
+            self.put(f"views/{user}", {"symbols": SYMBOLS[:30], "threshold": 0.999,
+                                       "window": WINDOW, "shares": shares})
             for name, body in {"every": rule, "one": rule | {"book": f"{user}-shut@user:broker"},
                                "view": {"when": "crowd", "size": 3,
                                         "view": f"{user}@user:broker"}}.items():

@@ -264,8 +264,8 @@ class Checks(Verdict):
                           or note["asked"] - result["version"] <= LATE_S, note["view"], note["at"])
             elif not any(each["start"] <= note["at"] <= each["at"] + 1
                          for each in self.notes["held"]):
-                still = sum(max(0, min(each["at"], note["at"]) - max(each["start"], note["at"] - age))
-                            for each in self.notes["stood still"])
+                still = sum(max(0, min(it["at"], note["at"]) - max(it["start"], result["version"]))
+                            for it in self.notes["stood still"])
                 self.hold("timely or marked",
                           result["late"] or 0 <= age <= LATE_S + READING_S + still,
                           note["view"], note["host"], result["version"], age, result["age_ms"])

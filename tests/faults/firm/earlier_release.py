@@ -27,14 +27,32 @@ from support.python_client import install_python_client
 
 VIEWS = {"default": "default", **{name: f"{name}@user:ann" for name in ("plain", "neutral")}}
 LIST = {"symbols": SYMBOLS[:90], "threshold": 0.5, "window": WINDOW}
+# For the C++ client of 0.7.0. It sends each price of its input, and prints how many are stored.
+PRODUCER = r"""
+#include <comove/client/feed.hpp>
+#include <comove/cluster/cluster_file.hpp>
+#include <iostream>
+
+int main(int, char** argv) {
+  comove::Feed feed(comove::load_cluster(argv[1]), {.line = "compiled", .clock_stamped = true});
+  const comove::SymbolId symbol = feed.symbol("COMPILED");
+  for (std::int64_t whole = 0; std::cin >> whole;) {
+    const comove::Price price{whole * comove::Price::kOne};
+    feed.send(
+        {.time = std::chrono::system_clock::now(), .symbol = symbol, .bid = price, .ask = price});
+  }
+  std::cout << feed.finish().acked << '\n';
+}
+"""
 
 
 def _build_producer(checkout: Path, folder: Path) -> Path:
     run("cmake", "--install", checkout / "build", "--component", "development", "--prefix", folder)
-    run("cmake", "-S", Path(__file__).with_name("earlier_producer"), "-B", folder / "build",
-        "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={folder}")
+    source = folder / "share/doc/comove/examples/feed"
+    (source / "main.cpp").write_text(PRODUCER)
+    run("cmake", "-S", source, "-B", folder / "build", "-GNinja", f"-DCMAKE_PREFIX_PATH={folder}")
     run("cmake", "--build", folder / "build")
-    return folder / "build/producer"
+    return folder / "build/feed_example"
 
 
 class Upgrade(Verdict):

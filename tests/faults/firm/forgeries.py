@@ -1,7 +1,9 @@
 """Each forgery of a sound record with a guest must breach its promise."""
 
 import json
+from collections.abc import Callable
 
+from faults.firm.breaches import Json
 from faults.firm.checks import Checks
 
 
@@ -27,6 +29,14 @@ def _change_alerts(change):
         for note in notes:
             note["answer"]["alerts"] = [new for old in note["answer"]["alerts"]
                                         for new in (change(old) if "book" in old else [old])]
+
+    return forge
+
+
+def _drop_the_brokers(kind: str) -> Callable[[list[Json]], None]:
+    def forge(notes: list[Json]) -> None:
+        for note in notes:
+            note["answer"]["alerts"] = [it for it in note["answer"]["alerts"] if it["kind"] != kind]
 
     return forge
 
@@ -63,6 +73,21 @@ FORGERIES = {
     "alerted: raised when due": (_of("alerts"), _change_alerts(lambda alert: [])),
     "alerted: recorded once": (_of("alerts"), _change_alerts(lambda alert: [alert, alert])),
     "alerted: true": (_of("alerts"), _change_alerts(lambda alert: [alert | {"value": 0.26}])),
+    "alerted: each breach ends once, and truly": (
+        _of("broker's alerts"), _drop_the_brokers("ended")),
+    "alerted: raised when due, on a loss": (_of("broker's alerts"), _drop_the_brokers("pnl")),
+    "alerted: raised when due, on a crowd": (_of("broker's alerts"), _drop_the_brokers("crowd")),
+    "durable: batches": (_of("tally"), lambda n: n[0]["answer"]["positions"].pop("N3")),
+    "trades: all or none": (
+        _of("traded"), lambda n: n[-1]["answer"]["positions"].update(S000=0.25)),
+    "true: gains": (_of("past gains"),
+                    lambda n: [it.update(gain=it["gain"] + 999) for it in n[0]["answer"]["books"]]),
+    "true: residual groups": (_of("past unwinds"), lambda n: [
+        it["groups"][0]["members"].pop() for it in n[0]["answer"]["results"]]),
+    "durable: marks": (_of("marked"), _drop),
+    "private: a dismissed user's rules": (_of("client's alerts"), lambda n: [
+        it["answer"]["alerts"].append({"kind": "crowd"}) for it in n]),
+    "tapes: equal to history": (_of("tape"), lambda n: _drop(n[200:300])),
 }
 
 
@@ -71,5 +96,5 @@ def unnoticed(lines):
     for promise, (concerns, forge) in FORGERIES.items():
         notes = list(map(json.loads, lines))
         forge(list(filter(concerns, notes)))
-        if promise not in Checks(notes).breaches:
+        if promise.partition(", on a")[0] not in Checks(notes).breaches:
             yield promise

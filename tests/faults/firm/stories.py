@@ -472,7 +472,7 @@ def ailing(world: World, people: People) -> None:
     for pick in world.leader, lambda: world.machine(people.any_publisher()):
         for name, ail in (
                 ("syncs slowly", lambda at: at.shimmed("sync_delay_ms", 300)),
-                ("loses packets", lambda at: at.dropping("iifname != lo numgen random mod 100 < 15"))):
+                ("loses packets", lambda at: at.dropping("iifname != lo numgen random mod 7 0"))):
             machine = pick()
             if not any(node["host"] == machine.host for node in world.nodes("gateway")):
                 machine = world.leader()

@@ -63,7 +63,9 @@ def check(checks: Any) -> None:
     for note in checks.notes["tape"]:
         tape, message = tapes.setdefault((note["tape"], note["view"]), {}), note["message"]
         if "mark" in message:
-            checks.hold("tapes: in order", message["version"] >= max(tape, default=0), note)
+            # A run that is killed may not have saved its last few.
+            checks.hold("tapes: in order", message["version"] > max(tape, default=0)
+                        or tape.get(message["version"]) == message["mark"], note)
             tape[message["version"]] = message["mark"]
         else:
             checks.hold("tapes: void only by a restore", checks.era(note["at"]), note)
